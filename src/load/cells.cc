@@ -9,20 +9,13 @@
 #include <charconv>
 #include <chrono>
 #include <cmath>
-#include <cstring>
 #include <format>
 
+#include "load/timestamps.h"
 #include "schema/dictionary.h"
 
 namespace shellcube::load {
 namespace {
-
-template <class T>
-T Load(std::string_view cell) {
-  T value;
-  std::memcpy(&value, cell.data(), sizeof value);
-  return value;
-}
 
 Int128 IntegerOf(std::string_view cell, CellType::Kind kind) {
   if (kind == CellType::kBigEndianDecimal) {
@@ -31,9 +24,9 @@ Int128 IntegerOf(std::string_view cell, CellType::Kind kind) {
     return static_cast<Int128>(bits);
   }
   if (kind == CellType::kUnsigned) {
-    return cell.size() == 4 ? Load<std::uint32_t>(cell) : Load<std::uint64_t>(cell);
+    return cell.size() == 4 ? NumberIn<std::uint32_t>(cell) : NumberIn<std::uint64_t>(cell);
   }
-  return cell.size() == 4 ? Load<std::int32_t>(cell) : Load<std::int64_t>(cell);
+  return cell.size() == 4 ? NumberIn<std::int32_t>(cell) : NumberIn<std::int64_t>(cell);
 }
 
 // Whether the float's width holds every integer up to its value and the next.
@@ -60,10 +53,6 @@ std::string RenderFloat(std::string_view cell) {
   return cell.size() == 8 ? Shortest(value) : Shortest(narrow);
 }
 
-std::int64_t TicksPerSecond(const CellType& type) {
-  return static_cast<std::int64_t>(std::pow(10, type.scale));
-}
-
 std::string RenderDecimal(Int128 value, int scale) {
   const auto bits = static_cast<unsigned __int128>(value);
   std::string digits = std::format("{:0{}}", value < 0 ? -bits : bits, scale + 1);
@@ -77,18 +66,6 @@ std::string RenderUuid(std::string_view cell) {
   return text;
 }
 
-std::string RenderTimestamp(std::string_view cell, const CellType& type) {
-  const std::int64_t per_second = TicksPerSecond(type);
-  const std::int64_t per_day = 86'400 * per_second;
-  const std::int64_t in_day = ((Load<std::int64_t>(cell) % per_day) + per_day) % per_day;
-  const std::int64_t day = DayOf(cell, type);
-  if (in_day == 0) return RenderDay(day);
-  std::string text =
-      std::format("{} {:%T}", RenderDay(day), std::chrono::seconds(in_day / per_second));
-  if (in_day % per_second != 0) text += std::format(".{:0{}}", in_day % per_second, type.scale);
-  return text;
-}
-
 }  // namespace
 
 bool IsUtf8(std::string_view text) {
@@ -97,8 +74,9 @@ bool IsUtf8(std::string_view text) {
 }
 
 double DoubleOf(std::string_view cell) {
-  if (cell.size() == 2) return arrow::util::Float16::FromBits(Load<std::uint16_t>(cell)).ToDouble();
-  return cell.size() == 4 ? Load<float>(cell) : Load<double>(cell);
+  if (cell.size() == 2)
+    return arrow::util::Float16::FromBits(NumberIn<std::uint16_t>(cell)).ToDouble();
+  return cell.size() == 4 ? NumberIn<float>(cell) : NumberIn<double>(cell);
 }
 
 bool IsRoughFloat(std::string_view cell, const CellType& type) {
@@ -106,12 +84,8 @@ bool IsRoughFloat(std::string_view cell, const CellType& type) {
 }
 
 std::int64_t DayOf(std::string_view cell, const CellType& type) {
-  constexpr std::int64_t kJulianDayOf1970 = 2'440'588;
-  if (type.kind == CellType::kDate) return Load<std::int32_t>(cell);
-  const std::int64_t per_day = 86'400 * TicksPerSecond(type);
-  const auto ticks = Load<std::int64_t>(cell);
-  const std::int64_t day = (ticks / per_day) - (ticks % per_day < 0 ? 1 : 0);
-  return cell.size() == 12 ? day + Load<std::int32_t>(cell.substr(8)) - kJulianDayOf1970 : day;
+  if (type.kind == CellType::kDate) return NumberIn<std::int32_t>(cell);
+  return absl::ToCivilDay(TimeOf(cell, type), absl::UTCTimeZone()) - absl::CivilDay();
 }
 
 std::string RenderDay(std::int64_t day) {
@@ -131,7 +105,7 @@ std::string Render(std::string_view cell, const CellType& type) {
     case CellType::kFloat:
       return RenderFloat(cell);
     case CellType::kDate:
-      return RenderDay(Load<std::int32_t>(cell));
+      return RenderDay(NumberIn<std::int32_t>(cell));
     case CellType::kTimestamp:
       return RenderTimestamp(cell, type);
     case CellType::kUuid:
@@ -161,7 +135,7 @@ Parsed<Value> Convert(std::string_view cell, const CellType& type, const pb::Col
       }
       break;
     case CellType::kDate:
-      if (column.type() == pb::TYPE_DATE) return CheckRange(Load<std::int32_t>(cell), column);
+      if (column.type() == pb::TYPE_DATE) return CheckRange(NumberIn<std::int32_t>(cell), column);
       break;
     default:
       break;

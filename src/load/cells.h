@@ -1,8 +1,12 @@
 // A file's values as the file gives them, and their conversion to a column's type.
 #pragma once
 
+#include <absl/time/time.h>
+
 #include <cstdint>
+#include <cstring>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,6 +32,9 @@ struct CellType {
   Kind kind = kText;
   int scale = 0;
   Spelling spelling = {.decimal_mark = DecimalMark::kLikelyPoint};
+  std::optional<absl::TimeZone> zone;  // Of a timestamp that is an instant.
+
+  [[nodiscard]] bool IsTime() const { return kind == kDate || kind == kTimestamp; }
 };
 
 // One column of some rows, dictionary-coded, so that each distinct value is converted once.
@@ -46,6 +53,14 @@ struct Cells {
   std::vector<Doubt> doubts;
 };
 
+// The one that the cell begins with.
+template <class T>
+T NumberIn(std::string_view cell) {
+  T value;
+  std::memcpy(&value, cell.data(), sizeof value);
+  return value;
+}
+
 // The cell as a CSV file would have it.
 std::string Render(std::string_view cell, const CellType& type);
 std::string RenderDay(std::int64_t day);
@@ -61,7 +76,7 @@ inline constexpr Problem kRoughFloat{
     .what = "is too large for its kind of float, and may have been rounded",
     .remedy = "Export the column as integers or text, from where it has all its digits."};
 
-// Days since 1970. Requires: the cell is a date or a timestamp.
+// Days since 1970, in UTC. Requires: the cell is a date or a timestamp.
 std::int64_t DayOf(std::string_view cell, const CellType& type);
 
 // Requires: the column isn't text.

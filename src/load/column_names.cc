@@ -1,6 +1,7 @@
 #include "load/column_names.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <utf8proc.h>
 
 #include <algorithm>
@@ -25,21 +26,33 @@ std::string Caseless(std::string_view name) {
 
 }  // namespace
 
+std::string LooseName(std::string name) {
+  if (!std::ranges::all_of(name, absl::ascii_isascii)) {
+    name = absl::StrReplaceAll(Caseless(name), {{"\u00a0", " "}});
+  }
+  std::ranges::replace(name, ' ', '_');
+  return name;
+}
+
 ColumnNames::ColumnNames(const pb::TableSchema* schema) {
   if (schema == nullptr) return;
-  for (const schema::ColumnRef& column : schema::Columns(*schema)) {
-    names_.insert(column.name());
-    if (std::ranges::all_of(column.name(), absl::ascii_isascii)) continue;
-    const auto [entry, is_new] = by_caseless_.try_emplace(Caseless(column.name()), column.name());
+  for (const schema::ColumnRef& ref : schema::Columns(*schema)) {
+    columns_[ref.name()] = ref.column;
+    const auto [entry, is_new] = by_loose_name_.try_emplace(LooseName(ref.name()), ref.name());
     if (!is_new) entry->second.clear();
   }
 }
 
 std::string ColumnNames::Resolve(std::string_view header) const {
   std::string name = FoldName(header);
-  if (by_caseless_.empty() || names_.contains(name)) return name;
-  const auto found = by_caseless_.find(Caseless(name));
-  return found == by_caseless_.end() || found->second.empty() ? name : found->second;
+  if (columns_.contains(name)) return name;
+  const auto found = by_loose_name_.find(LooseName(name));
+  return found == by_loose_name_.end() || found->second.empty() ? name : found->second;
+}
+
+const pb::ColumnSchema* ColumnNames::Find(std::string_view header) const {
+  const auto found = columns_.find(Resolve(header));
+  return found == columns_.end() ? nullptr : found->second;
 }
 
 }  // namespace shellcube::load

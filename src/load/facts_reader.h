@@ -10,39 +10,21 @@
 #include "base/bytes.h"
 #include "cluster/transfer/deltas.h"
 #include "fragment/facts.h"
-#include "load/decimal_marks.h"
 #include "load/label_book.h"
 #include "load/notes.h"
-#include "load/sentinels.h"
 #include "load/source.h"
-#include "load/totals.h"
+#include "load/survey/survey.h"
 
 namespace shellcube::load {
 
 using cluster::WithdrawalKey;
-
-// What only all the rows together can show.
-struct Survey {
-  Survey(const pb::TableSchema& schema, const ReadOptions& options)
-      : sentinels(schema, options), totals(schema, options) {}
-
-  Status Judge(Notes& notes) const {
-    SC_TRY(marks.Judge());
-    SC_TRY(sentinels.Judge(notes));
-    return totals.Judge(notes);
-  }
-
-  DecimalMarks marks;
-  Sentinels sentinels;
-  Totals totals;
-};
 
 struct ReadRules {
   std::uint32_t batch = 0;                      // The number that each fact carries.
   absl::flat_hash_set<std::int64_t> withdrawn;  // Entities that refuse the batch,
   bool skip_withdrawn = false;                  // unless their rows are to be left out.
   bool keeps_marks = false;                     // Takes NA for a label, as a sample may.
-  Survey* survey = nullptr;  // If set, it is shown every value. The caller then asks its verdict.
+  Survey* survey = nullptr;                     // If set, it is shown every value.
 };
 
 // Any thread may read it while files are being read.

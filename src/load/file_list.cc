@@ -7,9 +7,11 @@
 
 #include <algorithm>
 #include <format>
+#include <map>
 #include <set>
 
 #include "load/column_names.h"
+#include "load/uncommitted_files.h"
 
 namespace shellcube::load {
 namespace {
@@ -35,6 +37,7 @@ constexpr TableFormat kTableFormats[] = {
 // These keep their logs elsewhere, so only the names of their own files and folders tell.
 constexpr std::pair<std::string_view, const char*> kTableEntries[] = {
     {"a Hive ACID table", "?(delete_)delta_[0-9][0-9][0-9][0-9][0-9][0-9][0-9]_+([0-9_v])"},
+    {"a Hive ACID table", "base_[0-9][0-9][0-9][0-9][0-9][0-9][0-9]?(_v+([0-9]))"},
     {"a DuckLake table", "ducklake-*-*-*-*-*.parquet"},
 };
 
@@ -90,6 +93,20 @@ Status CheckOutsideTables(const fs::path& real, std::set<fs::path>& checked) {
   return {};
 }
 
+Status CheckTransactions(std::span<const fs::path> files) {
+  std::map<fs::path, std::vector<fs::path>> by_folder;
+  for (const fs::path& file : files) {
+    if (NamesTransaction(file)) by_folder[file.parent_path()].push_back(file);
+  }
+  for (const auto& [folder, own] : by_folder) {
+    std::error_code error;
+    const std::vector<fs::path> children = Children(folder, error);
+    if (error) return Unreadable(folder, error);
+    SC_TRY(CheckCommitted(own, children));
+  }
+  return {};
+}
+
 bool IsFolder(const fs::path& path) {
   std::error_code ignored;  // Reading it then fails, with the cause.
   return fs::is_directory(path, ignored);
@@ -128,6 +145,7 @@ Status AddFiles(const fs::path& path, const ColumnNames* names, std::vector<fs::
                 "Save it to a file first: a batch is known by its files' bytes.");
   }
   if (error) return Unreadable(path, error);
+  SC_TRY(CheckFolderIsFinished(children));
   const bool has_data = std::ranges::any_of(children, IsPlainData);
   for (const fs::path& child : children) {
     if (IsPlainData(child) || IsPartition(child, has_data, names)) {
@@ -159,6 +177,7 @@ Result<std::vector<fs::path>> ListFiles(std::span<const fs::path> paths,
     std::error_code ignored;
     SC_TRY(CheckOutsideTables(real.emplace_back(fs::weakly_canonical(file, ignored)), checked));
   }
+  SC_TRY(CheckTransactions(real));
   std::ranges::sort(real);
   if (const auto twice = std::ranges::adjacent_find(real); twice != real.end()) {
     return Fail(code::kInvalid, std::format("{} is named twice", twice->string()),

@@ -46,7 +46,10 @@ Result<Loaded> UnlessRepeat(const Session& session, const LoadRequest& request,
   if (FindBatch(table, request.batch) != nullptr) {
     const auto batch =
         SC_TRY(session.Persist<std::optional<pb::Batch>>([&] { return part.FindCommitted(); }));
-    if (batch) return Loaded{.batch = *batch, .is_repeat = true};
+    if (batch) {
+      SC_TRY(session.Persist<void>([&] { return part.CheckPartitions(*batch); }));
+      return Loaded{.batch = *batch, .is_repeat = true};
+    }
   }
   SC_TRY(part.Open(table.schema()));
   return Loaded{.batch = SC_TRY(work(part, table))};
@@ -64,7 +67,9 @@ Result<pb::Batch> Rehearse(Part& part) {
   SC_TRY(part.CheckNew(table, files));
   const pb::Assignment assignment = AssignmentFor(table);
   LabelBook labels(table.schema(), SC_TRY(FetchDeltas(files, assignment.dictionary())));
-  SC_TRY(part.Read(assignment, files, labels, [](const fragment::Facts&) { return Status(); }));
+  const pb::Evidence evidence =
+      SC_TRY(part.Read(assignment, files, labels, [](const fragment::Facts&) { return Status(); }));
+  SC_TRY(Judge(table.schema(), evidence, part.progress.notes));
   pb::Batch batch;
   batch.set_name(part.request.batch);
   batch.set_rows(part.progress.rows);

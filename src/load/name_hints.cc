@@ -72,6 +72,11 @@ bool NamesAPerson(std::string_view name) {
   });
 }
 
+bool NamesADate(std::string_view name) {
+  const std::vector<std::string> own = WordsOf(name);
+  return std::ranges::find_first_of(own, kDates) != own.end() || name.ends_with("datekey");
+}
+
 Hint HintOf(std::string_view name) {
   const std::vector<std::string> own = WordsOf(name);
   if (NamesAPerson(name) || HasWord(own, kKeys)) return Hint::kKey;

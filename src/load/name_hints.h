@@ -13,6 +13,9 @@ std::vector<std::string> WordsOf(std::string_view name);
 // Such as "subject", "patient_no", "patientid" or "f.eid".
 bool NamesAPerson(std::string_view name);
 
+// Such as "dob" or "order_date_key".
+bool NamesADate(std::string_view name);
+
 enum class Hint : unsigned char {
   kNone,
   kQuantity,  // "age": no code, though it may be a level.

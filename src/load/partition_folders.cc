@@ -16,6 +16,7 @@
 
 #include "load/column_names.h"
 #include "load/missing.h"
+#include "load/timestamps.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -30,12 +31,14 @@ struct Constant {
 
 using Constants = std::vector<Constant>;
 
-// DuckDB has named the folder of NULLs "NULL", which for pyarrow and Spark is a label's.
+// DuckDB and pandas have named the folder of NULLs "NULL" and "nan", which for Spark are labels.
 Constant ConstantOf(std::string_view written, const ReadOptions& options) {
   std::string value = arrow::util::UriUnescape(written);
+  if (options.trim) absl::StripAsciiWhitespace(&value);
   if (value == "__HIVE_DEFAULT_PARTITION__" || std::ranges::contains(options.nulls, value))
     return {};
-  const bool may_be_null = value == "NULL" && !std::ranges::contains(options.labels, value);
+  const bool may_be_null = MissingMarkOf(value) == MissingMark::kLikelyNull &&
+                           !std::ranges::contains(options.labels, value);
   return {.value = std::move(value), .may_be_null = may_be_null};
 }
 
@@ -82,10 +85,13 @@ bool IsNan(std::string_view cell, const CellType& type, const pb::ColumnSchema& 
 
 // Typed values have many spellings, such as 01 and True.
 bool IsSpellingOf(std::string_view text, std::string_view cell, const CellType& type) {
-  const std::string own = Render(cell, type);
+  if (type.kind == CellType::kTimestamp) return ParseTimestamp(text, type) == TimeOf(cell, type);
   if (type.kind == CellType::kText) {
-    return absl::StripAsciiWhitespace(own) == absl::StripAsciiWhitespace(text);
+    if (absl::StripAsciiWhitespace(cell) == absl::StripAsciiWhitespace(text)) return true;
+    const std::optional<absl::Time> time = ParseTimestamp(text, type);
+    return time && (text.contains(':') || cell.contains(':')) && time == ParseTimestamp(cell, type);
   }
+  const std::string own = Render(cell, type);
   double first = 0;
   double second = 0;
   if (absl::EqualsIgnoreCase(own, text)) return true;
@@ -215,7 +221,7 @@ class PartitionSource : public Source {
 std::unique_ptr<Source> WithPartitionColumns(std::unique_ptr<Source> file,
                                              const ReadOptions& options,
                                              const pb::TableSchema* schema) {
-  if (!file->path.parent_path().native().contains('=')) return file;
+  if (!MayBePartitioned(file->path)) return file;
   const ColumnNames names(schema);
   std::vector<SourceColumn> columns = file->columns;
   Constants constants;

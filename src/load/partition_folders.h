@@ -9,6 +9,10 @@
 
 namespace shellcube::load {
 
+inline bool MayBePartitioned(const std::filesystem::path& file) {
+  return file.parent_path().native().contains('=');
+}
+
 // `file`, with each such column that it lacks and, if there is a `schema`, that the table has.
 // One that the file has too gets a FolderClaim.
 std::unique_ptr<Source> WithPartitionColumns(std::unique_ptr<Source> file,

@@ -208,7 +208,8 @@ class PieceConverter {
     }
     if (rules_.survey != nullptr) {
       rules_.survey->sentinels.Read(column, cells, piece_, values);
-      rules_.survey->marks.Read(source_, column, type, cells, used);
+      rules_.survey->formats.Read(source_, source_.columns[positions_[column.id()]], column, cells,
+                                  values);
     }
     if (!is_level) return {};
     std::vector<std::int64_t> distinct;
@@ -222,6 +223,12 @@ class PieceConverter {
                       std::span<const std::uint32_t> used, Column& values) {
     const CellType& type = TypeOf(column);
     const bool is_text = type.kind == CellType::kText;
+    const bool is_spelled = source_.columns[positions_[column.id()]].is_spelled;
+    if (type.kind == CellType::kTimestamp) {
+      notes_.Add(
+          std::format("In {}, timestamps are kept as text, with their time of day and any zone.",
+                      column.name()));
+    }
     std::vector<std::string> rendered(is_text ? 0 : used.size());
     std::vector<std::string_view> labels(used.size());
     for (std::size_t i = 0; i < used.size(); ++i) {
@@ -241,10 +248,10 @@ class PieceConverter {
       if (const auto checked = CheckLabel(labels[i]); !checked) {
         return Refuse(column, cells, used[i], checked.error());
       }
-      if (source_.is_csv && MissingMarkOf(labels[i]) == MissingMark::kLikelyLabel) {
+      if (is_spelled && MissingMarkOf(labels[i]) == MissingMark::kLikelyLabel) {
         NoteMark(column, labels[i]);
       }
-      has_padding |= source_.is_csv && (labels[i].starts_with(' ') || labels[i].ends_with(' '));
+      has_padding |= labels[i].starts_with(' ') || labels[i].ends_with(' ');
       values.values[used[i]] = ~std::int64_t{unknown.labels().lengths_size()};
       schema::AddLabel(*unknown.mutable_labels(), labels[i]);
     }

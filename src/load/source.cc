@@ -63,6 +63,12 @@ Result<Sources> OpenSources(std::span<const fs::path> files, const ReadOptions& 
   return sources;
 }
 
+std::uint64_t EstimatedRows(const Sources& sources) {
+  std::uint64_t rows = 0;
+  for (const auto& source : sources) rows += source->estimated_rows;
+  return rows;
+}
+
 Status CheckDoubts(Piece& piece, const SourceColumn& column, const Cells& cells) {
   for (const auto& [code, problem] : cells.doubts) {
     if (IsNullOrLabel(problem)) continue;

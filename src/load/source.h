@@ -20,6 +20,7 @@ namespace shellcube::load {
 inline constexpr std::size_t kMostFactsBytes = 96 << 20;
 
 // What the user has said about the files. Whatever is unset is found from each file.
+// Each must count in DigestOfOptions, and apply to every format or refuse the file.
 struct ReadOptions {
   std::string encoding;  // Of CSV, as TextStream takes it.
   std::optional<char> delimiter;
@@ -110,6 +111,8 @@ class Source {
 };
 
 using Sources = std::vector<std::unique_ptr<Source>>;
+
+std::uint64_t EstimatedRows(const Sources& sources);
 
 // Tells each file's format from its first bytes. A `schema` helps to find a CSV file's header and
 // spellings. It must outlive the sources.

@@ -23,6 +23,7 @@ constexpr Problem kNotNumber{.what = "is not a number",
 constexpr Problem kNotDate{.what = "is not a date", .remedy = "Write dates as 2026-01-31."};
 constexpr Problem kOutOfRange{.what = "is out of range", .remedy = kWiden};
 constexpr std::string_view kDigits = "0123456789";
+constexpr std::string_view kDateSeparators = "-/., ";
 constexpr auto kNone = std::string_view::npos;
 
 template <class Number>
@@ -169,7 +170,7 @@ DateText SplitDate(std::string_view text) {
   if (text.size() == 8 && text.find_first_not_of(kDigits) == kNone) {
     date.fields = {text.substr(0, 4), text.substr(4, 2), text.substr(6)};
   } else if (!HasMinusSign(text)) {
-    date.fields = absl::StrSplit(text, absl::ByAnyChar("-/., "), absl::SkipEmpty());
+    date.fields = absl::StrSplit(text, absl::ByAnyChar(kDateSeparators), absl::SkipEmpty());
   }
   return date;
 }
@@ -204,6 +205,27 @@ DateOrder OrderOf(std::string_view first_field, std::string_view second_field) {
   return *first > 12 ? DateOrder::kDayFirst : DateOrder::kMonthFirst;
 }
 
+DateStyles StylesOf(const DateText& date) {
+  if (date.fields.size() != 3 || date.fields[2].size() != 4) return 0;
+  unsigned styles = 0;
+  for (const std::string_view field : {date.fields[0], date.fields[1]}) {
+    if (field.size() > 2 || !WholeText<unsigned>(field)) return 0;
+    if (field.size() == 1) styles |= kUnpaddedDates;
+    if (field.starts_with('0')) styles |= kPaddedDates;
+  }
+  // Each separator has a bit for dates with no time, and one for those with.
+  const std::size_t separator =
+      kDateSeparators.find(*(date.fields[0].data() + date.fields[0].size()));
+  return static_cast<DateStyles>(styles | ((date.time.empty() ? 4U : 8U) << (2 * separator)));
+}
+
+// Only a date that needs the order has to be in a style for which it is known.
+DateOrder OrderFor(const DateText& date, const Spelling& spelling) {
+  const bool applies = (StylesOf(date) & ~spelling.date_styles) == 0 ||
+                       OrderOf(date.fields[0], date.fields[1]) != DateOrder::kUnknown;
+  return applies ? spelling.date_order : DateOrder::kUnknown;
+}
+
 // The fields as year, month and day.
 Parsed<std::array<std::string_view, 3>> ArrangeDate(const std::vector<std::string_view>& fields,
                                                     DateOrder order) {
@@ -227,16 +249,19 @@ Parsed<std::array<std::string_view, 3>> ArrangeDate(const std::vector<std::strin
   }
   if (const DateOrder own = OrderOf(fields[0], fields[1]);
       own != DateOrder::kUnknown && own != order) {
-    return std::unexpected(Problem{.what = "has day and month in the other order than expected",
-                                   .remedy = "Correct the file, or check --date-order."});
+    return std::unexpected(
+        Problem{.what = "has day and month in the other order than expected",
+                .remedy = "Correct the file, or check --date-order. If columns differ, give their "
+                          "orders under [formats] in the schema."});
   }
   return order == DateOrder::kMonthFirst ? std::array{fields[2], fields[0], fields[1]}
                                          : std::array{fields[2], fields[1], fields[0]};
 }
 
-Parsed<Value> ParseDate(std::string_view text, const pb::ColumnSchema& column, DateOrder order) {
+Parsed<Value> ParseDate(std::string_view text, const pb::ColumnSchema& column,
+                        const Spelling& spelling) {
   const DateText parts = SplitDate(text);
-  const auto fields = ArrangeDate(parts.fields, order);
+  const auto fields = ArrangeDate(parts.fields, OrderFor(parts, spelling));
   if (!fields) return std::unexpected(fields.error());
   const auto year = WholeText<std::int16_t>((*fields)[0]);
   const auto month =
@@ -244,10 +269,11 @@ Parsed<Value> ParseDate(std::string_view text, const pb::ColumnSchema& column, D
   const auto day = WholeText<std::uint8_t>((*fields)[2]).value_or(0);
   const auto date =
       std::chrono::year(year.value_or(0)) / std::chrono::month(month) / std::chrono::day(day);
-  if (!year || !date.ok()) return std::unexpected(kNotDate);
-  if (!IsMidnight(parts.time)) {
-    return std::unexpected(Problem{.what = "has a time of day", .remedy = "Export only the date."});
+  if (!year || !date.ok() || (*fields)[2].size() > 2 ||
+      ((*fields)[1].size() > 2 && !MonthNamed((*fields)[1]))) {
+    return std::unexpected(kNotDate);
   }
+  if (!IsMidnight(parts.time)) return std::unexpected(kHasTimeOfDay);
   return CheckRange(std::chrono::sys_days(date).time_since_epoch().count(), column);
 }
 
@@ -257,7 +283,7 @@ Parsed<Value> ParseValue(std::string_view text, const pb::ColumnSchema& column, 
   text = absl::StripAsciiWhitespace(text);
   if (text.empty()) return Value();
   if (column.type() == pb::TYPE_BOOLEAN) return ParseBoolean(text);
-  if (column.type() == pb::TYPE_DATE) return ParseDate(text, column, spelling.date_order);
+  if (column.type() == pb::TYPE_DATE) return ParseDate(text, column, spelling);
   if (column.type() == pb::TYPE_INTEGER || column.type() == pb::TYPE_BIGINT) {
     if (const auto integer = WholeText<std::int64_t>(text)) return CheckRange(*integer, column);
   }
@@ -313,6 +339,37 @@ DateOrder DateOrderOf(std::string_view text) {
   const std::vector<std::string_view> fields = SplitDate(text).fields;
   if (fields.size() != 3 || fields[2].size() != 4) return DateOrder::kUnknown;
   return OrderOf(fields[0], fields[1]);
+}
+
+DateStyles DateStylesOf(std::string_view text) { return StylesOf(SplitDate(text)); }
+
+ValueFormat FormatOf(std::string_view text, bool is_date, const Spelling& spelling) {
+  if (!is_date) {
+    if (!text.contains('.') && !text.contains(',')) return {};
+    const DecimalMark own = DecimalMarkOf(text);
+    const bool is_ambiguous = own == DecimalMark::kUnknown;
+    const DecimalMark mark = is_ambiguous ? spelling.decimal_mark : own;
+    return {.format = mark == DecimalMark::kComma ? "comma" : "point",
+            .is_ambiguous = is_ambiguous};
+  }
+  const DateText date = SplitDate(absl::StripAsciiWhitespace(text));
+  if (StylesOf(date) == 0 ||
+      WholeText<unsigned>(date.fields[0]) == WholeText<unsigned>(date.fields[1])) {
+    return {};
+  }
+  const DateOrder own = OrderOf(date.fields[0], date.fields[1]);
+  const bool is_ambiguous = own == DateOrder::kUnknown;
+  const DateOrder order = is_ambiguous ? spelling.date_order : own;
+  return {.format = order == DateOrder::kDayFirst ? "dmy" : "mdy", .is_ambiguous = is_ambiguous};
+}
+
+Spelling DeclaredSpelling(const pb::ColumnSchema& column) {
+  Spelling spelling{.is_assumed = true};
+  if (column.format() == "point") spelling.decimal_mark = DecimalMark::kPoint;
+  if (column.format() == "comma") spelling.decimal_mark = DecimalMark::kComma;
+  if (column.format() == "dmy") spelling.date_order = DateOrder::kDayFirst;
+  if (column.format() == "mdy") spelling.date_order = DateOrder::kMonthFirst;
+  return spelling;
 }
 
 Parsed<std::string> PlainNumber(std::string_view text, DecimalMark mark) {

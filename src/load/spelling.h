@@ -22,12 +22,23 @@ enum class DecimalMark : std::uint8_t {
   kComma,
 };
 
+// A set of the ways in which 3/5/2024, 03.05.2024 and 3/5/2024 0:00 differ. Dates that differ so
+// may come from different programs, and say nothing of each other's order.
+using DateStyles = std::uint16_t;
+inline constexpr DateStyles kPaddedDates = 1;    // 03
+inline constexpr DateStyles kUnpaddedDates = 2;  // 3
+
 struct Spelling {
   DecimalMark decimal_mark = DecimalMark::kUnknown;
   DateOrder date_order = DateOrder::kUnknown;
   // Of the longest id that is written in full, if it is known. See MayBeRounded.
   std::size_t plain_digits = std::numeric_limits<std::size_t>::max();
+  DateStyles date_styles = std::numeric_limits<DateStyles>::max();  // Those that have `date_order`.
+  bool is_assumed = false;  // Neither an option nor the column's own values have settled it.
 };
+
+// What the column's format in the schema says, which may be nothing.
+Spelling DeclaredSpelling(const pb::ColumnSchema& column);
 
 // Why a value was refused. `what` follows the value in a sentence.
 struct Problem {
@@ -38,6 +49,9 @@ struct Problem {
 inline constexpr Problem kMayBeRounded{
     .what = "may have been rounded by a spreadsheet or another program",
     .remedy = "Export the column with all its digits."};
+
+inline constexpr Problem kHasTimeOfDay{.what = "has a time of day",
+                                       .remedy = "Export only the date."};
 
 template <class T>
 using Parsed = std::expected<T, Problem>;
@@ -82,6 +96,17 @@ bool HasLeadingZero(std::string_view text);
 // What one value proves about its writer's habits, which may be nothing.
 DecimalMark DecimalMarkOf(std::string_view text);
 DateOrder DateOrderOf(std::string_view text);
+
+// None unless it is a date that begins with its day and month as numbers, in either order.
+DateStyles DateStylesOf(std::string_view text);
+
+struct ValueFormat {
+  std::string_view format;    // As in pb::ColumnSchema. Empty if the value is the same in each.
+  bool is_ambiguous = false;  // The opposite format would give another value.
+};
+
+// The format in which a date or a number is read. Requires: it can be read with `spelling`.
+ValueFormat FormatOf(std::string_view text, bool is_date, const Spelling& spelling);
 
 // The number with no grouping, no plus sign, and a point for its decimal mark.
 Parsed<std::string> PlainNumber(std::string_view text, DecimalMark mark);

@@ -2,6 +2,7 @@ import random
 import subprocess
 import tomllib
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -64,3 +65,26 @@ def test_types_hold_every_csv_value(tmp_path):
     levels = {level for chain in chains(found) for level in chain}
     assert levels >= {"fasting boolean", "badge text", "born date", "day date", "year integer"}
     assert "--date-order" in printed
+
+
+def test_ids_that_grow_with_the_facts_are_no_levels(tmp_path):
+    rows = range(20_000)
+    facts = {
+        "measurement_id": pa.array(rows, pa.int32()),
+        "visit_id": [i // 5 for i in rows],
+        "person_id": [i // 40 for i in rows],
+        "concept_id": [i % 3001 for i in rows],
+        "barcode": [f"B{i}" for i in rows],
+    }
+    pq.write_table(pa.table(facts), tmp_path / "a.parquet")
+    printed = infer(tmp_path)
+    assert tomllib.loads(printed)["measures"] == ["measurement_id bigint", "visit_id bigint"]
+    assert "In barcode, values grow" in printed
+    overruled = tomllib.loads(infer(tmp_path, "--level", "visit_id"))
+    assert overruled["measures"] == ["measurement_id bigint"]
+
+
+def test_a_list_of_codes_keeps_them_as_levels(tmp_path):
+    codes = {"concept_id": range(5000), "domain": ["drug", "device"] * 2500}
+    pq.write_table(pa.table(codes), tmp_path / "a.parquet")
+    assert tomllib.loads(infer(tmp_path))["measures"] == []

@@ -35,7 +35,7 @@ void AddReadOptions(CLI::App& app, load::ReadOptions& options) {
   AddChoice(app, "--date-order", options.spelling.date_order,
             {{"dmy", load::DateOrder::kDayFirst}, {"mdy", load::DateOrder::kMonthFirst}},
             "Whether day or month comes first, where a file doesn't show it");
-  app.add_flag("--trim", options.trim, "Drop the spaces around CSV text, which are otherwise kept");
+  app.add_flag("--trim", options.trim, "Drop the spaces around text, which are otherwise kept");
   app.add_option("--null", options.nulls, "A value that means NULL, such as NA or -999; repeatable")
       ->allow_extra_args(false);
   app.add_option(

@@ -1,11 +1,14 @@
 #include "load/commit/fingerprint.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 #include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <format>
 #include <numeric>
+#include <set>
 
 #include "base/file.h"
 #include "base/parallel.h"
@@ -107,6 +110,26 @@ bool FingerprintHas(std::string_view fingerprint, std::size_t part, std::size_t 
   return fingerprint.size() == sizeof digest + (parts * kPartBytes) &&
          fingerprint.substr(sizeof digest + ((part - 1) * kPartBytes), kPartBytes) ==
              BytesOf(digest).substr(0, kPartBytes);
+}
+
+// Batches keep the digest, so these words can never change, and a default must add none.
+std::uint32_t DigestOfOptions(const ReadOptions& options) {
+  const DecimalMark mark = options.spelling.decimal_mark;
+  const DateOrder order = options.spelling.date_order;
+  std::set<std::string> words;
+  if (!options.encoding.empty())
+    words.insert("encoding=" + absl::AsciiStrToLower(options.encoding));
+  if (options.delimiter) words.insert(std::format("delimiter={}", *options.delimiter));
+  if (mark != DecimalMark::kUnknown) words.insert(mark == DecimalMark::kComma ? "comma" : "point");
+  if (order != DateOrder::kUnknown) words.insert(order == DateOrder::kDayFirst ? "dmy" : "mdy");
+  for (const std::string& null : options.nulls) words.insert("null=" + null);
+  for (const std::string& label : options.labels) words.insert("label=" + label);
+  if (options.trim) words.insert("trim");
+  if (!options.may_have_totals) words.insert("no-totals");
+  if (options.header_line > 0) words.insert(std::format("header={}", options.header_line));
+  if (options.has_quotes) words.insert(std::format("quotes={}", *options.has_quotes));
+  if (options.has_escapes) words.insert(std::format("escapes={}", *options.has_escapes));
+  return static_cast<std::uint32_t>(Checksum(absl::StrJoin(words, std::string(1, '\0'))));
 }
 
 }  // namespace shellcube::load

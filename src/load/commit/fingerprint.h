@@ -1,4 +1,4 @@
-// Knows a batch by the bytes of its files, whatever their names and order.
+// Knows a batch by the bytes of its files, whatever their names and order, and by its options.
 #pragma once
 
 #include <filesystem>
@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "load/source.h"
 
 namespace shellcube::load {
 
@@ -48,5 +49,8 @@ Digest SumIn(std::string_view fingerprint);
 // `part` counts from 1.
 bool FingerprintHas(std::string_view fingerprint, std::size_t part, std::size_t parts,
                     Digest digest);
+
+// For a pb::Batch's read_options. The order in which they were given doesn't count.
+std::uint32_t DigestOfOptions(const ReadOptions& options);
 
 }  // namespace shellcube::load

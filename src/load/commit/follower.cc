@@ -48,6 +48,7 @@ class Follower {
     if (auto committed = SC_TRY(AwaitWriter())) return *committed;
     if (reported_change_ != writer_.change()) SC_TRY(FeedAndReport());
     pb::AwaitBatchRequest request;
+    request.set_part(part_.request.part);
     while (true) {
       const auto status = SC_TRY(Ask<pb::BatchStatus>(request, 4 * kAwaitInterval));
       if (status.has_batch()) return part_.Recognise(status.batch());

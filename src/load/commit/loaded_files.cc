@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <format>
 
 #include "cluster/snapshot.h"
@@ -93,6 +94,26 @@ Status LoadedFiles::CheckUnlisted(Digest sum) const {
   if (batch == unlisted_.end() || allow_repeats_) return {};
   return Repeated(
       std::format("these files were already loaded, as batch '{}'", batch->second->name()));
+}
+
+Status LoadedFiles::CheckPartitions(const pb::Batch& batch, const pb::SourceList& files) const {
+  absl::flat_hash_set<Digest> listed;
+  for (const pb::SourceFile& file : list_.files()) {
+    if (file.batch() == batch.number()) listed.insert(DigestIn(file));
+  }
+  const auto is_listed = [&](const pb::SourceFile& file) {
+    return listed.contains(DigestIn(file));
+  };
+  for (const pb::SourceFile& file : files.files()) {
+    if (listed.empty() || is_listed(file) || std::ranges::any_of(file.aliases(), is_listed))
+      continue;
+    return Fail(
+        code::kDuplicate,
+        std::format("batch '{}' was already loaded at epoch {}, with {} in another partition",
+                    batch.name(), batch.epoch(), file.path()),
+        std::string(kReplaceBatch));
+  }
+  return {};
 }
 
 Result<pb::Shard> LoadedFiles::Store(cluster::Files& files, std::uint64_t change) const {

@@ -11,6 +11,9 @@
 
 namespace shellcube::load {
 
+inline constexpr std::string_view kReplaceBatch =
+    "To correct it, give --batch a new name and pass the old one to --replace.";
+
 // The files of the batches that a table holds. Those of a retracted batch may be loaded again.
 class LoadedFiles {
  public:
@@ -25,6 +28,9 @@ class LoadedFiles {
   // Batches loaded by release 0.2.0 or earlier have only a fingerprint of all their files together.
   // code::kDuplicate if `sum`, of one or more files' digests, is one of those.
   [[nodiscard]] Status CheckUnlisted(Digest sum) const;
+
+  // code::kDuplicate if one of the files, whose bytes are the batch's, had other partition values.
+  [[nodiscard]] Status CheckPartitions(const pb::Batch& batch, const pb::SourceList& files) const;
 
   // Gives the table's shard of this list, with one file that replaces the last.
   Result<pb::Shard> Store(cluster::Files& files, std::uint64_t change) const;

@@ -1,20 +1,21 @@
 #include "load/commit/part.h"
 
+#include <algorithm>
 #include <format>
 #include <ranges>
 
 #include "cluster/transfer/build.h"
 #include "load/commit/stored.h"
+#include "load/partition_folders.h"
 
 namespace shellcube::load {
+namespace {
 
-Result<const Sources*> Part::Open(const pb::TableSchema& schema) {
-  if (!unread_) unread_ = SC_TRY(OpenSources(files_.paths(), request.read, &schema));
-  SC_TRY(CheckColumns(schema, *unread_));
-  sources_.Clear();
-  for (const auto& [source, bytes] : std::views::zip(*unread_, files_.digests())) {
+pb::SourceList ListOf(const Sources& sources, const HashedFiles& files) {
+  pb::SourceList list;
+  for (const auto& [source, bytes] : std::views::zip(sources, files.digests())) {
     if (source->estimated_rows == 0) continue;
-    pb::SourceFile& file = *sources_.add_files();
+    pb::SourceFile& file = *list.add_files();
     for (const std::string& partition : source->partitions) {
       const Digest digest = partition.empty() ? bytes : DigestOf(bytes.Hex() + partition);
       pb::SourceFile& named =
@@ -24,6 +25,24 @@ Result<const Sources*> Part::Open(const pb::TableSchema& schema) {
     }
     file.set_path(source->path.string());
   }
+  return list;
+}
+
+// A batch of several parts may be repeated as one.
+bool HasOptionsOf(const pb::Batch& batch, const LoadRequest& request) {
+  const std::uint32_t own = DigestOfOptions(request.read);
+  if (std::cmp_equal(batch.read_options_size(), request.parts)) {
+    return batch.read_options(static_cast<int>(request.part) - 1) == own;
+  }
+  return std::ranges::count(batch.read_options(), own) == batch.read_options_size();
+}
+
+}  // namespace
+
+Result<const Sources*> Part::Open(const pb::TableSchema& schema) {
+  if (!unread_) unread_ = SC_TRY(OpenSources(files_.paths(), request.read, &schema));
+  SC_TRY(CheckColumns(schema, *unread_));
+  sources_ = ListOf(*unread_, files_);
   return &*unread_;
 }
 
@@ -34,8 +53,9 @@ Result<LoadedFiles> Part::CheckNew(const pb::Table& locked, cluster::Files& file
   return loaded;
 }
 
-Status Part::Read(const pb::Assignment& assignment, cluster::Files& files, LabelBook& labels,
-                  const std::function<Status(fragment::Facts)>& sink) {
+Result<pb::Evidence> Part::Read(const pb::Assignment& assignment, cluster::Files& files,
+                                LabelBook& labels,
+                                const std::function<Status(fragment::Facts)>& sink) {
   const pb::TableSchema& schema = assignment.plan().schema();
   Survey survey(schema, request.read);
   ReadRules rules{.batch = assignment.batch_number(),
@@ -50,20 +70,22 @@ Status Part::Read(const pb::Assignment& assignment, cluster::Files& files, Label
   progress.stage = LoadProgress::Stage::kReading;
   SC_TRY(ReadFacts(schema, sources, rules, labels, progress, sink));
   SC_TRY(files_.CheckUnchanged());
-  return survey.Judge(progress.notes);
+  return survey.Report(progress.notes);
 }
 
 Result<pb::PartReport> Part::Feed(const pb::Assignment& assignment, cluster::Files& files,
                                   LabelBook& labels) {
   cluster::Feeder feeder(session.cluster.network(), assignment.plan());
-  SC_TRY(Read(assignment, files, labels,
-              [&](fragment::Facts facts) { return feeder.Add(std::move(facts)); }));
   pb::PartReport report;
+  *report.mutable_evidence() = SC_TRY(Read(assignment, files, labels, [&](fragment::Facts facts) {
+    return feeder.Add(std::move(facts));
+  }));
   *report.mutable_receipt() = SC_TRY(feeder.Finish());
   report.set_change(assignment.plan().change());
   report.set_part(request.part);
   report.set_digest_high(files_.digest().high);
   report.set_digest_low(files_.digest().low);
+  report.set_read_options(DigestOfOptions(request.read));
   report.set_rows(progress.rows);
   *report.mutable_files() = sources_.files();
   progress.stage = LoadProgress::Stage::kWaiting;
@@ -90,7 +112,30 @@ Result<pb::Batch> Part::Recognise(const pb::Batch& batch) const {
         std::format("batch '{}' was retracted at epoch {}", batch.name(), batch.retracted_epoch()),
         "To load its files again, give them another batch name.");
   }
+  if (!HasOptionsOf(batch, request)) {
+    return Fail(
+        code::kDuplicate,
+        std::format(
+            "batch '{}' was already loaded at epoch {}, with other options for reading its files",
+            batch.name(), batch.epoch()),
+        std::string(kReplaceBatch));
+  }
+  if (batch.read_options().empty() && DigestOfOptions(request.read) != DigestOfOptions({})) {
+    progress.notes.Add(
+        std::format("An earlier release loaded the batch, with options that may have differed. {}",
+                    kReplaceBatch));
+  }
   return batch;
+}
+
+Status Part::CheckPartitions(const pb::Batch& batch) const {
+  if (std::ranges::none_of(paths(), MayBePartitioned)) return {};
+  const cluster::SnapshotPtr latest = SC_TRY(session.cluster.Latest());
+  const pb::Table& current = *SC_TRY(TableIn(latest->state, table));
+  cluster::Files files(session.cluster.network(), latest->state.nodes());
+  const LoadedFiles loaded = SC_TRY(LoadedFiles::Fetch(files, current, request.again));
+  const Sources sources = SC_TRY(OpenSources(paths(), request.read, &current.schema()));
+  return loaded.CheckPartitions(batch, ListOf(sources, files_));
 }
 
 Result<std::optional<pb::Batch>> Part::FindCommitted() const {

@@ -35,16 +35,20 @@ class Part {
   // already. Requires: Open has succeeded, and `locked` outlives the result.
   [[nodiscard]] Result<LoadedFiles> CheckNew(const pb::Table& locked, cluster::Files& files) const;
 
-  // Reads every row into `sink`. It may be called again after a failure.
-  Status Read(const pb::Assignment& assignment, cluster::Files& files, LabelBook& labels,
-              const std::function<Status(fragment::Facts)>& sink);
+  // Reads every row into `sink`, and leaves it to the caller to judge what they show. It may be
+  // called again after a failure.
+  Result<pb::Evidence> Read(const pb::Assignment& assignment, cluster::Files& files,
+                            LabelBook& labels, const std::function<Status(fragment::Facts)>& sink);
 
   // Reads, and stages the rows on the plan's builders. The report has no `values`.
   Result<pb::PartReport> Feed(const pb::Assignment& assignment, cluster::Files& files,
                               LabelBook& labels);
 
-  // `batch`, unless it was made of other files than this part's, or has been retracted.
+  // `batch`, unless it was made of other files or options than this part's, or has been retracted.
   [[nodiscard]] Result<pb::Batch> Recognise(const pb::Batch& batch) const;
+
+  // For a repeat: code::kDuplicate if the files' folders give other values than they did.
+  [[nodiscard]] Status CheckPartitions(const pb::Batch& batch) const;
 
   // If the batch is committed, makes sure that it is published, and recognises it.
   [[nodiscard]] Result<std::optional<pb::Batch>> FindCommitted() const;

@@ -138,6 +138,7 @@ Result<pb::BatchStatus> PartServer::Report(Round& round, pb::PartReport report) 
   const std::scoped_lock lock(mutex_);
   if (round.is_complete) return round.status;
   if (report.trouble().empty()) {
+    round.refusals.erase(report.part());
     round.reports[report.part()] = std::move(report);
   } else {
     round.trouble = Fail(code::kUnavailable,
@@ -152,8 +153,10 @@ void PartServer::Await(const pb::AwaitBatchRequest& request, Call call) {
   const auto round = RoundOf(request.change());
   if (!round) return call->Fail(round.error());
   const std::scoped_lock lock(mutex_);
-  waiting_.push_back(std::move(call));
-  if (round_ != *round || round_->status.has_batch()) return AnswerWaiting();
+  waiting_.emplace_back(request.part(), std::move(call));
+  if (round_ != *round || round_->status.has_batch() || round_->refusals.contains(request.part())) {
+    return AnswerWaiting();
+  }
   if (waiting_.size() > 1) return;
   network_->After(kAwaitInterval, [this] {
     const std::scoped_lock later(mutex_);
@@ -168,7 +171,15 @@ void PartServer::AnswerWaiting() {
   if (round_ && round_->reports.size() + 1 < parts_) {
     status.set_waiting(DescribeMissing(round_->reports, parts_));
   }
-  for (const Call& call : std::exchange(waiting_, {})) call->Respond(status);
+  for (const auto& [part, call] : std::exchange(waiting_, {})) {
+    if (round_ && round_->refusals.contains(part)) {
+      call->Fail(round_->refusals.at(part));
+      round_->untold.erase(part);
+      reported_.notify_all();
+    } else {
+      call->Respond(status);
+    }
+  }
 }
 
 void PartServer::Open(pb::Assignment assignment, std::shared_ptr<LabelBook> labels) {
@@ -177,8 +188,48 @@ void PartServer::Open(pb::Assignment assignment, std::shared_ptr<LabelBook> labe
 }
 
 Result<std::vector<pb::PartReport>> PartServer::AwaitReports(
-    const std::function<Status()>& check, const std::function<bool()>& has_better_plan) {
+    pb::PartReport own, Notes& notes, const std::function<Status()>& check,
+    const std::function<bool()>& has_better_plan) {
   std::unique_lock lock(mutex_);
+  do {
+    SC_TRY(AwaitAll(lock, check, has_better_plan));
+    SC_TRY(JudgeReports(lock, own.evidence(), notes));
+  } while (!round_->refusals.empty());
+  round_->is_complete = true;
+  std::vector reports = {std::move(own)};
+  for (auto& [part, report] : round_->reports) reports.push_back(std::move(report));
+  return reports;
+}
+
+// Returns the verdict on part 1. The lock is held throughout unless that fails, so no report
+// escapes judgement.
+Status PartServer::JudgeReports(std::unique_lock<std::mutex>& lock, const pb::Evidence& own,
+                                Notes& notes) {
+  Round& round = *round_;
+  std::vector evidence = {own};
+  for (const auto& [part, report] : round.reports) evidence.push_back(report.evidence());
+  const std::vector<Status> verdicts =
+      JudgeParts(round.assignment.plan().schema(), evidence, notes);
+  round.untold.clear();
+  for (std::uint32_t part = 2; part <= parts_; ++part) {
+    if (verdicts[part - 1]) continue;
+    round.reports.erase(part);
+    round.refusals[part] = verdicts[part - 1].error();
+    round.untold.insert(part);
+  }
+  if (round.refusals.empty()) return verdicts.front();
+  const auto& [part, refusal] = *round.refusals.begin();
+  session_.tell(std::format("part {} is refused: {}", part, refusal.Text()));
+  AnswerWaiting();
+  // The last part to report hasn't yet asked, and would wait for another part 1.
+  if (!verdicts.front())
+    reported_.wait_for(lock, kAwaitInterval, [&] { return round.untold.empty(); });
+  return verdicts.front();
+}
+
+Status PartServer::AwaitAll(std::unique_lock<std::mutex>& lock,
+                            const std::function<Status()>& check,
+                            const std::function<bool()>& has_better_plan) {
   Round& round = *round_;
   auto last_report = Session::Clock::now();
   while (round.reports.size() + 1 < parts_) {
@@ -209,10 +260,7 @@ Result<std::vector<pb::PartReport>> PartServer::AwaitReports(
     SC_TRY(check());
     lock.lock();
   }
-  round.is_complete = true;
-  std::vector<pb::PartReport> reports;
-  for (auto& [part, report] : round.reports) reports.push_back(std::move(report));
-  return reports;
+  return {};
 }
 
 void PartServer::Close(const pb::Batch* batch) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,10 +29,13 @@ class PartServer {
 
   void Open(pb::Assignment assignment, std::shared_ptr<LabelBook> labels);
 
-  // The reports of parts 2 to N, in order, whose values are then in the label book. Fails if none
-  // reports for the session's timeout, or if `check` does, which is called now and then. A part
-  // that can't feed makes it fail only if `has_better_plan`, since all the parts then feed again.
-  Result<std::vector<pb::PartReport>> AwaitReports(const std::function<Status()>& check,
+  // `own` and the reports of parts 2 to N, in order, whose values are then in the label book. A
+  // part that the evidence of them all speaks against is refused, and awaited again. Fails if that
+  // is part 1, if none reports for the session's timeout, or if `check` does, which is called now
+  // and then. A part that can't feed makes it fail only if `has_better_plan`, since all then feed
+  // again.
+  Result<std::vector<pb::PartReport>> AwaitReports(pb::PartReport own, Notes& notes,
+                                                   const std::function<Status()>& check,
                                                    const std::function<bool()>& has_better_plan);
 
   // Tells the parts that `batch` is acknowledged or, if it is null, that the change is given up.
@@ -44,6 +48,8 @@ class PartServer {
     pb::Assignment assignment;
     std::shared_ptr<LabelBook> labels;
     std::map<std::uint32_t, pb::PartReport> reports;
+    std::map<std::uint32_t, Error> refusals;  // Of parts that haven't reported since.
+    std::set<std::uint32_t> untold;           // Those of them that haven't heard.
     std::optional<Error> trouble;
     bool is_complete = false;  // The reports can no longer change.
     pb::BatchStatus status;
@@ -60,6 +66,9 @@ class PartServer {
   Result<pb::LabelNumbers> NumberLabels(Round& round, pb::NumberColumnsRequest request);
   Result<pb::BatchStatus> Report(Round& round, pb::PartReport report);
   void Await(const pb::AwaitBatchRequest& request, Call call);
+  Status AwaitAll(std::unique_lock<std::mutex>& lock, const std::function<Status()>& check,
+                  const std::function<bool()>& has_better_plan);
+  Status JudgeReports(std::unique_lock<std::mutex>& lock, const pb::Evidence& own, Notes& notes);
   void AnswerWaiting();
 
   const Session& session_;
@@ -70,7 +79,7 @@ class PartServer {
   std::mutex mutex_;  // Guards these, and all of a Round but its assignment and labels.
   std::condition_variable reported_;
   std::shared_ptr<Round> round_;
-  std::vector<Call> waiting_;
+  std::vector<std::pair<std::uint32_t, Call>> waiting_;  // Each with its part.
 };
 
 }  // namespace shellcube::load

@@ -27,9 +27,7 @@ constexpr std::uint32_t kLeastPartsToPrime = 32;
 constexpr std::uint64_t kPrimingRows = 4'000'000;
 
 std::uint64_t EstimatedRows(const Part& part, const Sources& sources) {
-  std::uint64_t rows = 0;
-  for (const auto& source : sources) rows += source->estimated_rows;
-  return rows * part.request.parts;
+  return load::EstimatedRows(sources) * part.request.parts;
 }
 
 // It opens the files for itself, so it can run while they are being fed.
@@ -112,7 +110,7 @@ class Attempt {
       return dictionary;
     }
     std::atomic<std::uint64_t> rows = 0;
-    const Status read = part_.Read(assignment_, files_, *labels_, [&](const fragment::Facts& some) {
+    const auto read = part_.Read(assignment_, files_, *labels_, [&](const fragment::Facts& some) {
       return (rows += some.rows) < kPrimingRows ? Status() : Fail(code::kCancelled, "enough rows");
     });
     if (rows < kPrimingRows) SC_TRY(read);
@@ -153,16 +151,22 @@ class Attempt {
     });
   }
 
+  // Of every part, once the evidence of them all has been judged.
+  Result<std::vector<pb::PartReport>> FeedAndJudge() {
+    pb::PartReport own = SC_TRY(part_.Feed(assignment_, files_, *labels_));
+    if (server_ != nullptr) {
+      return server_->AwaitReports(
+          std::move(own), part_.progress.notes, [&] { return CheckInvitation(); },
+          [&] { return HasBetterPlan(); });
+    }
+    SC_TRY(Judge(table_.schema(), own.evidence(), part_.progress.notes));
+    return std::vector{std::move(own)};
+  }
+
   Result<pb::Batch> FeedAndCommit(LoadedFiles& loaded) {
     if (server_ != nullptr) SC_TRY(InviteParts());
     spdlog::info("planned after {:.2f} s", stopwatch_);
-    std::vector<pb::PartReport> reports;
-    reports.push_back(SC_TRY(part_.Feed(assignment_, files_, *labels_)));
-    if (server_ != nullptr) {
-      std::ranges::move(SC_TRY(server_->AwaitReports([&] { return CheckInvitation(); },
-                                                     [&] { return HasBetterPlan(); })),
-                        std::back_inserter(reports));
-    }
+    std::vector<pb::PartReport> reports = SC_TRY(FeedAndJudge());
 
     pb::Batch batch;
     std::vector<pb::FeedReceipt> receipts;
@@ -170,8 +174,12 @@ class Attempt {
     for (pb::PartReport& report : reports) {
       if (report.part() > 1) SC_TRY(loaded.Add(report.files()));
       batch.set_rows(batch.rows() + report.rows());
+      batch.add_read_options(report.read_options());
       receipts.push_back(std::move(*report.mutable_receipt()));
       digests.push_back({.high = report.digest_high(), .low = report.digest_low()});
+    }
+    if (std::ranges::count(batch.read_options(), batch.read_options(0)) == std::ssize(reports)) {
+      batch.mutable_read_options()->Truncate(1);
     }
     batch.set_name(part_.request.batch);
     batch.set_replaces(part_.request.replace);

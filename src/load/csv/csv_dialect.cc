@@ -1,6 +1,5 @@
 #include "load/csv/csv_dialect.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
@@ -8,70 +7,13 @@
 
 #include <algorithm>
 #include <format>
-#include <set>
 
 #include "load/csv/csv_header.h"
-#include "load/missing.h"
+#include "load/csv/csv_spellings.h"
 #include "load/name_hints.h"
-#include "schema/schema.h"
 
 namespace shellcube::load {
 namespace {
-
-using Types = absl::flat_hash_map<std::string, pb::Type>;
-
-// Collects what values prove about one habit. Values that disagree prove nothing.
-template <class Habit>
-class Evidence {
- public:
-  void Add(Habit habit) {
-    if (habit != Habit::kUnknown) seen_.insert(habit);
-  }
-  void Add(const Evidence& other) { seen_.insert(other.seen_.begin(), other.seen_.end()); }
-  [[nodiscard]] Habit Or(Habit otherwise) const {
-    if (seen_.empty()) return otherwise;
-    return seen_.size() == 1 ? *seen_.begin() : Habit::kUnknown;
-  }
-
- private:
-  std::set<Habit> seen_;
-};
-
-bool Spells(pb::Type type, std::string_view field, Spelling spelling) {
-  pb::ColumnSchema column;
-  column.set_type(type);
-  return ParseValue(field, column, spelling).has_value();
-}
-
-// Of one column.
-struct Habits {
-  Evidence<DecimalMark> mark;
-  Evidence<DateOrder> order;
-  std::size_t plain_digits = 0;
-  // A column with no declared type speaks for the others only if it has nothing else.
-  bool has_only_numbers = true;
-  bool has_only_dates = true;
-
-  void Add(std::string_view field, pb::Type type) {
-    if (type == pb::TYPE_DATE || type == pb::TYPE_UNSPECIFIED) order.Add(DateOrderOf(field));
-    if (type == pb::TYPE_DATE) return;
-    const DecimalMark own = DecimalMarkOf(field);
-    if (own != DecimalMark::kUnknown && Spells(pb::TYPE_DOUBLE, field, {.decimal_mark = own})) {
-      mark.Add(own);
-    }
-    if (!field.contains('e')) {
-      plain_digits =
-          std::max<std::size_t>(plain_digits, std::ranges::count_if(field, absl::ascii_isdigit));
-    }
-    if (type != pb::TYPE_UNSPECIFIED || MissingMarkOf(field) != MissingMark::kNone) return;
-    has_only_numbers =
-        has_only_numbers &&
-        Spells(pb::TYPE_DOUBLE, field, {.decimal_mark = std::max(own, DecimalMark::kPoint)});
-    has_only_dates = has_only_dates &&
-                     Spells(pb::TYPE_DATE, field,
-                            {.date_order = std::max(DateOrderOf(field), DateOrder::kDayFirst)});
-  }
-};
 
 // The whole rows of `body` that have as many fields as the header.
 std::unique_ptr<arrow::csv::BlockParser> ParseBody(std::string_view body,
@@ -136,45 +78,6 @@ bool IsWord(std::string_view field) {
          !std::ranges::contains(kValues, absl::AsciiStrToLower(field));
 }
 
-// The user's word comes first, then the column's own values, then those of the other columns.
-void FindSpellings(const arrow::csv::BlockParser& parser, const ReadOptions& options,
-                   const pb::TableSchema* schema, CsvDialect& dialect) {
-  Types types;
-  if (schema != nullptr) {
-    for (const auto& column : schema::Columns(*schema)) types[column.name()] = column.type();
-  }
-  const int width = static_cast<int>(dialect.columns.size());
-  Habits file;
-  std::vector<Habits> columns(width);
-  for (int i = 0; i < width; ++i) {
-    const auto known = types.find(dialect.columns[i].name);
-    const pb::Type type = known == types.end() ? pb::TYPE_UNSPECIFIED : known->second;
-    if (type == pb::TYPE_TEXT || type == pb::TYPE_BOOLEAN) continue;
-    std::ignore = parser.VisitColumn(i, [&](const std::uint8_t* data, std::uint32_t size, bool) {
-      const std::string_view field(reinterpret_cast<const char*>(data), size);
-      if (!std::ranges::contains(options.nulls, field)) columns[i].Add(field, type);
-      return arrow::Status::OK();
-    });
-    if (columns[i].has_only_numbers) file.mark.Add(columns[i].mark);
-    if (columns[i].has_only_dates) file.order.Add(columns[i].order);
-  }
-  const DecimalMark usual =
-      dialect.syntax.delimiter == ';' ? DecimalMark::kUnknown : DecimalMark::kLikelyPoint;
-  for (int i = 0; i < width; ++i) {
-    Spelling& spelling = dialect.columns[i].type.spelling = options.spelling;
-    if (spelling.decimal_mark == DecimalMark::kUnknown) {
-      spelling.decimal_mark = columns[i].mark.Or(file.mark.Or(usual));
-    }
-    if (spelling.date_order == DateOrder::kUnknown) {
-      spelling.date_order = columns[i].order.Or(file.order.Or(DateOrder::kUnknown));
-    }
-    const std::string& name = dialect.columns[i].name;
-    if (schema != nullptr ? name == schema->entity().name() : NamesAPerson(name)) {
-      spelling.plain_digits = columns[i].plain_digits;
-    }
-  }
-}
-
 }  // namespace
 
 arrow::csv::ParseOptions CsvDialect::ParseOptions() const {
@@ -212,6 +115,10 @@ Result<CsvDialect> FindDialect(std::string_view head, const ReadOptions& options
     }
     dialect.columns.push_back(
         {.name = dialect.names.Resolve(name), .header = name, .is_spelled = true});
+    const std::string& own = dialect.columns.back().name;
+    if (!own.empty() && (schema != nullptr ? own == schema->entity().name() : NamesAPerson(own))) {
+      dialect.id_columns.push_back(dialect.columns.size() - 1);
+    }
   }
   dialect.is_padded = header.fields.size() > 1 &&
                       std::all_of(header.fields.begin() + 1, header.fields.end(),
@@ -224,7 +131,7 @@ Result<CsvDialect> FindDialect(std::string_view head, const ReadOptions& options
       !dialect.IsSurelyCsv() || CouldBeEscaped(head.substr(header.end), header.delimiter));
   const auto body = ParseBody(head.substr(header.end), dialect);
   dialect.quotes_all_text = header.is_all_quoted && !HasBareField(*body, IsWord);
-  FindSpellings(*body, options, schema, dialect);
+  FindSpellings(*body, options, dialect);
   return dialect;
 }
 

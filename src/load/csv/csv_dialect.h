@@ -35,6 +35,7 @@ struct CsvDialect {
   bool has_titles = false;
   bool may_have_escapes = true;  // Nothing shows that its backslashes are plain characters.
   std::vector<SourceColumn> columns;
+  std::vector<std::size_t> id_columns;  // The entity or, with no schema, any that may be it.
   ColumnNames names{nullptr};
 
   // Databases write tabs and bars by rules of their own, but commas and semicolons by CSV's.

@@ -52,7 +52,8 @@ class CsvPiece : public Piece {
     const Status parsed = rest.and_then([&](const auto&) { return Parse(); });
     extent_.set_value({.rows = columns_.rows(), .lines = lines_});
     SC_TRY(parsed);
-    if (const auto stray = FindStrayRow(columns_, dialect_, options_, block_.is_last)) {
+    if (const auto stray =
+            FindStrayRow(columns_, dialect_, options_, block_.is_first, block_.is_last)) {
       return Fail(code::kBadData, std::format("{}: {}", Locate(stray->row), stray->what),
                   stray->remedy);
     }

@@ -29,6 +29,7 @@ struct EarlierPieces {
 struct CsvBlock {
   TextStream::Pending text;
   std::uint64_t file_bytes = 0;
+  bool is_first = false;
   bool is_last = false;
 };
 

@@ -105,6 +105,7 @@ class CsvSource : public Source {
     CsvBlock block{.text = SC_TRY(cursor.stream->Take(PieceBytes(rows)))};
     const std::uint64_t start = std::exchange(cursor.file_position, cursor.stream->file_position());
     block.file_bytes = cursor.file_position - start;
+    block.is_first = cursor.earlier.extents.size() == 1;
     block.is_last = cursor.stream->has_ended();
     return MakeCsvPiece(*this, dialect_, options_, std::move(block), cursor.earlier);
   }

@@ -6,13 +6,14 @@
 
 #include <algorithm>
 #include <format>
+#include <functional>
 #include <ranges>
 
 #include "load/csv/text_stream.h"
 #include "load/initials.h"
 #include "load/missing.h"
 #include "load/name_hints.h"
-#include "load/totals.h"
+#include "load/survey/totals.h"
 
 namespace shellcube::load {
 namespace {
@@ -22,6 +23,20 @@ constexpr std::string_view kSummaries[] = {"total", "totals",  "all", "overall",
                                            "mean",  "average", "avg", "median",  "count"};
 // A subtotal's word stands under one of the levels that the rows are sorted by, which come first.
 constexpr std::size_t kLeadingColumns = 4;
+
+// Surveys put up to this many rows of questions, units or types under the names.
+constexpr std::size_t kMostHeaderRows = 3;
+constexpr std::string_view kTypeNames[] = {
+    "text",   "string",   "str",     "char",    "character", "varchar", "int",    "integer",
+    "bigint", "int64",    "float",   "float64", "double",    "numeric", "number", "num",
+    "date",   "datetime", "boolean", "bool",    "object",    "factor"};
+
+bool HasOnlyRuling(std::string_view value) {
+  return value.find_first_not_of("-=_+: ") == std::string_view::npos &&
+         value.find_first_of("-=_") != std::string_view::npos;
+}
+
+bool IsNumbered(std::string_view value) { return std::ranges::any_of(value, absl::ascii_isdigit); }
 
 class Search {
  public:
@@ -36,10 +51,10 @@ class Search {
   [[nodiscard]] std::optional<StrayRow> Header() const {
     if (named_.empty()) return std::nullopt;
     absl::flat_hash_set<std::string> names;
-    for (const std::size_t i : named_) names.insert(dialect_.columns[i].name);
+    for (const std::size_t i : named_) names.insert(LooseName(dialect_.columns[i].name));
     const auto is_name = [&](std::string_view value) {
       return names.contains(
-          dialect_.names.Resolve(Unpadded(absl::StripPrefix(value, kByteOrderMark))));
+          LooseName(FoldName(Unpadded(absl::StripPrefix(value, kByteOrderMark)))));
     };
     const Initials initials(names);
     const auto may_be_name = [&](std::string_view value) {
@@ -54,6 +69,45 @@ class Search {
       }
     }
     return std::nullopt;
+  }
+
+  // A short one could be missing values, unless it is right under the header.
+  [[nodiscard]] std::optional<StrayRow> RuledLine(bool begins_file) const {
+    for (const std::size_t column : named_ | std::views::take(kLeadingColumns)) {
+      for (const std::size_t row : RowsWith(column, HasOnlyRuling)) {
+        const auto is_ruled = [&](std::size_t i) {
+          return rows_.At(row, i).empty() || HasOnlyRuling(rows_.At(row, i));
+        };
+        const auto is_long = [&](std::size_t i) { return IsRuledLine(rows_.At(row, i)); };
+        if (std::ranges::all_of(named_, is_ruled) && !HasLabel(row) &&
+            ((begins_file && row == 0) || std::ranges::any_of(named_, is_long))) {
+          return Summary(row, column, "a ruled line");
+        }
+      }
+    }
+    return std::nullopt;
+  }
+
+  // It describes the columns, so no value of it recurs. Requires: the rows begin the file.
+  [[nodiscard]] std::optional<StrayRow> SecondHeader() const {
+    if (rows_.rows() < 2 || named_.size() < 2 || HasLabel(0)) return std::nullopt;
+    const std::vector<std::size_t> filled = FilledIn(0);
+    const auto is_heading = [&](std::size_t column) {
+      const std::string word = LooseName(FoldName(rows_.At(0, column)));
+      return word == LooseName(dialect_.columns[column].name) ||
+             std::ranges::contains(kTypeNames, word.substr(0, word.find('(')));
+    };
+    const auto recurs = [&](std::size_t column) {
+      return RowsWith(column, [&](std::string_view value) {
+               return value == rows_.At(0, column);
+             }).size() > 1;
+    };
+    const std::size_t headings = std::ranges::count_if(filled, is_heading);
+    const bool is_odd =
+        (headings >= 2 && 2 * headings >= filled.size()) ||
+        std::ranges::any_of(dialect_.id_columns, [&](std::size_t i) { return BeginsWithWords(i); });
+    if (!is_odd || filled.empty() || std::ranges::any_of(filled, recurs)) return std::nullopt;
+    return Summary(0, filled.front(), "a second header");
   }
 
   [[nodiscard]] std::optional<StrayRow> Total() const {
@@ -91,6 +145,20 @@ class Search {
   }
 
  private:
+  [[nodiscard]] bool HasLabel(std::size_t row) const {
+    return std::ranges::any_of(named_, [&](std::size_t column) {
+      return std::ranges::contains(options_.labels, rows_.At(row, column));
+    });
+  }
+
+  // Whether only the first few ids have no digit.
+  [[nodiscard]] bool BeginsWithWords(std::size_t column) const {
+    if (IsNumbered(rows_.At(0, column))) return false;
+    const std::vector<std::size_t> words = RowsWith(column, std::not_fn(IsNumbered));
+    return !words.empty() && words.size() <= kMostHeaderRows && words.back() + 1 == words.size() &&
+           words.size() < rows_.rows() && IsNumbered(rows_.At(words.size(), column));
+  }
+
   // Each distinct value is tested once. Those that the user has called labels never pass.
   [[nodiscard]] std::vector<std::size_t> RowsWith(std::size_t column, const auto& test) const {
     const std::span<const std::string_view> entries = rows_.EntriesOf(column);
@@ -132,11 +200,18 @@ class Search {
 }  // namespace
 
 std::optional<StrayRow> FindStrayRow(const CsvColumns& rows, const CsvDialect& dialect,
-                                     const ReadOptions& options, bool ends_file) {
+                                     const ReadOptions& options, bool begins_file, bool ends_file) {
   const Search search(rows, dialect, options);
-  return search.Header().or_else([&] { return search.Total(); }).or_else([&] {
-    return ends_file ? search.Footer() : std::nullopt;
-  });
+  std::optional<StrayRow> stray = search.Header();
+  if (!stray) stray = search.RuledLine(begins_file);
+  if (!stray) stray = search.Total();
+  if (!stray && begins_file) stray = search.SecondHeader();
+  if (!stray && ends_file) stray = search.Footer();
+  return stray;
+}
+
+bool IsRuledLine(std::string_view value) {
+  return HasOnlyRuling(value) && absl::StripAsciiWhitespace(value).size() > 3;
 }
 
 }  // namespace shellcube::load

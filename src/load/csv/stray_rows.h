@@ -1,4 +1,4 @@
-// Finds rows of a CSV file that are no facts: totals, footnotes and repeats of the header.
+// Finds rows of a CSV file that are no facts: totals, footnotes, ruled lines and further headers.
 #pragma once
 
 #include <cstddef>
@@ -15,8 +15,12 @@ struct StrayRow {
   std::string remedy;
 };
 
-// `ends_file` says that the last of `rows` is the file's. Requires: no column has been taken.
+// The flags say whether the first and the last of `rows` are the file's.
+// Requires: no column has been taken.
 std::optional<StrayRow> FindStrayRow(const CsvColumns& rows, const CsvDialect& dialect,
-                                     const ReadOptions& options, bool ends_file);
+                                     const ReadOptions& options, bool begins_file, bool ends_file);
+
+// Dashes or the like, and more of them than stand for a missing value.
+bool IsRuledLine(std::string_view value);
 
 }  // namespace shellcube::load

@@ -66,6 +66,11 @@ bool SpellsADate(double whole) {
       .ok();
 }
 
+bool IsLivingDay(std::int64_t day) {
+  const std::chrono::year_month_day date{std::chrono::sys_days(std::chrono::days(day))};
+  return SpellsADate((static_cast<int>(date.year()) * 10'000.0) + 12'31);
+}
+
 }  // namespace
 
 void ColumnProfile::Observe(const Cells& cells, const SourceColumn& column) {
@@ -102,17 +107,36 @@ void ColumnProfile::ObserveText(std::string_view text, Spelling spelling) {
   if (text.size() > 1 && ParseValue(text, kAsBoolean, spelling)) {
     seen_ |= kBoolean;
     if (text != "NO" && text != "ON") traits_ |= kSurelyBoolean;
-  } else if (const auto date = ParseValue(text, kAsDate, spelling);
-             text.size() >= 8 && !std::ranges::all_of(text, absl::ascii_isdigit) &&
-             (date || ParseValue(text, kAsDate, {.date_order = DateOrder::kDayFirst}) ||
-              ParseValue(text, kAsDate, {.date_order = DateOrder::kMonthFirst}))) {
-    seen_ |= kDate;
-    if (!date) KeepFirst(doubt_, text, date.error());
-  } else {
+  } else if (!ObserveDate(text, spelling)) {
     seen_ |= kText;
     words_.emplace(text);
     if (signed_.empty() && IsNumberWithSign(text)) signed_ = text;
   }
+}
+
+bool ColumnProfile::ObserveDate(std::string_view text, Spelling spelling) {
+  if (text.size() < 8 || std::ranges::all_of(text, absl::ascii_isdigit)) return false;
+  const Parsed<Value> date = ParseValue(text, kAsDate, spelling);
+  Parsed<Value> any = date;
+  for (const DateOrder order : {DateOrder::kDayFirst, DateOrder::kMonthFirst}) {
+    if (!any) any = ParseValue(text, kAsDate, {.date_order = order});
+    if (!any && time_.empty() && any.error().what == kHasTimeOfDay.what) time_ = text;
+  }
+  if (!any) return false;
+  seen_ |= kDate;
+  const bool is_living = IsLivingDay(any->value_or(0));
+  traits_ |= is_living ? kWrittenDate | kLivingDate : kWrittenDate;
+  // Such as the version 2020.1.5.
+  if (odd_date_.empty() && (!is_living || (text.find('.') == 4 && text.size() < 10)))
+    odd_date_ = text;
+  if (!date) {
+    KeepFirst(doubt_, text, date.error());
+  } else if (const std::string_view format = FormatOf(text, true, spelling).format;
+             !format.empty()) {
+    formats_.insert(format);
+    traits_ |= kNeedsFormat;
+  }
+  return true;
 }
 
 bool ColumnProfile::ObserveNumber(std::string_view text, Spelling spelling) {
@@ -125,7 +149,14 @@ bool ColumnProfile::ObserveNumber(std::string_view text, Spelling spelling) {
   const Spelling point{.decimal_mark = DecimalMark::kPoint, .plain_digits = spelling.plain_digits};
   const Parsed<Value> real = ParseValue(number, kAsDouble, point);
   if (number.empty() || !real) return false;
-  if (!plain) KeepFirst(doubt_, text, plain.error());
+  if (!plain) {
+    KeepFirst(doubt_, text, plain.error());
+  } else if (const std::string_view format = FormatOf(text, false, spelling).format;
+             !format.empty()) {
+    formats_.insert(format);
+    if (number != text) traits_ |= kNeedsFormat;
+  }
+  if (number != text) traits_ |= kRespelled;
 
   const double value = DecodeDouble(real->value_or(0));
   const Parsed<Value> integer = ParseValue(number, kAsBigint, point);
@@ -203,9 +234,12 @@ void ColumnProfile::ObserveTyped(std::string_view cell, const SourceColumn& colu
       break;
     }
     case CellType::kDate:
-    case CellType::kTimestamp:
-      seen_ |= Convert(cell, type, kAsDate) ? kDate : kText;
+    case CellType::kTimestamp: {
+      const Parsed<Value> date = Convert(cell, type, kAsDate);
+      seen_ |= date ? kDate : kText;
+      if (!date && date.error().what == kHasTimeOfDay.what) time_ = Render(cell, type);
       break;
+    }
     case CellType::kSigned:
     case CellType::kUnsigned:
     case CellType::kBigEndianDecimal:
@@ -252,17 +286,30 @@ void ColumnProfile::Merge(const ColumnProfile& other) {
       ObservePlaces(value, places);
     }
   }
+  formats_.insert(other.formats_.begin(), other.formats_.end());
   if (words_.size() <= kMostStrayWords) words_.insert(other.words_.begin(), other.words_.end());
   for (const auto remark :
        {&ColumnProfile::doubt_, &ColumnProfile::text_doubt_, &ColumnProfile::integer_doubt_,
-        &ColumnProfile::mark_, &ColumnProfile::signed_, &ColumnProfile::twins_}) {
+        &ColumnProfile::mark_, &ColumnProfile::signed_, &ColumnProfile::twins_,
+        &ColumnProfile::time_, &ColumnProfile::odd_date_}) {
     if ((this->*remark).empty()) this->*remark = other.*remark;
   }
 }
 
 pb::ColumnSchema ColumnProfile::Type(Hint hint) const {
+  pb::ColumnSchema column = BareType(hint);
+  if (formats_.size() != 1 || (traits_ & kNeedsFormat) == 0 || !doubt_.empty()) return column;
+  if (IsNumber(column) || (column.type() == pb::TYPE_DATE && seen_ == kDate))
+    column.set_format(*formats_.begin());
+  return column;
+}
+
+pb::ColumnSchema ColumnProfile::BareType(Hint hint) const {
   if (seen_ == kBoolean && (traits_ & kSurelyBoolean) != 0) return kAsBoolean;
   if (seen_ == 0 || (seen_ & (kText | kBoolean)) != 0) return Typed(pb::TYPE_TEXT);
+  const bool are_codes = hint == Hint::kKey || hint == Hint::kCode ||
+                         (hint != Hint::kDate && (traits_ & kLivingDate) == 0);
+  if ((traits_ & kWrittenDate) != 0 && are_codes) return Typed(pb::TYPE_TEXT);
   const bool may_be_dates =
       (seen_ & kDate) != 0 || hint == Hint::kNone || hint == Hint::kDate || hint == Hint::kCategory;
   if (may_be_dates && (traits_ & (kNoDate | kFraction)) == 0) return kAsDate;
@@ -306,7 +353,15 @@ std::vector<std::string> ColumnProfile::Remarks(Hint hint) const {
   std::vector<std::string> remarks;
   if (type == pb::TYPE_TEXT) {
     remarks.push_back(text_doubt_);
-    if (const std::set<std::string> words = StrayWords(); !words.empty()) {
+    if (!time_.empty()) {
+      remarks.push_back(
+          std::format("times such as {} are kept as text, and compare as text. For a date, export "
+                      "only the date.",
+                      Excerpt(time_)));
+    } else if (seen_ == kDate) {
+      remarks.emplace_back(
+          "the values are taken for codes, and kept as text. If they are dates, change the type.");
+    } else if (const std::set<std::string> words = StrayWords(); !words.empty()) {
       const auto quote = [](std::string* out, const auto& word) { *out += Excerpt(word); };
       remarks.push_back(std::format("only {} makes the type text. Pass to --null what means NULL.",
                                     absl::StrJoin(words, " or ", quote)));
@@ -320,6 +375,10 @@ std::vector<std::string> ColumnProfile::Remarks(Hint hint) const {
     }
   } else {
     remarks.push_back(doubt_);
+    if (!odd_date_.empty()) {
+      remarks.push_back(std::format("{} is taken for a date. If it is a code, make the type text.",
+                                    Excerpt(odd_date_)));
+    }
     if (!mark_.empty()) remarks.push_back(MarkRemark(mark_, type));
     if (type == pb::TYPE_DOUBLE && (traits_ & kDeclaredScale) != 0) {
       remarks.emplace_back(

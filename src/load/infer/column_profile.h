@@ -18,7 +18,7 @@ class ColumnProfile {
   void Observe(const Cells& cells, const SourceColumn& column);
   void Merge(const ColumnProfile& other);
 
-  // With no name or id.
+  // With no name or id. It has a format if the values agree on one that matters.
   [[nodiscard]] pb::ColumnSchema Type(Hint hint) const;
 
   // What the user should know of that type. Each follows "In COLUMN, ".
@@ -29,6 +29,7 @@ class ColumnProfile {
 
   // Two spellings of one number, such as "'250.1' and '250.10'", if there are any.
   [[nodiscard]] const std::string& twins() const { return twins_; }
+  [[nodiscard]] bool has_only_dates() const { return seen_ == kDate; }
   [[nodiscard]] bool has_nulls() const { return has_nulls_; }
   [[nodiscard]] bool has_values() const { return seen_ != 0; }
 
@@ -42,7 +43,7 @@ class ColumnProfile {
     kDouble = 1 << 5,
   };
   // What some of the values are like.
-  enum Trait : std::uint8_t {
+  enum Trait : std::uint16_t {
     kWide = 1 << 0,       // Past 32 bits.
     kFraction = 1 << 1,   // Or anything else that a bigint can't hold.
     kRespelled = 1 << 2,  // Not bare digits: 2001.0, 1e+05.
@@ -50,14 +51,19 @@ class ColumnProfile {
     kNoDate = 1 << 4,     // Unlike 19700101.
     kDeclaredScale = 1 << 5,
     kSurelyBoolean = 1 << 6,  // Unlike NO and ON, which are also Norway and Ontario.
+    kWrittenDate = 1 << 7,    // Text such as 2001-01-01, which may also be a code.
+    kLivingDate = 1 << 8,     // One of those, of the years in which people live.
+    kNeedsFormat = 1 << 9,    // 31/01/2026, 1,5 or 1,234.5: the next such value may be ambiguous.
   };
 
   void ObserveText(std::string_view text, Spelling spelling);
   void ObserveTyped(std::string_view cell, const SourceColumn& column);
   bool ObserveNumber(std::string_view text, Spelling spelling);
+  bool ObserveDate(std::string_view text, Spelling spelling);
   void ObserveValue(double value, Kind kind);
   void ObservePlaces(double value, int places);
   void ObserveDigits(std::string_view plain);
+  [[nodiscard]] pb::ColumnSchema BareType(Hint hint) const;
   [[nodiscard]] pb::ColumnSchema NumberType(Hint hint) const;
   [[nodiscard]] bool IsPlainlyText() const;
 
@@ -71,12 +77,15 @@ class ColumnProfile {
   int needed_whole_digits_ = 0;
   absl::flat_hash_map<double, int> places_;  // How many decimals each number is written with.
   std::set<std::string> words_;              // The first few that are of no other type.
+  std::set<std::string_view> formats_;       // In which values were read.
   // An example of each.
   std::string doubt_;          // Why loading will need an option, as a number or a date,
   std::string text_doubt_;     // as text,
   std::string integer_doubt_;  // and as an integer.
   std::string mark_;           // A missing value.
   std::string signed_;         // A number with a sign such as $ or %.
+  std::string time_;           // A date with a time of day.
+  std::string odd_date_;       // One that could well be a code.
   std::string twins_;
 };
 

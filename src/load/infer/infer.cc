@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <format>
 #include <mutex>
+#include <ranges>
 #include <set>
 
 #include "load/facts_reader.h"
@@ -16,6 +17,7 @@
 #include "load/infer/hierarchies.h"
 #include "load/piece_converter.h"
 #include "load/piece_pool.h"
+#include "schema/dictionary.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -30,6 +32,13 @@ constexpr std::size_t kMostBands = 100;
 
 // In a file of only numbers, integers with no more values than this are taken for coded answers.
 constexpr std::size_t kMostAnswers = 20;
+
+// With fewer values in the sample, a column may be distinct by chance. From the second figure, one
+// that is numbered like the rows is too dear as a level. A table with no entity may be a list of
+// codes, which are its levels, until it has as many rows as the third.
+constexpr std::size_t kLeastNotedIds = 100;
+constexpr std::size_t kLeastRowIds = 1000;
+constexpr std::uint64_t kMostListedCodes = schema::kMaxLevelValues / 16;
 
 bool IsInteger(const pb::ColumnSchema& column) {
   return column.type() == pb::TYPE_INTEGER || column.type() == pb::TYPE_BIGINT;
@@ -75,9 +84,17 @@ class Inference {
       measures_.insert(i);
       hints_[i] = Hint::kAmount;
     }
-    for (const std::string& name : options_.levels) hints_[SC_TRY(Find(name))] = Hint::kCode;
+    for (std::size_t i = 0; i < names_.size(); ++i) {
+      if (profiles_[i].has_only_dates() && NamesADate(names_[i])) hints_[i] = Hint::kDate;
+    }
+    for (const std::string& name : options_.levels) {
+      const std::size_t i = SC_TRY(Find(name));
+      levels_.insert(i);
+      if (!profiles_[i].has_only_dates()) hints_[i] = Hint::kCode;
+    }
     SC_TRY(ChooseEntity());
     SC_TRY(CheckTwins());
+    SetRowIdsAside();
     Arrange();
     if (result_.schema.dimensions().empty()) SC_TRY(MakeLevelsOfNumbers());
     for (const std::size_t i : measures_) *result_.schema.add_measures() = Column(i);
@@ -131,6 +148,7 @@ class Inference {
 
   [[nodiscard]] pb::ColumnSchema Column(std::size_t i) const {
     pb::ColumnSchema column = profiles_[i].Type(hints_[i]);
+    if (row_ids_.contains(i)) column.set_type(pb::TYPE_BIGINT);
     column.set_name(names_[i]);
     return column;
   }
@@ -188,6 +206,44 @@ class Inference {
         code::kBadData,
         std::format("{}, which could be two codes or one number", absl::StrJoin(doubtful, "; ")),
         "Name each such column with --level if it has codes, or else with --measure.");
+  }
+
+  // Whether new facts keep bringing new values, as with the id of a row or of a visit: hardly any
+  // recurs, or each belongs to one entity and entities have several.
+  [[nodiscard]] bool GrowsWithFacts(const SampledColumn& column) const {
+    const std::size_t filled = column.codes.size() - std::ranges::count(column.codes, 0U);
+    if (100 * column.distinct >= 99 * filled) return true;
+    if (!entity_ || column.distinct < 2 * sample_[*entity_].distinct) return false;
+    std::vector<std::uint32_t> owners(column.distinct + 1);
+    for (const auto [code, entity] : std::views::zip(column.codes, sample_[*entity_].codes)) {
+      const std::uint32_t owner = std::exchange(owners[code], entity);
+      if (code != 0 && owner != 0 && owner != entity) return false;
+    }
+    return true;
+  }
+
+  // As a level, such a column would stop the table's loads once it reached the limit of values.
+  void SetRowIdsAside() {
+    for (std::size_t i = 0; i < names_.size(); ++i) {
+      const bool is_integer = IsInteger(Column(i));
+      const bool is_level = is_integer ? !SaysNoRole(hints_[i]) && hints_[i] != Hint::kAmount
+                                       : Column(i).type() == pb::TYPE_TEXT;
+      if (!is_level || i == entity_ || sample_[i].distinct < kLeastNotedIds ||
+          !GrowsWithFacts(sample_[i])) {
+        continue;
+      }
+      std::string_view advice = is_integer ? "If it may pass that, pass --measure."
+                                           : "If it may pass that, leave it out of the files.";
+      if (is_integer && !levels_.contains(i) && sample_[i].distinct >= kLeastRowIds &&
+          (entity_ || EstimatedRows(sources_) > kMostListedCodes)) {
+        row_ids_.insert(i);
+        measures_.insert(i);
+        advice = "So it was made a measure. Overrule that with --level.";
+      }
+      result_.notes.push_back(
+          std::format("In {}, values grow with the facts, and a level holds at most {}. {}",
+                      names_[i], schema::kMaxLevelValues, advice));
+    }
   }
 
   void Arrange() {
@@ -276,6 +332,8 @@ class Inference {
   std::vector<ColumnProfile> profiles_;
   std::optional<std::size_t> entity_;
   std::set<std::size_t> measures_;
+  std::set<std::size_t> row_ids_;  // Among those.
+  std::set<std::size_t> levels_;   // That the user has named.
   std::set<std::string> dimension_names_;
   Inferred result_;
 };
@@ -291,7 +349,7 @@ Status Rehearse(std::span<const std::filesystem::path> files, const ReadOptions&
   ReadProgress unheard;
   const Status read = ReadFacts(schema, sources, {.keeps_marks = true, .survey = &survey}, labels,
                                 unheard, [](const fragment::Facts&) { return Status(); });
-  if (read) return survey.Judge(notes);
+  if (read) return Judge(schema, SC_TRY(survey.Report(notes)), notes);
   notes.Add(absl::StrReplaceAll(std::format("The files don't load as they are: {}. {}",
                                             read.error().cause, read.error().remedy),
                                 {{"\n", " "}, {"\r", " "}}));
@@ -308,12 +366,11 @@ Result<Inferred> InferSchema(std::span<const std::filesystem::path> paths,
   Inferred inferred = SC_TRY(
       Inference(sources, options)
           .Run(options.table.empty() ? TableNameOf(paths.front()) : FoldName(options.table)));
-  std::uint64_t rows = 0;
   for (const auto& source : sources) {
     for (const std::string& note : source->notes) notes.Add(note);
-    rows += source->estimated_rows;
   }
-  if (rows <= kMostRehearsedRows) SC_TRY(Rehearse(files, options.read, inferred.schema, notes));
+  if (EstimatedRows(sources) <= kMostRehearsedRows)
+    SC_TRY(Rehearse(files, options.read, inferred.schema, notes));
   std::ranges::move(notes.Sorted(), std::back_inserter(inferred.notes));
   return inferred;
 }

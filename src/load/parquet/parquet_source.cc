@@ -1,21 +1,19 @@
 #include "load/parquet/parquet_source.h"
 
-#include <absl/container/flat_hash_set.h>
-#include <absl/strings/match.h>
 #include <arrow/io/file.h>
 #include <parquet/file_reader.h>
 
 #include <algorithm>
-#include <chrono>
 #include <format>
 
 #include "load/arrow_result.h"
 #include "load/column_names.h"
 #include "load/name_hints.h"
 #include "load/parquet/parquet_column.h"
+#include "load/parquet/parquet_values.h"
 #include "load/parquet/shared_group.h"
 #include "load/parquet/writer_metadata.h"
-#include "load/totals.h"
+#include "load/timestamps.h"
 
 namespace shellcube::load {
 namespace {
@@ -89,21 +87,13 @@ SourceColumn Describe(const parquet::ColumnDescriptor& descriptor) {
   return column;
 }
 
-// The two calendars agree on dates from 15 October 1582, and on each zone's times from 1900.
-void DoubtEarlyDays(Cells& cells, const CellType& type) {
-  using std::chrono::sys_days;
-  using std::chrono::year;
-  constexpr Problem kLegacy{
-      .what = "is in the legacy calendar of Spark or Hive, and may stand for another day",
-      .remedy =
-          "Write the file again with spark.sql.parquet.datetimeRebaseModeInWrite and "
-          "int96RebaseModeInWrite set to CORRECTED."};
-  const sys_days first = type.kind == CellType::kDate ? year(1582) / 10 / 15 : year(1900) / 1 / 1;
-  for (std::uint32_t code = 1; code < cells.entries.size(); ++code) {
-    if (DayOf(cells.entries[code], type) < first.time_since_epoch().count()) {
-      cells.doubts.push_back({.code = code, .problem = kLegacy});
-    }
-  }
+// The user's word comes first, and then the schema's. `column` may be null.
+Spelling SpellingOf(const pb::ColumnSchema* column, const ReadOptions& options) {
+  if (column == nullptr || column->format().empty()) return options.SpellingOfPrograms();
+  const bool is_given = column->type() == pb::TYPE_DATE
+                            ? options.spelling.date_order != DateOrder::kUnknown
+                            : options.spelling.decimal_mark != DecimalMark::kUnknown;
+  return is_given ? options.SpellingOfPrograms() : DeclaredSpelling(*column);
 }
 
 Cells CellsOf(const RangeIndex& index, const Stretch& stretch) {
@@ -117,46 +107,11 @@ Cells CellsOf(const RangeIndex& index, const Stretch& stretch) {
   return cells;
 }
 
-void DoubtTotals(Cells& cells, std::span<const std::string> labels) {
-  constexpr Problem kTotal{.what = "looks like the name of a total, and not of a fact",
-                           .remedy = "Remove its row or, if it is a fact, pass it to --label."};
-  for (std::uint32_t code = 1; code < cells.entries.size(); ++code) {
-    if (IsWordForTotal(cells.entries[code]) &&
-        !std::ranges::contains(labels, cells.entries[code])) {
-      cells.doubts.push_back({.code = code, .problem = kTotal});
-    }
-  }
-}
-
-// A cell is NULL if it would be in CSV. Dates and NaN have no one spelling there.
-void BlankNulls(Cells& cells, const CellType& type, std::span<const std::string> nulls) {
-  if (type.kind == CellType::kOther) return;
-  pb::ColumnSchema date;
-  date.set_type(pb::TYPE_DATE);
-  absl::flat_hash_set<std::string> texts(nulls.begin(), nulls.end());
-  for (const std::string& null : nulls) {
-    if (type.kind == CellType::kFloat && absl::EqualsIgnoreCase(null, "nan")) {
-      texts.insert({"nan", "-nan"});
-    }
-    const Value day = ParseValue(null, date, type.spelling).value_or(Value());
-    if (day && (type.kind == CellType::kDate || type.kind == CellType::kTimestamp)) {
-      texts.insert(RenderDay(*day));
-    }
-  }
-  std::vector<bool> is_null(cells.entries.size());
-  for (std::size_t code = 1; code < is_null.size(); ++code) {
-    is_null[code] = texts.contains(Render(cells.entries[code], type));
-  }
-  std::ranges::replace_if(
-      cells.codes, [&](std::uint32_t code) { return is_null[code]; }, Cells::kNull);
-}
-
 // What all of a file's pieces need of its footer and of the user's options.
 struct Reading {
   std::optional<RangeIndex> index;
   std::vector<std::size_t> naming_columns;  // Those in which a word may show a total.
-  std::vector<std::string> labels;
-  std::vector<std::string> nulls;
+  ReadOptions options;
 };
 
 class ParquetPiece : public Piece {
@@ -185,13 +140,12 @@ class ParquetPiece : public Piece {
           group_->Take(*file_, index, stretch_.first, static_cast<std::int64_t>(stretch_.rows)),
           stretch_.rows, repeats);
       const CellType& type = source_.columns[column].type;
-      if (!reading_.nulls.empty()) BlankNulls(cells, type, reading_.nulls);
-      if ((type.kind == CellType::kDate || type.kind == CellType::kTimestamp) &&
-          HasLegacyCalendar(*metadata_, index)) {
-        DoubtEarlyDays(cells, type);
+      ApplyOptions(cells, type, reading_.options);
+      if (type.IsTime()) DoubtEndsOfTime(cells, type, reading_.options);
+      if (type.IsTime() && HasLegacyCalendar(*metadata_, index)) DoubtEarlyDays(cells, type);
+      if (std::ranges::contains(reading_.naming_columns, column)) {
+        DoubtNamesOfRows(cells, reading_.options);
       }
-      if (std::ranges::contains(reading_.naming_columns, column))
-        DoubtTotals(cells, reading_.labels);
       return cells;
     });
   }
@@ -248,7 +202,7 @@ class ParquetSource : public Source {
       }
       columns.push_back(Describe(descriptor));
       columns.back().name = names.Resolve(descriptor.name());
-      columns.back().type.spelling = options.SpellingOfPrograms();
+      columns.back().type.spelling = SpellingOf(names.Find(columns.back().name), options);
       if (columns.back().type.kind == CellType::kText &&
           (i == 0 || NamesAPerson(columns.back().name) ||
            std::ranges::contains(indexes, descriptor.name()))) {
@@ -256,8 +210,13 @@ class ParquetSource : public Source {
       }
     }
     for (const int i : CountsOfTime(*metadata_)) columns[i].type.kind = CellType::kOther;
-    reading_.labels = options.labels;
-    reading_.nulls = options.nulls;
+    for (const auto& [i, name] : Zones(*metadata_)) {
+      columns[i].type.zone = FindZone(name);
+      if (columns[i].type.zone) continue;
+      throw parquet::ParquetException("column ", Excerpt(columns[i].header),
+                                      " has the unknown time zone ", Excerpt(name));
+    }
+    reading_.options = options;
     for (int group = 0; group < metadata_->num_row_groups(); ++group) {
       Cut(group, static_cast<std::int64_t>(options.piece_rows));
     }
@@ -342,6 +301,7 @@ class ParquetSource : public Source {
 Result<std::unique_ptr<Source>> OpenParquet(const std::filesystem::path& path,
                                             const ReadOptions& options,
                                             const pb::TableSchema* schema) {
+  SC_TRY(CheckOptionsFitParquet(path, options));
   return Guarded(path, [&]() -> std::unique_ptr<Source> {
     return std::make_unique<ParquetSource>(path, options, schema);
   });

@@ -4,6 +4,7 @@
 #include <parquet/metadata.h>
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -31,6 +32,10 @@ std::vector<std::string> IndexColumns(const parquet::FileMetaData& file);
 // integers, whose unit differs from file to file. Throws if Arrow's entry is damaged.
 // Requires: no column is nested.
 std::vector<int> CountsOfTime(const parquet::FileMetaData& file);
+
+// The name of the zone of each column of instants. Parquet keeps them in UTC, and Arrow and pandas
+// keep their zones beside it. Throws if their entries are damaged.
+std::map<int, std::string> Zones(const parquet::FileMetaData& file);
 
 // Whether the column's early dates and times are in the Julian calendar, which Parquet's are not.
 bool HasLegacyCalendar(const parquet::FileMetaData& file, int column);

@@ -11,13 +11,14 @@
 #include "fragment/facts.h"
 #include "load/notes.h"
 #include "load/source.h"
+#include "proto/evidence.pb.h"
 
 namespace shellcube::load {
 
 // Such as "Total" or "Subtotal: north". Most other values are passed over by their first byte.
 bool IsWordForTotal(std::string_view value);
 
-// A total of a file's rows holds the largest value of its measure, wherever it stands.
+// A total of a file's or a batch's rows holds the largest value of its measure, wherever it stands.
 // Thread-safety: any number of threads may call Read at once.
 class Totals {
  public:
@@ -28,35 +29,21 @@ class Totals {
   // Requires: the facts have each row of the piece, and the schema's measures in order.
   void Read(const Source& source, const fragment::Facts& facts, Piece& piece);
 
-  // Refuses a likely total, and notes a possible one. Requires: every Read has returned.
-  Status Judge(Notes& notes) const;
+  // These three are as in Survey. A likely total is refused, and a possible one noted: a file's by
+  // Report, and the batch's by Judge.
+  Status Report(pb::Evidence& evidence, Notes& notes) const;
+  static void Merge(pb::Evidence& whole, const pb::Evidence& part);
+  static Status Judge(const pb::ColumnSchema& column, const pb::Evidence& part,
+                      const pb::Evidence& whole, Notes& notes);
 
  private:
-  // Which of a row's levels are NULL.
-  enum class Gap : std::uint8_t { kUsual, kAlone, kAll };  // kAlone: one that no other row lacks.
-
-  struct Row {
-    std::string place;  // Empty if the row can't be a total.
-    Gap gap = Gap::kUsual;
-  };
-  // Of one measure in one file.
-  struct Tally {
-    double sum = 0;
-    std::uint64_t addends = 0;  // That aren't zero.
-    double top = 0;             // The value farthest from zero,
-    double second = 0;          // and the next.
-    Row top_row;
-
-    // Says whether `value` is the new top.
-    bool Rank(double value);
-  };
-
-  [[nodiscard]] Row Examine(const fragment::Facts& facts, std::size_t row, Piece& piece) const;
+  [[nodiscard]] pb::Tally::Row Examine(const fragment::Facts& facts, std::size_t row,
+                                       Piece& piece) const;
 
   const pb::TableSchema& schema_;
   const bool is_wanted_;
   std::mutex mutex_;
-  std::map<std::pair<const Source*, int>, Tally> tallies_;
+  std::map<std::pair<const Source*, int>, pb::Tally> tallies_;
 };
 
 }  // namespace shellcube::load

@@ -4,7 +4,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
-#include <limits>
 #include <map>
 #include <mutex>
 #include <string>
@@ -13,10 +12,10 @@
 #include "base/column.h"
 #include "load/notes.h"
 #include "load/source.h"
+#include "proto/evidence.pb.h"
 
 namespace shellcube::load {
 
-// It judges by all the files together, so that no verdict depends on where pieces end.
 // Thread-safety: any number of threads may call Read at once.
 class Sentinels {
  public:
@@ -26,30 +25,20 @@ class Sentinels {
   // become so, however they are spelt.
   void Read(const pb::ColumnSchema& column, const Cells& cells, Piece& piece, Column& values);
 
-  // Refuses a likely sentinel, and notes a possible one. Requires: every Read has returned.
-  Status Judge(Notes& notes) const;
+  // These three are as in Survey. A likely sentinel is refused, and a possible one noted.
+  void Report(pb::Evidence& evidence) const;
+  static void Merge(pb::Evidence& whole, const pb::Evidence& part);
+  static Status Judge(const pb::ColumnSchema& column, const pb::Evidence& part,
+                      const pb::Evidence& whole, Notes& notes);
 
  private:
-  struct Range {
-    double least = std::numeric_limits<double>::infinity();
-    double most = -std::numeric_limits<double>::infinity();
-    std::uint64_t values = 0;
-
-    [[nodiscard]] bool IsFarFrom(double number) const;
-  };
-  struct Sighting {
-    std::uint64_t rows = 0;
-    std::string place;
-  };
   struct Watch {
-    pb::ColumnSchema column;
     std::vector<std::int64_t> nulls;
     absl::flat_hash_map<std::int64_t, std::string> suspects;  // With their spellings.
-    Range others;
-    std::map<std::int64_t, Sighting> sightings;
+    pb::SentinelEvidence seen;
   };
 
-  std::mutex mutex_;                        // For each watch's range and sightings.
+  std::mutex mutex_;                        // For what each watch has seen.
   std::map<std::uint32_t, Watch> watches_;  // By column.
 };
 

@@ -1,7 +1,8 @@
-#include "load/sentinels.h"
+#include "load/survey/sentinels.h"
 
 #include <algorithm>
 #include <format>
+#include <limits>
 
 #include "load/name_hints.h"
 #include "schema/schema.h"
@@ -15,11 +16,18 @@ constexpr std::size_t kMostDigits = 7;
 // that are skewed, such as counts, have neighbours nearer than that once there are a few.
 constexpr double kNegativeGap = 3;
 constexpr double kPositiveGap = 5;
+// In days. The oldest participants' births have neighbours nearer than that.
+constexpr double kDateGap = 3652;
 // With fewer other values than this, or in one row only, 999 or -99 may well be real.
 constexpr std::uint64_t kEnoughValues = 10;
 
 // Prices end in nines, and so do their refunds. So an amount has only the negative whole numbers.
 std::vector<std::string> SpellingsFor(const pb::ColumnSchema& column) {
+  // The first and last days of databases, spreadsheets and pandas.
+  if (column.type() == pb::TYPE_DATE) {
+    return {"0001-01-01", "1677-09-21", "1753-01-01", "1800-01-01", "1899-12-30", "1899-12-31",
+            "1900-01-01", "1960-01-01", "1970-01-01", "2099-12-31", "2262-04-11", "9999-12-31"};
+  }
   const Hint hint = HintOf(column.name());
   // Warehouses give an unknown member such a key on purpose.
   if (!IsNumber(column) || hint == Hint::kKey || hint == Hint::kCode) return {};
@@ -45,11 +53,21 @@ Value ValueOf(std::string_view text, const pb::ColumnSchema& column, Spelling sp
   return ParseValue(text, column, spelling).value_or(Value());
 }
 
-}  // namespace
-
-bool Sentinels::Range::IsFarFrom(double number) const {
-  return number < 0 ? least > number / kNegativeGap : most < number / kPositiveGap;
+bool IsFarFrom(const pb::SentinelEvidence& seen, double number, const pb::ColumnSchema& column) {
+  const bool is_date = column.type() == pb::TYPE_DATE;
+  if (seen.others() == 0) return true;
+  if (is_date) return number < seen.least() - kDateGap || number > seen.most() + kDateGap;
+  return number < 0 ? seen.least() > number / kNegativeGap : seen.most() < number / kPositiveGap;
 }
+
+void AddOthers(pb::SentinelEvidence& seen, std::uint64_t count, double least, double most) {
+  if (count == 0) return;
+  seen.set_least(seen.others() == 0 ? least : std::min(seen.least(), least));
+  seen.set_most(seen.others() == 0 ? most : std::max(seen.most(), most));
+  seen.set_others(seen.others() + count);
+}
+
+}  // namespace
 
 Sentinels::Sentinels(const pb::TableSchema& schema, const ReadOptions& options) {
   const Spelling users = options.SpellingOfPrograms();
@@ -57,7 +75,7 @@ Sentinels::Sentinels(const pb::TableSchema& schema, const ReadOptions& options) 
     const pb::ColumnSchema& column = *ref.column;
     const bool is_date = column.type() == pb::TYPE_DATE;
     if (ref.role == schema::Role::kEntity || (!IsNumber(column) && !is_date)) continue;
-    Watch& watch = watches_[column.id()] = {.column = column};
+    Watch& watch = watches_[column.id()];
     for (const std::string& spelling : SpellingsFor(column)) {
       if (const Value value = ValueOf(spelling, column, {.decimal_mark = DecimalMark::kPoint})) {
         watch.suspects[*value] = spelling;
@@ -85,57 +103,76 @@ void Sentinels::Read(const pb::ColumnSchema& column, const Cells& cells, Piece& 
   }
   if (watch.suspects.empty()) return;
   const AsDouble number(column);
-  Range others;
+  std::uint64_t others = 0;
+  double least = std::numeric_limits<double>::infinity();
+  double most = -least;
   std::vector<std::int64_t> suspects;
   for (std::size_t code = 0; code < values.size(); ++code) {
     const std::int64_t value = values.values[code];
     if (values.nulls[code] != 0) continue;
     if (!watch.suspects.contains(value)) {
-      others = {.least = std::min(others.least, number(value)),
-                .most = std::max(others.most, number(value)),
-                .values = others.values + 1};
+      ++others;
+      least = std::min(least, number(value));
+      most = std::max(most, number(value));
     } else if (!std::ranges::contains(suspects, value)) {
       suspects.push_back(value);
     }
   }
 
   std::unique_lock lock(mutex_);
-  watch.others = {.least = std::min(watch.others.least, others.least),
-                  .most = std::max(watch.others.most, others.most),
-                  .values = watch.others.values + others.values};
+  AddOthers(watch.seen, others, least, most);
   for (const std::int64_t suspect : suspects) {
-    if (!watch.others.IsFarFrom(number(suspect))) continue;
+    if (!IsFarFrom(watch.seen, number(suspect), column)) continue;
     const auto has_it = [&](std::uint32_t code) { return values[code] == suspect; };
-    Sighting& sighting = watch.sightings[suspect];
-    const bool is_first = sighting.rows == 0;
-    sighting.rows += std::ranges::count_if(cells.codes, has_it);
+    pb::SentinelEvidence::Sighting& sighting = (*watch.seen.mutable_sightings())[suspect];
+    const bool is_first = sighting.rows() == 0;
+    sighting.set_rows(sighting.rows() + std::ranges::count_if(cells.codes, has_it));
     if (!is_first) continue;
+    sighting.set_spelling(watch.suspects.at(suspect));
     lock.unlock();  // It may wait for other pieces.
     std::string place =
         piece.Locate(std::ranges::find_if(cells.codes, has_it) - cells.codes.begin());
     lock.lock();
-    sighting.place = std::move(place);
+    watch.seen.mutable_sightings()->at(suspect).set_place(std::move(place));
   }
 }
 
-Status Sentinels::Judge(Notes& notes) const {
-  for (const auto& [id, watch] : watches_) {
-    for (const auto& [value, sighting] : watch.sightings) {
-      const double number = AsDouble(watch.column)(value);
-      if (!watch.others.IsFarFrom(number) || (number > 0 && watch.others.values == 0)) continue;
-      const std::string& spelling = watch.suspects.at(value);
-      if (number < -100 || (sighting.rows > 1 && watch.others.values >= kEnoughValues)) {
-        return Fail(code::kBadData,
-                    std::format("{}, column {}: {} is far from every other value, and could stand "
-                                "for a missing one",
-                                sighting.place, watch.column.name(), spelling),
-                    std::format("Pass --null {0} if it does, or --label {0} if it is a real value.",
-                                spelling));
-      }
-      notes.Add(std::format(
-          "In {}, {} is kept as a value, far from the others. If it means NULL, pass it to --null.",
-          watch.column.name(), spelling));
+void Sentinels::Report(pb::Evidence& evidence) const {
+  for (const auto& [id, watch] : watches_) (*evidence.mutable_sentinels())[id] = watch.seen;
+}
+
+void Sentinels::Merge(pb::Evidence& whole, const pb::Evidence& part) {
+  for (const auto& [id, own] : part.sentinels()) {
+    pb::SentinelEvidence& all = (*whole.mutable_sentinels())[id];
+    AddOthers(all, own.others(), own.least(), own.most());
+    for (const auto& [value, sighting] : own.sightings()) {
+      pb::SentinelEvidence::Sighting& sum = (*all.mutable_sightings())[value];
+      sum.set_rows(sum.rows() + sighting.rows());
     }
+  }
+}
+
+Status Sentinels::Judge(const pb::ColumnSchema& column, const pb::Evidence& part,
+                        const pb::Evidence& whole, Notes& notes) {
+  const auto own = part.sentinels().find(column.id());
+  if (own == part.sentinels().end()) return {};
+  const pb::SentinelEvidence& all = whole.sentinels().at(column.id());
+  const auto& sightings = own->second.sightings();
+  for (const auto& [value, sighting] : std::map(sightings.begin(), sightings.end())) {
+    const double number = AsDouble(column)(value);
+    if (!IsFarFrom(all, number, column) || (number >= 0 && all.others() == 0)) continue;
+    const bool recurs = all.sightings().at(value).rows() > 1 && all.others() >= kEnoughValues;
+    if (IsNumber(column) && (number < -100 || recurs)) {
+      return Fail(code::kBadData,
+                  std::format("{}, column {}: {} is far from every other value, and could stand "
+                              "for a missing one",
+                              sighting.place(), column.name(), sighting.spelling()),
+                  std::format("Pass --null {0} if it does, or --label {0} if it is a real value.",
+                              sighting.spelling()));
+    }
+    notes.Add(std::format(
+        "In {}, {} is kept as a value, far from the others. If it means NULL, pass it to --null.",
+        column.name(), sighting.spelling()));
   }
   return {};
 }

@@ -1,0 +1,57 @@
+# One verdict for a batch, and formats in the schema
+
+Twelve kinds of input were misread or wrongly refused by 0.3.1. This revises [misread-files.md](misread-files.md). The tests are
+`test_whole_batch.py`, `test_misread_times.py`, `test_stray_rows_and_files.py` and the last two of `test_infer.py`.
+
+| How it showed | Cause |
+|---|---|
+| With `--part`, `12.000` loaded as 12 beside `1,50`; one Parquet column took both date orders | Each part judged its own files, and nothing judged date orders |
+| `27.02.1960` made `3/5/2024 12:00:00 AM` the 3rd of May | Any column's proof counted for every other |
+| A padded, withdrawn id came back under `--trim` | Only the CSV reader saw the option |
+| A repeat with a corrected `--date-order` or folder kept the wrong values | A batch was known by its bytes alone |
+| Midnight fell in the month before; Berlin's 31 January became the 30th; a gap became 1677; Polars' folders were refused | Timestamps were rendered and compared as text with no zone, and with no time at midnight |
+| `1001-01-001` became a date; dashes became a participant; a failed job's files counted; a row id filled a level | No rule for them |
+
+## Who judges
+
+Each part sends what it has seen in its report, and part 1 merges that and gives each part a verdict.
+
+| Option | Outcome |
+|---|---|
+| Each part judges, and part 1 again | Not built. A part alone refuses a real -999 whose neighbours are in another part |
+| Part 1 judges, and fails for all | Not built. One bad file of 400 would make every part feed again, and an existing test has a refused part run again alone |
+| Part 1 judges, refuses the parts at fault, and waits for them | Chosen. The cost is that a sentinel is reported only once every part is in |
+
+## Where guesses go
+
+`infer` writes each column's date order or decimal mark under `[formats]`, and `load` uses it where a file proves nothing. A night's file of one
+date, such as `05/01/2027`, never proves anything.
+
+| Option | Outcome |
+|---|---|
+| A format overrules the file | Not built. A table inferred from a German export would refuse a plain one |
+| A format settles only what is ambiguous, and not in a file that departs from another column's | Chosen |
+| `load` never asks other columns | Not built. 0.3.1's manual promises it, and columns that one program wrote do agree |
+| Other columns count only for dates of the same separator, padding and time, with a note | Chosen |
+
+## Identity
+
+A batch keeps 32 bits for each part's options, or for all if they agree. The words themselves would make a better message, but `--label` can hold
+a participant's id, which the state must not keep. They stay out of the fingerprint, by which restores and 0.2.0's batches are matched. A batch with no
+digest is an earlier release's, and any options repeat it, with a note.
+
+## Timestamps, until they have a type
+
+They are read in the zone that Arrow or pandas recorded, which gives the days and labels of the same frame's CSV. UTC with an offset would sort by instant, but
+`::date` of that text is the wrong day. In the hour that a clock repeats, local labels sort by the clock. Refusing them in text altogether would have stopped
+tables that load today. `TimeOf` and `CellType::zone` hold what `timestamp` and `timestamptz` measures will need.
+
+## What is still a guess
+
+The thresholds are reasoned, and were fitted to no collection of files.
+
+- A second header is found by ruling, by the names of columns or types, or by a first id with no digit among ids that have one. One of free text in a
+  table of only text with no entity still loads.
+- Sentinels such as -1, and subtotals with no word and no grand total, still load. Nothing in a file tells them from facts.
+- A failed job's files that no mark tells apart still load.
+- A text id of each row still fills its level. `infer` says so, since text can't be a measure.

@@ -1,0 +1,135 @@
+#include "load/parquet/parquet_values.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
+#include <algorithm>
+#include <chrono>
+#include <format>
+#include <limits>
+
+#include "load/csv/stray_rows.h"
+#include "load/survey/totals.h"
+#include "load/timestamps.h"
+
+namespace shellcube::load {
+namespace {
+
+// NumPy's missing time, in any unit.
+constexpr std::int64_t kNotATime = std::numeric_limits<std::int64_t>::min();
+
+void Doubt(Cells& cells, Problem problem, const auto& test) {
+  for (std::uint32_t code = 1; code < cells.entries.size(); ++code) {
+    if (test(cells.entries[code])) cells.doubts.push_back({.code = code, .problem = problem});
+  }
+}
+
+void MakeNull(Cells& cells, const auto& test) {
+  std::vector<bool> is_null(cells.entries.size());
+  for (std::size_t code = 1; code < is_null.size(); ++code)
+    is_null[code] = test(cells.entries[code]);
+  if (!std::ranges::contains(is_null, true)) return;
+  std::ranges::replace_if(
+      cells.codes, [&](std::uint32_t code) { return is_null[code]; }, Cells::kNull);
+}
+
+// Dates and NaN have no one spelling.
+absl::flat_hash_set<std::string> SpellingsOfNulls(const CellType& type,
+                                                  const ReadOptions& options) {
+  pb::ColumnSchema date;
+  date.set_type(pb::TYPE_DATE);
+  absl::flat_hash_set<std::string> texts(options.nulls.begin(), options.nulls.end());
+  for (const std::string& null : options.nulls) {
+    if (type.kind == CellType::kFloat && absl::EqualsIgnoreCase(null, "nan")) {
+      texts.insert({"nan", "-nan"});
+    }
+    const Value day = ParseValue(null, date, type.spelling).value_or(Value());
+    if (day && type.IsTime()) texts.insert(RenderDay(*day));
+  }
+  return texts;
+}
+
+}  // namespace
+
+Status CheckOptionsFitParquet(const std::filesystem::path& path, const ReadOptions& options) {
+  const std::string encoding = absl::AsciiStrToLower(options.encoding);
+  const std::pair<std::string_view, bool> given[] = {
+      {"--encoding", !encoding.empty() && encoding != "utf-8" && encoding != "utf8"},
+      {"--delimiter", options.delimiter.has_value()},
+      {"--header", options.header_line > 0},
+      {"--quotes", options.has_quotes == true},
+      {"--escapes", options.has_escapes == true}};
+  for (const auto& [option, is_given] : given) {
+    if (!is_given) continue;
+    return Fail(code::kInvalid,
+                std::format("{} is Parquet, to which {} doesn't apply", path.string(), option),
+                "Leave the option out, and give any CSV files that need it to another command.");
+  }
+  return {};
+}
+
+void ApplyOptions(Cells& cells, const CellType& type, const ReadOptions& options) {
+  if (options.trim && type.kind == CellType::kText) {
+    for (std::string_view& entry : cells.entries) entry = absl::StripAsciiWhitespace(entry);
+  }
+  const absl::flat_hash_set<std::string> nulls = SpellingsOfNulls(type, options);
+  if (type.kind == CellType::kTimestamp) {
+    std::vector<std::optional<absl::Time>> times = {absl::FromUnixNanos(kNotATime)};
+    for (const std::string& null : nulls) times.push_back(ParseTimestamp(null, type));
+    MakeNull(cells, [&](std::string_view cell) {
+      return NumberIn<std::int64_t>(cell) == kNotATime ||
+             std::ranges::contains(times, std::optional(TimeOf(cell, type)));
+    });
+  } else if (!nulls.empty() && type.kind != CellType::kOther) {
+    MakeNull(cells, [&](std::string_view cell) { return nulls.contains(Render(cell, type)); });
+  }
+}
+
+void DoubtEndsOfTime(Cells& cells, const CellType& type, const ReadOptions& options) {
+  constexpr Problem kEnd{
+      .what = "is at the end of its type's range, and could stand for a missing or infinite time",
+      .remedy = "Pass it to --null if it does, or to --label if it is a real value."};
+  const auto is_end = [&](std::string_view cell) {
+    if (type.kind == CellType::kDate) {
+      return std::abs(DayOf(cell, type)) >= std::numeric_limits<std::int32_t>::max();
+    }
+    // The ends of nanoseconds outlast a cast to a coarser unit.
+    constexpr std::int64_t kMost = std::numeric_limits<std::int64_t>::max();
+    const absl::Duration since = absl::AbsDuration(TimeOf(cell, type) - absl::UnixEpoch());
+    const auto ticks = NumberIn<std::int64_t>(cell);
+    return ticks == kMost || ticks == -kMost ||
+           absl::AbsDuration(since - absl::Nanoseconds(kMost)) < absl::Seconds(1);
+  };
+  Doubt(cells, kEnd, [&](std::string_view cell) {
+    return is_end(cell) && !std::ranges::contains(options.labels, Render(cell, type));
+  });
+}
+
+// The two calendars agree on dates from 15 October 1582, and on each zone's times from 1900.
+void DoubtEarlyDays(Cells& cells, const CellType& type) {
+  using std::chrono::sys_days;
+  using std::chrono::year;
+  constexpr Problem kLegacy{
+      .what = "is in the legacy calendar of Spark or Hive, and may stand for another day",
+      .remedy =
+          "Write the file again with spark.sql.parquet.datetimeRebaseModeInWrite and "
+          "int96RebaseModeInWrite set to CORRECTED."};
+  const sys_days first = type.kind == CellType::kDate ? year(1582) / 10 / 15 : year(1900) / 1 / 1;
+  Doubt(cells, kLegacy, [&](std::string_view cell) {
+    return DayOf(cell, type) < first.time_since_epoch().count();
+  });
+}
+
+void DoubtNamesOfRows(Cells& cells, const ReadOptions& options) {
+  constexpr std::string_view kRemedy = "Remove its row or, if it is a fact, pass it to --label.";
+  const auto is_label = [&](std::string_view text) {
+    return std::ranges::contains(options.labels, text);
+  };
+  Doubt(cells, {.what = "looks like the name of a total, and not of a fact", .remedy = kRemedy},
+        [&](std::string_view text) { return IsWordForTotal(text) && !is_label(text); });
+  Doubt(cells, {.what = "looks like a ruled line, and not a fact", .remedy = kRemedy},
+        [&](std::string_view text) { return IsRuledLine(text) && !is_label(text); });
+}
+
+}  // namespace shellcube::load

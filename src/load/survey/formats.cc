@@ -1,0 +1,104 @@
+#include "load/survey/formats.h"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <format>
+#include <map>
+
+namespace shellcube::load {
+namespace {
+
+struct Format {
+  std::string_view name;
+  std::string_view opposite;
+  std::string_view description;
+  std::string_view option;
+};
+
+constexpr Format kFormats[] = {{"dmy", "mdy", "the day first", "--date-order"},
+                               {"mdy", "dmy", "the month first", "--date-order"},
+                               {"point", "comma", "a decimal point", "--decimal"},
+                               {"comma", "point", "a decimal comma", "--decimal"}};
+
+Status JudgeExamples(const pb::FormatExamples& part, const pb::FormatExamples& whole) {
+  for (const Format& format : kFormats) {
+    const auto assumed = part.assumed().find(format.name);
+    const auto shown = whole.shown().find(format.opposite);
+    if (assumed == part.assumed().end() || shown == whole.shown().end()) continue;
+    const Format& opposite = *std::ranges::find(kFormats, format.opposite, &Format::name);
+    return Fail(code::kBadData,
+                std::format("{} would be read with {}, but {} has {}", assumed->second,
+                            format.description, shown->second, opposite.description),
+                std::format("Say which is meant with {}. If the files differ, load them apart.",
+                            format.option));
+  }
+  return {};
+}
+
+}  // namespace
+
+void Formats::Read(const Source& source, const SourceColumn& read, const pb::ColumnSchema& column,
+                   const Cells& cells, const Column& values) {
+  const bool is_date = column.type() == pb::TYPE_DATE;
+  if (read.type.kind != CellType::kText || (!is_date && !IsNumber(column))) return;
+  const Spelling& spelling = read.type.spelling;
+  const bool is_known = is_date ? spelling.date_order != DateOrder::kUnknown
+                                : spelling.decimal_mark > DecimalMark::kLikelyPoint;
+  const bool is_settled = is_known && !spelling.is_assumed;
+  std::map<std::string_view, std::string_view> shown;
+  std::map<std::string_view, std::string_view> assumed;
+  for (std::size_t code = 1; code < values.size() && (!is_settled || shown.empty()); ++code) {
+    if (values.nulls[code] != 0) continue;
+    const std::string_view text = cells.entries[code];
+    const auto [format, is_ambiguous] = FormatOf(text, is_date, spelling);
+    if (format.empty()) continue;
+    if (is_settled || !is_ambiguous) shown.try_emplace(format, text);
+    // People mix 1.5 and 1,5 and mean both, but of two date orders one is a mistake.
+    if (!is_settled && (is_ambiguous || is_date)) assumed.try_emplace(format, text);
+  }
+  if (shown.empty() && assumed.empty()) return;
+  const auto example = [&](std::string_view text) {
+    return std::format("column {}: {} in {}", column.name(), Excerpt(text),
+                       absl::Utf8SafeCEscape(source.path.string()));
+  };
+  pb::FormatExamples own;
+  for (const auto& [format, text] : shown) (*own.mutable_shown())[format] = example(text);
+  for (const auto& [format, text] : assumed) (*own.mutable_assumed())[format] = example(text);
+
+  const std::scoped_lock lock(mutex_);
+  (*seen_.mutable_formats())[column.id()].MergeFrom(own);
+  if (!is_date && !read.is_spelled) seen_.mutable_parquet_numbers()->MergeFrom(own);
+}
+
+void Formats::Report(pb::Evidence& evidence, Notes& notes) {
+  const std::scoped_lock lock(mutex_);
+  Merge(evidence, seen_);
+  for (const auto& [id, examples] : seen_.formats()) {
+    for (const Format& format : kFormats) {
+      const auto assumed = examples.assumed().find(format.name);
+      if (assumed == examples.assumed().end() || examples.shown().contains(format.name) ||
+          format.name == "point") {
+        continue;
+      }
+      notes.Add(std::format("In {} is read with {}, going by the schema or by other columns.",
+                            assumed->second, format.description));
+    }
+  }
+}
+
+void Formats::Merge(pb::Evidence& whole, const pb::Evidence& part) {
+  for (const auto& [id, examples] : part.formats())
+    (*whole.mutable_formats())[id].MergeFrom(examples);
+  whole.mutable_parquet_numbers()->MergeFrom(part.parquet_numbers());
+}
+
+Status Formats::Judge(const pb::ColumnSchema& column, const pb::Evidence& part,
+                      const pb::Evidence& whole) {
+  const auto own = part.formats().find(column.id());
+  if (own == part.formats().end()) return {};
+  SC_TRY(JudgeExamples(own->second, whole.formats().at(column.id())));
+  return JudgeExamples(part.parquet_numbers(), whole.parquet_numbers());
+}
+
+}  // namespace shellcube::load
