@@ -17,7 +17,7 @@ from pathlib import Path
 
 from bench import machine
 from bench.dataset import Dataset
-from bench.system import Observed, Shellcube, fresh_cluster
+from bench.system import Observed, Shellcube, running_cluster
 
 CLIENTS = 250
 
@@ -73,10 +73,9 @@ def run_trial(cluster: Shellcube, data: Dataset, seconds: float, trial: str) -> 
 
 def main() -> None:
     data = Dataset(Path("build/bin").resolve(), Path("build/bench"), int(sys.argv[1]), seed=1)
-    files = data.history()
     observed = Observed()
-    with fresh_cluster(data.programs, data, observed) as cluster:
-        cluster.load("history", files)
+    with running_cluster(data.programs, data.folder, observed, data.programs) as cluster:
+        cluster.fill(data)
         os.sync()
         for trial in sys.argv[3:]:
             run_trial(cluster, data, float(sys.argv[2]), trial)

@@ -21,12 +21,13 @@ from harness import BIN, ROOT, children_of, generate, wait_until
 ROWS = 20_000
 
 
-def run_benchmark(work, *options):
+def run_benchmark(work, *options, density="day-one"):
+    options += ("--density", density, "--nodes", 3)
     options += ("--rows", ROWS, "--clients", 8, "--tools", BIN, "--work", work)
     command = [sys.executable, "-m", "bench", *map(str, options)]
     done = subprocess.run(command, cwd=ROOT / "tools", capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
-    return json.loads((work / "results.json").read_text()), done.stdout
+    return json.loads((work / density / "results.json").read_text()), done.stdout
 
 
 def test_benchmark_checks_every_class(tmp_path):
@@ -49,6 +50,19 @@ def test_two_builds_take_turns_on_the_hard_mix(tmp_path):
     # A peer is asked each statement exactly once.
     assert 200 <= results["engines"]["duckdb"]["mixed"]["all"]["count"] < 210
     assert "CPU ns a fact" in printed
+
+
+def test_a_year_of_nights_is_loaded_once_and_checked(tmp_path):
+    options = ["--engines=shellcube", "--sections=cost", "--classes=none", "--statements=10"]
+    options += ["--warm-up=0", "--no-learning", "--keep"]
+    first, _ = run_benchmark(tmp_path, *options, density="year-end")
+    again, printed = run_benchmark(tmp_path, *options, density="year-end")
+    assert again["engines"]["shellcube"]["load_s"] == first["engines"]["shellcube"]["load_s"]
+    assert again["answers"]["checked"] == again["engines"]["shellcube"]["cost"]["all"]["count"] > 9
+    assert printed.splitlines()[-1].endswith("ms of the nodes' CPU a statement")
+    nights = f"FROM '{tmp_path}/*/*.parquet' SELECT count(*), count(*) FILTER (visit_year = 2027)"
+    facts, this_year = duckdb.execute(nights).fetchone()
+    assert 0.9 * ROWS < this_year < facts == again["facts"] <= ROWS
 
 
 def test_studies_are_measured_and_checked(tmp_path):

@@ -12,7 +12,7 @@ import duckdb
 import pytest
 
 from bench.answers import difference
-from bench.peers import CORES
+from bench.machine import CORES
 from comparison.forms import Query
 from comparison.judges import DuckDbJudge, Session, fail_on_any
 

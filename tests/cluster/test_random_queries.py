@@ -8,7 +8,7 @@ from contextlib import closing
 
 import pytest
 
-from bench.peers import CORES
+from bench.machine import CORES
 from comparison.fields import Profile
 from comparison.forms import FORMS, make_queries
 from comparison.judges import DuckDbJudge, Session, fail_on_any, fault_in, paths

@@ -13,7 +13,8 @@ import pytest
 
 from bench.answers import difference
 from bench.dataset import declared_columns
-from bench.peers import CORES, open_duckdb, sql_list
+from bench.machine import CORES
+from bench.peers import open_duckdb, sql_list
 
 
 @dataclass

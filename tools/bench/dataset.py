@@ -8,22 +8,35 @@ import subprocess
 import tempfile
 import tomllib
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
 from typing import Any
+
+from bench.machine import CORES
+
+NIGHTS_IN_HISTORY = 10  # So many nights have as many rows as the first batch.
+# Each batch has five sixths of the nights that are left. Compaction then merges no two, and leaves
+# the tiers of runs that loading each night by itself would.
+TIER_RATIO = 6
 
 
 @dataclass(frozen=True)
 class Dataset:
     programs: Path
     root: Path  # Files made here are kept for later runs.
-    rows: int
+    rows: int  # In the first batch.
     seed: int
     shape: str = "ordered"
     mix: str = "mixed"
     statement_seed: int | None = None  # The table's seed if None.
     statements: int = 2500
+    nights: int = 0
+
+    @property
+    def facts(self) -> int:
+        return self.rows + self.nights * (self.rows // NIGHTS_IN_HISTORY)
 
     @property
     def _table(self) -> list[object]:
@@ -36,7 +49,8 @@ class Dataset:
     @property
     def recipe(self) -> list[object]:
         """The options that name this workload to shellcube-workload or shellcube-drive."""
-        return [*self._table, "--mix", self.mix, "--statement-seed", self._seed_of_statements]
+        statements = ["--mix", self.mix, "--statement-seed", self._seed_of_statements]
+        return [*self._table, "--nights", self.nights, *statements]
 
     def for_warming_up(self) -> "Dataset":
         """The same table, with other statements."""
@@ -71,6 +85,24 @@ class Dataset:
 
     def night(self, number: int, rows: int) -> list[Path]:
         return self._generate(f"night-{number}-{rows}", "--night", number, "--night-rows", rows)
+
+    def each_night(self, nights: int, rows: int) -> list[list[Path]]:
+        with ThreadPoolExecutor(CORES) as pool:
+            return list(pool.map(lambda night: self.night(night + 1, rows), range(nights)))
+
+    @cached_property
+    def batches(self) -> dict[str, list[Path]]:
+        """The table's files, by batch, in the order of loading."""
+        batches = {"history": self.history()}
+        left = self.each_night(self.nights, self.rows // NIGHTS_IN_HISTORY)
+        while left:
+            taken = len(left) - len(left) // TIER_RATIO
+            files, left = [file for night in left[:taken] for file in night], left[taken:]
+            batches[f"to-night-{self.nights - len(left)}"] = files
+        return batches
+
+    def files(self) -> list[Path]:
+        return [file for files in self.batches.values() for file in files]
 
     @property
     def schema(self) -> Path:

@@ -1,4 +1,4 @@
-"""What the machine has spent, and a way to leave an engine only some of its memory."""
+"""What the machine has spent, and ways to leave an engine only some of its cores and memory."""
 
 import os
 import subprocess
@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
+CORES = len(os.sched_getaffinity(0))
 HOLDERS = 32
 SAMPLE_GAP_S = 0.05
 
@@ -81,6 +82,21 @@ def peak_memory(pids: Mapping[str, int]) -> Iterator[dict[str, int]]:
     finally:
         done.set()
         watcher.join()
+
+
+def usable_cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+@contextmanager
+def confined_to(cores: int) -> Iterator[None]:
+    """Binds this thread, and the threads and processes that it starts, to at most so many."""
+    before = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(before)[:cores])
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, before)
 
 
 @contextmanager

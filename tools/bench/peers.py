@@ -2,21 +2,21 @@
 
 import ctypes
 import math
-import os
 import subprocess
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
+from datetime import date
 from pathlib import Path
 from typing import Any, Protocol
 
 import duckdb
 
 from bench.dataset import declared_columns, evict
+from bench.machine import usable_cores
 
-CORES = len(os.sched_getaffinity(0))
 CHDB_PACKAGE = "chdb@3.4.0"
-SORTED_AT_ONCE = 11_000_000  # DuckDB needs over 125 GB to sort 30 million of these rows.
+SORTED_ROWS_A_CORE = 350_000  # DuckDB needs over 125 GB to sort 30 million of these rows.
 WIDE_WRITERS = 10  # Each holds about 1,500 descriptors, of the 20,000 that a process may have.
 LEAST_PART_ROWS = 1_000_000
 
@@ -72,26 +72,26 @@ def open_duckdb(path: Path | str = ":memory:") -> duckdb.DuckDBPyConnection:
     return database
 
 
-def _stretches(years: Sequence[tuple[int, int]]) -> list[tuple[int, int]]:
-    """The first and last of each run of years whose rows are few enough to sort at once."""
-    stretches: list[tuple[int, int]] = []
+def _stretches(days: Sequence[tuple[date, int]], most_rows: int) -> list[tuple[date, date]]:
+    """The first and last of each run of days whose rows are few enough to sort at once."""
+    stretches: list[tuple[date, date]] = []
     room = 0
-    for year, rows in years:
+    for day, rows in days:
         if rows > room:
-            stretches.append((year, year))
-            room = SORTED_AT_ONCE
-        stretches[-1] = stretches[-1][0], year
+            stretches.append((day, day))
+            room = most_rows
+        stretches[-1] = stretches[-1][0], day
         room -= rows
     return stretches
 
 
 class DuckDb:
     name = "duckdb"
-    concurrency = CORES
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, memory_bytes: int | None = None) -> None:
+        self.concurrency = usable_cores()
         self.path = folder / "visits.duckdb"
-        self.database = open_duckdb(self.path)
+        self.start(memory_bytes)
         self.answers: dict[str, Any] = {}  # Arrow tables, so that checking need not ask again.
 
     def version(self) -> str:
@@ -101,10 +101,10 @@ class DuckDb:
         started = time.monotonic()
         facts = f"FROM read_parquet({sql_list(files)})"
         self.database.execute(f"CREATE TABLE visits AS {facts} LIMIT 0")
-        years = self.database.execute(f"SELECT visit_year, count(*) {facts} GROUP BY 1 ORDER BY 1")
-        for first, last in _stretches(years.fetchall()):
+        days = self.database.execute(f"SELECT visit_date, count(*) {facts} GROUP BY 1 ORDER BY 1")
+        for first, last in _stretches(days.fetchall(), SORTED_ROWS_A_CORE * self.concurrency):
             self.database.execute(
-                f"INSERT INTO visits {facts} WHERE visit_year BETWEEN {first} AND {last} "
+                f"INSERT INTO visits {facts} WHERE visit_date BETWEEN '{first}' AND '{last}' "
                 "ORDER BY visit_year, region, drug_class, compound; CHECKPOINT"
             )
         return time.monotonic() - started, self.path.stat().st_size
@@ -118,6 +118,7 @@ class DuckDb:
 
     def start(self, memory_bytes: int | None = None) -> None:
         self.database = open_duckdb(self.path)
+        self.database.execute(f"SET threads = {self.concurrency}")
         if memory_bytes:
             self.database.execute(f"SET memory_limit = '{memory_bytes * 3 // 4} bytes'")
 
@@ -161,12 +162,12 @@ def _load_chdb(packages: Path) -> ctypes.CDLL:
 
 class ClickHouse:
     name = "clickhouse"
-    concurrency = CORES
 
-    def __init__(self, folder: Path, packages: Path) -> None:
+    def __init__(self, folder: Path, packages: Path, memory_bytes: int | None = None) -> None:
+        self.concurrency = usable_cores()
         self.library = _load_chdb(packages)
         self.path = folder / "clickhouse"
-        self.start()
+        self.start(memory_bytes)
 
     def _open(self) -> Any:
         arguments = (ctypes.c_char_p * 2)(b"clickhouse", f"--path={self.path}".encode())
@@ -218,7 +219,7 @@ class ClickHouse:
         started = time.monotonic()
         self.query(
             f"INSERT INTO visits SELECT * FROM file('{files[0].parent}/{{{names}}}', Parquet, "
-            f"'{columns}') SETTINGS max_insert_threads = {min(CORES, WIDE_WRITERS)}, "
+            f"'{columns}') SETTINGS max_insert_threads = {min(self.concurrency, WIDE_WRITERS)}, "
             f"min_insert_block_size_rows = {block_rows}, min_insert_block_size_bytes = 0"
         )
         seconds = time.monotonic() - started
@@ -237,8 +238,9 @@ class ClickHouse:
         connection = self._open()
         try:
             self.query(
-                f"SET max_threads = {max(1, CORES // concurrency)}, group_by_use_nulls = 1, "
-                "cast_keep_nullable = 1, local_filesystem_read_method = 'pread'",
+                f"SET max_threads = {max(1, self.concurrency // concurrency)}, "
+                "group_by_use_nulls = 1, cast_keep_nullable = 1, "
+                "local_filesystem_read_method = 'pread'",
                 connection,
             )
             if self.memory_bytes:

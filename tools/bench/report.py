@@ -86,7 +86,7 @@ def _line(results: Results, label: str, scale: float, *path: str) -> str:
 
 
 def _costs(results: Results) -> Iterator[str]:
-    for figure, title in ("cpu_ns", "CPU ns a fact"), ("node_cpu_ns", "The nodes' part"):
+    for figure, title in ("cpu_ns", "CPU ns a fact"), ("node_cpu_ms", "Nodes' CPU ms each"):
         if not (names := _classes(results, "cost")):
             return
         yield _headings(results, title)
@@ -162,10 +162,18 @@ def _tight(results: Results) -> Iterator[str]:
             yield f"  each of its {len(read)} disks served {least:.1%} to {most:.1%}"
 
 
+def headline(results: Results) -> Iterator[str]:
+    """The nodes' CPU for a statement of the mix, in each round of each build."""
+    for name in "baseline", "shellcube":
+        if "cost" in (engine := results["engines"].get(name, {})):
+            each = "; ".join(f"{run['cost']['all']['node_cpu_ms']:.2f}" for run in engine["rounds"])
+            yield f"{name}, {results['density']}: {each} ms of the nodes' CPU a statement"
+
+
 def summary(results: Results) -> Iterator[str]:
     yield (
-        "{rows:,} rows, {shape}, seed {seed}; {mix} mix, statement seed {statement_seed}; "
-        "{clients} clients, {cores} cores"
+        "{density}: {facts:,} facts, {shape}, seed {seed}; {mix} mix, statement seed "
+        "{statement_seed}; {clients} clients, {nodes} nodes, {cores} cores"
     ).format(**results)
     if "growth" in results:
         yield from _growth(results["growth"])

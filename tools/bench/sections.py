@@ -6,18 +6,18 @@ import statistics
 import sys
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
 from bench import machine, peer_queue
 from bench.dataset import Dataset, sessions_of
 from bench.peer_queue import Figures
-from bench.peers import CORES, Peer
+from bench.peers import Peer
 from bench.reference import check
-from bench.system import Observed, Shellcube, fresh_cluster
+from bench.system import Nodes, Observed, Shellcube, running_cluster
 
 ONE_CLIENT_STATEMENTS = 25
 GROWTH_STATEMENTS = 50
@@ -40,6 +40,14 @@ class Settings:
     duration_s: float
     warm_up_s: float
     tight_bytes: int
+    nodes: Nodes
+    keep: bool
+
+    def cluster(self, observed: Observed, keep: bool = False) -> AbstractContextManager[Shellcube]:
+        data = self.data
+        return running_cluster(
+            self.programs, data.folder, observed, data.programs, self.nodes, keep
+        )
 
 
 def announce(engine: str, step: str) -> None:
@@ -68,34 +76,53 @@ def _warm_up(cluster: Shellcube, settings: Settings) -> float | None:
         unobserved.drive_endless(other, 0, *timing)
     else:
         unobserved.drive(other.workload, "--answers=0", *timing)
-    return cluster.optimize()
+    return cluster.optimize() if settings.nodes.learn else None
+
+
+def _spend(cluster: Shellcube, data: Dataset, drive: Callable[[], Figures]) -> dict[str, float]:
+    """The CPU that a statement takes: of the nodes, and of them and the gateway."""
+    pids = cluster.pids()
+    before = machine.cpu_seconds(pids)
+    figures = drive()["all"]
+    after = machine.cpu_seconds(pids)
+    each_ms = {name: 1000 * (after[name] - before[name]) / figures["count"] for name in pids}
+    return figures | {
+        "cpu_ms": sum(each_ms.values()),
+        "cpu_ns": 1e6 * sum(each_ms.values()) / data.facts,
+        "node_cpu_ms": sum(ms for name, ms in each_ms.items() if name.startswith("node")),
+    }
 
 
 def _class_cost(cluster: Shellcube, data: Dataset, name: str) -> dict[str, float]:
-    """CPU for each fact in the table: of the nodes, and of them and the gateway."""
-    sample, pids = data.sample(COST_STATEMENTS, [name]), cluster.pids()
-
-    def spend(passes: int) -> tuple[dict[str, float], dict[str, float]]:
-        workload = sample | {"sessions": sample["sessions"] * passes}
-        before = machine.cpu_seconds(pids)
-        figures = cluster.drive(workload, "--once", "--clients", COST_CLIENTS, "--class", name)
-        after = machine.cpu_seconds(pids)
-        return figures["all"], {member: after[member] - before[member] for member in pids}
-
-    figures, spent_s = spend(1)
-    if (total_s := sum(spent_s.values())) < LEAST_COST_S:
-        figures, spent_s = spend(math.ceil(LEAST_COST_S / max(total_s, 0.1)))
-    scale = 1e9 / (figures["count"] * data.rows)
-    nodes_s = sum(seconds for member, seconds in spent_s.items() if member.startswith("node"))
-    return figures | {"cpu_ns": scale * sum(spent_s.values()), "node_cpu_ns": scale * nodes_s}
-
-
-def _peer_class_cost(peer: Peer, data: Dataset, name: str) -> dict[str, float]:
     sample = data.sample(COST_STATEMENTS, [name])
+
+    def spend(passes: int) -> dict[str, float]:
+        workload = sample | {"sessions": sample["sessions"] * passes}
+        options = ["--once", "--clients", COST_CLIENTS, "--class", name]
+        return _spend(cluster, data, partial(cluster.drive, workload, *options))
+
+    cost = spend(1)
+    total_s = cost["cpu_ms"] * cost["count"] / 1000
+    return cost if total_s >= LEAST_COST_S else spend(math.ceil(LEAST_COST_S / max(total_s, 0.1)))
+
+
+def _costs(cluster: Shellcube, settings: Settings) -> Figures:
+    """Under "all", every client takes part in running each statement of the mix once."""
+    data = settings.data
+    whole = partial(cluster.drive, data.workload, "--once", "--clients", settings.clients)
+    costs = {"all": _spend(cluster, data, whole)}
+    return costs | {name: _class_cost(cluster, data, name) for name in settings.classes}
+
+
+def _peer_spend(peer: Peer, data: Dataset, workload: dict[str, Any], clients: int) -> Figures:
+    """Runs each statement of the workload's mix once, and adds their CPU to the figures."""
+    classes = workload["mixed"]
     before_s = time.process_time()
-    figures = peer_queue.run(peer, sample, [name], COST_CLIENTS, 0, None)["all"]
+    figures = peer_queue.run(peer, workload, classes, clients, 0, None)
     spent_s = time.process_time() - before_s
-    return figures | {"cpu_ns": 1e9 * spent_s / (len(sample["sessions"]) * data.rows)}
+    asked = sum(len(session["statements"]) for session in sessions_of(workload, classes))
+    figures["all"]["cpu_ns"] = 1e9 * spent_s / (asked * data.facts)
+    return figures
 
 
 def _cost(cluster: Shellcube, settings: Settings, workload: dict[str, Any]) -> Results:
@@ -130,13 +157,13 @@ def measure_growth(settings: Settings) -> Results:
     results: Results = {}
     for size, rows in ("tenth", settings.data.rows // 10), ("whole", settings.data.rows):
         data = replace(settings.data, rows=rows)
-        files = data.history()
+        files = data.files()
         os.sync()
         observed = Observed()
-        announce("shellcube", f"growth, at {rows:,} rows")
-        with fresh_cluster(settings.programs, data, observed) as cluster:
+        announce("shellcube", f"growth, at {data.facts:,} rows")
+        with settings.cluster(observed) as cluster:
             with machine.peak_memory(cluster.pids()) as peaks:
-                found: Results = {"load_s": cluster.load("history", files), "load_peaks": peaks}
+                found: Results = {"load_s": cluster.fill(data), "load_peaks": peaks}
             found |= _cost(cluster, settings, workload) | {"bytes": cluster.stored_bytes()}
         results[size] = found | {"answers": check(observed, workload, files)}
     return results
@@ -173,8 +200,8 @@ def _tight_peer(peer: Peer, settings: Settings) -> Results:
         return peer_queue.run(peer, data.workload, mixed, clients, period_s, 2 * period_s, at_once)
 
     trials = {}
-    for form in peer.smaller_forms(data.schema, data.history()):
-        for at_once in max(1, CORES // 4), CORES:
+    for form in peer.smaller_forms(data.schema, data.files()):
+        for at_once in max(1, peer.concurrency // 4), peer.concurrency:
             peer.stop_cold()
             trials[f"{form}, {at_once} at once"] = _tight_trial(settings, partial(run, at_once))
         peer.stop_cold()
@@ -191,11 +218,10 @@ def _tight_peer(peer: Peer, settings: Settings) -> Results:
 
 def measure_shellcube(settings: Settings, engine: str, observed: Observed) -> Results:
     data = settings.data
-    files = data.history()
     os.sync()  # Otherwise the load's own syncs would wait for the generated files.
-    with fresh_cluster(settings.programs, data, observed) as cluster:
+    with settings.cluster(observed, settings.keep) as cluster:
         announce(engine, "load")
-        results: Results = {"load_s": cluster.load("history", files)}
+        results: Results = {"load_s": cluster.fill(data)}
         if settings.warm_up_s > 0:
             announce(engine, "warm-up")
             results["optimize_s"] = _warm_up(cluster, settings)
@@ -241,7 +267,7 @@ def measure_shellcube(settings: Settings, engine: str, observed: Observed) -> Re
         steps: dict[str, Callable[[], object]] = {
             "unrepeated": unrepeated,  # First, while the cluster has seen none of its statements.
             "mixed": mixed,
-            "cost": lambda: {name: _class_cost(cluster, data, name) for name in settings.classes},
+            "cost": lambda: _costs(cluster, settings),
             "alone": alone,
             "one_client": one_client,
             "sweep": sweep,
@@ -261,18 +287,17 @@ def measure_shellcube(settings: Settings, engine: str, observed: Observed) -> Re
 def measure_nightly(settings: Settings) -> Results:
     """A tenth more rows in small batches, against the same rows loaded at once."""
     data = settings.data
-    rows = data.rows // 10 // NIGHTS + 1
-    with ThreadPoolExecutor(CORES) as pool:
-        nights = list(pool.map(lambda night: data.night(night + 1, rows), range(NIGHTS)))
-    files: list[Path] = data.history() + [file for night in nights for file in night]
+    nights = data.each_night(NIGHTS, data.facts // 10 // NIGHTS + 1)
+    files = data.files() + [file for night in nights for file in night]
     observed = Observed()
     announce("shellcube", f"{NIGHTS} nightly batches")
-    with fresh_cluster(settings.programs, data, observed) as cluster:
-        cluster.load("history", data.history())
+    with settings.cluster(observed) as cluster:
+        cluster.fill(data)
         loads_s = [cluster.load(f"night-{number}", night) for number, night in enumerate(nights, 1)]
         nightly = _drive(cluster, settings, 1)
     announce("shellcube", "the same rows at once")
-    with fresh_cluster(settings.programs, data, observed) as cluster:
+    with settings.cluster(observed) as cluster:
+        cluster.command("create", data.schema)
         cluster.load("everything", files)
         at_once = _drive(cluster, settings, 1)
     return {
@@ -287,9 +312,8 @@ def measure_nightly(settings: Settings) -> Results:
 
 def measure_peer(settings: Settings, peer: Peer) -> Results:
     data = settings.data
-    files = data.history()
     announce(peer.name, "load")
-    load_s, stored_bytes = peer.load(data.schema, files)
+    load_s, stored_bytes = peer.load(data.schema, data.files())
     os.sync()  # Writing its files out would slow its queries.
     results: Results = {"load_s": load_s, "bytes": stored_bytes, "version": peer.version()}
 
@@ -303,15 +327,20 @@ def measure_peer(settings: Settings, peer: Peer) -> Results:
         peer.start()
         return peer_queue.run(peer, data.workload, mixed, settings.clients, 0, settings.duration_s)
 
+    @cache
     def in_turn() -> Figures:
         other = data.for_warming_up().workload
         peer_queue.run(peer, other, mixed, settings.clients, 0, settings.duration_s / 2)
-        return peer_queue.run(peer, data.workload, mixed, settings.clients, 0, None)
+        return _peer_spend(peer, data, data.workload, settings.clients)
+
+    def cost(name: str) -> dict[str, float]:
+        sample = data.sample(COST_STATEMENTS, [name]) | {"mixed": [name]}
+        return _peer_spend(peer, data, sample, COST_CLIENTS)["all"]
 
     mixed = data.workload["mixed"]
     steps: dict[str, Callable[[], object]] = {
         "mixed": in_turn if data.workload["in_turn"] else lambda: run(mixed, 2),
-        "cost": lambda: {name: _peer_class_cost(peer, data, name) for name in settings.classes},
+        "cost": lambda: {"all": in_turn()["all"]} | {name: cost(name) for name in settings.classes},
         "alone": lambda: {name: run([name], 0.25)["all"] for name in settings.classes},
         "one_client": lambda: peer_queue.run_once(peer, _one_client_workload(settings)),
         "sweep": lambda: [run(mixed, 0.5, clients)["all"] for clients in (1, 4, 16, 64)],

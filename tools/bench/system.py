@@ -1,6 +1,7 @@
 """A local Shellcube cluster, run through the commands that its users have."""
 
 import csv
+import hashlib
 import json
 import math
 import os
@@ -9,7 +10,7 @@ import subprocess
 import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from tempfile import NamedTemporaryFile, TemporaryDirectory
@@ -17,10 +18,23 @@ from typing import Any
 
 from bench.answers import Row, from_text
 from bench.dataset import Dataset, evict
+from bench.density import NODE_BYTES, REPLICAS
 from bench.peer_queue import Figures
 
-NODES = 5
-REPLICAS = 3
+UPKEEP = ("shards_to_compact", "slices_to_split", "under_replicated", "misplaced_shards", "changes")
+NEVER_S = 10**6
+
+
+@dataclass(frozen=True)
+class Nodes:
+    """A cluster's nodes, each with one thread and the memory of a machine with one core."""
+
+    count: int
+    learn: bool = True  # Whether the cluster may build cuboids for the statements that it sees.
+
+    @property
+    def options(self) -> list[object]:
+        return ["--nodes", self.count, "--threads=1", "--memory-mib", NODE_BYTES // 2 >> 20]
 
 
 @dataclass
@@ -54,7 +68,15 @@ class Observed:
 
 
 class Shellcube:
-    def __init__(self, programs: Path, folder: Path, observed: Observed, tools: Path) -> None:
+    def __init__(
+        self,
+        programs: Path,
+        folder: Path,
+        observed: Observed,
+        tools: Path,
+        nodes: Nodes | None = None,
+    ) -> None:
+        self.nodes = nodes  # If None, five share the whole machine.
         self.programs = programs
         self.tools = tools  # Holds shellcube-drive, which may be of another build.
         self.folder = folder
@@ -67,7 +89,11 @@ class Shellcube:
         )
 
     def up(self, **environment: str) -> None:
-        self.command("up", "--nodes", NODES, **environment)
+        if self.nodes and not self.nodes.learn:
+            environment["SHELLCUBE_LEARN_EVERY_S"] = str(NEVER_S)
+        shape = self.nodes.options if self.nodes else ["--nodes=5"]
+        is_new = not (self.folder / "cluster.toml").exists()
+        self.command("up", *(shape if is_new else []), **environment)
 
     def status(self) -> dict[str, Any]:
         return dict(json.loads(self.command("status", "--json")))
@@ -80,6 +106,25 @@ class Shellcube:
         started = time.monotonic()
         self.command("load", "--table", "visits", "--batch", batch, *files)
         return time.monotonic() - started
+
+    def settle(self) -> None:
+        """Waits until the controller has no work left, so that none is timed with the queries."""
+        while any(map(self.status().get, UPKEEP)):
+            time.sleep(0.2)
+
+    def fill(self, data: Dataset) -> float:
+        """Makes the table, unless an earlier run has. Gives the seconds that its batches took."""
+        record = self.folder.parent / "load-seconds.txt"
+        if not record.exists():
+            batches = data.batches  # Generating them writes the schema.
+            self.command("create", data.schema)
+            seconds = 0.0
+            for batch, files in batches.items():
+                self.settle()
+                seconds += self.load(batch, files)
+            record.write_text(str(seconds))
+        self.settle()
+        return float(record.read_text())
 
     def optimize(self) -> float | None:
         """Gives the seconds taken, or None for a build that has no such command."""
@@ -107,8 +152,8 @@ class Shellcube:
     def size_for(self, memory_bytes: int) -> None:
         """Gives the members the limits that they would choose on a machine with this much."""
         config = self.folder / "cluster.toml"
-        text = config.read_text()
-        for role, share in ("node", 2 * NODES), ("gateway", 4):
+        text = re.sub(r"(?m)^memory_mib = .*\n", "", config.read_text())
+        for role, share in ("node", 2 * text.count("role = 'node'")), ("gateway", 4):
             line = f"role = '{role}'\n"
             assert line in text
             text = text.replace(line, f"{line}memory_mib = {memory_bytes // share >> 20}\n")
@@ -143,23 +188,27 @@ class Shellcube:
 
 
 @contextmanager
-def empty_cluster(
-    programs: Path, beside: Path, observed: Observed, tools: Path
+def running_cluster(
+    programs: Path,
+    beside: Path,
+    observed: Observed,
+    tools: Path,
+    nodes: Nodes | None = None,
+    keep: bool = False,
 ) -> Iterator[Shellcube]:
-    """A new cluster in the folder of the generated files, so on the peers' disk."""
-    with TemporaryDirectory(dir=beside) as scratch:
-        Path(scratch).chmod(0o755)  # PostgreSQL may run as another user.
-        cluster = Shellcube(programs, Path(scratch) / "cluster", observed, tools)
-        try:
-            cluster.up()
-            yield cluster
-        finally:
-            cluster.command("down")
+    """A cluster in the folder of the generated files, so on the peers' disk.
 
-
-@contextmanager
-def fresh_cluster(programs: Path, data: Dataset, observed: Observed) -> Iterator[Shellcube]:
-    """An empty table on a new cluster."""
-    with empty_cluster(programs, data.folder, observed, data.programs) as cluster:
-        cluster.command("create", data.schema)
+    It is new and is removed afterwards, unless it is to be kept for these programs' later runs.
+    """
+    with ExitStack() as stack:
+        if keep:
+            name = hashlib.sha256(repr((programs, nodes)).encode()).hexdigest()[:8]
+            home = beside / f"kept-{name}"
+            home.mkdir(exist_ok=True)
+        else:
+            home = Path(stack.enter_context(TemporaryDirectory(dir=beside)))
+        home.chmod(0o755)  # PostgreSQL may run as another user.
+        cluster = Shellcube(programs, home / "cluster", observed, tools, nodes)
+        stack.callback(cluster.command, "down")
+        cluster.up()
         yield cluster

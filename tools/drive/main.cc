@@ -83,7 +83,7 @@ int main(int argc, char** argv) {
                  "Keep the rows of this many first statements; all of a file's, or 10000");
   app.add_option("--out", options.reporting.out,
                  "A folder for summary.json, intervals.csv, log.csv and answers.jsonl");
-  for (const char* name : {"--mix", "--rows", "--shape", "--statement-seed"}) {
+  for (const char* name : {"--mix", "--rows", "--nights", "--shape", "--statement-seed"}) {
     endless->get_option(name)->excludes(file);
   }
   endless->get_option("--seed")->description(

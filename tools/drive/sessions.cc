@@ -51,7 +51,7 @@ Result<Sessions> EndlessSessions(const workload::Recipe& recipe, std::vector<std
                 "Give --mix hard, or --workload with a file from shellcube-workload.");
   }
   if (classes.empty()) classes = HardMix::Classes(true);
-  auto sample = std::make_shared<generate::Rows>(workload::SampleRows(recipe.history));
+  auto sample = std::make_shared<generate::Rows>(workload::SampleRows(recipe));
   HardMix mix = SC_TRY(HardMix::Of(*sample, recipe.Seed(), classes));
   return Sessions{.next = [sample, mix = std::move(mix), given = std::uint64_t{0}]() mutable {
     auto [query_class, statements] = mix.Next();

@@ -153,6 +153,15 @@ std::string Analyst::Period() {
                      Literal(dates, to));
 }
 
+std::string Analyst::LastDays(std::size_t days) {
+  const Dimension& time = Named("time");
+  const std::size_t index = &time - shape_.dimensions.data();
+  used_[index] = true;
+  const Level& dates = time.levels[2];
+  const std::size_t last = dates.label_of_leaf[std::ranges::max(sample_.leaves[index])];
+  return std::format("{} > {}", dates.column, Literal(dates, last - std::min(last, days)));
+}
+
 std::string Analyst::WeakFilter(const Dimension& dimension) {
   if (dimension.is_calendar) return Period();
   const Level& level = dimension.levels[0];

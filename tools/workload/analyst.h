@@ -58,6 +58,7 @@ class Analyst {
   std::string Equals(const Dimension& dimension, std::size_t depth);
   std::string WeakFilter(const Dimension& dimension);
   std::string Period();
+  std::string LastDays(std::size_t days);  // Of the table. It alone may not admit the visit.
   std::vector<std::string> WeakFilters(std::size_t fewest, std::size_t most);
   // Conditions that together admit about one row in 10,000 or fewer.
   std::vector<std::string> NarrowCell();

@@ -52,5 +52,7 @@ Statements HierarchyTop(Analyst& analyst);
 // Beside the hard mix: tops in which no group stands out.
 Statements UniqueTop(Analyst& analyst);
 Statements AscendingTop(Analyst& analyst);
+// Also beside it: a breakdown of the table's last seven days.
+Statements LastWeek(Analyst& analyst);
 
 }  // namespace shellcube::workload

@@ -210,4 +210,12 @@ Statements AscendingTop(Analyst& analyst) {
                   .ascending = true})};
 }
 
+Statements LastWeek(Analyst& analyst) {
+  Texts filters = {analyst.LastDays(7)};
+  for (std::string& filter : analyst.WeakFilters(0, 2)) filters.push_back(std::move(filter));
+  return {Render({.filters = std::move(filters),
+                  .keys = ChooseKeys(analyst, analyst.random().Between(1, 2), 600),
+                  .aggregates = analyst.ChooseAggregates(kPeopleShare)})};
+}
+
 }  // namespace shellcube::workload

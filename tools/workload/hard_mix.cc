@@ -28,6 +28,7 @@ constexpr std::array kClasses = {
     QueryClass{"ad_hoc", OpenQuestion, 0.10}, QueryClass{"wide_groups", WideGroups, 0.015},
     QueryClass{"wide_top", WideTop, 0.015},   QueryClass{"hierarchy_top", HierarchyTop, 0.01},
     QueryClass{"unique_top", UniqueTop},      QueryClass{"ascending_top", AscendingTop},
+    QueryClass{"last_week", LastWeek},
 };
 
 std::size_t BitOf(const Statement& statement) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <numeric>
+#include <ranges>
 
 #include "generate/options.h"
 #include "workload/classes.h"
@@ -109,20 +110,38 @@ Workload MakeHard(const generate::Rows& sample, std::uint64_t seed, std::size_t 
 void AddRecipeOptions(CLI::App& app, Recipe& recipe) {
   generate::AddTableOptions(app, recipe.history);
   app.get_option("--rows")->check(CLI::PositiveNumber);
+  app.add_option("--nights", recipe.nights, "Nights loaded since, each a tenth of --rows")
+      ->check(CLI::Range(0, generate::kMaxNights));
   app.add_option("--mix", recipe.mix)->check(CLI::IsMember({"hard", "mixed"}));
   app.add_option("--statement-seed", recipe.statement_seed,
                  "For other statements about the same table; --seed if absent");
 }
 
-generate::Rows SampleRows(const generate::Batch& history) {
-  std::vector<std::uint64_t> row_numbers(std::min(kSampleRows, history.history_rows));
-  std::ranges::iota(row_numbers, 0);
-  return MakeRows(generate::Biobank(history.shape), history, row_numbers);
+generate::Rows SampleRows(const Recipe& recipe) {
+  const auto first_rows = [&](std::int32_t night, std::uint64_t tenths) {
+    generate::Batch batch = recipe.history;
+    batch.night = night;
+    std::vector<std::uint64_t> row_numbers(
+        std::min(kSampleRows * tenths / (10 + recipe.nights), batch.history_rows * tenths / 10));
+    std::ranges::iota(row_numbers, 0);
+    return MakeRows(generate::Biobank(batch.shape), batch, row_numbers);
+  };
+  const auto append = [](auto& all, const auto& more) {
+    all.insert(all.end(), more.begin(), more.end());
+  };
+  generate::Rows sample = first_rows(0, 10);
+  for (std::int32_t night = 1; night <= recipe.nights; ++night) {
+    const generate::Rows rows = first_rows(night, 1);
+    append(sample.participant_ids, rows.participant_ids);
+    for (auto [all, more] : std::views::zip(sample.leaves, rows.leaves)) append(all, more);
+    for (auto [all, more] : std::views::zip(sample.measures, rows.measures)) append(all, more);
+  }
+  return sample;
 }
 
 Workload MakeWorkload(const Recipe& recipe, std::size_t statements) {
   const auto make = recipe.mix == "hard" ? MakeHard : MakeMixed;
-  return make(SampleRows(recipe.history), recipe.Seed(), statements);
+  return make(SampleRows(recipe), recipe.Seed(), statements);
 }
 
 }  // namespace shellcube::workload

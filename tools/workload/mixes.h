@@ -12,6 +12,7 @@ namespace shellcube::workload {
 
 struct Recipe {
   generate::Batch history{.history_rows = 100'000};
+  std::int32_t nights = 0;    // That follow the history, each with a tenth of its rows.
   std::string mix = "mixed";  // Or "hard".
   std::optional<std::uint64_t> statement_seed;
 
@@ -22,7 +23,7 @@ struct Recipe {
 void AddRecipeOptions(CLI::App& app, Recipe& recipe);
 
 // The rows from which analysts take the members that they ask about.
-generate::Rows SampleRows(const generate::Batch& history);
+generate::Rows SampleRows(const Recipe& recipe);
 
 // Has about `statements` statements in the mix, and a fiftieth as many in each other class.
 Workload MakeWorkload(const Recipe& recipe, std::size_t statements);

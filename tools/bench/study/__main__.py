@@ -10,7 +10,7 @@ from pathlib import Path
 from bench.study.questions import Question, questions
 from bench.study.tables import Tables
 from bench.study.trial import Trial, ask, connect
-from bench.system import Observed, Shellcube, empty_cluster
+from bench.system import Observed, Shellcube, running_cluster
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -38,13 +38,10 @@ def _cluster(options: argparse.Namespace, tables: Tables) -> Iterator[Shellcube]
     programs = options.bin.resolve()
     if options.cluster:
         cluster = Shellcube(programs, options.cluster, Observed(), programs)
-        if (options.cluster / "cluster.toml").exists():
-            cluster.command("up")
-        else:
-            cluster.up()
+        cluster.up()
         yield cluster
     else:
-        with empty_cluster(programs, tables.folder, Observed(), programs) as cluster:
+        with running_cluster(programs, tables.folder, Observed(), programs) as cluster:
             yield cluster
 
 

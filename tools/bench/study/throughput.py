@@ -17,7 +17,7 @@ from bench.sections import Results, Settings, announce
 from bench.study.questions import Question, questions
 from bench.study.tables import Tables
 from bench.study.trial import connect
-from bench.system import Observed, Shellcube, empty_cluster
+from bench.system import Observed, Shellcube, running_cluster
 
 FACTS_FOR_EACH = 1 + 2 * Tables.visits  # A participant's, in all tables.
 MOST_DRAWS = 8  # Of each question's parameters. DuckDB has to answer them all.
@@ -68,7 +68,7 @@ def _is_right(house: ClickHouse, question: Question, expected: list[Row]) -> boo
 def measure_studies(settings: Settings, engines: Sequence[str]) -> Results:
     """`study` is every question, and `common` those that ClickHouse answers right."""
     data, clients, duration_s = settings.data, settings.clients, settings.duration_s
-    tables = Tables(data.root, max(1, data.rows // FACTS_FOR_EACH), data.seed)
+    tables = Tables(data.root, max(1, data.facts // FACTS_FOR_EACH), data.seed)
     draws = range(min(MOST_DRAWS, data.statements))
     asked = [one for draw in draws for one in questions(f"{data.statement_seed} {draw}")]
     measured: Results = {name: {} for name in engines}
@@ -79,7 +79,7 @@ def measure_studies(settings: Settings, engines: Sequence[str]) -> Results:
         peers: list[Peer] = [duck] if "duckdb" in engines else []
         if "shellcube" in engines:
             cluster = stack.enter_context(
-                empty_cluster(settings.programs, tables.folder, Observed(), data.programs)
+                running_cluster(settings.programs, tables.folder, Observed(), data.programs)
             )
             tables.load(cluster)
             results["refused"] = _refused(cluster, asked)
