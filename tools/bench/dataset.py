@@ -8,13 +8,11 @@ import subprocess
 import tempfile
 import tomllib
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import cached_property
+from itertools import groupby
 from pathlib import Path
 from typing import Any
-
-from bench.machine import CORES
 
 NIGHTS_IN_HISTORY = 10  # So many nights have as many rows as the first batch.
 # Each batch has five sixths of the nights that are left. Compaction then merges no two, and leaves
@@ -83,12 +81,10 @@ class Dataset:
     def history(self) -> list[Path]:
         return self._generate("history")
 
-    def night(self, number: int, rows: int) -> list[Path]:
-        return self._generate(f"night-{number}-{rows}", "--night", number, "--night-rows", rows)
-
     def each_night(self, nights: int, rows: int) -> list[list[Path]]:
-        with ThreadPoolExecutor(CORES) as pool:
-            return list(pool.map(lambda night: self.night(night + 1, rows), range(nights)))
+        options = ["--night=1", "--last-night", nights, "--night-rows", rows]
+        files = self._generate(f"nights-{nights}-{rows}", *options) if nights else []
+        return [list(own) for _, own in groupby(files, lambda file: file.name.partition("-")[0])]
 
     @cached_property
     def batches(self) -> dict[str, list[Path]]:

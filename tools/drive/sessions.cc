@@ -11,12 +11,15 @@ namespace shellcube::drive {
 
 Result<Sessions> SessionsOf(const workload::Workload& workload, std::vector<std::string> classes,
                             bool once, std::uint64_t seed) {
-  if (classes.empty()) classes = workload.mixed;
-  Sessions sessions{.finite = once};
   for (const std::string& name : classes) {
     if (!std::ranges::contains(workload.sessions, name, &workload::Session::query_class)) {
       return Fail(code::kNotFound, std::format("the workload has no class '{}'", name));
     }
+  }
+  // A short workload may have nothing of the mix's rarest classes.
+  if (classes.empty()) classes = workload.mixed;
+  Sessions sessions{.finite = once};
+  for (const std::string& name : classes) {
     if (const auto setup = workload.setup.find(name); setup != workload.setup.end()) {
       for (const workload::Statement& step : setup->second) sessions.setup.push_back(step.sql);
     }

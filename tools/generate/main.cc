@@ -14,6 +14,7 @@ namespace {
 
 struct Options {
   Batch batch{.history_rows = 100'000};
+  std::int32_t last_night = 0;
   std::optional<std::uint64_t> night_rows;
   std::pair<std::uint64_t, std::uint64_t> part = {1, 1};
   bool by_participant = false;
@@ -30,7 +31,6 @@ std::pair<std::uint64_t, std::uint64_t> Share(std::uint64_t total, std::uint64_t
 }
 
 Status Generate(const Options& options) {
-  const Batch& batch = options.batch;
   const auto [part, parts] = options.part;
   if (part < 1 || part > parts) {
     return Fail(code::kInvalid, std::format("there is no part {}/{}", part, parts),
@@ -43,14 +43,19 @@ Status Generate(const Options& options) {
     return Fail(code::kIo, std::format("cannot write in {}", options.out.string()));
   }
 
+  const std::uint64_t rows = options.batch.history_rows;
   const std::uint64_t total =
-      batch.night == 0 ? batch.history_rows : options.night_rows.value_or(batch.history_rows / 10);
+      options.batch.night == 0 ? rows : options.night_rows.value_or(rows / 10);
   const auto [first, end] =
       options.by_participant ? Share(total, 0, 1) : Share(total, part - 1, parts);
   const std::uint64_t files =
       std::max<std::uint64_t>(1, (total / parts + options.file_rows - 1) / options.file_rows);
-  const std::string name = batch.night == 0 ? "history" : std::format("night{:03}", batch.night);
-  return ParallelFor(files, options.threads, [&](std::size_t file) {
+  const std::size_t batches = 1 + std::max(options.last_night - options.batch.night, 0);
+  return ParallelFor(batches * files, options.threads, [&](std::size_t task) {
+    const std::size_t file = task % files;
+    Batch batch = options.batch;
+    batch.night += static_cast<std::int32_t>(task / files);
+    const std::string name = batch.night == 0 ? "history" : std::format("night{:03}", batch.night);
     const auto [from, to] = Share(end - first, file, files);
     std::vector<std::uint64_t> row_numbers;
     for (std::uint64_t row = first + from; row < first + to; ++row) {
@@ -77,8 +82,12 @@ int main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   app.add_option("--out", options.out, "The folder to write in")->required();
   shellcube::generate::AddTableOptions(app, options.batch);
-  app.add_option("--night", options.batch.night, "Write this nightly batch instead of the history")
-      ->check(CLI::Range(0, shellcube::generate::kMaxNights));
+  const CLI::Range any_night(0, shellcube::generate::kMaxNights);
+  auto* night = app.add_option("--night", options.batch.night,
+                               "Write this nightly batch instead of the history");
+  app.add_option("--last-night", options.last_night, "Also write the later nights up to this one")
+      ->check(any_night)
+      ->needs(night->check(any_night));
   app.add_option("--night-rows", options.night_rows,
                  "Rows in the night; a tenth of --rows if absent");
   app.add_option("--part", options.part, "Write only part I/N of the batch, from 1")
