@@ -39,7 +39,7 @@ Status Generate(const Options& options) {
   std::error_code ignored;  // Writing the schema reports it.
   std::filesystem::create_directories(options.out, ignored);
   if (!(std::ofstream(options.out / "schema.toml")
-        << SchemaToml(Biobank(batch.shape)) << std::flush)) {
+        << SchemaToml(Biobank(options.batch.shape)) << std::flush)) {
     return Fail(code::kIo, std::format("cannot write in {}", options.out.string()));
   }
 
