@@ -46,6 +46,18 @@ They are read in the zone that Arrow or pandas recorded, which gives the days an
 `::date` of that text is the wrong day. In the hour that a clock repeats, local labels sort by the clock. Refusing them in text altogether would have stopped
 tables that load today. `TimeOf` and `CellType::zone` hold what `timestamp` and `timestamptz` measures will need.
 
+## Cost
+
+CPU seconds of three `--dry-run`s of each release, taken in turns on four cores of a busy machine. The file has 2 million new rows: an id, a skewed label, a date,
+a timestamp as text and two measures. The changes were timed only together.
+
+| File | 0.3.1 | Now |
+|---|---|---|
+| CSV | 3.75, 3.88, 3.66 | 3.80, 3.85, 3.59 |
+| Parquet | 4.15, 4.32, 3.56 | 3.12, 2.84, 2.83 |
+
+A sample written again in 75 ways showed no silent misreading by `load`.
+
 ## What is still a guess
 
 The thresholds are reasoned, and were fitted to no collection of files.
