@@ -39,6 +39,8 @@ The stored text is PostgreSQL's own deparsing, never what the user typed. Gatewa
 
 ## Withdrawals
 
+[A later entry](shared-ids.md) has how the ids are found now.
+
 One function deletes the withdrawn from a shared table, by the lists that the nodes already keep. It runs when a table is shared, in
 `withdraw`, and in each gateway before it shows a table. The last covers a restore, and a share that races a withdrawal. Rows
 are replaced by `DELETE` and `INSERT`, since `DROP` would wait for any idle transaction that had read the table.

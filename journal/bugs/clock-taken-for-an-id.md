@@ -10,4 +10,6 @@
 
 **Cost.** `{10:20}` no longer mentions 10 or 20.
 
-**Test.** tests/cluster/test_numbers_beside_ids.py.
+**Replaced.** [A shared table now says whose ids it holds](../shared-ids.md), and this search is gone.
+
+**Test.** `test_the_first_entity_sets_aside_what_may_hold_its_ids` in tests/cluster/test_shared_ids.py.

@@ -6,8 +6,10 @@
 
 **Cause.** The column forgets the spelling, and 0.3.0 kept only that spelling's hash.
 
-**Open.** Only guessing could find it: on average 27,000 mixtures of cases for each row and each placing of hyphens, and up to 2^32. Withdrawing the id again deletes the row.
+**Why no search could mend it.** Only guessing could find it: on average 27,000 mixtures of cases for each row and each placing of hyphens, and up to 2^32. Withdrawing the id again deletes the row.
 
-**Cost.** None.
+**Fix.** [A shared table now says whose ids it holds](../shared-ids.md), in the entity's type. A table like this one is set aside whole.
 
-**Test.** `test_cases_may_be_mixed` in tests/cluster/test_earlier_uuids.py, expected to fail.
+**Cost.** Its author must share it again.
+
+**Test.** `test_the_upgrade_sets_aside_what_does_not_qualify` in tests/cluster/test_shared_ids.py.

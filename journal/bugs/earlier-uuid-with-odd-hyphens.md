@@ -10,4 +10,6 @@
 
 **Cost.** In such a cluster, 512 more hashes for each shared uuid, when it is shared and when the controller looks again after a withdrawal.
 
-**Test.** `test_hyphens_may_be_anywhere` in tests/cluster/test_earlier_uuids.py.
+**Replaced.** [A shared table now says whose ids it holds](../shared-ids.md), and this search is gone.
+
+**Test.** `test_the_upgrade_sets_aside_what_does_not_qualify` in tests/cluster/test_shared_ids.py.

@@ -6,8 +6,10 @@
 
 **Cause.** [A row goes if its value mentions the id](withdrawal-missed-ids-inside-values.md), and nothing says which of a value's numbers are ids. 0.3.0 left all such rows, those of the withdrawn too.
 
-**Open.** No rule is right for every value, and to keep somebody who withdrew is the worse mistake. [Times](clock-taken-for-an-id.md) are spared.
+**Why no search could mend it.** No rule is right for every value, and to keep somebody who withdrew is the worse mistake. [Times](clock-taken-for-an-id.md) are spared.
 
-**Cost.** None.
+**Fix.** [A shared table now says whose ids it holds](../shared-ids.md), in the entity's type. A table like this one is set aside whole.
 
-**Test.** `test_a_withdrawal_takes_no_count_for_an_id` in tests/cluster/test_numbers_beside_ids.py, expected to fail.
+**Cost.** Its author must share it again.
+
+**Test.** `test_the_first_entity_sets_aside_what_may_hold_its_ids` in tests/cluster/test_shared_ids.py.

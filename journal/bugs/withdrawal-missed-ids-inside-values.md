@@ -14,5 +14,6 @@ also lists a hash of the standard one. The controller then deletes what was miss
 **Cost.** A row goes if its value mentions the id for any reason, such as another number in a JSON document. An irregular uuid counts twice in the
 lists of the withdrawn, and [may not be found](earlier-uuid-in-mixed-case.md) if it was withdrawn with 0.3.0.
 
-**Test.** tests/cluster/test_shared_tables.py: `test_a_withdrawal_finds_ids_in_columns_shared_before_there_was_such_an_entity`, and three cases of
-`test_a_withdrawal_deletes_an_id_in_any_spelling_and_no_other`.
+**Replaced.** [A shared table now says whose ids it holds](../shared-ids.md), and this search is gone.
+
+**Test.** `test_the_first_entity_sets_aside_what_may_hold_its_ids` in tests/cluster/test_shared_ids.py.

@@ -10,4 +10,4 @@
 
 **Cost.** Such columns can no longer be shared under the entity's name. One that 0.3.0 shared stays as it is.
 
-**Test.** `test_shared_tables.py`: `test_a_withdrawal_deletes_an_id_in_any_spelling_and_no_other`, and `test_ids_that_no_withdrawal_could_read_are_refused`.
+**Test.** `test_shared_tables.py`: `test_a_withdrawal_deletes_an_id_of_the_entitys_type_and_no_other`, and `test_ids_that_no_withdrawal_could_read_are_refused`.

@@ -7,8 +7,10 @@
 **Cause.** Withdrawn text ids are kept only as hashes, so candidates have to be tried. Those are the stretches between separators, and a range's last number and its first 65,536,
 or fewer where a column has over 64 ranges.
 
-**Open.** Nothing tells `visitP7` from another participant's id, or `P70` from `P7` joined to `0`, so trying every stretch would delete other people's rows. A range may have 2^64 numbers.
+**Why no search could mend it.** Nothing tells `visitP7` from another participant's id, or `P70` from `P7` joined to `0`, so trying every stretch would delete other people's rows. A range may have 2^64 numbers.
 
-**Cost.** None.
+**Fix.** [A shared table now says whose ids it holds](../shared-ids.md), in the entity's type. A table like this one is set aside whole.
 
-**Test.** `test_a_withdrawal_finds_a_text_id_that_no_value_spells_out` in tests/cluster/test_shared_tables.py, expected to fail.
+**Cost.** Its author must share it again.
+
+**Test.** `test_the_first_entity_sets_aside_what_may_hold_its_ids` in tests/cluster/test_shared_ids.py.

@@ -13,4 +13,6 @@ Cutting the id out of its range would keep the row, but the gap would name who w
 
 **Cost.** The whole row goes, as an array's does, even if the range has no end.
 
-**Test.** `test_a_withdrawal_finds_an_id_within_a_range` in tests/cluster/test_shared_tables.py, where PostgreSQL's `<@` says which rows stay.
+**Replaced.** [A shared table now says whose ids it holds](../shared-ids.md), and this search is gone.
+
+**Test.** `test_the_first_entity_sets_aside_what_may_hold_its_ids` in tests/cluster/test_shared_ids.py.

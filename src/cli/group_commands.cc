@@ -64,8 +64,9 @@ void List(const pb::Access& access, const pb::State& state) {
                  DescribeGrants(group.grants(), state));
     for (const pb::Shared& shared : access.shared()) {
       if (shared.group() != group.name()) continue;
-      std::println("  {} {}, shared by {}", shared.query().empty() ? "table" : "view",
-                   shared.name(), shared.author());
+      std::println("  {} {}, shared by {}{}", shared.query().empty() ? "table" : "view",
+                   shared.name(), shared.author(),
+                   shared.set_aside().empty() ? "" : ", and set aside: " + shared.set_aside());
     }
   }
 }

@@ -5,6 +5,7 @@
 
 #include "base/file_digest.h"
 #include "cluster/catalog/releases.h"
+#include "cluster/catalog/shared.h"
 #include "cluster/placement/holders.h"
 #include "controller/copy_plan.h"
 #include "controller/merge_plan.h"
@@ -86,6 +87,11 @@ pb::Health HealthOf(const cluster::Snapshot& snapshot, const Liveness& liveness)
   ReportNodes(snapshot, liveness, health);
   for (const auto& report : cluster::ReportReleases(snapshot.state))
     *health.add_releases() = report;
+  for (const Error& aside : cluster::SetAsideShares(snapshot.state.access())) {
+    pb::Failure& reported = *health.add_set_aside_shares();
+    reported.set_cause(aside.cause);
+    reported.set_remedy(aside.remedy);
+  }
   if (snapshot.root.has_state())
     ReportCopies({}, LiveCopies(snapshot.root.state(), liveness), health);
   for (const pb::Table& table : snapshot.state.tables()) {

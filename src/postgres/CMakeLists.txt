@@ -19,6 +19,7 @@ target_link_libraries(shellcube_extension PRIVATE sc_postgres sc_schema PkgConfi
 set_target_properties(shellcube_extension PROPERTIES PREFIX "" OUTPUT_NAME shellcube
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
 
-foreach(file shellcube.control shellcube--1.sql shellcube--1--2.sql shellcube--2--3.sql)
+foreach(file shellcube.control shellcube--1.sql shellcube--1--2.sql shellcube--2--3.sql
+             shellcube--3--4.sql)
   configure_file(${file} ${CMAKE_BINARY_DIR}/share/extension/${file} COPYONLY)
 endforeach()

@@ -1,6 +1,7 @@
 """A table was declared with the wrong type of id, dropped while empty, and declared again."""
 
 import pytest
+from psycopg import errors
 
 from analysts import add_analyst
 
@@ -23,6 +24,9 @@ def test_a_dropped_table_shields_no_cohort(make_cluster, dropped, present, colum
     cluster.run("group add", "team", "ana")
     with connect() as session:
         session.execute(f"CREATE TABLE cohort AS SELECT generate_series(1, 3)::{column} pid")
+        with pytest.raises(errors.FeatureNotSupported, match=f"ids of visits are {present}"):
+            session.execute("SELECT shellcube.share('cohort', 'team')")
+        session.execute(f"ALTER TABLE cohort ALTER pid TYPE {present} USING pid::{present}")
         (said,) = session.execute("SELECT shellcube.share('cohort', 'team')").fetchone()
         assert "less any whose pid is withdrawn" in said
         cluster.run("withdraw", "--table", "visits", 2)

@@ -34,7 +34,8 @@ def share_everything(session, team):
     session.execute(
         f"""CREATE TABLE cohort AS SELECT DISTINCT participant_id FROM visits
               WHERE participant_id < 4;
-            SELECT shellcube.share('codes', '{team}'), shellcube.share('cohort', '{team}');
+            SELECT shellcube.share('codes', '{team}', ids => '{{}}');
+            SELECT shellcube.share('cohort', '{team}');
             CREATE VIEW cases AS SELECT * FROM visits JOIN {team}.cohort USING (participant_id);
             SELECT shellcube.share('cases', '{team}');
             CREATE VIEW by_region AS SELECT region, count(*) FROM {team}.cases GROUP BY 1;
@@ -86,8 +87,8 @@ def test_what_is_shared_is_read_with_the_readers_rights_and_changed_by_its_autho
             session.execute("CREATE TABLE codes (n int)")
         for session, sql in [
             (outsider, "TABLE heart.codes"),
-            (outsider, "SELECT shellcube.share('codes', 'heart')"),
-            (reader, "SELECT shellcube.share('codes', 'heart')"),
+            (outsider, "SELECT shellcube.share('codes', 'heart', ids => '{}')"),
+            (reader, "SELECT shellcube.share('codes', 'heart', ids => '{}')"),
             (reader, "SELECT shellcube.unshare('codes', 'heart')"),
             (author, "DELETE FROM heart.codes"),
             (author, "SELECT shellcube.as_keeper('DELETE FROM heart.codes')"),
@@ -134,10 +135,10 @@ def test_no_shared_view_can_run_its_authors_code(cluster):
             "CREATE TABLE big AS SELECT gen_random_uuid() FROM generate_series(1, 80000)"
         )
         with pytest.raises(errors.ProgramLimitExceeded):
-            session.execute("SELECT shellcube.share('big', 'sly')")
+            session.execute("SELECT shellcube.share('big', 'sly', ids => '{}')")
         session.execute("CREATE TABLE dull AS SELECT repeat('x', 20000000)")
         with pytest.raises(errors.ProgramLimitExceeded):
-            session.execute("SELECT shellcube.share('dull', 'sly')")
+            session.execute("SELECT shellcube.share('dull', 'sly', ids => '{}')")
 
 
 def test_it_all_survives_a_lost_gateway_and_catalog_and_a_restore_but_not_the_withdrawn(

@@ -70,3 +70,33 @@ def test_a_withdrawal_reaches_a_table_that_is_made_while_it_waits(cluster):
         assert command.returncode == 0, errors
     assert cluster.query("SELECT patient FROM labs") == [(8,)]
     assert cluster.query("SELECT patient FROM visits") == [(9,)]
+
+
+@pytest.mark.parametrize(("first", "second"), [("bigint", "text"), ("text", "integer")])
+def test_a_table_made_again_with_the_other_type_of_id_bars_them_too(cluster, first, second):
+    name = f"from_{first}"
+    create(cluster, name, f"{name} {first}")
+    cluster.run("withdraw", "--table", name, 7)
+    cluster.run("withdraw", "--table", name, "--only", 8)
+    cluster.run("drop", "--table", name)
+    entity = f"{name} {second}"
+    said = create(cluster, name, entity)
+    assert accepted(cluster, name, entity, 7, 8, 70) == [8, 70]
+    assert "would accept 1 id" in said
+    create(cluster, f"{name}_later", entity)
+    assert accepted(cluster, f"{name}_later", entity, 7, 8, 70) == [8, 70]
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "left"), [("bigint", "text", [8, 9]), ("text", "integer", [7, 8, 9])]
+)
+def test_another_table_with_the_other_type_of_id_is_warned_of(cluster, first, second, left):
+    name = f"beside_{first}"
+    create(cluster, f"{name}_first", f"{name} {first}")
+    cluster.run("withdraw", "--table", f"{name}_first", 6, 7)
+    entity = f"{name} {second}"
+    assert "would accept 2 ids" in create(cluster, name, entity)
+    cluster.load(name, "early", file_of(cluster, entity, 7, 8))
+    said = cluster.run("create", "--bar-withdrawn", cluster.folder / "later.toml").stderr
+    assert accepted(cluster, name, entity, 6, 9) == left
+    assert ("bar only later loads" in said) == (7 in left)

@@ -92,7 +92,7 @@ def changes_of_rights(cluster, disks):
         for name in "abc":
             hashes = "SELECT md5(random()::text) FROM generate_series(1, 48000)"
             session.execute(f"CREATE TABLE {name} AS {hashes}")
-            session.execute(f"SELECT shellcube.share('{name}', 'cardio')")
+            session.execute(f"SELECT shellcube.share('{name}', 'cardio', ids => '{{}}')")
     fill_disks(cluster, disks, 32 << 20)
     # With no clean-up meanwhile, they use up the reserve however slowly they run.
     controllers = [member["name"] for member in cluster.status()["controllers"]]

@@ -67,11 +67,11 @@ def test_shares_and_a_later_revoke_hold_after_the_catalog_is_lost(two_gateways):
     cluster.run("group add", "cardio", "bo")
     with bo(1) as session:
         session.execute("CREATE TABLE old AS SELECT 1 n; CREATE TABLE new AS SELECT 2 n")
-        session.execute("SELECT shellcube.share('old', 'cardio')")
+        session.execute("SELECT shellcube.share('old', 'cardio', ids => '{}')")
         cluster.run("grant", "--group", "cardio", "--table", "study", "--columns", "region")
         cluster.kill(*CONTROLLERS)
         session.execute("SELECT shellcube.unshare('old', 'cardio')")
-        session.execute("SELECT shellcube.share('new', 'cardio')")
+        session.execute("SELECT shellcube.share('new', 'cardio', ids => '{}')")
     cluster.pause("gateway-1")
     try:
         lose_the_catalog(cluster)
@@ -132,7 +132,7 @@ def test_a_recovery_undoes_no_change_of_rights_and_passes_on_no_grant(make_clust
     with ana() as session:
         for name in "stays", "goes":
             session.execute(f"CREATE TABLE {name} AS SELECT 1 n")
-            session.execute(f"SELECT shellcube.share('{name}', 'cardio')")
+            session.execute(f"SELECT shellcube.share('{name}', 'cardio', ids => '{{}}')")
     cluster.run("user add", "other", "--external")
     cluster.kill(*CONTROLLERS)
     nodes = nodes_with_the_state_first(cluster)

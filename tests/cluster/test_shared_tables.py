@@ -1,5 +1,6 @@
 """What analysts share: its limits, its names and types, and whose rows a withdrawal deletes."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -22,9 +23,12 @@ def ana(cluster):
         yield session
 
 
-def share(session, name, query, group="team"):
+def share(session, name, query, group="team", ids=None):
     session.execute(f"CREATE TABLE {name} AS {query}")
-    session.execute("SELECT shellcube.share(%s, %s)", [name, group])
+    if ids is None:
+        session.execute("SELECT shellcube.share(%s, %s)", [name, group])
+    else:
+        session.execute("SELECT shellcube.share(%s, %s, ids => %s)", [name, group, json.dumps(ids)])
 
 
 def column_of(session, table):
@@ -51,20 +55,13 @@ def test_a_dot_in_a_name_confuses_no_two_shares(cluster):
 @pytest.mark.parametrize(
     ("entity", "kind", "goes", "stays"),
     [
-        ("padded text", "char(8)", "P7", "P70"),
-        ("token text", "uuid", "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11", "0" * 32),
-        ("braced text", "uuid", "{a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11}", "0" * 32),
-        ("bare text", "uuid", "A0EEBC999C0B4EF8BB6D6BB9BD380A11", "0" * 32),
-        ("mixed text", "uuid", "A0eebc999C0b-4ef8bb6d6bb9-BD380a11", "0" * 32),
-        ("digits text", "numeric(9, 2)", "17", "17.5"),
-        ("wide bigint", "double precision", "1000000000000007", "1000000000000008"),
-        ("narrow bigint", "real", "1000000", "1"),
-        ("first bigint", "real", "1", "1234567"),
-        ("whole bigint", "numeric", "7", "7.5"),
-        ("spelt bigint", "char(8)", "7", "7.A"),
+        ("short text", "varchar(8)", "P7", "P70"),
+        ("digits text", "text", "7", "007"),
+        ("wide bigint", "bigint", "1000000000000007", "1000000000000008"),
+        ("narrow bigint", "smallint", "7", "-7"),
     ],
 )
-def test_a_withdrawal_deletes_an_id_in_any_spelling_and_no_other(
+def test_a_withdrawal_deletes_an_id_of_the_entitys_type_and_no_other(
     cluster, ana, entity, kind, goes, stays
 ):
     name = entity.split()[0]
@@ -75,101 +72,6 @@ def test_a_withdrawal_deletes_an_id_in_any_spelling_and_no_other(
     assert ana.execute(left).fetchall() == [(True,)]
     ana.execute(f"SELECT shellcube.share('{name}_ids', 'team')")
     assert ana.execute(left).fetchall() == [(True,)]
-
-
-UUID = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
-
-
-@pytest.mark.parametrize(
-    ("entity", "who", "values"),
-    [
-        (
-            "late_number bigint",
-            "7",
-            {
-                "bigint[]": ("{{1,7},{2,3}}", "[7:8]={17,-7}"),
-                "float8[]": ("{7}", "{7.5}"),
-                "jsonb": ('{"ids": [1, 7.0]}', '{"ids": [70]}'),
-                "json": ('"7"', '"7-1"'),
-                "xml": ('<p id="7"/>', "<p>77</p>"),
-                "tsvector": ("7:1", "8:7"),
-                "bytea": ("7", "17"),
-                "bytea[]": ('{"\\\\x0000000000000007"}', '{"\\\\x0000000000000008"}'),
-            },
-        ),
-        (
-            "late_text text",
-            'O"É, 7',
-            {
-                "text[]": ('{a,"O\\"É, 7"}', '{"O\\"É, 77"}'),
-                "json": ('["O\\"\\u00c9, 7"]', '["O"]'),
-                "jsonb[]": ('{"[\\"O\\\\\\"É, 7\\"]"}', "{7}"),
-                "xml": ("<p>O&quot;É, 7</p>", "<p>É, 7</p>"),
-                "bytea": ('O"É, 7', "O"),
-            },
-        ),
-        ("late_word text", "P7", {"tsvector": ("p7:1", "p70"), "char(4)[]": ("{P7}", "{P70}")}),
-        (
-            "late_uuid text",
-            UUID.upper(),
-            {
-                "uuid[]": (f"{{{UUID}}}", "{}"),
-                "bytea": ("\\x" + UUID.replace("-", ""), "\\x" + "0" * 32),
-            },
-        ),
-    ],
-)
-def test_a_withdrawal_finds_ids_in_columns_shared_before_there_was_such_an_entity(
-    cluster, ana, entity, who, values
-):
-    name = entity.split()[0]
-    for n, (kind, pair) in enumerate(values.items()):
-        ana.execute(f"CREATE TABLE {name}{n} (stays boolean, {name} {kind})")
-        ana.execute(f"INSERT INTO {name}{n} VALUES (false, %s), (true, %s)", pair)
-        ana.execute(f"SELECT shellcube.share('{name}{n}', 'team')")
-    create(cluster, f"of_{name}", entity)
-    cluster.run("withdraw", "--table", f"of_{name}", who)
-    left = {kind: column_of(ana, f"team.{name}{n}") for n, kind in enumerate(values)}
-    assert left == {kind: [True] for kind in values}
-
-
-RANGES = {
-    "int8range": ["[5,10)", "[7,8)", "[5,7)", "[8,17)", "(,8)", "(,7)", "[7,)", "(7,)", "empty"],
-    "int4range": ["[-7,7]", "[-7,6]", None],
-    "numrange": [
-        *("[6.5,7.5]", "[7.0,7.00]", "(7,9)", "(6,7)", "[7.1,8]", "[6,6.9]", "(-7.5,-6.5)"),
-        *("[0,1e30]", "[1e30,1e31]", "[1,NaN]", "[NaN,NaN]", "[-Infinity,Infinity]"),
-    ],
-    "int8multirange": ["{[1,3),[6,9)}", "{[1,7),[8,9)}", "{}"],
-    "int8range[]": ['{"[1,3)",NULL,empty,"[6,9)"}', '[7:8]={"[1,7)","[8,9)"}'],
-}
-
-
-@pytest.mark.parametrize("kind", ["bigint", "text"])
-def test_a_withdrawal_finds_an_id_within_a_range(cluster, ana, kind):
-    name, expected = f"span_{kind}", {}
-    for n, (ranges, values) in enumerate(RANGES.items()):
-        ana.execute(f"CREATE TABLE {name}{n} (place integer, {name} {ranges})")
-        ana.cursor().executemany(f"INSERT INTO {name}{n} VALUES (%s, %s)", enumerate(values))
-        ana.execute(f"SELECT shellcube.share('{name}{n}', 'team')")
-        seven = "7::" + {"int4range": "integer", "numrange": "numeric"}.get(ranges, "bigint")
-        holds = f"{seven} <@ {'ANY' if '[]' in ranges else ''}({name})"
-        expected[ranges] = column_of(ana, f"{name}{n} WHERE ({holds}) IS NOT TRUE")
-    create(cluster, f"of_{name}", f"{name} {kind}")
-    cluster.run("withdraw", "--table", f"of_{name}", 7)
-    assert {one: column_of(ana, f"team.{name}{n}") for n, one in enumerate(RANGES)} == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="text ids are kept only as hashes")
-@pytest.mark.parametrize(
-    ("name", "value", "who"),
-    [("joined", "ARRAY['visitP7']", "P7"), ("far", "int8range(0, 9000000)", "7000000")],
-)
-def test_a_withdrawal_finds_a_text_id_that_no_value_spells_out(cluster, ana, name, value, who):
-    share(ana, f"{name}_rows", f"SELECT false AS stays, {value} AS {name}")
-    create(cluster, f"of_{name}", f"{name} text")
-    cluster.run("withdraw", "--table", f"of_{name}", who)
-    assert column_of(ana, f"team.{name}_rows") == []
 
 
 def test_a_withdrawal_spares_the_cohorts_of_an_entity_of_another_type(cluster, ana):
@@ -192,7 +94,7 @@ def test_ids_that_no_withdrawal_could_read_are_refused(cluster, ana, ids):
 
 
 def test_a_column_keeps_its_collation_or_is_refused(ana):
-    share(ana, "sorted", """SELECT unnest(ARRAY['a', 'B']) COLLATE "und-x-icu" AS code""")
+    share(ana, "sorted", """SELECT unnest(ARRAY['a', 'B']) COLLATE "und-x-icu" AS code""", ids={})
     assert column_of(ana, "team.sorted") == ["a", "B"]
     ana.execute(
         "CREATE COLLATION blind (provider = icu, locale = 'und-u-ks-level2', deterministic = false)"
@@ -221,7 +123,7 @@ def test_a_table_that_no_gateway_could_make_is_refused(cluster, ana, query):
 
 def test_once_purged_no_node_or_catalog_member_has_the_shared_rows(cluster, ana):
     add_table(cluster, "visits")
-    share(ana, "rare", "VALUES (1, 'ZQRAREDIAGNOSIS'), (2, 'common')")
+    share(ana, "rare", "VALUES (1, 'ZQRAREDIAGNOSIS'), (2, 'common')", ids={})
     ana.execute("ALTER TABLE rare RENAME column1 TO participant_id")
     ana.execute("SELECT shellcube.share('rare', 'team')")
     cluster.run("withdraw", "--table", "visits", "--only", 1)

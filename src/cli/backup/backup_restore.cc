@@ -247,11 +247,9 @@ Result<std::vector<std::string>> AddRights(net::Network& network, const pb::Back
     std::ranges::move(DetachPolicies(*state.mutable_access(), table), std::back_inserter(notes));
   }
   cluster::NoteEditOfAccess(state);
-  if (!state.access().shared().empty()) {
-    cluster::Withdrawn withdrawn;
-    SC_TRY(withdrawn.Update(network, state));
-    SC_TRY(cluster::ForgetWithdrawn(state, withdrawn));
-  }
+  SC_TRY(cluster::ReviewShared(network, state));
+  for (const Error& aside : cluster::SetAsideShares(state.access()))
+    notes.push_back("warning: " + aside.Text());
   return notes;
 }
 

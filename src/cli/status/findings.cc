@@ -178,6 +178,10 @@ std::vector<Error> Problems(const Findings& findings) {
            "Correct the file, or drop or rename the namesake that was made there in SQL. The "
            "gateway's log says which.");
   }
+  if (findings.health) {
+    for (const pb::Failure& aside : findings.health->set_aside_shares())
+      problems.push_back({.cause = aside.cause(), .remedy = aside.remedy()});
+  }
   if (findings.certificate_days && *findings.certificate_days < kRenewalNotice) {
     problems.push_back({.cause = std::format("the certificates have {} days left",
                                              findings.certificate_days->count()),

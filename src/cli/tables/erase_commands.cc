@@ -1,6 +1,5 @@
 // withdraw and retract.
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_join.h>
 
 #include <print>
@@ -9,7 +8,7 @@
 #include "cli/await_gateways.h"
 #include "cli/tables/load_options.h"
 #include "cli/tables/table_session.h"
-#include "cluster/catalog/shared_rows.h"
+#include "cluster/catalog/shared.h"
 #include "cluster/catalog/users.h"
 #include "load/commit/erase.h"
 #include "load/commit/padded_ids.h"
@@ -98,12 +97,21 @@ void TellOfOthers(const pb::State& state, const pb::Table& named, bool only) {
 }
 
 // The withdrawal's own commits have deleted the rows.
-Status AwaitShared(const load::Session& session, const pb::ColumnSchema& entity) {
+Status AwaitShared(const load::Session& session, const pb::TableSchema& table, bool only) {
   const cluster::SnapshotPtr latest = SC_TRY(cluster::PublishedWithAccess(session.cluster));
+  for (const Error& aside : cluster::SetAsideShares(latest->state.access()))
+    std::println(stderr, "warning: {}", aside.Text());
   std::vector<std::string> subjects;
   for (const pb::Shared& shared : latest->state.access().shared()) {
-    if (std::ranges::contains(shared.columns(), entity.name(), &pb::Shared::Column::name))
+    for (const pb::IdColumn& column : shared.ids().columns()) {
+      if (!load::IsSameEntity(column.entity(), table.entity())) continue;
       subjects.push_back(cluster::SharedSubject(shared));
+      if (only && column.tables_size() > 1 &&
+          std::ranges::contains(column.tables(), table.name())) {
+        std::println(stderr, "note: {} keeps their rows until they have left all of {}",
+                     subjects.back(), absl::StrJoin(column.tables(), ", "));
+      }
+    }
   }
   return subjects.empty() ? Status() : AwaitGateways(session.config, session.cluster, subjects);
 }
@@ -126,25 +134,17 @@ Status Withdraw(const load::Session& session, const Options& options) {
   }
   std::vector<std::int64_t> keys;
   for (const std::string& id : ids) keys.push_back(SC_TRY(load::KeyOf(schema.entity(), id)));
-  absl::flat_hash_set<std::int64_t> aliases;  // They are of nobody else, so aren't reported.
-  for (const std::string& id : ids) {
-    const auto alias = cluster::KeyOfIrregularUuid(id);
-    if (alias && schema.entity().type() == pb::TYPE_TEXT) aliases.insert(*alias);
-  }
-  keys.insert(keys.end(), aliases.begin(), aliases.end());
 
   absl::flat_hash_map<std::int64_t, std::size_t> tables_without;
   bool is_news = false;
   const auto leaving = options.only ? load::Leaving::kThisTable : load::Leaving::kEveryTable;
   for (std::size_t index = 0; index < targets.size(); ++index) {
     const Target target = targets[index];
-    auto erased =
+    const auto erased =
         SC_TRY(load::Withdraw(session, target.id, keys, leaving).transform_error([&](Error error) {
           error.cause = std::format("cannot withdraw from {}: {}", target.name, error.cause);
           return error;
         }));
-    erased.entities -=
-        std::erase_if(erased.strangers, [&](auto key) { return aliases.contains(key); });
     const std::string from = index == 0 ? "" : " from " + target.name;
     Report(erased, "withdrew " + Counted(erased.entities, "id") + from,
            "all were already withdrawn" + from);
@@ -160,7 +160,7 @@ Status Withdraw(const load::Session& session, const Options& options) {
                  load::Excerpt(ids[unknown - keys.begin()]));
   }
   if (is_news) TellOfPurge();
-  return AwaitShared(session, schema.entity());
+  return AwaitShared(session, schema, options.only);
 }
 
 Status Retract(const load::Session& session, const Options& options) {

@@ -7,6 +7,7 @@
 #include "base/file.h"
 #include "cli/await_gateways.h"
 #include "cli/tables/table_session.h"
+#include "cluster/catalog/shared.h"
 #include "cluster/catalog/users.h"
 #include "load/commit/erase.h"
 #include "load/commit/tables.h"
@@ -56,6 +57,8 @@ Status Create(const load::Session& session, const pb::TableSchema& schema, bool 
   const std::string subject = cluster::TableSubject(schema.name());
   SC_TRY(CheckNamesAreFree(session.config, session.cluster, {subject}));
   const bool is_new = SC_TRY(load::CreateTable(session, schema));
+  for (const Error& aside : SC_TRY(cluster::ReviewShared(session.cluster)))
+    std::println(stderr, "warning: {}", aside.Text());
   SC_TRY(AwaitGateways(session.config, session.cluster, {subject}));
   std::println("table {} {}, with {}", schema.name(), is_new ? "created" : "already exists",
                Counted(schema::Columns(schema).size(), "column"));

@@ -5,9 +5,12 @@
 #include <format>
 #include <ranges>
 
+#include "base/bytes.h"
 #include "base/random_id.h"
 #include "cluster/catalog/change.h"
+#include "cluster/catalog/shared_ids.h"
 #include "cluster/runtime/config.h"
+#include "schema/schema.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -18,6 +21,8 @@ constexpr std::size_t kMostBytesInAll = 8 << 20;
 // So that no analyst can take all the room, or keep the gateways busy making tables.
 constexpr std::size_t kMostBytesOfAuthor = kMostBytesInAll / 2;
 constexpr std::size_t kLeastBytesCounted = 4 << 10;
+
+constexpr std::string_view kSetAside = " (set aside)";
 
 // Rows that compress to nothing still take each gateway's time and disk.
 std::size_t BytesCounted(const pb::Shared& shared) {
@@ -76,43 +81,115 @@ Status Apply(pb::Access& access, const pb::Shared& shared, bool unshare) {
   return CheckRoom(access, shared);
 }
 
+Status FillTable(net::Network& network, const pb::State& state, const pb::SharedRows& rows,
+                 pb::Shared& shared) {
+  shared.set_rows(Compressed(rows));
+  if (!shared.has_ids() && !HasEntities(state)) return {};
+  pb::SharedIds ids = SC_TRY(ResolveIds(shared, state));
+  *shared.mutable_ids() = std::move(ids);
+  SC_TRY(DeleteRows(shared, Withdrawn(network, state, Withdrawn::For::kNewShare)));
+  return {};
+}
+
+bool IsUnreviewed(const pb::Shared& shared) {
+  return shared.query().empty() && !shared.has_ids() && shared.set_aside().empty();
+}
+
+bool AwaitsReview(const pb::State& state) {
+  return std::ranges::any_of(state.access().shared(), IsUnreviewed) && HasEntities(state);
+}
+
+void NoteDeletion(pb::State& state) {
+  NoteEditOfAccess(state);
+  state.set_erasure_version(state.version() + 1);
+}
+
 }  // namespace
 
 Result<std::uint64_t> Share(Cluster& cluster, const pb::SharingRequest& request) {
-  pb::Shared shared = request.shared();
-  shared.set_token(RandomId());
-  const bool has_rows = !request.unshare() && shared.query().empty();
-  if (has_rows) shared.set_rows(Compressed(request.rows()));
-  const auto edit = [&](pb::Access& access, const pb::State& state) -> Status {
-    if (has_rows) SC_TRY(CheckIdsAreLegible(shared, request.rows(), state));
+  if (!request.unshare() && request.shared().name().ends_with(kSetAside)) {
+    return Fail(code::kInvalid, std::format("no shared name can end in \"{}\"", kSetAside),
+                "Rename it.");
+  }
+  const auto edit = [&, token = RandomId()](pb::Access& access, const pb::State& state) -> Status {
+    pb::Shared shared = request.shared();
+    shared.set_token(token);
+    if (!request.unshare() && shared.query().empty())
+      SC_TRY(FillTable(cluster.network(), state, request.rows(), shared));
     return Apply(access, shared, request.unshare());
   };
   return SC_TRY(EditAccess(cluster, edit))->state.access().serial();
 }
 
-Result<bool> ForgetWithdrawn(pb::State& state, const Withdrawn& withdrawn) {
-  bool found = false;
-  for (pb::Shared& shared : *state.mutable_access()->mutable_shared()) {
-    found |= SC_TRY(withdrawn.DeleteFrom(shared));
-  }
-  if (!found) return false;
-  NoteEditOfAccess(state);
-  state.set_erasure_version(state.version() + 1);
-  return true;
+std::string ShownName(const pb::Shared& shared) {
+  const std::string& name = shared.name();
+  if (shared.set_aside().empty()) return name;
+  return name.size() + kSetAside.size() <= schema::kMaxNameBytes
+             ? std::format("{}{}", name, kSetAside)
+             : std::format("{:016x}{}", Checksum(name), kSetAside);
 }
 
-Status ForgetWithdrawn(Cluster& cluster, Withdrawn& withdrawn) {
-  const auto forget = [&](pb::State& state) -> Result<Effect> {
-    if (state.access().shared().empty()) return Effect::kNone;
-    SC_TRY(withdrawn.Update(cluster.network(), state));
-    return SC_TRY(ForgetWithdrawn(state, withdrawn)) ? Effect::kNewLayout : Effect::kNone;
+std::vector<Error> SetAsideShares(const pb::Access& access) {
+  std::vector<Error> all;
+  for (const pb::Shared& shared : access.shared()) {
+    if (shared.set_aside().empty()) continue;
+    all.push_back(
+        {.cause = std::format("{} is set aside, out of the reach of withdrawals: {}",
+                              SharedSubject(shared), shared.set_aside()),
+         .remedy = std::format("Have {} share it again or unshare it. Its rows are in \"{}\".",
+                               shared.author(), ShownName(shared))});
+  }
+  return all;
+}
+
+Status ForgetWithdrawn(net::Network& network, pb::State& state, const pb::TableSchema& table,
+                       std::span<const std::int64_t> keys, bool leave_every_table) {
+  if (AwaitsReview(state)) SC_TRY(ReviewShared(network, state));
+  const Withdrawn withdrawn(network, state, Withdrawn::For::kEarlierShare);
+  const auto gone = [&](const pb::IdColumn& column) -> Result<WithdrawalKeys> {
+    if (!IsSameEntity(column.entity(), table.entity())) return {};
+    if (leave_every_table) return WithdrawalKeys(keys.begin(), keys.end());
+    if (!std::ranges::contains(column.tables(), table.name())) return {};
+    return withdrawn(column);
   };
-  pb::State trial = SC_TRY(PublishedWithAccess(cluster))->state;
-  if (SC_TRY(forget(trial)) == Effect::kNone) return {};
-  constexpr std::chrono::seconds kPatience{5};
-  SC_TRY(CommitChange(cluster, {.purpose = "withdrawal from shared tables", .patience = kPatience},
-                      forget));
+  bool has_deleted = false;
+  for (pb::Shared& shared : *state.mutable_access()->mutable_shared())
+    has_deleted |= SC_TRY(DeleteRows(shared, gone));
+  if (has_deleted) NoteDeletion(state);
   return {};
+}
+
+Result<bool> ReviewShared(net::Network& network, pb::State& state) {
+  const bool awaits_review = AwaitsReview(state);
+  const Withdrawn withdrawn(network, state, Withdrawn::For::kEarlierShare);
+  bool has_deleted = false;
+  for (pb::Shared& shared : *state.mutable_access()->mutable_shared()) {
+    if (awaits_review && IsUnreviewed(shared)) {
+      if (Result<pb::SharedIds> ids = ResolveIds(shared, state)) {
+        *shared.mutable_ids() = *std::move(ids);
+      } else {
+        shared.set_set_aside(ids.error().cause);
+      }
+    }
+    has_deleted |= SC_TRY(DeleteRows(shared, withdrawn));
+  }
+  if (has_deleted) {
+    NoteDeletion(state);
+  } else if (awaits_review) {
+    NoteEditOfAccess(state);
+  }
+  return has_deleted || awaits_review;
+}
+
+Result<std::vector<Error>> ReviewShared(Cluster& cluster) {
+  const auto review = [&](pb::State& state) -> Result<Effect> {
+    return SC_TRY(ReviewShared(cluster.network(), state)) ? Effect::kNewLayout : Effect::kNone;
+  };
+  constexpr std::chrono::seconds kPatience{5};
+  const ChangeOptions options{.purpose = "review of shared tables", .patience = kPatience};
+  SnapshotPtr latest = SC_TRY(PublishedWithAccess(cluster));
+  if (AwaitsReview(latest->state)) latest = SC_TRY(CommitChange(cluster, options, review));
+  return SetAsideShares(latest->state.access());
 }
 
 }  // namespace shellcube::cluster

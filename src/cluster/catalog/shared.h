@@ -1,6 +1,8 @@
 // The tables and views that analysts share with their groups: see docs/groups.md.
 #pragma once
 
+#include <span>
+
 #include "cluster/catalog/shared_rows.h"
 #include "cluster/catalog/users.h"
 #include "proto/gateway.pb.h"
@@ -10,11 +12,23 @@ namespace shellcube::cluster {
 // Carries out an analyst's request, if the analyst may make it, and gives the serial that has it.
 Result<std::uint64_t> Share(Cluster& cluster, const pb::SharingRequest& request);
 
-// Deletes their rows from the state's shared tables, and has the earlier versions purged. Says
-// whether there were any. Requires: it is called by a Mutation.
-Result<bool> ForgetWithdrawn(pb::State& state, const Withdrawn& withdrawn);
+// Its name in the group's schema, which differs if it is set aside.
+std::string ShownName(const pb::Shared& shared);
 
-// Commits that, for everybody on the state's lists. `withdrawn` keeps the lists between calls.
-Status ForgetWithdrawn(Cluster& cluster, Withdrawn& withdrawn);
+// For the operator, one for each table that is set aside.
+std::vector<Error> SetAsideShares(const pb::Access& access);
+
+// Deletes from shared tables those who leave `table`, or all tables about its people, and has the
+// earlier versions purged. Requires: it is called by a Mutation that has put them on its list.
+Status ForgetWithdrawn(net::Network& network, pb::State& state, const pb::TableSchema& table,
+                       std::span<const std::int64_t> keys, bool leave_every_table);
+
+// Records whose ids each shared table holds if that is not known yet, or else sets it aside. Then
+// deletes all the withdrawn. Says whether anything changed. Requires: it is called by a Mutation.
+Result<bool> ReviewShared(net::Network& network, pb::State& state);
+
+// Commits that, if a table was shared by an earlier release, or before there was any entity. Gives
+// the SetAsideShares.
+Result<std::vector<Error>> ReviewShared(Cluster& cluster);
 
 }  // namespace shellcube::cluster

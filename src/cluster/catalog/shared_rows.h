@@ -2,11 +2,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
-#include <functional>
 #include <map>
-#include <optional>
-#include <span>
 #include <string>
 
 #include "base/error.h"
@@ -18,54 +16,36 @@ namespace shellcube::cluster {
 std::string Compressed(const pb::SharedRows& rows);
 Result<pb::SharedRows> RowsOf(const pb::Shared& shared);
 
-// A uuid column forgets how an id was spelt, and only the regular spellings can all be tried. For
-// any other, as in mixed case, this key must be withdrawn beside the id's own.
-std::optional<std::int64_t> KeyOfIrregularUuid(std::string_view id);
+// As lists of the withdrawn have them: see WithdrawalKey.
+using WithdrawalKeys = absl::flat_hash_set<std::int64_t>;
 
-// Fails if a column that is named as an entity doesn't say which one participant each row is of.
-Status CheckIdsAreLegible(const pb::Shared& shared, const pb::SharedRows& rows,
-                          const pb::State& state);
+// Deletes the rows in which a column of ids has one of its `keys`. Says whether there were any.
+Result<bool> DeleteRows(pb::Shared& shared,
+                        absl::FunctionRef<Result<WithdrawalKeys>(const pb::IdColumn&)> keys);
 
-// Who has been withdrawn from any table, present or dropped, by the name of its entity.
-// Thread-safety: one thread at a time.
+// Whom a state's lists of the withdrawn bar from shared tables. It fetches each list at most once.
+// Requires: the state outlives it, and its tables don't change. Thread-safety: one at a time.
 class Withdrawn {
  public:
-  Withdrawn() = default;
-  // Only those with these keys, of one of the state's entities.
-  Withdrawn(const pb::State& state, const pb::ColumnSchema& entity,
-            std::span<const std::int64_t> keys);
+  // A table that was shared earlier has lost those who had left by then. A restore may since have
+  // given their ids to other people, so the oldest withdrawals count only for a new share.
+  enum class For : std::uint8_t { kNewShare, kEarlierShare };
 
-  // Fetches the lists, unless it has them already. Says whether they have changed.
-  Result<bool> Update(net::Network& network, const pb::State& state);
+  Withdrawn(net::Network& network, const pb::State& state, For use)
+      : network_(network), state_(state), use_(use) {}
 
-  // Deletes the rows in which a column that is named as an entity has, mentions or spans one of
-  // them. If a text entity and an integer one share that name, the column's type says which it
-  // holds. Says whether there were any.
-  Result<bool> DeleteFrom(pb::Shared& shared) const;
+  // Those who have left all of the column's tables. If these have all been dropped, the other
+  // tables about the same people take their place.
+  Result<WithdrawalKeys> operator()(const pb::IdColumn& column) const;
 
  private:
-  // A set is absent if no table has had such an entity.
-  struct Keys {
-    std::optional<absl::flat_hash_set<std::int64_t>> of_integers;
-    std::optional<absl::flat_hash_set<std::int64_t>> of_texts;
-    // A dropped table's ids are still deleted, but it takes no column from one that exists.
-    bool has_live_texts = false;
-    bool has_live_integers = false;
-    // Some were listed by a release that had no KeyOfIrregularUuid.
-    bool may_lack_aliases = false;
+  [[nodiscard]] Result<const WithdrawalKeys*> ListOf(const pb::Table& table) const;
+  [[nodiscard]] WithdrawalKeys OfDroppedTables(const pb::IdColumn& column) const;
 
-    // `id` is as a value of the scalar `type` prints.
-    [[nodiscard]] bool Has(std::string_view type, std::string_view id) const;
-    // Tells whether a value in that column of `rows` has, mentions or spans one of them.
-    [[nodiscard]] std::function<bool(std::string_view)> TestFor(std::string_view type,
-                                                                const pb::SharedRows& rows,
-                                                                int column) const;
-  };
-
-  void Add(const pb::ColumnSchema& entity, std::span<const std::int64_t> keys, bool is_live = true);
-
-  std::string sources_;
-  std::map<std::string, Keys> keys_;
+  net::Network& network_;
+  const pb::State& state_;
+  For use_;
+  mutable std::map<std::uint32_t, WithdrawalKeys> lists_;
 };
 
 }  // namespace shellcube::cluster

@@ -4,7 +4,6 @@
 #include <tuple>
 
 #include "cluster/catalog/change.h"
-#include "cluster/catalog/shared_rows.h"
 #include "cluster/catalog/spare_access.h"
 #include "cluster/waiting.h"
 #include "schema/schema.h"
@@ -17,33 +16,6 @@ constexpr std::chrono::seconds kPatience{15};
 // Gateways and controllers try again by themselves, and have other work meanwhile.
 constexpr std::chrono::seconds kSettlingPatience{3};
 
-// A new share may be of a dropped table's people, once the tables that were unrelated to it are
-// gone.
-pb::State ForSharing(pb::State state) {
-  for (pb::ErasureRecord& dropped : *state.mutable_dropped_tables()) {
-    google::protobuf::erase_if(*dropped.mutable_unrelated(), [&](const pb::ErasureRecord& other) {
-      const pb::Table* table = FindTable(state, other.table());
-      return table == nullptr || table->uid() != other.uid();
-    });
-  }
-  return state;
-}
-
-// The others lost them in the commits that withdrew them.
-Status DeleteWithdrawnFromNew(net::Network& network, const pb::Access& before, pb::State& state) {
-  Withdrawn withdrawn;
-  for (pb::Shared& shared : *state.mutable_access()->mutable_shared()) {
-    const auto is_same = [&](const pb::Shared& old) {
-      return old.group() == shared.group() && old.name() == shared.name() &&
-             old.token() == shared.token() && old.rows() == shared.rows();
-    };
-    if (!shared.query().empty() || std::ranges::any_of(before.shared(), is_same)) continue;
-    SC_TRY(withdrawn.Update(network, ForSharing(state)));
-    SC_TRY(withdrawn.DeleteFrom(shared));
-  }
-  return {};
-}
-
 Result<Effect> Mutate(Cluster& cluster, const AccessEdit& edit, pb::State& state) {
   const pb::Access before = state.access();
   if (!before.settled()) Settle(state, SC_TRY(ReadSpare(cluster.catalog())));
@@ -51,7 +23,6 @@ Result<Effect> Mutate(Cluster& cluster, const AccessEdit& edit, pb::State& state
   SC_TRY(edit(edited, state));
   if (edited.SerializeAsString() == before.SerializeAsString()) return Effect::kNone;
   *state.mutable_access() = std::move(edited);
-  SC_TRY(DeleteWithdrawnFromNew(cluster.network(), before, state));
   NoteEditOfAccess(state);
   return Effect::kNewLayout;
 }

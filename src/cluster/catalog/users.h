@@ -35,8 +35,7 @@ std::vector<pb::User> EffectiveUsers(const pb::Access& access);
 using AccessEdit = std::function<Status(pb::Access&, const pb::State&)>;
 
 // Commits the edit, and gives a published version that has it. `edit` runs again if another commit
-// gets in first. Tables that it shares lose the rows of the withdrawn. After a failure that isn't
-// the edit's own, it may or may not have been made.
+// gets in first. After a failure that isn't the edit's own, it may or may not have been made.
 Result<SnapshotPtr> EditAccess(Cluster& cluster, const AccessEdit& edit);
 
 // The user or group of that name, or null.

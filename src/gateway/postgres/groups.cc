@@ -37,9 +37,23 @@ std::string NameOf(const PostgresSession& session, const pb::Shared& shared) {
   return session.Name(shared.group()) + "." + session.Name(shared.name());
 }
 
+// Under the names that they have here. One that is set aside is for its author alone, who is left
+// out unless still in the group.
+std::vector<pb::Shared> Shown(const pb::Access& access) {
+  std::vector<pb::Shared> all(access.shared().begin(), access.shared().end());
+  for (pb::Shared& shared : all) {
+    if (shared.set_aside().empty()) continue;
+    shared.set_name(cluster::ShownName(shared));
+    const pb::Group* group = cluster::FindNamed(access.groups(), shared.group());
+    if (group == nullptr || !std::ranges::contains(group->members(), shared.author()))
+      shared.clear_author();
+  }
+  return all;
+}
+
 // What can't change while a reader holds the object, and then the rest.
 std::string FormOf(const pb::Shared& shared) {
-  std::string form = shared.query();
+  std::string form = shared.set_aside().empty() ? shared.query() : shared.author();
   for (const auto& column : shared.columns()) form += column.SerializeAsString();
   return std::format("Shared {:016x} ", Checksum(form));
 }
@@ -93,8 +107,9 @@ Status Make(SqlTransaction& transaction, const pb::Shared& shared, bool exists) 
     SC_TRY(DeleteRows(transaction, name));
   }
   if (!is_view) sql += SC_TRY(Insertion(session, shared));
-  sql += std::format("GRANT SELECT ON {0} TO {1}; COMMENT ON {2} {0} IS {3}", name,
-                     session.Name(shared.group()), is_view ? "VIEW" : "TABLE",
+  const std::string& reader = shared.set_aside().empty() ? shared.group() : shared.author();
+  if (!reader.empty()) sql += std::format("GRANT SELECT ON {} TO {};", name, session.Name(reader));
+  sql += std::format("COMMENT ON {} {} IS {}", is_view ? "VIEW" : "TABLE", name,
                      session.Literal(LabelOf(shared)));
   return is_view ? transaction.ChangeUnlessHeld(AsKeeper(session, sql))
                  : transaction.Change(AsKeeper(session, sql));
@@ -153,10 +168,11 @@ Status Close(SqlTransaction& transaction, const Present& view) {
 }  // namespace
 
 Status RetireShared(SqlTransaction& transaction, const pb::Access& access) {
+  const std::vector<pb::Shared> all = Shown(access);
   for (const auto& [subject, old] : SC_TRY(ListShared(transaction.session()))) {
-    const auto wanted = std::ranges::find(access.shared(), subject, cluster::SharedSubject);
+    const auto wanted = std::ranges::find(all, subject, cluster::SharedSubject);
     const bool stays =
-        wanted != access.shared().end() &&
+        wanted != all.end() &&
         (old.is_view ? !wanted->query().empty() : old.label.starts_with(FormOf(*wanted)));
     if (!stays) SC_TRY(Retire(transaction, old));
   }
@@ -164,6 +180,7 @@ Status RetireShared(SqlTransaction& transaction, const pb::Access& access) {
 }
 
 Status ShowShared(SqlTransaction& transaction, const pb::Access& access, Obstacles& obstacles) {
+  const std::vector<pb::Shared> all = Shown(access);
   std::map<std::string, Present> present;
   Obstacles failed;
   // A view may read others, which have to be made first, and made again if those are.
@@ -171,7 +188,7 @@ Status ShowShared(SqlTransaction& transaction, const pb::Access& access, Obstacl
   for (int pass = 0; pass <= access.shared_size() && std::exchange(has_made_any, false); ++pass) {
     present = SC_TRY(ListShared(transaction.session()));
     failed.clear();
-    for (const pb::Shared& shared : access.shared()) {
+    for (const pb::Shared& shared : all) {
       const std::string subject = cluster::SharedSubject(shared);
       const Present* old = present.contains(subject) ? &present.at(subject) : nullptr;
       if (old != nullptr && old->Is(shared)) continue;

@@ -23,6 +23,8 @@ struct Erasure {
   pb::RowDrop drop;
   std::vector<pb::Shard> additions;  // To the list of the withdrawn. They are stored.
   std::vector<std::int64_t> barred;  // The keys that were not on it.
+  std::vector<std::int64_t> listed;  // Also those who had left this table, and now leave all.
+  Leaving leaving = Leaving::kEveryTable;
   // The same entities in each frozen copy of the table, which may number text ids otherwise.
   std::map<TableId, pb::RowDrop> frozen_drops;
   Erased outcome;
@@ -42,15 +44,15 @@ Result<pb::RowDrop> DropOf(std::span<const std::int64_t> keys, const pb::Table& 
     unknown.clear();
     return drop;
   }
-  absl::flat_hash_set<std::int64_t> wanted(keys.begin(), keys.end());
+  const absl::flat_hash_set<std::int64_t> wanted(keys.begin(), keys.end());
   const auto search = [&](const pb::File&, const pb::DictionaryDelta& delta) {
     for (const pb::ColumnDelta& column : delta.columns()) {
       if (column.id() != table.schema().entity().id()) continue;
       auto number = static_cast<std::int64_t>(column.first());
       for (const std::string_view id : schema::SplitLabels(column.labels())) {
-        if (const auto key = wanted.extract(WithdrawalKey(id).value_or(0))) {
+        if (cluster::IsListed(wanted, id)) {
           drop.add_entities(number);
-          unknown.erase(key.value());
+          unknown.erase(WithdrawalKey(id).value_or(0));
         }
         ++number;
       }
@@ -66,7 +68,7 @@ Result<Erasure> PlanWithdrawal(std::span<const std::int64_t> keys, Leaving leavi
                                cluster::Files& files, std::uint64_t change) {
   WithdrawnList list = SC_TRY(FetchList(files, table));
   std::vector<std::int64_t> barred;
-  std::vector<std::int64_t> listed;  // Also those who had left this table, and now leave all.
+  std::vector<std::int64_t> listed;
   for (const std::int64_t key : keys) {
     const bool is_new = list.all.insert(key).second;
     const bool is_wider =
@@ -74,7 +76,7 @@ Result<Erasure> PlanWithdrawal(std::span<const std::int64_t> keys, Leaving leavi
     if (is_new) barred.push_back(key);
     if (is_new || is_wider) listed.push_back(key);
   }
-  Erasure erasure{.outcome = {.entities = barred.size()}};
+  Erasure erasure{.listed = listed, .leaving = leaving, .outcome = {.entities = barred.size()}};
   if (!listed.empty())
     erasure.additions.push_back(SC_TRY(StoreWithdrawn(files, change, table, listed, leaving)));
   if (barred.empty()) return erasure;
@@ -106,8 +108,6 @@ Result<Erased> Apply(const Erasure& erasure, const std::optional<cluster::Rebuil
     cluster::MarkErased(table, erasure.drop);
   }
   cluster::AppendFiles(table, erasure.additions);
-  if (!erasure.barred.empty())
-    SC_TRY(cluster::ForgetWithdrawn(state, {state, table.schema().entity(), erasure.barred}));
   for (pb::Batch& batch : *table.mutable_batch_log()) {
     if (std::ranges::contains(erasure.drop.batches(), batch.number())) {
       batch.set_retracted_epoch(std::to_underlying(epoch));
@@ -123,14 +123,22 @@ Result<Erased> Apply(const Erasure& erasure, const std::optional<cluster::Rebuil
   return erased;
 }
 
+Status ApplyToShared(net::Network& network, const Erasure& erasure, TableId id, pb::State& state) {
+  if (erasure.listed.empty()) return {};
+  return cluster::ForgetWithdrawn(network, state, SC_TRY(TableIn(state, id))->schema(),
+                                  erasure.listed, erasure.leaving == Leaving::kEveryTable);
+}
+
 // Builds the files that remain, if they fit.
 Result<ReadyErasure> MakeReady(const Session& session, const cluster::Change& change,
                                const pb::Table& locked, Erasure erasure) {
   std::optional<cluster::Rebuilt> rebuilt =
       SC_TRY(cluster::EraseAtOnce(session.cluster.network(), change, locked, erasure.drop));
-  return [erasure = std::move(erasure), rebuilt = std::move(rebuilt),
-          id = TableId{locked.id()}](pb::State& state) {
-    return Apply(erasure, rebuilt, Epoch{state.epoch() + 1}, id, state);
+  return [erasure = std::move(erasure), rebuilt = std::move(rebuilt), id = TableId{locked.id()},
+          &network = session.cluster.network()](pb::State& state) -> Result<Erased> {
+    Erased erased = SC_TRY(Apply(erasure, rebuilt, Epoch{state.epoch() + 1}, id, state));
+    SC_TRY(ApplyToShared(network, erasure, id, state));
+    return erased;
   };
 }
 
@@ -147,6 +155,7 @@ Result<Erased> TryErase(const Session& session, const cluster::ChangeOptions& op
     } else {
       SC_TRY(change->Commit([&](pb::State& state) -> Result<cluster::Effect> {
         cluster::AppendFiles(*SC_TRY(TableIn(state, options.table)), erasure.additions);
+        SC_TRY(ApplyToShared(session.cluster.network(), erasure, options.table, state));
         return cluster::Effect::kNewLayout;
       }));
     }
@@ -176,12 +185,6 @@ Result<Erased> Erase(const Session& session, std::string purpose, TableId table,
 }
 
 }  // namespace
-
-bool IsSameEntity(const pb::ColumnSchema& a, const pb::ColumnSchema& b) {
-  // An integer and a bigint with one name are the same ids, whatever a schema's author chose.
-  return !a.name().empty() && a.name() == b.name() &&
-         (a.type() == pb::TYPE_TEXT) == (b.type() == pb::TYPE_TEXT);
-}
 
 Result<std::int64_t> KeyOf(const pb::ColumnSchema& entity, std::string_view id) {
   // No fact has such an id, so the one that was meant would stay.
@@ -253,8 +256,19 @@ Result<std::vector<std::int64_t>> WithdrawnElsewhere(const Session& session, Tab
   const cluster::SnapshotPtr latest = SC_TRY(session.Reach());
   const pb::Table& own = *SC_TRY(TableIn(latest->state, table));
   cluster::Files files(session.cluster.network(), latest->state.nodes());
-  auto keys = SC_TRY(DepartedFrom(files, latest->state, own.schema().entity())).from_some_table;
-  for (const std::int64_t key : SC_TRY(FetchList(files, own)).all) keys.erase(key);
+  Departed departed = SC_TRY(DepartedFrom(files, latest->state, own.schema()));
+  auto& keys = departed.from_some_table;
+  for (const std::int64_t key : SC_TRY(FetchList(files, own)).all) {
+    keys.erase(key);
+    departed.of_other_type.erase(key);
+  }
+  if (!departed.of_other_type.empty() && own.schema().entity().type() != pb::TYPE_TEXT &&
+      own.batches() != 0) {
+    session.tell(
+        "warning: ids that were withdrawn as text are kept as hashes, which bar only later "
+        "loads. To remove facts that this table has, withdraw those ids from it.");
+  }
+  keys.merge(departed.of_other_type);
   return std::vector(keys.begin(), keys.end());
 }
 

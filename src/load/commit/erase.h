@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/catalog/shared_ids.h"
 #include "cluster/transfer/deltas.h"
 #include "load/commit/withdrawn_lists.h"
 #include "load/session.h"
@@ -28,8 +29,7 @@ struct Erased {
 // Edits a state, inside a commit that is an Effect::kErasure.
 using ReadyErasure = std::function<Result<Erased>(pb::State&)>;
 
-// Whether two tables are about the same people: their entities have the same name and type.
-bool IsSameEntity(const pb::ColumnSchema& a, const pb::ColumnSchema& b);
+using cluster::IsSameEntity;
 
 // The id as the list of the withdrawn has it: see WithdrawalKey.
 Result<std::int64_t> KeyOf(const pb::ColumnSchema& entity, std::string_view id);

@@ -55,7 +55,7 @@ pb::ErasureRecord LastRecordOf(const Session& session, const pb::State& state,
 Status AddBarringWithdrawn(const Session& session, std::uint64_t change, pb::State& state,
                            const pb::TableSchema& schema) {
   cluster::Files files(session.cluster.network(), state.nodes());
-  const auto departed = SC_TRY(DepartedFrom(files, state, schema.entity())).from_every_table;
+  const auto departed = SC_TRY(DepartedFrom(files, state, schema)).from_every_table;
   pb::Table& table = cluster::AddTable(state, schema);
   table.set_uid(RandomId());
   table.set_first_epoch(state.epoch() + 1);

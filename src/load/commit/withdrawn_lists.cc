@@ -36,8 +36,10 @@ Result<pb::Shard> StoreWithdrawn(cluster::Files& files, std::uint64_t change,
   return StoreDeltas(files, change, cluster::SoleShard(table, pb::SHARD_KIND_WITHDRAWN), delta);
 }
 
-Result<Departed> DepartedFrom(cluster::Files& files, const pb::State& state,
-                              const pb::ColumnSchema& entity) {
+namespace {
+
+Result<Departed> DepartedFromEntity(cluster::Files& files, const pb::State& state,
+                                    const pb::ColumnSchema& entity) {
   Departed departed;
   absl::flat_hash_set<std::int64_t> unsaid;
   for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
@@ -66,6 +68,23 @@ Result<Departed> DepartedFrom(cluster::Files& files, const pb::State& state,
   departed.from_every_table.merge(unsaid);
   absl::erase_if(departed.from_every_table,
                  [&](std::int64_t key) { return on_every_list && !on_every_list->contains(key); });
+  return departed;
+}
+
+}  // namespace
+
+Result<Departed> DepartedFrom(cluster::Files& files, const pb::State& state,
+                              const pb::TableSchema& table) {
+  Departed departed = SC_TRY(DepartedFromEntity(files, state, table.entity()));
+  pb::ColumnSchema retyped = table.entity();
+  retyped.set_type(retyped.type() == pb::TYPE_TEXT ? pb::TYPE_BIGINT : pb::TYPE_TEXT);
+  Departed namesakes = SC_TRY(DepartedFromEntity(files, state, retyped));
+  departed.of_other_type = std::move(namesakes.from_some_table);
+  if (std::ranges::any_of(state.dropped_tables(), [&](const pb::ErasureRecord& dropped) {
+        return dropped.table() == table.name() && IsSameEntity(dropped.entity(), retyped);
+      })) {
+    departed.from_every_table.merge(namesakes.from_every_table);
+  }
   return departed;
 }
 

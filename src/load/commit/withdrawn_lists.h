@@ -40,10 +40,13 @@ struct Departed {
   // Withdrawn without `--only`, and on the list of every present table. If an earlier release
   // withdrew them, they must be on that of every table that it left behind.
   absl::flat_hash_set<std::int64_t> from_every_table;
+  // From some table whose entity has the same name and the other type. They may be other people,
+  // unless the table is one of those, made again.
+  absl::flat_hash_set<std::int64_t> of_other_type;
 };
 
 // Of the tables about the same people, dropped ones too.
 Result<Departed> DepartedFrom(cluster::Files& files, const pb::State& state,
-                              const pb::ColumnSchema& entity);
+                              const pb::TableSchema& table);
 
 }  // namespace shellcube::load

@@ -9,6 +9,7 @@
 extern "C" {
 #include <executor/spi.h>
 #include <rewrite/rewriteHandler.h>
+#include <utils/jsonb.h>
 #include <utils/ruleutils.h>
 }
 
@@ -141,6 +142,25 @@ void ReadRows(Relation relation, pb::SharingRequest& request) {
   SPI_finish();
 }
 
+void ReadIds(Jsonb* json, pb::SharedIds& ids) {
+  const auto require = [](bool holds) {
+    if (holds) return;
+    Raise(ERRCODE_INVALID_PARAMETER_VALUE, "ids must be an object that maps columns to fact tables",
+          R"(Write it as '{"id": "visits"}', or as '{}' if no column holds ids.)");
+  };
+  const auto text = [&](const JsonbValue& value) {
+    require(value.type == jbvString);
+    return std::string_view(value.val.string.val, static_cast<std::size_t>(value.val.string.len));
+  };
+  require(JB_ROOT_IS_OBJECT(json));
+  JsonbIterator* iterator = JsonbIteratorInit(&json->root);
+  JsonbValue value{};
+  while (const JsonbIteratorToken token = JsonbIteratorNext(&iterator, &value, true)) {
+    if (token == WJB_KEY) ids.add_columns()->set_name(text(value));
+    if (token == WJB_VALUE) ids.mutable_columns()->rbegin()->add_tables(text(value));
+  }
+}
+
 pb::SharingRequest& NewRequest(pb::BackendRequest& request, const char* name, const char* group) {
   if (GetUserId() != GetSessionUserId())
     Raise(ERRCODE_INSUFFICIENT_PRIVILEGE, "only the user who logged in can share or unshare");
@@ -162,21 +182,27 @@ void Send(const pb::BackendRequest& request) {
 const char* Summary(const pb::SharingRequest& request) {
   if (!request.shared().query().empty()) return "a view";
   const int rows = request.rows().rows_size();
-  for (const auto& table : StatementSnapshot().tables()) {
-    const std::string& entity = table->description().schema().entity().name();
-    if (!std::ranges::contains(request.shared().columns(), entity, &pb::Shared::Column::name))
-      continue;
-    return psprintf("a cohort of %d rows, less any whose %s is withdrawn", rows, entity.c_str());
+  const auto holds_ids = [&](const std::string& column) {
+    if (request.shared().has_ids())
+      return std::ranges::contains(request.shared().ids().columns(), column, &pb::IdColumn::name);
+    return std::ranges::any_of(StatementSnapshot().tables(), [&](const auto& table) {
+      return table->description().schema().entity().name() == column;
+    });
+  };
+  const char* names = nullptr;
+  for (const pb::Shared::Column& column : request.shared().columns()) {
+    const char* name = column.name().c_str();
+    if (holds_ids(column.name()))
+      names = names == nullptr ? name : psprintf("%s or %s", names, name);
   }
-  return psprintf(
-      "a list of %d rows. No column is named as a table's entity, so no withdrawal "
-      "will reach it",
-      rows);
+  return names == nullptr
+             ? psprintf("a list of %d rows with no ids, so no withdrawal will reach it", rows)
+             : psprintf("a cohort of %d rows, less any whose %s is withdrawn", rows, names);
 }
 
 }  // namespace
 
-const char* Share(Oid relation, const char* group) {
+const char* Share(Oid relation, const char* group, std::optional<Datum> ids) {
   if (!object_ownercheck(RelationRelationId, relation, GetUserId()))
     aclcheck_error(ACLCHECK_NOT_OWNER, OBJECT_TABLE, get_rel_name(relation));
   Relation source = table_open(relation, AccessShareLock);
@@ -185,12 +211,14 @@ const char* Share(Oid relation, const char* group) {
   pb::SharingRequest& sharing = NewRequest(request, name, group);
   const int level = UseStandardSpelling();
   if (source->rd_rel->relkind == RELKIND_VIEW) {
+    if (ids) Raise(ERRCODE_INVALID_PARAMETER_VALUE, "a view stores no rows, so it takes no ids");
     Query* query = Copy(get_view_query(source));
     AcquireRewriteLocks(query, false, false);
     CheckPortable(AsNode(query), get_namespace_oid(group, true));
     sharing.mutable_shared()->set_query(
         TextOf(DirectFunctionCall1(pg_get_viewdef, ObjectIdGetDatum(relation))));
   } else {
+    if (ids) ReadIds(DatumGetJsonbP(*ids), *sharing.mutable_shared()->mutable_ids());
     ReadRows(source, sharing);
   }
   AtEOXact_GUC(true, level);

@@ -2,12 +2,14 @@
 // becomes of the transaction, and returns when this gateway shows the change.
 #pragma once
 
+#include <optional>
+
 #include "postgres/server.h"
 
 namespace shellcube::postgres {
 
-// Says what was shared, for the caller to read.
-const char* Share(Oid relation, const char* group);
+// Says what was shared, for the caller to read. `ids` is a jsonb.
+const char* Share(Oid relation, const char* group, std::optional<Datum> ids);
 void Unshare(const char* name, const char* group);
 
 }  // namespace shellcube::postgres
