@@ -21,7 +21,7 @@ AGGREGATES = {
 CLAUSES = [
     "",
     "GROUP BY region, clinic, year",
-    "WHERE lower(region) = 'north' GROUP BY ROLLUP (dx, extract(year FROM day))",
+    "WHERE lower(region) = 'north' GROUP BY dx, extract(year FROM day)",
     f"WHERE cost BETWEEN 1 AND 800 AND {COHORT}",
     "WHERE cost > 899 AND sex = 'F'",
     "WHERE region = 'nowhere'",
@@ -108,6 +108,67 @@ def test_each_aggregate_is_exact_or_masked_by_its_own_participants(cluster, gues
     for source in "visits", "(SELECT * FROM visits) v":
         sql = f"SELECT shellcube.masked(), {', '.join(AGGREGATES)} FROM {source} {clauses}"
         assert sorted(guest.execute(sql), key=repr) == expected
+
+
+@pytest.fixture(scope="module")
+def wards(cluster, guest):
+    """Each ward has 20 women and 20 men, but for one that has a single man, whose cost is 137."""
+    cluster.create(
+        'table = "wards"\nentity = "who bigint"\nmeasures = ["cost integer"]\n'
+        '[dimensions]\nplace = ["site text", "ward text"]\nsex = ["sex text"]'
+    )
+    places = ["a,a1", "a,a2", "b,b1", "b,", ",n1"]
+    facts = [f"{place},{sex},1" for place in places for sex in "FM" * 20] + ["a,a3,M,137"]
+    path = cluster.folder / "wards.csv"
+    path.write_text("who,site,ward,sex,cost\n" + "".join(f"{n},{f}\n" for n, f in enumerate(facts)))
+    cluster.load("wards", "all", path)
+    cluster.run("grant", "--user", "guest", "--table", "wards")
+    return lambda sql: guest.execute(sql).fetchall()
+
+
+@pytest.mark.parametrize(
+    ("sets", "shown"),
+    [
+        ("ROLLUP (ward)", [40] * 5),
+        ("ROLLUP (site, upper(ward))", [40] * 6 + [80]),
+        ("sex, ROLLUP (ward)", [20] * 10 + [100]),
+        ("CUBE (ward, sex)", [20] * 10),
+        ("GROUPING SETS (ward, sex)", []),
+        ("GROUPING SETS (ward, ward, (), ())", [40] * 10),
+        ("ROLLUP (site)", [40, 80, 217, 337]),
+        ("CUBE (site, sex)", [20, 20, 40, 40, 40, 40, 80, 100, 177, 217, 237, 337]),
+    ],
+)
+def test_no_total_includes_a_masked_cell(wards, sets, shown):
+    groups = f"SELECT sum(cost) FROM wards GROUP BY {sets}"
+    assert sorted(n for (n,) in wards(groups) if n is not None) == shown
+    for sql in f"{groups} HAVING sum(cost) > 0", f"SELECT * FROM ({groups}) g WHERE sum > 0":
+        assert wards(f"{sql} ORDER BY 1") == [(n,) for n in shown]
+
+
+def test_the_rest_of_a_query_sees_only_masked_totals(wards):
+    rollup = "FROM (TABLE wards) w GROUP BY ROLLUP (ward)"
+    total = f"SELECT sum(cost), shellcube.masked() {rollup} HAVING grouping(ward) = 1"
+    assert wards(total) == [(None, True)]
+    assert wards(f"SELECT DISTINCT max(sum(cost)) OVER () {rollup}") == [(40,)]
+    assert wards(
+        f"""SELECT g.* FROM (VALUES (2)) v (n), LATERAL (
+              SELECT ward, n * sum(cost), sum(cost) IN (SELECT 40), generate_series(1, 1)
+              {rollup} ORDER BY sum(cost) DESC NULLS LAST, ward LIMIT 1) g"""
+    ) == [("a1", 80, True, 1)]
+
+
+def test_no_total_of_a_row_includes_a_masked_column(wards):
+    parts = "sum(cost) FILTER (WHERE {0}), sum(cost) FILTER (WHERE NOT {0})"
+    pivot = f"SELECT {parts}, sum(cost) FROM wards WHERE site = 'a'"
+    assert wards(pivot.format("ward = 'a3'")) == [(None, 80, None)]
+    assert wards(pivot.format("sex = 'F'")) == [(40, 177, 217)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each SELECT is masked by itself")
+def test_no_total_of_another_select_includes_a_masked_cell(wards):
+    total = "SELECT sum(cost) FROM wards"
+    assert (337,) not in wards(f"{total} GROUP BY ward UNION ALL {total}")
 
 
 def test_having_order_and_outer_queries_see_only_masked_values(guest):

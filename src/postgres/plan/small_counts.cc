@@ -1,6 +1,7 @@
 #include "postgres/plan/small_counts.h"
 
 #include "postgres/harmless.h"
+#include "postgres/plan/masked_totals.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/tables.h"
 #include "postgres/session/snapshot.h"
@@ -15,6 +16,18 @@ namespace {
 Oid OwnFunction(const char* name, std::initializer_list<Oid> arguments) {
   return LookupFuncName(ListOf(makeString(pstrdup("shellcube")), makeString(pstrdup(name))),
                         static_cast<int>(arguments.size()), std::data(arguments), false);
+}
+
+Oid IsEnoughFunction() { return OwnFunction("is_enough", {INT8OID, INT4OID}); }
+
+Node* ArgumentOf(const Aggref& call) {
+  return call.args != NIL ? AsNode(Nth<TargetEntry>(call.args, 0)->expr) : nullptr;
+}
+
+void AddFilteredAggregates(Node* node, List*& calls) {
+  if (node == nullptr || IsA(node, Query)) return;
+  if (IsA(node, Aggref) && As<Aggref>(node)->aggfilter != nullptr) Intern(calls, node);
+  ForEachChild(node, [&](Node* child) { AddFilteredAggregates(child, calls); });
 }
 
 // A query's one fact table, perhaps behind views that only choose rows and columns.
@@ -213,7 +226,7 @@ class Masker {
 
   // Each has the participants that add to it counted, so no argument or filter can narrow it
   // unseen.
-  Node* Masked(Aggref& call, const Source& source, Var* entity) const {
+  Node* IsOfEnough(const Aggref& call, const Source& source, Var* entity) const {
     static constexpr auto kAllowed =
         std::to_array<std::string_view>({"count", "sum", "avg", "stddev", "stddev_samp",
                                          "stddev_pop", "variance", "var_samp", "var_pop"});
@@ -225,7 +238,7 @@ class Masker {
       RefuseUnmasked("this FILTER, or ORDER BY in an aggregate");
     List* conditions = Conjuncts(Copy(filter));
     const bool is_count = strcmp(name, "count") == 0;
-    Node* argument = call.args != NIL ? AsNode(Nth<TargetEntry>(call.args, 0)->expr) : nullptr;
+    Node* argument = ArgumentOf(call);
     if (argument != nullptr && !(is_count && IsA(argument, Const))) {
       if (!IsA(argument, Var) ||
           (!is_count && (source.IsEntity(argument) || call.aggdistinct != NIL)))
@@ -233,7 +246,23 @@ class Masker {
       if (!source.IsEntity(argument))
         conditions = lappend(conditions, IsNotNullTest(Copy(argument)));
     }
-    return Choice(HasEnough(entity, conditions), AsNode(&call), NullLike(AsNode(&call)));
+    return HasEnough(entity, conditions);
+  }
+
+  // Beside two or more FILTERs of one column, its plain aggregate may be their total.
+  Node* Masked(Aggref& call, const List* filtered, const Source& source, Var* entity) const {
+    const auto column_of = [&](const Aggref& of) {
+      Node* argument = ArgumentOf(of);
+      return As<Var>(argument) != nullptr && !source.IsEntity(argument) ? argument : nullptr;
+    };
+    Node* shown = IsOfEnough(call, source, entity);
+    List* parts = NIL;
+    for (const Aggref* part : Each<Aggref>(call.aggfilter == nullptr ? filtered : NIL)) {
+      if (equal(column_of(*part), column_of(call)))
+        Intern(parts, IsOfEnough(*part, source, entity));
+    }
+    if (list_length(parts) > 1) shown = Conjunction(lappend(parts, shown));
+    return Choice(shown, AsNode(&call), NullLike(AsNode(&call)));
   }
 
   Node* HasEnough(Var* entity, List* conditions) const {
@@ -245,13 +274,14 @@ class Masker {
     count->aggdistinct = ListOf(distinct);
     if (conditions != NIL) count->aggfilter = AsExpr(Conjunction(conditions));
     Const* least = makeConst(INT4OID, -1, InvalidOid, 4, UInt32GetDatum(least_), false, true);
-    return AsNode(makeFuncExpr(OwnFunction("is_enough", {INT8OID, INT4OID}), BOOLOID,
-                               ListOf(count, least), InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL));
+    return AsNode(makeFuncExpr(IsEnoughFunction(), BOOLOID, ListOf(count, least), InvalidOid,
+                               InvalidOid, COERCE_EXPLICIT_CALL));
   }
 
   // For what a query computes from its groups.
-  Node* WithMasks(Node* node, Query& query, const Source& source, Var* entity) {
-    if (auto* call = As<Aggref>(node)) return Masked(*call, source, entity);
+  Node* WithMasks(Node* node, Query& query, const List* filtered, const Source& source,
+                  Var* entity) {
+    if (auto* call = As<Aggref>(node)) return Masked(*call, filtered, source, entity);
     if (IsA(node, FuncExpr) && As<FuncExpr>(node)->funcid == OwnFunction("masked", {})) {
       query.hasAggs = true;
       return Negation(HasEnough(entity, NIL));
@@ -260,22 +290,26 @@ class Masker {
       if (ReachesOut(link->subselect)) RefuseUnmasked("a correlated subquery");
       Visit(link->subselect);
       if (link->testexpr != nullptr)
-        link->testexpr = WithMasks(link->testexpr, query, source, entity);
+        link->testexpr = WithMasks(link->testexpr, query, filtered, source, entity);
       return node;
     }
-    return MapChildren(node, [&](Node* child) { return WithMasks(child, query, source, entity); });
+    return MapChildren(
+        node, [&](Node* child) { return WithMasks(child, query, filtered, source, entity); });
   }
 
   void Mask(Query& query, Source& source) {
     if (query.commandType != CMD_SELECT || query.rowMarks != NIL) RefuseUnmasked("locking rows");
     CheckGroups(query, source);
     Var* entity = source.Entity();
-    const auto mask = [&](Node* node) { return WithMasks(node, query, source, entity); };
+    List* filtered = NIL;
+    AddFilteredAggregates(AsNode(ListOf(query.targetList, query.havingQual)), filtered);
+    const auto mask = [&](Node* node) { return WithMasks(node, query, filtered, source, entity); };
     if (IsGrouped(query) && query.targetList != NIL)
       query.targetList = AsList(mask(AsNode(query.targetList)));
     if (query.havingQual != nullptr) query.havingQual = mask(query.havingQual);
     if (query.cteList != NIL) Visit(AsNode(query.cteList));
     source.Mark(least_);
+    MaskTotals(query, IsEnoughFunction());
   }
 
   std::uint32_t least_;

@@ -1,0 +1,143 @@
+#include "postgres/plan/masked_totals.h"
+
+#include "postgres/plan/small_counts.h"
+#include "postgres/plan/subqueries.h"
+
+extern "C" {
+#include <parser/parse_agg.h>
+}
+
+namespace shellcube::postgres {
+namespace {
+
+constexpr int kMostKeys = 31;  // That GROUPING takes.
+
+// The keys in which a group of `set` equals every group that may overlap it without containing it.
+// Nothing if there can be no such group.
+std::optional<List*> KeysOfOverlap(List* set, const List* sets) {
+  std::optional<List*> keys;
+  for (const List* other : Each<List>(sets)) {
+    if (list_difference_int(other, set) != NIL)
+      keys = list_intersection_int(keys.value_or(set), other);
+  }
+  return keys;
+}
+
+// The subquery. It has the grouping, and the windows that look for masked cells.
+class Groups {
+ public:
+  Groups(const Query& query, const List* sets) : query_(*makeNode(Query)) {
+    query_.commandType = CMD_SELECT;
+    query_.canSetTag = query_.hasAggs = query_.hasWindowFuncs = true;
+    query_.hasGroupRTE = query.hasGroupRTE;
+    query_.hasTargetSRFs = query.hasTargetSRFs;
+    query_.rtable = query.rtable;
+    query_.rteperminfos = query.rteperminfos;
+    query_.jointree = query.jointree;
+    query_.groupClause = query.groupClause;
+    query_.groupDistinct = query.groupDistinct;
+    query_.groupingSets = query.groupingSets;
+    for (auto* key : Each<SortGroupClause>(query.groupClause)) {
+      Node* value = get_sortgroupclause_expr(key, query.targetList);
+      Add(Copy(value))->ressortgroupref = key->tleSortGroupRef;
+      grouping_->args = lappend(grouping_->args, flatten_group_exprs(nullptr, &query_, value));
+      grouping_->refs = lappend_int(grouping_->refs, static_cast<int>(key->tleSortGroupRef));
+    }
+    for (List* set : Each<List>(sets)) {
+      if (const std::optional<List*> keys = KeysOfOverlap(set, sets)) Watch(set, *keys);
+    }
+  }
+
+  [[nodiscard]] Query& query() const { return query_; }
+
+  Node* Column(Node* value) {
+    TargetEntry* known = tlist_member(AsExpr(value), query_.targetList);
+    return AsNode(makeVarFromTargetEntry(1, known != nullptr ? known : Add(value)));
+  }
+
+  // Whether `test` holds for this group, and for all that may overlap it.
+  [[nodiscard]] Node* Throughout(Node* test) const {
+    List* conditions = ListOf(test);
+    for (const auto* window : Each<WindowClause>(query_.windowClause)) {
+      WindowFunc* all = makeNode(WindowFunc);
+      all->winfnoid = F_BOOL_AND;
+      all->wintype = BOOLOID;
+      all->args = ListOf(Copy(test));
+      all->winref = window->winref;
+      all->winagg = true;
+      all->location = -1;
+      List* elsewhere = Nth<List>(of_other_sets_, static_cast<int>(window->winref) - 1);
+      conditions = lappend(conditions, make_orclause(ListOf(Conjunction(Copy(elsewhere)), all)));
+    }
+    return Conjunction(conditions);
+  }
+
+ private:
+  TargetEntry* Add(Node* value) {
+    const auto number = static_cast<AttrNumber>(list_length(query_.targetList) + 1);
+    TargetEntry* target = makeTargetEntry(AsExpr(value), number, psprintf("c%d", number), false);
+    query_.targetList = lappend(query_.targetList, target);
+    return target;
+  }
+
+  void Watch(const List* set, const List* keys) {
+    List* partition = NIL;
+    std::int64_t absent = 0;
+    for (auto* key : Each<SortGroupClause>(query_.groupClause)) {
+      const auto ref = static_cast<int>(key->tleSortGroupRef);
+      if (list_member_int(keys, ref)) partition = lappend(partition, Copy(key));
+      absent = (2 * absent) + (list_member_int(set, ref) ? 0 : 1);
+    }
+    const int index = Intern(partitions_, partition);
+    if (index == list_length(query_.windowClause)) {
+      WindowClause* window = makeNode(WindowClause);
+      window->partitionClause = partition;
+      window->frameOptions = FRAMEOPTION_DEFAULTS;
+      window->winref = static_cast<Index>(index) + 1;
+      query_.windowClause = lappend(query_.windowClause, window);
+      of_other_sets_ = lappend(of_other_sets_, NIL);
+    }
+    void*& tests = list_nth_cell(of_other_sets_, index)->ptr_value;
+    tests = lappend(AsList(tests), Operator("<>", AsNode(Copy(grouping_)), BigintConstant(absent)));
+  }
+
+  Query& query_;
+  GroupingFunc* grouping_ = makeNode(GroupingFunc);  // Of all the keys.
+  // For each window: its keys, and conditions that all hold if a row's set has no need of it.
+  List* partitions_ = NIL;
+  List* of_other_sets_ = NIL;
+};
+
+bool IsCallOf(Node* node, Oid function) {
+  return IsA(node, FuncExpr) && As<FuncExpr>(node)->funcid == function;
+}
+
+Node* FromGroups(Node* node, Groups& groups, Oid is_enough) {
+  if (node == nullptr || IsA(node, Query)) return node;
+  if (IsCallOf(node, is_enough)) return groups.Column(groups.Throughout(node));
+  if (IsA(node, Aggref) || (IsA(node, Var) && As<Var>(node)->varlevelsup == 0) ||
+      (IsA(node, GroupingFunc) && As<GroupingFunc>(node)->agglevelsup == 0)) {
+    return groups.Column(node);
+  }
+  return MapChildren(node, [&](Node* child) { return FromGroups(child, groups, is_enough); });
+}
+
+}  // namespace
+
+void MaskTotals(Query& query, Oid is_enough) {
+  if (!query.hasAggs) return;
+  const List* sets = expand_grouping_sets(query.groupingSets, /*groupDistinct=*/true, -1);
+  if (list_length(sets) < 2) return;
+  if (list_length(query.groupClause) > kMostKeys)
+    RefuseUnmasked(psprintf("grouping sets of over %d keys", kMostKeys));
+  Groups groups(query, sets);
+  query.targetList = AsList(FromGroups(AsNode(query.targetList), groups, is_enough));
+  Node* having = FromGroups(std::exchange(query.havingQual, nullptr), groups, is_enough);
+  const Query& reader = *SelectFromSubquery(&groups.query());
+  query.rtable = reader.rtable;
+  query.jointree = makeFromExpr(reader.jointree->fromlist, having);
+  query.rteperminfos = query.groupClause = query.groupingSets = NIL;
+  query.hasAggs = query.hasGroupRTE = query.groupDistinct = false;
+}
+
+}  // namespace shellcube::postgres

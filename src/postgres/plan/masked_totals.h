@@ -1,0 +1,14 @@
+// Keeps the totals of grouping sets from revealing a masked cell: see docs/small-counts.md.
+#pragma once
+
+#include "postgres/nodes.h"
+
+namespace shellcube::postgres {
+
+// Makes each call of `is_enough` false also in the groups that may overlap one for which it is
+// false. So the facts of a masked cell add to no value that is shown for that aggregate. A query
+// with several grouping sets becomes one that reads them from a subquery.
+// Requires: its grouping reads no outer query's columns, and no subquery reads its own.
+void MaskTotals(Query& query, Oid is_enough);
+
+}  // namespace shellcube::postgres
