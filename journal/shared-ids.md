@@ -32,3 +32,5 @@ Tables are recorded by name, as in policies, so a cohort follows a table that is
 
 Of the reproductions, the one for an id before a colon reads the shared table after `create`, which now sets it aside.
 `test_the_first_entity_sets_aside_what_may_hold_its_ids` keeps what it checked.
+The one for ids as `char(8)` and `double precision` expects them to be shared, and they are now refused, as
+`test_ids_of_another_type_or_badly_declared_are_refused` checks. Those for a reused serial and a full catalog need `ids => '{}'`.
