@@ -11,6 +11,7 @@
 #include "postgres/plan/small_counts.h"
 #include "postgres/session/audit.h"
 #include "postgres/session/copy.h"
+#include "postgres/session/data_dictionary.h"
 #include "postgres/session/directory.h"
 #include "postgres/session/lifetime.h"
 #include "postgres/session/locks.h"
@@ -131,4 +132,14 @@ SC_LISTING(shellcube_nodes, ListNodes)
 SC_LISTING(shellcube_queries, ListQueries)
 SC_LISTING(shellcube_cuboids, ListCuboids)
 SC_LISTING(shellcube_releases, ListReleases)
+SC_LISTING(shellcube_dictionary, ListDataDictionary)
+
+PG_FUNCTION_INFO_V1(shellcube_find_members);
+Datum shellcube_find_members(FunctionCallInfo fcinfo) {
+  Entered([&] {
+    FindMembers(Listing(fcinfo), TextOf(PG_GETARG_DATUM(0)), TextOf(PG_GETARG_DATUM(1)),
+                PG_GETARG_INT32(2));
+  });
+  return 0;
+}
 }

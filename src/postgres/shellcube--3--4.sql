@@ -4,3 +4,85 @@ CREATE FUNCTION share(relation regclass, with_group name, ids jsonb) RETURNS tex
   AS 'MODULE_PATHNAME', 'shellcube_share' LANGUAGE C STRICT;
 COMMENT ON FUNCTION share(regclass, name, jsonb) IS
   'Shares a table, naming the fact table whose ids each column holds, as in {"id": "visits"}';
+
+CREATE FUNCTION list_dictionary() RETURNS TABLE (
+  table_name text, kind text, name text, description text, unit text, member_order text[], sql text)
+  AS 'MODULE_PATHNAME', 'shellcube_dictionary' LANGUAGE C STABLE;
+
+CREATE VIEW dictionary AS SELECT * FROM list_dictionary();
+COMMENT ON VIEW dictionary IS 'What schemas say of tables, dimensions, columns and named measures';
+GRANT SELECT ON dictionary TO PUBLIC;
+
+CREATE FUNCTION find_members(of_table text, containing text, most integer DEFAULT 20)
+  RETURNS TABLE (level text, member text, facts bigint, people bigint)
+  AS 'MODULE_PATHNAME', 'shellcube_find_members' LANGUAGE C STABLE STRICT;
+COMMENT ON FUNCTION find_members IS 'Members of any text level that contain the text, best first';
+
+CREATE FUNCTION compare(of_table text, cohort_a text, cohort_b text DEFAULT NULL)
+  RETURNS TABLE (dimension text, level text, member text, people_a bigint, share_a float8,
+                 people_b bigint, share_b float8, difference float8)
+  LANGUAGE plpgsql STABLE AS $body$
+DECLARE
+  -- Each scan finds the cohort again, but grouping sets cost more when they are many.
+  levels_in_a_scan CONSTANT integer := 28;
+  entity text := (SELECT column_name FROM shellcube.columns
+                  WHERE table_name = of_table AND role = 'entity');
+  everyone text := format('public.%I', of_table);
+  cohort text := E'%1$s WHERE %2$I %3$s (SELECT %2$I FROM %1$s WHERE %4$s\n)';
+  sources text[];
+  is_a_larger boolean;  -- Than everyone else. NULL if B is given.
+  counts text;
+BEGIN
+  IF entity IS NULL THEN
+    RAISE undefined_table USING
+      MESSAGE = format('you can read the participants of no fact table "%s"', of_table);
+  END IF;
+  sources := ARRAY[format(cohort, everyone, entity, 'IN', cohort_a),
+                   format(cohort, everyone, entity, 'IN', cohort_b)];
+  -- Everyone's counts are mostly in the result cache, so only the smaller part need be scanned.
+  IF cohort_b IS NULL THEN
+    EXECUTE format('SELECT 2 * (SELECT count(*) FROM %s) > (SELECT count(*) FROM %s)',
+                   sources[1], everyone) INTO is_a_larger;
+    sources[2] := everyone;
+    IF is_a_larger THEN
+      sources := ARRAY[everyone, format(cohort, everyone, entity, 'NOT IN', cohort_a)];
+    END IF;
+  END IF;
+
+  SELECT string_agg(format(
+      'SELECT %s, CASE %s END, coalesce(%s), count(DISTINCT %I) FROM %s GROUP BY GROUPING SETS (%s)',
+      side, names, texts, entity, source, keys), ' UNION ALL ')
+  INTO counts
+  FROM unnest(sources) WITH ORDINALITY s (source, side), (
+    SELECT string_agg(format('WHEN %1$I IS NOT NULL THEN %1$L', name), ' ') AS names,
+      string_agg(format('%I::text', name), ', ') AS texts, string_agg(quote_ident(name), ', ') AS keys
+    FROM (SELECT l.level AS name, row_number() OVER () - 1 AS place
+          FROM shellcube.levels l WHERE table_name = of_table AND depth = 1)
+    GROUP BY place / levels_in_a_scan);
+
+  RETURN QUERY EXECUTE format($$
+    WITH sizes (side, people) AS (
+      SELECT 1, count(DISTINCT %1$I) FROM %2$s UNION ALL SELECT 2, count(DISTINCT %1$I) FROM %3$s),
+    paired AS (
+      SELECT level, member, coalesce(max(people) FILTER (WHERE side = 1), 0) AS a,
+        coalesce(max(people) FILTER (WHERE side = 2), 0) AS b
+      FROM (SELECT side, NULL::text, NULL::text, people FROM sizes %4$s) c (side, level, member, people)
+      GROUP BY level, member),
+    counted AS (
+      SELECT level, member, CASE WHEN $2 THEN a - b ELSE a END AS a,
+        CASE WHEN NOT $2 THEN b - a ELSE b END AS b
+      FROM paired)
+    SELECT l.dimension, l.level, m.member, m.a, p, m.b, q, d
+    FROM counted m JOIN shellcube.levels l ON l.table_name = $1 AND l.level = m.level COLLATE "C"
+      JOIN counted whole ON whole.level IS NULL,
+      LATERAL (SELECT m.a::float8 / nullif(whole.a, 0) AS p, m.b::float8 / nullif(whole.b, 0) AS q),
+      LATERAL (SELECT sqrt((p * (1 - p) + q * (1 - q)) / 2) AS spread),
+      LATERAL (SELECT CASE WHEN p = q THEN 0 WHEN spread = 0 THEN (p - q) * 'Infinity'
+                           ELSE (p - q) / spread END AS d)
+    ORDER BY abs(d) DESC, l.level, m.member
+    $$, entity, sources[1], sources[2], 'UNION ALL ' || counts)
+  USING of_table, is_a_larger;
+END
+$body$;
+COMMENT ON FUNCTION compare IS
+  'Compares the people who have a fact that meets each condition, on every dimension''s first level';

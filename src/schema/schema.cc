@@ -216,6 +216,8 @@ Result<pb::TableSchema> Extend(const pb::TableSchema& current, pb::TableSchema w
                 std::format("table '{}' has no entity, and can't gain one", current.name()),
                 remedy);
   }
+  // An empty one tells gateways to remove the comments that the last one gave.
+  if (current.has_data_dictionary()) wanted.mutable_data_dictionary();
   AssignIds(wanted, current);
   return wanted;
 }

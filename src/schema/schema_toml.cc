@@ -1,14 +1,13 @@
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_join.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
 #include <format>
 #include <map>
 #include <regex>
-#include <sstream>
 
 #include "schema/schema.h"
+#include "schema/toml_parts.h"
 
 namespace shellcube::schema {
 namespace {
@@ -25,25 +24,10 @@ const std::map<std::string, pb::Type, std::less<>>& TypesByName() {
   return kTypes;
 }
 
-std::unexpected<Error> FailAt(const toml::node& node, std::string_view cause, std::string remedy) {
-  return Fail(code::kInvalid, std::format("line {}: {}", node.source().begin.line, cause),
-              std::move(remedy));
-}
-
 Result<std::string> ReadName(const toml::node& node) {
-  const std::optional<std::string> text = node.value_exact<std::string>();
-  if (!text) return FailAt(node, "expected a string", "Put it in double quotes.");
-  std::string name = absl::AsciiStrToLower(*text);
+  std::string name = absl::AsciiStrToLower(SC_TRY(ReadText(node)));
   absl::StripAsciiWhitespace(&name);
   return name;
-}
-
-template <class Message>
-Status ReadList(const toml::node& node, Result<Message> (*read)(const toml::node&),
-                google::protobuf::RepeatedPtrField<Message>& list) {
-  if (!node.is_array()) return FailAt(node, "expected a list", "Put it in square brackets.");
-  for (const toml::node& item : *node.as_array()) *list.Add() = SC_TRY(read(item));
-  return {};
 }
 
 // "name type". The type is found from the end, since a name may have spaces.
@@ -134,16 +118,15 @@ Status ReadKey(std::string_view key, const toml::node& node, pb::TableSchema& sc
   if (key == "dimensions") return ReadDimensions(node, schema);
   if (key == "fragment_by") return ReadList(node, ReadName, *schema.mutable_fragment_by());
   if (key == "groups") return ReadList(node, ReadGroup, *schema.mutable_groups());
-  if (key == "formats") return {};  // Read once the columns are.
+  if (key == "formats" || key == "dictionary") return {};  // Read once the columns are.
   if (key == "table") {
     schema.set_name(SC_TRY(ReadName(node)));
   } else if (key == "entity") {
     *schema.mutable_entity() = SC_TRY(ReadColumn(node));
   } else {
-    const std::vector<std::string> keys = {"table",       "entity", "measures", "dimensions",
-                                           "fragment_by", "groups", "formats"};
-    return FailAt(node, std::format("unknown key '{}'", key),
-                  Suggest(key, keys, std::format("The keys are {}.", absl::StrJoin(keys, ", "))));
+    return FailAtKey(node, key,
+                     {"table", "entity", "measures", "dimensions", "fragment_by", "groups",
+                      "formats", "dictionary"});
   }
   return {};
 }
@@ -164,28 +147,14 @@ Result<pb::TableSchema> ReadSchema(std::string_view text) {
   }
   SC_TRY(Validate(schema));
   if (const toml::node* formats = root.get("formats")) SC_TRY(ReadFormats(*formats, schema));
+  if (const toml::node* dictionary = root.get("dictionary"))
+    *schema.mutable_data_dictionary() = SC_TRY(ReadDataDictionary(*dictionary, schema));
   AssignIds(schema);
   return schema;
 }
 
-std::string Quote(const std::string& text) {
-  std::ostringstream quoted;
-  quoted << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
-  return quoted.str();
-}
-
-std::string Key(const std::string& name) {
-  const auto is_bare = [](char c) { return absl::ascii_isalnum(c) || c == '_'; };
-  return std::ranges::all_of(name, is_bare) ? name : Quote(name);
-}
-
 std::string QuoteColumn(const pb::ColumnSchema& column) {
   return Quote(column.name() + " " + SqlTypeName(column));
-}
-
-std::string List(const auto& items, const auto& print) {
-  const auto append = [&](std::string* out, const auto& item) { out->append(print(item)); };
-  return "[" + absl::StrJoin(items, ", ", append) + "]";
 }
 
 }  // namespace
@@ -218,7 +187,7 @@ std::string PrintSchema(const pb::TableSchema& schema) {
     formats += std::format("{} = {}\n", Key(ref.name()), Quote(ref.column->format()));
   }
   if (!formats.empty()) text += "\n[formats]\n" + formats;
-  return text;
+  return text + PrintDataDictionary(schema.data_dictionary());
 }
 
 }  // namespace shellcube::schema

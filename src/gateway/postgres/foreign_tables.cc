@@ -8,6 +8,7 @@
 #include <set>
 
 #include "gateway/postgres/set_aside.h"
+#include "schema/data_dictionary.h"
 #include "schema/schema.h"
 
 namespace shellcube::gateway {
@@ -79,6 +80,19 @@ std::vector<std::string> Definitions(const PostgresSession& session, const pb::T
   return definitions;
 }
 
+// COMMENT waits for no reader. A table without a dictionary keeps any that were given in SQL.
+std::string Commenting(const PostgresSession& session, const pb::TableSchema& table) {
+  if (!table.has_data_dictionary()) return "";
+  const std::string name = TableName(session, table.name());
+  std::string sql = std::format(";COMMENT ON FOREIGN TABLE {} IS {}", name,
+                                session.Literal(schema::TableComment(table)));
+  for (const schema::ColumnRef& column : schema::Columns(table)) {
+    sql += std::format(";COMMENT ON COLUMN {}.{} IS {}", name, session.Name(column.name()),
+                       session.Literal(schema::ColumnComment(table, column)));
+  }
+  return sql;
+}
+
 }  // namespace
 
 ForeignTable ForeignTable::For(const pb::Table& table) {
@@ -122,7 +136,8 @@ Status CreateForeignTable(PostgresSession& session, const pb::Table& table) {
   SC_TRY(session.Run(
       std::format("CREATE FOREIGN TABLE {} ({}) SERVER shellcube OPTIONS (shellcube_id '{}')",
                   TableName(session, table.schema().name()),
-                  absl::StrJoin(Definitions(session, table, {}), ", "), table.id())));
+                  absl::StrJoin(Definitions(session, table, {}), ", "), table.id()) +
+      Commenting(session, table.schema())));
   return {};
 }
 
@@ -150,6 +165,7 @@ Status ShowColumns(PostgresSession& session, const pb::Table& table, bool may_ha
     sql += std::format(kAddColumns, session.Literal(name), absl::StrJoin(missing, ", "),
                        missing.size());
   }
+  sql += Commenting(session, table.schema());
   if (!sql.empty()) SC_TRY(session.Insist(sql));
   return {};
 }

@@ -1,4 +1,5 @@
-// The foreign tables that show the cluster's tables. Each has its table's id as an option.
+// The foreign tables that show the cluster's tables. Each has its table's id as an option, and its
+// data dictionary as comments.
 //
 // PostgreSQL's own ALTER and DROP wait for every transaction that has read the table, and hold up
 // all later readers meanwhile. These edit its catalogs instead, and wait for no reader. That is

@@ -48,21 +48,6 @@ Vector<std::string_view> VisibleNames() {
   return names;
 }
 
-bool MayRead(Oid relation, const std::string& column) {
-  const AttrNumber attribute = get_attnum(relation, column.c_str());
-  return attribute != InvalidAttrNumber &&
-         (MayReadAll(relation) ||
-          pg_attribute_aclcheck(relation, attribute, GetUserId(), ACL_SELECT) == ACLCHECK_OK);
-}
-
-Vector<const FactTable*> VisibleTables() {
-  Vector<const FactTable*> visible;
-  for (const auto& table : StatementSnapshot().tables()) {
-    if (MaySee(*table)) visible.push_back(table.get());
-  }
-  return visible;
-}
-
 const pb::DescribeReply& Describe(pb::DescribeRequest::Subject subject, std::uint32_t table = 0) {
   auto& request = NewMessage<pb::BackendRequest>(NewArena());
   request.mutable_describe()->set_subject(subject);
@@ -83,6 +68,21 @@ Datum TimeDatum(std::int64_t unix_s) { return TimestampTzGetDatum(time_t_to_time
 }  // namespace
 
 bool MayKnowSize(const FactTable& table) { return MaySee(table) && !IsRestricted(table); }
+
+bool MayRead(Oid relation, const std::string& column) {
+  const AttrNumber attribute = get_attnum(relation, column.c_str());
+  return attribute != InvalidAttrNumber &&
+         (MayReadAll(relation) ||
+          pg_attribute_aclcheck(relation, attribute, GetUserId(), ACL_SELECT) == ACLCHECK_OK);
+}
+
+Vector<const FactTable*> VisibleTables() {
+  Vector<const FactTable*> visible;
+  for (const auto& table : StatementSnapshot().tables()) {
+    if (MaySee(*table)) visible.push_back(table.get());
+  }
+  return visible;
+}
 
 Listing::Listing(FunctionCallInfo call) : result_(castNode(ReturnSetInfo, call->resultinfo)) {
   InitMaterializedSRF(call, 0);

@@ -6,6 +6,10 @@
 
 namespace shellcube::postgres {
 
+// For the current user.
+Vector<const FactTable*> VisibleTables();
+bool MayRead(Oid relation, const std::string& column);
+
 // The result of a set-returning function.
 class Listing {
  public:

@@ -47,6 +47,9 @@ RC_GTEST_PROP(Dictionary, FindsAndOrdersEveryLabel, (const std::string& probe)) 
   for (std::size_t number = 0; number < labels.size(); ++number) {
     RC_ASSERT(column.Find(labels[number]).value() == static_cast<std::int64_t>(number));
   }
+  std::string text;
+  RC_ASSERT(std::ranges::equal(column.Labels(cut, labels.size() - cut, text),
+                               std::span(labels).subspan(cut)));
   std::ranges::sort(labels);
   for (std::uint32_t rank = 0; rank < labels.size(); ++rank) {
     RC_ASSERT(column.Label(column.order()[rank]) == labels[rank]);
