@@ -38,8 +38,9 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 enable_testing()
 
-# Each folder may use only those before it.
-foreach(folder proto base allocator schema fragment query cube store net cluster load
+# Each folder may use only those before it. The explorer is early so that it can reach the cluster
+# only through SQL.
+foreach(folder proto base allocator explorer schema fragment query cube store net cluster load
                node controller gateway postgres cli)
   add_subdirectory(src/${folder})
 endforeach()
@@ -54,7 +55,7 @@ endif()
 # Everything but the unit tests.
 add_custom_target(programs)
 foreach(program shellcube shellcube-node shellcube-controller shellcube-gateway shellcube_extension
-                shellcube-generate shellcube-workload shellcube-drive)
+                shellcube-explorer shellcube-generate shellcube-workload shellcube-drive)
   if(TARGET ${program})
     add_dependencies(programs ${program})
   endif()

@@ -11,7 +11,7 @@ export PYTHONNOUSERSITE := 1
 export RC_PARAMS ?= seed=1
 export SHELLCUBE_BIN := $(abspath $(BUILD))/bin
 
-.PHONY: help environment build build-all earlier demo check test lint format sanitize test-install test-systemd install dist bench clean
+.PHONY: help environment page build build-all earlier demo check test lint format sanitize test-install test-systemd install dist bench clean
 .NOTPARALLEL:
 
 help: ## Lists the targets
@@ -20,10 +20,21 @@ help: ## Lists the targets
 environment: ## Makes .env, which holds the compiler and every library
 	@scripts/environment.sh
 
-build: environment ## Builds the programs into build/bin
+WEB_PACKAGES := web/node_modules/.package-lock.json
+PAGE := $(BUILD)/share/explorer/index.html
+
+$(WEB_PACKAGES): web/package-lock.json | environment
+	@cd web && npm ci --loglevel=error
+
+$(PAGE): $(WEB_PACKAGES) $(shell find web/src web/public) web/index.html web/vite.config.ts
+	@cd web && npm run --silent build -- --outDir "$(abspath $(@D))"
+
+page: environment $(PAGE) ## Builds only the explorer's page
+
+build: page ## Builds the programs into build/bin
 	@scripts/build.sh "$(BUILD)" programs
 
-build-all: environment
+build-all: page
 	@scripts/build.sh "$(BUILD)" all
 
 demo: build ## Starts a local cluster, loads sample facts and answers a few queries
@@ -42,7 +53,7 @@ earlier: environment ## Builds earlier releases, so that the tests can upgrade f
 lint: build ## Runs the formatters' checks and the linters
 	@scripts/lint.sh "$(BUILD)"
 
-format: environment ## Formats the source
+format: environment $(WEB_PACKAGES) ## Formats the source
 	@scripts/lint.sh --fix
 
 sanitize: build ## Runs tests under SANITIZER: address,undefined or thread

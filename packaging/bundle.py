@@ -82,7 +82,8 @@ def contents(build: Path) -> Files:
     files["lib/shellcube.so"] = build / "lib/shellcube.so"
     files |= libraries(path for path in files.values() if is_program(path))
     files["bin/etcd"] = ENVIRONMENT / "bin/etcd"  # Statically linked.
-    files |= tree(build / "share/extension", "share/extension")
+    for folder in ("share/extension", "share/explorer"):
+        files |= tree(build / folder, folder)
     files |= tree(ROOT / "docs", "share/shellcube/docs")
     for folder in ("systemd", "prometheus"):
         files |= tree(ROOT / "packaging" / folder, f"share/shellcube/{folder}")
@@ -98,6 +99,7 @@ def notices(files: Files) -> str:
         if path.is_relative_to(ENVIRONMENT)
     }
     lines = [description for _, description, names in packages() if names & used]
+    lines.append("The libraries of the explorer's page are in share/explorer/THIRD-PARTY.md.")
     return "\n".join(["These conda-forge packages are included, under their own licences.", *lines])
 
 

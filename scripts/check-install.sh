@@ -16,6 +16,9 @@ rm -rf "$top/checkout"
 status=0
 for prefix in "$top/installed" "$top/unpacked"; do
   env -i PATH=/usr/bin:/bin scripts/demo.sh "$prefix/bin" "$prefix-demo" || status=1
+  python -c 'import sys, urllib.request as web; web.urlopen(sys.stdin.read().split()[-1])' \
+    < "$prefix-demo/explorer.log" || status=1
+  kill "$(cat "$prefix-demo/explorer.pid")" || status=1
   "$prefix/bin/shellcube" down --cluster "$prefix-demo/cluster" || status=1
   SHELLCUBE_BIN="$prefix/bin" pytest --quiet tests/cluster/test_tutorial.py || status=1
 done

@@ -5,7 +5,8 @@ set -uo pipefail
 
 mapfile -t sources < <(find src tools tests experiments -name '*.cc' -o -name '*.h')
 if [ "$1" = --fix ]; then
-  clang-format -i "${sources[@]}" && ruff check --fix-only . && ruff format .
+  clang-format -i "${sources[@]}" && ruff check --fix-only . && ruff format . &&
+    npm --prefix web run --silent format
   exit
 fi
 
@@ -29,6 +30,7 @@ check clang-format clang-format --dry-run --Werror "${sources[@]}"
 check ruff-format ruff format --check --quiet .
 check ruff ruff check --quiet .
 check mypy mypy
+check web npm --prefix web run --silent lint
 check clang-tidy python tools/lint/tidy.py "$@"
 if [ ${#failed[@]} -gt 0 ]; then
   echo "Failed: ${failed[*]}" >&2

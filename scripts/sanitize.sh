@@ -39,6 +39,7 @@ else
   export SHELLCUBE_POSTGRES_UBSAN_OPTIONS="$UBSAN_OPTIONS"
   export SHELLCUBE_POSTGRES_LD_PRELOAD="$ENVIRONMENT/lib/libasan.so $ENVIRONMENT/lib/libstdc++.so"
 fi
+cp -R "$SHELLCUBE_BIN/../share/explorer" "$folder/share"
 export SHELLCUBE_BIN="$PWD/$folder/bin"
 
 # The run is kept short: fewer cases for each property, and none of the one-threaded simulations.

@@ -1,0 +1,215 @@
+#include "explorer/connection.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <format>
+#include <map>
+#include <nlohmann/json.hpp>
+
+namespace shellcube::explorer {
+namespace {
+
+// A browser that is given more stops responding.
+constexpr std::size_t kMaxAnswerBytes = 64 << 20;
+constexpr std::size_t kMaxNotices = 8;
+constexpr int kRowsAtOnce = 1000;
+// An abandoned statement runs for up to this long.
+constexpr int kPollMs = 20;
+// Then the connection is closed instead.
+constexpr int kCancelWaitMs = 2000;
+
+// The page writes and reads SQL's text in these forms, whatever the analyst's own defaults are.
+// The search path keeps other users' functions from standing in for the built-in ones.
+constexpr const char* kSetUp = R"(SELECT pg_catalog.set_config('search_path', 'pg_catalog', false),
+  pg_catalog.set_config('standard_conforming_strings', 'on', false),
+  pg_catalog.set_config('datestyle', 'ISO', false),
+  pg_catalog.set_config('extra_float_digits', '1', false),
+  pg_catalog.set_config('client_min_messages', 'notice', false))";
+
+std::string Setting(std::string_view name, std::string_view value) {
+  return std::format("{}='{}' ", name, absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"'", "\\'"}}));
+}
+
+std::string Trimmed(const char* text) { return std::string(absl::StripAsciiWhitespace(text)); }
+
+std::unexpected<Error> Lost(const PGconn* connection) {
+  return Fail(code::kUnavailable, Trimmed(PQerrorMessage(connection)),
+              "Try again in a moment. If it goes on, tell the cluster's operator.");
+}
+
+std::unexpected<Error> FailureOf(const PGconn* connection, const PGresult* result) {
+  const auto field = [&](int name) {
+    return std::string(absl::NullSafeStringView(PQresultErrorField(result, name)));
+  };
+  if (field(PG_DIAG_SQLSTATE).empty()) return Lost(connection);
+  return Fail(field(PG_DIAG_SQLSTATE), field(PG_DIAG_MESSAGE_PRIMARY), field(PG_DIAG_MESSAGE_HINT));
+}
+
+void KeepNotice(void* kept, const PGresult* notice) {
+  auto& notices = *static_cast<std::vector<std::string>*>(kept);
+  const std::string text = PQresultErrorField(notice, PG_DIAG_MESSAGE_PRIMARY);
+  if (notices.size() < kMaxNotices && !std::ranges::contains(notices, text))
+    notices.push_back(text);
+}
+
+void AppendElement(std::string& array, std::string_view element) {
+  if (array.back() != '[') array += ',';
+  array += element;
+}
+
+Status AppendRows(std::string& array, const PGresult* rows) {
+  nlohmann::json values = nlohmann::json::array();
+  for (int row = 0; row < PQntuples(rows); ++row) {
+    values.clear();
+    for (int column = 0; column < PQnfields(rows); ++column) {
+      nlohmann::json& value = values.emplace_back();
+      if (PQgetisnull(rows, row, column) == 0) value = PQgetvalue(rows, row, column);
+    }
+    AppendElement(array, values.dump());
+  }
+  if (array.size() <= kMaxAnswerBytes) return {};
+  return Fail(code::kLimit, std::format("the answer is over {} MiB", kMaxAnswerBytes >> 20),
+              "Narrow the view, or take its SQL to `shellcube export`.");
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> GatewaysOf(const std::string& url) {
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> parsed(
+      PQconninfoParse(url.c_str(), nullptr), PQconninfoFree);
+  std::map<std::string, std::string> given;
+  for (const auto* option = parsed.get(); parsed && option->keyword != nullptr; ++option) {
+    if (option->val != nullptr) given[option->keyword] = option->val;
+  }
+  const std::vector<std::string> hosts = absl::StrSplit(given["host"], ',', absl::SkipEmpty());
+  std::vector<std::string> ports = absl::StrSplit(given["port"], ',');
+  if (ports.size() == 1) ports.assign(hosts.size(), given["port"]);
+  if (hosts.empty() || ports.size() != hosts.size()) {
+    return Fail(code::kInvalid, "the URL doesn't name a gateway",
+                "Write it as postgresql://HOST:PORT,HOST:PORT/shellcube.");
+  }
+  for (const char* name : {"host", "port", "user", "password"}) given.erase(name);
+  std::string common;
+  for (const auto& [name, value] : given) common += Setting(name, value);
+  std::vector<std::string> gateways;
+  for (std::size_t i = 0; i < hosts.size(); ++i) {
+    gateways.push_back(Setting("host", hosts[i]) + Setting("port", ports[i]) + common);
+  }
+  return gateways;
+}
+
+bool IsGatewayLost(const Error& error) {
+  return error.sqlstate.starts_with("08") || error.sqlstate.starts_with("57P");
+}
+
+Result<Connection> Connection::Open(const std::string& gateway, const Credentials& credentials) {
+  // For an empty one, libpq would look in this process's environment and files.
+  for (const std::string& text : {credentials.user, credentials.password}) {
+    if (text.empty() || text.contains('\0'))
+      return Fail(kNotSignedIn, "a user's name and password are needed");
+  }
+  // Later settings win. The keep-alives notice a vanished machine in about ten seconds.
+  const std::string settings =
+      "dbname=shellcube sslmode=require connect_timeout=5 keepalives_idle=5 keepalives_interval=1 "
+      "tcp_user_timeout=10000 application_name='shellcube explore' " +
+      gateway +
+      " require_auth=scram-sha-256,password gssencmode=disable sslcertmode=disable "
+      "client_encoding=UTF8 " +
+      Setting("user", credentials.user) + Setting("password", credentials.password);
+  Connection opened(PQconnectdb(settings.c_str()));
+  PGconn* connection = opened.connection_.get();
+  if (PQstatus(connection) != CONNECTION_OK) {
+    if (PQconnectionUsedPassword(connection) == 0) return Lost(connection);
+    return Fail(kNotSignedIn, "the gateway refused the sign-in",
+                Trimmed(PQerrorMessage(connection)));
+  }
+  PQsetNoticeReceiver(connection, KeepNotice, opened.notices_.get());
+  SC_TRY(opened.Execute(kSetUp, {}, [] { return false; }));
+  return opened;
+}
+
+bool Connection::is_usable() const {
+  return PQtransactionStatus(connection_.get()) == PQTRANS_IDLE;
+}
+
+Result<std::string> Connection::Run(const Batch& batch, const IsAbandoned& is_abandoned) {
+  notices_->clear();
+  Result<std::string> answer = Transact(batch, is_abandoned);
+  const PGTransactionStatusType state = PQtransactionStatus(connection_.get());
+  if (state == PQTRANS_INTRANS || state == PQTRANS_INERROR) {
+    std::ignore = Execute("ROLLBACK", {}, is_abandoned);  // A failure leaves it unusable.
+  }
+  return answer;
+}
+
+Result<std::string> Connection::Transact(const Batch& batch, const IsAbandoned& is_abandoned) {
+  SC_TRY(Execute(batch.writes ? "BEGIN" : "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", {},
+                 is_abandoned));
+  SC_TRY(Execute("SELECT set_config('shellcube.release', $1, true)", {batch.release.c_str()},
+                 is_abandoned));
+  std::string answer;
+  SC_TRY(Execute("SELECT shellcube.epoch()", {}, is_abandoned, [&](const PGresult* rows) {
+    answer = std::format(R"({{"epoch":"{}","results":[)", PQgetvalue(rows, 0, 0));
+    return Status();
+  }));
+  for (const std::string& statement : batch.statements) {
+    if (is_abandoned()) return Fail(code::kCancelled, "the request was abandoned");
+    if (statement.contains('\0')) return Fail(code::kInvalid, "the statement has a NUL character");
+    AppendElement(answer, "[");
+    SC_TRY(Execute(statement, {}, is_abandoned, std::bind_front(AppendRows, std::ref(answer))));
+    answer += ']';
+  }
+  SC_TRY(Execute("COMMIT", {}, is_abandoned));
+  answer += std::format(R"(],"notices":{}}})", nlohmann::json(*notices_).dump());
+  return answer;
+}
+
+Status Connection::Execute(const std::string& sql, const std::vector<const char*>& parameters,
+                           const IsAbandoned& is_abandoned, const OnRows& on_rows) {
+  PGconn* connection = connection_.get();
+  if (PQsendQueryParams(connection, sql.c_str(), static_cast<int>(parameters.size()), nullptr,
+                        parameters.data(), nullptr, nullptr, 0) == 0) {
+    return Lost(connection);
+  }
+  PQsetChunkedRowsMode(connection, kRowsAtOnce);
+  Status outcome;
+  int polls_since_cancel = 0;
+  while (true) {
+    while (PQisBusy(connection) != 0) {
+      pollfd socket{.fd = PQsocket(connection), .events = POLLIN};
+      const bool is_silent = poll(&socket, 1, kPollMs) == 0;
+      if (PQconsumeInput(connection) == 0) return Lost(connection);
+      if (!is_silent || !is_abandoned()) continue;
+      if (polls_since_cancel++ == 0) Cancel();
+      if (polls_since_cancel * kPollMs > kCancelWaitMs)
+        return Fail(code::kCancelled, "the gateway didn't answer a cancellation");
+    }
+    const std::unique_ptr<PGresult, decltype(&PQclear)> result(PQgetResult(connection), PQclear);
+    if (!result) return outcome;
+    switch (PQresultStatus(result.get())) {
+      case PGRES_TUPLES_CHUNK:
+        if (on_rows) SC_TRY(on_rows(result.get()));
+        break;
+      case PGRES_FATAL_ERROR:
+        outcome = FailureOf(connection, result.get());
+        break;
+      case PGRES_COPY_IN:
+      case PGRES_COPY_OUT:
+        return Fail(code::kUnsupported, "the explorer doesn't run COPY");
+      default:
+        break;
+    }
+  }
+}
+
+void Connection::Cancel() const {
+  const std::unique_ptr<PGcancelConn, decltype(&PQcancelFinish)> request(
+      PQcancelCreate(connection_.get()), PQcancelFinish);
+  PQcancelBlocking(request.get());
+}
+
+}  // namespace shellcube::explorer

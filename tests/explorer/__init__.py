@@ -1,0 +1,1 @@
+"""The explorer in a real browser. Figures on the screen are compared with those of SQL."""

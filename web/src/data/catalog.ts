@@ -1,0 +1,238 @@
+// The tables, measures, releases and saved cohorts that the analyst may read.
+import { createContext, use } from "react";
+import { DENIED, Failure, post, type Reply, type Row } from "./api";
+import { type Member, parseSteps, type Step } from "./view";
+
+interface Described {
+  name: string;
+  description: string;
+}
+
+export interface Column extends Described {
+  /** Its name, quoted for SQL by the gateway. */
+  sql: string;
+  type: string;
+  role: "entity" | "level" | "measure";
+  dimension: string;
+  unit: string;
+  order: string[];
+  isOfCalendar?: boolean;
+}
+
+export interface Dimension extends Described {
+  levels: Column[];
+}
+
+export interface Measure extends Described {
+  sql: string;
+  unit: string;
+  /** A count or a sum: it has a share of its total, and is zero where there are no facts. */
+  accumulates: boolean;
+  /** The column that it is a plain statistic of. */
+  of?: string;
+}
+
+export interface Table extends Described {
+  sql: string;
+  entity: Column | undefined;
+  columns: Column[];
+  dimensions: Dimension[];
+  /** People if they can be counted, and otherwise facts. */
+  size: Measure;
+  measures: Measure[];
+}
+
+export interface SavedCohort {
+  /** With its schema, and quoted for SQL by the gateway. */
+  sql: string;
+  name: string;
+  schema: string;
+  entity: string;
+  /** If the explorer made it. */
+  steps: Step[] | undefined;
+}
+
+export interface Catalog {
+  user: string;
+  groups: string[];
+  releases: string[];
+  tables: Table[];
+  cohorts: SavedCohort[];
+}
+
+const ENTRIES = `SELECT table_name, kind, name, description, unit, coalesce(sql, quote_ident(name)),
+  data_type, role, dimension, to_json(member_order)
+FROM shellcube.list_dictionary() WITH ORDINALITY
+LEFT JOIN (SELECT *, 'column' AS kind, column_name AS name FROM shellcube.list_columns()) c
+  USING (table_name, kind, name)
+ORDER BY ordinality`;
+
+// Only the analyst's own and what is shared: another's view could run its author's functions.
+const OWN_SCHEMAS = `SELECT n.oid, nspname FROM pg_namespace n JOIN pg_roles r ON rolname = nspname
+  WHERE pg_has_role(r.oid, 'MEMBER') AND (rolname = current_user OR NOT rolcanlogin)`;
+
+const COHORTS = `SELECT c.oid::regclass, relname, nspname, attname, obj_description(c.oid, 'pg_class')
+FROM (${OWN_SCHEMAS}) n JOIN pg_class c ON relnamespace = n.oid JOIN pg_attribute ON attrelid = c.oid
+WHERE relkind IN ('r', 'v', 'm') AND has_table_privilege(c.oid, 'SELECT')
+  AND pg_get_userbyid(relowner) IN (current_user, 'shellcube keeper')
+  AND attname IN (SELECT column_name FROM shellcube.columns WHERE role = 'entity')
+ORDER BY nspname <> current_user, nspname, relname`;
+
+function texts(row: Row): (place: number) => string {
+  return (place) => row[place] ?? "";
+}
+
+export function isNumeric(column: Column): boolean {
+  return /^(integer|bigint|numeric|double)/.test(column.type);
+}
+
+function statisticsOf(column: Column): Measure[] {
+  const { sql, unit, description } = column;
+  const calls = {
+    Total: `sum(${sql})`,
+    Mean: `avg(${sql})`,
+    Median: `percentile_cont(0.5) WITHIN GROUP (ORDER BY ${sql})`,
+    "SD of": `stddev(${sql})`,
+    Minimum: `min(${sql})`,
+    Maximum: `max(${sql})`,
+  };
+  return Object.entries(isNumeric(column) ? calls : {}).map(([statistic, call]) => ({
+    name: `${statistic} ${column.name}`,
+    sql: call,
+    unit,
+    description,
+    accumulates: statistic === "Total",
+    of: column.name,
+  }));
+}
+
+function count(name: string, argument: string, description: string): Measure {
+  return { name, sql: `count(${argument})`, description, unit: "", accumulates: true };
+}
+
+function readTable(name: string, rows: Row[]): Table {
+  const entries = (kind: string): Column[] =>
+    rows
+      .filter((row) => row[1] === kind)
+      .map(texts)
+      .map((at) => ({
+        name: at(2),
+        description: at(3),
+        unit: at(4),
+        sql: at(5),
+        type: at(6),
+        role: at(7) as Column["role"],
+        dimension: at(8),
+        order: JSON.parse(at(9) || "[]"),
+      }));
+  const [own] = entries("table");
+  const columns = entries("column");
+  const calendars = columns.filter(
+    ({ role, type, name }) => role === "level" && (type === "date" || name.endsWith("year")),
+  );
+  for (const column of columns)
+    column.isOfCalendar = calendars.some(({ dimension }) => dimension === column.dimension);
+  const entity = columns.find((column) => column.role === "entity");
+  const facts = count("Facts", "*", "The number of rows.");
+  const people = entity && count("People", `DISTINCT ${entity.sql}`, "Each is counted once.");
+  return {
+    name,
+    sql: `public.${own?.sql}`,
+    description: own?.description ?? "",
+    entity,
+    columns,
+    dimensions: entries("dimension").map(({ name, description }) => ({
+      name,
+      description,
+      levels: columns.filter((column) => column.dimension === name),
+    })),
+    size: people ?? facts,
+    // A schema's names are in lower case, so none is taken by these others.
+    measures: [
+      ...(people ? [people] : []),
+      facts,
+      ...entries("named measure").map((entry) => ({ ...entry, accumulates: false })),
+      ...columns.filter((column) => column.role === "measure").flatMap(statisticsOf),
+    ],
+  };
+}
+
+export async function fetchCatalog(): Promise<Catalog> {
+  const { results } = await post<Reply>("run", {
+    statements: [
+      "SELECT current_user",
+      `SELECT nspname FROM (${OWN_SCHEMAS}) n WHERE nspname <> current_user ORDER BY 1`,
+      "SELECT release FROM shellcube.releases ORDER BY epoch DESC, release",
+      ENTRIES,
+      COHORTS,
+    ],
+  });
+  const [user = [], groups = [], releases = [], entries = [], cohorts = []] = results;
+  const names = (rows: Row[]): string[] => rows.map((row) => row[0] ?? "");
+  return {
+    user: names(user).join(),
+    groups: names(groups),
+    releases: names(releases),
+    tables: [...Map.groupBy(entries, (row) => row[0] ?? "")].map((table) => readTable(...table)),
+    cohorts: cohorts.map(texts).map((at) => ({
+      sql: at(0),
+      name: at(1),
+      schema: at(2),
+      entity: at(3),
+      steps: parseSteps(at(4)),
+    })),
+  };
+}
+
+/** Every name in a link passes through this before it reaches SQL. */
+export function named<T extends { name: string }>(items: T[], name: string): T {
+  return items.find((item) => item.name === name) ?? unreadable(name);
+}
+
+export function unreadable(name: string): never {
+  throw new Failure(
+    DENIED,
+    `this view uses “${name}”, which doesn't exist or isn't granted to you`,
+    "Remove it from the view, or ask the cluster's operator for it.",
+  );
+}
+
+/** Coarse to fine. */
+export function hierarchyOf(table: Table, level: Column): Column[] {
+  return table.columns.filter((column) => column.dimension === level.dimension);
+}
+
+export function toMember(column: Column, text: string | null = null): Member {
+  return column.type === "boolean" && text !== null ? String(text === "t") : text;
+}
+
+/** The schema's order comes first, then the rest as SQL sorts them, and NULL last. */
+export function memberOrder(level: Column): (a: Member, b: Member) => number {
+  const places = new Map(level.order.map((member, place) => [member, place]));
+  const place = (member: Member): number =>
+    member === null ? level.order.length + 1 : (places.get(member) ?? level.order.length);
+  const key = isNumeric(level) ? BigInt : String;
+  return (a, b) => place(a) - place(b) || (key(a ?? 0) < key(b ?? 0) ? -1 : 1);
+}
+
+export interface Scope {
+  catalog: Catalog;
+  table: Table;
+}
+
+/** The tables that are about the same people. */
+export function familyOf({ catalog, table }: Scope): Table[] {
+  return catalog.tables.filter((other) => other.entity?.name === table.entity?.name);
+}
+
+export function cohortsOf({ catalog, table }: Scope): SavedCohort[] {
+  return catalog.cohorts.filter((cohort) => cohort.entity === table.entity?.name);
+}
+
+export const ScopeContext = createContext<Scope | undefined>(undefined);
+
+export function useScope(): Scope {
+  const scope = use(ScopeContext);
+  if (!scope) throw new Error("no table is chosen");
+  return scope;
+}

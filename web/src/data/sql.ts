@@ -1,0 +1,135 @@
+// SQL for conditions and cohorts. Names come from the catalog, and members are always quoted.
+import { Failure } from "./api";
+import {
+  type Column,
+  cohortsOf,
+  familyOf,
+  isNumeric,
+  named,
+  type Scope,
+  type Table,
+  unreadable,
+} from "./catalog";
+import type { Condition, Event, Member, Path, Step } from "./view";
+
+/** The server keeps standard_conforming_strings on, so a backslash is plain text. */
+export function quoteText(text: string): string {
+  return `'${text.replaceAll("'", "''")}'`;
+}
+
+export function quoteName(name: string): string {
+  return `"${name.replaceAll('"', '""')}"`;
+}
+
+function literal(column: Column, text: string): string {
+  return isNumeric(column) && /^-?\d+(\.\d+)?$/.test(text) ? text : quoteText(text);
+}
+
+function anyOf(conditions: string[]): string {
+  return conditions.length > 1 ? `(${conditions.join(" OR ")})` : (conditions[0] ?? "false");
+}
+
+function listTest(level: Column, members: Member[], one: string, several: string): string[] {
+  const values = members.filter((member) => member !== null).map((text) => literal(level, text));
+  if (values.length > 1) return [`${level.sql} ${several} (${values.join(", ")})`];
+  return values.map((value) => `${level.sql} ${one} ${value}`);
+}
+
+export function isAmong(level: Column, members: Member[]): string {
+  const missing = members.includes(null) ? [`${level.sql} IS NULL`] : [];
+  return anyOf([...listTest(level, members, "=", "IN"), ...missing]);
+}
+
+/** Unlike NOT IN, it keeps the facts that have no member. */
+function isNotAmong(level: Column, members: Member[]): string {
+  const others = listTest(level, members, "<>", "NOT IN");
+  if (members.includes(null)) return others[0] ?? `${level.sql} IS NOT NULL`;
+  return anyOf([...others, `${level.sql} IS NULL`]);
+}
+
+function eachOnPath(levels: Column[], path: Path, test: typeof isAmong): string[] {
+  return levels.slice(0, path.length).map((level, depth) => test(level, [path[depth] ?? null]));
+}
+
+export function isUnder(levels: Column[], path: Path): string[] {
+  return eachOnPath(levels, path, isAmong);
+}
+
+export function isUnderAny(levels: Column[], paths: Path[]): string {
+  return anyOf(paths.map((path) => isUnder(levels, path).join(" AND ")));
+}
+
+/** Whether it is still to be filled in, and so tests nothing. */
+export function isBlank(condition: Condition): boolean {
+  if (condition.kind === "except") return false;
+  return condition.kind === "range" ? !condition.from && !condition.to : !condition.members.length;
+}
+
+function conditionSql(table: Table, condition: Condition): string[] {
+  if (condition.kind === "except") {
+    const levels = condition.levels.map((name) => named(table.columns, name));
+    return [anyOf(eachOnPath(levels, condition.path, isNotAmong))];
+  }
+  const column = named(table.columns, condition.column);
+  if (condition.kind !== "range") {
+    return [(condition.kind === "keep" ? isAmong : isNotAmong)(column, condition.members)];
+  }
+  return Object.entries({ ">=": condition.from, "<=": condition.to })
+    .filter(([, bound]) => bound)
+    .map(([sign, bound]) => `${column.sql} ${sign} ${literal(column, bound)}`);
+}
+
+export function conditionsSql(table: Table, conditions: Condition[]): string[] {
+  return conditions.flatMap((each) => (isBlank(each) ? [] : conditionSql(table, each)));
+}
+
+export function where(conditions: string[], indent = ""): string {
+  return conditions.length ? `\n${indent}WHERE ${conditions.join(`\n${indent}  AND `)}` : "";
+}
+
+export function entityOf(table: Table): string {
+  return table.entity?.sql ?? unreadable(`the participants of ${table.name}`);
+}
+
+export function datesOf(table: Table): Column[] {
+  return table.columns.filter((column) => column.type === "date");
+}
+
+function dateOf(table: Table, event: Event): string {
+  const date = event.date ? named(datesOf(table), event.date) : datesOf(table)[0];
+  if (!date) throw new Failure("42703", `you can read no date in ${table.name}`);
+  return date.sql;
+}
+
+function stepSql(scope: Scope, step: Step): string {
+  const id = entityOf(scope.table);
+  const test = `${id} ${step.never ? "NOT IN" : "IN"} (\n    SELECT ${id} FROM`;
+  if (step.kind === "saved") {
+    const saved = cohortsOf(scope).find(({ sql }) => sql === step.name) ?? unreadable(step.name);
+    return `${test} ${saved.sql}${step.never ? ` WHERE ${id} IS NOT NULL` : ""})`;
+  }
+  const source = named(familyOf(scope), step.event.table);
+  const tests = conditionsSql(source, step.event.conditions);
+  if (!step.near) return `${test} ${source.sql}${where(tests, "    ")})`;
+
+  const { event, from, to, side } = step.near;
+  const other = named(familyOf(scope), event.table);
+  const day = `a.${dateOf(source, step.event)}`;
+  const [first, last] = side === "after" ? [`+ ${from}`, `+ ${to}`] : [`- ${to}`, `- ${from}`];
+  const nearby = [
+    `b.${id} = a.${id}`,
+    ...conditionsSql(other, event.conditions),
+    `b.${dateOf(other, event)} BETWEEN ${day} ${first} AND ${day} ${last}`,
+  ];
+  tests.push(`EXISTS (SELECT FROM ${other.sql} b${where(nearby, "        ")})`);
+  return `${test} ${source.sql} a${where(tests, "    ")})`;
+}
+
+/** A condition on the table's facts for each step. */
+export function stepsSql(scope: Scope, steps: Step[]): string[] {
+  return steps.map((step) => stepSql(scope, step));
+}
+
+export function peopleSql(table: Table, conditions: string[]): string {
+  return `SELECT DISTINCT ${entityOf(table)} FROM ${table.sql}${where(conditions)}`;
+}

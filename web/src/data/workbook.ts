@@ -1,0 +1,50 @@
+// A view as a spreadsheet. Its cells are typed, so that no label is taken for a formula, a number or
+// a date, as it would be in CSV.
+import { type Answer, Failure, TOO_LARGE } from "./api";
+
+export type SheetCell = string | number | null | { value: number; format: string };
+export type Sheet = SheetCell[][];
+
+const MAX_COLUMNS = 16384;
+const MAX_TEXT = 32767;
+// A spreadsheet would round an id that has more.
+const MAX_DIGITS = 15;
+
+export function numberCell(value: string | number, isPercent = false): SheetCell {
+  const number = Number(value);
+  const isLongInteger = /^-?\d+$/.test(`${value}`) && Math.abs(number) >= 10 ** MAX_DIGITS;
+  if (isLongInteger || !Number.isFinite(number)) return `${value}`;
+  return isPercent ? { value: number, format: "0.0%" } : number;
+}
+
+export function countCell(count: string | null = null): SheetCell {
+  return count === null ? "masked" : numberCell(count);
+}
+
+export async function download(name: string, sheet: Sheet, answer: Answer<unknown>): Promise<void> {
+  const width = sheet[0]?.length ?? 0;
+  if (width > MAX_COLUMNS) {
+    throw new Failure(TOO_LARGE, `a spreadsheet takes at most ${MAX_COLUMNS} columns`);
+  }
+  const about = [
+    ["Epoch", answer.epoch],
+    ["Link", location.href],
+    ...(answer.masking ? [["Masking", answer.masking]] : []),
+    ...answer.statements.map((sql) => ["SQL", sql]),
+  ].map((row) => row.flatMap((text) => text.match(new RegExp(`.{1,${MAX_TEXT}}`, "gs")) ?? []));
+  const { default: write } = await import("write-excel-file/universal-single-thread");
+  const blob = await write([
+    {
+      sheet: "Figures",
+      data: sheet,
+      columns: Array(width).fill({ width: 18 }),
+      stickyRowsCount: 1,
+    },
+    { sheet: "Source", data: about },
+  ]).toBlob();
+  const link = document.createElement("a");
+  link.href = URL.createObjectURL(blob);
+  link.download = `${name}-epoch-${answer.epoch}.xlsx`;
+  link.click();
+  URL.revokeObjectURL(link.href);
+}

@@ -1,0 +1,77 @@
+// What the facts say of columns and members.
+import type { Run } from "../data/api";
+import { type Column, memberOrder, named, type Table, toMember } from "../data/catalog";
+import { quoteText, where } from "../data/sql";
+import type { Member } from "../data/view";
+
+/** Counts are null if they are masked. A size is in the table's own measure of size. */
+export interface Coverage {
+  size: string | null;
+  members: string | null;
+  /** The share of facts that have no value. */
+  missing: number | undefined;
+}
+
+export async function fetchCoverage(
+  run: Run,
+  table: Table,
+  columns: Column[],
+): Promise<Map<string, Coverage>> {
+  if (!columns.length) return new Map();
+  const [total, ...results] = await run([
+    `SELECT count(*) FROM ${table.sql}`,
+    ...columns.map(
+      ({ sql, role }) =>
+        `SELECT count(*), ${table.size.sql}${role === "level" ? `, count(DISTINCT ${sql})` : ""}
+FROM ${table.sql} WHERE ${sql} IS NOT NULL`,
+    ),
+  ]);
+  const all = Number(total?.[0]?.[0]);
+  return new Map(
+    columns.map(({ name }, place) => {
+      const [facts, size = null, members = null] = results[place]?.[0] ?? [];
+      return [name, { size, members, missing: facts && all ? 1 - Number(facts) / all : undefined }];
+    }),
+  );
+}
+
+export interface Counted {
+  level: Column;
+  member: Member;
+  size: string | null;
+}
+
+const MOST_FOUND = 10;
+
+export async function findMembers(run: Run, table: Table, text: string): Promise<Counted[]> {
+  if (!text) return [];
+  const [rows = []] = await run([
+    `SELECT level, member, ${table.entity ? "people" : "facts"}
+FROM shellcube.find_members(${quoteText(table.name)}, ${quoteText(text)}, ${MOST_FOUND})`,
+  ]);
+  return rows.map(([level, member = null, size = null]) => ({
+    level: named(table.columns, level ?? ""),
+    member,
+    size,
+  }));
+}
+
+export const MOST_LISTED = 1000;
+
+/** The largest members that contain the text. If those are all, they are in the level's order. */
+export async function listMembers(
+  run: Run,
+  table: Table,
+  level: Column,
+  text = "",
+): Promise<Counted[]> {
+  const folded = (sql: string): string => `lower(${sql}::text COLLATE pg_c_utf8)`;
+  const tests = text ? [`strpos(${folded(level.sql)}, ${folded(quoteText(text))}) > 0`] : [];
+  const [rows = []] = await run([
+    `SELECT ${level.sql}, ${table.size.sql} FROM ${table.sql}${where(tests)}
+GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT ${MOST_LISTED}`,
+  ]);
+  const order = memberOrder(level);
+  const members = rows.map(([raw, size = null]) => ({ level, member: toMember(level, raw), size }));
+  return rows.length < MOST_LISTED ? members.sort((a, b) => order(a.member, b.member)) : members;
+}

@@ -1,0 +1,193 @@
+// A pivot as it is shown: its rows and columns in order, and the figure where each two meet.
+import { type Measure, memberOrder } from "../data/catalog";
+import { formatNumber, labelOf, type Style, titleOf } from "../data/format";
+import type { Member, Path, View } from "../data/view";
+import { numberCell, type Sheet } from "../data/workbook";
+import type { Node, Pivot, Tree } from "./query";
+
+export type Side = "rows" | "columns";
+
+export interface Figure {
+  /** Undefined if there is none, or if it is masked. */
+  value?: string | number;
+  text: string;
+  isPercent?: boolean;
+  isMasked?: boolean;
+  hint?: string;
+}
+
+const BLANK: Figure = { text: "" };
+const CHANGES: View["show"][] = ["change", "growth", "yearly"];
+
+export function memberOf(node: Node): Member {
+  return node.path.at(-1) ?? null;
+}
+
+export function nameOf(node: Node): string {
+  return node.path.map(labelOf).join(" › ") || "Total";
+}
+
+export function startsWith(path: Path, start: Path): boolean {
+  return start.every((member, depth) => member === path[depth]);
+}
+
+export function isSame(a: Path, b: Path): boolean {
+  return a.length === b.length && startsWith(a, b);
+}
+
+export function isOpen({ axis }: Tree, { path }: Node): boolean {
+  return path.length < axis.levels.length !== axis.toggled.some((each) => isSame(each, path));
+}
+
+function hasCalendar({ chain }: Tree): boolean {
+  return chain.some(({ isOfCalendar }) => isOfCalendar);
+}
+
+export class Layout {
+  /** Each total comes before its parts. */
+  readonly rows: Node[] = [];
+  readonly columns: Node[] = [];
+  /** The side along which periods are compared, and lines are drawn. */
+  readonly periods: Side;
+  readonly sort: View["sort"];
+  private readonly previous = new Map<Node, Node>();
+  private readonly styles: Style[];
+
+  constructor(
+    readonly pivot: Pivot,
+    readonly show: View["show"],
+    sort: View["sort"],
+    private readonly masking: string | undefined,
+  ) {
+    const { rows, columns, measures, top } = pivot;
+    const isDown = !columns.chain.length || (hasCalendar(rows) && !hasCalendar(columns));
+    this.periods = isDown ? "rows" : "columns";
+    const largestFirst = top && { measure: top.by, column: [], descending: true };
+    this.sort = sort ?? largestFirst;
+
+    this.walk(columns, columns.root, this.columns, (nodes) => nodes);
+    const [leading, sorted] = [this.sorter(largestFirst), this.sorter(sort)];
+    this.walk(rows, rows.root, this.rows, (nodes) => sorted(leading(nodes).slice(0, top?.count)));
+
+    const hasFraction = (place: number): boolean =>
+      this.rows.some(({ cells }) =>
+        [...cells.values()].some((row) => /[.e]/.test(row[place] ?? "")),
+      );
+    this.styles = measures.map((_, place) => (hasFraction(place) ? "decimal" : "whole"));
+  }
+
+  private walk(tree: Tree, node: Node, shown: Node[], arrange: (nodes: Node[]) => Node[]): void {
+    shown.push(node);
+    const level = tree.chain[node.path.length];
+    if (!level || !node.children.size || !isOpen(tree, node)) return;
+    const order = memberOrder(level);
+    const children = [...node.children.values()].sort((a, b) => order(memberOf(a), memberOf(b)));
+    for (const [place, child] of children.entries()) {
+      const before = children[place - 1];
+      if (before && memberOf(child) !== null) this.previous.set(child, before);
+    }
+    for (const child of arrange(children)) this.walk(tree, child, shown, arrange);
+  }
+
+  /** Rows that have no figure come last either way. */
+  private sorter(sort: View["sort"]): (nodes: Node[]) => Node[] {
+    const column = this.columns.find(({ path }) => sort && isSame(path, sort.column));
+    const place = this.pivot.measures.findIndex(({ name }) => name === sort?.measure);
+    if (!sort || !column || place < 0) return (nodes) => nodes;
+    const key = (node: Node): number => {
+      const value = Number(node.cells.get(column)?.[place] ?? Number.NaN);
+      return Number.isNaN(value) ? Infinity : sort.descending ? -value : value;
+    };
+    return (nodes) =>
+      nodes
+        .map((node) => ({ node, key: key(node) }))
+        .sort((a, b) => a.key - b.key)
+        .map(({ node }) => node);
+  }
+
+  /** The members of a calendar begin with their year, as 2026, 2026-Q1 and 2026-03-01 do. */
+  private yearBefore(period: Node): Node | undefined {
+    const { chain, root } = this.pivot[this.periods];
+    const earlier = (member: Member, depth: number): Member =>
+      member && chain[depth]?.isOfCalendar
+        ? member.replace(/^\d{4}/, (year) => `${Number(year) - 1}`)
+        : member;
+    const found = period.path
+      .map(earlier)
+      .reduce<Node | undefined>((node, member) => node?.children.get(member), root);
+    return found === period ? undefined : found;
+  }
+
+  /** Those that are shown without parts. */
+  leaves(side: Side): Node[] {
+    return this[side].filter((node, place, all) => all[place + 1]?.parent !== node);
+  }
+
+  /** The cell that this one is a share of, or has changed from. */
+  private baseOf(row: Node, column: Node): [Node | undefined, Node | undefined] {
+    const { pivot, show } = this;
+    if (!CHANGES.includes(show)) {
+      return [
+        show === "row" ? row : pivot.rows.root,
+        show === "column" ? column : pivot.columns.root,
+      ];
+    }
+    const before = (period: Node): Node | undefined =>
+      show === "yearly" ? this.yearBefore(period) : this.previous.get(period);
+    return this.periods === "rows" ? [before(row), column] : [row, before(column)];
+  }
+
+  figure(row: Node, column: Node, measure: Measure): Figure {
+    const { pivot, show, masking } = this;
+    const place = pivot.measures.indexOf(measure);
+    const style = this.styles[place];
+    const isChange = CHANGES.includes(show);
+    const masked = { text: "masked", isMasked: true, hint: masking };
+    // Undefined where there are no facts, and null where SQL gave NULL.
+    const own = row.cells.get(column)?.[place];
+    if (own === null && masking) return masked;
+    if (show === "values" || (!isChange && !measure.accumulates)) {
+      return own ? { value: own, text: formatNumber(own, style), hint: own } : BLANK;
+    }
+
+    const [baseRow, baseColumn] = this.baseOf(row, column);
+    if (!baseRow || !baseColumn) return BLANK;
+    const base = baseRow.cells.get(baseColumn)?.[place];
+    if (base === null && masking) return masked;
+    const absent = isChange && measure.accumulates ? 0 : Number.NaN;
+    const [now, then] = [Number(own ?? absent), Number(base ?? absent)];
+    const isPercent = show !== "change";
+    const value = isChange ? (now - then) / (isPercent ? Math.abs(then) : 1) : now / then;
+    if (!Number.isFinite(value) || (!own && !base)) return BLANK;
+    const [part, whole] = [now, then].map((each) => formatNumber(each, style));
+    const period = baseRow === row ? baseColumn : baseRow;
+    return {
+      value,
+      isPercent,
+      text: formatNumber(value, isPercent ? "percent" : style, isChange),
+      hint: isChange ? `${part}, against ${whole} in ${nameOf(period)}` : `${part} of ${whole}`,
+    };
+  }
+
+  toSheet(): Sheet {
+    const { rows, measures } = this.pivot;
+    const levels = rows.chain.slice(0, Math.max(depthOf(this.rows), 1));
+    const columns = this.columns.flatMap((node) => measures.map((measure) => ({ node, measure })));
+    const heading = ({ node, measure }: (typeof columns)[number]): string =>
+      this.columns.length > 1 ? `${nameOf(node)}: ${titleOf(measure)}` : titleOf(measure);
+    return [
+      [...levels.map(({ name }) => name), ...columns.map(heading)],
+      ...this.rows.map((row) => [
+        ...levels.map((_, depth) => [...row.path.map(labelOf), "Total"][depth] ?? null),
+        ...columns.map(({ node, measure }) => {
+          const { value, text, isPercent } = this.figure(row, node, measure);
+          return value === undefined ? text || null : numberCell(value, isPercent);
+        }),
+      ]),
+    ];
+  }
+}
+
+export function depthOf(nodes: Node[]): number {
+  return nodes.reduce((deepest, { path }) => Math.max(deepest, path.length), 0);
+}

@@ -1,0 +1,183 @@
+// A pivot's statements, and their rows as two trees. The cluster computes every cell and every
+// total: nothing is added up here, since distinct counts, means and medians don't add.
+import { Failure, type Row, type Run, TOO_LARGE } from "../data/api";
+import {
+  type Column,
+  hierarchyOf,
+  type Measure,
+  named,
+  type Scope,
+  type Table,
+  toMember,
+} from "../data/catalog";
+import { formatNumber } from "../data/format";
+import { conditionsSql, isAmong, isUnderAny, stepsSql, where } from "../data/sql";
+import type { Axis, Member, Path, View } from "../data/view";
+
+const MAX_CELLS = 500_000;
+
+/** A member under its parents. The root stands for the total. */
+export interface Node {
+  path: Path;
+  parent?: Node;
+  children: Map<Member, Node>;
+  /** In the tree of rows: the measures' values at each node of the columns. */
+  cells: Map<Node, Row>;
+}
+
+export interface Tree {
+  axis: Axis;
+  /** The axis's levels, then those that the last of them can be expanded to. */
+  chain: Column[];
+  root: Node;
+}
+
+export interface Pivot {
+  rows: Tree;
+  columns: Tree;
+  measures: Measure[];
+  conditions: string[];
+  top: { count: number; by: string } | undefined;
+}
+
+/** The part of a view that its statements depend on. */
+export type Question = Pick<View, "rows" | "columns" | "measures" | "filters" | "within"> &
+  Pick<Pivot, "top">;
+
+export function measuresOf(table: Table, view: View): string[] {
+  return view.measures.length ? view.measures : [table.size.name];
+}
+
+export function questionOf(table: Table, view: View): Question {
+  const { rows, columns, filters, within, sort, top } = view;
+  const measures = measuresOf(table, view);
+  const by = measures.find((name) => name === sort?.measure) ?? measures[0] ?? "";
+  return { rows, columns, measures, filters, within, top: top ? { count: top, by } : undefined };
+}
+
+/** What one statement reads of an axis: every member of `fixed`, with the subtotals of `rolled`. */
+interface Tier {
+  fixed: Column[];
+  rolled: Column[];
+  conditions: string[];
+}
+
+function newNode(path: Path, parent?: Node): Node {
+  return { path, parent, children: new Map(), cells: new Map() };
+}
+
+function newTree(table: Table, axis: Axis, placed: string[]): Tree {
+  const levels = table.columns.filter(({ role }) => role === "level");
+  const chain = axis.levels.map((name) => named(levels, name));
+  const last = chain.at(-1);
+  if (last) {
+    const hierarchy = hierarchyOf(table, last);
+    const finer = hierarchy.slice(hierarchy.indexOf(last) + 1);
+    if (!finer.some(({ name }) => placed.includes(name))) chain.push(...finer);
+  }
+  return { axis, chain, root: newNode([]) };
+}
+
+/** With `leaders`, only those members of the first level, though the total is still of all. */
+function tiersOf({ axis, chain }: Tree, leaders?: Member[]): Tier[] {
+  const placed = chain.slice(0, axis.levels.length);
+  const [first, ...rest] = placed;
+  const tiers: Tier[] =
+    first && leaders
+      ? [
+          { fixed: [], rolled: [], conditions: [] },
+          { fixed: [first], rolled: rest, conditions: [isAmong(first, leaders)] },
+        ]
+      : [{ fixed: [], rolled: placed, conditions: [] }];
+  for (let depth = placed.length; depth < chain.length; depth++) {
+    const open = axis.toggled.filter((path) => path.length === depth);
+    if (!open.length) break;
+    tiers.push({
+      fixed: chain.slice(0, depth + 1),
+      rolled: [],
+      conditions: [isUnderAny(chain, open)],
+    });
+  }
+  return tiers;
+}
+
+function list(parts: { sql: string }[]): string {
+  return parts.map(({ sql }) => sql).join(", ");
+}
+
+function call(name: string, levels: Column[]): { sql: string }[] {
+  return levels.length ? [{ sql: `${name} (${list(levels)})` }] : [];
+}
+
+function statement(table: Table, pivot: Pivot, tiers: Tier[]): string {
+  const keys = tiers.flatMap(({ fixed, rolled }) => [
+    ...fixed,
+    ...rolled,
+    ...call("GROUPING", rolled),
+  ]);
+  const groups = tiers.flatMap(({ fixed, rolled }) => [...fixed, ...call("ROLLUP", rolled)]);
+  const conditions = [...pivot.conditions, ...tiers.flatMap((tier) => tier.conditions)];
+  const grouping = groups.length ? `\nGROUP BY ${list(groups)}\nLIMIT ${MAX_CELLS + 1}` : "";
+  const values = pivot.measures.map(({ sql }) => sql);
+  const selected = [list(keys), ...values].filter(Boolean).join(",\n  ");
+  return `SELECT ${selected}\nFROM ${table.sql}${where(conditions)}${grouping}`;
+}
+
+/** Takes the tier's keys off the front of the row. */
+function takeNode(tree: Tree, { fixed, rolled }: Tier, row: Row): Node {
+  const keys = row.splice(0, fixed.length + rolled.length);
+  // GROUPING has a bit for each level that is rolled up, and those are the finest.
+  if (rolled.length) keys.length -= Math.log2(Number(row.shift()) + 1);
+  let node = tree.root;
+  for (const [depth, level] of tree.chain.entries()) {
+    if (depth === keys.length) break;
+    const member = toMember(level, keys[depth]);
+    const child = node.children.get(member) ?? newNode([...node.path, member], node);
+    node.children.set(member, child);
+    node = child;
+  }
+  return node;
+}
+
+async function fetchLeaders(run: Run, table: Table, pivot: Pivot): Promise<Member[] | undefined> {
+  const [level] = pivot.rows.chain;
+  if (!pivot.top || !level) return undefined;
+  const [rows = []] = await run([
+    `SELECT ${list([level, named(pivot.measures, pivot.top.by)])}
+FROM ${table.sql}${where(pivot.conditions)}
+GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT ${pivot.top.count}`,
+  ]);
+  return rows.map(([member]) => toMember(level, member));
+}
+
+export async function fetchPivot(run: Run, scope: Scope, question: Question): Promise<Pivot> {
+  const { table } = scope;
+  const placed = [...question.rows.levels, ...question.columns.levels];
+  if (new Set(placed).size < placed.length) {
+    throw new Failure("22023", "a level is in this view twice", "Remove one.");
+  }
+  const pivot: Pivot = {
+    rows: newTree(table, question.rows, placed),
+    columns: newTree(table, question.columns, placed),
+    measures: question.measures.map((name) => named(table.measures, name)),
+    conditions: [
+      ...conditionsSql(table, question.filters),
+      ...stepsSql(scope, question.within?.steps ?? []),
+    ],
+    top: question.top,
+  };
+  const pairs = tiersOf(pivot.rows, await fetchLeaders(run, table, pivot)).flatMap((down) =>
+    tiersOf(pivot.columns).map((across): [Tier, Tier] => [down, across]),
+  );
+  const results = await run(pairs.map((pair) => statement(table, pivot, pair)));
+  if (results.some((rows) => rows.length > MAX_CELLS)) {
+    const cause = `the view has over ${formatNumber(MAX_CELLS)} cells`;
+    throw new Failure(TOO_LARGE, cause, "Take the top rows, add a filter, or use a coarser level.");
+  }
+  for (const [place, [down, across]] of pairs.entries()) {
+    for (const row of results[place] ?? []) {
+      takeNode(pivot.rows, down, row).cells.set(takeNode(pivot.columns, across, row), row);
+    }
+  }
+  return pivot;
+}
