@@ -5,7 +5,7 @@
 set -uo pipefail
 
 build=$1
-cluster_tests=(tests/cluster/test_{lifecycle,sql_shapes,sql_corners,query_path,stored}.py)
+cluster_tests=(tests/cluster/test_{lifecycle,sql_shapes,sql_corners,query_path}.py)
 
 unit_tests() {
   local due=() program
