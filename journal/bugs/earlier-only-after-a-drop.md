@@ -1,4 +1,4 @@
-# A restore can apply 0.3.0's `withdraw --only` to a table that 0.3.0 had dropped
+# A restore applied 0.3.0's `withdraw --only` to a table that 0.3.0 had dropped
 
 **Found by** a model testing the operator's tools.
 
@@ -7,7 +7,8 @@ of that backup takes her from `visits` too, and says so.
 
 **Cause.** With no other table left, 0.3.0 stored the same with and without `--only`.
 
-**Open.** No fix is possible from what was stored, and bringing back somebody who withdrew would be worse. The backup keeps her
-facts. [Every case with evidence](earlier-only-bars-later-table.md) is mended.
+**Fix.** Nothing stored can decide it, so `restore` refuses until `--doubtful-withdrawals` does. See [the design](../whole-rights.md#withdrawals-and-retractions).
 
-**Test.** `tests/cluster/test_earlier_only.py`: `test_a_restore_spares_a_table_that_the_earlier_release_had_dropped`, expected to fail.
+**Cost.** The operator is also asked where the withdrawal had no `--only`.
+
+**Test.** `tests/cluster/test_earlier_only.py`: `test_a_restore_asks_about_a_table_that_the_earlier_release_had_dropped`.

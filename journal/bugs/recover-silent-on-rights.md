@@ -14,5 +14,6 @@ A gateway whose copy is in that range commits the difference before it serves an
 **Cost.** A synced file on each gateway for each change of rights, and 8 bytes in the state for each right at each recovery.
 [One case](revocation-with-no-copy-left.md) is left.
 
-**Test.** `tests/cluster/test_rights_of_another_history.py`: `test_a_gateway_repeats_what_the_catalog_lost_too` and `test_a_gateway_that_comes_late_undoes_no_later_edit`.
-`test_recovered_schemas.py`: `test_recover_says_that_revocations_are_lost_with_the_catalog`.
+**Since.** That fix has given way to [rights that are taken whole](../whole-rights.md).
+
+**Test.** `tests/cluster/test_rights_of_another_history.py`: `test_a_revocation_outlives_its_every_copy`.

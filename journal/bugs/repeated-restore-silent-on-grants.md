@@ -12,4 +12,6 @@
 
 **Cost.** A new field in the state.
 
-**Test.** `tests/cluster/test_nodes_from_a_snapshot.py`: `test_a_restore_that_was_lost_gives_its_grants_again`
+**Since.** That fix has given way to [rights that are taken whole](../whole-rights.md).
+
+**Test.** `tests/cluster/test_nodes_from_a_snapshot.py`: `test_a_restore_that_was_lost_undoes_no_revocation_unasked`.

@@ -11,4 +11,6 @@ as [a gateway does after `recover`](recover-silent-on-rights.md). The standby's 
 
 **Cost.** 8 bytes in the state for each right. It starts with the second restore that this release makes.
 
-**Test.** `tests/cluster/test_rights_of_another_history.py`: `test_a_refreshed_standby_drops_whom_the_source_has`
+**Since.** That fix has given way to [rights that are taken whole](../whole-rights.md).
+
+**Test.** `tests/cluster/test_rights_of_another_history.py`: `test_a_standby_with_edits_of_its_own_is_refreshed_only_by_choice`.

@@ -6,12 +6,11 @@
 
 **Cause.** [Our fix for standbys](standby-keeps-removed-users.md) copies a group's policy to a user who joins or leaves it in the other history, and never replaced the copy. It was never released.
 
-**Fix.** A group's new policy replaces the copy of its old one. Somebody who leaves keeps the group's policies only if they still have a grant.
+**Fix.** A refresh takes [the backup's rights whole](../whole-rights.md).
 
-**Open.** A policy outlasts the source's `policy remove`, and a copy a later `group leave`. The standby may have edits of its own, so it takes only those that leave somebody less.
+**What failed.** In 0.3.1 a group's new policy replaced the copy of its old one. A policy still outlasted the source's `policy remove`. Worse, a user's own policy was stored
+as one with an equal copy of a group's, so replacing either dropped both, and the standby showed rows that the source hid.
 
-**What failed.** Replacing the copy by its name would have taken away one that a second group still needs. That case has no test.
+**Cost.** A standby can't keep edits of its own and follow its source too.
 
-**Cost.** None.
-
-**Test.** tests/cluster/test_standby_policies.py. Its `lifted` case is expected to fail.
+**Test.** tests/cluster/test_standby_policies.py.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <format>
@@ -105,6 +106,7 @@ ClusterAction Listing(std::function<void(const pb::Access&, const pb::State&)> p
     return WithCluster(config, [&](cluster::Cluster& cluster) -> Status {
       const cluster::SnapshotPtr snapshot = SC_TRY(cluster::PublishedWithAccess(cluster));
       print(snapshot->state.access(), snapshot->state);
+      if (snapshot->state.access().unconfirmed()) spdlog::warn("{}", kUnconfirmedRights);
       return {};
     });
   };

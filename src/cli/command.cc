@@ -50,14 +50,28 @@ void LogPlainly() {
   spdlog::set_level(spdlog::level::from_str(level != nullptr ? level : "warning"));
 }
 
+// The system would read s3://bucket as a folder named "s3:". Some tools leave only one slash.
+Status CheckIsNoUrl(const std::string& option, const std::string& path) {
+  const std::size_t slash = path.find('/');
+  if (slash == std::string::npos || !path.substr(0, slash).ends_with(':')) return {};
+  // The rest may have a password.
+  return Fail(code::kInvalid,
+              std::format("{} takes a path, and {}//... is a URL", option, path.substr(0, slash)),
+              "Mount that store, or copy the files with its own tool. For a local folder of that "
+              "name, begin the path with ./");
+}
+
 // Paths are bytes, and psql takes statements in its client's encoding. All other text is UTF-8.
 Status CheckText(const CLI::App& app) {
   constexpr std::string_view kOfAnyBytes[] = {"FILE",   "SCHEMA",  "hosts", "--file",
                                               "--from", "--hosts", "--to"};
+  constexpr std::string_view kStoredPaths[] = {"--cluster", "--data", "--etcd-authority", "--logs"};
   for (const CLI::Option* option : app.get_options()) {
-    if (std::ranges::contains(kOfAnyBytes, option->get_name())) continue;
+    const bool is_bytes = std::ranges::contains(kOfAnyBytes, option->get_name());
+    const bool is_path = is_bytes || std::ranges::contains(kStoredPaths, option->get_name());
     for (const std::string& text : option->results()) {
-      if (load::IsUtf8(text)) continue;
+      if (is_path) SC_TRY(CheckIsNoUrl(option->get_name(), text));
+      if (is_bytes || load::IsUtf8(text)) continue;
       return Fail(code::kInvalid,
                   std::format("{} {} is not valid UTF-8", option->get_name(), load::Excerpt(text)),
                   "Set the terminal or the script to UTF-8.");

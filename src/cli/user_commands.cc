@@ -164,6 +164,13 @@ Status ChangeGrant(const Config& config, const UserOptions& options, bool granti
   return ChangeAccess(config, options.holder.subject(), edit);
 }
 
+Status Confirm(const Config& config) {
+  return ChangeAccess(config, /*subject=*/"", [](pb::Access& access, const pb::State&) {
+    access.clear_unconfirmed();
+    return Status();
+  });
+}
+
 void List(const pb::Access& access, const pb::State& state) {
   for (const pb::User& user : access.users()) {
     std::string groups;
@@ -214,6 +221,10 @@ const Command kRemove("user remove",
                         app.add_option("name", options->name, "The user's name")->required();
                         return [options](const Config& config) { return Remove(config, *options); };
                       });
+
+const Command kConfirm(
+    "user confirm", "Lets analysts read again after 'recover', with the rights as they are listed",
+    [](CLI::App& /*app*/) -> ClusterAction { return Confirm; });
 
 const Command kList(
     "user list", "Lists the analysts, and what each can read",

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from backed_up import contents, facts, load, people
+from backed_up import contents, drop, facts, load, people
 from harness import LAST
 from needs import each_release, needs_last
 
@@ -108,3 +108,31 @@ def test_a_frozen_copy_that_awaits_its_purge_is_warned_of(small, tmp_path):
     small.kill(*(controller["name"] for controller in small.status()["controllers"]))
     small.run("withdraw", "--table", "labs", 6)
     assert "withdrawal from labs" in small.run("backup", "--to", tmp_path).stderr
+
+
+def test_only_files_that_a_backup_wrote_are_deleted(make_cluster, tmp_path):
+    cluster, files = make_cluster(nodes=3, disks=1), tmp_path / "files"
+    files.mkdir()
+    theirs = {files / ("a" * 32 + end) for end in ("", ".pdf", "b" * 32, ".12.tmp")}
+    for path in theirs:
+        path.write_text("a signed consent form")
+    epoch = load(cluster, "visits", "one", 1, 2)
+    told = cluster.run("backup", "--to", tmp_path).stderr
+    assert theirs < set(files.iterdir())
+    assert "They stay" in told
+
+    # A backup that fails, since a folder has the name of one of its files, leaves some others.
+    load(cluster, "labs", "one", 3, 4)
+    cluster.kill(*(controller["name"] for controller in cluster.status()["controllers"]))
+    cluster.run("backup", "--to", tmp_path / "whole")
+    new = {files / path.name for path in tmp_path.glob("whole/files/*")} - set(files.iterdir())
+    max(new).mkdir()
+    cluster.refusal("backup", "--to", tmp_path)
+    max(new).rmdir()
+    max(new).with_suffix(".12.tmp").write_text("half")
+    assert new & set(files.iterdir())
+    assert [path.name for path in tmp_path.glob("epochs/*")] == [str(epoch)]
+
+    drop(cluster, "visits", "labs")
+    cluster.run("backup", "--to", tmp_path, "--keep", 1)
+    assert set(files.iterdir()) == theirs

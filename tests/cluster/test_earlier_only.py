@@ -56,8 +56,10 @@ def test_a_restore_keeps_it_to_its_table(make_cluster, tmp_path):
 
 
 @needs_last
-@pytest.mark.xfail(strict=True, reason="0.3.0 stored the same with and without --only")
-def test_a_restore_spares_a_table_that_the_earlier_release_had_dropped(make_cluster, tmp_path):
+@pytest.mark.parametrize(("choice", "left"), [("ignore", [1, 2, 3, 4]), ("apply", [2, 3, 4])])
+def test_a_restore_asks_about_a_table_that_the_earlier_release_had_dropped(
+    make_cluster, tmp_path, choice, left
+):
     def withdraw(cluster):
         cluster.run("backup", "--to", tmp_path)
         drop(cluster, "visits")
@@ -65,5 +67,6 @@ def test_a_restore_spares_a_table_that_the_earlier_release_had_dropped(make_clus
 
     cluster = with_earlier_release(make_cluster, withdraw)
     drop(cluster, "pilot")
-    cluster.run("restore", "--from", tmp_path)
-    assert people(cluster, "visits") == [1, 2, 3, 4]
+    assert "1 id in visits" in cluster.refusal("restore", "--from", tmp_path)
+    cluster.run("restore", "--from", tmp_path, "--doubtful-withdrawals", choice)
+    assert (people(cluster, "visits"), people(cluster, "pilot")) == (left, [2, 3, 4])

@@ -64,7 +64,7 @@ def test_a_purge_reaches_a_node_whose_addition_was_lost(make_cluster, tmp_path):
     cluster.wait_until_healthy()
 
 
-def test_a_restore_that_was_lost_gives_its_grants_again(make_cluster, tmp_path):
+def test_a_restore_that_was_lost_undoes_no_revocation_unasked(make_cluster, tmp_path):
     source, cluster = make_cluster(nodes=3, disks=1), make_cluster(nodes=4, disks=1)
     load(source, "visits", "one", 1, 2, 3)
     for user in "ana", "bob", "cat":
@@ -78,16 +78,15 @@ def test_a_restore_that_was_lost_gives_its_grants_again(make_cluster, tmp_path):
     cluster.run("revoke", "--user", "bob", "--table", "visits")
     cluster.run("revoke", "--user", "cat", "--table", "visits", "--columns", "id")
 
-    def rights():
-        return [cluster.run(command).stdout for command in ("user list", "group list")]
+    def rights(of):
+        return [of.run(command).stdout for command in ("user list", "group list")]
 
-    before = rights()
-    assert before[0].startswith("ana: visits\nbob: nothing\n")
     put_back(cluster, tmp_path)
     cluster.run("recover", "--accept-loss")
     cluster.up()
-    assert "no grant" not in cluster.run("restore", "--from", tmp_path / "backup").stderr
-    assert rights() == before
+    assert "--rights" in cluster.refusal("restore", "--from", tmp_path / "backup")
+    cluster.run("restore", "--from", tmp_path / "backup", "--rights", "backup")
+    assert rights(cluster) == rights(source)
 
 
 HEARD_OF = pytest.mark.xfail(strict=False, reason="if node-3 has heard of the withdrawal")

@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from backed_up import SCHEMA, drop, facts, load, people
+from harness import wait_until
 
 
 @pytest.fixture
@@ -59,18 +60,39 @@ def test_a_trial_under_the_same_names_takes_nothing(new, tmp_path):
 
     target = new()
     try_out(target)
-    time.sleep(1)  # The drop and the backup are dated to the second.
     source = new()
     load(source, "visits", "one", 1)
     load(source, "visits", "two", 2, 3)
     source.run("backup", "--to", tmp_path)
     source.down()
-    target.run("restore", "--from", tmp_path)
-    assert people(target, "visits") == [1, 2, 3]
-
     later = new()
     try_out(later)
-    assert "tables that the backups never had" in later.refusal("restore", "--from", tmp_path)
+    for cluster, choice, left in (target, "ignore", [1, 2, 3]), (later, "apply", [2, 3]):
+        assert "tables that the backups never had" in cluster.refusal("restore", "--from", tmp_path)
+        cluster.run("restore", "--from", tmp_path, "--doubtful-withdrawals", choice)
+        assert people(cluster, "visits") == left
+
+
+def test_a_retraction_reaches_a_later_commit_of_its_batch(new, tmp_path):
+    def restore(*choice):
+        drop(cluster, "visits")
+        cluster.run("restore", "--from", tmp_path, *choice)
+
+    def load_and_back_up(batch, person):
+        epoch = load(cluster, "visits", batch, person)
+        cluster.run("backup", "--to", tmp_path)
+        return epoch
+
+    cluster = new()
+    first, second = load_and_back_up("good", 1), load_and_back_up("bad", 2)
+    committed = int(time.time())
+    restore("--epoch", first)
+    wait_until(lambda: int(time.time()) > committed)  # Commits are dated to the second.
+    load_and_back_up("bad", 2)
+    restore("--epoch", second)
+    cluster.run("retract", "--table", "visits", "--batch", "bad")
+    restore()
+    assert people(cluster, "visits") == [1]
 
 
 def test_only_the_same_restore_counts_as_a_repeat(new, tmp_path):

@@ -10,6 +10,8 @@ from backed_up import SCHEMA, drop, facts, load, people
 from harness import Cluster
 from needs import each_release
 
+IGNORE = "--doubtful-withdrawals", "ignore"
+
 
 def share(cluster, name):
     with cluster.connect() as session:
@@ -28,9 +30,14 @@ def test_a_group_gets_nothing_by_the_name_of_a_backups_user(make_cluster, tmp_pa
 
     stranger = add_analyst(target, "stranger")
     target.run("group add", "audit", "stranger")
-    target.run("restore", "--from", tmp_path)
+    assert "--rights" in target.refusal("restore", "--from", tmp_path)
+    target.run("restore", "--from", tmp_path, "--rights", "cluster")
     with stranger() as session, pytest.raises(psycopg.errors.InsufficientPrivilege):
         session.execute("SELECT count(*) FROM visits")
+    drop(target, "visits")
+    target.run("restore", "--from", tmp_path, "--rights", "backup")
+    with pytest.raises(psycopg.OperationalError, match="stranger"):
+        stranger()
     password = target.run("user password", "ana").stdout.strip()
     with target.connect(user="ana", password=password) as session:
         assert session.execute("SELECT count(*) FROM visits").fetchall() == [(2,)]
@@ -58,19 +65,18 @@ def test_a_trial_takes_nobody_from_a_shared_cohort(make_cluster, tmp_path, optio
     load(target, "trial", "one", 2, 99)
     target.run("withdraw", "--table", "trial", *options, 2)
     drop(target, "trial")
-    time.sleep(1)  # The drop and the backup are dated to the second.
     load(source, "visits", "one", 1, 2, 3)
     source.run("group add", "cardio")
     share(source, "treated")
     source.run("backup", "--to", tmp_path)
 
-    target.run("restore", "--from", tmp_path)
+    target.run("restore", "--from", tmp_path, *([] if options else IGNORE))
     share(target, "later")
     for table in "visits", "cardio.treated", "cardio.later":
         assert people(target, table) == [1, 2, 3]
 
     drop(target, "visits")
-    target.run("restore", "--from", tmp_path)
+    target.run("restore", "--from", tmp_path, "--rights", "cluster")
     assert people(target, "cardio.treated") == [1, 2, 3]
     drop(target, "visits")
     load(target, "next", "one", 1)
@@ -78,20 +84,19 @@ def test_a_trial_takes_nobody_from_a_shared_cohort(make_cluster, tmp_path, optio
     assert people(target, "cardio.treated") == [1, 2, 3]
 
 
-def test_a_batch_that_was_loaded_after_its_retraction_is_restored(make_cluster, tmp_path):
+def test_a_retracted_batch_stays_gone_though_a_standby_loaded_it(make_cluster, tmp_path):
     main, standby = (make_cluster(nodes=3, disks=1) for _ in range(2))
     load(main, "visits", "one", 1)
     main.run("backup", "--to", tmp_path / "monday")
     load(main, "visits", "two", 2)
     main.run("retract", "--table", "visits", "--batch", "two")
-    time.sleep(1)  # Commits are dated to the second.
     standby.run("restore", "--from", tmp_path / "monday")
     load(standby, "visits", "two", 2)
     standby.run("backup", "--to", tmp_path / "tuesday")
 
     drop(main, "visits")
-    main.run("restore", "--from", tmp_path / "tuesday")
-    assert people(main, "visits") == [1, 2]
+    assert "retracted batch two" in main.run("restore", "--from", tmp_path / "tuesday").stdout
+    assert people(main, "visits") == [1]
 
 
 def test_another_studys_restore_leaves_the_clusters_own_withdrawals(make_cluster, tmp_path):
@@ -103,9 +108,8 @@ def test_another_studys_restore_leaves_the_clusters_own_withdrawals(make_cluster
     cluster.run("withdraw", "--table", "visits", 2)
     drop(cluster, "visits")
     load(other, "pilot", "one", 1, 2)
-    time.sleep(1)  # The drop and the backup are dated to the second.
     other.run("backup", "--to", tmp_path / "pilot")
-    cluster.run("restore", "--from", tmp_path / "pilot")
+    cluster.run("restore", "--from", tmp_path / "pilot", *IGNORE)
     drop(cluster, "pilot")
 
     cluster.run("group add", "cardio")

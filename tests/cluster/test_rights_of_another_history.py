@@ -1,4 +1,4 @@
-"""Rights that were taken away in another history stay so: after `recover`, and on a standby."""
+"""Where rights may have changed in another history, the operator says which hold."""
 
 import psycopg
 import pytest
@@ -8,7 +8,6 @@ from test_rights_commit import lose_the_catalog
 
 from analysts import add_analyst
 from backed_up import SCHEMA, drop, load
-from harness import wait_until
 
 
 def rights(cluster):
@@ -24,98 +23,50 @@ def count(connect, table="visits"):
         return error.sqlstate or "refused"
 
 
-@pytest.fixture
-def cluster(make_cluster):
-    """With no facts yet, since three nodes are to lose their disks."""
+@pytest.mark.parametrize("loses_gateway", [False, True])
+def test_a_revocation_outlives_its_every_copy(make_cluster, tmp_path, loses_gateway):
     cluster = make_cluster(nodes=5, disks=1)
-    cluster.create(SCHEMA.format("visits"))
-    return cluster
-
-
-def test_a_gateway_repeats_what_the_catalog_lost_too(cluster):
-    names = "revoked", "narrowed", "removed", "limited", "rekeyed", "untouched"
-    analysts = {name: add_analyst(cluster, name, "visits") for name in names}
-    analysts["member"] = add_analyst(cluster, "member")
-    cluster.run("group add", "cardio", "member")
-    cluster.run("grant", "--group", "cardio", "--table", "visits")
+    cluster.create(SCHEMA.format("visits"))  # With no facts, since three nodes lose their disks.
+    ana, bob = (add_analyst(cluster, name, "visits") for name in ("ana", "bob"))
+    cluster.run("group add", "cardio", "ana")
     share(cluster, "treated")
-    wanted = []
-
-    def take_away():
-        cluster.run("revoke", "--user", "revoked", "--table", "visits")
-        cluster.run("revoke", "--user", "narrowed", "--table", "visits", "--columns", "id")
-        cluster.run("user remove", "removed")
-        cluster.run("policy add", "b", "--user", "limited", "--table", "visits", "--where", "d=b")
-        cluster.run("user password", "rekeyed")
-        cluster.run("group leave", "cardio", "member")
-        cluster.query("SELECT shellcube.unshare('treated', 'cardio')")
-        wanted.extend(rights(cluster))
-
-    lose(cluster, take_away)
+    with ana() as session:
+        session.execute("CREATE TABLE own AS SELECT 1")
+    revoke = "revoke", "--user", "ana", "--table", "visits"
+    lose(cluster, lambda: cluster.run(*revoke))
     lose_the_catalog(cluster)
-    cluster.run("recover", "--accept-loss")
+    if loses_gateway:
+        cluster.wipe("gateway-0")
+    told = cluster.run("recover", "--accept-loss").stdout
     cluster.up()
     load(cluster, "visits", "one", 1, 2)
-    wait_until(lambda: count(analysts["untouched"]) == 2)
-    assert {name: count(connect) for name, connect in analysts.items()} == {
-        "revoked": "42501",
-        "narrowed": 2,
-        "removed": "refused",
-        "limited": 0,
-        "rekeyed": "refused",
-        "untouched": 2,
-        "member": "42501",
-    }
-    assert rights(cluster) == wanted
+    for table in ["visits", "cardio.treated"] + ([] if loses_gateway else ["own"]):
+        with ana() as session, pytest.raises(psycopg.Error, match="user confirm"):
+            session.execute(f"SELECT count(*) FROM {table}")
+    assert "user confirm" in told
+    assert "user confirm" in cluster.run("user list").stderr
+    assert "user confirm" in cluster.run("status", "--check", check=False).stdout
 
-    cluster.run("grant", "--user", "revoked", "--table", "visits")
-    cluster.kill("gateway-0")
-    cluster.up()
-    assert count(analysts["revoked"]) == 2
+    cluster.run("backup", "--to", tmp_path)
+    new = make_cluster(nodes=3, disks=1)
+    assert "user confirm" in new.run("restore", "--from", tmp_path).stderr
 
-
-def test_a_gateway_that_comes_late_undoes_no_later_edit(cluster):
-    for name in "ana", "bob":
-        add_analyst(cluster, name, "visits")
-    add_analyst(cluster, "cat")
-
-    def edit():
-        cluster.run("user remove", "ana")
-        cluster.run("grant", "--user", "cat", "--table", "visits")
-
-    lose(cluster, edit)
-    lose_the_catalog(cluster)
-    cluster.run("recover", "--accept-loss")
-    cluster.start("controller-0")
-    cluster.run("revoke", "--user", "bob", "--table", "visits")
-    cluster.run("user add", "dan")
-    cluster.run("grant", "--user", "dan", "--table", "visits")
-    cluster.up()
-    wait_until(lambda: "ana" not in cluster.run("user list").stdout)
-    assert cluster.run("user list").stdout == "bob: nothing\ncat: nothing\ndan: visits\n"
+    cluster.run(*revoke)
+    assert count(bob) == "42501"
+    cluster.run("user confirm")
+    assert (count(ana), count(ana, "cardio.treated"), count(bob)) == ("42501", 0, 2)
 
 
-@pytest.mark.xfail(strict=True, reason="no disk has a trace of the revocation")
-def test_a_revocation_outlives_its_every_copy(cluster):
-    ana = add_analyst(cluster, "ana", "visits")
-    lose(cluster, lambda: cluster.run("revoke", "--user", "ana", "--table", "visits"))
-    lose_the_catalog(cluster)
-    cluster.wipe("gateway-0")
-    cluster.run("recover", "--accept-loss")
-    cluster.up()
-    wait_until(lambda: count(ana) in (0, "42501"))
-    assert count(ana) == "42501"
-
-
-def test_a_refreshed_standby_drops_whom_the_source_has(make_cluster, tmp_path):
+def test_a_standby_with_edits_of_its_own_is_refreshed_only_by_choice(make_cluster, tmp_path):
     main, standby = (make_cluster(nodes=3, disks=1) for _ in range(2))
+    monday, tuesday = (("restore", "--from", tmp_path / day) for day in ("monday", "tuesday"))
     load(main, "visits", "one", 1, 2)
     for name in "ana", "bob", "cat":
-        main.run("user add", name)
+        add_analyst(main, name, "visits")
     main.run("group add", "cardio", "ana", "bob", "cat")
     share(main, "treated")
     main.run("backup", "--to", tmp_path / "monday")
-    standby.run("restore", "--from", tmp_path / "monday")
+    standby.run(*monday)
     own = add_analyst(standby, "own")
     standby.run("group join", "cardio", "own")
 
@@ -123,11 +74,21 @@ def test_a_refreshed_standby_drops_whom_the_source_has(make_cluster, tmp_path):
     main.run("group leave", "cardio", "bob")
     main.run("policy add", "b", "--user", "cat", "--table", "visits", "--where", "d=b")
     main.run("backup", "--to", tmp_path / "tuesday")
-    for day in "tuesday", "monday":
-        drop(standby, "visits")
-        standby.run("restore", "--from", tmp_path / day)
-        users, groups, policies = rights(standby)
-        assert [line.split(":")[0] for line in users.splitlines()] == ["bob", "cat", "own"]
-        assert groups.startswith("cardio (cat, own)")
-        assert policies == main.run("policy list").stdout
-        assert count(own, "cardio.treated") == 2
+    drop(standby, "visits")
+    before = rights(standby)
+    assert "--rights" in standby.refusal(*tuesday)
+    standby.run(*tuesday, "--rights", "cluster")
+    assert (rights(standby), count(own, "cardio.treated")) == (before, 2)
+    assert "already has tables" in standby.refusal(*tuesday, "--rights", "backup")
+
+    drop(standby, "visits")
+    assert "--rights" in standby.refusal(*tuesday)
+    standby.run(*tuesday, "--rights", "backup")
+    assert (rights(standby), count(own, "cardio.treated")) == (rights(main), "refused")
+
+    drop(standby, "visits")
+    assert "--rights" in standby.refusal(*monday)  # It would bring ana back.
+    standby.run(*tuesday)
+    standby.run("revoke", "--user", "bob", "--table", "visits")
+    drop(standby, "visits")
+    assert "--rights" in standby.refusal(*tuesday)

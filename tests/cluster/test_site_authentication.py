@@ -108,6 +108,17 @@ def test_ldap(shared_cluster):
         search_as_listed("secret")
         shared_cluster.connect(user="listed", password="secret").close()
         shared_cluster.run("status", "--check")
+
+        # PostgreSQL adds a second port to this server.
+        (shared_cluster.folder / "site/pg_hba.conf").write_text(
+            f'hostssl all listed all ldap ldapserver=127.0.0.1:{port} ldaptls=1 ldapprefix="uid=" '
+            'ldapsuffix=",ou=people,dc=example,dc=org"'
+        )
+        shared_cluster.run("user password", "listed", "--external")
+        with pytest.raises(psycopg.OperationalError, match="LDAP authentication failed"):
+            shared_cluster.connect(user="listed", password="secret")
+        assert f"LDAP server 127.0.0.1:{port} fails" in shared_cluster.refusal("status", "--check")
+        search_as_listed("secret")
     assert "Can't contact LDAP server" in shared_cluster.refusal("status", "--check")
     forget_the_rules(shared_cluster, "listed")
 

@@ -1,14 +1,13 @@
-"""A refreshed standby puts nobody under policies that the source no longer has."""
+"""A refreshed standby has the policies that its source has, and no others."""
 
 import pytest
 
 from backed_up import drop, load
 
 POLICY = "policy add", "p", "--table", "visits", "--group"
-OPEN = pytest.mark.xfail(strict=True, reason="a standby takes only edits that leave somebody less")
 
 
-@pytest.mark.parametrize("edit", ["none", "replaced", "moved", pytest.param("lifted", marks=OPEN)])
+@pytest.mark.parametrize("edit", ["none", "replaced", "moved", "lifted"])
 def test_a_standby_answers_as_its_source_after_a_change_of_policy(make_cluster, tmp_path, edit):
     main, standby = (make_cluster(nodes=3, disks=1) for _ in range(2))
     load(main, "visits", "one", 1, 2)
@@ -43,3 +42,27 @@ def test_a_standby_answers_as_its_source_after_a_change_of_policy(make_cluster, 
         cluster.run("grant", "--user", "ana", "--table", "visits")
         with cluster.connect(user="ana", password=password) as session:
             assert session.execute("SELECT count(*) FROM visits").fetchone() == (4,)
+
+
+def test_a_users_policy_is_not_taken_for_an_equal_one_of_a_group(make_cluster, tmp_path):
+    main, standby = (make_cluster(nodes=3, disks=1) for _ in range(2))
+    load(main, "visits", "one", 1, 2)
+    password = main.run("user add", "ana").stdout.strip()
+    main.run("group add", "south")
+    main.run(*POLICY, "south", "--where", "d=b")
+
+    def refresh():
+        main.run("backup", "--to", tmp_path)
+        standby.run("drop", "--table", "visits", check=False)
+        standby.run("restore", "--from", tmp_path)
+
+    refresh()
+    main.run("group join", "south", "ana")
+    refresh()
+    main.run("policy add", "p", "--table", "visits", "--user", "ana", "--where", "d=b")
+    main.run(*POLICY, "south", "--where", "d=a,b")
+    refresh()
+    for cluster in main, standby:
+        cluster.run("grant", "--user", "ana", "--table", "visits")
+        with cluster.connect(user="ana", password=password) as session:
+            assert session.execute("SELECT count(*) FROM visits").fetchone() == (0,)

@@ -117,7 +117,9 @@ Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cl
   *backup.mutable_users() = access.users();
   *backup.mutable_groups() = access.groups();
   *backup.mutable_shared() = access.shared();
+  backup.set_rights_unconfirmed(access.unconfirmed());
   const std::vector<pb::File> wanted = DetachFiles(backup);
+  SC_TRY(folder.Claim(backup));
   cluster::Files files(cluster.network(), pinned->state.nodes());
   std::atomic<std::uint64_t> copied_files = 0;
   std::atomic<std::uint64_t> copied_bytes = 0;

@@ -1,9 +1,11 @@
 #include "cli/backup/backup_folder.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include <algorithm>
@@ -23,11 +25,14 @@ namespace {
 constexpr std::string_view kKind = "SCBACK";
 // Earlier formats only lack fields. Their readers would skip those, such as a policy, so they are
 // never written.
-constexpr std::uint32_t kFormat = 3;
+constexpr std::uint32_t kFormat = 4;
 constexpr std::size_t kFormatDigits = 2;
 constexpr std::size_t kDigestDigits = 32;
 constexpr std::string_view kEpochs = "epochs";
 constexpr std::string_view kFiles = "files";
+// A line with the format, and then one for each claimed file.
+constexpr std::string_view kClaims = "shellcube-claims";
+constexpr std::string_view kClaimsHeader = "SCCLAIM01\n";
 
 store::FileSystem& Disk() { return store::LocalFileSystem(); }
 
@@ -36,9 +41,11 @@ std::unexpected<Error> Damaged(const std::filesystem::path& path) {
               "Use another copy of the backup, or another epoch.");
 }
 
+std::string Header() { return std::format("{}{:02}", kKind, kFormat); }
+
 std::string EncodeManifest(const pb::Backup& backup) {
   const std::string body = backup.SerializeAsString();
-  return std::format("{}{:02}{}{}", kKind, kFormat, DigestOf(body).Hex(), body);
+  return Header() + DigestOf(body).Hex() + body;
 }
 
 Result<pb::Backup> DecodeManifest(std::string_view bytes, const std::filesystem::path& path) {
@@ -63,6 +70,14 @@ Result<pb::Backup> DecodeManifest(std::string_view bytes, const std::filesystem:
 std::string NameOf(BackupFolder::Manifest manifest) {
   return manifest.suffix == 0 ? std::to_string(manifest.epoch)
                               : std::format("{}.v{}", manifest.epoch, manifest.suffix);
+}
+
+void AddFileNames(const pb::Backup& backup, std::set<std::string>& names) {
+  for (const pb::Table& table : backup.tables()) {
+    for (const pb::Shard& shard : table.shards()) {
+      for (const pb::File& file : shard.files()) names.insert(DigestOf(file).Hex());
+    }
+  }
 }
 
 }  // namespace
@@ -119,12 +134,33 @@ Result<pb::Backup> BackupFolder::ReadManifest(Manifest manifest) const {
 }
 
 Status BackupFolder::WriteManifest(const pb::Backup& backup) const {
-  const Manifest first = {.epoch = backup.epoch()};
-  const Manifest second = {.epoch = backup.epoch(), .suffix = kFormat};
-  const bool is_second =
-      SC_TRY(IsPresent(PathOf(second))) ||
-      (SC_TRY(IsPresent(PathOf(first))) && !SC_TRY(ReadManifest(first)).has_lineage());
-  return ReplaceFile(PathOf(is_second ? second : first), EncodeManifest(backup));
+  Manifest manifest = {.epoch = backup.epoch()};
+  if (const auto all = SC_TRY(Manifests()); !all.empty() && all.back().epoch == backup.epoch()) {
+    manifest.suffix = kFormat;
+    if (SC_TRY(ReadFile(PathOf(all.back()))).starts_with(Header())) {
+      manifest = all.back();
+      SC_TRY(Claim(SC_TRY(ReadManifest(manifest))));
+    }
+  }
+  return ReplaceFile(PathOf(manifest), EncodeManifest(backup));
+}
+
+Result<std::set<std::string>> BackupFolder::Claimed() const {
+  const std::string bytes =
+      SC_TRY(ReadIfPresent(path_ / kClaims)).value_or(std::string(kClaimsHeader));
+  std::string_view lines = bytes;
+  if (!absl::ConsumePrefix(&lines, kClaimsHeader)) {
+    return Fail(code::kCorrupt, std::format("{} is damaged", (path_ / kClaims).string()),
+                "Move it away. No restore needs it.");
+  }
+  std::set<std::string> names = absl::StrSplit(lines, '\n', absl::SkipEmpty());
+  return names;
+}
+
+Status BackupFolder::Claim(const pb::Backup& backup) const {
+  std::set<std::string> names = SC_TRY(Claimed());
+  AddFileNames(backup, names);
+  return ReplaceFile(path_ / kClaims, std::string(kClaimsHeader) + absl::StrJoin(names, "\n"));
 }
 
 Result<Bytes> BackupFolder::Read(const pb::File& file) const {
@@ -138,6 +174,7 @@ Status BackupFolder::Write(const pb::File& file, std::string_view bytes) const {
 }
 
 Status BackupFolder::RemoveManifest(Manifest manifest) const {
+  SC_TRY(Claim(SC_TRY(ReadManifest(manifest))));
   return Disk().Remove(PathOf(manifest));
 }
 
@@ -153,25 +190,32 @@ Status BackupFolder::Prune(std::string_view cluster, std::size_t keep) const {
                   std::format("{} is another cluster's backup", PathOf(manifest).string()),
                   "Keep that folder for it, and use a new one.");
     }
-    if (manifest.epoch < first_kept) continue;
-    for (const pb::Table& table : backup.tables()) {
-      for (const pb::Shard& shard : table.shards()) {
-        for (const pb::File& file : shard.files()) needed.insert(DigestOf(file).Hex());
-      }
-    }
+    if (manifest.epoch >= first_kept) AddFileNames(backup, needed);
   }
   // Manifests go first, so that none ever names a file that is gone.
   for (const Manifest manifest : manifests) {
     if (manifest.epoch < first_kept) SC_TRY(RemoveManifest(manifest));
   }
   SC_TRY(Disk().SyncFolder(path_ / kEpochs));
+  const std::set<std::string> claimed = SC_TRY(Claimed());
+  std::vector<std::string> others;
   for (const auto& entry : SC_TRY(Disk().List(path_ / kFiles))) {
-    // Ours start with a digest, also those that an interrupted backup left half written.
-    const bool ours = entry.name.size() >= kDigestDigits &&
-                      entry.name.find_first_not_of("0123456789abcdef") >= kDigestDigits;
-    if (ours && !needed.contains(entry.name)) SC_TRY(Disk().Remove(path_ / kFiles / entry.name));
+    if (needed.contains(entry.name)) continue;
+    // An interrupted ReplaceFile leaves NAME.THREAD.tmp.
+    const std::size_t end = entry.name.ends_with(".tmp") ? entry.name.find('.') : entry.name.size();
+    if (claimed.contains(entry.name.substr(0, end))) {
+      SC_TRY(Disk().Remove(path_ / kFiles / entry.name));
+    } else {
+      others.push_back(entry.name);
+    }
   }
-  return Disk().SyncFolder(path_ / kFiles);
+  if (!others.empty()) {
+    spdlog::warn(
+        "{} has files that no backup needs or is known to have written, such as {}. They stay.",
+        (path_ / kFiles).string(), std::ranges::min(others));
+  }
+  SC_TRY(Disk().SyncFolder(path_ / kFiles));
+  return SC_TRY(IsPresent(path_ / kClaims)) ? Disk().Remove(path_ / kClaims) : Status();
 }
 
 Result<pb::ErasureRecord> BackupFolder::RecordOf(const pb::Table& table, bool with_earlier) const {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,7 +18,8 @@ namespace shellcube::cli {
 // How many a backup or a restore moves at once. Each is held in memory.
 inline constexpr std::size_t kFilesAtOnce = 8;
 
-// Every write is durable. Thread-safety: any thread.
+// Every write is durable. Thread-safety: Read and Write from any threads at once, and the rest from
+// one at a time.
 class BackupFolder {
  public:
   enum class Access : std::uint8_t { kRead, kWrite };
@@ -41,8 +43,12 @@ class BackupFolder {
   // Requires: the folder has all its files, and only backups of its past.
   [[nodiscard]] Status WriteManifest(const pb::Backup& backup) const;
 
+  // Records that the backup's files are the folder's own, for when no manifest names them.
+  [[nodiscard]] Status Claim(const pb::Backup& backup) const;
+
   // Verified.
   [[nodiscard]] Result<Bytes> Read(const pb::File& file) const;
+  // Requires: it has been claimed.
   [[nodiscard]] Status Write(const pb::File& file, std::string_view bytes) const;
 
   // `with_earlier` lists those who left before its creation too. Requires: the folder has the
@@ -53,8 +59,8 @@ class BackupFolder {
   // Its files stay until the next Prune.
   [[nodiscard]] Status RemoveManifest(Manifest manifest) const;
 
-  // Deletes all but the latest `keep` epochs, and the files that those don't need. It deletes
-  // nothing unless every manifest can be read, and is that cluster's.
+  // Deletes all but the latest `keep` epochs, and the claimed files that those don't need. It
+  // deletes nothing unless every manifest can be read, and is that cluster's.
   [[nodiscard]] Status Prune(std::string_view cluster, std::size_t keep) const;
 
  private:
@@ -63,6 +69,7 @@ class BackupFolder {
 
   [[nodiscard]] std::filesystem::path PathOf(Manifest manifest) const;
   [[nodiscard]] std::filesystem::path PathOf(const pb::File& file) const;
+  [[nodiscard]] Result<std::set<std::string>> Claimed() const;
 
   std::filesystem::path path_;
   Descriptor lock_;

@@ -12,7 +12,7 @@
 #include "base/parallel.h"
 #include "cli/await_gateways.h"
 #include "cli/backup/backup_folder.h"
-#include "cli/backup/restore_users.h"
+#include "cli/backup/restore_rights.h"
 #include "cli/backup/sequel.h"
 #include "cli/command.h"
 #include "cli/tables/table_session.h"
@@ -30,6 +30,20 @@ namespace {
 struct RestoreOptions {
   std::filesystem::path folder;
   std::optional<std::uint64_t> epoch;
+  // These are empty unless the operator has chosen.
+  std::string rights;
+  std::string doubtful;
+
+  [[nodiscard]] std::optional<Doubtful> ChoiceOnDoubtful() const {
+    if (doubtful.empty()) return std::nullopt;
+    return doubtful == "apply" ? Doubtful::kApply : Doubtful::kIgnore;
+  }
+  // Requires: the state has the backup's tables.
+  [[nodiscard]] Result<RightsOf> WhoseRights(const pb::State& state, const pb::Backup& backup,
+                                             const Sequel& sequel) const {
+    if (rights.empty()) return LaterRights(state, backup, sequel);
+    return rights == "backup" ? RightsOf::kBackup : RightsOf::kCluster;
+  }
 };
 
 Result<BackupFolder::Manifest> Choose(const std::vector<BackupFolder::Manifest>& manifests,
@@ -52,20 +66,25 @@ std::unexpected<Error> NotEmpty() {
               "Restore into a new cluster, or drop its tables first.");
 }
 
-// What the outcome depends on: the chosen backup, and the folder's last.
-std::string SourceOf(const pb::Backup& backup, const Sequel& sequel) {
+// What the outcome depends on: the chosen backup, the folder's last, and the operator's choices.
+std::string SourceOf(const pb::Backup& backup, const Sequel& sequel,
+                     const RestoreOptions& options) {
   const auto name = [](const pb::Backup& one) {
     return std::format("{}/{:x}", one.epoch(),
                        one.has_lineage() ? one.lineage().last_command() : one.taken_unix_s());
   };
-  return name(backup) + " " + name(sequel.latest);
+  std::string source = name(backup) + " " + name(sequel.latest);
+  for (const std::string& choice : {options.rights, options.doubtful}) {
+    if (!choice.empty()) source += " " + choice;
+  }
+  return source;
 }
 
 // Whether an earlier try committed, and no fact has changed since.
-Result<bool> IsRestored(const pb::State& state, const pb::Backup& backup, const Sequel& sequel) {
+Result<bool> IsRestored(const pb::State& state, const pb::Backup& backup, std::string_view source) {
   if (!state.restores().empty()) {
     const pb::Restore& last = *state.restores().rbegin();
-    if (last.cluster() == backup.cluster() && last.source() == SourceOf(backup, sequel)) {
+    if (last.cluster() == backup.cluster() && last.source() == source) {
       if (last.epoch() == state.epoch()) return true;
       if (!state.tables().empty()) {
         return Fail(code::kInvalid,
@@ -229,33 +248,9 @@ Result<Prepared> Prepare(net::Network& network, const cluster::Change& change,
   return prepared;
 }
 
-// Gives what the operator should be told.
-Result<std::vector<std::string>> AddRights(net::Network& network, const pb::Backup& backup,
-                                           const Sequel& sequel, pb::State& state,
-                                           pb::Restore& record) {
-  std::vector<std::string> notes;
-  if (!sequel.is_own_past) notes = FollowSource(state, sequel.latest, record);
-  if (sequel.cluster_had_tables) {
-    notes.emplace_back(
-        "note: the cluster has had these tables, so it gains no user, and nobody has a grant on "
-        "them");
-  } else {
-    std::ranges::move(RestoreUsers(state, backup, sequel.latest), std::back_inserter(notes));
-  }
-  state.mutable_access()->clear_lost_grants();
-  for (const std::string& table : sequel.outdated) {
-    std::ranges::move(DetachPolicies(*state.mutable_access(), table), std::back_inserter(notes));
-  }
-  cluster::NoteEditOfAccess(state);
-  SC_TRY(cluster::ReviewShared(network, state));
-  for (const Error& aside : cluster::SetAsideShares(state.access()))
-    notes.push_back("warning: " + aside.Text());
-  return notes;
-}
-
 // Tables, users and the record that it was done are one commit, so nothing is ever left owing.
 Status Commit(net::Network& network, cluster::Change& change, const pb::Backup& backup,
-              const Sequel& sequel, const Prepared& prepared) {
+              const Sequel& sequel, const Prepared& prepared, const RestoreOptions& options) {
   const pb::State& base = change.base()->state;
   const pb::State& restored = prepared.state;
   std::vector<std::string> notes;
@@ -273,13 +268,19 @@ Status Commit(net::Network& network, cluster::Change& change, const pb::Backup& 
     state.set_last_table_id(restored.last_table_id());
     cluster::AssignHomes(state);
     pb::Restore record;
-    notes = SC_TRY(AddRights(network, backup, sequel, state, record));
+    const RightsOf whose = SC_TRY(options.WhoseRights(state, backup, sequel));
+    // Also from those that are about to be replaced, so that their copies are purged.
+    SC_TRY(cluster::ReviewShared(network, state));
+    notes = RestoreRights(whose, backup, sequel, state, record);
+    SC_TRY(cluster::ReviewShared(network, state));
+    for (const Error& aside : cluster::SetAsideShares(state.access()))
+      notes.push_back("warning: " + aside.Text());
     // Committing adds one. The same facts get the backup's own epoch, unless the cluster is past
     // it.
     const std::uint64_t wanted = backup.epoch() + (prepared.has_erased ? 1 : 0);
     if (wanted > state.epoch()) state.set_epoch(wanted - 1);
     record.set_cluster(backup.cluster());
-    record.set_source(SourceOf(backup, sequel));
+    record.set_source(SourceOf(backup, sequel, options));
     record.set_epoch(state.epoch() + (wanted == 0 ? 0 : 1));
     *state.add_restores() = std::move(record);
     return wanted == 0 ? cluster::Effect::kNewLayout : cluster::Effect::kNewEpoch;
@@ -302,16 +303,17 @@ void ReportRemovals(const pb::Backup& backup, const LaterErasures& erasures) {
   }
 }
 
-std::vector<std::string> SubjectsOf(const pb::Backup& backup, const Sequel& sequel) {
+std::vector<std::string> SubjectsOf(const pb::Backup& backup, const pb::Backup& latest,
+                                    RightsOf whose) {
   std::vector<std::string> subjects;
   for (const pb::Table& table : cluster::LiveTables(backup)) {
     subjects.push_back(cluster::TableSubject(table.schema().name()));
   }
-  if (sequel.cluster_had_tables) return subjects;
-  for (const pb::User& user : sequel.latest.users()) {
+  if (whose == RightsOf::kCluster) return subjects;
+  for (const pb::User& user : latest.users()) {
     subjects.push_back(cluster::UserSubject(user.name()));
   }
-  for (const pb::Group& group : sequel.latest.groups()) {
+  for (const pb::Group& group : latest.groups()) {
     subjects.push_back(cluster::GroupSubject(group.name()));
   }
   return subjects;
@@ -341,15 +343,21 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
       session.Persist<cluster::SnapshotPtr>([&] { return cluster::PublishedWithAccess(cluster); }));
   auto change = SC_TRY(cluster::Change::Begin(
       cluster, {.purpose = std::format("restore of epoch {}", backup.epoch())}));
-  const bool is_repeat = SC_TRY(IsRestored(change->base()->state, backup, sequel));
-  if (!is_repeat) SC_TRY(AddCluster(session.config.id, change->base()->state, backup, sequel));
-  const std::vector<std::string> subjects = SubjectsOf(backup, sequel);
+  const pb::State& base = change->base()->state;
+  const bool is_repeat = SC_TRY(IsRestored(base, backup, SourceOf(backup, sequel, options)));
+  RightsOf whose = RightsOf::kBackup;
+  if (!is_repeat) {
+    SC_TRY(AddCluster(session.config.id, base, backup, options.ChoiceOnDoubtful(), sequel));
+    // The commit asks again. This refuses before any file is sent.
+    whose = SC_TRY(options.WhoseRights(WithTables(base, backup), backup, sequel));
+  }
+  const std::vector<std::string> subjects = SubjectsOf(backup, sequel.latest, whose);
   if (is_repeat) {
     std::println(stderr, "note: the cluster has restored this backup already, so nothing changes");
   } else {
     SC_TRY(CheckNamesAreFree(session.config, cluster, subjects));
     const Prepared prepared = SC_TRY(Prepare(cluster.network(), *change, folder, backup, sequel));
-    SC_TRY(Commit(cluster.network(), *change, backup, sequel, prepared));
+    SC_TRY(Commit(cluster.network(), *change, backup, sequel, prepared, options));
   }
   change.reset();
   // It publishes an earlier try, and saves the spare copy of the users.
@@ -363,16 +371,21 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
   return {};
 }
 
-const Command kRestore("restore", "Fills a new cluster, of any size, from a backup",
-                       [](CLI::App& app) -> ClusterAction {
-                         auto options = std::make_shared<RestoreOptions>();
-                         app.add_option("--from", options->folder, "The backup folder")->required();
-                         app.add_option("--epoch", options->epoch,
-                                        "The epoch to restore, if not the latest");
-                         return WithSession(app, [options](const load::Session& session) {
-                           return Restore(session, *options);
-                         });
-                       });
+const Command kRestore(
+    "restore", "Fills a new cluster, of any size, from a backup",
+    [](CLI::App& app) -> ClusterAction {
+      auto options = std::make_shared<RestoreOptions>();
+      app.add_option("--from", options->folder, "The backup folder")->required();
+      app.add_option("--epoch", options->epoch, "The epoch to restore, if not the latest");
+      app.add_option("--rights", options->rights,
+                     "Whose users, groups, grants, policies and shared tables are kept")
+          ->check(CLI::IsMember({"backup", "cluster"}));
+      app.add_option("--doubtful-withdrawals", options->doubtful,
+                     "What to do with withdrawals that may not be meant for these tables")
+          ->check(CLI::IsMember({"apply", "ignore"}));
+      return WithSession(
+          app, [options](const load::Session& session) { return Restore(session, *options); });
+    });
 
 }  // namespace
 }  // namespace shellcube::cli

@@ -22,11 +22,10 @@ bool IsAlike(const Record& a, const Record& b) {
   return load::IsSameTable(a, b) || (is_nameless(a) && is_nameless(b) && a.table() == b.table());
 }
 
-// Takes the keys of `record` that the saved table's, `then`, lacks. An earlier release didn't
-// record
-// `--only`, which shows in a key that one of the `peers` lacks. A key that `record` had `before`
-// didn't reach the table, and counts only if it was meant to: that withdrawal was interrupted, and
-// repeating it leaves no trace.
+// Takes the keys of `record` that the saved table's, `then`, lacks. Up to 0.3.0 `--only` wasn't
+// recorded. It shows in a key that one of the `peers` lacks, and is otherwise unknown. A key that
+// `record` had `before` didn't reach the table, and counts only if it was meant to: that withdrawal
+// was interrupted, and repeating it leaves no trace.
 void TakeWithdrawn(const Record& record, bool with_confined, const Record& then,
                    std::span<const Record* const> before, std::span<const Record* const> peers,
                    Removals& removals) {
@@ -40,20 +39,26 @@ void TakeWithdrawn(const Record& record, bool with_confined, const Record& then,
     };
     if ((confined && !with_confined) || had(&then)) continue;
     if (!is_sure && std::ranges::any_of(before, had)) continue;
-    (confined ? removals.from_this_table : removals.from_every_table).insert(key);
+    if (is_sure || with_confined) {
+      (confined ? removals.from_this_table : removals.from_every_table).insert(key);
+    } else if (!load::HasWithdrawn(then, key, /*confined=*/true)) {
+      removals.doubtful.insert(key);
+    }
   }
 }
 
-// After a restore, the same batch can be loaded again in another commit. Retracting an earlier
-// commit says nothing of the saved one, unless the record `is_sequel` to the saved table.
-void TakeRetracted(const Record& record, bool is_sequel, const pb::Table& saved,
+// A batch is its table, its name and its files, whichever commit loaded them. `known` are the
+// retractions that the saved table's own backup records. One that left the table another commit of
+// the batch is no later removal.
+void TakeRetracted(const Record& record, std::span<const pb::Batch> known, const pb::Table& saved,
                    Removals& removals) {
   for (const pb::Batch& retracted : record.retracted()) {
     const pb::Batch* batch = load::FindBatch(saved, retracted.name());
+    const auto is_it = std::bind_front(load::IsSameCommit, std::cref(retracted));
     if (batch == nullptr) {
       removals.unseen.emplace(retracted.name(), retracted);
     } else if (batch->retracted_epoch() == 0 && batch->fingerprint() == retracted.fingerprint() &&
-               (is_sequel || retracted.committed_unix_s() >= batch->committed_unix_s())) {
+               (is_it(*batch) || std::ranges::none_of(known, is_it))) {
       removals.retracted.insert(batch->number());
     }
   }
@@ -71,6 +76,15 @@ std::size_t EndOf(const Record& table, std::span<const std::shared_ptr<const Rec
 std::set<std::int64_t> Removals::Withdrawn() const {
   std::set<std::int64_t> keys = from_every_table;
   keys.insert(from_this_table.begin(), from_this_table.end());
+  keys.insert(doubtful.begin(), doubtful.end());
+  return keys;
+}
+
+std::vector<std::int64_t> Removals::Undecided() const {
+  std::vector<std::int64_t> keys;
+  std::ranges::copy_if(doubtful, std::back_inserter(keys), [this](std::int64_t key) {
+    return !from_every_table.contains(key) && !from_this_table.contains(key);
+  });
   return keys;
 }
 
@@ -79,6 +93,11 @@ Result<LaterErasures> LaterErasures::After(const BackupFolder& folder, const pb:
   for (const pb::Table& table : earlier.tables()) {
     erasures.tables_.push_back(
         {.saved = &table, .then = SC_TRY(folder.RecordOf(table, /*with_earlier=*/true))});
+    Table& added = erasures.tables_.back();
+    for (const Record& dropped : earlier.dropped_tables()) {
+      if (load::IsSameTable(dropped, added.then))
+        std::ranges::copy(dropped.retracted(), std::back_inserter(added.retracted_before));
+    }
   }
   SC_TRY(erasures.Add(earlier));
   return erasures;
@@ -105,11 +124,39 @@ Status LaterErasures::Add(const pb::Backup& later) {
   return {};
 }
 
-void LaterErasures::AddDropped(std::span<const Record> dropped) {
-  std::vector<RecordPtr> records;
-  for (const Record& record : dropped) records.push_back(std::make_shared<Record>(record));
+void LaterErasures::AddDropped(std::span<const Record> dropped,
+                               const std::function<bool(const Record&)>& is_foreign) {
+  std::vector<RecordPtr> all;
+  std::vector<RecordPtr> related;
+  for (const Record& record : dropped) {
+    all.push_back(std::make_shared<Record>(record));
+    if (!is_foreign(record)) related.push_back(all.back());
+  }
   for (Table& table : tables_) {
-    if (table.saved->origin() == 0) Apply(records, EndOf(table.then, records), nullptr, table);
+    if (table.saved->origin() != 0) continue;
+    Table widest = table;
+    Apply(all, EndOf(table.then, all), nullptr, widest);
+    Apply(related, EndOf(table.then, related), nullptr, table);
+    std::ranges::set_difference(
+        widest.removals.Withdrawn(), table.removals.Withdrawn(),
+        std::inserter(table.removals.doubtful, table.removals.doubtful.end()));
+  }
+}
+
+void LaterErasures::Resolve(Doubtful choice) {
+  for (Table& table : tables_) {
+    const std::vector<std::int64_t> keys = table.removals.Undecided();
+    table.removals.doubtful.clear();
+    if (choice == Doubtful::kApply) {
+      table.removals.from_every_table.insert(keys.begin(), keys.end());
+      continue;
+    }
+    // Whoever stays in one table has not left them all.
+    for (Table& other : tables_) {
+      if (!load::IsSameEntity(other.then.entity(), table.then.entity())) continue;
+      for (const std::int64_t key : keys)
+        other.removals.from_this_table.insert(other.removals.from_every_table.extract(key));
+    }
   }
 }
 
@@ -133,7 +180,7 @@ void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, c
                           Table& table) const {
   for (const auto& [index, record] : std::views::enumerate(records)) {
     if (record == own || load::IsSameTable(*record, table.then)) {
-      TakeRetracted(*record, record == own, *table.saved, table.removals);
+      TakeRetracted(*record, table.retracted_before, *table.saved, table.removals);
       TakeWithdrawn(*record, true, table.then, {}, PeersOf(*record, records), table.removals);
       continue;
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -14,14 +15,21 @@
 
 namespace shellcube::cli {
 
+enum class Doubtful : std::uint8_t { kApply, kIgnore };
+
 // What must leave one table.
 struct Removals {
   std::set<std::int64_t> from_every_table;  // Keys of the withdrawn.
   std::set<std::int64_t> from_this_table;
+  // They left another table, and nothing stored says whether that was meant for this one.
+  std::set<std::int64_t> doubtful;
   std::set<std::uint32_t> retracted;        // Batches' numbers.
   std::map<std::string, pb::Batch> unseen;  // Loaded later and retracted, by their names.
 
+  // With the doubtful.
   [[nodiscard]] std::set<std::int64_t> Withdrawn() const;
+  // The doubtful that nothing else withdraws.
+  [[nodiscard]] std::vector<std::int64_t> Undecided() const;
 };
 
 // A table's own record says all that left it while it was there. Those of other tables count only
@@ -33,8 +41,13 @@ class LaterErasures {
 
   // Takes in later backups, oldest first. It fails if a list of the withdrawn can't be read.
   Status Add(const pb::Backup& later);
-  // Takes in a cluster's records, in the order of their drops.
-  void AddDropped(std::span<const pb::ErasureRecord> dropped);
+  // Takes in a cluster's records, in the order of their drops. The ids in those that are `foreign`
+  // may be other people's, so what they add is doubtful.
+  void AddDropped(std::span<const pb::ErasureRecord> dropped,
+                  const std::function<bool(const pb::ErasureRecord&)>& is_foreign);
+
+  // Leaves none doubtful.
+  void Resolve(Doubtful choice);
 
   // Requires: the earlier backup has a table at that index. A frozen copy has no removals, since
   // they reach it through its origin.
@@ -48,6 +61,7 @@ class LaterErasures {
   struct Table {
     const pb::Table* saved;
     pb::ErasureRecord then;
+    std::vector<pb::Batch> retracted_before;  // Before it was last dropped and restored.
     std::vector<RecordPtr> beside;  // Other tables, as they were last seen while it was there.
     Removals removals;
   };

@@ -7,17 +7,32 @@
 #include "load/commit/identity.h"
 
 namespace shellcube::cli {
+namespace {
+
+// Whether a history of commands has come by the place that `earlier` names.
+bool Passes(const google::protobuf::RepeatedField<std::uint32_t>& commands, const auto& earlier) {
+  const auto count = static_cast<int>(earlier.commands());
+  return count <= commands.size() && (count == 0 || commands[count - 1] == earlier.last_command());
+}
+
+}  // namespace
 
 void SetLineage(pb::Backup& backup, const pb::State& state) {
   pb::Backup::Lineage& lineage = *backup.mutable_lineage();
   lineage.set_commands(state.commands_size());
   if (!state.commands().empty()) lineage.set_last_command(*state.commands().rbegin());
+  *backup.mutable_commands() = state.commands();
 }
 
 bool Descends(const pb::State& state, const pb::Backup& backup) {
-  const auto count = static_cast<int>(backup.lineage().commands());
-  return backup.has_lineage() && count <= state.commands_size() &&
-         (count == 0 || state.commands(count - 1) == backup.lineage().last_command());
+  return backup.has_lineage() && Passes(state.commands(), backup.lineage());
+}
+
+bool Descends(const pb::Backup& backup, const pb::Restore& restore) {
+  if (backup.cluster() != restore.cluster() || !backup.has_lineage()) return false;
+  const bool is_same = backup.lineage().commands() == restore.commands() &&
+                       backup.lineage().last_command() == restore.last_command();
+  return is_same || Passes(backup.commands(), restore);
 }
 
 const pb::Table* Successor(const pb::Table& table, const pb::Backup& backup) {

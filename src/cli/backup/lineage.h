@@ -12,6 +12,9 @@ void SetLineage(pb::Backup& backup, const pb::State& state);
 // has no lineage.
 bool Descends(const pb::State& state, const pb::Backup& backup);
 
+// Whether the backup is the one whose rights that restore took, or came of it.
+bool Descends(const pb::Backup& backup, const pb::Restore& restore);
+
 // The table in `backup` that `table` has become, or null.
 const pb::Table* Successor(const pb::Table& table, const pb::Backup& backup);
 

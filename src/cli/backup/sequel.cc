@@ -1,22 +1,36 @@
 #include "cli/backup/sequel.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <format>
 #include <ranges>
 #include <vector>
 
 #include "cli/backup/lineage.h"
+#include "cli/quantities.h"
 #include "cluster/snapshot.h"
 
 namespace shellcube::cli {
 namespace {
 
-std::size_t CountWithdrawn(const LaterErasures& erasures, const pb::Backup& chosen) {
-  std::size_t count = 0;
-  for (int index = 0; index < chosen.tables_size(); ++index) {
-    count += erasures.of(index).Withdrawn().size();
+Status CheckNoneIsDoubtful(const LaterErasures& erasures, const pb::Backup& chosen) {
+  std::vector<std::string> counts;
+  for (const auto& [index, table] : std::views::enumerate(chosen.tables())) {
+    const std::size_t count = erasures.of(static_cast<int>(index)).Undecided().size();
+    if (count != 0)
+      counts.push_back(std::format("{} in {}", Counted(count, "id"), table.schema().name()));
   }
-  return count;
+  if (counts.empty()) return {};
+  return Fail(
+      code::kInvalid,
+      std::format(
+          "withdrawals from other tables may or may not be meant for {}. They were made from "
+          "tables that the backups never had, or by a release that didn't record --only",
+          absl::StrJoin(counts, " and ")),
+      "Nothing was restored. Find them in logs/changes.jsonl, and add "
+      "'--doubtful-withdrawals apply' if those people left every study, or "
+      "'--doubtful-withdrawals ignore' if it was a trial, other people or --only.");
 }
 
 // Whether the last table of that name that the cluster dropped, after this one, was another.
@@ -55,7 +69,7 @@ Result<Sequel> ReadSequel(const BackupFolder& folder, const pb::Backup& chosen,
 }
 
 Status AddCluster(std::string_view id, const pb::State& state, const pb::Backup& chosen,
-                  Sequel& sequel) {
+                  std::optional<Doubtful> choice, Sequel& sequel) {
   const auto is_of_backups = [&](const pb::ErasureRecord& dropped) {
     return std::ranges::any_of(sequel.erasures.records(),
                                std::bind_front(load::IsSameTable, std::cref(dropped)));
@@ -72,23 +86,25 @@ Status AddCluster(std::string_view id, const pb::State& state, const pb::Backup&
     if (WasMadeAgain(state, table)) sequel.outdated.insert(table.schema().name());
   }
 
+  const auto is_foreign = [&](const pb::ErasureRecord& dropped) {
+    return !sequel.is_own_past && !is_of_backups(dropped);
+  };
+  // An earlier restore has settled that.
+  const auto is_unrelated = [&](const pb::ErasureRecord& dropped) {
+    return is_foreign(dropped) && std::ranges::any_of(dropped.unrelated(), is_of_backups);
+  };
   std::vector<pb::ErasureRecord> records;
+  std::ranges::remove_copy_if(state.dropped_tables(), std::back_inserter(records), is_unrelated);
+  sequel.erasures.AddDropped(records, is_foreign);
+  if (!choice) SC_TRY(CheckNoneIsDoubtful(sequel.erasures, chosen));
+  sequel.erasures.Resolve(choice.value_or(Doubtful::kApply));
+
+  const bool ignores_foreign = choice ? *choice == Doubtful::kIgnore : !sequel.cluster_had_tables;
   for (const auto& [index, dropped] : std::views::enumerate(state.dropped_tables())) {
-    // Only the clock orders two histories. What ended before the backup is no later removal.
-    const bool is_older =
-        dropped.dropped_unix_s() != 0 && dropped.dropped_unix_s() < chosen.taken_unix_s();
-    if (sequel.is_own_past || !is_older || is_of_backups(dropped)) records.push_back(dropped);
-    if (!sequel.is_own_past && !is_of_backups(dropped) && (is_older || !sequel.cluster_had_tables))
+    if (ignores_foreign ? is_foreign(dropped) : is_unrelated(dropped))
       sequel.unrelated.push_back(static_cast<int>(index));
   }
-  const std::size_t before = CountWithdrawn(sequel.erasures, chosen);
-  sequel.erasures.AddDropped(records);
-  if (sequel.cluster_had_tables || CountWithdrawn(sequel.erasures, chosen) == before) return {};
-  return Fail(code::kInvalid,
-              "the cluster has withdrawn participants from tables that the backups never had, and "
-              "they may or may not be the backup's participants",
-              "Restore into a new cluster. Repeat those withdrawals there, unless they were a "
-              "trial: logs/changes.jsonl lists them.");
+  return {};
 }
 
 }  // namespace shellcube::cli

@@ -1,6 +1,7 @@
 // What the folder and the cluster know of the time after the backup that is being restored.
 #pragma once
 
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -20,7 +21,7 @@ struct Sequel {
   // The places in the cluster's dropped tables of those that have nothing to do with the backup's.
   std::vector<int> unrelated;
 
-  bool cluster_had_tables = false;  // Then its users are more recent than the folder's.
+  bool cluster_had_tables = false;  // Of the cluster that was backed up.
   bool is_own_past = false;         // The cluster came of the backup's state.
   bool is_complete = false;         // Its records have every removal since.
 };
@@ -29,9 +30,9 @@ struct Sequel {
 Result<Sequel> ReadSequel(const BackupFolder& folder, const pb::Backup& chosen,
                           std::span<const BackupFolder::Manifest> later);
 
-// Takes in the records of the cluster that is restored into. It fails if they have withdrawals that
-// may or may not be meant for the backup's tables.
+// Takes in the records of the cluster that is restored into. Without a `choice`, it fails if they
+// or the folder have withdrawals that may or may not be meant for the backup's tables.
 Status AddCluster(std::string_view id, const pb::State& state, const pb::Backup& chosen,
-                  Sequel& sequel);
+                  std::optional<Doubtful> choice, Sequel& sequel);
 
 }  // namespace shellcube::cli

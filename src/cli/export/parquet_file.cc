@@ -60,10 +60,20 @@ void Require(bool succeeded, std::string_view action, const std::filesystem::pat
   if (!succeeded) throw parquet::ParquetException(FailFromErrno(action, path).error().cause);
 }
 
-// NFS lacks the first way, and exFAT the second. Each is atomic, and the caller removes `from`.
+// NFS lacks the first way, exFAT the second, and mounts of object stores both. The third takes the
+// name with an empty file, which a crash can leave behind. The caller removes `from`.
 bool RenameUnlessTaken(const char* from, const char* to) {
-  return renameat2(AT_FDCWD, from, AT_FDCWD, to, RENAME_NOREPLACE) == 0 ||
-         (errno == EINVAL && link(from, to) == 0);
+  if (renameat2(AT_FDCWD, from, AT_FDCWD, to, RENAME_NOREPLACE) == 0) return true;
+  if (errno != EINVAL) return false;
+  if (link(from, to) == 0) return true;
+  if (errno != EPERM && errno != EOPNOTSUPP && errno != ENOSYS) return false;
+  const int empty = open(to, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+  if (empty < 0) return false;
+  if (close(empty) == 0 && rename(from, to) == 0) return true;
+  const int cause = errno;
+  unlink(to);
+  errno = cause;
+  return false;
 }
 
 }  // namespace

@@ -31,8 +31,7 @@ Result<TakeoverPlan> Plan(Cluster& cluster, const Config& config, const std::str
   return cluster::PlanTakeover(cluster, config, keep);
 }
 
-// The catalog's and the gateways' copies are all that is left of the changes of rights in the
-// versions that are lost.
+// The catalog's copy is all that is left of the changes of rights in the versions that are lost.
 void PrintRights(Cluster& cluster, const pb::Access& access) {
   const auto spare = cluster::ReadSpare(cluster.catalog());
   const std::uint64_t serial = access.has_recovery() ? access.recovery().serial() : access.serial();
@@ -44,8 +43,8 @@ void PrintRights(Cluster& cluster, const pb::Access& access) {
   }
   std::println(
       "Later revocations, removals of users and other changes of rights are undone as well, {}. "
-      "Each gateway that has seen one repeats it, so start them all before you let analysts in, "
-      "and check 'shellcube user list'.",
+      "So analysts can read nothing afterwards, until you have checked 'shellcube user list', "
+      "'group list' and 'policy list', and run 'shellcube user confirm'.",
       reason);
 }
 

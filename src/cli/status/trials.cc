@@ -41,7 +41,9 @@ constexpr std::string_view kBarriers = R"(
       (NOT EXISTS (SELECT FROM aclexplode(coalesce(datacl, acldefault('d', datdba)))
                    WHERE privilege_type = 'CONNECT' AND grantee <> datdba),
        'nobody has the right to connect to its database'),
-      (coalesce(srvversion, '0')::numeric < {}, 'it has not taken up the last change of rights')
+      (split_part(coalesce(srvversion, '0'), ' ', 1)::numeric < {},
+       'it has not taken up the last change of rights'),
+      (srvversion LIKE '% unconfirmed', 'the rights await ''shellcube user confirm''')
     ) barriers(stands, why)
   WHERE datname = current_database() AND srvname = 'shellcube' AND stands)";
 

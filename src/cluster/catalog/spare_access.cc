@@ -6,7 +6,6 @@
 #include <format>
 
 #include "base/random_id.h"
-#include "cluster/catalog/lost_edits.h"
 #include "schema/schema.h"
 
 namespace shellcube::cluster {
@@ -103,6 +102,12 @@ Result<bool> Write(Catalog& catalog, const StoredHead& old, const pb::SpareAcces
   }
 }
 
+// The keys of a pb::Grantable.
+std::string GrantableKey(std::uint32_t table) { return std::to_string(table); }
+std::string GrantableKey(std::uint32_t table, std::uint32_t column) {
+  return std::format("{}.{}", table, column);
+}
+
 pb::Grantable GrantableIn(const pb::State& state) {
   pb::Grantable grantable;
   auto& names = *grantable.mutable_names();
@@ -132,33 +137,27 @@ void FilterGrants(pb::Access& access, const std::function<bool(const std::string
   filter(*access.mutable_groups());
 }
 
-// By their names, for a restore that is repeated.
-void NoteLostGrants(pb::Access& access, const pb::Grantable& granted,
-                    const std::function<bool(const std::string&)>& survives) {
-  const auto note = [&](const auto& holder) {
-    for (const pb::Grant& grant : holder.grants()) {
-      const auto table = granted.names().find(GrantableKey(grant.table()));
-      if (table == granted.names().end() || survives(table->first)) continue;
-      pb::Access::LostGrant& lost = *access.add_lost_grants();
-      lost.set_holder(holder.token());
-      lost.set_table(table->second);
-      lost.set_all_columns(grant.all_columns());
-      for (const std::uint32_t id : grant.columns()) {
-        const auto column = granted.names().find(GrantableKey(grant.table(), id));
-        if (column != granted.names().end()) lost.add_columns(column->second);
-      }
-    }
-  };
-  std::ranges::for_each(access.users(), note);
-  std::ranges::for_each(access.groups(), note);
+pb::SpareAccess SpareOf(const pb::State& state) {
+  pb::SpareAccess copy;
+  pb::Access& access = *copy.mutable_access() = state.access();
+  // The catalog's files are beyond the reach of a purge.
+  for (pb::Shared& shared : *access.mutable_shared()) {
+    pb::Shared stub;
+    stub.set_group(shared.group());
+    stub.set_name(shared.name());
+    stub.set_token(shared.token());
+    shared = std::move(stub);
+  }
+  const pb::Grantable grantable = GrantableIn(state);
+  FilterGrants(access, [&](const std::string& key) {
+    if (!grantable.names().contains(key)) return false;
+    (*copy.mutable_granted()->mutable_names())[key] = grantable.names().at(key);
+    return true;
+  });
+  return copy;
 }
 
 }  // namespace
-
-std::string GrantableKey(std::uint32_t table) { return std::to_string(table); }
-std::string GrantableKey(std::uint32_t table, std::uint32_t column) {
-  return std::format("{}.{}", table, column);
-}
 
 Result<Spare> ReadSpare(Catalog& catalog) {
   const StoredHead stored = SC_TRY(ReadHead(catalog));
@@ -185,26 +184,6 @@ Status SaveSpare(Cluster& cluster) {
   }
 }
 
-pb::SpareAccess SpareOf(const pb::State& state) {
-  pb::SpareAccess copy;
-  pb::Access& access = *copy.mutable_access() = state.access();
-  // The catalog's files are beyond the reach of a purge.
-  for (pb::Shared& shared : *access.mutable_shared()) {
-    pb::Shared stub;
-    stub.set_group(shared.group());
-    stub.set_name(shared.name());
-    stub.set_token(shared.token());
-    shared = std::move(stub);
-  }
-  const pb::Grantable grantable = GrantableIn(state);
-  FilterGrants(access, [&](const std::string& key) {
-    if (!grantable.names().contains(key)) return false;
-    (*copy.mutable_granted()->mutable_names())[key] = grantable.names().at(key);
-    return true;
-  });
-  return copy;
-}
-
 void Unsettle(pb::State& state) {
   pb::Access& access = *state.mutable_access();
   if (!access.has_recovery()) {
@@ -212,6 +191,7 @@ void Unsettle(pb::State& state) {
     *access.mutable_recovery()->mutable_grantable() = GrantableIn(state);
   }
   access.set_settled(false);
+  access.set_unconfirmed(true);
   access.set_serial(std::max(access.serial() + 1, state.version()));
 }
 
@@ -222,12 +202,7 @@ void Settle(pb::State& state, Spare spare) {
       access.has_recovery() ? access.recovery().grantable() : GrantableIn(state);
   const bool is_taken =
       later.serial() >= (access.has_recovery() ? access.recovery().serial() : access.serial());
-  pb::Access::Gap gap;
-  gap.set_known_serial(std::max(later.serial(), access.recovery().serial()));
-  gap.set_next_serial(access.serial());
   if (is_taken) {
-    access.mutable_gaps()->Swap(later.mutable_gaps());
-    access.mutable_lost_grants()->Swap(later.mutable_lost_grants());
     access.set_serial(std::max(access.serial(), later.serial()));
     access.mutable_users()->Swap(later.mutable_users());
     access.mutable_groups()->Swap(later.mutable_groups());
@@ -247,13 +222,9 @@ void Settle(pb::State& state, Spare spare) {
     return grantable.names().contains(key) &&
            (!has_names || (granted.contains(key) && granted.at(key) == grantable.names().at(key)));
   };
-  if (has_names) NoteLostGrants(access, spare.copy.granted(), survives);
   FilterGrants(access, survives);
-  if (access.has_recovery()) {
-    const std::vector<std::uint64_t> rights = RightsIn(access);
-    gap.mutable_rights()->Assign(rights.begin(), rights.end());
-    *access.add_gaps() = std::move(gap);
-  }
+  // With no user or group, there is no right that a lost edit could have taken away.
+  if (access.users().empty() && access.groups().empty()) access.clear_unconfirmed();
   access.clear_recovery();
   access.set_settled(true);
 }

@@ -15,25 +15,19 @@ struct Spare {
   bool is_original = false;
 };
 
-// The keys of a pb::Grantable.
-std::string GrantableKey(std::uint32_t table);
-std::string GrantableKey(std::uint32_t table, std::uint32_t column);
-
 // Of serial 0 if the catalog has none.
 Result<Spare> ReadSpare(Catalog& catalog);
 
 // Makes the copy that of the published state, unless that is unsettled.
 Status SaveSpare(Cluster& cluster);
 
-pb::SpareAccess SpareOf(const pb::State& state);
-
 // For a state whose successors are given up. No gateway has shown its new serial, so analysts wait
-// until it is settled. Requires: it has its new version.
+// until it is settled. The copy may itself be lost or old, so they then read nothing until an
+// operator has confirmed the rights. Requires: it has its new version.
 void Unsettle(pb::State& state);
 
 // Takes the spare's records unless they are older. Grants on tables and columns that were lost are
-// dropped, since their ids may be given again, and so is what was shared in a lost version. It
-// leaves a gap for any later edits that a gateway has: see lost_edits.h.
+// dropped, since their ids may be given again, and so is what was shared in a lost version.
 void Settle(pb::State& state, Spare spare);
 
 }  // namespace shellcube::cluster

@@ -36,8 +36,9 @@ std::string SchemasOf(const pb::State& state) {
 }
 
 // Backends know by the server's row that rights have changed, and drop their plans.
-std::string Admission(std::uint64_t serial) {
-  return std::format("ALTER SERVER shellcube VERSION '{}'", serial);
+std::string Admission(const pb::Access& access) {
+  return std::format("ALTER SERVER shellcube VERSION '{}{}'", access.serial(),
+                     access.unconfirmed() ? " unconfirmed" : "");
 }
 
 // The subject that is out of step while a change fails as a whole.
@@ -118,7 +119,7 @@ Status Mirror::ShowUsers(PostgresSession& session, const pb::Access& access,
     SC_TRY(ShowShared(transaction, access, shared.obstacles));
     if (!transaction.has_changed() && admitted_ == access.serial()) return {};
     any_set_aside_ = true;
-    return transaction.Change(Admission(access.serial()));
+    return transaction.Change(Admission(access));
   };
   const Status shown = SqlTransaction::Run(session, show).and_then([&] {
     admitted_ = access.serial();

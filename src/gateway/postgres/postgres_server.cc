@@ -8,8 +8,8 @@
 #include <mutex>
 #include <optional>
 
+#include "cluster/catalog/users.h"
 #include "cluster/runtime/metrics.h"
-#include "gateway/postgres/last_rights.h"
 #include "gateway/postgres/lock_hoarders.h"
 #include "gateway/postgres/postgres_mirror.h"
 #include "gateway/postgres/postgres_process.h"
@@ -37,8 +37,7 @@ class Supervisor {
       : daemon_(daemon),
         cluster_(cluster),
         erasures_(erasures),
-        process_(daemon.config(), daemon.self(), account),
-        rights_(daemon.self().folder) {}
+        process_(daemon.config(), daemon.self(), account) {}
 
   // Whether PostgreSQL still runs, with its port open.
   bool Serving() { return open_ = open_ && process_.Running(); }
@@ -49,9 +48,11 @@ class Supervisor {
       spdlog::warn("{}", ended.error().Text());
     cluster::SnapshotPtr snapshot = SC_TRY(cluster_.Published());
     // Until they are settled, the users that PostgreSQL already knows stay as they are.
-    Status users = rights_.Follow(cluster_, snapshot).transform([&](cluster::SnapshotPtr settled) {
-      snapshot = std::move(settled);
-    });
+    Status users;
+    if (!snapshot->state.access().settled()) {
+      users = cluster::PublishedWithAccess(cluster_).transform(
+          [&](cluster::SnapshotPtr settled) { snapshot = std::move(settled); });
+    }
     erasures_.known = snapshot->state.erasure_version();
     const Status tables = mirror_.ShowTables(*session_, snapshot->state);
     if (users) users = mirror_.ShowUsers(*session_, snapshot->state.access(), snapshot->state);
@@ -126,7 +127,6 @@ class Supervisor {
   cluster::Cluster& cluster_;
   ErasureProgress& erasures_;
   PostgresProcess process_;
-  LastRights rights_;
   std::optional<PostgresSession> session_;
   Clock::time_point next_start_;
   bool open_ = false;

@@ -30,12 +30,15 @@ std::string ServersOf(const Rule& rule) {
 }
 
 std::string UrisOf(const Rule& rule) {
-  const bool adds_port = *rule.servers != '\0' && rule.port != 0;
+  // PostgreSQL adds a port to every server that the rule names, even to one that has a port.
+  const bool adds_port = *rule.servers != '\0';
+  const int default_port = rule.scheme == "ldaps" ? LDAPS_PORT : LDAP_PORT;
+  const int port = rule.port != 0 ? rule.port : default_port;
   std::string uris;
   for (const auto server : ServersOf(rule) | std::views::split(' ')) {
     if (server.empty()) continue;
     uris.append(rule.scheme).append("://").append(std::string_view(server));
-    uris += adds_port ? ":" + std::to_string(rule.port) + " " : " ";
+    uris += adds_port ? ":" + std::to_string(port) + " " : " ";
   }
   return uris;
 }

@@ -32,6 +32,13 @@ std::uint64_t ShownSerial() {
   return version != nullptr ? strtou64(version, nullptr, 10) : 0;
 }
 
+// A word after the serial says so.
+bool AreRightsUnconfirmed() {
+  const ForeignServer* server = GetForeignServerByName("shellcube", /*missing_ok=*/true);
+  return server != nullptr && server->serverversion != nullptr &&
+         std::string_view(server->serverversion).ends_with("unconfirmed");
+}
+
 bool StillExists(Oid relation) {
   return Snapshot::Latest().tables && FindTable(*Snapshot::Latest().tables, relation) != nullptr;
 }
@@ -137,6 +144,11 @@ void CheckLogin() {
   LatestPolicies();
   if (IsRemoved(GetSessionUserId()))
     Raise(ERRCODE_INSUFFICIENT_PRIVILEGE, "your user has been removed");
+  if (AreRightsUnconfirmed()) {
+    Raise(ERRCODE_INSUFFICIENT_PRIVILEGE,
+          "analysts can read nothing, since a recovery may have undone changes of rights",
+          "Ask the operator to check them, and to run `shellcube user confirm`.");
+  }
 }
 
 const pb::TableSchema& SchemaOf(Oid relation) {

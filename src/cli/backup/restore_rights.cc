@@ -1,0 +1,157 @@
+#include "cli/backup/restore_rights.h"
+
+#include <algorithm>
+#include <format>
+#include <utility>
+
+#include "base/bytes.h"
+#include "cli/access_commands.h"
+#include "cli/backup/lineage.h"
+#include "cluster/catalog/users.h"
+#include "schema/schema.h"
+
+namespace shellcube::cli {
+namespace {
+
+// Columns are matched by name: a table that was restored and then altered reuses their ids.
+pb::Grant GrantOn(const pb::Table& table, const pb::Grant& old, const pb::Table& successor) {
+  pb::Grant grant;
+  grant.set_table(table.id());
+  grant.set_all_columns(old.all_columns());
+  for (const std::string& name : cluster::GrantedColumns(old, successor.schema())) {
+    if (const auto column = schema::FindColumn(table.schema(), name))
+      grant.add_columns(column->column->id());
+  }
+  return grant;
+}
+
+void ForEachHolder(pb::Access& access, const auto& visit) {
+  std::ranges::for_each(*access.mutable_users(), visit);
+  std::ranges::for_each(*access.mutable_groups(), visit);
+}
+
+// The state's record, with the rights of `latest`. A grant on the successor of a restored table
+// becomes one on that table.
+pb::Access RightsOfBackup(const pb::State& state, const pb::Backup& restored,
+                          const pb::Backup& latest) {
+  pb::Access access = state.access();
+  *access.mutable_users() = latest.users();
+  *access.mutable_groups() = latest.groups();
+  *access.mutable_shared() = latest.shared();
+  if (latest.rights_unconfirmed()) access.set_unconfirmed(true);
+  std::vector<std::pair<const pb::Table*, const pb::Table*>> successors;
+  for (const pb::Table& saved : cluster::LiveTables(restored)) {
+    if (const pb::Table* successor = Successor(saved, latest))
+      successors.emplace_back(cluster::FindTable(state, saved.schema().name()), successor);
+  }
+  ForEachHolder(access, [&](auto& holder) {
+    const auto grants = std::exchange(*holder.mutable_grants(), {});
+    for (const auto& [table, successor] : successors) {
+      const auto grant = std::ranges::find(grants, successor->id(), &pb::Grant::table);
+      if (grant != grants.end()) *holder.add_grants() = GrantOn(*table, *grant, *successor);
+    }
+  });
+  return access;
+}
+
+// It covers what people edit. Withdrawals change shared rows, and drops fill in policies' types.
+std::uint64_t DigestOfRights(const pb::Access& access) {
+  pb::Access edited;
+  *edited.mutable_users() = access.users();
+  *edited.mutable_groups() = access.groups();
+  ForEachHolder(edited, [](auto& holder) {
+    for (pb::Policy& policy : *holder.mutable_policies()) {
+      for (pb::Policy::Members& members : *policy.mutable_where()) members.clear_type();
+    }
+  });
+  std::string bytes = edited.SerializeAsString();
+  for (const pb::Shared& shared : access.shared())
+    bytes += std::format("{} {} ", cluster::SharedSubject(shared), shared.token());
+  return Checksum(bytes);
+}
+
+bool IsEmpty(const pb::Access& access) { return access.users().empty() && access.groups().empty(); }
+
+// Whether the rights are as the last restore left them, and `latest` came of the backup it read.
+bool FollowsSource(const pb::State& state, const pb::Backup& latest) {
+  if (state.restores().empty()) return false;
+  const pb::Restore& last = *state.restores().rbegin();
+  return last.has_rights_digest() && last.rights_digest() == DigestOfRights(state.access()) &&
+         Descends(latest, last);
+}
+
+// For a table that had been dropped, and so may list people who have since refused. The policies
+// that go by it act as they do while it is missing.
+std::vector<std::string> DetachPolicies(pb::Access& access, const std::string& table) {
+  std::vector<std::string> notes;
+  const auto detach = [&](auto& holders, auto subject) {
+    for (auto& holder : holders) {
+      for (pb::Policy& policy : *holder.mutable_policies()) {
+        if (policy.participants_in() != table) continue;
+        policy.set_participants_in(table + " (dropped)");  // No table can have such a name.
+        notes.push_back(std::format(
+            "note: policy {} of {} lets no participant be read, since the {} that it last went by "
+            "is not the one restored. Add the policy again once that table is up to date.",
+            policy.name(), subject(holder.name()), table));
+      }
+    }
+  };
+  detach(*access.mutable_users(), cluster::UserSubject);
+  detach(*access.mutable_groups(), cluster::GroupSubject);
+  return notes;
+}
+
+}  // namespace
+
+Result<RightsOf> LaterRights(const pb::State& state, const pb::Backup& restored,
+                             const Sequel& sequel) {
+  const pb::Backup& latest = sequel.latest;
+  if (sequel.is_own_past && (!latest.has_lineage() || Descends(state, latest)))
+    return RightsOf::kCluster;
+  pb::Access own = state.access();
+  ForEachHolder(own, [](auto& holder) { holder.clear_grants(); });  // Their tables are dropped.
+  const pb::Access saved = RightsOfBackup(state, restored, latest);
+  if (FollowsSource(state, latest) || DigestOfRights(own) == DigestOfRights(saved))
+    return RightsOf::kBackup;
+  // Once the two have had tables in common, an empty list may be the result of removals.
+  if (!sequel.cluster_had_tables) {
+    if (IsEmpty(own)) return RightsOf::kBackup;
+    if (IsEmpty(saved)) return RightsOf::kCluster;
+  }
+  return Fail(code::kInvalid,
+              "the cluster's users, groups, grants, policies or shared tables may have changes "
+              "that the backup's lack",
+              "Nothing was restored. Add '--rights backup' to replace them all by the backup's, or "
+              "'--rights cluster' to keep them, with no grant on the restored tables.");
+}
+
+std::vector<std::string> RestoreRights(RightsOf whose, const pb::Backup& restored,
+                                       const Sequel& sequel, pb::State& state,
+                                       pb::Restore& record) {
+  const pb::Backup& latest = sequel.latest;
+  std::vector<std::string> notes;
+  if (whose == RightsOf::kCluster) {
+    notes.emplace_back(
+        "note: the cluster keeps its own users, and nobody has a grant on the restored tables");
+  } else {
+    *state.mutable_access() = RightsOfBackup(state, restored, latest);
+    for (const pb::Table& saved : cluster::LiveTables(restored)) {
+      if (Successor(saved, latest) != nullptr) continue;
+      notes.push_back(
+          std::format("note: nobody has a grant on {}, since it had been dropped by epoch {}",
+                      saved.schema().name(), latest.epoch()));
+    }
+  }
+  for (const std::string& table : sequel.outdated)
+    std::ranges::move(DetachPolicies(*state.mutable_access(), table), std::back_inserter(notes));
+  if (state.access().unconfirmed()) notes.push_back(std::format("warning: {}", kUnconfirmedRights));
+  cluster::NoteEditOfAccess(state);
+  if (whose == RightsOf::kBackup && latest.has_lineage()) {
+    record.set_rights_digest(DigestOfRights(state.access()));
+    record.set_commands(latest.lineage().commands());
+    record.set_last_command(latest.lineage().last_command());
+  }
+  return notes;
+}
+
+}  // namespace shellcube::cli
