@@ -125,7 +125,7 @@ class Controller::Impl {
              return view.catalog_up ? false : refill(view, stop);
            });
     Lead("compaction", Compactor(cluster_, office_, survey_));
-    Lead("learning cuboids", Learner(cluster_, config));
+    Lead("learning cuboids", Learner(cluster_, config, [this] { return Report(); }));
     Lead("clean-up", Cleaner(cluster_, config, survey_, pins_));
     Lead("keeping the rights", AccessKeeper(cluster_));
   }

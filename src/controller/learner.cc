@@ -18,7 +18,8 @@ using Clock = std::chrono::steady_clock;
 constexpr int kBetweenLooksS = 600;
 // A log that has changed by less would give the same choice.
 constexpr double kLeastNews = 0.1;
-constexpr std::chrono::minutes kLockPatience{1};
+// A round's commits wait for a night's load.
+constexpr std::chrono::minutes kLockPatience{30};
 
 std::chrono::seconds BetweenLooks() {
   const char* given = std::getenv("SHELLCUBE_LEARN_EVERY_S");  // NOLINT(concurrency-mt-unsafe)
@@ -34,7 +35,8 @@ struct Basis {
 };
 
 Status Learn(cluster::Cluster& cluster, const cluster::Config& config, const View& view,
-             const pb::Table& table, Basis& basis, const std::stop_token& stop) {
+             const pb::Table& table, Basis& basis, const std::function<bool()>& needs_repair,
+             const std::stop_token& stop) {
   const pb::Shapes shapes =
       cluster::CollectShapes(config, cluster.network(), TableId{table.id()}).shapes;
   double requests = 0;
@@ -44,32 +46,43 @@ Status Learn(cluster::Cluster& cluster, const cluster::Config& config, const Vie
   };
   if (std::abs(requests - basis.requests) <= kLeastNews * requests &&
       table.layout().learned_size() == basis.cuboids &&
+      std::ranges::none_of(table.layout().learned(), &pb::LearnedCuboid::is_pending) &&
       std::ranges::none_of(shapes.lacking(), is_listed)) {
     return {};
   }
-  cluster::ChangeOptions options =
-      Office::OptionsFor(view, "new cuboids of " + table.schema().name());
-  options.table = TableId{table.id()};
-  options.lock = pb::TABLE_LOCK_APPEND;
-  options.lock_patience = kLockPatience;
-  options.stop = stop;
-  const auto done =
-      SC_TRY(cluster::Optimize(cluster, options, shapes, cluster::Urgency::kBackground));
+  const std::string& name = table.schema().name();
+  cluster::OptimizeOptions options{.change = Office::OptionsFor(view, "new cuboids of " + name),
+                                   .urgency = cluster::Urgency::kBackground,
+                                   .needs_repair = needs_repair,
+                                   .on_round = [&](const cluster::OptimizeProgress& so_far) {
+                                     spdlog::info(
+                                         "built {} cuboids of {} and gave up {}; {} are left",
+                                         so_far.built, name, so_far.given_up, so_far.left);
+                                   }};
+  options.change.table = TableId{table.id()};
+  options.change.lock = pb::TABLE_LOCK_LEARN;
+  options.change.lock_patience = kLockPatience;
+  options.change.stop = stop;
+  cluster::OptimizeProgress progress;
+  const auto done = SC_TRY(cluster::Optimize(cluster, options, shapes, progress));
   basis = {.requests = requests, .cuboids = done.layout.learned_size()};
   return {};
 }
 
 }  // namespace
 
-Duty Learner(cluster::Cluster& cluster, const cluster::Config& config) {
-  return [&cluster, folder = config.folder, last_look = Clock::now(),
+Duty Learner(cluster::Cluster& cluster, const cluster::Config& config,
+             std::function<pb::Health()> health) {
+  const auto needs_repair = [health = std::move(health)] { return cluster::NeedsRepair(health()); };
+  return [&cluster, needs_repair, folder = config.folder, last_look = Clock::now(),
           bases = std::map<std::uint32_t, Basis>()](
              const View& view, const std::stop_token& stop) mutable -> Result<bool> {
-    if (Clock::now() - last_look < BetweenLooks()) return false;
+    if (Clock::now() - last_look < BetweenLooks() || needs_repair()) return false;
     last_look = Clock::now();
     const cluster::Config present = SC_TRY(cluster::Config::Load(folder));  // Gateways come and go.
     for (const pb::Table& table : view.snapshot->state.tables()) {
-      if (const Status learned = Learn(cluster, present, view, table, bases[table.id()], stop);
+      if (const Status learned =
+              Learn(cluster, present, view, table, bases[table.id()], needs_repair, stop);
           !learned) {
         spdlog::warn("choosing cuboids for {} failed: {}", table.schema().name(),
                      learned.error().cause);

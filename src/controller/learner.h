@@ -6,7 +6,8 @@
 
 namespace shellcube::controller {
 
-// Requires: `cluster` outlives the duty.
-Duty Learner(cluster::Cluster& cluster, const cluster::Config& config);
+// It starts no round while `health` shows a need for repair. Requires: `cluster` outlives the duty.
+Duty Learner(cluster::Cluster& cluster, const cluster::Config& config,
+             std::function<pb::Health()> health);
 
 }  // namespace shellcube::controller

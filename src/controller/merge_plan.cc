@@ -3,9 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <functional>
-#include <optional>
 
-#include "base/file_digest.h"
 #include "cluster/placement/families.h"
 #include "cluster/placement/placement.h"
 #include "cluster/snapshot.h"
@@ -17,8 +15,6 @@
 
 namespace shellcube::controller {
 namespace {
-
-using FileList = google::protobuf::RepeatedPtrField<pb::File>;
 
 // Higher leaves a scan fewer runs, and rewrites each row more often.
 constexpr std::uint64_t kTierRatio = 4;
@@ -91,24 +87,6 @@ std::vector<cluster::Merge> Ration(std::vector<cluster::Merge> merges) {
     }
   }
   return kept;
-}
-
-// `files` with `outputs` where the first of `inputs` was, or nothing if an input isn't there. Equal
-// batches give equal cube deltas, so a file may be listed twice, and then counts twice.
-std::optional<FileList> Replace(const FileList& files, const FileList& inputs,
-                                const FileList& outputs) {
-  absl::flat_hash_map<Digest, int> unfound;
-  for (const pb::File& input : inputs) ++unfound[DigestOf(input)];
-  FileList result;
-  int found = 0;
-  for (const pb::File& file : files) {
-    if (unfound[DigestOf(file)]-- <= 0) {
-      *result.Add() = file;
-    } else if (found++ == 0) {
-      result.MergeFrom(outputs);
-    }
-  }
-  return found == inputs.size() ? std::optional(std::move(result)) : std::nullopt;
 }
 
 }  // namespace
@@ -184,10 +162,8 @@ bool RecordMerges(pb::Table& table, std::span<const cluster::Merge> merges,
     pb::Shard* shard = index[cluster::IdOf(merge.input.key())];
     const bool is_split = !merge.outputs.empty();
     if (shard == nullptr || (is_split && shard->files_size() != merge.input.files_size())) continue;
-    auto files = Replace(shard->files(), merge.input.files(), made.front().files());
-    if (!files) continue;
+    if (!cluster::ReplaceMerged(*shard, merge.input, made.front())) continue;
     changed = true;
-    *shard->mutable_files() = *std::move(files);
     for (std::size_t i = 0; i < merge.outputs.size(); ++i) {
       pb::Shard& part = i == 0 ? *shard : *shards.Add();
       *part.mutable_key() = merge.outputs[i].key();

@@ -141,12 +141,13 @@ class Selection {
 
 // One row for each cell that passes the filter. They are not yet grouped.
 Result<query::GroupTable> ReadCells(const CubeFile& file, std::uint32_t group,
-                                    const pb::Cuboid& cuboid, const pb::GroupingSet& set) {
+                                    std::optional<int> part, const pb::Cuboid& cuboid,
+                                    const pb::GroupingSet& set) {
   const std::vector<std::uint32_t> levels = ColumnsOf(SC_TRY(file.Group(group))->axes());
   const IsMeasure is_measure = [&](std::uint32_t id) { return !std::ranges::contains(levels, id); };
   std::vector<std::uint32_t> keys;
   AddKeyColumns(cuboid, set, is_measure, keys);
-  Selection cells = SC_TRY(Selection::Make(SC_TRY(file.Read(group, keys)), cuboid));
+  Selection cells = SC_TRY(Selection::Make(SC_TRY(file.Read(group, keys, part)), cuboid));
 
   query::GroupTable table{.rows = cells.rows()};
   if (table.rows == 0) return table;
@@ -169,11 +170,17 @@ Result<query::Partial> Answer(std::span<const std::shared_ptr<const CubeFile>> f
                               std::uint32_t group, std::uint64_t facts, const pb::Cuboid& cuboid) {
   SC_TRY(query::Validate(cuboid));
   if (!IsOfCells(cuboid)) return Fail(code::kProtocol, "a mini-cube can't answer this request");
-  std::vector<const CubeFile*> holders;
+  std::vector<std::pair<const CubeFile*, std::optional<int>>> parts;
   std::int64_t counted = 0;
   for (const auto& file : files) {
-    if (group >= kFirstLearnedId && !file->Has(group)) continue;
-    counted += SC_TRY(holders.emplace_back(file.get())->Group(group))->facts();
+    if (file->HasGivenUp(group)) return Fail(kLacking, "a mini-cube was given up for its size");
+    if (group < kFirstLearnedId) {
+      parts.emplace_back(file.get(), std::nullopt);
+    } else if (const auto stored = file->Group(group)) {
+      counted += (*stored)->facts();
+      for (int part = 0; part < (*stored)->cuboids_size(); ++part)
+        parts.emplace_back(file.get(), part);
+    }
   }
   if (group >= kFirstLearnedId && std::cmp_not_equal(counted, facts)) {
     return Fail(kLacking, std::format("a cuboid counts {} of {} facts", counted, facts));
@@ -181,8 +188,8 @@ Result<query::Partial> Answer(std::span<const std::shared_ptr<const CubeFile>> f
   query::Partial partial;
   for (const pb::GroupingSet& set : cuboid.sets()) {
     std::vector<query::GroupTable> tables;
-    for (const CubeFile* file : holders)
-      tables.push_back(SC_TRY(ReadCells(*file, group, cuboid, set)));
+    for (const auto& [file, part] : parts)
+      tables.push_back(SC_TRY(ReadCells(*file, group, part, cuboid, set)));
     partial.tables.push_back(
         query::MergeTables(set.keys().size(), query::KindsOf(cuboid, set), tables));
   }

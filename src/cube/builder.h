@@ -14,6 +14,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "cube/file.h"
+#include "cube/size_limits.h"
 #include "fragment/facts.h"
 #include "proto/layout.pb.h"
 
@@ -34,8 +35,10 @@ enum class Form : std::uint8_t {
 // Answers don't depend on how the inputs were divided. Damaged input is code::kCorrupt.
 // The last merge of an erasure gives the table's `whole_facts`, and drops the cells that have none.
 // It is kLacking if the cells count another number, or if a sum can't be taken away.
+// A group that doesn't fit in `memory` is given up, as is one that any of the files has given up.
 // Requires: at least one file, all of the same fragment of the same layout, in either form.
 Result<Piece> Merge(std::span<const Bytes> files, Form form,
-                    std::optional<std::uint64_t> whole_facts = std::nullopt);
+                    std::optional<std::uint64_t> whole_facts = std::nullopt,
+                    BuildMemory memory = {});
 
 }  // namespace shellcube::cube

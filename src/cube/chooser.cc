@@ -115,7 +115,7 @@ class Chooser {
 
   void ListCandidates(const pb::Shapes& shapes) {
     const std::map<std::uint32_t, Growth> growths = GrowthOfFragments(table_);
-    for (const pb::LearnedCuboid& cuboid : table_.layout().learned()) {
+    for (const pb::LearnedCuboid& cuboid : ReadyCuboids(table_.layout())) {
       const std::optional<Combination> levels = demand_.CombinationOf(cuboid.levels());
       const Growth growth = growths.at(cuboid.fragment());
       if (!levels || growth.bytes == 0 || std::ranges::contains(shapes.lacking(), cuboid.id())) {
@@ -128,7 +128,10 @@ class Chooser {
     }
     for (Combination& levels : demand_.Candidates()) {
       Candidate candidate = Study(std::move(levels));
-      if (candidate.cost.IsFeasible()) candidates_.push_back(std::move(candidate));
+      if (candidate.cost.IsFeasible() &&
+          !IsOversized(demand_.LevelsOf(candidate.levels), table_.layout())) {
+        candidates_.push_back(std::move(candidate));
+      }
     }
   }
 
@@ -223,7 +226,11 @@ class Chooser {
     }
     offer.gain -= kHindsight * best_one;
     const bool is_built = offer.candidate->built != nullptr;
-    if (!is_built && options_.must_pay && offer.gain < offer.cost.build_ns) offer.gain = 0;
+    const bool pays = !options_.must_pay || offer.gain >= offer.cost.build_ns;
+    const bool fits_a_node =
+        Footprint(std::llround(offer.cost.bytes), std::llround(offer.candidate->cells)) <=
+        options_.memory.most_footprint();
+    if (!is_built && !(pays && fits_a_node)) offer.gain = 0;
     offer.worth = offer.gain * (is_built ? kLoyalty : 1) / PriceOf(offer.cost);
   }
 
@@ -391,6 +398,21 @@ void AddCuboids(std::span<const NewCuboid> added, std::size_t fragments, pb::Lay
     cuboid.set_id(std::max(kFirstLearnedId, layout.last_cuboid_id() + 1));
     layout.set_last_cuboid_id(cuboid.id());
   }
+}
+
+bool IsOversized(std::span<const std::uint32_t> levels, const pb::Layout& layout) {
+  return std::ranges::any_of(layout.oversized(), [&](const pb::OversizedCuboid& known) {
+    return std::ranges::all_of(
+        known.levels(), [&](std::uint32_t level) { return std::ranges::contains(levels, level); });
+  });
+}
+
+void NoteOversized(std::span<const std::uint32_t> levels, pb::Layout& layout) {
+  constexpr int kMostRemembered = 1024;  // About 12 kB of the state.
+  if (IsOversized(levels, layout)) return;
+  auto& oversized = *layout.mutable_oversized();
+  if (oversized.size() == kMostRemembered) oversized.erase(oversized.begin());
+  oversized.Add()->mutable_levels()->Assign(levels.begin(), levels.end());
 }
 
 }  // namespace shellcube::cube

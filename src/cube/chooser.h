@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "cube/size_limits.h"
 #include "fragment/facts.h"
 #include "proto/shapes.pb.h"
 #include "proto/state.pb.h"
@@ -16,6 +17,7 @@ struct ChoiceOptions {
   std::size_t nodes = 1;  // That share a build.
   // Takes only new cuboids that would already have saved the work of building them.
   bool must_pay = false;
+  BuildMemory memory;  // Of the node that has least.
 };
 
 struct NewCuboid {
@@ -41,5 +43,10 @@ Choice ChooseCuboids(const pb::Table& table, const pb::Shapes& shapes,
 
 // Adds the cuboids, with new ids, each to the least burdened of that many fragments.
 void AddCuboids(std::span<const NewCuboid> added, std::size_t fragments, pb::Layout& layout);
+
+// Whether a cuboid with these levels has all those of one that was given up, and so at least its
+// cells.
+bool IsOversized(std::span<const std::uint32_t> levels, const pb::Layout& layout);
+void NoteOversized(std::span<const std::uint32_t> levels, pb::Layout& layout);
 
 }  // namespace shellcube::cube

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <tuple>
 
 #include "base/packing.h"
 #include "query/merge/grouping.h"
@@ -11,11 +12,9 @@
 namespace shellcube::cube {
 namespace {
 
-// The last byte is the format's version. In the second, each group lists its own states. In
-// the third, a cell may have a stand-in for an extreme: see cube/subtraction.h.
-constexpr std::string_view kMagic = "SC-CUBE1";
-constexpr std::string_view kLearnedMagic = "SC-CUBE2";
-constexpr std::string_view kSubtractedMagic = "SC-CUBE3";
+// The last byte is the format's version. Each only adds to the one before: see docs/cubes.md.
+constexpr std::string_view kFirstMagic = "SC-CUBE1";
+constexpr std::string_view kMagic = "SC-CUBE4";
 
 using StoredStates = google::protobuf::RepeatedPtrField<pb::CubeState>;
 
@@ -55,9 +54,14 @@ bool IsSound(const pb::CubeDirectory& directory, std::uint64_t body_end) {
   };
   return std::ranges::all_of(directory.states(), is_known) &&
          std::ranges::all_of(directory.groups(), [&](const pb::StoredGroup& group) {
-           return !group.cuboids().empty() && std::ranges::all_of(group.cuboids(), fits) &&
+           return std::ranges::all_of(group.cuboids(), fits) &&
                   std::ranges::all_of(group.states(), is_known);
          });
+}
+
+bool Covers(const pb::StoredCuboid& cuboid, std::span<const std::uint32_t> keys) {
+  return std::ranges::all_of(
+      keys, [&](std::uint32_t key) { return std::ranges::contains(cuboid.keys(), key); });
 }
 
 }  // namespace
@@ -93,35 +97,42 @@ Result<query::States> CuboidReader::State(StateId id, Cells cells) const {
   }
   Unpacker in(
       columns_[static_cast<std::size_t>(stored_->keys_size() + (position - states_.begin()))]);
-  // The tails of exact sums can be told apart only by reading them all.
-  const bool is_whole = !cells || id.kind == query::StateKind::kExact;
-  if (!is_whole) in.Select(*cells);
+  if (cells) in.Select(*cells);
   query::States states = query::UnpackStates(id.kind, stored_->cells(), in);
-  if (in.finished()) return cells && is_whole ? query::Gather(states, *cells) : std::move(states);
+  if (in.finished()) return states;
+  // Other cells' exact sums have tails, which can be told apart only by reading them all.
+  if (cells && id.kind == query::StateKind::kExact) return query::Gather(SC_TRY(State(id)), *cells);
   return Damaged(absl::StrCat("column ", id.column, " is malformed"));
 }
 
 Result<query::GroupTable> MergeCells(std::span<const CuboidReader> readers,
                                      std::span<const std::uint32_t> keys,
-                                     std::span<const StateId> states) {
+                                     std::span<const StateId> states, const CellChoice& choice) {
+  std::vector<std::tuple<const CuboidReader*, CuboidReader::Cells, std::size_t>> inputs;
   std::size_t rows = 0;
-  for (const CuboidReader& reader : readers) rows += reader.cells();
+  for (std::size_t i = 0; i < readers.size(); ++i) {
+    const CuboidReader::Cells cells = choice.chosen.empty() ? std::nullopt : choice.chosen[i];
+    const std::size_t count = cells ? cells->size() : readers[i].cells();
+    if (count > 0) inputs.emplace_back(&readers[i], cells, count);
+    rows += count;
+  }
   query::GroupTable table{.keys = std::vector<Column>(keys.size())};
   for (std::size_t i = 0; i < keys.size(); ++i) {
     table.keys[i].values.reserve(rows);
     table.keys[i].nulls.reserve(rows);
-    for (const CuboidReader& reader : readers) {
-      query::Append(table.keys[i], SC_TRY(reader.Key(keys[i])));
+    for (const auto& [reader, cells, count] : inputs) {
+      query::Append(table.keys[i], SC_TRY(reader->Key(keys[i], cells)));
     }
   }
-  const query::Grouping cells = query::KeepDistinctRows(table.keys, rows);
-  table.rows = cells.groups();
+  const query::Grouping merged = query::KeepDistinctRows(table.keys, rows);
+  table.rows = merged.groups();
+  if (table.rows > choice.most_cells) return Fail(code::kLimit, "a cuboid has too many cells");
   for (const StateId id : states) {
     query::States& into = table.aggregates.emplace_back(query::EmptyStates(id.kind, table.rows));
-    std::span<const std::uint32_t> ids = cells.ids;
-    for (const CuboidReader& reader : readers) {
-      query::Fold(id.kind, SC_TRY(reader.State(id)), ids.first(reader.cells()), into);
-      ids = ids.subspan(reader.cells());
+    std::span<const std::uint32_t> ids = merged.ids;
+    for (const auto& [reader, cells, count] : inputs) {
+      query::Fold(id.kind, SC_TRY(reader->State(id, cells)), ids.first(count), into);
+      ids = ids.subspan(count);
     }
   }
   return table;
@@ -130,9 +141,8 @@ Result<query::GroupTable> MergeCells(std::span<const CuboidReader> readers,
 Result<std::shared_ptr<const CubeFile>> CubeFile::Open(Bytes file) {
   std::string_view bytes = file.view;
   Footer footer;
-  if (bytes.size() < kMagic.size() + sizeof footer ||
-      !(bytes.starts_with(kMagic) || bytes.starts_with(kLearnedMagic) ||
-        bytes.starts_with(kSubtractedMagic))) {
+  const std::string_view magic = bytes.substr(0, kMagic.size());
+  if (bytes.size() < kMagic.size() + sizeof footer || magic < kFirstMagic || magic > kMagic) {
     return Damaged("it doesn't start as this version's do");
   }
   std::memcpy(&footer, &bytes[bytes.size() - sizeof footer], sizeof footer);
@@ -159,6 +169,11 @@ bool CubeFile::Has(std::uint32_t group) const {
   return std::ranges::contains(directory_.groups(), group, &pb::StoredGroup::group);
 }
 
+bool CubeFile::HasGivenUp(std::uint32_t group) const {
+  const auto stored = Group(group);
+  return stored && (*stored)->cuboids().empty();
+}
+
 Result<const pb::StoredGroup*> CubeFile::Group(std::uint32_t group) const {
   const auto position = std::ranges::find(directory_.groups(), group, &pb::StoredGroup::group);
   if (position == directory_.groups().end()) {
@@ -167,11 +182,11 @@ Result<const pb::StoredGroup*> CubeFile::Group(std::uint32_t group) const {
   return &*position;
 }
 
-Result<CuboidReader> CubeFile::Read(std::uint32_t group,
-                                    std::span<const std::uint32_t> keys) const {
+Result<CuboidReader> CubeFile::Read(std::uint32_t group, std::span<const std::uint32_t> keys,
+                                    std::optional<int> part) const {
   const pb::StoredGroup& stored = *SC_TRY(Group(group));
-  const std::optional<int> cuboid = SmallestCovering(stored, keys);
-  if (!cuboid) {
+  const std::optional<int> cuboid = part ? part : SmallestCovering(stored, keys);
+  if (!cuboid || !Covers(stored.cuboids(*cuboid), keys)) {
     return Fail(code::kProtocol, absl::StrCat("cube group ", group, " lacks a needed column"));
   }
   CuboidReader reader;
@@ -201,21 +216,19 @@ std::optional<int> SmallestCovering(const pb::StoredGroup& group,
   std::optional<int> best;
   for (int i = 0; i < group.cuboids_size(); ++i) {
     const pb::StoredCuboid& cuboid = group.cuboids(i);
-    if ((!best || cuboid.cells() < group.cuboids(*best).cells()) &&
-        std::ranges::all_of(
-            keys, [&](std::uint32_t key) { return std::ranges::contains(cuboid.keys(), key); })) {
+    if ((!best || cuboid.cells() < group.cuboids(*best).cells()) && Covers(cuboid, keys)) {
       best = i;
     }
   }
   return best;
 }
 
-CubeWriter::CubeWriter() : piece_{.bytes = std::string(kLearnedMagic)} {
+CubeWriter::CubeWriter() : piece_{.bytes = std::string(kMagic)} {
   directory_.set_has_all_extremes(true);
 }
 
 CubeWriter::CubeWriter(std::span<const StateId> states, bool is_subtracted)
-    : piece_{.bytes = std::string(is_subtracted ? kSubtractedMagic : kMagic)} {
+    : piece_{.bytes = std::string(kMagic)} {
   WriteStates(states, *directory_.mutable_states());
   directory_.set_has_all_extremes(!is_subtracted);
 }
@@ -261,6 +274,13 @@ void CubeWriter::AddCuboid(std::span<const std::uint32_t> keys, const query::Gro
   cuboid.set_checksum(Checksum(bytes));
   piece_.bytes += bytes;
   piece_.cells += table.rows;
+}
+
+void CubeWriter::GiveUp() {
+  auto& cuboids = *directory_.mutable_groups()->rbegin()->mutable_cuboids();
+  if (!cuboids.empty()) piece_.bytes.resize(cuboids[0].offset());
+  for (const pb::StoredCuboid& cuboid : cuboids) piece_.cells -= cuboid.cells();
+  cuboids.Clear();
 }
 
 Piece CubeWriter::Finish() && {

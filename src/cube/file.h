@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <span>
@@ -56,11 +57,17 @@ class CuboidReader {
   std::vector<std::string_view> columns_;  // In that. Keys, then states.
 };
 
-// The cells of them all, each once. It unpacks one column of one reader at a time, since there may
-// be hundreds.
+struct CellChoice {
+  std::span<const CuboidReader::Cells> chosen;  // For each reader. Empty means all their cells.
+  std::size_t most_cells = std::numeric_limits<std::size_t>::max();  // More are a code::kLimit.
+};
+
+// The cells of them all, each once. It unpacks all their keys together, but the states of only one
+// reader at a time.
 Result<query::GroupTable> MergeCells(std::span<const CuboidReader> readers,
                                      std::span<const std::uint32_t> keys,
-                                     std::span<const StateId> states);
+                                     std::span<const StateId> states,
+                                     const CellChoice& choice = {});
 
 // Opening checks only the directory. A cuboid is read from a copy on which its checksum was
 // verified, so the file may be mapped. A mismatch is a code::kCorrupt error.
@@ -78,9 +85,12 @@ class CubeFile {
   // `group` indexes Layout.groups, or is a learned cuboid's id.
   [[nodiscard]] bool Has(std::uint32_t group) const;
   [[nodiscard]] Result<const pb::StoredGroup*> Group(std::uint32_t group) const;
-  // The smallest of the group's cuboids that has all these key columns.
-  [[nodiscard]] Result<CuboidReader> Read(std::uint32_t group,
-                                          std::span<const std::uint32_t> keys) const;
+  // Whether the group has no cells here, since it was too large.
+  [[nodiscard]] bool HasGivenUp(std::uint32_t group) const;
+  // The smallest of a group's cuboids that has all these key columns, or that `part` of a learned
+  // cuboid.
+  [[nodiscard]] Result<CuboidReader> Read(std::uint32_t group, std::span<const std::uint32_t> keys,
+                                          std::optional<int> part = {}) const;
 
  private:
   Bytes file_;
@@ -113,6 +123,11 @@ class CubeWriter {
                     std::int64_t facts);
   // Requires: `table` has these keys, and the group's states. A group's first is its finest.
   void AddCuboid(std::span<const std::uint32_t> keys, const query::GroupTable& table);
+  // Takes back all of the group's cells, which marks it as given up.
+  void GiveUp();
+
+  [[nodiscard]] std::uint64_t bytes() const { return piece_.bytes.size(); }
+  [[nodiscard]] std::uint64_t cells() const { return piece_.cells; }
   Piece Finish() &&;
 
  private:

@@ -6,13 +6,16 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <span>
 
 #include "cube/file.h"
+#include "cube/size_limits.h"
 #include "proto/layout.pb.h"
 #include "proto/state.pb.h"
 #include "query/slice.h"
@@ -29,7 +32,12 @@ inline bool IsLearned(const pb::ShardKey& key) {
 
 std::set<std::uint32_t> LearnedFragments(const pb::Layout& layout);
 
-// A fragment's files, over what the layout says of its cuboids. Both are 0 if it has none.
+// The cuboids that queries may read.
+inline auto ReadyCuboids(const pb::Layout& layout) {
+  return layout.learned() | std::views::filter(std::not_fn(&pb::LearnedCuboid::is_pending));
+}
+
+// A fragment's files, over what the layout says of its ready cuboids. Both are 0 if it has none.
 struct Growth {
   double cells = 0;  // Of its largest file.
   double bytes = 0;
@@ -37,25 +45,39 @@ struct Growth {
 std::map<std::uint32_t, Growth> GrowthOfFragments(const pb::Table& table);
 pb::LearnedCuboid Grown(pb::LearnedCuboid cuboid, Growth growth);
 
-// A piece with the slices' cells of each of `cuboids`. It is one scan for each, of only its
-// columns. A piece that removes lacks the states that can't be taken back: minima, maxima, and sums
-// of doubles that aren't finite. Requires: the slices have rows.
-Result<Piece> ScanPiece(const pb::TableSchema& schema,
-                        std::span<const pb::LearnedCuboid* const> cuboids,
-                        std::span<const std::shared_ptr<const query::Slice>> slices, Sign sign,
+using Slices = std::span<const std::shared_ptr<const query::Slice>>;
+
+struct ScanOptions {
+  // A piece that removes lacks the states that can't be taken back: minima, maxima, and sums of
+  // doubles that aren't finite.
+  Sign sign = Sign::kAdd;
+  BuildMemory memory;
+  std::uint64_t reserved_bytes = memory.bytes();  // From ScanBytes.
+};
+
+// What to reserve for ScanPiece: `share_bytes`, unless all the slices need less or one needs more.
+// It trusts no estimate, and allows for a cell for each fact.
+std::uint64_t ScanBytes(const pb::LearnedCuboid& cuboid, Slices slices, std::uint64_t share_bytes);
+
+// A piece with the cuboid's cells in the first slices, which it takes off `slices`. That is all of
+// them, unless the piece would be large. It reads only the cuboid's columns. A piece with no cells
+// gives the cuboid up. Requires: there is a slice, and each has rows.
+Result<Piece> ScanPiece(const pb::TableSchema& schema, const pb::LearnedCuboid& cuboid,
+                        Slices& slices, const ScanOptions& options,
                         const std::atomic<bool>& cancelled);
 
 // What the layout must say once such a piece has been merged in.
 void ForgetExtremes(pb::Layout& layout);
 
 struct MergeOptions {
-  // Then cells are sorted, and those whose facts were all removed are gone.
-  bool is_last_step = true;
+  bool is_last_step = true;                  // Then cells whose facts were all removed are gone.
   std::optional<std::uint64_t> whole_facts;  // A cuboid that doesn't count just these is left out.
+  BuildMemory memory;
 };
 
 // Keeps only the cuboids that `layout` has, each with the states that all its inputs have.
-// Damaged input is code::kCorrupt.
+// One that passes a limit of cube/size_limits.h is given up, as is one that any of the files has
+// given up. Damaged input is code::kCorrupt.
 Result<Piece> MergeLearned(std::span<const Bytes> files, const pb::Layout& layout,
                            const MergeOptions& options);
 

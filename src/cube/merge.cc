@@ -67,23 +67,33 @@ Status Settle(std::span<const StateId> states, std::uint64_t whole_facts, GroupT
   return Fail(kLacking, "a group's files don't count the table's facts");
 }
 
+// A merge holds the finest cuboid unpacked, and as much again of coarser ones and of output.
+std::size_t MostGroupCells(BuildMemory memory, const Keys& keys, std::span<const StateId> states) {
+  constexpr std::size_t kUsualCells = 1 << 16;  // Even the smallest node keeps such a group.
+  return std::max(memory.bytes() / 2 / UnpackedBytes(keys.size(), states), kUsualCells);
+}
+
+// It is code::kLimit, with nothing written, if the group must be given up.
 Status MergeGroup(const Files& files, const pb::StoredGroup& group, std::span<const StateId> states,
-                  Form form, std::optional<std::uint64_t> whole_facts, CubeWriter& writer) {
+                  Form form, std::optional<std::uint64_t> whole_facts, BuildMemory memory,
+                  CubeWriter& writer) {
   const std::vector<pb::CubeAxis> axes(group.axes().begin(), group.axes().end());
   const Keys finest = ColumnsOf(axes);
   std::vector<CuboidReader> adding;
   std::vector<CuboidReader> removing;
   std::int64_t facts = 0;
   for (const auto& file : files) {
+    if (file->HasGivenUp(group.group())) return Fail(code::kLimit, "a group was given up");
     CuboidReader reader = SC_TRY(file->Read(group.group(), finest));
     facts += reader.facts();
     (reader.facts() < 0 ? removing : adding).push_back(std::move(reader));
   }
   const bool only_removes = adding.empty() && !whole_facts;
+  const CellChoice limit{.most_cells = MostGroupCells(memory, finest, states)};
   std::vector<GroupTable> tables;
-  tables.push_back(SC_TRY(MergeCells(only_removes ? removing : adding, finest, states)));
+  tables.push_back(SC_TRY(MergeCells(only_removes ? removing : adding, finest, states, limit)));
   if (!only_removes && !removing.empty()) {
-    GroupTable removed = SC_TRY(MergeCells(removing, finest, states));
+    GroupTable removed = SC_TRY(MergeCells(removing, finest, states, limit));
     tables[0] = SC_TRY(Subtract(states, std::move(tables[0]), std::move(removed)));
   }
   if (whole_facts) SC_TRY(Settle(states, *whole_facts, tables[0]));
@@ -109,7 +119,7 @@ Status MergeGroup(const Files& files, const pb::StoredGroup& group, std::span<co
 }  // namespace
 
 Result<Piece> Merge(std::span<const Bytes> files, Form form,
-                    std::optional<std::uint64_t> whole_facts) {
+                    std::optional<std::uint64_t> whole_facts, BuildMemory memory) {
   Files opened;
   std::vector<StateId> states;
   for (const Bytes& bytes : files) {
@@ -119,7 +129,10 @@ Result<Piece> Merge(std::span<const Bytes> files, Form form,
   }
   CubeWriter writer(states, std::ranges::any_of(opened, &CubeFile::is_subtracted));
   for (const pb::StoredGroup& group : opened.at(0)->directory().groups()) {
-    SC_TRY(MergeGroup(opened, group, states, form, whole_facts, writer));
+    const Status merged = MergeGroup(opened, group, states, form, whole_facts, memory, writer);
+    if (merged) continue;
+    if (!merged.error().Is(code::kLimit)) return std::unexpected(merged.error());
+    writer.StartGroup(group.group(), {});
   }
   return std::move(writer).Finish();
 }

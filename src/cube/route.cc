@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "cube/cells.h"
+#include "cube/learned.h"
 #include "cube/needs.h"
 #include "cube/state_id.h"
 
@@ -44,7 +45,7 @@ Router::Router(const pb::Table& table) : table_(table) {
       }
     }
   }
-  for (const pb::LearnedCuboid& cuboid : table.layout().learned()) {
+  for (const pb::LearnedCuboid& cuboid : ReadyCuboids(table.layout())) {
     if (files_.contains(cuboid.fragment())) by_size_.push_back(&cuboid);
   }
   std::ranges::stable_sort(by_size_, {}, &pb::LearnedCuboid::cells);

@@ -27,17 +27,30 @@ Status Optimize(const load::Session& session, const std::string& name) {
     session.tell(std::format("warning: the queries of {} are left out, since it does not answer",
                              absl::StrJoin(silent, " and ")));
   }
-  const auto options = session.Options("new cuboids", id, pb::TABLE_LOCK_APPEND);
+  const cluster::OptimizeOptions options{
+      .change = session.Options("new cuboids", id, pb::TABLE_LOCK_LEARN),
+      // With no controller there is no repair to wait for.
+      .needs_repair =
+          [&] { return session.cluster.Health().transform(cluster::NeedsRepair).value_or(false); },
+      .on_round =
+          [&](const cluster::OptimizeProgress& so_far) {
+            session.tell(std::format("{} now in use, and {} to build",
+                                     Counted(so_far.built, "new cuboid"), so_far.left));
+          }};
+  cluster::OptimizeProgress progress;
   const cluster::Optimized done = SC_TRY(session.Persist<cluster::Optimized>(
-      [&] { return cluster::Optimize(session.cluster, options, shapes, cluster::Urgency::kNow); }));
+      [&] { return cluster::Optimize(session.cluster, options, shapes, progress); }));
 
   double requests = 0;
   for (const pb::Shape& shape : shapes.shapes()) requests += shape.requests();
   std::uint64_t bytes = 0;
   for (const pb::LearnedCuboid& cuboid : done.layout.learned()) bytes += cuboid.bytes();
   std::println("table {} has {} in {}, after building {} and dropping {}", name,
-               Counted(done.layout.learned_size(), "learned cuboid"), Size(bytes), done.added,
-               done.dropped);
+               Counted(done.layout.learned_size(), "learned cuboid"), Size(bytes), progress.built,
+               progress.dropped);
+  if (progress.given_up > 0) {
+    std::println("gave up {} that turned out too large", Counted(progress.given_up, "cuboid"));
+  }
   std::println("cubes should spare {:.0f}% of the scanning for {} in the log", 100 * done.saved,
                Counted(static_cast<std::uint64_t>(requests), "request"));
   return {};

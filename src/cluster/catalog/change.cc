@@ -54,7 +54,9 @@ std::unexpected<Error> Ended() {
 
 class Change::Impl {
  public:
-  Impl(Cluster& cluster, ChangeOptions options) : cluster_(cluster), options_(std::move(options)) {}
+  Impl(Cluster& cluster, ChangeOptions options) : cluster_(cluster), options_(std::move(options)) {
+    if (options_.fence) fences_.push_back(*options_.fence);
+  }
 
   // Only etcd's leader renews leases. A partition can keep renewals from it while commits get
   // through, so the next try asks for a lease that needs none. The controller's work can wait.
@@ -97,6 +99,18 @@ class Change::Impl {
     // The controller acknowledges nothing, and announces every version anyway.
     const bool announce = !options_.fence;
     SC_TRY(Patiently([&] { return cluster_.Publish(committed->root, announce); }));
+    return committed;
+  }
+
+  Result<SnapshotPtr> CommitLocked(pb::TableLock lock, const Mutation& mutation) {
+    ChangeOptions options = options_;
+    options.lock = lock;
+    Impl holder(cluster_, std::move(options));
+    SC_TRY(holder.Begin());
+    fences_.push_back({KeyUnder(kChangesPrefix, holder.change_.lease), Transaction::Guard::kCreated,
+                       holder.change_.revision});
+    Result<SnapshotPtr> committed = Commit(mutation);
+    fences_.pop_back();
     return committed;
   }
 
@@ -217,8 +231,7 @@ class Change::Impl {
   // The catalog's root, once it is published: no version commits before its parent is, so a change
   // of witnesses always reaches the old ones. Nothing, if the witnesses have a later version.
   Result<std::optional<StoredRoot>> ReadPublishedRoot() {
-    Transaction read{.read_prefixes = {kRootKey, kChangesPrefix}};
-    if (options_.fence) read.guards.push_back(*options_.fence);
+    const Transaction read{.guards = fences_, .read_prefixes = {kRootKey, kChangesPrefix}};
     const Outcome outcome = SC_TRY(cluster_.catalog().Apply(read));
     if (!outcome.applied) return Ended();
     SC_TRY(FindOwn(SC_TRY(ChangesIn(outcome.reads[1]))));
@@ -286,7 +299,7 @@ class Change::Impl {
         SC_TRY(StoreState(cluster_.network(), id(), state, cluster_.witnesses().Responsive()));
     Descend(parent, RandomId(), root);
     Transaction commit = CommitOf(root, parent.revision, change_);
-    if (options_.fence) commit.guards.push_back(*options_.fence);
+    std::ranges::copy(fences_, std::back_inserter(commit.guards));
     const Outcome notice = SC_TRY(cluster_.catalog().Apply(NoticeOf(commit)));
     if (!notice.applied || TenureIn(notice.term) != confirmed_tenure_) return false;
     proposal_ = {{std::move(root), std::move(state)}, std::move(commit)};
@@ -357,6 +370,7 @@ class Change::Impl {
 
   Cluster& cluster_;
   const ChangeOptions options_;
+  std::vector<Transaction::Guard> fences_;  // Further conditions of a commit.
   OpenChange change_;
   Tenure first_tenure_;
   std::unique_ptr<Lease> lease_;
@@ -392,6 +406,9 @@ LeaseId Change::lease() const { return impl_->lease().id(); }
 const SnapshotPtr& Change::base() const { return impl_->base(); }
 void Change::SetShared(bool shared) { impl_->lease().SetShared(shared); }
 Result<SnapshotPtr> Change::Commit(const Mutation& mutation) { return impl_->Commit(mutation); }
+Result<SnapshotPtr> Change::CommitLocked(pb::TableLock lock, const Mutation& mutation) {
+  return impl_->CommitLocked(lock, mutation);
+}
 
 Result<SnapshotPtr> CommitChange(Cluster& cluster, ChangeOptions options,
                                  const Mutation& mutation) {

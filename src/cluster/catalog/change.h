@@ -71,6 +71,8 @@ class Change {
   // code::kConflict if the change has ended. After a failure it may or may not have committed, and
   // Commit must not be called again.
   Result<SnapshotPtr> Commit(const Mutation& mutation);
+  // The same, under a further lock on its table, which it holds for only that long.
+  Result<SnapshotPtr> CommitLocked(pb::TableLock lock, const Mutation& mutation);
 
  private:
   class Impl;

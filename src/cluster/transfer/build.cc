@@ -391,6 +391,7 @@ Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, c
                                   const pb::Table& table, const CuboidWork& work) {
   if (work.fragments.empty()) return BuiltCuboids();
   return WithMoreBuilders([&](int builders) -> Result<BuiltCuboids> {
+    if (builders > 1) SC_TRY(work.may_retry());
     pb::BuildPlan plan = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
     Whole whole{.facts = work.facts};
     BuilderChoice choice(plan.nodes());

@@ -10,6 +10,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -116,11 +117,14 @@ struct CuboidWork {
   pb::RowDrop drop;         // Unless it is empty, only these rows are, and they are taken away.
   std::uint64_t facts = 0;  // The table's, after that.
   std::size_t district_nodes = kDistrictNodes;
+  // Asked before it starts again without a node that has failed. An error ends the work.
+  std::function<Status()> may_retry = [] { return Status(); };
 };
 
 struct BuiltCuboids {
   std::vector<pb::Shard> shards;  // The fragments, each with its whole list of files.
   // The id, cells and bytes of each cuboid in them. One whose earlier files are lost is left out.
+  // One that was given up for its size has no cells.
   std::map<std::uint32_t, pb::LearnedCuboid> sizes;
 };
 

@@ -7,12 +7,10 @@
 #include <mutex>
 
 #include "base/parallel.h"
-#include "cluster/placement/placement.h"
-#include "cluster/transfer/build.h"
+#include "cluster/transfer/ask_all.h"
+#include "cluster/transfer/cuboid_rounds.h"
 #include "cluster/transfer/relayout.h"
-#include "cluster/transfer/room.h"
 #include "cube/chooser.h"
-#include "cube/learned.h"
 #include "cube/shape_log.h"
 
 namespace shellcube::cluster {
@@ -27,18 +25,20 @@ constexpr std::size_t kSampledRows = 1 << 19;
 constexpr double kLeastGain = 0.02;
 // For each fact. It takes a node with 3.75 million facts about 4 s, when it has no queries.
 constexpr double kRoundBuildNs = 1000;
+// Shorter, so that the most useful cuboids serve soon.
+constexpr double kFirstRoundBuildNs = kRoundBuildNs / 4;
+// Each is half as long as the last, to fit between two removals.
+constexpr int kMostLostRounds = 8;
+// A choice that counted on cuboids which were given up is made again.
+constexpr int kMostChoices = 3;
 // One core merges a fragment, and a compaction rewrites it whole.
 constexpr std::uint64_t kFragmentBytes = 4 << 20;
 constexpr std::size_t kMostFragments = 1024;
-
-const pb::Table* TableIn(const pb::State& state, TableId id) {
-  const auto found = std::ranges::find(state.tables(), std::to_underlying(id), &pb::Table::id);
-  return found == state.tables().end() || found->has_erasing() ? nullptr : &*found;
-}
+constexpr std::chrono::seconds kProbeTimeout{3};
 
 // Every disk gets a fragment, unless they would be tiny.
 std::size_t FragmentsFor(const pb::State& state, const pb::Layout& layout,
-                         const cube::Choice& choice) {
+                         const cube::Choice& choice, cube::BuildMemory memory) {
   std::uint64_t bytes = 0;
   for (const pb::LearnedCuboid& cuboid : layout.learned()) bytes += cuboid.bytes();
   for (const cube::NewCuboid& added : choice.added) bytes += added.cuboid.bytes();
@@ -46,83 +46,141 @@ std::size_t FragmentsFor(const pb::State& state, const pb::Layout& layout,
   for (const pb::Node& node : state.nodes()) disks += node.disks();
   // A smaller fragment isn't worth its files, even to give every disk one.
   constexpr std::uint64_t kTinyBytes = 256 << 10;
-  return std::clamp<std::size_t>(
-      std::max(bytes / kFragmentBytes, std::min(disks, bytes / kTinyBytes)), 1,
-      std::clamp<std::size_t>(disks, 64, kMostFragments));
+  const std::size_t wanted =
+      std::clamp<std::size_t>(std::max(bytes / kFragmentBytes, std::min(disks, bytes / kTinyBytes)),
+                              1, std::max<std::size_t>(disks, 64));
+  constexpr std::uint64_t kRoomToGrow = 4;
+  return std::min(std::max(wanted, kRoomToGrow * bytes / memory.most_footprint()), kMostFragments);
 }
 
-// Cuboids must never take the room that the next batch needs.
-Status CheckRoom(net::Network& network, const pb::State& state, const pb::Table& planned,
-                 const std::set<std::uint32_t>& fragments) {
-  constexpr std::uint64_t kTimesTheirBytes = 4;  // For pieces, old files, and some to spare.
-  std::map<std::uint32_t, std::uint64_t> bytes;
-  for (const auto& cuboid : planned.layout().learned()) bytes[cuboid.fragment()] += cuboid.bytes();
-  Room room = Room::Measure(network, state.nodes());
-  for (pb::Shard shard : planned.shards()) {
-    if (!cube::IsLearned(shard.key()) || !fragments.contains(shard.key().id())) continue;
-    shard.clear_files();
-    shard.add_files()->set_bytes(kTimesTheirBytes * bytes[shard.key().id()]);
-    if (!room.Take(shard)) {
-      return Fail(code::kDiskFull, "the disks are too full for new cuboids",
-                  "Free some space, or add nodes.");
+cube::BuildMemory LeastMemory(net::Network& network, const pb::State& state) {
+  std::uint64_t bytes = cube::BuildMemory().bytes();
+  for (const auto& status : Probe(network, state.nodes(), kProbeTimeout)) {
+    if (status) bytes = std::min(bytes, status->build_bytes());
+  }
+  return cube::BuildMemory(bytes);
+}
+
+// Each round is a change of its own, since clean-up and purges wait for a change to end.
+class Optimizer {
+ public:
+  Optimizer(Cluster& cluster, const OptimizeOptions& options, const pb::Shapes& shapes,
+            OptimizeProgress& progress)
+      : cluster_(cluster), options_(options), shapes_(shapes), progress_(progress) {}
+
+  Result<Optimized> Run() {
+    for (int choices = 1;; ++choices) {
+      SC_TRY(Begin());
+      const pb::Table* table = TableForCuboids(change_->base()->state, id_);
+      if (table == nullptr) return Optimized();
+      layout_ = table->layout();
+      if (std::ranges::any_of(layout_.learned(), &pb::LearnedCuboid::is_pending)) {
+        layout_ = SC_TRY(DropPending(*change_, id_));
+      }
+      const cube::Choice choice = SC_TRY(Choose(*table));
+      const std::size_t given_up = progress_.given_up;
+      SC_TRY(Build(choice.added));
+      if (progress_.given_up > given_up && choices < kMostChoices) continue;
+      // The old ones go last, so that no query lacks both an old cuboid and its successor.
+      if (!choice.dropped.empty() || !grown_.empty()) {
+        SC_TRY(Resume());
+        layout_ = SC_TRY(DropAndMerge(cluster_.network(), *change_, id_, choice.dropped, grown_));
+        progress_.dropped += choice.dropped.size();
+      }
+      return Optimized{.layout = layout_, .saved = choice.saved_after};
     }
   }
-  return {};
-}
 
-// Commits one round, if the table still has the layout that was `expected`. Returns the new one.
-Result<pb::Layout> Apply(net::Network& network, Change& change, TableId id,
-                         const pb::Layout& expected, std::span<const cube::NewCuboid> added,
-                         std::span<const std::uint32_t> dropped, std::size_t fragments) {
-  const pb::State& base = change.base()->state;
-  const pb::Table* old = TableIn(base, id);
-  if (old == nullptr || old->layout().SerializeAsString() != expected.SerializeAsString()) {
-    return Fail(code::kConflict, "the table's layout changed while its cuboids were being chosen");
+ private:
+  [[nodiscard]] Status CheckRepaired() const {
+    if (!options_.needs_repair()) return {};
+    return Fail(code::kUnavailable, "cuboids aren't built while some files lack their third copy",
+                "See 'shellcube status'.");
   }
-  pb::Table planned = *old;
-  pb::Layout& layout = *planned.mutable_layout();
-  layout.clear_learned();
-  std::set<std::uint32_t> changed;
-  for (const pb::LearnedCuboid& cuboid : old->layout().learned()) {
-    if (std::ranges::contains(dropped, cuboid.id())) {
-      changed.insert(cuboid.fragment());
-    } else {
-      *layout.add_learned() = cuboid;
+
+  Status Begin() {
+    change_.reset();
+    change_ = SC_TRY(Change::Begin(cluster_, options_.change));
+    return CheckRepaired();
+  }
+
+  // Has a change in which the last choice still holds.
+  Status Resume() {
+    if (change_) return CheckRepaired();
+    SC_TRY(Begin());
+    const pb::Table* table = TableForCuboids(change_->base()->state, id_);
+    if (table != nullptr && table->layout().last_cuboid_id() == layout_.last_cuboid_id()) return {};
+    return Fail(code::kConflict, "the table's cuboids have changed since they were chosen");
+  }
+
+  Result<cube::Choice> Choose(const pb::Table& table) {
+    const spdlog::stopwatch stopwatch;
+    const pb::State& state = change_->base()->state;
+    const cube::ChoiceOptions options{.nodes = static_cast<std::size_t>(state.ring_size()),
+                                      .must_pay = options_.urgency == Urgency::kBackground,
+                                      .memory = LeastMemory(cluster_.network(), state)};
+    Files files(cluster_.network(), state.nodes());
+    cube::Choice choice = cube::ChooseCuboids(
+        table, shapes_, SC_TRY(SampleRuns(table, files, kSampleRows, kSampledRows)), options);
+    spdlog::info("chose {} new cuboids of {} after {:.2f} s", choice.added.size(),
+                 table.schema().name(), stopwatch);
+    if (options.must_pay && choice.saved_after < choice.saved_before + kLeastGain &&
+        !choice.drops_waste) {
+      return cube::Choice{.saved_before = choice.saved_before, .saved_after = choice.saved_before};
     }
+    fragments_ = FragmentsFor(state, layout_, choice, options.memory);
+    return choice;
   }
-  const std::uint32_t first_new = layout.last_cuboid_id() + 1;
-  cube::AddCuboids(added, fragments, layout);
-  for (const pb::LearnedCuboid& cuboid : layout.learned()) {
-    if (cuboid.id() >= first_new) changed.insert(cuboid.fragment());
-  }
-  PlaceCubeFragments(base, planned);
 
-  if (!added.empty()) SC_TRY(CheckRoom(network, base, planned, changed));
-  CuboidWork work{.fragments = changed, .first_cuboid = first_new, .facts = RowsOf(planned)};
-  if (!added.empty()) work.slices.assign(old->shards().begin(), old->shards().end());
-  BuiltCuboids built = SC_TRY(BuildCuboids(network, change.id(), base.nodes(), planned, work));
-  // A changed fragment now holds exactly those that were built.
-  for (const pb::LearnedCuboid& cuboid : std::exchange(*layout.mutable_learned(), {})) {
-    const auto size = built.sizes.find(cuboid.id());
-    if (size == built.sizes.end() && changed.contains(cuboid.fragment())) continue;
-    pb::LearnedCuboid& kept = *layout.add_learned() = cuboid;
-    if (size != built.sizes.end()) kept.MergeFrom(size->second);
+  Status Build(std::vector<cube::NewCuboid> rest) {
+    double round_ns = kFirstRoundBuildNs;
+    for (int lost_rounds = 0; !rest.empty();) {
+      std::size_t count = 0;
+      double ns = 0;
+      while (count < rest.size() && ns < round_ns) ns += rest[count++].build_ns;
+      SC_TRY(Resume());
+      RoundOutcome round = SC_TRY(BuildRound(cluster_.network(), *change_, id_,
+                                             {.cuboids = std::span(rest).first(count),
+                                              .fragments = fragments_,
+                                              .may_retry = [this] { return CheckRepaired(); }}));
+      change_.reset();
+      layout_ = std::move(round.layout);
+      if (round.built + round.given_up == 0) {
+        round_ns = ns / 2;
+        if (++lost_rounds < kMostLostRounds) continue;
+        return Fail(code::kConflict, "facts keep being removed while cuboids are being built");
+      }
+      lost_rounds = 0;
+      round_ns = std::min(2 * round_ns, kRoundBuildNs);
+      grown_.merge(round.fragments);
+      rest.erase(rest.begin(), rest.begin() + static_cast<std::ptrdiff_t>(count));
+      std::erase_if(rest, [&](const cube::NewCuboid& one) {
+        return cube::IsOversized(one.cuboid.levels(), layout_);
+      });
+      progress_.built += round.built;
+      progress_.given_up += round.given_up;
+      progress_.left = rest.size();
+      options_.on_round(progress_);
+    }
+    return {};
   }
-  const std::set<std::uint32_t> filled = cube::LearnedFragments(layout);
-  std::erase_if(built.shards,
-                [&](const pb::Shard& shard) { return !filled.contains(shard.key().id()); });
-  SC_TRY(change.Commit([&](pb::State& state) -> Result<Effect> {
-    pb::Table* table = FindTable(state, id);
-    if (table == nullptr) return Effect::kNone;
-    *table->mutable_layout() = layout;
-    PlaceCubeFragments(state, *table);
-    ReplaceFiles(*table, built.shards);
-    return Effect::kNewLayout;
-  }));
-  return layout;
-}
+
+  Cluster& cluster_;
+  const OptimizeOptions& options_;
+  const pb::Shapes& shapes_;
+  OptimizeProgress& progress_;
+  const TableId id_ = options_.change.table;
+  std::unique_ptr<Change> change_;
+  pb::Layout layout_;  // As this last saw it.
+  std::size_t fragments_ = 1;
+  std::set<std::uint32_t> grown_;
+};
 
 }  // namespace
+
+bool NeedsRepair(const pb::Health& health) {
+  return std::cmp_greater(health.under_replicated(), health.unavailable_size());
+}
 
 CollectedShapes CollectShapes(const Config& config, net::Network& network, TableId table) {
   const std::vector<Member> gateways = config.WithRole(net::Role::kGateway);
@@ -142,51 +200,9 @@ CollectedShapes CollectShapes(const Config& config, net::Network& network, Table
   return collected;
 }
 
-Result<Optimized> Optimize(Cluster& cluster, const ChangeOptions& options, const pb::Shapes& shapes,
-                           Urgency urgency) {
-  const spdlog::stopwatch stopwatch;
-  const bool is_background = urgency == Urgency::kBackground;
-  // Most choices in the background come to nothing, so they make no load wait.
-  std::unique_ptr<Change> change =
-      is_background ? nullptr : SC_TRY(Change::Begin(cluster, options));
-  SnapshotPtr seen = is_background ? SC_TRY(cluster.Latest()) : change->base();
-  const pb::Table* table = TableIn(seen->state, options.table);
-  if (table == nullptr || RowsOf(*table) == 0) return Optimized();
-  Files files(cluster.network(), seen->state.nodes());
-  const cube::Choice choice = cube::ChooseCuboids(
-      *table, shapes, SC_TRY(SampleRuns(*table, files, kSampleRows, kSampledRows)),
-      {.nodes = static_cast<std::size_t>(seen->state.ring_size()), .must_pay = is_background});
-  spdlog::info("chose {} new cuboids of {} after {:.2f} s", choice.added.size(),
-               table->schema().name(), stopwatch);
-  Optimized done{.layout = table->layout(), .saved = choice.saved_before};
-  if ((choice.added.empty() && choice.dropped.empty()) ||
-      (is_background && choice.saved_after < choice.saved_before + kLeastGain &&
-       !choice.drops_waste)) {
-    return done;
-  }
-  const std::size_t fragments = FragmentsFor(seen->state, done.layout, choice);
-  seen.reset();
-
-  // The old ones go last, so that no query lacks both an old cuboid and its successor.
-  std::span<const cube::NewCuboid> rest = choice.added;
-  do {
-    std::size_t count = 0;
-    for (double ns = 0; count < rest.size() && (!is_background || ns < kRoundBuildNs);) {
-      ns += rest[count++].build_ns;
-    }
-    const auto dropped =
-        std::span(choice.dropped).first(count == rest.size() ? choice.dropped.size() : 0);
-    if (!change) change = SC_TRY(Change::Begin(cluster, options));
-    done.layout = SC_TRY(Apply(cluster.network(), *change, options.table, done.layout,
-                               rest.first(count), dropped, fragments));
-    change.reset();
-    rest = rest.subspan(count);
-  } while (!rest.empty());
-  spdlog::info("built them after {:.2f} s", stopwatch);
-  done.added = choice.added.size();
-  done.dropped = choice.dropped.size();
-  done.saved = choice.saved_after;
-  return done;
+Result<Optimized> Optimize(Cluster& cluster, const OptimizeOptions& options,
+                           const pb::Shapes& shapes, OptimizeProgress& progress) {
+  return Optimizer(cluster, options, shapes, progress).Run();
 }
 
 }  // namespace shellcube::cluster

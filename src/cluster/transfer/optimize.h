@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -20,23 +21,40 @@ struct CollectedShapes {
 // The logs of all the gateways that answer, merged.
 CollectedShapes CollectShapes(const Config& config, net::Network& network, TableId table);
 
+// Whether some file lacks a copy that repair is making, or will make unless its node returns.
+bool NeedsRepair(const pb::Health& health);
+
 enum class Urgency : std::uint8_t {
-  kNow,  // Whatever the budgets allow, in one change.
+  kNow,  // Whatever the budgets allow.
   // Only what would have paid for itself already, and only if that saves a telling share of the
-  // scans. It works in several short changes, so that a load waits for no more than one.
+  // scans.
   kBackground,
 };
 
-struct Optimized {
-  std::size_t added = 0;
+// Counts of cuboids.
+struct OptimizeProgress {
+  std::size_t built = 0;
+  std::size_t given_up = 0;
   std::size_t dropped = 0;
+  std::size_t left = 0;
+};
+
+struct OptimizeOptions {
+  ChangeOptions change;  // With a table, and TABLE_LOCK_LEARN.
+  Urgency urgency = Urgency::kNow;
+  std::function<bool()> needs_repair;
+  std::function<void(const OptimizeProgress&)> on_round;  // Once it is committed.
+};
+
+struct Optimized {
   pb::Layout layout;
   double saved = 0;  // The share of the log's scanning that cubes are now expected to spare.
 };
 
-// Each change commits a new layout of the same epoch. It does nothing to a table that is empty, or
-// that has a pending erasure. Requires: `options` has a table and TABLE_LOCK_APPEND.
-Result<Optimized> Optimize(Cluster& cluster, const ChangeOptions& options, const pb::Shapes& shapes,
-                           Urgency urgency);
+// Works in rounds, each of which commits a new layout of the same epoch and adds to `progress`. A
+// failure keeps those that have ended. It is code::kUnavailable if one is due while the cluster
+// needs repair. It does nothing to a table that is empty, or that has a pending erasure.
+Result<Optimized> Optimize(Cluster& cluster, const OptimizeOptions& options,
+                           const pb::Shapes& shapes, OptimizeProgress& progress);
 
 }  // namespace shellcube::cluster

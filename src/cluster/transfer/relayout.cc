@@ -4,6 +4,7 @@
 #include <map>
 #include <random>
 
+#include "base/file_digest.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/build.h"
 #include "cube/layout.h"
@@ -115,6 +116,24 @@ void ReplaceFiles(pb::Table& table, std::span<const pb::Shard> rebuilt) {
     if (replacement) *shard.mutable_files() = replacement.mapped()->files();
   }
   SC_CHECK(by_key.empty());
+}
+
+// Equal batches give equal cube deltas, so a file may be listed twice, and then counts twice.
+bool ReplaceMerged(pb::Shard& shard, const pb::Shard& input, const pb::Shard& output) {
+  std::map<Digest, int> unfound;
+  for (const pb::File& file : input.files()) ++unfound[DigestOf(file)];
+  google::protobuf::RepeatedPtrField<pb::File> files;
+  int found = 0;
+  for (const pb::File& file : shard.files()) {
+    if (unfound[DigestOf(file)]-- <= 0) {
+      *files.Add() = file;
+    } else if (found++ == 0) {
+      files.MergeFrom(output.files());
+    }
+  }
+  if (found != input.files_size()) return false;
+  *shard.mutable_files() = std::move(files);
+  return true;
 }
 
 }  // namespace shellcube::cluster

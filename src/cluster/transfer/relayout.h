@@ -33,4 +33,8 @@ Status Relayout(Cluster& cluster, ChangeOptions options,
 // Gives each of the table's shards that is in `rebuilt` exactly the files listed there.
 void ReplaceFiles(pb::Table& table, std::span<const pb::Shard> rebuilt);
 
+// Puts `output`'s files where the first of `input`'s was, in place of them all. False, with no
+// change, if `shard` lacks any of those.
+[[nodiscard]] bool ReplaceMerged(pb::Shard& shard, const pb::Shard& input, const pb::Shard& output);
+
 }  // namespace shellcube::cluster

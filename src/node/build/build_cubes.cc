@@ -1,4 +1,6 @@
 // Merges a cube fragment's staged pieces, or its files, into one file.
+#include <ranges>
+
 #include "base/parallel.h"
 #include "cluster/transfer/stager.h"
 #include "cube/builder.h"
@@ -8,72 +10,118 @@
 namespace shellcube::node {
 namespace {
 
-// Merging takes about this many times its inputs' bytes.
+// A step of a merge takes about this many times its inputs' footprint.
 constexpr std::uint64_t kMergeGrowth = 6;
 
-Result<cube::Piece> MergeStep(const pb::BuildRequest& request, const pb::BuildTask& task,
-                              std::span<const Bytes> pieces, bool is_last) {
-  cube::MergeOptions options{.is_last_step = is_last};
-  if (is_last && request.has_whole_facts()) options.whole_facts = request.whole_facts();
-  return cube::IsLearned(task.targets(0).key())
-             ? cube::MergeLearned(pieces, request.plan().layout(), options)
-             : cube::Merge(pieces, is_last ? cube::Form::kDelta : cube::Form::kPiece,
-                           options.whole_facts);
-}
-
-Status ListSizes(const Bytes& file, pb::BuildResponse& response) {
+// The id, cells and bytes of each mini-cube in a file. One that is given up has no cells.
+Result<std::vector<pb::LearnedCuboid>> SizesIn(const Bytes& file) {
+  std::vector<pb::LearnedCuboid> sizes;
   for (const auto opened = SC_TRY(cube::CubeFile::Open(file));
        const pb::StoredGroup& group : opened->directory().groups()) {
-    pb::LearnedCuboid& size = *response.add_cuboids();
+    pb::LearnedCuboid& size = sizes.emplace_back();
     size.set_id(group.group());
-    size.set_cells(group.cuboids(0).cells());
-    size.set_bytes(group.cuboids(0).bytes() + group.ByteSizeLong());
+    size.set_bytes(group.ByteSizeLong());
+    for (const pb::StoredCuboid& part : group.cuboids()) {
+      size.set_cells(size.cells() + part.cells());
+      size.set_bytes(size.bytes() + part.bytes());
+    }
   }
-  return {};
+  return sizes;
 }
 
-// Merges as much at a time as memory allows. Cells repeat between pieces, so the total shrinks.
-Result<cube::Piece> MergeAll(BuildJob& job, const pb::BuildTask& task, std::vector<Bytes> pieces,
-                             std::uint64_t step_bytes) {
-  while (true) {
-    SC_TRY(job.Continue());
-    std::size_t count = 0;
-    for (std::uint64_t bytes = 0; count < pieces.size() && (count < 2 || bytes < step_bytes);) {
-      bytes += pieces[count++].view.size();
-    }
-    if (count == pieces.size()) return MergeStep(job.request(), task, pieces, true);
-    cube::Piece merged =
-        SC_TRY(MergeStep(job.request(), task, std::span(pieces).first(count), false));
-    pieces.erase(pieces.begin(), pieces.begin() + static_cast<std::ptrdiff_t>(count));
-    pieces.push_back(Bytes::Own(std::move(merged.bytes)));
+struct Input {
+  const pb::File* stored = nullptr;  // It is fetched only when its turn comes.
+  Bytes staged;
+  std::uint64_t bytes = 0;
+  std::uint64_t cells = 0;
+};
+
+// Whatever takes facts away comes last, since a group then loses fewer minima and maxima.
+Result<std::vector<Input>> ListInputs(const BuildJob& job, const pb::BuildTask& task) {
+  std::vector<Input> inputs;
+  for (const pb::File& file : task.inputs() | std::views::reverse) {
+    inputs.push_back({.stored = &file, .bytes = file.bytes(), .cells = file.rows()});
   }
+  for (const Chunk& chunk : SC_TRY(job.Staged(task))) {
+    Input input{.staged = chunk.bytes, .bytes = chunk.bytes.view.size()};
+    for (const auto& size : SC_TRY(SizesIn(chunk.bytes))) input.cells += size.cells();
+    inputs.push_back(std::move(input));
+  }
+  return inputs;
 }
+
+// Folds the inputs into one result, a few at a time, so that their number doesn't affect its
+// memory.
+class FragmentMerge {
+ public:
+  FragmentMerge(BuildJob& job, const pb::BuildTask& task)
+      : job_(job), is_learned_(cube::IsLearned(task.targets(0).key())) {}
+
+  // Gives nothing if there is no input left.
+  Result<std::optional<cube::Piece>> Run(std::span<const Input> inputs) {
+    const BuildGate::Pass pass = job_.gate().Enter(BytesFor(inputs));
+    std::uint64_t unmerged = 0;
+    for (const Input& input : inputs) {
+      unmerged += FootprintOf(input);
+      if (held_.size() > 1 && unmerged > job_.gate().budget_bytes() / kMergeGrowth) {
+        held_ = {Bytes::Own(SC_TRY(Step(false)).bytes)};
+        unmerged = FootprintOf(input);
+      }
+      Result<Bytes> bytes = input.stored != nullptr ? job_.Fetch(*input.stored) : input.staged;
+      // The cuboids of a lost file are left out, and can be built again.
+      if (bytes || !job_.request().has_whole_facts()) held_.push_back(SC_TRY(std::move(bytes)));
+    }
+    if (held_.empty()) return std::nullopt;
+    return Step(true);
+  }
+
+ private:
+  [[nodiscard]] std::uint64_t FootprintOf(const Input& input) const {
+    constexpr std::uint64_t kKeyBytes = 160;  // A group's keys are all unpacked and hashed at once.
+    return is_learned_ ? cube::Footprint(input.bytes, input.cells)
+                       : input.bytes + (input.cells * kKeyBytes / kMergeGrowth);
+  }
+
+  [[nodiscard]] std::uint64_t BytesFor(std::span<const Input> inputs) const {
+    constexpr std::uint64_t kUnpackedBytes = 512;  // Twice a cell of a dozen keys and six states.
+    std::uint64_t packed = 0;
+    std::uint64_t unpacked = 0;
+    for (const Input& input : inputs) {
+      packed += kMergeGrowth * FootprintOf(input);
+      unpacked += is_learned_ ? kUnpackedBytes * input.cells : 0;
+    }
+    return std::min(packed + std::min(unpacked, memory_.unpacked_bytes()), memory_.bytes());
+  }
+
+  [[nodiscard]] Result<cube::Piece> Step(bool is_last) const {
+    SC_TRY(job_.Continue());
+    const pb::BuildRequest& request = job_.request();
+    cube::MergeOptions options{.is_last_step = is_last, .memory = memory_};
+    if (is_last && request.has_whole_facts()) options.whole_facts = request.whole_facts();
+    return is_learned_ ? cube::MergeLearned(held_, request.plan().layout(), options)
+                       : cube::Merge(held_, is_last ? cube::Form::kDelta : cube::Form::kPiece,
+                                     options.whole_facts, memory_);
+  }
+
+  BuildJob& job_;
+  const bool is_learned_;
+  const cube::BuildMemory memory_{job_.gate().most_bytes()};
+  std::vector<Bytes> held_;
+};
 
 Result<pb::BuildResponse> BuildFragment(BuildJob& job, const pb::BuildTask& task) {
   if (task.targets_size() != 1) return Fail(code::kInvalid, "a cube fragment can't be split");
   pb::BuildResponse built;
   pb::Shard& shard = *built.add_shards() = cluster::ShardFor(task.targets(0));
-  std::vector<Bytes> pieces;
-  std::uint64_t bytes = 0;
-  for (Chunk& chunk : SC_TRY(job.Staged(task))) {
-    bytes += pieces.emplace_back(std::move(chunk.bytes)).view.size();
+  const std::vector<Input> inputs = SC_TRY(ListInputs(job, task));
+  std::optional<cube::Piece> delta = SC_TRY(FragmentMerge(job, task).Run(inputs));
+  if (!delta) return built;
+  if (job.request().has_whole_facts()) {
+    for (const auto& size : SC_TRY(SizesIn({.view = delta->bytes}))) *built.add_cuboids() = size;
+    if (built.cuboids().empty() || job.request().whole_facts() == 0) return built;
   }
-  for (const pb::File& file : task.inputs()) bytes += file.bytes();
-
-  const std::uint64_t step_bytes = job.gate().budget_bytes() / kMergeGrowth;
-  BuildGate::Pass pass = job.gate().Enter(std::min(bytes, step_bytes) * kMergeGrowth);
-  for (const pb::File& file : task.inputs()) {
-    Result<Bytes> input = job.Fetch(file);
-    // The cuboids of a lost file are left out, and can be built again.
-    if (input || !job.request().has_whole_facts()) pieces.push_back(SC_TRY(std::move(input)));
-  }
-  if (pieces.empty()) return built;
-  cube::Piece delta = SC_TRY(MergeAll(job, task, std::move(pieces), step_bytes));
-  pass.reset();
-  if (job.request().has_whole_facts() && delta.cells == 0) return built;
-  if (job.request().has_whole_facts()) SC_TRY(ListSizes({.view = delta.bytes}, built));
   *shard.add_files() =
-      SC_TRY(job.Store(task.targets(0), std::move(delta.bytes), delta.cells).get());
+      SC_TRY(job.Store(task.targets(0), std::move(delta->bytes), delta->cells).get());
   return built;
 }
 

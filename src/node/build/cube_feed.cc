@@ -49,7 +49,9 @@ Status CubeFeed::Send(std::size_t target, const Held& held) {
   SC_TRY(job_.Continue());
   if (held.pieces.empty()) return {};
   if (held.pieces.size() == 1) return stager_.Add(target, 1, held.pieces.front().view);
-  return stager_.Add(target, 1, SC_TRY(cube::Merge(held.pieces, cube::Form::kPiece)).bytes);
+  const cube::BuildMemory memory(job_.gate().most_bytes());
+  return stager_.Add(target, 1,
+                     SC_TRY(cube::Merge(held.pieces, cube::Form::kPiece, {}, memory)).bytes);
 }
 
 Result<pb::FeedReceipt> CubeFeed::Finish() {

@@ -12,8 +12,6 @@ namespace {
 
 // Held runs may take this fraction of the builds' memory.
 constexpr std::uint64_t kHeldShare = 2;
-// A piece is in memory until it is sent, and threads share the work a piece at a time.
-constexpr std::size_t kCuboidsInAPiece = 8;
 
 }  // namespace
 
@@ -24,43 +22,58 @@ CuboidFeed::CuboidFeed(BuildJob& job, cluster::Stager& stager) : job_(job), stag
   for (const pb::LearnedCuboid& cuboid : plan.layout().learned()) {
     if (cuboid.id() < job.request().first_new_cuboid() || !targets.contains(cuboid.fragment()))
       continue;
-    by_target_[targets[cuboid.fragment()]].push_back(&cuboid);
+    wanted_.push_back({.cuboid = &cuboid, .target = targets[cuboid.fragment()]});
   }
+  // Builders start together, and mustn't all turn to the same fragment first.
+  std::ranges::shuffle(wanted_, std::minstd_rand(RandomId()));
 }
 
 Status CuboidFeed::Add(Bytes run) {
   const std::uint64_t bytes = run.view.size();
   auto slice = SC_TRY(query::Slice::Open({SC_TRY(fragment::Run::Open(std::move(run)))}));
-  std::unique_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
+  held_bytes_ += bytes + slice->memory_bytes();
   held_.push_back(std::move(slice));
-  held_bytes_ += bytes;
-  if (held_bytes_ < job_.gate().budget_bytes() / kHeldShare) return {};
-  // The lock is kept, so that other threads don't pile up more meanwhile.
-  return Flush();
+  return {};
 }
 
-Status CuboidFeed::Flush() {
-  held_bytes_ = 0;
-  return held_.empty() ? Status() : Send(std::exchange(held_, {}));
-}
+Status CuboidFeed::FlushIfFull() { return FlushFrom(job_.gate().budget_bytes() / kHeldShare); }
 
-Status CuboidFeed::Send(const Slices& slices) {
-  std::vector<std::pair<std::size_t, std::span<const pb::LearnedCuboid* const>>> pieces;
-  for (const auto& [target, cuboids] : by_target_) {
-    for (const auto some : cuboids | std::views::chunk(kCuboidsInAPiece))
-      pieces.emplace_back(target, some);
+Status CuboidFeed::Flush() { return FlushFrom(0); }
+
+Status CuboidFeed::FlushFrom(std::uint64_t least_bytes) {
+  const absl::MutexLock flushing(flushing_);
+  std::vector<std::shared_ptr<const query::Slice>> slices;
+  {
+    const absl::MutexLock lock(mutex_);
+    if (held_bytes_ < least_bytes) return {};
+    held_bytes_ = 0;
+    slices.swap(held_);
   }
-  // Builders start together, and mustn't all turn to the same fragment first.
-  std::ranges::shuffle(pieces, std::minstd_rand(RandomId()));
-  const cube::Sign sign =
-      cluster::DropsRows(job_.request()) ? cube::Sign::kRemove : cube::Sign::kAdd;
-  return ParallelFor(pieces.size(), job_.threads(), [&](std::size_t index) -> Status {
+  const std::span wanted = wanted_;
+  return ParallelFor(wanted.size(), job_.threads(),
+                     [&](std::size_t index) { return Send(wanted[index], slices); });
+}
+
+// It enters the gate for each piece, so other builds wait for no more than one.
+Status CuboidFeed::Send(Wanted& wanted, cube::Slices slices) {
+  BuildGate& gate = job_.gate();
+  cube::ScanOptions options{
+      .sign = cluster::DropsRows(job_.request()) ? cube::Sign::kRemove : cube::Sign::kAdd,
+      .memory = cube::BuildMemory(gate.most_bytes())};
+  const std::uint64_t share_bytes = gate.budget_bytes() / std::max<std::size_t>(job_.threads(), 2);
+  while (!slices.empty() && !wanted.is_given_up) {
     SC_TRY(job_.Continue());
-    const auto [target, cuboids] = pieces[index];
-    const cube::Piece piece = SC_TRY(
-        cube::ScanPiece(job_.request().plan().schema(), cuboids, slices, sign, job_.cancelled()));
-    return stager_.Add(target, 1, piece.bytes);
-  });
+    options.reserved_bytes =
+        std::min(cube::ScanBytes(*wanted.cuboid, slices, share_bytes), gate.most_bytes());
+    BuildGate::Pass pass = gate.Enter(options.reserved_bytes);
+    const cube::Piece piece = SC_TRY(cube::ScanPiece(job_.request().plan().schema(), *wanted.cuboid,
+                                                     slices, options, job_.cancelled()));
+    pass.reset();
+    wanted.is_given_up = piece.cells == 0;
+    SC_TRY(stager_.Add(wanted.target, 1, piece.bytes));
+  }
+  return {};
 }
 
 }  // namespace shellcube::node

@@ -2,10 +2,10 @@
 // builders.
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <cstdint>
-#include <map>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "cluster/transfer/stager.h"
@@ -16,27 +16,35 @@ namespace shellcube::node {
 
 // Runs wait until they fill their share of memory, since each scan ends by sending every cell that
 // it met. In a build that drops rows, the runs are of those rows, and the pieces take them away.
-// Thread-safety: any number of threads may Add at once.
+// Thread-safety: any thread.
 class CuboidFeed {
  public:
   // Requires: `stager` is for the plan's cubes, and both arguments outlive it.
   CuboidFeed(BuildJob& job, cluster::Stager& stager);
 
   Status Add(Bytes run);
-  // Requires: every Add has returned.
+  // Both enter the job's gate, so the caller must hold no pass.
+  Status FlushIfFull();
   Status Flush();
 
  private:
-  using Slices = std::vector<std::shared_ptr<const query::Slice>>;
+  struct Wanted {
+    const pb::LearnedCuboid* cuboid = nullptr;
+    std::size_t target = 0;
+    bool is_given_up = false;
+  };
 
-  Status Send(const Slices& slices);
+  Status FlushFrom(std::uint64_t least_bytes);
+  Status Send(Wanted& wanted, cube::Slices slices);
 
   BuildJob& job_;
   cluster::Stager& stager_;
-  std::map<std::size_t, std::vector<const pb::LearnedCuboid*>> by_target_;
-  std::mutex mutex_;
-  Slices held_;
-  std::uint64_t held_bytes_ = 0;
+  // Held during a flush, so that other threads don't pile up more meanwhile.
+  absl::Mutex flushing_ ABSL_ACQUIRED_BEFORE(mutex_);
+  std::vector<Wanted> wanted_ ABSL_GUARDED_BY(flushing_);
+  absl::Mutex mutex_;
+  std::vector<std::shared_ptr<const query::Slice>> held_ ABSL_GUARDED_BY(mutex_);
+  std::uint64_t held_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace shellcube::node

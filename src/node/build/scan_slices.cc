@@ -45,14 +45,11 @@ Status ForEachInput(BuildJob& job, absl::FunctionRef<Status(const pb::File&)> us
   });
 }
 
-Status FeedAllDropped(BuildJob& job, Feed feed) {
-  const DroppedRows drop(job.request().drop());
-  return ForEachInput(job, [&](const auto& file) { return FeedDropped(job, file, drop, feed); });
-}
-
 Result<pb::FeedReceipt> FeedGroups(BuildJob& job) {
   CubeFeed feed(job, cube::Sign::kRemove);
-  SC_TRY(FeedAllDropped(job, [&](fragment::Facts facts) { return feed.Add(std::move(facts), 1); }));
+  const DroppedRows drop(job.request().drop());
+  const auto add = [&](fragment::Facts facts) { return feed.Add(std::move(facts), 1); };
+  SC_TRY(ForEachInput(job, [&](const auto& file) { return FeedDropped(job, file, drop, add); }));
   return feed.Finish();
 }
 
@@ -60,15 +57,19 @@ Result<pb::FeedReceipt> FeedLearned(BuildJob& job) {
   const pb::BuildPlan& plan = job.request().plan();
   cluster::Stager stager(job.peers(), plan.change(), plan.cubes());
   CuboidFeed feed(job, stager);
-  if (cluster::DropsRows(job.request())) {
-    SC_TRY(FeedAllDropped(job, [&](fragment::Facts facts) {
-      return feed.Add(
-          Bytes::Own(fragment::BuildRun(plan.schema(), plan.layout(), std::move(facts))));
-    }));
-  } else {
-    SC_TRY(ForEachInput(
-        job, [&](const pb::File& file) -> Status { return feed.Add(SC_TRY(job.Fetch(file))); }));
-  }
+  const DroppedRows drop(job.request().drop());
+  const auto add = [&](fragment::Facts facts) {
+    return feed.Add(Bytes::Own(fragment::BuildRun(plan.schema(), plan.layout(), std::move(facts))));
+  };
+  SC_TRY(ForEachInput(job, [&](const pb::File& file) -> Status {
+    if (cluster::DropsRows(job.request())) {
+      SC_TRY(FeedDropped(job, file, drop, add));
+    } else {
+      MakeRoom(file.bytes());
+      SC_TRY(feed.Add(SC_TRY(job.Fetch(file))));
+    }
+    return feed.FlushIfFull();
+  }));
   SC_TRY(feed.Flush());
   return stager.Finish();
 }

@@ -131,6 +131,29 @@ TEST_F(ChooserTest, AnEmptyLogDropsNothingAndOneRequestDoesNotPay) {
   EXPECT_THAT(choice.dropped, IsEmpty());
 }
 
+TEST_F(ChooserTest, PassesOverWhatIsTooLargeForANodeOrWasGivenUp) {
+  const auto has_first_two = [](const NewCuboid& one) {
+    return std::ranges::count_if(one.cuboid.levels(), [](auto level) { return level < 4; }) == 2;
+  };
+  ASSERT_TRUE(std::ranges::any_of(Learn(Workload(1, 0, 500)).added, has_first_two));
+  table_.clear_layout();
+  NoteOversized(std::array{3U, 2U}, *table_.mutable_layout());
+  const Choice choice = Learn(Workload(1, 0, 500));
+  EXPECT_FALSE(choice.added.empty());
+  EXPECT_TRUE(std::ranges::none_of(choice.added, has_first_two));
+
+  table_.clear_layout();
+  SetFacts(100'000'000);
+  pb::Form wide;
+  for (std::uint32_t level = 2; level < 8; ++level) wide.add_levels(level);
+  ShapeLog log;
+  for (int i = 0; i < 10; ++i) log.Add(&wide, 1.0);
+  EXPECT_EQ(ChooseCuboids(table_, log.ToMessage(), sample_, {}).added.size(), 1);
+  EXPECT_THAT(
+      ChooseCuboids(table_, log.ToMessage(), sample_, {.memory = BuildMemory(64 << 20)}).added,
+      IsEmpty());
+}
+
 TEST(ShapeLog, MergesWithOthersAndHalvesWithAge) {
   pb::Form form;
   form.add_levels(3);

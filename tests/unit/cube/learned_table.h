@@ -85,7 +85,8 @@ class LearnedTable {
   pb::Table table;
   std::vector<fragment::Facts> batches;
   std::vector<Row> rows;
-  std::vector<Bytes> files;  // Of the one fragment.
+  std::vector<Bytes> files;                                    // Of the one fragment.
+  std::uint64_t reserved_bytes = cube::BuildMemory().bytes();  // For each scan.
 
  private:
   [[nodiscard]] std::vector<const pb::LearnedCuboid*> AllCuboids() const {
@@ -94,8 +95,18 @@ class LearnedTable {
 
   [[nodiscard]] Bytes Piece(std::span<const pb::LearnedCuboid* const> cuboids, const Slices& slices,
                             cube::Sign sign) const {
+    const cube::ScanOptions options{.sign = sign, .reserved_bytes = reserved_bytes};
+    std::vector<Bytes> pieces;
+    for (const pb::LearnedCuboid* cuboid : cuboids) {
+      for (cube::Slices rest = slices; !rest.empty();) {
+        pieces.push_back(
+            Bytes::Own(cube::ScanPiece(table.schema(), *cuboid, rest, options, std::atomic(false))
+                           .value()
+                           .bytes));
+      }
+    }
     return Bytes::Own(
-        cube::ScanPiece(table.schema(), cuboids, slices, sign, std::atomic(false)).value().bytes);
+        cube::MergeLearned(pieces, table.layout(), {.is_last_step = false}).value().bytes);
   }
 
   void Update() {

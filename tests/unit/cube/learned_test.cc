@@ -67,6 +67,7 @@ TEST(LearnedCuboids, AnswerAsTheFactsDoAcrossBatchesAndRemovals) {
   int after = 0;
   for (std::uint64_t seed = 0; seed < 12; ++seed) {
     LearnedTable learned(seed);
+    if (seed % 4 == 0) learned.reserved_bytes = 1;
     learned.Learn(LevelsOf(learned.table.schema(), {0, 1}));
     learned.Load(500);
     learned.Load(200);
