@@ -12,6 +12,7 @@
 #include "cluster/catalog/bootstrap.h"
 #include "cluster/catalog/etcd.h"
 #include "cluster/catalog/records.h"
+#include "cluster/catalog/site_catalog.h"
 #include "cluster/snapshots.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/bystanders.h"
@@ -107,6 +108,13 @@ Result<pb::Root> RootOfCatalog(Catalog& catalog) {
   return stored.root;
 }
 
+std::shared_ptr<Catalog> CatalogOf(const Config& config, const net::Credentials& credentials) {
+  if (config.WithRole(net::Role::kCatalog).empty()) {
+    return std::make_shared<SiteCatalog>(config, credentials);
+  }
+  return std::make_shared<Etcd>(config.CatalogUrls(), credentials, KeyPrefixOf(config));
+}
+
 // The controllers' reports, as they come.
 struct HealthPoll {
   std::mutex mutex;
@@ -151,10 +159,7 @@ class Cluster::Impl {
 };
 
 Cluster::Cluster(const Config& config, net::Network& network, std::string gateway)
-    : Cluster(config, network,
-              std::make_shared<Etcd>(config.CatalogUrls(), config.ForCatalog(network.credentials()),
-                                     KeyPrefixOf(config)),
-              std::move(gateway)) {}
+    : Cluster(config, network, CatalogOf(config, network.credentials()), std::move(gateway)) {}
 
 Cluster::Cluster(const Config& config, net::Network& network, std::shared_ptr<Catalog> catalog,
                  std::string gateway)

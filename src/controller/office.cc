@@ -6,7 +6,6 @@
 #include <tuple>
 #include <utility>
 
-#include "base/file.h"
 #include "cluster/catalog/bootstrap.h"
 #include "cluster/witness/witness_client.h"
 
@@ -26,7 +25,7 @@ constexpr auto kChangePatience = 3s;
 }  // namespace
 
 Office::Office(cluster::Cluster& cluster, const cluster::Config& config, std::string name)
-    : cluster_(cluster), name_(std::move(name)), founded_mark_(cluster::FoundedMarkOf(config)) {
+    : cluster_(cluster), name_(std::move(name)), config_(config) {
   cluster::Snapshot unknown;
   for (const pb::Node& node : cluster::NodesOf(config)) *unknown.state.add_nodes() = node;
   view_.snapshot = std::make_shared<cluster::Snapshot>(std::move(unknown));
@@ -71,8 +70,10 @@ Status Office::ReadCatalog() {
   if (leader.empty() && std::chrono::steady_clock::now() >= next_bid_) SC_TRY(Bid());
   const pb::Root root = SC_TRY(cluster::RootIn(*outcome)).root;
   cluster_.witnesses().Learn(root);
+  if (!is_marked_ || root.version() == 0) {
+    is_marked_ = cluster::VoteOnFounding(cluster_.catalog(), config_, name_).value_or(false);
+  }
   if (root.version() == 0) return {};
-  if (!is_marked_) is_marked_ = ReplaceFile(founded_mark_, "").has_value();
   Observe(SC_TRY(cluster_.Open(root)));
   return {};
 }

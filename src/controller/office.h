@@ -3,7 +3,6 @@
 
 #include <chrono>
 #include <cstdint>
-#include <filesystem>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -50,7 +49,7 @@ class Office {
 
   cluster::Cluster& cluster_;
   const std::string name_;
-  const std::filesystem::path founded_mark_;
+  const cluster::Config config_;
   bool is_marked_ = false;
   std::unique_ptr<cluster::Lease> lease_;
   std::chrono::steady_clock::time_point last_fit_;  // When it last reached enough, or didn't lead.

@@ -6,8 +6,9 @@
 
 #include <algorithm>
 #include <format>
-#include <span>
+#include <vector>
 
+#include "base/bytes.h"
 #include "base/version.h"
 #include "net/protocol.h"
 
@@ -23,19 +24,42 @@ std::string TakeOpenSslError() {
   return reason != nullptr ? reason : "closed";
 }
 
-// A list for ALPN, in which each name follows its length.
-std::span<const unsigned char> OwnProtocols() {
-  static const std::string list = static_cast<char>(kProtocol.size()) + std::string(kProtocol);
-  return {reinterpret_cast<const unsigned char*>(list.data()), list.size()};
+using Protocols = std::vector<unsigned char>;
+
+// A list for ALPN, in which each name follows its length. The protocol comes once with each anchor,
+// and last by itself, which tells another copy of the cluster from another release.
+Protocols ListProtocols(const Credentials& credentials) {
+  Protocols list;
+  const auto add = [&](std::string_view name) {
+    list.push_back(name.size());
+    list.insert(list.end(), name.begin(), name.end());
+  };
+  for (const std::string& anchor : credentials.anchors) {
+    add(std::format("{} {:016x}", kProtocol, Checksum(anchor)));
+  }
+  add(kProtocol);
+  return list;
+}
+
+// Where a context keeps its list, which it frees.
+int ProtocolsIndex() {
+  static const int index = SSL_CTX_get_ex_new_index(
+      0, nullptr, nullptr, nullptr,
+      [](void*, void* list, auto...) { delete static_cast<Protocols*>(list); });
+  return index;
+}
+
+const Protocols& OwnProtocols(const SSL* ssl) {
+  return *static_cast<Protocols*>(SSL_CTX_get_ex_data(SSL_get_SSL_CTX(ssl), ProtocolsIndex()));
 }
 
 // With none in common the handshake goes on, so that both ends learn why, from a proven peer.
-int ChooseProtocol(SSL* /*ssl*/, const unsigned char** chosen, unsigned char* chosen_bytes,
+int ChooseProtocol(SSL* ssl, const unsigned char** chosen, unsigned char* chosen_bytes,
                    const unsigned char* offered, unsigned offered_bytes, void* /*argument*/) {
+  const Protocols& own = OwnProtocols(ssl);
   // NOLINTNEXTLINE(*-const-cast): OpenSSL only points it into one of the lists.
-  const int found =
-      SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_bytes,
-                            OwnProtocols().data(), OwnProtocols().size(), offered, offered_bytes);
+  const int found = SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_bytes,
+                                          own.data(), own.size(), offered, offered_bytes);
   return found == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
 }
 
@@ -51,7 +75,13 @@ Status CheckProtocol(const SSL& ssl) {
   const unsigned char* name = nullptr;
   unsigned bytes = 0;
   SSL_get0_alpn_selected(&ssl, &name, &bytes);
-  if (std::string_view(reinterpret_cast<const char*>(name), bytes) == kProtocol) return {};
+  const std::string_view chosen(reinterpret_cast<const char*>(name), bytes);
+  const bool has_anchors = OwnProtocols(&ssl).size() > 1 + kProtocol.size();
+  if (chosen == kProtocol && has_anchors) {
+    return Fail(code::kUnavailable, "it belongs to another copy of this cluster",
+                "If it is this one's, give it the current cluster.toml, and restart it.");
+  }
+  if (chosen.substr(0, chosen.find(' ')) == kProtocol) return {};
   return Fail(
       code::kUnavailable,
       std::format("it runs another release, without the protocol of {} ({})", Version(), kProtocol),
@@ -64,7 +94,9 @@ Result<std::shared_ptr<SSL_CTX>> Load(const Credentials& files) {
   SSL_CTX_set_min_proto_version(raw, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(raw, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
   SSL_CTX_set_verify(raw, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  SSL_CTX_set_alpn_protos(raw, OwnProtocols().data(), OwnProtocols().size());
+  auto protocols = std::make_unique<Protocols>(ListProtocols(files));
+  SSL_CTX_set_alpn_protos(raw, protocols->data(), protocols->size());
+  SSL_CTX_set_ex_data(raw, ProtocolsIndex(), protocols.release());
   SSL_CTX_set_alpn_select_cb(raw, ChooseProtocol, nullptr);
   SSL_CTX_set_tlsext_servername_callback(raw, CheckServerName);
   SSL_CTX_set_num_tickets(raw, 0);

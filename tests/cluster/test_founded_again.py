@@ -63,6 +63,26 @@ def test_an_old_cluster_toml_founds_no_second_history(make_cluster, kept_hosts):
     assert cluster.query(TOTALS) == totals(2)
 
 
+def test_new_hosts_found_nothing_while_a_catalog_host_is_silent(make_cluster):
+    cluster = fill(make_cluster(nodes=3, disks=1, options=SMALL))
+    cluster.down()
+    new = make_cluster(start=False)
+    shutil.copytree(cluster.folder, new.folder, ignore=shutil.ignore_patterns("data", "logs", "run"))
+    launch(new, *FIRST, *CATALOG[:4])
+    new.run("wait", "--name", *CATALOG[:4])
+    launch(new, *CONTROLLERS)
+    wait_until(
+        lambda: (
+            has_key(new, "cluster/root")
+            or any("catalog-4 has yet to confirm" in new.log(name) for name in CONTROLLERS)
+        )
+    )
+    assert not has_key(new, "cluster/root")
+    cluster.start("catalog-4")
+    wait_until(lambda: has_key(new, "cluster/founded"))
+    assert not has_key(new, "cluster/root")
+
+
 def test_a_cluster_that_never_had_a_version_is_founded_after_a_reset(make_cluster):
     cluster = make_cluster(nodes=3, disks=1, options=SMALL)
     cluster.down()

@@ -16,6 +16,7 @@ from test_lost_disks import (
     running,
     wait_for_problem,
 )
+from test_old_catalog import PUBLISHED, framed
 
 from harness import EARLIER, Cluster, wait_until
 from needs import needs_earlier
@@ -103,13 +104,15 @@ def test_a_cluster_that_has_existed_is_not_founded_again_on_empty_disks(make_clu
 
 
 def test_an_emptied_witness_and_an_emptied_catalog_do_not_wait_for_each_other(make_cluster):
-    """The version that follows an election is half published, and needs that witness's vote."""
+    """No record says that the last version is published, so it needs that witness's vote."""
     cluster = fill(make_cluster(nodes=3, disks=1))
-    cluster.wait_until_healthy()
-    cluster.kill("node-2")
-    cluster.restart(*CATALOG)
-    wait_for_problem(cluster, "needs the witnesses node-2", 1)
+    wait_until_settled(cluster)
+    records = [disk / "witness" for disk in disks_of(cluster, nodes(0, 1))]
+    wait_until(lambda: all(record.read_bytes()[-20:-18] == PUBLISHED for record in records))
     cluster.down()
+    for record in records:
+        if (stored := record.read_bytes())[-20:-18] == PUBLISHED:
+            record.write_bytes(framed(stored[16:-20] + stored[-18:]))
     cluster.run("reset-catalog")
     cluster.wipe("node-2")
     cluster.start(*CATALOG)

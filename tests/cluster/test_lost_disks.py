@@ -85,7 +85,7 @@ def load_unseen(facts, *behind):
 
 
 @pytest.mark.parametrize("catalog_disk", ["new", "old"])
-def test_two_empty_nodes_and_two_behind_wait_for_an_intact_one(
+def test_two_empty_nodes_and_two_behind_wait_for_the_intact_ones(
     make_cluster, tmp_path, catalog_disk
 ):
     facts = loaded(cluster := make_cluster(nodes=7, disks=1), 3000)
@@ -100,14 +100,29 @@ def test_two_empty_nodes_and_two_behind_wait_for_an_intact_one(
     launch(cluster, *nodes(0, 1, 2, 3), *CATALOG[:2], *CONTROLLERS, "gateway-0")
     wait_until(lambda: cluster.status()["leader"])
     problem = wait_for_problem(cluster, "needs the witnesses node-4, node-5, node-6", epoch)
-    assert "5 of the 7 must answer" in problem
+    assert "7 of the 7 must answer" in problem
     assert cluster.status()["epoch"] is None
     assert epoch_served(cluster) is None
 
-    cluster.start("node-6")
+    cluster.start(*nodes(4, 5, 6))
     wait_until(lambda: "can't be confirmed" not in str(cluster.status()["problems"]))
-    # Four of the five that took the batch's files are still down or empty.
     assert epoch_served(cluster) in (None, epoch)
+    assert_recovers(facts, epoch)
+
+
+def test_two_empty_disks_are_no_proof_that_a_third_is_not_old(make_cluster, tmp_path):
+    facts = loaded(cluster := make_cluster(nodes=7, disks=1), 3000)
+    wait_until_settled(cluster)
+    restore = copy_disks(cluster, "node-4", tmp_path)
+    epoch = load_unseen(facts, *nodes(0, 1))
+    restore()
+    cluster.wipe(*nodes(2, 3))
+
+    cluster.start(*nodes(0, 1, 2, 3, 4))
+    assert "up" not in [node["state"] for node in cluster.status()["nodes"]]
+    launch(cluster, "gateway-0")
+    wait_for_problem(cluster, "needs the witnesses node-5, node-6", epoch)
+    assert epoch_served(cluster) is None
     assert_recovers(facts, epoch)
 
 

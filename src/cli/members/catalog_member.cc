@@ -19,9 +19,10 @@
 
 #include "base/file.h"
 #include "base/parallel.h"
+#include "cli/members/etcd_identity.h"
 #include "cli/members/members.h"
 #include "cluster/catalog/bootstrap.h"
-#include "cluster/catalog/records.h"
+#include "cluster/catalog/etcd.h"
 #include "cluster/catalog/upkeep.h"
 #include "cluster/runtime/http.h"
 #include "cluster/runtime/process.h"
@@ -54,6 +55,7 @@ Result<json> Call(const Config& config, const Member& member, std::string_view p
 std::string IdIn(const json& status) { return status.value("/header/member_id"_json_pointer, ""); }
 std::string PeerUrl(const Member& member) { return "https://" + member.At(member.peer_port); }
 fs::path DataOf(const Member& member) { return member.folder / "etcd"; }
+fs::path LogOf(const Member& member) { return DataOf(member) / "member" / "wal"; }
 
 // Kept apart from the member's disk. It says that an empty disk is a loss, not a first start.
 fs::path StartedMarkOf(const Config& config, const Member& member) {
@@ -127,12 +129,52 @@ Result<std::string> TakeTurn(const Config& config, const Member& leader) {
   return Fail(code::kConflict, "another member is joining");
 }
 
-struct Entrance {
-  enum class Way : std::uint8_t { kFounding, kOnOwnData, kAsLearner };
+// Each rejoining gives a member a new id, so an old disk has one that the others turn away. If any
+// of them does, this gives the seats that it knows. They answer their peers even without a quorum.
+std::optional<std::vector<Seat>> SeatsIfTurnedAway(const Config& config, const Member& self) {
+  const std::optional<EtcdIdentity> own = ReadEtcdIdentity(LogOf(self));
+  if (!own) return std::nullopt;
+  for (const Member& other : config.WithRole(net::Role::kCatalog)) {
+    const auto get = [&](const std::string& path) {
+      const auto response =
+          cluster::Fetch({.url = PeerUrl(other) + path,
+                          .credentials = config.CredentialsFor(self.role),
+                          .timeout = kPatience / 4,
+                          .headers = {"X-Server-Version: 3.4.0",
+                                      std::format("X-Etcd-Cluster-ID: {:x}", own->cluster)}});
+      return response ? response->body : "";
+    };
+    // The request names no recipient, so it opens no stream even if the id is good.
+    if (!get(std::format("/raft/stream/message/{:x}", own->member)).starts_with("removed member")) {
+      continue;
+    }
+    const json members = json::parse(get("/members"), nullptr, false);
+    if (!members.is_array()) continue;
+    std::vector<Seat> seats;
+    for (const json& member : members) {
+      seats.push_back({.id = member.value("id", json()).dump(),
+                       .peer_url = member.value("/peerURLs/0"_json_pointer, "")});
+    }
+    return seats;
+  }
+  return std::nullopt;
+}
 
-  Way way = Way::kAsLearner;
+struct Entrance {
+  enum class Way : std::uint8_t { kFounding, kOnOwnData, kAfresh };
+
+  Way way = Way::kAfresh;
   std::vector<std::string> peers;  // NAME=URL
 };
+
+Entrance Afresh(const std::vector<Member>& all, const std::vector<Seat>& seats) {
+  Entrance entrance;
+  for (const Seat& seat : seats) {
+    const auto member = std::ranges::find(all, seat.peer_url, PeerUrl);
+    entrance.peers.push_back((member != all.end() ? member->name : seat.id) + "=" + seat.peer_url);
+  }
+  return entrance;
+}
 
 Result<Entrance> Enter(const Config& config, const Member& self, bool await_election) {
   const std::vector<Member> all = config.WithRole(net::Role::kCatalog);
@@ -148,12 +190,17 @@ Result<Entrance> Enter(const Config& config, const Member& self, bool await_elec
     const std::string lease = SC_TRY(TakeTurn(config, *leader));
     const auto seats = Rejoin(config, self, *leader);
     std::ignore = Call(config, *leader, "lease/revoke", {{"ID", lease}});
-    for (const Seat& seat : SC_TRY(seats)) {
-      const auto member = std::ranges::find(all, seat.peer_url, PeerUrl);
-      entrance.peers.push_back((member != all.end() ? member->name : seat.id) + "=" +
-                               seat.peer_url);
+    return Afresh(all, SC_TRY(seats));
+  }
+  // The others can't give it a new seat without its vote, so it takes the one that it last had.
+  if (const auto seats = SeatsIfTurnedAway(config, self)) {
+    if (!std::ranges::contains(*seats, PeerUrl(self), &Seat::peer_url)) {
+      return Fail(code::kUnavailable, "it has given up its seat, and the catalog has no quorum",
+                  kCatalogRemedy);
     }
-    return entrance;
+    spdlog::warn("its data is an old copy, so it takes the other members' instead");
+    fs::remove_all(DataOf(self));
+    return Afresh(all, *seats);
   }
   entrance.way = never_started ? Entrance::Way::kFounding : Entrance::Way::kOnOwnData;
   if (HasLostCatalogData(config, self)) {
@@ -273,20 +320,12 @@ void Promote(const Config& config, const Member& self, pid_t etcd) {
   }
 }
 
-// Notes on this machine that the catalog has a root, or tells the catalog that it once had one.
-void RememberFounding(const Config& config, const Member& self, pid_t etcd) {
-  const auto request = [&](const char* key) {
-    return json{{"key", absl::Base64Escape(cluster::KeyPrefixOf(config) + key)}};
-  };
-  const fs::path mark = cluster::FoundedMarkOf(config);
-  for (; cluster::PidOf(config, self) == etcd; std::this_thread::sleep_for(100ms)) {
-    const auto root = Call(config, self, "kv/range", request(cluster::kRootKey));
-    if (!root) continue;
-    if (root->contains("kvs")) {
-      if (!fs::exists(mark)) std::ignore = ReplaceFile(mark, "");
-      return;
-    }
-    if (fs::exists(mark) && Call(config, self, "kv/put", request(cluster::kFoundedKey))) return;
+void VoteUntilFounded(const Config& config, const Member& self, pid_t etcd) {
+  cluster::Etcd catalog({"https://" + self.Address()}, config.CredentialsFor(self.role),
+                        cluster::KeyPrefixOf(config));
+  while (cluster::PidOf(config, self) == etcd &&
+         !cluster::VoteOnFounding(catalog, config, self.name).value_or(false)) {
+    std::this_thread::sleep_for(100ms);
   }
 }
 
@@ -299,7 +338,7 @@ void WatchInBackground(const Config& config, const Member& self, Entrance::Way w
       if (way == Entrance::Way::kOnOwnData) EndIfLeftBehind(config, self, etcd);
       Promote(config, self, etcd);
       if (way == Entrance::Way::kOnOwnData) EndIfDiverged(config, self, etcd);
-      RememberFounding(config, self, etcd);
+      VoteUntilFounded(config, self, etcd);
     }
     _exit(0);
   }
@@ -368,8 +407,7 @@ Status RunCatalogMember(const Config& config, const Member& self) {
 }
 
 bool HasLostCatalogData(const Config& config, const Member& member) {
-  return fs::exists(StartedMarkOf(config, member)) &&
-         !fs::exists(DataOf(member) / "member" / "wal");
+  return fs::exists(StartedMarkOf(config, member)) && !fs::exists(LogOf(member));
 }
 
 void ForgetCatalogData(const Config& config, const Member& member) {

@@ -136,6 +136,7 @@ class Prober {
     const fs::path trusted =
         caller.trusts == kBoth ? config.credentials_folder() : WorkFolder(config) / caller.trusts;
     credentials.authority = net::CredentialsIn(trusted, {}).authority;
+    credentials.anchors = config.CredentialsFor(net::Role::kAdmin).anchors;
     return Prober(config, credentials, SC_TRY(net::Network::Create(credentials, 1)));
   }
 

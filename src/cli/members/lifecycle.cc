@@ -16,6 +16,7 @@
 #include "cli/members/shape_options.h"
 #include "cli/releases.h"
 #include "cluster/catalog/bootstrap.h"
+#include "cluster/catalog/site_catalog.h"
 #include "cluster/runtime/process.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/bystanders.h"
@@ -38,6 +39,9 @@ Result<Config> LoadOrMake(const fs::path& folder, const ClusterShape& shape) {
 
 Status ResetCatalog(const Config& config) {
   const Members members = config.WithRole(net::Role::kCatalog);
+  if (members.empty()) {
+    return cluster::SiteCatalog(config, config.CredentialsFor(net::Role::kAdmin)).EvictOtherCopy();
+  }
   for (const Member& member : members) {
     if (!CheckMember(config, member)) continue;
     return Fail(code::kConflict, "the catalog has a quorum, so it needs no reset",

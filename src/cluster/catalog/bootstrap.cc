@@ -4,6 +4,7 @@
 #include <format>
 #include <ranges>
 
+#include "base/file.h"
 #include "base/random_id.h"
 #include "cluster/catalog/records.h"
 #include "cluster/placement/placement.h"
@@ -20,6 +21,9 @@ using namespace std::chrono_literals;
 // Generous, since the nodes may be starting too. A node that misses it counts as silent.
 constexpr auto kNodeTimeout = 5s;
 constexpr std::uint64_t kFirstChange = 1;  // Nothing is cleaned up before there is a root.
+// Votes, in a catalog with no root. The prefix is followed by a member's name.
+constexpr const char* kFoundedKey = "cluster/founded";
+constexpr const char* kNewPrefix = "cluster/new/";
 
 std::unexpected<Error> HasExisted(const pb::Node& node) {
   return Fail(code::kUnavailable,
@@ -70,16 +74,27 @@ Result<pb::Root> RememberedRoot(Cluster& cluster, const std::vector<pb::Node>& n
   return pb::Root();
 }
 
-// Hosts that were retired and erased look new, and an old configuration may name no others.
+std::filesystem::path FoundedMarkOf(const Config& config) {
+  return config.folder / "run" / "founded";
+}
+
+// Hosts that were retired and erased look new, and an old configuration may name no other nodes.
+// Silence proves nothing, so every anchor must have said that it has never seen a root.
 Status CheckNeverFounded(Catalog& catalog, const Config& config) {
-  std::error_code error;
-  if (!exists(FoundedMarkOf(config), error) && !error && !SC_TRY(catalog.Get(kFoundedKey))) {
-    return {};
+  if (IsPresent(FoundedMarkOf(config)).value_or(true) || SC_TRY(catalog.Get(kFoundedKey))) {
+    return Fail(code::kUnavailable,
+                "the cluster has existed, but no node in this cluster.toml has its last version",
+                "Restart the controllers with the current cluster.toml, put the nodes' disks back, "
+                "or restore a backup into a new cluster folder.");
   }
-  return Fail(code::kUnavailable,
-              "the cluster has existed, but no node in this cluster.toml has its last version",
-              "Restart the controllers with the current cluster.toml, put the nodes' disks back, "
-              "or restore a backup into a new cluster folder.");
+  const std::vector<Entry> votes = SC_TRY(catalog.List(kNewPrefix));
+  for (const Member& anchor : config.Anchors()) {
+    if (std::ranges::contains(votes, kNewPrefix + anchor.name, &Entry::key)) continue;
+    return Fail(code::kUnavailable,
+                std::format("{} has yet to confirm that the cluster is new", anchor.name),
+                "Start it.");
+  }
+  return {};
 }
 
 Result<pb::Root> StoreFirstState(Cluster& cluster, std::vector<pb::Node> nodes) {
@@ -96,14 +111,22 @@ Status Found(Cluster& cluster, const Config& config, std::vector<pb::Node> nodes
   SC_TRY(CheckNeverFounded(cluster.catalog(), config));
   Transaction founding = ReplaceRoot(SC_TRY(StoreFirstState(cluster, std::move(nodes))), 0);
   founding.guards.push_back({.key = kFoundedKey});
+  founding.deleted_prefixes = {kNewPrefix};
   SC_TRY(cluster.catalog().Apply(founding));
   return {};
 }
 
 }  // namespace
 
-std::filesystem::path FoundedMarkOf(const Config& config) {
-  return config.folder / "run" / "founded";
+Result<bool> VoteOnFounding(Catalog& catalog, const Config& config, const std::string& member) {
+  const bool is_marked = SC_TRY(IsPresent(FoundedMarkOf(config)));
+  if (SC_TRY(catalog.Get(kRootKey))) {
+    if (!is_marked) SC_TRY(ReplaceFile(FoundedMarkOf(config), ""));
+    return true;
+  }
+  const std::string vote = is_marked ? kFoundedKey : kNewPrefix + member;
+  SC_TRY(catalog.Apply({.guards = {{kRootKey}, {vote}}, .puts = {{vote}}}));
+  return false;
 }
 
 std::string KeyPrefixOf(const Config& config) { return "shellcube/" + config.id + "/"; }

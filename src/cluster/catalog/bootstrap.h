@@ -11,10 +11,9 @@
 
 namespace shellcube::cluster {
 
-// Either of these forbids a first version. Controllers and catalog members leave the file once they
-// have seen a root, and a catalog member that has the file puts the key into an emptied catalog.
-std::filesystem::path FoundedMarkOf(const Config& config);
-inline constexpr const char* kFoundedKey = "cluster/founded";
+// For controllers and catalog members. If the catalog has a root, it notes that on this host, and
+// gives true. Otherwise it tells the catalog whether this host has ever seen one.
+Result<bool> VoteOnFounding(Catalog& catalog, const Config& config, const std::string& member);
 
 // What etcd has before each of the cluster's keys.
 std::string KeyPrefixOf(const Config& config);

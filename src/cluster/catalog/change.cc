@@ -152,6 +152,8 @@ class Change::Impl {
       return false;
     }
     if (!SC_TRY(Reconcile(cluster_, stored, kWitnessPatience))) return false;
+    // A command keeps its files while it waits to commit. The controller would write them again.
+    if (options_.fence) SC_TRY(CheckPublishable(cluster_.network(), stored.root, kWitnessPatience));
 
     if (std::exchange(first_tenure_.first, stored.term) != stored.term) lease_.reset();
     if (!lease_) Hold(SC_TRY(cluster_.catalog().Grant(lifetime())));
@@ -214,6 +216,8 @@ class Change::Impl {
       pb::State state = parent->state;
       const Effect effect = SC_TRY(mutation(state));
       if (effect == Effect::kNone) return parent;
+      // Or each attempt would leave a state on the disks.
+      SC_TRY(CheckPublishable(cluster_.network(), RootOf(state, {}), kWitnessPatience));
       Advance(state, effect);
       if (state.epoch() != parent->state.epoch()) SetLineage(state, RandomId());
       if (!options_.fence) state.add_commands(static_cast<std::uint32_t>(RandomId()));
@@ -300,6 +304,8 @@ class Change::Impl {
     Descend(parent, RandomId(), root);
     Transaction commit = CommitOf(root, parent.revision, change_);
     std::ranges::copy(fences_, std::back_inserter(commit.guards));
+    // A version that is committed and can't be published stops every query.
+    SC_TRY(CheckPublishable(cluster_.network(), root, kWitnessPatience));
     const Outcome notice = SC_TRY(cluster_.catalog().Apply(NoticeOf(commit)));
     if (!notice.applied || TenureIn(notice.term) != confirmed_tenure_) return false;
     proposal_ = {{std::move(root), std::move(state)}, std::move(commit)};
@@ -433,6 +439,7 @@ Status RuleOutLostChild(Cluster& cluster, const StoredRoot& stored,
     if (reply) cluster.witnesses().Learn(reply->root());
   }
   if (SC_TRY(Reconcile(cluster, stored, patience))) {
+    SC_TRY(CheckPublishable(cluster.network(), stored.root, patience));
     SC_TRY(cluster.catalog().Apply(ReplaceRoot(EmptyChild(stored, RandomId()), stored.revision)));
   }
   return {};

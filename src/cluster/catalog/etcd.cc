@@ -101,9 +101,7 @@ std::unexpected<Error> Refusal(const json& reply) {
     case 7:
     case 16:
       return Fail(code::kDenied, cause, "Check the cluster's certificates.");
-    case 9:
-      return Fail(code::kConflict, cause);
-    default:
+    default:  // Among them a learner's refusal, which is 14 up to etcd 3.5, and 9 from 3.6.
       return Fail(code::kUnavailable, cause);
   }
 }

@@ -256,7 +256,9 @@ std::vector<std::string> Config::CatalogUrls() const {
 }
 
 net::Credentials Config::CredentialsFor(net::Role role) const {
-  return net::CredentialsIn(credentials_folder(), NameOfRole(role));
+  net::Credentials credentials = net::CredentialsIn(credentials_folder(), NameOfRole(role));
+  for (const Member& anchor : Anchors()) credentials.anchors.push_back(anchor.Address());
+  return credentials;
 }
 
 net::Credentials Config::ForCatalog(net::Credentials credentials) const {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <condition_variable>
 #include <format>
+#include <limits>
 #include <memory>
 #include <mutex>
 #include <random>
@@ -14,6 +15,7 @@
 #include "cluster/catalog/bootstrap.h"
 #include "cluster/catalog/records.h"
 #include "cluster/transfer/ask_all.h"
+#include "cluster/transfer/peers.h"
 #include "cluster/witness/quorum.h"
 
 namespace shellcube::cluster {
@@ -58,6 +60,32 @@ Status CheckSpare(net::Network& network, const pb::Node& node) {
                 "Start those first, or wait until other nodes have taken their place.");
   }
   return {};
+}
+
+Status CheckPublishable(net::Network& network, const pb::Root& root,
+                        std::chrono::milliseconds patience) {
+  pb::WitnessRequest request;
+  request.set_known_version(std::numeric_limits<std::uint64_t>::max());  // It needs no root back.
+  Peers peers(network, root.contacts());
+  Replies<pb::WitnessReply> replies(peers);
+  std::vector<std::uint32_t> missing = WitnessesOf(root);
+  for (const std::uint32_t node : missing) replies.Send(node, request, {}, patience);
+  const auto is_ready = [&](std::uint32_t node) { return !std::ranges::contains(missing, node); };
+  while (const auto arrival = replies.Next()) {
+    const auto& reply = arrival->reply;
+    if (!reply || !reply->message.caught_up() || reply->message.cannot_sync()) continue;
+    std::erase(missing, arrival->node);
+    if (HasWriteQuorum(root, is_ready)) return {};
+  }
+  const auto name = [&](std::string* text, std::uint32_t node) {
+    *text += peers.Find(node)->name();
+  };
+  return Fail(code::kUnavailable,
+              std::format("a commit needs the witnesses {}, which are down, catching up or without "
+                          "a working disk",
+                          absl::StrJoin(missing, ", ", name)),
+              std::format("Start them: {} of the {} must answer.",
+                          WriteQuorum(root.witnesses_size()), root.witnesses_size()));
 }
 
 void Announce(net::Network& network, const Snapshot& snapshot, std::chrono::milliseconds patience) {

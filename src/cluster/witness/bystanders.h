@@ -26,6 +26,11 @@ std::vector<Result<pb::WitnessReply>> AskForRoots(net::Network& network,
 // too few other witnesses are up. Requires: this is no network thread.
 Status CheckSpare(net::Network& network, const pb::Node& node);
 
+// code::kUnavailable unless a write quorum of the root's witnesses answer, and could sync it. It
+// waits for no more of them than that. Requires: this is no network thread.
+Status CheckPublishable(net::Network& network, const pb::Root& root,
+                        std::chrono::milliseconds patience);
+
 // Tells every node that the root is published. Returns once a write quorum of the ring have synced
 // that, or all have answered, or after `patience`. Requires: it is, and this is no network thread.
 void Announce(net::Network& network, const Snapshot& snapshot, std::chrono::milliseconds patience);

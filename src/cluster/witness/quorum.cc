@@ -199,21 +199,23 @@ bool Inquiry::HasReadCaughtUp() const {
   return IsQuorum(*root_, ReadQuorum, [](const Answer& answer) { return answer.caught_up; });
 }
 
-// An empty disk says nothing of the past. It only shows where one of the allowed faults lies, and
-// with more of them than are allowed nothing is proved. Disks may also be lost one after another,
-// each just before it is heard. Those that haven't restarted since the round began were not.
-// An unread disk is no fault, and may be the only one left with the root, so it counts as silent.
+// An empty disk says nothing of the past, and an unread one may be the only one left with the root.
+// So both count as silent: a visible fault is no proof that the other disks aren't old. Disks may
+// also be lost one after another, each just before it is heard. Those that haven't restarted since
+// the round began were not.
 bool Inquiry::HasReadDisks(bool at_one_moment) const {
   const auto is_empty = [&](std::uint32_t node) {
     const auto found = answers_.find(node);
     return found != answers_.end() && found->second.version == 0 && !found->second.unread;
   };
-  const auto counts = [&](const Answer& answer) {
+  const auto is_read = [&](const Answer& answer) {
     return !answer.unread && (answer.same_boot || !at_one_moment);
   };
-  const bool is_new = kind_ == Kind::kFound && hearsay_.highest->version() == 1;
-  return IsQuorum(*root_, DiskQuorum, counts) &&
-         (is_new || std::ranges::count_if(WitnessesOf(*root_), is_empty) <= kMostFaults);
+  const auto has_root = [&](const Answer& answer) { return is_read(answer) && answer.version > 0; };
+  if (!IsQuorum(*root_, DiskQuorum, is_read)) return false;
+  if (kind_ == Kind::kFound && hearsay_.highest->version() == 1) return true;
+  return IsQuorum(*root_, RootQuorum, has_root) &&
+         std::ranges::count_if(WitnessesOf(*root_), is_empty) <= kMostFaults;
 }
 
 // Only after more faults than are allowed does a read quorum lack a root that was published.

@@ -25,10 +25,21 @@ constexpr int WriteQuorum(int n) { return std::max(n - kMostFaults, kMostFaults 
 constexpr int ReadQuorum(int n) { return std::max(n - WriteQuorum(n) + 1, 1); }
 // So many include a member of every write quorum whose disk is sound.
 constexpr int DiskQuorum(int n) { return ReadQuorum(n) + kMostFaults; }
+// So many of those disks must have a root: all that are sure to.
+constexpr int RootQuorum(int n) { return n - kMostFaults; }
 
 // The current and the outgoing witnesses, each once.
 std::vector<std::uint32_t> WitnessesOf(const pb::Root& root);
 bool SameWitnesses(const pb::Root& a, const pb::Root& b);
+
+// Whether the nodes that `counts` accepts could publish a root, or a state.
+template <class Version, class Predicate>
+bool HasWriteQuorum(const Version& version, const Predicate& counts) {
+  const auto has_quorum = [&](const auto& nodes) {
+    return nodes.empty() || std::ranges::count_if(nodes, counts) >= WriteQuorum(nodes.size());
+  };
+  return has_quorum(version.witnesses()) && has_quorum(version.outgoing_witnesses());
+}
 
 // One witness, from one start to the next.
 class WitnessMemory {

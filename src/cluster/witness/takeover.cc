@@ -100,14 +100,11 @@ void CallRoll(const Census& replies, TakeoverPlan& plan) {
       plan.empty.push_back(node.name());
     }
   }
-  const auto can_write = [&](const auto& ids) {
-    const auto votes = std::ranges::count_if(plan.answering, [&](const pb::Node& node) {
-      return std::ranges::contains(ids, node.id()) && replies.at(node.name()).caught_up();
-    });
-    return ids.empty() || votes >= WriteQuorum(ids.size());
+  const auto votes = [&](std::uint32_t id) {
+    const auto node = std::ranges::find(plan.answering, id, &pb::Node::id);
+    return node != plan.answering.end() && replies.at(node->name()).caught_up();
   };
-  plan.is_needed =
-      !plan.is_confirmed || !can_write(root.witnesses()) || !can_write(root.outgoing_witnesses());
+  plan.is_needed = !plan.is_confirmed || !HasWriteQuorum(root, votes);
 }
 
 void NoteStrangers(std::span<const pb::Node> nodes, TakeoverPlan& plan) {

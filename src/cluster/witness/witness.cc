@@ -82,8 +82,9 @@ class Witness::Impl {
       news_.notify_one();
       return;
     }
-    const pb::WitnessReply reply = memory_.Answer(request);
+    pb::WitnessReply reply = memory_.Answer(request);
     lock.unlock();
+    reply.set_cannot_sync(!has_record_);
     call->Respond(reply);
   }
 

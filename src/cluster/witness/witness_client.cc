@@ -77,10 +77,11 @@ std::unexpected<Error> NoQuorum(const Inquiry& inquiry, const Hearsay& hearsay) 
   }
   if (!roll.silent.empty()) {
     const int all = root.witnesses_size();
+    const int disks = std::max<int>(DiskQuorum(all), RootQuorum(all) + std::ssize(roll.empty));
     return fail(
         std::format("it needs the witnesses {}, which don't answer", NamesOf(root, roll.silent)),
         std::format("Start them: {} of the {} must answer.",
-                    is_restarting ? DiskQuorum(all) : WriteQuorum(all), all));
+                    is_restarting ? disks : WriteQuorum(all), all));
   }
   return fail("too few witnesses have synced it", "See their logs, and check their disks.");
 }

@@ -65,5 +65,22 @@ TEST_F(ProtocolTest, AServerThatChoosesNoneIsRefused) {
   ExpectBothRefuse();
 }
 
+TEST_F(ProtocolTest, BothEndsNeedAnAnchorInCommon) {
+  const auto with = [&](const std::string& name, std::vector<std::string> anchors) {
+    Credentials credentials = authority_.Issue(name, "node");
+    credentials.anchors = std::move(anchors);
+    return *TlsContext(credentials).Current();
+  };
+  server_ = with("server", {"a:1", "b:1"});
+  client_ = with("changed", {"c:1", "b:1"});
+  for (const Status& outcome : Shake()) EXPECT_TRUE(outcome);
+  client_ = with("copy", {"a:2", "b:2"});
+  for (const Status& outcome : Shake()) {
+    ASSERT_FALSE(outcome);
+    EXPECT_FALSE(IsOtherProtocol(outcome.error()));
+    EXPECT_TRUE(outcome.error().Is(code::kUnavailable));
+  }
+}
+
 }  // namespace
 }  // namespace shellcube::net

@@ -1,0 +1,80 @@
+#include "cluster/catalog/site_catalog.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <format>
+
+#include "cluster/catalog/bootstrap.h"
+#include "cluster/catalog/records.h"
+
+namespace shellcube::cluster {
+namespace {
+
+constexpr const char* kOwnerKey = "cluster/owner";
+constexpr std::string_view kSeparator = ", ";
+
+}  // namespace
+
+SiteCatalog::SiteCatalog(const Config& config, const net::Credentials& credentials)
+    : etcd_(config.CatalogUrls(), config.ForCatalog(credentials), KeyPrefixOf(config)) {
+  for (const Member& controller : config.Anchors()) controllers_.push_back(controller.Address());
+}
+
+bool SiteCatalog::IsOurs(const Entry& owner) const {
+  const std::vector<std::string> theirs = absl::StrSplit(owner.value, kSeparator);
+  return std::ranges::find_first_of(theirs, controllers_) != theirs.end();
+}
+
+Result<std::uint64_t> SiteCatalog::Claim() {
+  const Transaction::Put own{kOwnerKey, absl::StrJoin(controllers_, kSeparator)};
+  std::optional<Entry> owner = SC_TRY(etcd_.Get(kOwnerKey));
+  if (!owner) {
+    // An earlier release's controller leads without having claimed the keys.
+    SC_TRY(etcd_.Apply({.guards = {{kOwnerKey}, {kLeaderKey}}, .puts = {own}}));
+    owner = SC_TRY(etcd_.Get(kOwnerKey));
+  }
+  if (!owner) return Fail(code::kUnavailable, "a controller of an earlier release still leads");
+  if (!IsOurs(*owner)) {
+    return Fail(code::kDenied,
+                std::format("the keys in etcd belong to another copy of this cluster, whose "
+                            "controllers are at {}",
+                            owner->value),
+                "Give this copy an etcd of its own. If the cluster has moved for good, run "
+                "'shellcube reset-catalog'.");
+  }
+  if (owner->value != own.value) {  // Controllers may be replaced one after another.
+    SC_TRY(
+        etcd_.Apply({.guards = {{.key = kOwnerKey, .revision = owner->modified}}, .puts = {own}}));
+  }
+  return claimed_at_ = owner->created;
+}
+
+Result<Outcome> SiteCatalog::Apply(const Transaction& transaction) {
+  Transaction guarded = transaction;
+  std::uint64_t& claim =
+      guarded.guards.emplace_back(kOwnerKey, Transaction::Guard::kCreated, claimed_at_).revision;
+  if (claim == 0) claim = SC_TRY(Claim());
+  while (true) {
+    Outcome outcome = SC_TRY(etcd_.Apply(guarded));
+    if (outcome.applied) return outcome;
+    const std::uint64_t current = SC_TRY(Claim());
+    if (std::exchange(claim, current) == current) return outcome;
+  }
+}
+
+Status SiteCatalog::EvictOtherCopy() {
+  const std::optional<Entry> owner = SC_TRY(etcd_.Get(kOwnerKey));
+  if (!owner || IsOurs(*owner)) return {};
+  const Transaction eviction{
+      .guards = {{.key = kOwnerKey, .revision = owner->modified}, {kLeaderKey}},
+      .deleted_prefixes = {""}};
+  if (SC_TRY(etcd_.Apply(eviction)).applied) return {};
+  return Fail(code::kConflict,
+              std::format("another copy of this cluster is using that etcd, with controllers at {}",
+                          owner->value),
+              "Give this copy an etcd of its own, or stop the other for good.");
+}
+
+}  // namespace shellcube::cluster

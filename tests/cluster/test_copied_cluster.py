@@ -1,0 +1,81 @@
+"""A copy of a cluster's folders is started at other addresses, as for a drill."""
+
+import os
+import re
+import subprocess
+
+from test_moved_etcd import site_etcd
+
+from harness import free_port, site_certificate, wait_until
+from small_table import TOTALS, fill, load_small, totals
+
+NODES = [f"node-{number}" for number in range(3)]
+
+
+def copy_of(original, make_cluster, readdress):
+    copy = make_cluster(start=False)
+    original.down()
+    subprocess.run(["cp", "-a", original.folder, copy.folder], check=True)
+    settings = copy.folder / "cluster.toml"
+    settings.write_text(readdress(settings.read_text()))
+    return copy
+
+
+def own_address(number):
+    return f"127.{os.getpid() // 256 % 250 + 1}.{os.getpid() % 256}.{number}"
+
+
+def test_a_copy_uses_only_its_own_members(make_cluster):
+    original = fill(make_cluster(nodes=3, disks=1))
+    there = own_address(31)
+    copy = copy_of(original, make_cluster, lambda text: re.sub(r"127\.0\.0\.1", there, text))
+    original.up()
+    load_small(original, "second")
+
+    copy.run("renew")
+    copy.run("reset-catalog")
+    copy.run("start", "--host", there)
+    copy.wait_until_healthy()
+    assert copy.query(TOTALS) == totals(1)
+    copy.run("node add", "--name", *NODES)
+    load_small(copy, "drill")
+    assert copy.query(TOTALS) == totals(2)
+    copy.run("drop", "--table", "visits")
+    wait_until(lambda: copy.status()["purged"])
+
+    assert original.query(TOTALS) == totals(2)
+    load_small(original, "third")
+    original.wait_until_healthy()
+    assert original.query(TOTALS) == totals(3)
+
+
+def test_a_copy_gets_the_keys_in_a_sites_etcd_only_by_a_reset_after_a_stop(make_cluster, tmp_path):
+    original, port = make_cluster(start=False), free_port()
+    here, there = own_address(32), own_address(33)
+    (tmp_path / "hosts").write_text(f"{here} listen={here}\n" * 3)
+    authority, _ = site_certificate(tmp_path)
+    etcd = ["--etcd", f"https://127.0.0.1:{port}", "--etcd-authority", authority]
+    original.run("init", tmp_path / "hosts", *etcd)
+    with site_etcd(tmp_path, "etcd", port, original.folder / "credentials/control-authority.crt"):
+        original.run("start", "--host", here)
+        original.status()
+        copy = copy_of(fill(original), make_cluster, lambda text: text.replace(here, there))
+        original.run("start", "--host", here)
+        wait_until(lambda: original.status()["leader"])
+
+        copy.run("start", "--host", there, "--wait", 0)
+        assert "another copy of this cluster" in copy.refusal("drop", "--table", "visits")
+        assert "another copy of this cluster" in copy.refusal("reset-catalog")
+        wait_until(lambda: "another copy of this cluster" in str(copy.status()["problems"]))
+        load_small(original, "second")
+        assert original.query(TOTALS) == totals(2)
+
+        original.down()
+        wait_until(lambda: copy.run("reset-catalog", check=False).returncode == 0)
+        copy.wait_until_healthy()
+        assert copy.query(TOTALS) == totals(1)
+        copy.run("drop", "--table", "visits")
+
+        original.run("start", "--host", here)
+        assert original.query(TOTALS) == totals(2)
+        assert "another copy of this cluster" in original.refusal("drop", "--table", "visits")
