@@ -63,6 +63,17 @@ because it had applied that before its log marked it as committed. In 0.2.0 such
 that the others lack, and a test now arranges it. Now a member that started on its own data writes a mark, and compares all
 keys as of that mark with the others'. If a majority agree against it, it rejoins.
 
+**Three old disks ended at every start, in silence.** Each rejoining gives a member a new id, so an old disk has a removed one. The two sound members turned
+them away, etcd exited with a warning that its log level hides, and the two had no quorum to give new seats.
+
+| Option | Verdict |
+|---|---|
+| Treat a removed id as lost data, and say so | It would still need an operator's `reset-catalog` |
+| Compare the id with a peer's list of members | An id is also missing from the list of a peer whose own disk is old, and the sound member would discard its data |
+| Ask the peers whether the id was removed, and if so start empty in the current seat | Chosen. The id comes from the head of etcd's log, so it works on disks of earlier releases |
+
+An empty voter is no worse than an old one, which can't be excluded anyway.
+
 ## Left open
 
 If the whole catalog stops, and three members that all lack the last commits start without the other two,

@@ -216,6 +216,36 @@ one moment. 40,000 seeds then passed, with none excused for rivals.
 
 The model of rivals has a counterexample without the endorsement, without the promise, and if a restarted witness forgets promises.
 
+## Empty disks beside an old one
+
+**Problem.** Two of seven witnesses missed a batch. After a whole stop they came back with two empty disks and one old, and those five served the older epoch.
+The rule had reasoned that two empty disks use up both allowed faults, so the other three must be sound. That is three faults, but the two silent witnesses had the batch, and waiting would have found it.
+
+| Option | Verdict |
+|---|---|
+| Hear every witness once two disks are empty | Leaves one empty and two old |
+| Don't count an empty disk in the disk quorum | Five witnesses could never go on with one empty disk, nor six with one empty and one dead |
+| At most two witnesses may be silent, unread or empty, together | Chosen, and the only one built. It waits only past two visible faults, so no promise is weakened |
+
+The price: after a whole stop, seven witnesses with two dead and one empty wait for one of the dead, or for `recover`. They look just like the case above.
+
+## Commits that can't be published
+
+**Problem.** With three of seven witnesses down, a load committed to the catalog and reached the other four. Every reader then had to publish that version first, and none could.
+The controller's empty version after an election did the same, with no command at all.
+
+| Option | Verdict |
+|---|---|
+| Go by the controller's liveness | Seconds old, and commands work without a controller |
+| Refuse at the start of a change | A load may run for an hour after that. Used only for the controller, which would otherwise write its files again at each try |
+| Ask the witnesses just before the notice | Chosen. They are also asked before the state is stored, or each try would leave one on the disks |
+| Let a reader take the parent of a version that no member of a read quorum holds endorsed | Not built. See below |
+
+Each commit gains two round trips without a sync, which end at the first write quorum. That was not timed. A witness whose disks have all failed still answers reads from memory, so it now says that it can't sync.
+
+A quorum that is lost between that question and the publication still stops queries. The last option would close the first half of that window, since a published version is endorsed on a member of every
+read quorum. It needs witnesses to keep the parent's root, and must exempt 0.2.0's roots, which were published without an endorsement.
+
 ## What no design can do
 
 | Caveat | Why it stays |

@@ -7,6 +7,9 @@ and `purged` became true while that file, with the rows of shared tables, stayed
 
 **Cause.** An order to clean names only the last erasure, so a node can't tell this file from that of a recovery which is going on.
 
-**Open.** The order should also name its version. Deleting on less evidence could take the only state of a recovery that succeeds.
+**Fix.** The order names its version, and the file goes once that is later than any that the recovery had heard of. Until then the disk doesn't count as purged, and
+the controller commits an empty version.
 
-**Test.** `tests/cluster/test_nodes_from_a_snapshot.py`: `test_a_purge_reaches_the_state_of_a_recovery_that_failed`, expected to fail with `was_heard_of`.
+**Cost.** A `recover` that is paused after its last check, while the cluster mends itself and cleans up, loses its state and must be run again.
+
+**Test.** `tests/cluster/test_nodes_from_a_snapshot.py`: `test_a_purge_reaches_the_state_of_a_recovery_that_failed`.

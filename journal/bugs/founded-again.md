@@ -12,8 +12,9 @@ with it puts `cluster/founded` into a catalog that has no root, which stops ever
 
 A mark left by `reset-catalog` itself was rejected: the command is also run, even by `up`, on a cluster whose first start failed, which could then never be founded.
 
-**What remains.** The leading controller's host may be new too, and have the old file. Then only the key stops it. That is put just after the catalog
-has a quorum, so the controller could be quicker, and nobody puts it if every catalog host is new or the etcd is the site's own.
+**The first fix was not enough.** The leading controller's host may be new too, and then only the key stopped it. That is put just after the catalog
+has a quorum, so the controller could be quicker, and new hosts can make a quorum alone. Founding now needs
+[a vote from every catalog member](../copies-of-a-cluster.md#founding).
 
 **Cost.** An empty file on those hosts. A cluster that loses its catalog between its first commit and that version's publication needs a new folder. It has no table yet.
 

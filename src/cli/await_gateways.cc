@@ -7,6 +7,7 @@
 
 #include "base/parallel.h"
 #include "cluster/catalog/rights_lease.h"
+#include "cluster/placement/gateways.h"
 #include "cluster/runtime/health_endpoint.h"
 #include "proto/access.pb.h"
 #include "proto/node.pb.h"
@@ -43,13 +44,17 @@ Result<bool> Await(net::Network& network, const cluster::Member& gateway,
   }
 }
 
+Status OnEach(const std::vector<cluster::Member>& gateways,
+              const std::function<Status(const cluster::Member&)>& work) {
+  return ParallelFor(gateways.size(), gateways.size(),
+                     [&](std::size_t index) { return work(gateways[index]); });
+}
+
 }  // namespace
 
 Status OnEachGateway(const cluster::Config& config,
                      const std::function<Status(const cluster::Member&)>& work) {
-  const std::vector<cluster::Member> gateways = config.WithRole(net::Role::kGateway);
-  return ParallelFor(gateways.size(), gateways.size(),
-                     [&](std::size_t index) { return work(gateways[index]); });
+  return OnEach(config.WithRole(net::Role::kGateway), work);
 }
 
 Status CheckNamesAreFree(const cluster::Config& config, cluster::Cluster& cluster,
@@ -68,7 +73,12 @@ Status CheckNamesAreFree(const cluster::Config& config, cluster::Cluster& cluste
 Status AwaitGateways(const cluster::Config& config, cluster::Cluster& cluster,
                      const std::vector<std::string>& subjects) {
   const auto leases_end = std::chrono::steady_clock::now() + 2 * cluster::kRightsLease;
-  return OnEachGateway(config, [&](const cluster::Member& gateway) -> Status {
+  // One that enrols after this has seen the change.
+  const Result<cluster::SnapshotPtr> latest = cluster.Published();
+  if (!latest) std::this_thread::sleep_until(leases_end);
+  const auto gateways =
+      cluster::GatewaysOf(config, latest ? (*latest)->state : pb::State::default_instance());
+  return OnEach(gateways, [&](const cluster::Member& gateway) -> Status {
     if (SC_TRY(Await(cluster.network(), gateway, RequestFor(subjects)))) return {};
     std::this_thread::sleep_until(leases_end);  // Twice their length allows for unlike clocks.
     spdlog::warn("{} does not answer; it will take up the change before it reads again",

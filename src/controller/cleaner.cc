@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "cluster/catalog/pulse.h"
+#include "cluster/placement/gateways.h"
 #include "cluster/placement/pinned_files.h"
+#include "cluster/runtime/metrics.h"
 #include "cluster/snapshots.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/waiting.h"
@@ -14,7 +16,6 @@
 #include "controller/duty.h"
 #include "controller/retired.h"
 #include "proto/node.pb.h"
-#include "proto/sessions.pb.h"
 
 namespace shellcube::controller {
 namespace {
@@ -27,18 +28,14 @@ constexpr auto kPinGrace = 4s;
 constexpr auto kPinPollInterval = 500ms;
 constexpr auto kWitnessPatience = 2s;
 constexpr auto kCleanTimeout = 15s;
-constexpr auto kProbeTimeout = 2s;
 // A write of an abandoned change may arrive after the order that would have deleted it.
 constexpr auto kRepeatInterval = 10min;
 
 class Cleaning {
  public:
   Cleaning(cluster::Cluster& cluster, const cluster::Config& config, Survey& survey,
-           PinnedVersions& pins)
-      : cluster_(cluster),
-        gateways_(config.WithRole(net::Role::kGateway)),
-        survey_(survey),
-        pins_(pins) {}
+           PinnedVersions& pins, GatewayPurges& gateways)
+      : cluster_(cluster), config_(config), gateways_(gateways), survey_(survey), pins_(pins) {}
 
   Result<bool> operator()(const View& view, const std::stop_token& stop) {
     // Before the catalog is read. If that goes back afterwards, ids below the horizon are given
@@ -56,7 +53,7 @@ class Cleaning {
     // Until it is published, new statements still read its parent.
     if (!SC_TRY(cluster::Reconcile(cluster_, stored, kWitnessPatience))) return true;
     const cluster::SnapshotPtr latest = SC_TRY(cluster_.Open(stored.root));
-    const bool are_pins_known = SC_TRY(AwaitPins(stored.root.version(), stop));
+    const bool are_pins_known = SC_TRY(AwaitPins(*latest, stop));
     if (stop.stop_requested()) return false;
 
     Liveness liveness = survey_.liveness();
@@ -70,7 +67,6 @@ class Cleaning {
     if (!pinned.empty()) AddEveryCopy(retired, liveness);
     survey_.SetRetired(retired);
     AddHoldings({}, retired, kept);
-    const bool complete = are_pins_known && Clean(latest->state, kept, horizon, before, liveness);
 
     const std::uint64_t erasure = latest->state.erasure_version();
     if (erasure != erasure_) {
@@ -78,8 +74,16 @@ class Cleaning {
       erasure_horizon_ = stored.root.id_base() + stored.revision;
     }
     const std::uint64_t oldest = (pinned.empty() ? stored.root : pinned.front().root).version();
-    if (erasure > view.purged_version && complete && oldest >= erasure &&
-        horizon > erasure_horizon_ && HaveGatewaysPurged(erasure)) {
+    // The last erasure whose facts no reader or open change can still need, or write again.
+    const std::uint64_t purgeable = oldest >= erasure && horizon > erasure_horizon_
+                                        ? erasure
+                                        : std::min(erasure, view.purged_version);
+    const bool complete =
+        are_pins_known && Clean(stored, latest->state, kept, horizon, purgeable, before, liveness);
+    // A gateway may have come back with an old disk, so they are asked after the purge too.
+    const bool have_gateways =
+        are_pins_known && purgeable > 0 && gateways_.Ask(latest->state, purgeable);
+    if (purgeable > view.purged_version && complete && have_gateways) {
       SC_TRY(cluster_.catalog().Put(cluster::kPurgedKey, std::to_string(erasure)));
       spdlog::info("the facts that version {} removed are purged", erasure);
     }
@@ -87,6 +91,9 @@ class Cleaning {
       survey_.Audit(*latest);
       Refill(cluster_.network(), retired, survey_, stop);
     }
+    metrics::Counter("clean_up_rounds_total",
+                     "Whole rounds of clean-up that this controller has led")
+        .Increment();
     return true;
   }
 
@@ -98,12 +105,14 @@ class Cleaning {
   };
 
   // Whether the gateways have recorded every earlier version that they use than this published one.
-  Result<bool> AwaitPins(std::uint64_t version, const std::stop_token& stop) {
+  Result<bool> AwaitPins(const cluster::Snapshot& latest, const std::stop_token& stop) {
+    const std::uint64_t version = latest.root.version();
+    const std::vector<cluster::Member> gateways = cluster::GatewaysOf(config_, latest.state);
     if (std::exchange(awaited_version_, version) != version) awaited_since_ = Clock::now();
     for (Millis pause = kPinGrace; cluster::Sleep(stop, pause); pause = kPinPollInterval) {
       const bool has_waited = Clock::now() > awaited_since_ + cluster::kPinLifetime;
       const cluster::Recorded recorded =
-          cluster::RecordedUpTo(version, SC_TRY(cluster::ReadPins(cluster_.catalog())), gateways_);
+          cluster::RecordedUpTo(version, SC_TRY(cluster::ReadPins(cluster_.catalog())), gateways);
       if (recorded != cluster::Recorded::kNotByAll || has_waited) {
         return recorded != cluster::Recorded::kNotYet;
       }
@@ -125,19 +134,10 @@ class Cleaning {
     }
   }
 
-  // One that is down or was paused has no pin. Asking sets each to work, so all are asked.
-  bool HaveGatewaysPurged(std::uint64_t erasure) {
-    pb::PurgeGatewayRequest request;
-    request.set_erasure_version(erasure);
-    return std::ranges::count_if(gateways_, [&](const cluster::Member& gateway) {
-             return !cluster_.network().Ask<pb::Done>({gateway.Address(), net::Role::kGateway},
-                                                      request, {}, kProbeTimeout);
-           }) == 0;
-  }
-
   // Returns whether every node has now obeyed in full.
-  bool Clean(const pb::State& state, const Holdings& kept, std::uint64_t horizon,
-             const Liveness& before, const Liveness& liveness) {
+  bool Clean(const cluster::StoredRoot& stored, const pb::State& state, const Holdings& kept,
+             std::uint64_t horizon, std::uint64_t purgeable, const Liveness& before,
+             const Liveness& liveness) {
     const auto bereaved = Bereaved(state, liveness);
     bool complete = true;
     std::vector<pb::Node> nodes;
@@ -148,7 +148,7 @@ class Cleaning {
                            Clock::now() + kRepeatInterval};
       const Obeyed& last = obeyed_[node.id()];
       if (last.order == receipt.order && last.incarnation == receipt.incarnation &&
-          Clock::now() < last.repeat_at) {
+          Clock::now() < last.repeat_at && liveness[node.id()].HasPurged(purgeable)) {
         continue;
       }
       // Until a node has caught up, its files may be all that is left of a later or another
@@ -165,6 +165,8 @@ class Cleaning {
         cluster_.network(), nodes, kCleanTimeout, [&](const pb::Node& node) {
           pb::CleanRequest order = CleanOrder(kept, node.id(), horizon);
           order.set_erasure_version(state.erasure_version());
+          order.set_version(stored.root.version());
+          order.set_purged_version(purgeable);
           order.mutable_as_of()->set_incarnation(before[node.id()].status.incarnation());
           order.mutable_as_of()->set_writes(before[node.id()].status.writes());
           return order;
@@ -176,11 +178,16 @@ class Cleaning {
         complete = false;
       }
     }
+    if (std::ranges::any_of(replies,
+                            [](const auto& one) { return one && one->needs_later_version(); })) {
+      std::ignore = cluster::RuleOutLostChild(cluster_, stored, kWitnessPatience);
+    }
     return complete;
   }
 
   cluster::Cluster& cluster_;
-  std::vector<cluster::Member> gateways_;
+  cluster::Config config_;
+  GatewayPurges& gateways_;
   Survey& survey_;
   PinnedVersions& pins_;
   std::map<std::uint32_t, Obeyed> obeyed_;
@@ -194,8 +201,8 @@ class Cleaning {
 }  // namespace
 
 Duty Cleaner(cluster::Cluster& cluster, const cluster::Config& config, Survey& survey,
-             PinnedVersions& pins) {
-  return Cleaning(cluster, config, survey, pins);
+             PinnedVersions& pins, GatewayPurges& gateways) {
+  return Cleaning(cluster, config, survey, pins, gateways);
 }
 
 }  // namespace shellcube::controller

@@ -98,6 +98,7 @@ class Controller::Impl {
         cluster_(config, network),
         office_(cluster_, config, name_),
         survey_(network),
+        gateways_(config, network),
         upkeep_(config, network.credentials()) {
     network.Handle<pb::LatestRootRequest>(
         {Role::kNode},
@@ -116,6 +117,12 @@ class Controller::Impl {
     });
     Repeat("making room in the catalog",
            [this](const auto&) { return upkeep_.Run().transform([] { return false; }); });
+    Repeat("asking the gateways", [this](const auto&) {
+      const View view = office_.view();
+      const pb::State& state = view.snapshot->state;
+      if (!gateways_.Waits(state, view.purged_version).empty()) gateways_.Ask(state);
+      return false;
+    });
     threads_.emplace_back([this](const std::stop_token& stop) { SendHeartbeats(stop); });
     Lead("keeping the layout", Steward(cluster_, office_, survey_));
     Lead("moving files", Mover(cluster_, office_, survey_));
@@ -126,7 +133,7 @@ class Controller::Impl {
            });
     Lead("compaction", Compactor(cluster_, office_, survey_));
     Lead("learning cuboids", Learner(cluster_, config, [this] { return Report(); }));
-    Lead("clean-up", Cleaner(cluster_, config, survey_, pins_));
+    Lead("clean-up", Cleaner(cluster_, config, survey_, pins_, gateways_));
     Lead("keeping the rights", AccessKeeper(cluster_));
   }
 
@@ -161,12 +168,8 @@ class Controller::Impl {
     const View view = office_.view();
     const pb::State& state = view.snapshot->state;
     const auto is_alive = [&](std::uint32_t node) { return liveness[node].alive; };
-    const auto has_quorum = [&](const auto& witnesses) {
-      return witnesses.empty() ||
-             std::ranges::count_if(witnesses, is_alive) >= cluster::WriteQuorum(witnesses.size());
-    };
     return std::ranges::count_if(state.nodes(), is_alive, &pb::Node::id) >= cluster::kCopies &&
-           has_quorum(state.witnesses()) && has_quorum(state.outgoing_witnesses());
+           cluster::HasWriteQuorum(state, is_alive);
   }
 
   void SendHeartbeats(const std::stop_token& stop) {
@@ -191,12 +194,24 @@ class Controller::Impl {
     health.set_controller(name_);
     health.set_leader(view.term.has_value());
     health.set_catalog_up(view.catalog_up);
-    health.set_purged(view.snapshot->root.version() > 0 &&
-                      view.purged_version >= view.snapshot->state.erasure_version() &&
-                      std::ranges::none_of(view.snapshot->state.tables(), &pb::Table::has_erasing));
+    ReportPurge(view, liveness, health);
     for (const cluster::OpenChange& change : view.changes)
       health.add_changes(change.record.purpose());
     return health;
+  }
+
+  // The catalog records how far all had once come, which holds for those that are silent now.
+  void ReportPurge(const View& view, const Liveness& liveness, pb::Health& health) {
+    const pb::State& state = view.snapshot->state;
+    const std::vector<std::string> waits = gateways_.Waits(state, view.purged_version);
+    health.mutable_purge_waits()->Assign(waits.begin(), waits.end());
+    const auto has_purged = [&](const pb::Node& node) {
+      return liveness[node.id()].HasPurged(state.erasure_version());
+    };
+    health.set_purged(view.snapshot->root.version() > 0 &&
+                      view.purged_version >= state.erasure_version() && waits.empty() &&
+                      std::ranges::all_of(state.nodes(), has_purged) &&
+                      std::ranges::none_of(state.tables(), &pb::Table::has_erasing));
   }
 
   pb::Health FreshReport() {
@@ -208,7 +223,11 @@ class Controller::Impl {
       if (pinned) survey_.SetRetired(RetiredFiles(view.snapshot->state, *pinned));
       has_read_pins = pinned.has_value();
     }
+    std::jthread asking([&, &state = view.snapshot->state] {
+      if (state.erasure_version() > 0) gateways_.Ask(state);
+    });
     survey_.Refresh(*view.snapshot);
+    asking.join();
     pb::Health health = Report(has_read_pins);
     if (!confirmed) {
       health.set_purged(false);  // A later version may have removed more.
@@ -229,6 +248,7 @@ class Controller::Impl {
   cluster::Cluster cluster_;
   Office office_;
   Survey survey_;
+  GatewayPurges gateways_;
   cluster::CatalogUpkeep upkeep_;
   PinnedVersions pins_{cluster_};
   SharedAnswer<pb::Root> root_{[this] {

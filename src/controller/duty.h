@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "cluster/cluster.h"
+#include "controller/gateway_purges.h"
 #include "controller/office.h"
 #include "controller/pinned.h"
 #include "controller/survey.h"
@@ -28,7 +29,7 @@ Duty Compactor(cluster::Cluster& cluster, Office& office, Survey& survey);
 // Deletes the files that no version in use names, repairs those that only pinned versions name, and
 // records when an erasure has been purged. One thread does all three, so no copy outlasts a purge.
 Duty Cleaner(cluster::Cluster& cluster, const cluster::Config& config, Survey& survey,
-             PinnedVersions& pins);
+             PinnedVersions& pins, GatewayPurges& gateways);
 
 // One round of PlanRefills' copies. Returns whether it made any.
 bool Refill(net::Network& network, const pb::State& state, Survey& survey,

@@ -29,6 +29,12 @@ bool Sighting::HasDisk() const {
                              [](const pb::DiskStatus& disk) { return disk.failure().empty(); });
 }
 
+bool Sighting::HasPurged(std::uint64_t erasure) const {
+  return std::ranges::all_of(status.disks(), [&](const pb::DiskStatus& disk) {
+    return !disk.failure().empty() || disk.purged_version() >= erasure;
+  });
+}
+
 void AddHoldings(const pb::Root& root, const pb::State& state, Holdings& holdings) {
   const auto add = [&](const pb::File& file) {
     for (const std::uint32_t node : file.holders()) holdings[node][DigestOf(file)] = file.bytes();

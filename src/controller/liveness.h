@@ -38,6 +38,8 @@ struct Sighting {
   absl::flat_hash_set<Digest> missing;
 
   [[nodiscard]] bool HasDisk() const;
+  // Whether each disk that was in use when it was last heard had.
+  [[nodiscard]] bool HasPurged(std::uint64_t erasure) const;
   [[nodiscard]] bool IsLost() const { return spent_grace >= kGrace; }
   [[nodiscard]] bool CanStore() const { return alive && HasDisk() && refusing <= Millis(); }
   // False only if it is known not to.

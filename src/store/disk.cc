@@ -138,6 +138,7 @@ void Disk::GiveUp() {
 
 Status Disk::Revive() {
   is_marked_ = false;
+  purged_version_ = 0;
   Occupants::All().Leave(root_);
   SC_TRY(mount_.Check(mark_));
   SC_TRY(file_system_.MakeFolder(root_));
@@ -218,6 +219,9 @@ Status Disk::Reconcile() {
   }
   absl::erase_if(set_aside, [&](const auto& one) { return found.contains(one.first); });
   const std::scoped_lock lock(mutex_);
+  if (!std::ranges::all_of(found, [&](const auto& one) { return files_.contains(one.first); })) {
+    purged_version_ = 0;
+  }
   files_ = std::move(found);
   set_aside_ = std::move(set_aside);
   return {};
@@ -370,19 +374,26 @@ Result<std::vector<FileName>> Disk::ListFolder() {
   return names;
 }
 
-void Disk::Clean(const absl::flat_hash_set<Digest>& keep, std::uint64_t horizon,
-                 std::uint64_t erasure_version, std::uint64_t writes, pb::CleanResponse& response) {
+void Disk::Clean(const absl::flat_hash_set<Digest>& keep, const pb::CleanRequest& order,
+                 std::uint64_t writes, pb::CleanResponse& response) {
+  bool is_complete = true;
   const auto clean = [&]() -> Status {
     const std::uint64_t before = response.files();
     for (const FileName& name : SC_TRY(ListFolder())) {
       // A damaged copy stays until a good one is here, in case it is the last that anyone has.
       const bool replaced = name.damaged && Find(name.digest);
-      const bool may_commit = name.change >= horizon && !IsOvertaken(name.change, erasure_version);
+      const bool may_commit =
+          name.change >= order.horizon() && !IsOvertaken(name.change, order.version());
+      // That state may be from before an erasure.
+      if (may_commit && IsTakeoverTag(name.change) && order.erasure_version() > 0) {
+        response.set_needs_later_version(true);
+        is_complete = false;
+      }
       if (!replaced && (keep.contains(name.digest) || may_commit)) continue;
       SC_TRY(Exclusively([&]() -> Status {
         const auto written = written_.find(name.digest);
         if (!replaced && written != written_.end() && written->second > writes) {
-          response.set_complete(false);
+          is_complete = false;
           return {};
         }
         // Retagging renames a file, so this name can't be that of one retagged since the listing.
@@ -395,7 +406,11 @@ void Disk::Clean(const absl::flat_hash_set<Digest>& keep, std::uint64_t horizon,
     }
     return response.files() > before ? file_system_.SyncFolder(folder_) : Status();
   };
-  if (!healthy() || !Observe(clean())) response.set_complete(false);
+  if (healthy() && Observe(clean()) && is_complete) {
+    purged_version_ = std::max(purged_version_.load(), order.purged_version());
+  } else {
+    response.set_complete(false);
+  }
 }
 
 void Disk::Remember(const FileName& name) {
@@ -437,6 +452,7 @@ pb::DiskStatus Disk::Describe() const {
   status.set_bytes_read(bytes_read_);
   status.set_free_bytes(free_bytes_);
   status.set_device(device_);
+  status.set_purged_version(purged_version_);
   const std::scoped_lock lock(mutex_);
   for (const auto& [digest, name] : files_) status.set_bytes(status.bytes() + name.bytes);
   status.set_files(files_.size());

@@ -64,8 +64,8 @@ class Disk {
   static std::uint64_t CountWrite();  // Returns the new count.
 
   // Spares the files stored or retagged since Writes() was `writes`. Adds the rest to `response`.
-  void Clean(const absl::flat_hash_set<Digest>& keep, std::uint64_t horizon,
-             std::uint64_t erasure_version, std::uint64_t writes, pb::CleanResponse& response);
+  void Clean(const absl::flat_hash_set<Digest>& keep, const pb::CleanRequest& order,
+             std::uint64_t writes, pb::CleanResponse& response);
 
   void CountRead(std::uint64_t bytes) { bytes_read_.fetch_add(bytes, std::memory_order_relaxed); }
 
@@ -108,6 +108,7 @@ class Disk {
   std::atomic<std::uint64_t> device_ = 0;
   std::atomic<std::uint64_t> bytes_read_ = 0;
   std::atomic<std::uint64_t> free_bytes_ = 0;
+  std::atomic<std::uint64_t> purged_version_ = 0;  // 0 again once it is found to have other files.
 
   std::mutex names_mutex_;  // Held while names in the folder change or are read. Taken first.
   std::vector<std::pair<Digest, Drop>> dropped_;

@@ -341,14 +341,15 @@ pb::CleanResponse Store::Clean(const pb::CleanRequest& request) {
   if (!writes) return response;
   response.set_complete(true);
   const std::uint64_t steps = impl_->move_steps;
+  pb::CleanRequest order = request;
+  order.clear_keep();  // Each disk gets a copy.
   for (const auto& one : impl_->disks) {
-    const auto cleaned = one->tether().Await([disk = one.get(), keep, horizon = request.horizon(),
-                                              erasure = request.erasure_version(), before = *writes,
-                                              sum = response] {
-      Result<pb::CleanResponse> more = sum;
-      disk->Clean(*keep, horizon, erasure, before, *more);
-      return more;
-    });
+    const auto cleaned =
+        one->tether().Await([disk = one.get(), keep, order, before = *writes, sum = response] {
+          Result<pb::CleanResponse> more = sum;
+          disk->Clean(*keep, order, before, *more);
+          return more;
+        });
     if (cleaned) {
       response = *cleaned;
     } else {

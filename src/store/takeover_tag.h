@@ -9,12 +9,14 @@ namespace shellcube::store {
 // Versions and epochs leap by this, so that no history that was left behind has the new numbers.
 inline constexpr std::uint64_t kTakeoverLeap = 1'000'000;
 
-// Whether the tag is a takeover's, and the erasure is later than every version that it had heard
+constexpr bool IsTakeoverTag(std::uint64_t tag) {
+  return static_cast<std::uint32_t>(tag) == 0 && tag >> 32U >= kTakeoverLeap;
+}
+
+// Whether the tag is a takeover's, and `published` is later than every version that it had heard
 // of. If that takeover hasn't succeeded, its last check keeps it from doing so.
-constexpr bool IsOvertaken(std::uint64_t tag, std::uint64_t erasure_version) {
-  const std::uint64_t version = tag >> 32U;
-  return tag == version << 32U && version >= kTakeoverLeap &&
-         erasure_version > version - kTakeoverLeap;
+constexpr bool IsOvertaken(std::uint64_t tag, std::uint64_t published) {
+  return IsTakeoverTag(tag) && published > (tag >> 32U) - kTakeoverLeap;
 }
 
 }  // namespace shellcube::store

@@ -67,9 +67,12 @@ def test_new_hosts_found_nothing_while_a_catalog_host_is_silent(make_cluster):
     cluster = fill(make_cluster(nodes=3, disks=1, options=SMALL))
     cluster.down()
     new = make_cluster(start=False)
-    shutil.copytree(cluster.folder, new.folder, ignore=shutil.ignore_patterns("data", "logs", "run"))
+    shutil.copytree(
+        cluster.folder, new.folder, ignore=shutil.ignore_patterns("data", "logs", "run")
+    )
     launch(new, *FIRST, *CATALOG[:4])
     new.run("wait", "--name", *CATALOG[:4])
+    new.status()
     launch(new, *CONTROLLERS)
     wait_until(
         lambda: (

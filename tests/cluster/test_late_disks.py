@@ -106,6 +106,7 @@ def test_a_cluster_that_has_existed_is_not_founded_again_on_empty_disks(make_clu
 def test_an_emptied_witness_and_an_emptied_catalog_do_not_wait_for_each_other(make_cluster):
     """No record says that the last version is published, so it needs that witness's vote."""
     cluster = fill(make_cluster(nodes=3, disks=1))
+    load_small(cluster, "second")
     wait_until_settled(cluster)
     records = [disk / "witness" for disk in disks_of(cluster, nodes(0, 1))]
     wait_until(lambda: all(record.read_bytes()[-20:-18] == PUBLISHED for record in records))
@@ -119,7 +120,7 @@ def test_an_emptied_witness_and_an_emptied_catalog_do_not_wait_for_each_other(ma
     launch(cluster, *CONTROLLERS)
     wait_until(lambda: cluster.status()["leader"])
     cluster.run("start", "--wait", 0)
-    assert_whole(cluster, 1)
+    assert_whole(cluster, 2)
 
 
 def test_new_machines_found_no_cluster_while_another_node_is_silent(make_cluster):

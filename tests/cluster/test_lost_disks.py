@@ -110,13 +110,16 @@ def test_two_empty_nodes_and_two_behind_wait_for_the_intact_ones(
     assert_recovers(facts, epoch)
 
 
-def test_two_empty_disks_are_no_proof_that_a_third_is_not_old(make_cluster, tmp_path):
+def test_two_empty_disks_are_no_proof_that_a_third_is_not_old(make_cluster):
+    """Only the records are lost, since three whole disks would take some shards with them."""
     facts = loaded(cluster := make_cluster(nodes=7, disks=1), 3000)
     wait_until_settled(cluster)
-    restore = copy_disks(cluster, "node-4", tmp_path)
+    old, *emptied = (cluster.paths(name)[0] / "witness" for name in nodes(2, 3, 4))
+    earlier = old.read_bytes()
     epoch = load_unseen(facts, *nodes(0, 1))
-    restore()
-    cluster.wipe(*nodes(2, 3))
+    old.write_bytes(earlier)
+    for record in emptied:
+        record.unlink()
 
     cluster.start(*nodes(0, 1, 2, 3, 4))
     assert "up" not in [node["state"] for node in cluster.status()["nodes"]]

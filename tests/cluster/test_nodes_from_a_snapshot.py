@@ -89,10 +89,7 @@ def test_a_restore_that_was_lost_undoes_no_revocation_unasked(make_cluster, tmp_
     assert rights(cluster) == rights(source)
 
 
-HEARD_OF = pytest.mark.xfail(strict=False, reason="if node-3 has heard of the withdrawal")
-
-
-@pytest.mark.parametrize("was_heard_of", [False, pytest.param(True, marks=HEARD_OF)])
+@pytest.mark.parametrize("was_heard_of", [False, True])
 def test_a_purge_reaches_the_state_of_a_recovery_that_failed(make_cluster, tmp_path, was_heard_of):
     cluster = make_cluster(nodes=4, disks=1)
     load(cluster, "visits", "one", 1, 2)

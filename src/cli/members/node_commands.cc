@@ -14,6 +14,7 @@
 #include "cli/members/recover_command.h"
 #include "cli/members/shape_options.h"
 #include "cli/quantities.h"
+#include "cluster/placement/gateways.h"
 #include "cluster/placement/membership.h"
 #include "cluster/placement/pinned_files.h"
 #include "cluster/runtime/process.h"
@@ -89,7 +90,7 @@ Status AwaitUnneeded(Cluster& cluster, const Config& config,
     version = SC_TRY(cluster::VersionWithout(cluster, names));
     return {};
   }));
-  const Members gateways = config.WithRole(net::Role::kGateway);
+  const Members gateways = cluster::GatewaysOf(config, SC_TRY(cluster.Published())->state);
   std::optional<cluster::StoredRoot> seen;
   std::chrono::steady_clock::time_point since;
   return Persist([&]() -> Status {

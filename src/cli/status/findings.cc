@@ -73,7 +73,8 @@ void ReportOutages(const Findings& findings, std::vector<Error>& problems) {
   };
   if (std::ranges::any_of(std::views::values(findings.members), is_full, &MemberFinding::health)) {
     add("loads and repairs wait, since the catalog is out of space", "The controllers make room.");
-  } else if (!health.catalog_up() && !is_full(findings.writing)) {
+  } else if (!health.catalog_up() && !is_full(findings.writing) &&
+             (findings.writing || !findings.writing.error().Is(code::kDenied))) {
     add("loads and repairs wait, since the catalog has no quorum", kCatalogRemedy);
   } else if (const Status& writing = findings.writing; !writing) {
     add("loads and repairs wait, since " + writing.error().cause, writing.error().remedy);

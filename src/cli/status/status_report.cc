@@ -31,6 +31,7 @@ std::string Activity(const pb::Health& health) {
     tasks.push_back("compacting " + Counted(health.shards_to_compact(), "shard"));
   if (!health.doubt().empty()) return "unknown, until the epoch is confirmed";
   if (!health.purged()) tasks.emplace_back("purging removed facts from the disks");
+  for (const std::string& gateway : health.purge_waits()) tasks.push_back("purging " + gateway);
   if (!tasks.empty()) return absl::StrJoin(tasks, "; ");
   const bool are_kept = std::ranges::any_of(health.releases(), &pb::ReleaseReport::kept_bytes);
   return std::format("none, and no removed fact is left on any disk{}",

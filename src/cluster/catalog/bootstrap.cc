@@ -97,19 +97,24 @@ Status CheckNeverFounded(Catalog& catalog, const Config& config) {
   return {};
 }
 
-Result<pb::Root> StoreFirstState(Cluster& cluster, std::vector<pb::Node> nodes) {
+Result<pb::Root> StoreFirstState(Cluster& cluster, const Config& config,
+                                 std::vector<pb::Node> nodes) {
   const auto statuses = Probe(cluster.network(), nodes, kNodeTimeout);
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     if (statuses[i]) nodes[i].set_cores(statuses[i]->cores());
   }
-  pb::Root root = SC_TRY(StoreState(cluster.network(), kFirstChange, FirstState(nodes), {}));
+  pb::State state = FirstState(nodes);
+  for (const Member& gateway : config.WithRole(net::Role::kGateway)) {
+    *state.add_gateways() = NodeOf(gateway);
+  }
+  pb::Root root = SC_TRY(StoreState(cluster.network(), kFirstChange, state, {}));
   SetLineage(root, {}, RandomId());
   return root;
 }
 
 Status Found(Cluster& cluster, const Config& config, std::vector<pb::Node> nodes) {
   SC_TRY(CheckNeverFounded(cluster.catalog(), config));
-  Transaction founding = ReplaceRoot(SC_TRY(StoreFirstState(cluster, std::move(nodes))), 0);
+  Transaction founding = ReplaceRoot(SC_TRY(StoreFirstState(cluster, config, std::move(nodes))), 0);
   founding.guards.push_back({.key = kFoundedKey});
   founding.deleted_prefixes = {kNewPrefix};
   SC_TRY(cluster.catalog().Apply(founding));

@@ -81,8 +81,8 @@ Status CheckPublishable(net::Network& network, const pb::Root& root,
     *text += peers.Find(node)->name();
   };
   return Fail(code::kUnavailable,
-              std::format("a commit needs the witnesses {}, which are down, catching up or without "
-                          "a working disk",
+              std::format("a commit goes to three nodes or more, and needs the witnesses {}, which "
+                          "are down, catching up or without a working disk",
                           absl::StrJoin(missing, ", ", name)),
               std::format("Start them: {} of the {} must answer.",
                           WriteQuorum(root.witnesses_size()), root.witnesses_size()));

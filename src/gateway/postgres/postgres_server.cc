@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "cluster/catalog/users.h"
+#include "cluster/placement/gateways.h"
 #include "cluster/runtime/metrics.h"
 #include "gateway/postgres/lock_hoarders.h"
 #include "gateway/postgres/postgres_mirror.h"
@@ -47,6 +48,8 @@ class Supervisor {
     if (const Status ended = EndLockHoarders(*session_); !ended)
       spdlog::warn("{}", ended.error().Text());
     cluster::SnapshotPtr snapshot = SC_TRY(cluster_.Published());
+    const Status enrolled = cluster::EnrolGateway(cluster_, snapshot->state, daemon_.self());
+    if (!process_.open()) SC_TRY(enrolled);
     // Until they are settled, the users that PostgreSQL already knows stay as they are.
     Status users;
     if (!snapshot->state.access().settled()) {
@@ -236,7 +239,7 @@ Result<std::unique_ptr<Postgres>> Postgres::Start(const cluster::Daemon& daemon,
       });
   const auto erasures = std::make_shared<ErasureProgress>();
   postgres->desk_ = ServeSessionDesk(daemon, cluster.network(), log, erasures);
-  postgres->purge_ = Purge::Serve(cluster.network(), daemon.self().sql_port, views, erasures);
+  postgres->purge_ = Purge::Serve(cluster.network(), daemon.self(), views, erasures);
   SC_TRY(cluster.network().Listen(daemon.self().ListenAddress(), daemon.self().id));
   postgres->supervisor_ =
       std::jthread([&daemon, &cluster, account, mailbox, erasures](const std::stop_token& stop) {

@@ -5,10 +5,8 @@
 #include <asio/post.hpp>
 #include <format>
 
-#include "cluster/runtime/config.h"
+#include "base/file.h"
 #include "gateway/postgres/postgres_session.h"
-#include "proto/node.pb.h"
-#include "proto/sessions.pb.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -22,53 +20,86 @@ constexpr const char* kEndLogFile = R"(
   SELECT pg_logical_emit_message(false, 'shellcube', '');
   SELECT right(pg_walfile_name(pg_switch_wal() - 1), 16))";
 
-// Files that lie ahead may have been recycled with what they held, so they are used up too. The
-// checkpoint also writes the wiped pages.
-Status ReplaceLog(PostgresSession& session) {
-  const std::string last = SC_TRY(session.Run(kLogFiles))[0][1];
+// Gives the last that it ended. Files that lie ahead may have been recycled with what they held, so
+// they are used up too.
+Result<std::string> EndLogFiles(PostgresSession& session) {
+  std::string last = SC_TRY(session.Run(kLogFiles))[0][1];
   for (std::string ended; ended < last;) ended = SC_TRY(session.Run(kEndLogFile))[0][0];
-  SC_TRY(session.Run("CHECKPOINT"));
-  if (SC_TRY(session.Run(kLogFiles))[0][0] > last) return {};
-  return Fail(code::kUnavailable, "PostgreSQL keeps earlier files in pg_wal");
+  return last;
 }
 
 }  // namespace
 
-std::shared_ptr<Purge> Purge::Serve(net::Network& network, std::uint16_t port,
+std::shared_ptr<Purge> Purge::Serve(net::Network& network, const cluster::Member& self,
                                     const ViewKeeper& views,
                                     std::shared_ptr<ErasureProgress> progress) {
-  auto purge = std::make_shared<Purge>(port, views, std::move(progress));
+  auto purge = std::make_shared<Purge>(self, views, std::move(progress));
   network.Handle<pb::PurgeGatewayRequest>(
       {net::Role::kController},
       [weak = std::weak_ptr(purge)](const auto& request, const auto& call) {
         const std::shared_ptr<Purge> alive = weak.lock();
         if (!alive) return call->Fail(Fail(code::kUnavailable, "the gateway is stopping").error());
-        asio::post(alive->thread_, [self = alive.get(), request, call] {
-          const Status done = self->Complete(request.erasure_version());
-          done ? call->Respond(pb::Done()) : call->Fail(done.error());
-        });
+        alive->Answer(request.erasure_version(), call);
       });
   return purge;
 }
 
+Purge::Purge(const cluster::Member& self, const ViewKeeper& views,
+             std::shared_ptr<ErasureProgress> progress)
+    : port_(self.sql_port),
+      record_(self.folder / "postgres" / "shellcube_purged"),
+      views_(views),
+      progress_(std::move(progress)) {
+  report_.set_purged_version(ReadFigure(record_, "version").value_or(0));
+}
+
+void Purge::Answer(std::uint64_t erasure, const std::shared_ptr<net::Call>& call) {
+  const absl::MutexLock lock(mutex_);
+  if (report_.purged_version() >= erasure || std::exchange(is_working_, true)) {
+    return call->Respond(report_);
+  }
+  asio::post(thread_, [this, erasure, call] {
+    const Status done = Complete(erasure);
+    const absl::MutexLock ending(mutex_);
+    is_working_ = false;
+    report_.set_obstacle(done ? "" : done.error().cause);
+    if (done) report_.set_purged_version(erasure);
+    call->Respond(report_);
+  });
+}
+
 Status Purge::Complete(std::uint64_t erasure) {
   if (views_.OldestVersion() < erasure || progress_->shown < erasure)
-    return Fail(code::kUnavailable, "the gateway still has an earlier version");
-  if (completed_ == erasure) return {};
-  if (std::exchange(begun_, erasure) != erasure) progress_->awaited_deletion = 0;
+    return Fail(code::kUnavailable, "it still has an earlier version");
+  if (std::exchange(begun_, erasure) != erasure) {
+    progress_->awaited_deletion = 0;
+    last_log_file_.clear();
+  }
   PostgresSession session = SC_TRY(PostgresSession::Connect(port_, cluster::kDatabase));
+  if (last_log_file_.empty()) {
+    SC_TRY(Wipe(session, erasure));
+    last_log_file_ = SC_TRY(EndLogFiles(session));
+  }
+  SC_TRY(session.Run("CHECKPOINT"));  // It also writes the wiped pages.
+  if (SC_TRY(session.Run(kLogFiles))[0][0] <= last_log_file_) {
+    return Fail(code::kUnavailable,
+                "PostgreSQL keeps earlier files in pg_wal, for its archive or a replication slot");
+  }
+  // Without the record, the next start only repeats the work.
+  std::ignore = ReplaceFile(record_, std::format("version {}\n", erasure), 0644);
+  return {};
+}
+
+Status Purge::Wipe(PostgresSession& session, std::uint64_t erasure) {
   const PostgresSession::Rows wiped = SC_TRY(session.Run(
       std::format("SELECT shellcube.wipe_deleted('{}')", progress_->awaited_deletion.load())));
   std::uint32_t awaited = 0;
   SC_CHECK(absl::SimpleAtoi(wiped[0][0], &awaited));
   progress_->awaited_deletion = awaited;
   if (awaited != 0) return Fail(code::kUnavailable, "a transaction can still read deleted rows");
-  const Status rebuilt = indexes_.Rebuild(session, erasure);
+  Status rebuilt = indexes_.Rebuild(session, erasure);
   progress_->awaits_indexes = !rebuilt;
-  SC_TRY(rebuilt);
-  SC_TRY(ReplaceLog(session));
-  completed_ = erasure;
-  return {};
+  return rebuilt;
 }
 
 }  // namespace shellcube::gateway

@@ -3,14 +3,21 @@
 // changes.
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+#include <absl/synchronization/mutex.h>
+
 #include <asio/thread_pool.hpp>
 #include <atomic>
 #include <cstdint>
+#include <filesystem>
 #include <memory>
+#include <string>
 
+#include "cluster/runtime/config.h"
 #include "gateway/postgres/shared_indexes.h"
 #include "gateway/view_keeper.h"
 #include "net/rpc.h"
+#include "proto/sessions.pb.h"
 
 namespace shellcube::gateway {
 
@@ -27,21 +34,30 @@ struct ErasureProgress {
 class Purge {
  public:
   // Requires: `network` isn't listening yet, and `views` outlives the result.
-  static std::shared_ptr<Purge> Serve(net::Network& network, std::uint16_t port,
+  static std::shared_ptr<Purge> Serve(net::Network& network, const cluster::Member& self,
                                       const ViewKeeper& views,
                                       std::shared_ptr<ErasureProgress> progress);
 
-  Purge(std::uint16_t port, const ViewKeeper& views, std::shared_ptr<ErasureProgress> progress)
-      : port_(port), views_(views), progress_(std::move(progress)) {}
+  Purge(const cluster::Member& self, const ViewKeeper& views,
+        std::shared_ptr<ErasureProgress> progress);
 
  private:
+  // Makes an attempt first, unless one is under way or none is needed.
+  void Answer(std::uint64_t erasure, const std::shared_ptr<net::Call>& call);
   Status Complete(std::uint64_t erasure);
+  Status Wipe(PostgresSession& session, std::uint64_t erasure);
 
   const std::uint16_t port_;
+  const std::filesystem::path record_;  // Among PostgreSQL's files, so that it goes back with them.
   const ViewKeeper& views_;
   const std::shared_ptr<ErasureProgress> progress_;
+
+  absl::Mutex mutex_;
+  pb::GatewayPurge report_ ABSL_GUARDED_BY(mutex_);
+  bool is_working_ ABSL_GUARDED_BY(mutex_) = false;
+
   std::uint64_t begun_ = 0;
-  std::uint64_t completed_ = 0;
+  std::string last_log_file_;  // That may hold what `begun_` removed. Empty until it is wiped.
   SharedIndexes indexes_;
   asio::thread_pool thread_{1};
 };

@@ -1,0 +1,54 @@
+#include "controller/gateway_purges.h"
+
+#include <atomic>
+#include <format>
+#include <tuple>
+
+#include "base/parallel.h"
+#include "cluster/placement/gateways.h"
+
+namespace shellcube::controller {
+namespace {
+
+// `status` waits this long for a gateway that is paused. A longer purge is heard of next time.
+constexpr std::chrono::seconds kTimeout{2};
+constexpr const char* kSilent = "it does not answer";
+
+}  // namespace
+
+bool GatewayPurges::Ask(const pb::State& state, std::uint64_t erasure) {
+  const std::vector<cluster::Member> gateways = cluster::GatewaysOf(config_, state);
+  pb::PurgeGatewayRequest request;
+  request.set_erasure_version(erasure);
+  std::atomic<bool> have_all = true;
+  std::ignore = ParallelFor(gateways.size(), gateways.size(), [&](std::size_t index) -> Status {
+    const cluster::Member& gateway = gateways[index];
+    const auto reply = network_.Ask<pb::GatewayPurge>(
+        {gateway.Address(), net::Role::kGateway, gateway.id}, request, {}, kTimeout);
+    if (!reply || reply->message.purged_version() < erasure) have_all = false;
+    const absl::MutexLock lock(mutex_);
+    if (reply) {
+      heard_[gateway.name] = reply->message;
+    } else if (const auto last = heard_.find(gateway.name); last != heard_.end()) {
+      last->second.set_obstacle(kSilent);
+    }
+    return {};
+  });
+  return have_all;
+}
+
+std::vector<std::string> GatewayPurges::Waits(const pb::State& state, std::uint64_t recorded) {
+  std::vector<std::string> waits;
+  const absl::MutexLock lock(mutex_);
+  for (const cluster::Member& gateway : cluster::GatewaysOf(config_, state)) {
+    const auto last = heard_.find(gateway.name);
+    const bool is_heard = last != heard_.end();
+    if ((is_heard ? last->second.purged_version() : recorded) >= state.erasure_version()) continue;
+    const std::string obstacle = is_heard ? last->second.obstacle() : kSilent;
+    waits.push_back(obstacle.empty() ? gateway.name
+                                     : std::format("{} ({})", gateway.name, obstacle));
+  }
+  return waits;
+}
+
+}  // namespace shellcube::controller

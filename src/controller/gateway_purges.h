@@ -1,0 +1,40 @@
+// How far each gateway has purged its files, as it last said.
+#pragma once
+
+#include <absl/base/thread_annotations.h>
+#include <absl/synchronization/mutex.h>
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/runtime/config.h"
+#include "net/rpc.h"
+#include "proto/sessions.pb.h"
+#include "proto/state.pb.h"
+
+namespace shellcube::controller {
+
+// Thread-safety: any thread but a network thread.
+class GatewayPurges {
+ public:
+  GatewayPurges(cluster::Config config, net::Network& network)
+      : config_(std::move(config)), network_(network) {}
+
+  // Asks them all, and sets to work any that has yet to purge what `erasure` removed. Gives whether
+  // every one answered that it has.
+  bool Ask(const pb::State& state, std::uint64_t erasure = 0);
+
+  // Names each that lags behind the state's erasure, with any reason. One that hasn't been heard is
+  // taken to have come as far as `recorded`, as all once had.
+  std::vector<std::string> Waits(const pb::State& state, std::uint64_t recorded);
+
+ private:
+  const cluster::Config config_;
+  net::Network& network_;
+  absl::Mutex mutex_;
+  std::map<std::string, pb::GatewayPurge> heard_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace shellcube::controller
