@@ -11,7 +11,7 @@ export PYTHONNOUSERSITE := 1
 export RC_PARAMS ?= seed=1
 export SHELLCUBE_BIN := $(abspath $(BUILD))/bin
 
-.PHONY: help environment page build build-all earlier demo check test lint format sanitize test-install test-systemd install dist bench clean
+.PHONY: help environment page build build-all earlier demo check test test-busy test-quiet lint format sanitize test-install test-systemd install dist bench clean
 .NOTPARALLEL:
 
 help: ## Lists the targets
@@ -43,9 +43,18 @@ demo: build ## Starts a local cluster, loads sample facts and answers a few quer
 check: build-all ## Runs the linters on what has changed since BASE, and the quick tests
 	@scripts/check.sh "$(BUILD)" "$(BASE)"
 
-test: build-all ## Runs the tests; ARGS go to pytest
+test: test-busy test-quiet ## Runs the tests; ARGS go to pytest
+
+# pytest exits with 5 if ARGS choose none of a phase's tests.
+PYTEST = env pytest --numprocesses auto -m $(1) $(ARGS) $(if $(ARGS),|| [ $$? = 5 ])
+
+test-busy: build-all
 	@env ctest --test-dir "$(BUILD)" --output-on-failure --parallel $$(nproc) --timeout 900
-	@env pytest --numprocesses auto $(ARGS)
+	@$(call PYTEST,'not quiet')
+
+# Those with limits on memory or time, which other work on the machine could make them miss.
+test-quiet: build
+	@$(call PYTEST,quiet)
 
 earlier: environment ## Builds earlier releases, so that the tests can upgrade from them
 	@scripts/earlier.sh build-earlier

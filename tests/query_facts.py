@@ -118,3 +118,14 @@ def pause_each(cluster, names):
     for name in names:
         yield lambda name=name: cluster.pause(name)
         yield lambda name=name: cluster.resume(name)
+
+
+def wait_for_clean_up(cluster, rounds):
+    """Waits for that many whole rounds of clean-up, besides the one that may be under way."""
+    names = [member["name"] for member in cluster.status()["controllers"]]
+
+    def finished():
+        return sum(metric(cluster, name, "clean_up_rounds_total") for name in names)
+
+    before = finished()
+    wait_until(lambda: finished() > before + rounds, timeout=120, what="rounds of clean-up")

@@ -10,6 +10,7 @@ import pytest
 
 from drawn_tables import declare, draw
 from harness import wait_until
+from query_facts import wait_for_clean_up
 
 
 @pytest.fixture(scope="module")
@@ -153,7 +154,7 @@ def test_the_purge_waits_for_a_gateway_that_is_down(three):
     three.kill("gateway-0")
     three.run("withdraw", "--table", "letters", "another-who-left")
     wait_until(lambda: not nodes_have_it(), timeout=120)
-    time.sleep(6)  # A round of clean-up, after which the nodes alone would allow it.
+    wait_for_clean_up(three, rounds=1)  # After which the nodes alone would allow it.
     assert holding(three, "another-who-left")
     assert not three.status()["purged"]
     three.start("gateway-0")

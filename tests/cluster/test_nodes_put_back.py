@@ -1,10 +1,9 @@
 """Nodes are put back from a snapshot while the controllers, which remember more, keep running."""
 
-import time
-
 from test_controller import copy_disks
 
 from harness import wait_until
+from query_facts import wait_for_clean_up
 from small_table import fill
 
 NODES = ["node-0", "node-1", "node-2"]
@@ -27,5 +26,5 @@ def test_clean_up_spares_old_runs_whose_successors_are_lost(make_cluster, tmp_pa
         restore()
     cluster.run("start", "--wait", 0)
     wait_until(lambda: (now := cluster.status())["epoch"] and now["unavailable"])
-    time.sleep(13)  # Three rounds of clean-up.
+    wait_for_clean_up(cluster, rounds=3)
     assert snapshot <= runs()

@@ -1,10 +1,9 @@
 """The purge waits for a transaction whose gateway was paused until its pin lapsed."""
 
-import time
-
 from test_gateway_files import holding, holds, loaded_with
 
 from harness import wait_until
+from query_facts import wait_for_clean_up
 
 WHO = "someone-who-left"
 
@@ -26,7 +25,7 @@ def test_the_purge_waits_for_a_transaction_whose_pin_came_too_late(make_cluster)
             wait_until(lambda: not nodes_have_it(), timeout=120)
         finally:
             cluster.resume("gateway-0")
-        time.sleep(15)  # Two rounds of clean-up.
+        wait_for_clean_up(cluster, rounds=3)
         assert not (cluster.status()["purged"] and holding(cluster, WHO))
     wait_until(lambda: cluster.status()["purged"], timeout=120)
     wait_until(lambda: not holding(cluster, WHO), timeout=10)
