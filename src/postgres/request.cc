@@ -92,8 +92,9 @@ Node* WithInputs(const Request& request, Node* expression) {
 
 List* Pack(const Request& request) {
   List* numbers = NIL;
-  for (const int number : {static_cast<int>(request.table), int{request.entity},
-                           int{request.per_entity}, int{request.drops_ties}}) {
+  for (const int number :
+       {static_cast<int>(request.table), int{request.entity}, int{request.per_entity},
+        int{request.drops_ties}, request.partition_keys, int{request.counts_ties_once}}) {
     numbers = lappend_int(numbers, number);
   }
   String* obstacle = request.obstacle != nullptr ? makeString(pstrdup(request.obstacle)) : nullptr;
@@ -117,6 +118,8 @@ Request Unpack(const List* packed) {
                   .order = AsList(next()),
                   .limit = AsList(next()),
                   .drops_ties = list_nth_int(numbers, 3) != 0,
+                  .partition_keys = list_nth_int(numbers, 4),
+                  .counts_ties_once = list_nth_int(numbers, 5) != 0,
                   .entity_aggregates = AsList(next()),
                   .joins = AsList(next()),
                   .steps = AsList(next()),

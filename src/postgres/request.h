@@ -5,6 +5,10 @@
 
 namespace shellcube::postgres {
 
+namespace logical {
+class ScanSize;
+}  // namespace logical
+
 // A Var in a request is a column of its table, a column of one that is joined to it, or the entity
 // aggregate or the column of steps that its attribute number counts to.
 inline constexpr int kFactsVarno = 1;
@@ -73,6 +77,9 @@ struct Request {
   List* limit = NIL;   // The count, and any offset.
   bool drops_ties =
       false;  // Whether any of the rows that `order` leaves tied at the limit will do.
+  // Only for rows. So many of `order` come first, and the limit holds for each of their values.
+  int partition_keys = 0;
+  bool counts_ties_once = false;  // As dense_rank does.
 
   List* entity_aggregates = NIL;  // Packed.
   List* joins = NIL;              // Packed JoinedTables.
@@ -85,7 +92,10 @@ struct Request {
   // needs them.
   List* safe_arguments = NIL;
 
-  const char* obstacle = nullptr;  // What keeps the work above the scan from being pushed down.
+  const char* obstacle = nullptr;     // What keeps the work above the scan from being pushed down.
+  logical::ScanSize* size = nullptr;  // Only while it is being planned.
+
+  [[nodiscard]] bool limits_ranks() const { return partition_keys != 0 || counts_ties_once; }
 };
 
 // A form that copyObject can copy.

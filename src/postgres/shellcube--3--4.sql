@@ -86,3 +86,18 @@ END
 $body$;
 COMMENT ON FUNCTION compare IS
   'Compares the people who have a fact that meets each condition, on every dimension''s first level';
+
+-- The rest of the regression aggregates, which the planner also makes exact.
+DO $$
+DECLARE
+  name text;
+BEGIN
+  FOREACH name IN ARRAY '{regr_avgx, regr_avgy, regr_sxx, regr_syy, regr_sxy}'::text[] LOOP
+    EXECUTE format(
+      'CREATE FUNCTION "shellcube private".%1$I(internal) RETURNS float8
+         AS ''MODULE_PATHNAME'', ''shellcube_finish_doubles'' LANGUAGE C IMMUTABLE STRICT;
+       CREATE AGGREGATE "shellcube private".%1$I(float8, float8) (STYPE = internal, SSPACE = 512,
+         SFUNC = "shellcube private".add_moments, FINALFUNC = "shellcube private".%1$I)', name);
+  END LOOP;
+END
+$$;

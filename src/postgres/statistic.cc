@@ -34,6 +34,11 @@ constexpr auto kByName = std::to_array<std::pair<std::string_view, Statistic>>({
     {"regr_intercept", kIntercept},
     {"regr_r2", kRSquared},
     {"regr_count", kPairCount},
+    {"regr_avgx", kMeanOfX},
+    {"regr_avgy", kMeanOfY},
+    {"regr_sxx", kSquaresOfX},
+    {"regr_syy", kSquaresOfY},
+    {"regr_sxy", kProducts},
 });
 
 bool SuitsArguments(Statistic statistic, const Aggref& call) {

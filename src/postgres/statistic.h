@@ -29,6 +29,11 @@ enum class Statistic : std::uint8_t {
   kIntercept,
   kRSquared,
   kPairCount,
+  kMeanOfX,
+  kMeanOfY,
+  kSquaresOfX,
+  kSquaresOfY,
+  kProducts,
 };
 
 // By the name of its aggregate function.

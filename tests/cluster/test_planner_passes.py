@@ -16,16 +16,23 @@ FIRSTS = """SELECT count(*) FROM (
 SORTED = "SELECT count(*) FROM (SELECT * FROM visits ORDER BY day) s"
 PAIRS = "SELECT max(dx) FROM (SELECT DISTINCT pid, dx FROM visits) d"
 CODED = "SELECT count(*) FROM visits JOIN codes ON dx = code"
+CONTACTS = """SELECT count(DISTINCT b.pid) FROM visits a JOIN visits b USING (dx, age)
+  WHERE a.pid = 1"""
 
 NEEDS = {
     "inline_functions": "SELECT count(*) FROM pg_temp.smokers()",
     "inline_with": "WITH v AS MATERIALIZED (SELECT * FROM visits) SELECT count(*) FROM v",
     "share_limit": """SELECT * FROM (SELECT dx, day, count(*) n FROM visits GROUP BY 1, 2) g
                       ORDER BY n DESC, dx, day LIMIT 3""",
+    "group_limits": "SELECT DISTINCT ON (dx) dx, day FROM visits ORDER BY dx, day",
     "count_entities": "SELECT dx, count(*) FROM (SELECT DISTINCT pid, dx FROM visits) d GROUP BY 1",
     "partial_groups": "SELECT count(*) FROM visits JOIN generate_series(1, 3) n ON age > n",
     "narrow_joins": "SELECT code, cost FROM codes LEFT JOIN visits ON dx = code",
     "entity_having": "SELECT pid FROM visits GROUP BY 1 HAVING max(day) - min(day) > 850",
+    "decorrelate": """SELECT count(*) FROM visits a WHERE pid < 9
+                      AND cost > (SELECT avg(cost) FROM visits b WHERE b.dx = a.dx)""",
+    "gather_tables": CONTACTS,
+    "filter_gathered": CONTACTS,
     "first_rows": FIRSTS,
     "tie_entities": COHORT,
     "idle_sorts": SORTED,

@@ -263,8 +263,11 @@ class Judge:
         for turn in range(-len(PLANS), orders):
             switches = PLANS[turn % len(PLANS)].split()
             setup = before + "".join(f"SET LOCAL {switch} = off;" for switch in switches)
+            if turn % 2:  # The joins in the order in which they are written.
+                setup += "SET LOCAL join_collapse_limit = 1; SET LOCAL from_collapse_limit = 1;"
             if turn >= 0:
-                own = [name for name in tables.OWN if re.search(rf"\b{name}\b", sql)]
+                names = tables.OWN | tables.LOADED
+                own = [name for name in names if re.search(rf"\b{name}\b", sql)]
                 setup += REORDER.format(table="facts", shuffle=0, turn=turn)
                 setup += "".join(REORDER.format(table=name, shuffle=turn, turn=0) for name in own)
             outcome = self.ordinary.run(sql, setup)

@@ -231,7 +231,35 @@ class Queries(Sources):
                 return self.limited(query) if self.may_limit(scope) else query
         return self.simple_query(scope, types)
 
+    def first_across(self, scope):
+        """The first rows of groups that span participants. Tied rows show the same."""
+        clauses, rows = self.rows(scope)
+        if rows.of_type("id") and self.chance(0.25):
+            keys = self.pick(rows.of_type("id")), self.varying(rows, self.some_type(rows))
+            clauses = phrase(clauses, " GROUP BY ", listed(keys))
+            rows = replace(rows, columns=keys, ungrouped=rows)
+        groups, order = (
+            [self.varying(rows, self.some_type(rows)) for _ in range(self.pick(counts))]
+            for counts in ([0, 1, 1, 1, 2], [0, 1, 1, 2, 3])
+        )
+        order = order or [self.varying(rows, "int")] * (not groups)
+        directed = [self.directed(key) for key in order]
+        if groups and self.chance(0.35):
+            prefix = phrase("DISTINCT ON (", listed(groups), ") ")
+            by = phrase(" ORDER BY ", listed(groups + directed))
+            return self.select(groups + order, clauses, by, prefix=prefix)
+        window = [phrase("PARTITION BY ", listed(groups))] * bool(groups)
+        window += [phrase("ORDER BY ", listed(directed))] * bool(order)
+        call = self.pick([*rules.RANKS, "row_number()"])
+        rank = node("rank", call, " OVER (", listed(window, " "), ")")
+        ranked = self.derived(scope, query=self.select([*groups, *order, rank], clauses))
+        *values, rank = ranked.columns
+        where = phrase(" WHERE ", rank, self.pick([" = 1", " = 2", " <= 2", " < 6"]))
+        return self.select([*values, rank._replace(kind="bigint")], " FROM ", ranked.tree, where)
+
     def simple_query(self, scope, types=None):
+        if not (types or scope.outer) and self.uses("across", 0.5):
+            return self.first_across(scope)
         if scope.by_person and self.chance(0.1) and (not (types or scope.outer) or self.ventures()):
             return self.first_of_each(scope, types)
         if scope.by_person:

@@ -49,6 +49,8 @@ FEATURES = {
     "parameters": 0.06,
     "writes": 0.08,
     "studies": 0.2,  # Any window, join, limit or series, as long as it keeps to one participant.
+    "stars": 0.2,  # Loaded look-up tables, several at once, in place of the analyst's own.
+    "across": 0.12,  # First rows of groups, and subqueries, by anything but the participant.
 }
 
 # Features that act on each other, and that independent draws would seldom bring together alone.
@@ -58,6 +60,8 @@ MEETINGS = [
     ["lateral", "outer_anywhere", "grouping_sets"],
     ["subqueries", "outer_anywhere"],
     ["subqueries", "infinities"],
+    ["stars", "subqueries", "with"],
+    ["across", "scales"],
     ["errors", "with"],
     ["errors", "with", "joins"],
 ]
@@ -255,7 +259,17 @@ AGGREGATES = {
         text="string_agg({text}, ',')",
         interval="sum({interval})",
     ),
-    "studies": _by_type(bigint="count(DISTINCT ({id}, {T}))", text="string_agg({text}, '>')"),
+    "studies": _by_type(
+        bigint="""count(DISTINCT ({id}, {T})); count(DISTINCT ({id} || '-' || {date}))
+            count(DISTINCT ({text} || '|' || {id} || ':' || {int}))""",
+        text="string_agg({text}, '>')",
+    ),
+    "scales": _by_type(
+        numeric="""sum({numeric} - {numeric} / 7); avg({numeric} / 3 + {int} / 365.25)
+            sum({numeric} * ({numeric} - 1 / 3.0)); var_pop({numeric} - {numeric} / 3)
+            avg(({numeric} - 2 / 3.0) * ({again} - 2 / 3.0) * {numeric})
+            sum({numeric} - {numeric}); avg({numeric} * {numeric}); stddev({numeric} + {numeric})"""
+    ),
     "volatile": _by_type(bigint="count(DISTINCT {noise})"),
 }
 ORDER_MATTERS = ("any_value", "string_agg")
@@ -265,6 +279,8 @@ PLAIN_AGGREGATES = ("count", "sum", "avg", "min", "max", "any_value", "bool_", "
 FINAL_AGGREGATES = _rules("""
     stddev({float}); var_pop({float}); corr({float}, {int}); covar_pop({float}, {float})
     regr_slope({float}, {int}); avg(sqrt(abs({float}))); sum(({numeric})::float8); sum({float} / 3)
+    regr_sxx({float}, {int}); regr_syy({float}, {float}); regr_sxy({numeric}, {int})
+    regr_avgx({float}, {numeric}); regr_avgy({float}, {int})
     percentile_disc(ARRAY[0, 0.5, NULL, 1]) WITHIN GROUP (ORDER BY {T})
 """)
 

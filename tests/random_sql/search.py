@@ -53,10 +53,13 @@ def prepare(cluster, seed, options):
 
 
 def placement(plan):
-    paths = re.findall(r"Path: (.*)", plan)
-    if not paths:
+    """Look-up tables are meant to be gathered, and so are the first rows of groups."""
+    scans = re.findall(r"Table: .*?Path: [^\n]*", plan, re.S)
+    scans = [scan for scan in scans if re.search(r"(Table:|Scan) facts\b", scan)]
+    if not scans:
         return "no facts read" if plan else ""
-    if "streamed rows" not in paths:
+    plan = "".join(scan for scan in scans if "Limit for Each Group" not in scan)
+    if "streamed rows" not in plan:
         return "grouped on the nodes, finished above" if "Not Pushed" in plan else ON_THE_NODES
     if "Not Pushed" in plan:
         return "streamed, for a form that the nodes lack"

@@ -15,7 +15,10 @@ SETTINGS = """
 SET search_path = public, types; SET plan_cache_mode = force_generic_plan; SET jit = off;
 SET statement_timeout = '{timeout_s} s';
 """
-ORDINARY = "CREATE TEMPORARY TABLE facts AS TABLE plain.original; ANALYZE facts;"
+ORDINARY = "".join(
+    f"CREATE TEMPORARY TABLE {name} AS TABLE plain.{copy}; ANALYZE {name};"
+    for name, copy in [("facts", "original"), *zip(tables.LOADED, tables.LOADED, strict=True)]
+)
 
 
 class Result(NamedTuple):

@@ -23,6 +23,11 @@ class Source(NamedTuple):
     many: bool
 
 
+def _meaning(column):
+    name = column.sql().rpartition(".")[2]
+    return {"code": "dx", "district": "days"}.get(name, name)
+
+
 class Sources(Expressions):
     @abstractmethod
     def nested(self, scope, types=None) -> Query:
@@ -51,7 +56,25 @@ class Sources(Expressions):
             name = "guarded"
         return self.aliased(node("table", name), columns, many=True)
 
+    def look_up(self):
+        name = self.pick(list(tables.LOADED))
+        columns = tables.LOADED[name]
+        table = self.aliased(name, columns, many=False)
+        if self.chance(0.8):
+            return table
+        where = self.optional(" WHERE ", self.expression(Scope(table.columns), "bool"))
+        return self.aliased(phrase("(SELECT * FROM ", table.tree, where, ")"), columns, many=False)
+
+    def star(self, scope, left):
+        for _ in range(self.pick([1, 1, 2, 2, 3])):
+            right = self.look_up()
+            # Repeats make a look-up's few columns about as likely to be read as the facts'.
+            left = self.join(scope, left, right._replace(columns=right.columns * 2))
+        return left
+
     def own_table(self, scope):
+        if self.uses("stars", 0.8):
+            return self.look_up()
         if self.chance(0.75):
             name = self.pick(list(tables.OWN))
             return self.aliased(name, tables.OWN[name], many=False)
@@ -87,7 +110,7 @@ class Sources(Expressions):
         # Outer rows that aren't facts, around subqueries that are.
         around = lateral or (self.queries_left > 0 and self.uses("subqueries", 0.25))
         if (around and not scope.nesting and self.chance(0.4)) or (
-            scope.outer and self.chance(0.06)
+            scope.outer and (self.chance(0.06) or self.uses("stars", 0.5))
         ):
             left = self.own_table(scope)
         elif not scope.outer and self.uses("studies", 0.2):
@@ -104,6 +127,8 @@ class Sources(Expressions):
             # Repeats make the subquery's few columns as likely to be read as the other side's.
             repeats = len(left.columns) // len(right.columns) if self.uses("outer_anywhere") else 0
             return Source(tree, left.columns + right.columns * (1 + repeats), many=True)
+        if left.many and self.uses("stars", 0.8 / (1 + scope.nesting)):
+            return self.star(scope, left)
         while self.uses("joins", 0.6 / (1 + scope.nesting)) and len(left.tree.children()) < 3:
             if left.many and (self.queries_left <= 0 or scope.rescanned or self.chance(0.45)):
                 right = self.own_table(scope)
@@ -134,6 +159,9 @@ class Sources(Expressions):
         ids = [pair for pair in pairs if pair[0].kind == "id"]
         if not pairs:
             return None
+        namesakes = [(a, b) for a, b in pairs if _meaning(a) == _meaning(b)]
+        if self.uses("stars", 0.8) or (not ids and self.uses("across", 0.8)):
+            ids = namesakes or ids
         a, b = self.pick(ids if ids and not (self.strays() and self.chance(0.5)) else pairs)
         return node("bool", a, " = ", b) if self.chance(0.5) else node("bool", b, " = ", a)
 
@@ -167,12 +195,41 @@ class Sources(Expressions):
             return node("bool", "(", a, f" {self.pick(rules.WORDS['order'])} ", b, ")")
         return node("bool", "(", b, " BETWEEN ", a, " AND ", c, ")")
 
+    def beside_its_group(self, scope):
+        """A test of a row against the facts that share some values with it."""
+        self.queries_left -= 1
+        facts = self.facts()
+        inner = Scope(facts.columns, nesting=scope.nesting + 1, many=True, rescanned=True)
+        tests = [self.tie(scope.columns, facts.columns[1:]) for _ in range(self.pick([1, 1, 2]))]
+        tests += [self.expression(inner, "bool")] * self.chance(0.4)
+        kind = self.some_type(inner)
+        form = self.pick(["exists", "exists and compares", "first", "total", "total", "formula"])
+        if form == "exists and compares":
+            tests.append(self.comparison(scope.columns, facts.columns, inner))
+        tests = listed([self.optional(test) for test in tests if test] or ["true"], " AND ")
+        rows = phrase(" FROM ", facts.tree, " WHERE ", tests)
+        if form.startswith("exists"):
+            return node("bool", self.pick(["", "NOT "]), "EXISTS (SELECT", rows, ")")
+        if form == "first":
+            value = self.varying(inner, kind)
+            rows = phrase(rows, " ORDER BY ", listed([*self.sort_keys(inner), value]), " LIMIT 1")
+        elif form == "total":
+            value = self.aggregate(inner, kind)
+        else:
+            kind = "bigint"
+            parts = (self.aggregate(inner, kind) for _ in range(2))
+            value = phrase(self.pick(["coalesce(", "int8larger("]), listed(parts), ")")
+        own, how = self.expression(scope, kind), self.pick(rules.WORDS["order"])
+        return node("bool", "(", own, f" {how} (SELECT ", value, rows, "))")
+
     def where(self, scope, correlated):
         tests = []
         if correlated and (self.chance(0.3) or not self.uses("outer_anywhere")):
             tests.append(self.tie(scope.columns, scope.outer))
         if correlated and self.chance(0.3) and not self.uses("outer_anywhere", 0.5):
             tests.append(self.comparison(scope.outer, scope.columns, scope))
+        if scope.many and not scope.outer and self.queries_left > 0 and self.uses("across", 0.4):
+            tests.append(self.beside_its_group(scope))
         for rank in scope.of_type("rank"):
             tests.append(phrase(rank, self.pick([" = 1", " = 1", " = 1", " = 1", " <= 3"])))
         if self.queries_left > 0 and self.uses("subqueries", 0.2 if scope.nesting else 0.75):

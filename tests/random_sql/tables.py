@@ -44,6 +44,20 @@ OWN = {
     "mine": _columns("id:id code:text amount:numeric n:int"),
 }
 
+# Look-up tables that are loaded as the facts are. An "id" that comes first is the entity.
+LOADED = {
+    "clinics": _columns("clinic:text district:int opened:date budget:numeric"),
+    "districts": _columns("district:int region:text lead:id share:float"),
+    "classes": _columns("code:text class:text weight:numeric age:int"),
+    "persons": _columns("pid:id mother:id clinic:text district:int"),
+}
+LOADED_ROWS = {
+    "clinics": "c1,1,2018-01-01,2.5 c2,1,2018-02-01,10 c3,2,,0 c4,5,2019-01-01, ,3,2018-03-01,1",
+    "districts": "1,north,-20,0.5 2,south,-13,1 3,North,1, 30,,,2.5",
+    "classes": "A1,heart,1.5,5 A2,heart,2,18 A2,heart,2,18 A1,c1,1,30 B1,lung,0, ,none,,40",
+    "persons": "-20,,c1,1 -13,-20,c2,2 -6,-20,c2, 8,-13,,3 29,999,c10,12 999,1,c3,1",
+}
+
 TYPES = """
 CREATE SCHEMA types;
 CREATE COLLATION types.blind (provider = icu, locale = 'und-u-ks-level1', deterministic = false);
@@ -126,8 +140,34 @@ def random_facts(seed, count):
         ]
 
 
+def load_look_up(cluster, table):
+    types = {
+        "id": "bigint",
+        "int": "integer",
+        "numeric": "numeric(6,2)",
+        "float": "double precision",
+    }
+    parts = {"entity": "", "measures": [], "dimensions": ""}
+    for place, (name, kind) in enumerate(LOADED[table].items()):
+        column = f"{name} {types.get(kind, kind)}"
+        if (place, kind) == (0, "id"):
+            parts["entity"] = f'entity = "{column}"'
+        elif kind in ("numeric", "float"):
+            parts["measures"].append(column)
+        else:
+            parts["dimensions"] += f'{name} = ["{column}"]\n'
+    schema = 'table = "{}"\n{entity}\nmeasures = {measures}\n[dimensions]\n{dimensions}'
+    cluster.create(schema.format(table, **parts))
+    path = cluster.folder / f"{table}.csv"
+    path.write_text("\n".join([",".join(LOADED[table]), *LOADED_ROWS[table].split(), ""]))
+    cluster.load(table, "all", path)
+
+
 def fill(cluster, seed, count):
-    """Makes public.facts from two batches, and the same rows in plain.original."""
+    """Makes public.facts from two batches, and the same rows in plain.original.
+
+    Each look-up table has a copy of its own name there.
+    """
     rows = list(random_facts(seed, count))
     cluster.create(SCHEMA)
     with cluster.connect() as connection:
@@ -136,6 +176,9 @@ def fill(cluster, seed, count):
         with connection.cursor().copy("COPY plain.original FROM STDIN") as copy:
             for row in rows:
                 copy.write_row(row)
+        for table in LOADED:
+            load_look_up(cluster, table)
+            connection.execute(f"CREATE TABLE plain.{table} AS TABLE {table}")
     for batch, part in ("first", rows[: count * 3 // 4]), ("second", rows[count * 3 // 4 :]):
         path = cluster.folder / f"{batch}.csv"
         with open(path, "w", newline="", encoding="utf-8") as file:

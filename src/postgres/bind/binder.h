@@ -55,6 +55,9 @@ class Binder {
     Part part;
     Vector<Entry> entries;  // By position in the range table, from 1.
     bool has_bound_from = false;
+    // Whether what is being bound lies in a Part::Small, so that its fact tables count as the
+    // analyst's own.
+    bool is_small = false;
 
     // Its operators, from the bottom up. All but the first and the last may be null.
     Rel* from = nullptr;
@@ -78,6 +81,7 @@ class Binder {
   Rel* Side(Node* item, Scope& scope);
   void AddRootConditions(Scope& scope);
   Rel* FromEntry(int index, Scope& scope);
+  Rel* FromEntry(RangeTblEntry& source, Entry& entry, Scope& scope);
   // Null if PostgreSQL can't supply the entry's rows. `source` is as SelectFrom gives it, in
   // `scope`.
   Rel* Gather(const RangeTblEntry& entry, const Query& source, const Scope& scope,
@@ -120,6 +124,7 @@ class Binder {
   // subqueries.cc
   // With `only_truth`, NULL and false needn't be told apart.
   Node* SubqueryValue(const SubLink& link, Scope& scope, bool only_truth);
+  Node* PlannedOrEvaluated(const SubLink& link, Scope& scope, bool only_truth);
   // Null unless it is entity = ANY (ARRAY(a cohort)).
   Node* ArrayCohort(const ScalarArrayOpExpr& test, Scope& scope);
   Node* Planned(const SubLink& link, Scope& scope, bool only_truth);
@@ -130,6 +135,7 @@ class Binder {
   // These give null if PostgreSQL can't evaluate the subquery once, for all the facts.
   Node* Evaluated(const SubLink& link, const Query& uncorrelated, Scope& scope);
   Node* ExistsAsList(const SubLink& link, Scope& scope);
+  Node* AsLookUp(const SubLink& link, Scope& scope);
   bool IsEntity(Node* expression, Scope& scope);
 
   // Why the part has been left out, or else null.
@@ -144,6 +150,15 @@ class Binder {
     const Part around = std::exchange(part_, part);
     auto result = body();
     part_ = around;
+    return result;
+  }
+  // `body` binds `node`, which is an entry or a subquery of the scope.
+  template <class Body>
+  auto AsChosenFor(const void* node, Scope& scope, Body body) {
+    const bool around = scope.is_small;
+    scope.is_small = around || ObstacleIn(Part::Small(node)) != nullptr;
+    auto result = body();
+    scope.is_small = around;
     return result;
   }
 

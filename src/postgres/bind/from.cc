@@ -62,6 +62,7 @@ Node* Binder::Refuse(const char* obstacle, Node* expression) {
 Binder::Scope& Binder::NewScope(const Query& query, Scope* outer) {
   Scope& scope = *New<Scope>(&query, outer, outer != nullptr ? outer->depth + 1 : 0, part_);
   scope.entries.resize(static_cast<std::size_t>(list_length(query.rtable)) + 1);
+  scope.is_small = outer != nullptr && outer->is_small;
   scope.from = scope.rows = plan_.Add(Join{}, part_);
   return scope;
 }
@@ -147,11 +148,14 @@ void Binder::AddOuterJoin(const JoinExpr& join, Scope& scope) {
 Rel* Binder::FromEntry(int index, Scope& scope) {
   RangeTblEntry& source = *rt_fetch(index, scope.query->rtable);
   Entry& entry = scope.entries[static_cast<std::size_t>(index)];
-  if (IsFactTable(source) && IsKnown(source) &&
-      (!OidIsValid(plan_.table) || plan_.table == source.relid ||
-       (takes_steps() && HasNumberedEntity(plan_.table) && HasNumberedEntity(source.relid)))) {
+  return AsChosenFor(&source, scope, [&] { return FromEntry(source, entry, scope); });
+}
+
+Rel* Binder::FromEntry(RangeTblEntry& source, Entry& entry, Scope& scope) {
+  if (IsFactTable(source) && IsKnown(source) && !scope.is_small) {
     if (!OidIsValid(plan_.table)) plan_.table = source.relid;
-    return entry.rel = plan_.Add(Facts{source.relid}, part_);
+    return entry.rel = plan_.Add(
+               Facts{.table = source.relid, .query = scope.query, .entry = &source}, part_);
   }
   const char* name = quote_identifier(source.eref->aliasname);
   const Part part = Part::Table(&source);
@@ -167,11 +171,11 @@ Rel* Binder::FromEntry(int index, Scope& scope) {
   // Gather finds out whether it reads the other entries.
   RangeTblEntry& alone = *Shallow(&source);
   alone.lateral = source.lateral && !takes_steps();
-  if ((obstacle != nullptr ||
+  if ((obstacle != nullptr || scope.is_small ||
        !(takes_steps() ? ReadsFacts(AsNode(source.subquery))
                        : SelectsFromFacts(*source.subquery)) ||
        (options_.gathers_groups && scope.outer == nullptr)) &&
-      IsGatherable(alone)) {
+      (scope.is_small ? StandsAlone(alone) : IsGatherable(alone))) {
     entry.rel = Gather(source, *SelectFrom(*scope.query, &alone, nullptr), scope, scope.outer);
     if (entry.rel != nullptr) return entry.rel;
   }
@@ -197,7 +201,9 @@ Rel* Binder::Gather(const RangeTblEntry& entry, const Query& source, const Scope
   }
   Query* lifted = AtRoot(source, scope.depth);
   if (lifted == nullptr) return nullptr;
-  return plan_.Add(Gathered{.source = lifted, .name = quote_identifier(entry.eref->aliasname)},
+  return plan_.Add(Gathered{.source = lifted,
+                            .name = quote_identifier(entry.eref->aliasname),
+                            .is_small_table = scope.is_small && ReadsFacts(AsNode(lifted))},
                    part_);
 }
 

@@ -5,7 +5,10 @@
 #include "postgres/bind/binder.h"
 #include "postgres/compile/operand.h"
 #include "postgres/logical/entities.h"
+#include "postgres/logical/estimates.h"
+#include "postgres/plan/decorrelate.h"
 #include "postgres/plan/joined_table.h"
+#include "postgres/plan/switches.h"
 #include "postgres/plan/tables.h"
 
 namespace shellcube::postgres::logical {
@@ -31,6 +34,16 @@ Query* WithoutIdleLimit(Query* query) {
   return query;
 }
 
+// Otherwise a request for each outer row is the better hope.
+bool HasFewRows(const Decorrelated& look_up) {
+  Plan plan;
+  const BindOptions options{.takes_steps = true};
+  List* keys = AsList(Binder(plan, *look_up.table, options).Value(AsNode(look_up.keys)));
+  if (plan.failed()) return false;
+  const Estimates estimates(plan, /*are_shown=*/false);
+  return estimates.GroupsOf(keys, estimates.SizeOf(*plan.root).rows()) <= kMostGatheredRows;
+}
+
 }  // namespace
 
 bool Binder::IsEntity(Node* expression, Scope& scope) {
@@ -38,6 +51,10 @@ bool Binder::IsEntity(Node* expression, Scope& scope) {
 }
 
 Node* Binder::SubqueryValue(const SubLink& link, Scope& scope, bool only_truth) {
+  return AsChosenFor(&link, scope, [&] { return PlannedOrEvaluated(link, scope, only_truth); });
+}
+
+Node* Binder::PlannedOrEvaluated(const SubLink& link, Scope& scope, bool only_truth) {
   Node* like = AsNode(Shallow(&link));
   if (plan_.failed()) return NullLike(like);
   plan_.has_subqueries = true;
@@ -51,7 +68,7 @@ Node* Binder::SubqueryValue(const SubLink& link, Scope& scope, bool only_truth) 
            (takes_steps() && IsA(subject, Var) && ComparisonFamily(exprType(subject)) == INT8OID);
   };
   const bool may_be_tied =
-      obstacle == nullptr &&
+      obstacle == nullptr && !scope.is_small &&
       (ReadsFacts(link.subselect) || (takes_steps() && ReadsLargeTable(link.subselect))) &&
       (is_correlated ||
        (IsQuantified(link) && (test == nullptr || may_be_entity(Nth(test->args, 0)))));
@@ -60,7 +77,10 @@ Node* Binder::SubqueryValue(const SubLink& link, Scope& scope, bool only_truth) 
                                 : Evaluated(link, *AtRoot(query, scope.depth), scope);
     if (value != nullptr) return value;
   }
-  if (obstacle != nullptr) return Refuse(obstacle, like);
+  if (obstacle != nullptr) {
+    Node* value = is_correlated ? AsLookUp(link, scope) : nullptr;
+    return value != nullptr ? value : Refuse(obstacle, like);
+  }
   return Within(Part::Argument(&link), [&] { return Planned(link, scope, only_truth); });
 }
 
@@ -135,7 +155,7 @@ Node* Binder::DecidingRows(const SubLink& link, Scope& scope, BoolTestType truth
   const Part part = is_of_rows ? Part::Table(&query) : part_;
   const char* obstacle = ObstacleIn(Part::Table(&query));
   Entry entry;
-  if (is_of_rows ? obstacle != nullptr || !SelectsFromFacts(query)
+  if (is_of_rows ? obstacle != nullptr || scope.is_small || !SelectsFromFacts(query)
                  : takes_steps() && !ReadsFacts(link.subselect)) {
     Query* inner = As<Query>(Copy(link.subselect));
     IncrementVarSublevelsUp(AsNode(inner), 1, 1);
@@ -172,7 +192,8 @@ Node* Binder::ArrayCohort(const ScalarArrayOpExpr& test, Scope& scope) {
   Node* subject = Nth(test.args, 0);
   if (link == nullptr || link->subLinkType != ARRAY_SUBLINK || !test.useOr ||
       BuiltinOperatorName(test.opno) != "=" || ObstacleIn(Part::Argument(&test)) != nullptr ||
-      !ReadsFacts(link->subselect) || !IsEntity(subject, scope)) {
+      scope.is_small || ObstacleIn(Part::Small(&test)) != nullptr || !ReadsFacts(link->subselect) ||
+      !IsEntity(subject, scope)) {
     return nullptr;
   }
   Node* element = AsNode(Nth<TargetEntry>(As<Query>(link->subselect)->targetList, 0)->expr);
@@ -201,6 +222,25 @@ Node* Binder::Evaluated(const SubLink& link, const Query& uncorrelated, Scope& s
   if (array == nullptr) return nullptr;
   return ArrayTest(test->opno, test->inputcollid, link.subLinkType == ANY_SUBLINK,
                    Value(Nth(test->args, 0), scope), Argument(array));
+}
+
+// What it binds is made anew for each plan, so no part of that could be left out.
+Node* Binder::AsLookUp(const SubLink& link, Scope& scope) {
+  const bool may = IsEnabled(PlannerPass::kDecorrelate) && ReadsFacts(link.subselect);
+  const std::optional<Decorrelated> rewritten = may ? Decorrelate(link) : std::nullopt;
+  if (!rewritten || !HasFewRows(*rewritten)) return nullptr;
+  const auto bind_part = [&](const SubLink* part) {
+    const Query* alone = AtRoot(*As<Query>(part->subselect), scope.depth);
+    return alone != nullptr ? Evaluated(*part, *alone, scope)
+                            : Planned(*part, scope, /*only_truth=*/false);
+  };
+  const auto bind = [&](this auto self, Node* node) -> Node* {
+    return IsA(node, SubLink) ? bind_part(As<SubLink>(node)) : MapChildren(node, self);
+  };
+  const bool around = std::exchange(scope.is_small, true);
+  Node* value = bind(rewritten->value);
+  scope.is_small = around;
+  return value;
 }
 
 // EXISTS (SELECT ... WHERE y = outer.x) is (x = ANY (ARRAY(SELECT y ...))) IS TRUE.

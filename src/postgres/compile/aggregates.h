@@ -46,8 +46,9 @@ class Aggregates {
   // sums.cc
   Output Sum(const Call& call);
   Output SumOf(const Call& call, const Operand& operand);
-  // The sum of a product that has overflowed 64 bits, and which rows have one.
-  std::optional<std::pair<Output, Term>> ProductTotal(const Call& call);
+  // Also has the nodes check it, and leaves in its `present` only the rows that the call takes.
+  std::optional<Polynomial> PolynomialOf(const Call& call);
+  const Reader* PolynomialTotal(const Polynomial& polynomial);
   Output WithSignedZero(Output sum, Datum negative_zero, int position, Term argument, Term filter);
   Output SumWithZeros(const Call& call, const Filtered& parts);
   Output Total(const Operand& operand, Term filter, bool distinct, Oid type);
@@ -65,8 +66,6 @@ class Aggregates {
   // moments.cc
   Output Spread(const Call& call);
   const Reader* ExactComoment(const Operand& operand, Term filter, int count);
-  // Requires: they are a quotient's, whose first is the whole.
-  const Reader* LimbComoment(const Limbs& limbs, Term filter, int count);
   Output Regression(const Call& call);
 
   Compiler& compiler_;

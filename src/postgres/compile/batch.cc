@@ -40,6 +40,11 @@ std::optional<std::int64_t> RowsWanted(const Request& request) {
   return static_cast<std::int64_t>(wanted);
 }
 
+bool Precedes(Value a, Value b, const SortGroupClause& clause) {
+  if (!a || !b) return a != b && !a == clause.nulls_first;
+  return clause.reverse_sort ? a > b : a < b;
+}
+
 pb::TopN::Order& AddOrder(pb::TopN& top, std::int64_t limit, const SortGroupClause& clause) {
   top.set_limit(static_cast<std::uint64_t>(limit));
   pb::TopN::Order& order = *top.add_order();

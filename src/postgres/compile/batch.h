@@ -33,6 +33,8 @@ bool KeepsToOneSlice(const pb::Cuboid& cuboid, int set);
 
 // How many rows the plan above can use. An invalid LIMIT is left for that plan to report.
 std::optional<std::int64_t> RowsWanted(const Request& request);
+// Whether the value comes before the other, in the order of the engine's values.
+bool Precedes(Value a, Value b, const SortGroupClause& clause);
 pb::TopN::Order& AddOrder(pb::TopN& top, std::int64_t limit, const SortGroupClause& clause);
 const Reader* KeyReader(int key, const Operand& operand);
 const Reader* ConstantReader(SqlValue value);

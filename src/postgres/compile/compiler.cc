@@ -108,7 +108,7 @@ const query::AnswerTable* Compiler::Ask(pb::Cuboid& cuboid) {
   return Accept(outcome) ? &outcome.answer->tables.front() : nullptr;
 }
 
-const query::AnswerTable& Compiler::Probe(std::span<const Term> keys, const pb::TopN* top) {
+pb::Cuboid& Compiler::CountBy(std::span<const Term> keys) {
   pb::Cuboid& cuboid = NewCuboid();
   pb::GroupingSet& set = *cuboid.add_sets();
   for (const Term key : keys) {
@@ -117,6 +117,11 @@ const query::AnswerTable& Compiler::Probe(std::span<const Term> keys, const pb::
   }
   cuboid.add_aggregates()->set_function(pb::Aggregate::COUNT);
   set.add_aggregates(0);
+  return cuboid;
+}
+
+const query::AnswerTable& Compiler::Probe(std::span<const Term> keys, const pb::TopN* top) {
+  pb::Cuboid& cuboid = CountBy(keys);
   if (top != nullptr) *cuboid.mutable_top() = *top;
   if (const query::AnswerTable* found = Ask(cuboid)) return *found;
   auto& nothing = *Own<query::AnswerTable>();

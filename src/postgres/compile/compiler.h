@@ -10,6 +10,7 @@
 #include "postgres/compile/limbs.h"
 #include "postgres/compile/operand.h"
 #include "postgres/compile/pieces.h"
+#include "postgres/compile/polynomial.h"
 #include "postgres/request.h"
 #include "postgres/session/snapshot.h"
 #include "postgres/statistic.h"
@@ -84,6 +85,8 @@ class Compiler {
   Operand ValueOf(Node* node);
   // For a numeric quotient that the engine can compute.
   std::optional<Limbs> QuotientOf(Node* node);
+  // For that too, and for the sums and products of numerics that ValueOf would take a probe for.
+  std::optional<Polynomial> PolynomialOf(Node* node);
 
   // Only the rows that pass `guard` matter to what `body` compiles.
   template <class Body>
@@ -125,7 +128,9 @@ class Compiler {
   // Runs a cuboid of one set ahead of the request. Null if a retry is due, or probes aren't
   // allowed.
   const query::AnswerTable* Ask(pb::Cuboid& cuboid);
-  // Counts the assumed rows by `keys`. With `top`, it keeps only the first groups. Once a retry is
+  // One that counts the assumed rows by `keys`.
+  pb::Cuboid& CountBy(std::span<const Term> keys);
+  // Runs that. With `top`, it keeps only the first groups. Once a retry is
   // due, it finds no groups at all.
   const query::AnswerTable& Probe(std::span<const Term> keys, const pb::TopN* top = nullptr);
   [[nodiscard]] std::span<const pb::RunReply* const> reports() const { return reports_; }
@@ -172,6 +177,7 @@ class Compiler {
   std::optional<Operand> QuotientToCompare(Node* quotient, Comparison comparison, int scale);
   Term CompareWithConstant(Comparison comparison, Node* subject, Node* constant);
   Term CompareOperands(Comparison comparison, Operand left, Operand right, Oid collation);
+  Term CompareWithListed(Comparison comparison, const Operand& number, const Operand& listed);
   Term DistinctTest(const OpExpr& test, bool wanted);
   Term ListTest(const ScalarArrayOpExpr& test, bool wanted);
   Term PatternTest(const OpExpr& test, bool wanted);

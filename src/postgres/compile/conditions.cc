@@ -244,7 +244,37 @@ std::optional<pb::ValueSet> Satisfying(const OpExpr& test, const Operand& operan
   return Matching(operand, *comparison, constant->constvalue, constant->consttype);
 }
 
+// Each listed numeric, such as an average, becomes the nearest numbers of the other's scale.
+Term Compiler::CompareWithListed(Comparison comparison, const Operand& number,
+                                 const Operand& listed) {
+  bool fits = true;
+  const auto is_below = [&](Int128 Place::* end) {
+    const Term bound = LookupIn(terms_, TabulationOf(listed), false, [&](Datum value) {
+      const Int128 place = Locate(number, value, NUMERICOID).*end;
+      fits = fits && place >= kLowest && place <= kHighest;
+      return static_cast<std::int64_t>(place);
+    });
+    return std::pair(terms_.Apply(pb::Expr::LESS, {number.term, bound}),
+                     terms_.Apply(pb::Expr::LESS_OR_EQUAL, {bound, number.term}));
+  };
+  Term test = nullptr;
+  if (comparison == kEqual || comparison == kUnequal) {
+    const auto [less, at_least] = is_below(&Place::first);
+    const auto [at_most, greater] = is_below(&Place::end);
+    test = comparison == kEqual ? terms_.Both(at_least, at_most) : terms_.Either(less, greater);
+  } else {
+    const auto [below, not_below] = is_below(
+        comparison == kLess || comparison == kGreaterOrEqual ? &Place::first : &Place::end);
+    test = comparison < kEqual ? below : not_below;
+  }
+  return fits ? test : nullptr;
+}
+
 Term Compiler::CompareOperands(Comparison comparison, Operand left, Operand right, Oid collation) {
+  if (left.form == Form::kNumeric && right.form == Form::kListed)
+    return CompareWithListed(comparison, left, right);
+  if (left.form == Form::kListed && right.form == Form::kNumeric)
+    return CompareWithListed(kMirrors[std::to_underlying(comparison)], right, left);
   if (options_.cautious && left.scale != right.scale) return nullptr;
   const auto terms = comparison == kEqual || comparison == kUnequal
                          ? EquatedTerms(terms_, left, right, collation)

@@ -46,12 +46,28 @@ double GroupsInAll(const Batch& batch, Row row, double scale) {
   return facts == 0 ? groups : facts * groups / (facts - singles + (singles / scale));
 }
 
+Request PartitionsOf(Request request) {
+  List* keys = NIL;
+  List* set = NIL;
+  for (int i = 0; i < request.partition_keys; ++i) {
+    const Index position = Nth<SortGroupClause>(request.order, i)->tleSortGroupRef;
+    keys = lappend(keys, Nth(request.keys, static_cast<int>(position)));
+    set = lappend_int(set, i);
+  }
+  request.keys = keys;
+  request.sets = ListOf(set);
+  request.order = request.limit = NIL;
+  request.partition_keys = 0;
+  return request;
+}
+
 }  // namespace
 
 double EstimateRows(const Snapshot& snapshot, Request request) {
   const bool is_grouped = request.sets != NIL;
   if (is_grouped && request.keys == NIL) return list_length(request.sets);
   const auto wanted = static_cast<double>(RowsWanted(request).value_or(kHighest));
+  if (request.partition_keys != 0) return wanted * EstimateRows(snapshot, PartitionsOf(request));
   const Sample sample = ChooseSample(snapshot, snapshot.Table(request.table));
   const bool is_by_entity = std::ranges::any_of(Each(request.keys), [&](Node* key) {
     const auto* var = As<Var>(key);

@@ -124,6 +124,9 @@ void ForEachResult(Node* expression, std::span<const Input> inputs, std::size_t 
 }
 
 Vector<SqlValue> EvaluateRows(Node* expression, std::span<const Input> inputs, std::size_t rows) {
+  for (const Input& input : inputs) {
+    if (input.values.size() == rows && equal(expression, input.expression)) return input.values;
+  }
   constexpr std::size_t kChunkBytes = 16;  // What palloc adds to a small value, on average.
   std::int16_t length = 0;
   bool by_value = false;

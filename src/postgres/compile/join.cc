@@ -19,6 +19,7 @@ JoinedRows JoinedRows::Only(std::span<const std::size_t> rows) const {
   JoinedRows kept{.count = rows.size()};
   for (const Input& field : fields) {
     Input& copy = kept.fields.emplace_back(field.expression);
+    copy.values.reserve(rows.size() + 1);
     for (const std::size_t row : rows) copy.values.push_back(field.values[row]);
   }
   return kept;
@@ -40,12 +41,16 @@ void JoinedRows::Filter(Vector<Value>& codes, List* conditions) {
 JoinedRows ReadRecords(Node* array, const List* fields) {
   const Vector<SqlValue> records = ElementsOf(ConstantValue(array).value_or(0));
   JoinedRows rows{.count = records.size()};
-  for (auto* var : Each<Var>(fields)) {
-    Input& field = rows.fields.emplace_back(AsNode(var));
-    for (const SqlValue& record : records) {
+  for (Node* var : Each(fields)) rows.fields.emplace_back(var).values.reserve(rows.count + 1);
+  TupleDesc columns = nullptr;
+  for (const SqlValue& record : records) {
+    HeapTupleData tuple{.t_data = DatumGetHeapTupleHeader(record.value_or(0))};
+    if (columns == nullptr)
+      columns = lookup_rowtype_tupdesc_copy(RECORDOID, HeapTupleHeaderGetTypMod(tuple.t_data));
+    for (Input& field : rows.fields) {
       bool is_null = false;
       const Datum value =
-          GetAttributeByNum(DatumGetHeapTupleHeader(record.value_or(0)), var->varattno, &is_null);
+          heap_getattr(&tuple, As<Var>(field.expression)->varattno, columns, &is_null);
       field.values.push_back(is_null ? SqlValue() : value);
     }
   }
@@ -56,11 +61,11 @@ namespace {
 
 // Adds the row of NULLs that a LEFT JOIN gives to the facts that match nothing. Its code is NULL.
 Term AddNullRow(Terms& terms, Term index, JoinedRows& rows, Vector<Value>& codes) {
-  const Term matches = IsAmong(terms, index, codes);
+  index = terms.Densify(index, codes);
   ++rows.count;
   for (Input& field : rows.fields) field.values.emplace_back();
   codes.emplace_back();
-  return terms.If(matches, index, terms.Constant(std::nullopt));
+  return index;
 }
 
 // Finds the engine's values for each row's join keys, and drops the rows that can match no fact.

@@ -3,14 +3,22 @@
 namespace shellcube::postgres {
 namespace {
 
-// The digits of a whole number in a base, lowest first, each with its sign.
-Vector<std::int64_t> DigitsOf(Datum whole, Datum base) {
-  Vector<std::int64_t> digits;
-  for (; Compare(whole, NumericOf(0)) != 0;
-       whole = DirectFunctionCall2(numeric_div_trunc, whole, base)) {
-    digits.push_back(ScaledInteger(DirectFunctionCall2(numeric_mod, whole, base), 0).value_or(0));
+// The number times 10^scale, in pieces of `digits` digits, lowest first, each with its sign.
+// Printing it is several times as quick as dividing it.
+void Split(Datum number, int scale, int digits, Vector<std::int64_t>& pieces) {
+  char* printed = DatumGetCString(DirectFunctionCall1(numeric_out, number));
+  const std::int64_t sign = *printed == '-' ? -1 : 1;
+  int place = scale - ScaleOf(number);
+  std::int64_t unit = PowerOfTen(place % digits);
+  pieces.assign(static_cast<std::size_t>(place / digits) + 1, 0);
+  for (const char digit : std::string_view(printed) | std::views::reverse) {
+    if (digit == '.' || digit == '-') continue;
+    pieces.back() += sign * unit * (digit - '0');
+    unit = ++place % digits == 0 ? 1 : 10 * unit;
+    if (unit == 1) pieces.push_back(0);
   }
-  return digits;
+  while (!pieces.empty() && pieces.back() == 0) pieces.pop_back();
+  pfree(printed);
 }
 
 }  // namespace
@@ -20,12 +28,12 @@ Limbs LimbsOf(Terms& terms, const Tabulation& table, int digits) {
   for (const SqlValue& value : table.values) {
     if (value && IsFinite(*value)) limbs.scale = std::max(limbs.scale, ScaleOf(*value));
   }
-  const Datum base = NumericOf(PowerOfTen(digits));
+  Vector<std::int64_t> own;
   Vector<Entry> zeros;
   Vector<Vector<Entry>> lowest_first;
   for (const auto& [from, value] : std::views::zip(table.from, table.values)) {
     if (!value || !IsFinite(*value)) continue;
-    Vector<std::int64_t> own = DigitsOf(Shifted(*value, limbs.scale), base);
+    Split(*value, limbs.scale, digits, own);
     if (own.size() > lowest_first.size()) lowest_first.resize(own.size(), zeros);
     own.resize(lowest_first.size());
     for (const auto& [limb, digit] : std::views::zip(lowest_first, own))
@@ -37,6 +45,8 @@ Limbs LimbsOf(Terms& terms, const Tabulation& table, int digits) {
   }
   limbs.shown = LookupIn(terms, table, false,
                          [](Datum value) { return IsFinite(value) ? ScaleOf(value) : 0; });
+  if (std::ranges::all_of(table.values, [](SqlValue value) { return !value || IsFinite(*value); }))
+    return limbs;
   limbs.special = LookupIn(terms, table, true, [](Datum value) {
     return IsFinite(value)
                ? Value()

@@ -19,17 +19,39 @@ Datum RootAtSameScale(Datum variance) {
 int LostDegrees(Statistic spread) { return spread == kVariance || spread == kDeviation ? 1 : 0; }
 bool IsRoot(Statistic spread) { return spread == kDeviation || spread == kPopulationDeviation; }
 
+// These two are of numerics.
+const Reader* ComomentReader(int count, const Reader* sums, const Reader* square_sums) {
+  return NewReader([=](const Row& row) {
+    const Datum sum = sums->Read(row).value_or(0);
+    return Minus(Product(NumericOf(row.IntegerAt(count)), square_sums->Read(row).value_or(0)),
+                 Product(sum, sum));
+  });
+}
+
+const Reader* SpreadReader(Statistic spread, int count, const Reader* comoments) {
+  return NewReader([=, lost = LostDegrees(spread)](const Row& row) -> SqlValue {
+    const Int128 n = row.IntegerAt(count);
+    if (n <= lost) return std::nullopt;
+    const Datum comoment = comoments->Read(row).value_or(0);
+    if (!IsFinite(comoment)) return ParseNumeric("NaN");
+    if (Compare(comoment, NumericOf(0)) <= 0) return NumericOf(0);
+    const Datum variance = Quotient(comoment, NumericOf(n * (n - lost)));
+    return IsRoot(spread) ? RootAtSameScale(variance) : variance;
+  });
+}
+
 struct Variable {
-  Term term;
+  Term term = nullptr;
   int scale = 0;
 };
 
 // An aggregate of doubles, or of scaled integers.
 struct Moment {
-  int position;
-  int scale;
+  int position = -1;  // Negative if the statistic doesn't need it.
+  int scale = 0;
 
   [[nodiscard]] double Read(const Row& row) const {
+    if (position < 0) return 0;
     if (row.aggregate(position).kind == query::AnswerColumn::Kind::kValue)
       return row.DoubleAt(position);
     return DatumGetFloat8(DirectFunctionCall1(numeric_float8, row.NumericAt(position, scale)));
@@ -42,6 +64,11 @@ std::optional<double> Regress(Statistic statistic, const Pairs& pairs) {
   const auto [n, xx, yy, xy, x, y] = pairs;
   if (statistic == kCovariance) return n > 1 ? std::optional(xy / (n * (n - 1))) : std::nullopt;
   if (statistic == kPopulationCovariance) return xy / (n * n);
+  if (statistic == kMeanOfX) return x / n;
+  if (statistic == kMeanOfY) return y / n;
+  if (statistic == kSquaresOfX) return xx / n;
+  if (statistic == kSquaresOfY) return yy / n;
+  if (statistic == kProducts) return xy / n;
   if (xx == 0) return std::nullopt;
   if (statistic == kSlope) return xy / xx;
   if (statistic == kIntercept) return (y - (x * xy / xx)) / n;
@@ -64,12 +91,8 @@ const Reader* Aggregates::ExactComoment(const Operand& operand, Term filter, int
     for (SqlValue& value : squares.values) {
       if (value) value = Product(*value, *value);
     }
-    return NewReader([count, sums = ListedTotal(TabulationOf(operand), filter).reader,
-                      square_sums = ListedTotal(squares, filter).reader](const Row& row) {
-      const Datum sum = sums->Read(row).value_or(0);
-      return Minus(Product(NumericOf(row.IntegerAt(count)), square_sums->Read(row).value_or(0)),
-                   Product(sum, sum));
-    });
+    const Reader* sums = ListedTotal(TabulationOf(operand), filter).reader;
+    return ComomentReader(count, sums, ListedTotal(squares, filter).reader);
   }
   const int comoment = Add(pb::Aggregate::COMOMENT, {operand.term, operand.term}, filter);
   return NewReader([comoment, scale = operand.scale,
@@ -80,29 +103,17 @@ const Reader* Aggregates::ExactComoment(const Operand& operand, Term filter, int
   });
 }
 
-// The sum of the squares is that of the products of every two limbs.
-const Reader* Aggregates::LimbComoment(const Limbs& limbs, Term filter, int count) {
-  Vector<std::pair<int, int>> products;  // Each one's position, and its scale.
-  for (std::size_t i = 0; i < limbs.terms.size(); ++i) {
-    for (std::size_t j = 0; j <= i; ++j) {
-      const int sum = Add(pb::Aggregate::SUM_OF_PRODUCTS, {limbs.terms[i], limbs.terms[j]}, filter);
-      products.insert(products.end(), i == j ? 1 : 2,
-                      {sum, static_cast<int>(i + j) * limbs.digits});
-    }
-  }
-  return NewReader([count, products, sums = LimbTotal(limbs, filter).reader](const Row& row) {
-    const Datum sum = sums->Read(row).value_or(0);
-    Datum squares = NumericOf(0);
-    for (const auto& [position, scale] : products)
-      squares = Plus(squares, Shifted(row.NumericAt(position, 0), -scale));
-    return Minus(Product(NumericOf(row.IntegerAt(count)), Rounded(squares, 2 * ScaleOf(sum))),
-                 Product(sum, sum));
-  });
-}
-
 Output Aggregates::Spread(const Call& call) {
-  const std::optional<Limbs> limbs = compiler_.QuotientOf(call.argument);
-  const Operand operand = limbs ? Operand{.term = limbs->shown} : compiler_.ValueOf(call.argument);
+  const std::optional<Polynomial> value = PolynomialOf(call);
+  if (const auto square =
+          value ? ProductOf(terms_, *value, *value, compiler_.has_overflowed()) : std::nullopt;
+      value && square) {
+    const int count = AddCount(nullptr, value->present, false);
+    return {.reader = SpreadReader(
+                call.statistic, count,
+                ComomentReader(count, PolynomialTotal(*value), PolynomialTotal(*square)))};
+  }
+  const Operand operand = compiler_.ValueOf(call.argument);
   const int count = AddInputCount(operand.term, call.filter);
   if (operand.form == Form::kDouble) {
     const int comoment = Add(pb::Aggregate::COMOMENT, {operand.term, operand.term}, call.filter);
@@ -112,19 +123,8 @@ Output Aggregates::Spread(const Call& call) {
                   .transform(Float8GetDatum);
             })};
   }
-  const int lost = LostDegrees(call.statistic);
-  const bool root = IsRoot(call.statistic);
-  return {.reader = NewReader([=, comoments = limbs ? LimbComoment(*limbs, call.filter, count)
-                                                    : ExactComoment(operand, call.filter, count)](
-                                  const Row& row) -> SqlValue {
-            const Int128 n = row.IntegerAt(count);
-            if (n <= lost) return std::nullopt;
-            const Datum comoment = comoments->Read(row).value_or(0);
-            if (!IsFinite(comoment)) return ParseNumeric("NaN");
-            if (Compare(comoment, NumericOf(0)) <= 0) return NumericOf(0);
-            const Datum variance = Quotient(comoment, NumericOf(n * (n - lost)));
-            return root ? RootAtSameScale(variance) : variance;
-          })};
+  return {.reader =
+              SpreadReader(call.statistic, count, ExactComoment(operand, call.filter, count))};
 }
 
 Output Aggregates::Regression(const Call& call) {
@@ -141,22 +141,23 @@ Output Aggregates::Regression(const Call& call) {
     for (Variable* cast : {&x, &y})
       *cast = {.term = &cast->term->args(0), .scale = static_cast<int>(cast->term->value())};
   }
-  const auto comoment = [&](const Variable& a, const Variable& b) {
-    return Moment{.position = Add(pb::Aggregate::COMOMENT, {a.term, b.term}, both),
-                  .scale = a.scale + b.scale};
+  const int n = AddCount(nullptr, both, false);
+  const auto moment = [&](const Variable& a, const Variable& b,
+                          std::initializer_list<Statistic> users) {
+    const auto function = b.term != nullptr ? pb::Aggregate::COMOMENT : pb::Aggregate::SUM;
+    return std::ranges::contains(users, statistic)
+               ? Moment{.position = Add(function, {a.term, b.term}, both),
+                        .scale = a.scale + b.scale}
+               : Moment();
   };
-  const Moment xy = comoment(x, y);
-  // Those that the statistic doesn't need are read from `xy`.
-  const auto sum = [&](const Variable& a) {
-    return statistic == kIntercept
-               ? Moment{.position = Add(pb::Aggregate::SUM, {a.term}, both), .scale = a.scale}
-               : xy;
-  };
-  const Moment xx =
-      statistic == kCovariance || statistic == kPopulationCovariance ? xy : comoment(x, x);
-  const Moment yy = statistic == kCorrelation || statistic == kRSquared ? comoment(y, y) : xy;
-  return {.reader = NewReader([=, n = AddCount(nullptr, both, false), sum_x = sum(x),
-                               sum_y = sum(y)](const Row& row) -> SqlValue {
+  const Moment xy = moment(
+      x, y,
+      {kCorrelation, kCovariance, kPopulationCovariance, kSlope, kIntercept, kRSquared, kProducts});
+  const Moment xx = moment(x, x, {kCorrelation, kSlope, kIntercept, kRSquared, kSquaresOfX});
+  const Moment yy = moment(y, y, {kCorrelation, kRSquared, kSquaresOfY});
+  const Moment sum_x = moment(x, {}, {kIntercept, kMeanOfX});
+  const Moment sum_y = moment(y, {}, {kIntercept, kMeanOfY});
+  return {.reader = NewReader([=](const Row& row) -> SqlValue {
             if (row.IntegerAt(n) == 0) return std::nullopt;
             return Regress(statistic, {.n = static_cast<double>(row.IntegerAt(n)),
                                        .xx = xx.Read(row),

@@ -1,5 +1,6 @@
 // Ungrouped requests, which bring raw rows to PostgreSQL.
 #include "postgres/compile/batch.h"
+#include "postgres/compile/group_limits.h"
 #include "postgres/compile/row_limits.h"
 
 namespace shellcube::postgres {
@@ -8,21 +9,10 @@ namespace {
 // The size of the first request, which is wasted if there turn out to be more rows.
 constexpr std::int64_t kFewValues = 20'000;
 
-struct Chosen {
-  Term condition;
-  std::int64_t rows;
-};
-
-Chosen AllRows(Compiler& compiler) {
+ChosenRows AllRows(Compiler& compiler) {
   const query::AnswerTable& total = compiler.Probe({});
   return {.condition = compiler.terms().Truth(true),
           .rows = total.rows == 0 ? 0 : total.aggregates.front().column.values.front()};
-}
-
-// Whether the value comes before the other, in the order of the engine's values.
-bool Precedes(Value a, Value b, const SortGroupClause& clause) {
-  if (!a || !b) return a != b && !a == clause.nulls_first;
-  return clause.reverse_sort ? a > b : a < b;
 }
 
 // No row that sorts after the `wanted`th of any sample is among the first.
@@ -53,7 +43,8 @@ Term AsGoodAsSample(Compiler& compiler, const Request& request, std::int64_t wan
 }
 
 // The first rows have one of the first values of the first sort key.
-Chosen LeadingRows(Compiler& compiler, const Request& request, std::int64_t wanted) {
+ChosenRows LeadingRows(Compiler& compiler, const Request& request, std::int64_t wanted) {
+  if (request.limits_ranks()) return FirstOfEachPartition(compiler, request, wanted);
   Terms& terms = compiler.terms();
   const auto& clause = *Nth<SortGroupClause>(request.order, 0);
   const Operand operand =
@@ -132,10 +123,11 @@ Batch CompileRows(Compiler& compiler, const Request& request) {
   // Counting is quick, and fetching rows only to refuse them is not.
   const bool is_top = wanted && request.order != NIL;
   const Term bar =
-      is_top ? AsGoodAsSample(compiler, request, *wanted, first.outcome.answer->tables.front())
-             : compiler.terms().Truth(true);
+      is_top && !request.limits_ranks()
+          ? AsGoodAsSample(compiler, request, *wanted, first.outcome.answer->tables.front())
+          : compiler.terms().Truth(true);
   return compiler.Assuming(bar, [&] {
-    const Chosen chosen = is_top ? LeadingRows(compiler, request, *wanted) : AllRows(compiler);
+    const ChosenRows chosen = is_top ? LeadingRows(compiler, request, *wanted) : AllRows(compiler);
     const std::int64_t rows = takes_any ? std::min(*wanted, chosen.rows) : chosen.rows;
     if (rows > limit.rows) Refuse(request, rows, limit);
     return compiler.Assuming(chosen.condition, [&] {

@@ -105,10 +105,15 @@ Term Steps::Moment(const Aggref& call, Statistic statistic, Term filter) {
                      terms_.Apply(Op::DIVIDE, {a, b}));
   };
   const Term n = terms_.ToDouble(count, 0);
+  const auto sum = [&](Term term) { return AddCall(pb::Call::SUM, {term}, filter, true); };
+  if (statistic == kMeanOfX) return over(sum(x), n);
+  if (statistic == kMeanOfY) return over(sum(y), n);
+  if (statistic == kSquaresOfX) return over(comoment(x, x), n);
+  if (statistic == kSquaresOfY) return over(comoment(y, y), n);
   const Term xy = comoment(x, y);
+  if (statistic == kProducts) return over(xy, n);
   if (statistic == kSlope) return over(xy, comoment(x, x));
   if (statistic == kIntercept) {
-    const auto sum = [&](Term term) { return AddCall(pb::Call::SUM, {term}, filter, true); };
     return over(terms_.Apply(Op::SUBTRACT, {sum(y), over(times(sum(x), xy), comoment(x, x))}), n);
   }
   if (statistic == kCorrelation || statistic == kRSquared) {

@@ -24,7 +24,7 @@ Output Aggregates::Sum(const Call& call) {
   if (const auto parts = call.distinct() ? std::nullopt : compiler_.QuotientOf(call.argument)) {
     return LimbTotal(*parts, call.filter);
   }
-  if (const auto product = ProductTotal(call)) return product->first;
+  if (const auto polynomial = PolynomialOf(call)) return {.reader = PolynomialTotal(*polynomial)};
   const Operand operand = compiler_.ValueOf(call.argument);
   const Output sum = SumOf(call, operand);
   if (operand.form != Form::kDouble) return sum;
@@ -39,25 +39,45 @@ Output Aggregates::Sum(const Call& call) {
   return WithSignedZero({.reader = encoded}, TextDatum(""), position, operand.term, call.filter);
 }
 
-std::optional<std::pair<Output, Term>> Aggregates::ProductTotal(const Call& call) {
-  const OpExpr* product = BinaryOperation(call.argument);
-  if (!compiler_.has_overflowed() || product == nullptr || product->opfuncid != F_NUMERIC_MUL ||
-      call.distinct() || compiler_.weight() != nullptr) {
-    return std::nullopt;
+std::optional<Polynomial> Aggregates::PolynomialOf(const Call& call) {
+  if (call.distinct() || compiler_.weight() != nullptr) return std::nullopt;
+  std::optional<Polynomial> polynomial = compiler_.PolynomialOf(call.argument);
+  if (!polynomial) return std::nullopt;
+  for (const Term check : polynomial->checks) Add(pb::Aggregate::MAX, {check}, call.filter);
+  polynomial->present = terms_.Both(call.filter, polynomial->present);
+  return polynomial;
+}
+
+const Reader* Aggregates::PolynomialTotal(const Polynomial& polynomial) {
+  const Term filter = polynomial.present;
+  const int count = AddCount(nullptr, filter, false);
+  Vector<std::pair<int, Datum>> sums;
+  for (const Polynomial::Monomial& monomial : polynomial.monomials) {
+    const Vector<Term> factors = FactorsOf(terms_, monomial);
+    int sum = count;
+    if (factors.size() == 1) sum = Add(pb::Aggregate::SUM, {factors[0]}, filter);
+    if (factors.size() == 2)
+      sum = Add(pb::Aggregate::SUM_OF_PRODUCTS, {factors[0], factors[1]}, filter);
+    sums.emplace_back(sum, monomial.coefficient);
   }
-  const Operand a = compiler_.ValueOf(Nth(product->args, 0));
-  const Operand b = compiler_.ValueOf(Nth(product->args, 1));
-  const auto is_plain = [](const Operand& side) {
-    return side.form == Form::kNumeric && side.shown_scale == nullptr;
-  };
-  if (!is_plain(a) || !is_plain(b)) return std::nullopt;
-  const Reader* reader =
-      NewReader([sum = Add(pb::Aggregate::SUM_OF_PRODUCTS, {a.term, b.term}, call.filter),
-                 scale = a.scale + b.scale](const Row& row) {
-        return row.IsNull(sum) ? SqlValue() : row.NumericAt(sum, scale);
-      });
-  return std::pair(Output{.reader = reader},
-                   terms_.All({{call.filter, terms_.IsNotNull(a.term), terms_.IsNotNull(b.term)}}));
+  std::int64_t fewest = 0;
+  Vector<int> decimals;
+  for (const Term shown : polynomial.shown) {
+    if (shown->op() == pb::Expr::CONSTANT) {
+      fewest = std::max(fewest, shown->value());
+    } else {
+      decimals.push_back(Add(pb::Aggregate::MAX, {shown}, filter));
+    }
+  }
+  return NewReader([=](const Row& row) -> SqlValue {
+    if (row.IntegerAt(count) == 0) return std::nullopt;
+    Datum total = NumericOf(0);
+    for (const auto& [sum, coefficient] : sums)
+      total = Plus(total, Product(coefficient, row.NumericAt(sum, 0)));
+    Int128 scale = fewest;
+    for (const int most : decimals) scale = std::max(scale, row.IntegerAt(most));
+    return Rounded(total, static_cast<int>(scale));
+  });
 }
 
 // An exact sum has one zero. PostgreSQL's is -0 if all its inputs are, and then so is their
@@ -221,9 +241,9 @@ Output Aggregates::Average(const Call& call) {
   if (const auto parts = call.distinct() ? std::nullopt : compiler_.QuotientOf(call.argument)) {
     output = LimbTotal(*parts, call.filter);
     count = AddInputCount(parts->shown, call.filter);
-  } else if (const auto product = ProductTotal(call)) {
-    output = product->first;
-    count = AddCount(nullptr, product->second, false);
+  } else if (const auto polynomial = PolynomialOf(call)) {
+    output.reader = PolynomialTotal(*polynomial);
+    count = AddCount(nullptr, polynomial->present, false);
   } else {
     const Operand operand = compiler_.ValueOf(call.argument);
     output = SumOf(call, operand);

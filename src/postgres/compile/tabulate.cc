@@ -215,23 +215,30 @@ const Tabulation& Compiler::OverProbedRows(Node* node) {
   for (const Operand& operand : operands) keys.push_back(operand.term);
 
   const query::AnswerTable& found = ProbeInputs(node, keys);
+  // In the order of their codes, so that no look-up that is made from them need sort again.
+  Vector<Value> codes(found.rows);
+  const Term index = terms_.Combination(keys, found.keys, codes);
+  Vector<std::pair<Value, std::size_t>> rows;
+  rows.reserve(found.rows);
+  for (const Value code : codes) rows.emplace_back(code, rows.size());
+  std::ranges::sort(rows);
+  std::ranges::copy(rows | std::views::keys, codes.begin());
   Vector<Input> inputs;
   for (const auto& [expression, operand, column] :
        std::views::zip(Each(expressions), operands, found.keys)) {
     inputs.push_back({.expression = expression,
                       .make = Own<std::function<SqlValue(std::size_t)>>([&](std::size_t row) {
-                        return column[row].transform(
+                        return column[rows[row].second].transform(
                             [&](std::int64_t value) { return Decode(operand, value); });
                       })});
   }
-  auto& table = *New<Tabulation>(nullptr, Vector<Value>(found.rows), Vector<SqlValue>(found.rows));
+  auto& table = *New<Tabulation>(index, std::move(codes), Vector<SqlValue>(found.rows));
   const auto evaluate = [&] { table.values = EvaluateRows(node, inputs, found.rows); };
   if (options_.guards_errors) {
     evaluate();
   } else if (!Succeeds(evaluate)) {
     retry_.emplace(options_).guards_errors = true;
   }
-  table.index = terms_.Combination(keys, found.keys, table.from);
   return table;
 }
 

@@ -82,7 +82,8 @@ void ShowRequest(ExplainState& state, const Request& request) {
   ShowList(state, "Pushed Sets", DescribedSets(request));
   show("Pushed Aggregates", that_are_read(request.outputs));
   if (request.limit != NIL && (request.order != NIL || request.sets == NIL)) {
-    show("Offered Limit", AsList(eval_const_expressions(nullptr, AsNode(request.limit))));
+    show(request.partition_keys != 0 ? "Offered Limit for Each Group" : "Offered Limit",
+         AsList(eval_const_expressions(nullptr, AsNode(request.limit))));
   }
   if (request.obstacle != nullptr) ExplainPropertyText("Not Pushed", request.obstacle, &state);
 }

@@ -1,6 +1,7 @@
 #include "postgres/execute/fallback.h"
 
 #include "postgres/compile/steps.h"
+#include "postgres/plan/single_use.h"
 #include "postgres/plan/switches.h"
 #include "postgres/properties.h"
 #include "postgres/session/statement.h"
@@ -107,22 +108,31 @@ void RunOrFallBack(QueryDesc& query, Query* original, Holder& holder) {
   TakeUseOfSteps();
   ErrorData* first = Attempt(query, holder, [&] { return query.plannedstmt; });
   if (first == nullptr) return;
-  // Steps may need larger look-ups than a request holds, where the gateway could take the rows.
-  const bool outgrew_steps =
-      TakeUseOfSteps() && first->sqlerrcode == ERRCODE_PROGRAM_LIMIT_EXCEEDED;
-  if (holder.is_final || !(outgrew_steps || DependsOnPlan(*first))) ReThrowError(first);
+  // Steps and gathered tables may need larger look-ups than a request holds, where the gateway
+  // could take the rows or the groups.
+  const bool may_have_gathered = IsChosenBySize(*query.plannedstmt);
+  const bool is_outgrown = (TakeUseOfSteps() || may_have_gathered) &&
+                           first->sqlerrcode == ERRCODE_PROGRAM_LIMIT_EXCEEDED;
+  if (holder.is_final || !(is_outgrown || DependsOnPlan(*first))) ReThrowError(first);
   elog(DEBUG1, "falling back after: %s", first->message);
   holder.held.clear();
   holder.held_bytes = 0;
-  const bool is_outermost = !rows_left && !outgrew_steps;
+  // A load may have come since planning. A plan that is made now reads the statement's own epoch.
+  const bool is_stale = may_have_gathered && first->sqlerrcode == ERRCODE_T_R_SERIALIZATION_FAILURE;
+  const bool pushes = is_outgrown || is_stale;
+  const bool is_outermost = !rows_left && !pushes;
   if (is_outermost) rows_left = kMostFetchedRows;
   ErrorData* second = Attempt(query, holder, [&] {
     PlannedStmt* plan = nullptr;
     // With the parameters' values, planning would evaluate more than a generic plan does.
-    WithoutPass(PlannerPass::kEntitySteps, [&] {
-      plan = planner(Copy(original), query.sourceText, outgrew_steps ? 0 : kFallbackOption,
-                     outgrew_steps ? query.params : nullptr);
-    });
+    const auto make = [&] {
+      plan = planner(Copy(original), query.sourceText, pushes ? 0 : kFallbackOption,
+                     pushes ? query.params : nullptr);
+    };
+    is_stale ? make()
+             : WithoutPasses({PlannerPass::kEntitySteps, PlannerPass::kDecorrelate,
+                              PlannerPass::kGatherTables},
+                             make);
     return plan;
   });
   if (is_outermost) rows_left.reset();

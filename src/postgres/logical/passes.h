@@ -5,6 +5,16 @@
 
 namespace shellcube::postgres::logical {
 
+// Where tables are joined by anything but the entity, refuses the plan in order to have the smaller
+// side gathered. It leaves alone what is too large, or what partial groups would do faster.
+void GatherSmallTables(Plan& plan);
+
+// Refuses the tables that can't be scanned together with the first. It always runs.
+void CheckTables(Plan& plan);
+
+// Gives a filter to each small table that is gathered.
+void FilterGathered(Plan& plan);
+
 // Turns a test that a rank is at most 1 into a First.
 void FindFirstRows(Plan& plan);
 

@@ -25,6 +25,7 @@ struct Part {
     kTable,     // A subquery whose rows it would gather.
     kArgument,  // A subquery in an expression, which it would run once.
     kExtra,     // A condition or a value that it can compute above the scan.
+    kSmall,     // A loaded table that it would gather, or a subquery whose tables are all such.
   };
   Kind kind = Kind::kWhole;
   const void* node = nullptr;  // In PostgreSQL's tree.
@@ -32,10 +33,12 @@ struct Part {
   static Part Table(const void* node) { return {Kind::kTable, node}; }
   static Part Argument(const void* node) { return {Kind::kArgument, node}; }
   static Part Extra(const void* node) { return {Kind::kExtra, node}; }
+  static Part Small(const void* node) { return {Kind::kSmall, node}; }
   bool operator==(const Part&) const = default;
 };
 
 inline constexpr const char* kCorrelated = "a subquery that is correlated by more than the entity";
+inline constexpr const char* kUntiedJoin = "a join of facts to facts that isn't on the entity";
 
 struct Refusal {
   const char* obstacle = nullptr;  // It follows "the nodes cannot compute".
@@ -51,6 +54,8 @@ struct SortKey {
 
 struct Facts {
   Oid table;
+  const Query* query;  // That has `entry`.
+  RangeTblEntry* entry;
 };
 
 // Rows that PostgreSQL computes, such as an analyst's list of codes.
@@ -60,6 +65,8 @@ struct Gathered {
   bool is_flat = false;  // Whether it may multiply the root's rows. Otherwise it is a look-up.
   // If set, each row goes to the slice of the entity in that column, as a fact would.
   AttrNumber entity = InvalidAttrNumber;
+  bool is_small_table = false;  // Whether they are loaded ones, from a Part::Small.
+  List* filter = NIL;           // For `source`, if they are.
 };
 
 // The values of a set-returning function, whose arguments may be Outer columns.
@@ -220,6 +227,7 @@ struct Reader {
   bool ignores_repeats = false;
   bool heeds_order = false;
   bool allows_flat_joins = false;
+  bool adds_up = false;  // It makes groups, which PostgreSQL could add up from smaller ones.
 };
 
 // Lives in the planner's memory context.

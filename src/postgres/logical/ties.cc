@@ -3,6 +3,7 @@
 // the rows of two entities.
 #include "postgres/logical/entities.h"
 #include "postgres/logical/passes.h"
+#include "postgres/logical/sources.h"
 #include "postgres/statistic.h"
 
 namespace shellcube::postgres::logical {
@@ -142,7 +143,7 @@ class Ties {
     TakeTies(join.conditions, tie);
     if (std::ranges::any_of(required,
                             [&](Rel* rows) { return set_of(rows) != set_of(required.front()); }))
-      plan_.Refuse("a join of facts to facts that isn't on the entity", rel.part);
+      plan_.Refuse(kUntiedJoin, rel.part);
     // One that is tied only to an outer query says nothing of the rows that it is joined to.
     const auto is_apart = [&](const Join::Member& member) {
       return member.is_optional && HasFacts(*member.rows) &&
@@ -174,15 +175,8 @@ class Ties {
 // Returns whether it found any more.
 bool FindGatheredEntities(Plan& plan) {
   bool has_found = false;
-  const auto search = [&](const List* conditions) {
-    for (Node* condition : Each(conditions)) has_found |= TakeEntityFrom(plan, condition);
-  };
+  for (Node* condition : Each(AllConditions(plan))) has_found |= TakeEntityFrom(plan, condition);
   for (Rel* rel : plan.rels()) {
-    if (const auto* full = rel->As<FullJoin>()) search(full->on);
-    if (const auto* join = rel->As<Join>()) {
-      search(join->conditions);
-      for (const Join::Member& member : join->members) search(member.on);
-    }
     const auto* operation = rel->As<SetOperation>();
     if (operation == nullptr) continue;
     for (const auto& [left, right] :

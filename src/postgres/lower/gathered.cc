@@ -8,7 +8,9 @@ Rows Lowering::RowsOf(Rel& rel, const Gathered& gathered) {
   const int varno = StateOf(rel).varno = kFirstJoinedVarno + static_cast<int>(tables_.size());
   tables_.emplace_back(JoinedEntry{.table = {.varno = varno, .is_lookup = !gathered.is_flat},
                                    .source = gathered.source,
-                                   .name = gathered.name},
+                                   .name = gathered.name,
+                                   .is_small_table = gathered.is_small_table,
+                                   .filter = gathered.filter},
                        &rel);
   return {.per_entity = true};
 }

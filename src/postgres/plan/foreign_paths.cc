@@ -2,16 +2,12 @@
 
 #include "postgres/execute/plan_nodes.h"
 #include "postgres/plan/obstacles.h"
+#include "postgres/plan/table_sizes.h"
 #include "postgres/plan/tables.h"
 #include "postgres/request.h"
-#include "postgres/session/statement.h"
-#include "postgres/session/views.h"
 
 namespace shellcube::postgres {
 namespace {
-
-// A guess, for PostgreSQL's costs: large beside an analyst's own tables.
-constexpr double kGuessedFacts = 1e6;
 
 // As an entry's obstacle, it marks the scans of a fallback.
 constexpr std::string_view kMayFail = "work that may raise an error";
@@ -21,14 +17,8 @@ bool IsOfFallback(const PlannerInfo* root, const RelOptInfo* relation) {
   return obstacle != nullptr && obstacle == kMayFail;
 }
 
-// A fallback should be planned as an ordinary table of that size would be. But anyone can print
-// a plan, before any right is checked.
 void EstimateSize(PlannerInfo* root, RelOptInfo* relation, Oid table) {
-  const FactTable* facts =
-      IsOfFallback(root, relation) ? &StatementSnapshot().Table(table) : nullptr;
-  relation->tuples = facts != nullptr && MayKnowSize(*facts)
-                         ? static_cast<double>(facts->description().rows())
-                         : kGuessedFacts;
+  relation->tuples = Entered([&] { return FactsIn(*root, table); });
   relation->rows =
       clamp_row_est(relation->tuples * clauselist_selectivity(root, relation->baserestrictinfo, 0,
                                                               JOIN_INNER, nullptr));

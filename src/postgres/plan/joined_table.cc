@@ -36,9 +36,12 @@ Node* OverSource(Node* node) {
   return var != nullptr ? AsNode(WithVarno(*var, 1)) : MapChildren(node, OverSource);
 }
 
-Query* Selecting(const JoinedEntry& joined, List* fields) {
-  Query* query = Copy(joined.source);
-  query->targetList = ListOf(makeTargetEntry(AsExpr(RowOf(fields)), 1, pstrdup("element"), false));
+// SELECT keys ... GROUP BY keys HAVING count(*) > 1 LIMIT 1. Null if a key has no order.
+Query* RepeatedKey(const Query& source, const List* keys, List* conditions) {
+  Query* query = Selecting(source, nullptr, conditions);
+  if (!GroupBy(*query, keys)) return nullptr;
+  query->havingQual = Operator(">", AsNode(AggregateCall(F_COUNT_, NIL)), BigintConstant(1));
+  query->limitCount = BigintConstant(1);
   return query;
 }
 
@@ -69,7 +72,7 @@ bool IsProvablyUnique(const JoinedEntry& joined) {
 bool IsUniqueNow(const JoinedEntry& joined, const List* conditions) {
   List* fields = NIL;
   List* filter = NIL;
-  for (Node* condition : Each(conditions)) {
+  for (Node* condition : Each(list_concat_copy(conditions, joined.filter))) {
     if (IsSelfContained(condition) && !MayFail(condition))
       filter = lappend(filter, OverSource(condition));
   }
@@ -78,12 +81,10 @@ bool IsUniqueNow(const JoinedEntry& joined, const List* conditions) {
     fields = lappend(fields, OverSource(key.joined));
     if (!key.matches_null) filter = lappend(filter, IsNotNullTest(OverSource(key.joined)));
   }
-  Query* keys = Selecting(joined, fields);
-  keys->jointree->quals = Conjunction(filter);
-  if (!CanRunAlone(*keys) || ReadsFacts(AsNode(keys))) return false;
-  Query* distinct = Copy(keys);
-  MakeDistinct(*distinct);
-  return HoldsWhenRun([&] { return CountRows(keys) == CountRows(distinct); });
+  Query* repeated = RepeatedKey(*joined.source, fields, filter);
+  return repeated != nullptr && CanRunAlone(*repeated) &&
+         (joined.is_small_table || !ReadsFacts(AsNode(repeated))) &&
+         HoldsWhenRun([&] { return CountRows(repeated) == 0; });
 }
 
 // x = other.y implies x = ANY (ARRAY(SELECT y FROM other)). Null if that is no use, or not safe.
@@ -132,13 +133,16 @@ void Narrow(Query& query, Node* item) {
 
 }  // namespace
 
+bool StandsAlone(const RangeTblEntry& entry) {
+  return entry.securityQuals == NIL && !entry.self_reference && !entry.lateral;
+}
+
 bool IsGatherable(const RangeTblEntry& entry) {
   if (entry.rtekind == RTE_SUBQUERY && ReadsFacts(AsNode(entry.subquery))) {
     const Query& query = *entry.subquery;
     return IsGrouped(query) || query.distinctClause != NIL || query.limitCount != nullptr;
   }
-  return !IsFactTable(entry) && entry.securityQuals == NIL && !entry.self_reference &&
-         !entry.lateral;
+  return !IsFactTable(entry) && StandsAlone(entry);
 }
 
 std::optional<JoinKey> AsJoinKey(Node* condition, int varno) {
@@ -173,7 +177,7 @@ Node* RowsOf(const JoinedEntry& joined, const List* columns) {
     list_nth_cell(fields, var->varattno - 1)->ptr_value =
         equal(var, MatchColumn(joined)) ? makeBoolConst(true, false) : OverSource(AsNode(var));
   }
-  return ArraySubquery(Selecting(joined, fields));
+  return ArraySubquery(Selecting(*joined.source, RowOf(fields), joined.filter));
 }
 
 bool HasUniqueKeys(const JoinedEntry& joined, const List* conditions) {
@@ -210,11 +214,11 @@ bool SuitsPassForEachRow(const Request& request, const JoinedEntry& joined,
     by_groups.table.keys = lappend(
         by_groups.table.keys, Pack(JoinKey{.facts = key, .joined = key, .matches_null = true}));
   }
-  Query* first_rows = Selecting(joined, NIL);
+  Query* first_rows = Selecting(*joined.source, RowOf(NIL), NIL);
   first_rows->limitCount = BigintConstant(kMostRowPasses + 1);
   return by_groups.table.keys != NIL && CanRunAlone(*first_rows) &&
-         !ReadsFacts(AsNode(first_rows)) && CountRows(first_rows) <= kMostRowPasses &&
-         HasUniqueKeys(by_groups, conditions);
+         (joined.is_small_table || !ReadsFacts(AsNode(first_rows))) &&
+         CountRows(first_rows) <= kMostRowPasses && HasUniqueKeys(by_groups, conditions);
 }
 
 void NarrowJoinedFacts(Query& query) {

@@ -9,10 +9,14 @@ struct JoinedEntry {
   JoinedTable table;
   Query* source = nullptr;  // Selects from it alone, as a subquery of the root query.
   const char* name = nullptr;
+  bool is_small_table = false;  // These two are as in logical::Gathered.
+  List* filter = NIL;
   bool is_resolved = false;  // Whether its keys have been found.
 };
 
-// Whether PostgreSQL can gather its rows without fetching raw facts.
+// Whether PostgreSQL can gather its rows, apart from the rest of its query.
+bool StandsAlone(const RangeTblEntry& entry);
+// The same, without fetching raw facts.
 bool IsGatherable(const RangeTblEntry& entry);
 
 // If the condition lets facts look up the rows of the table `varno`.

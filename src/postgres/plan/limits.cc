@@ -110,26 +110,6 @@ bool HasSharableLimit(const Query& query) {
          IsFreeOfRows(limit) && !contain_volatile_functions(limit);
 }
 
-struct RankTest {
-  const WindowFunc* call;
-  std::int64_t most;
-};
-
-// If one of the conditions limits a rank of `subquery`, which is entry `index`.
-std::optional<RankTest> FindRankTest(const List* conditions, int index, const Query& subquery) {
-  for (Node* condition : Each(conditions)) {
-    const std::optional<UpperLimit> limit = AsUpperLimit(condition);
-    const Var* column = limit ? limit->column : nullptr;
-    if (column == nullptr || column->varno != index || column->varlevelsup != 0 ||
-        column->varattno <= 0)
-      continue;
-    const auto* call =
-        As<WindowFunc>(get_tle_by_resno(subquery.targetList, column->varattno)->expr);
-    if (call != nullptr && IsRank(*call)) return RankTest{call, limit->most};
-  }
-  return std::nullopt;
-}
-
 // The rows whose rank is at most n are the first n, with any ties.
 void LimitByRank(const Query& query, int index, Query& inner) {
   const std::optional<RankTest> test = FindRankTest(Conjuncts(query.jointree->quals), index, inner);
@@ -160,13 +140,31 @@ std::optional<UpperLimit> AsUpperLimit(Node* condition) {
   return most ? std::optional(UpperLimit{column, *most}) : std::nullopt;
 }
 
+std::optional<RankTest> FindRankTest(const List* conditions, int index, const Query& subquery) {
+  for (Node* condition : Each(conditions)) {
+    const std::optional<UpperLimit> limit = AsUpperLimit(condition);
+    const Var* column = limit ? limit->column : nullptr;
+    if (column == nullptr || column->varno != index || column->varlevelsup != 0 ||
+        column->varattno <= 0)
+      continue;
+    const auto* call =
+        As<WindowFunc>(get_tle_by_resno(subquery.targetList, column->varattno)->expr);
+    if (call != nullptr && IsRank(*call)) return RankTest{call, limit->most};
+  }
+  return std::nullopt;
+}
+
 bool WindowsIgnoreLaterRows(const Query& query) {
+  return HasOnlyRanks(query, NIL, query.sortClause);
+}
+
+bool HasOnlyRanks(const Query& query, const List* partition, const List* order) {
   const auto needs_later_rows = [&](this auto self, Node* node) -> bool {
     const auto* call = As<WindowFunc>(node);
     if (call == nullptr) return !IsA(node, Query) && AnyChild(node, self);
     const WindowClause& window = WindowOf(*call, query);
-    return !IsRank(*call) || window.partitionClause != NIL ||
-           !equal(window.orderClause, query.sortClause);
+    return !IsRank(*call) || !equal(window.partitionClause, partition) ||
+           !equal(window.orderClause, order);
   };
   return !query.hasWindowFuncs || !needs_later_rows(AsNode(query.targetList));
 }
@@ -247,10 +245,14 @@ Query* WithTiesBroken(const Query& query) {
   Query* whole = Copy(Shallow(&query));
   const Query& inner = *OnlySubquery(*whole);
   const int index = As<RangeTblRef>(Nth(whole->jointree->fromlist, 0))->rtindex;
+  List*& names = rt_fetch(index, whole->rtable)->eref->colnames;
+  for (auto* column : Each<TargetEntry>(inner.targetList)) {
+    column->resjunk = false;
+    if (column->resno > list_length(names)) names = lappend(names, makeString(pstrdup("key")));
+  }
   for (auto* clause :
        Each<SortGroupClause>(list_copy_tail(inner.sortClause, list_length(query.sortClause)))) {
     TargetEntry* column = get_sortgroupclause_tle(clause, inner.targetList);
-    if (column->resjunk) return nullptr;
     TargetEntry* key =
         makeTargetEntry(AsExpr(makeVarFromTargetEntry(index, column)),
                         static_cast<AttrNumber>(list_length(whole->targetList) + 1), nullptr, true);

@@ -15,6 +15,15 @@ struct UpperLimit {
 // If the condition holds a column of integers to a positive constant or less.
 std::optional<UpperLimit> AsUpperLimit(Node* condition);
 
+struct RankTest {
+  const WindowFunc* call;
+  std::int64_t most;
+};
+// If one of the conditions limits a rank of `subquery`, which is entry `index`.
+std::optional<RankTest> FindRankTest(const List* conditions, int index, const Query& subquery);
+
+// Whether each of the query's window functions is a rank by those SortGroupClauses.
+bool HasOnlyRanks(const Query& query, const List* partition, const List* order);
 // Whether dropping the rows past the query's LIMIT leaves its windows' results as they were.
 bool WindowsIgnoreLaterRows(const Query& query);
 
@@ -29,8 +38,9 @@ bool SelectsFromGroups(const Query& query);
 // then doesn't sort again.
 bool SubqueryBreaksTies(const Query& query);
 
-// For such a query, a copy whose own ORDER BY has those further keys. Null for any other, or if the
-// subquery doesn't select them, or they would change more than the order.
+// For such a query, a copy whose own ORDER BY has those further keys. The subquery then selects
+// them, so its whole row mustn't be read. Null for any other, or if they would change more than the
+// order.
 Query* WithTiesBroken(const Query& query);
 
 // Copies the LIMIT of a UNION ALL that has no ORDER BY into its branches.

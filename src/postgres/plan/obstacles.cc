@@ -70,6 +70,10 @@ void Name(Query& query, const char* above) {
   const auto in_expressions = [](this auto self, Node* node) -> void {
     auto* subquery = As<Query>(node);
     if (subquery == nullptr) return ForEachChild(node, self);
+    // A table that is gathered for a scan, as records, is meant to come.
+    if (subquery->targetList != NIL &&
+        IsA(Nth<TargetEntry>(subquery->targetList, 0)->expr, RowExpr))
+      return Name(*subquery, nullptr);
     Name(*subquery, contain_vars_of_level(node, 1) ? "this correlated subquery" : "this subquery");
   };
   if (query.hasSubLinks)

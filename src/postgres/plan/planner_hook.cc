@@ -20,6 +20,7 @@
 #include "postgres/plan/sorted_picks.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/switches.h"
+#include "postgres/plan/table_sizes.h"
 #include "postgres/plan/tables.h"
 #include "postgres/session/policies.h"
 
@@ -119,6 +120,7 @@ void Push(Query& query, bool ignores_repeats) {
     return GroupBranches(query, query.setOperations, ignores_repeats && IsPlainSelect(query));
   }
   LimitRankedSubqueries(query);
+  PushRankedSubqueries(query);
   if (SelectsFromGroups(query)) ShareLimit(query);
   if (Query* sorted = SortedAboveGroups(query);
       sorted != nullptr && GroupsByEntity(query) && PushSelection(*sorted, nullptr)) {
@@ -135,6 +137,7 @@ void Push(Query& query, bool ignores_repeats) {
          (query.hasWindowFuncs && (query.distinctClause != NIL || IsTop(query)))) &&
         PushWrapped(query))
       return;
+    if (PushDistinctOn(query)) return;
   }
   if (!GroupFactsFirst(query, ignores_repeats, obstacle)) {
     if (PushSelection(query, obstacle)) return;
@@ -270,9 +273,10 @@ PlannedStmt* PlanPushed(Query* query, const char* source, int options, ParamList
   query = Pushed(query, most_size);
   NameObstacles(*query);
   UseExactAggregates(AsNode(query));
+  OfferSizesForJoins(*query);
   PlannedStmt* plan = next_planner(query, source, options, parameters);
   RestoreModifiers(*plan, modifiers);
-  UseOnceIfOverOwnTables(*plan);
+  UseOnceIfMadeForContents(*plan, HasChosenBySize());
   return plan;
 }
 
@@ -280,7 +284,7 @@ PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListI
   // Any function may read facts, whatever it says of itself, and a worker can't.
   options &= ~CURSOR_OPT_PARALLEL_OK;
   PlannerGlobal dependencies{.type = T_PlannerGlobal};
-  PlannedStmt* plan = Entered([&] {
+  PlannedStmt* plan = WithTableSizes([&] {
     if (IsEnabled(PlannerPass::kInlineFunctions)) InlineFunctions(AsNode(query), dependencies);
     if (!ReadsFacts(AsNode(query))) return next_planner(query, source, options, parameters);
     // A fallback would stream the facts.
@@ -290,6 +294,7 @@ PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListI
     }
     return PlanWithFallback(query, options, [&](Query* planned, bool is_fallback) {
       if (!is_fallback) return PlanPushed(planned, source, options, parameters);
+      OfferSizes();
       PushOnlySafeFilters(AsNode(planned));
       UseExactAggregates(AsNode(planned));
       return next_planner(planned, source, options, parameters);
@@ -305,6 +310,7 @@ PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListI
 void InstallPlannerHook() {
   DefinePassSetting();
   InstallSingleUse();
+  InstallTableSizes();
   next_planner = ReplaceHook(planner_hook, PlanQuery, standard_planner);
 }
 

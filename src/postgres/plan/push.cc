@@ -2,6 +2,8 @@
 
 #include "postgres/bind/binder.h"
 #include "postgres/compile/hashes.h"
+#include "postgres/logical/estimates.h"
+#include "postgres/plan/entity_counts.h"
 #include "postgres/plan/limits.h"
 #include "postgres/plan/own_order.h"
 #include "postgres/plan/scan_entry.h"
@@ -88,6 +90,41 @@ void SortByKey(const Query& query, List* targets, Binder& binder, List*& keys) {
       AsExpr(ScanColumn(Intern(keys, key), expression, 0));
 }
 
+// Has the nodes compute the keys of the groups and of their order, and drop the later rows.
+void OfferGroupLimit(const Query& query, const GroupLimit& limit, List* targets, Binder& binder,
+                     logical::Plan& plan, Request& request) {
+  constexpr double kMostRows = 2e6;  // Beyond these, its probes could have too many groups.
+  List* keys = NIL;
+  for (auto* clause : Each<SortGroupClause>(list_concat_copy(limit.partition, limit.order))) {
+    Node* key = binder.Value(get_sortgroupclause_expr(clause, query.targetList));
+    keys = lappend(keys, key);
+    if (!IsDefaultOrder(*clause, exprType(key))) plan.Refuse("such an order", {});
+    SortGroupClause* order = Shallow(clause);
+    order->tleSortGroupRef = static_cast<Index>(Intern(request.keys, key));
+    request.order = lappend(request.order, order);
+    get_sortgroupclause_tle(clause, targets)->expr =
+        AsExpr(ScanColumn(static_cast<int>(order->tleSortGroupRef), key, 0));
+  }
+  request.limit = ListOf(BigintConstant(limit.rows));
+  request.partition_keys = list_length(limit.partition);
+  request.drops_ties = limit.ties == GroupLimit::Ties::kBroken;
+  request.counts_ties_once = limit.ties == GroupLimit::Ties::kCountedOnce;
+  List* partition = list_copy_head(keys, request.partition_keys);
+  if (keys == NIL ||
+      std::ranges::any_of(Each(partition), [&](Node* key) { return FollowsEntity(plan, key); }))
+    plan.Refuse(kLeftToOthers, {});
+  if (plan.failed()) return;
+  const logical::Estimates estimates(plan, /*are_shown=*/false);
+  const double all = estimates.SizeOf(*plan.root).rows();
+  const double ties = request.drops_ties ? 1 : all / estimates.GroupsOf(keys, all);
+  const double first = estimates.GroupsOf(partition, all) * static_cast<double>(limit.rows) * ties;
+  if (first > kMostRows) plan.Refuse(kLeftToOthers, {});
+}
+
+bool AddsUp(const Aggref& call) {
+  return call.aggdistinct == NIL && StatisticOf(call) <= Statistic::kAverage;
+}
+
 class Grouping {
  public:
   Grouping(Query& query, logical::Plan& plan, const BindOptions& options)
@@ -112,9 +149,9 @@ class Grouping {
     plan_.reader = {
         .ignores_repeats = !AnyAggregate([](const Aggref& call) { return !IgnoresRepeats(call); }),
         .heeds_order = AnyAggregate(HeedsOrder),
-        .allows_flat_joins = options_.allows_flat_joins};
-    if (plan_.takes_steps && !plan_.failed() && !options_.is_first_try &&
-        SuitsPartialGroups(plan_, outputs_))
+        .allows_flat_joins = options_.allows_flat_joins,
+        .adds_up = IsEnabled(PlannerPass::kPartialGroups) && !AnyAggregate(std::not_fn(AddsUp))};
+    if (plan_.takes_steps && !plan_.failed() && !options_.is_first_try && SuitsPartialGroups(plan_))
       Refuse(kLeftToOthers);
     if (!plan_.takes_steps && list_length(results.sets) == 1 &&
         IsEnabled(PlannerPass::kEntitySteps) &&
@@ -226,7 +263,11 @@ class Grouping {
   }
 
   Node* Output(Node* node) {
-    if (const auto* call = As<Aggref>(node)) return AsNode(binder_.Aggregate(*call));
+    if (const auto* call = As<Aggref>(node)) {
+      Aggref* bound = binder_.Aggregate(*call);
+      Aggref* of_rows = plan_.failed() ? nullptr : AsCountOfRows(*bound);
+      return AsNode(of_rows != nullptr && CountsEntityTuples(plan_, *of_rows) ? of_rows : bound);
+    }
     GroupingFunc* grouping = makeNode(GroupingFunc);
     for (const int reference : EachInt(As<GroupingFunc>(node)->refs)) {
       grouping->refs = lappend_int(grouping->refs, KeyPosition(reference));
@@ -257,11 +298,13 @@ bool AppendsBranches(logical::Rel& rel) {
 }
 
 // Returns whether it changed the query.
-bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, const char* obstacle) {
+bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, const char* obstacle,
+              const GroupLimit* limit = nullptr) {
   Binder binder(plan, query, options);
   List* local = binder.left_conditions();
   const bool keeps_rows = !IsGrouped(query) && query.distinctClause == NIL;
-  const bool can_stop = query.limitCount != nullptr && local == NIL && keeps_rows;
+  const bool can_stop =
+      limit != nullptr || (query.limitCount != nullptr && local == NIL && keeps_rows);
   const auto only_joins = [](logical::Rel* rel) {
     return rel->As<logical::Facts>() != nullptr || rel->As<logical::Gathered>() != nullptr ||
            rel->As<logical::Derived>() != nullptr || rel->As<logical::Join>() != nullptr;
@@ -276,7 +319,8 @@ bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, con
   };
   if (query.hasSubLinks && !IsGrouped(query) && query.targetList != NIL)
     bind_subqueries(AsNode(query.targetList));
-  const bool has_lists = plan.has_subqueries;
+  const bool has_lists =
+      plan.has_subqueries || std::ranges::any_of(options.left_out, IsOfSmallTable);
   const bool is_plain = std::ranges::all_of(plan.rels(), only_joins) &&
                         std::ranges::count_if(plan.rels(), is_facts) == 1;
   if (plan.takes_steps && !can_stop && !has_lists && is_plain && !ReadsLargeTable(AsNode(&query)))
@@ -316,7 +360,9 @@ bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, con
   Node* having = ReplaceOwn(query.havingQual, 0, above_scan);
   Node* condition = local == NIL ? nullptr : ReplaceOwn(Conjunction(local), 0, above_scan);
   const bool is_sorted = can_stop && query.sortClause != NIL;
-  if (can_stop && !(is_sorted && OfferLimitByDigest(query, targets, binder, results))) {
+  if (limit != nullptr) {
+    OfferGroupLimit(query, *limit, targets, binder, plan, results);
+  } else if (can_stop && !(is_sorted && OfferLimitByDigest(query, targets, binder, results))) {
     if (is_sorted &&
         !IsA(get_sortgroupclause_expr(Nth<SortGroupClause>(query.sortClause, 0), query.targetList),
              WindowFunc))
@@ -376,6 +422,13 @@ bool PushSelection(Query& query, const char* obstacle) {
            is_pushed = PushRows(query, plan, options, obstacle);
          });
   return is_pushed;
+}
+
+bool PushFirstRows(Query& query, const GroupLimit& limit) {
+  return Settle(query, {}, /*may_take_steps=*/true,
+                [&](logical::Plan& plan, const BindOptions& options) {
+                  PushRows(query, plan, options, nullptr, &limit);
+                }) == nullptr;
 }
 
 }  // namespace shellcube::postgres

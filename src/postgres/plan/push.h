@@ -1,7 +1,7 @@
 // Rewrites one level of a query to read from the cluster what it would have computed itself.
 #pragma once
 
-#include "postgres/nodes.h"
+#include "postgres/plan/group_limits.h"
 
 namespace shellcube::postgres {
 
@@ -12,5 +12,8 @@ const char* PushGrouping(Query& query, const char* obstacle_above = nullptr);
 // For a query whose facts PostgreSQL must see. It acts only where a plain scan would fetch more of
 // them: with a cohort, or with a LIMIT. Returns whether it did.
 bool PushSelection(Query& query, const char* obstacle);
+
+// The same for an ungrouped query that needs only those rows, if their groups span entities.
+bool PushFirstRows(Query& query, const GroupLimit& limit);
 
 }  // namespace shellcube::postgres

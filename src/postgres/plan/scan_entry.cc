@@ -1,18 +1,18 @@
 #include "postgres/plan/scan_entry.h"
 
 #include "postgres/execute/plan_nodes.h"
+#include "postgres/logical/estimates.h"
+#include "postgres/plan/table_sizes.h"
 
 extern "C" {
 #include <catalog/pg_inherits.h>
+#include <optimizer/cost.h>
 }
 
 namespace shellcube::postgres {
 namespace {
 
-// Guesses, for PostgreSQL's plan above the scan, which is made without asking the nodes.
-constexpr double kGuessedGroups = 1000;
-constexpr double kGuessedFacts = 100'000;
-
+get_relation_stats_hook_type next_statistics = nullptr;
 set_rel_pathlist_hook_type next_pathlist = nullptr;
 Oid scan_function = InvalidOid;  // As the last ScanEntry found it.
 
@@ -190,8 +190,13 @@ void ReplacePaths(PlannerInfo* root, RelOptInfo* relation, Index index, RangeTbl
   const List* arguments = CarriedArguments(*entry);
   if (arguments == NIL || IS_DUMMY_REL(relation)) return;
   const Request& request = CarriedRequest(arguments);
-  const double groups = request.keys == NIL ? 1 : kGuessedGroups;
-  relation->rows = relation->tuples = request.sets == NIL ? kGuessedFacts : groups;
+  // With no join to plan, PostgreSQL's guess for any function will do.
+  if (OffersSizes()) {
+    relation->tuples = Entered([&] { return request.size->Rows(); });
+  } else if (request.keys == NIL && request.sets != NIL) {
+    relation->tuples = 1;
+  }
+  set_baserel_size_estimates(root, relation);
   CustomPath* scan = makeNode(CustomPath);
   scan->methods = &kPathMethods;
   scan->flags = CUSTOMPATH_SUPPORT_PROJECTION;
@@ -206,9 +211,21 @@ void ReplacePaths(PlannerInfo* root, RelOptInfo* relation, Index index, RangeTbl
   relation->partial_pathlist = NIL;
 }
 
+bool DescribeKey(PlannerInfo* root, RangeTblEntry* entry, AttrNumber attribute,
+                 VariableStatData* found) {
+  const Request* request = OffersSizes() ? RequestIn(*entry) : nullptr;
+  if (request == nullptr || attribute <= 0 || attribute > list_length(request->keys))
+    return next_statistics != nullptr && next_statistics(root, entry, attribute, found);
+  SetDistinctValues(*found, Entered([&] { return request->size->ValuesOf(attribute - 1); }));
+  return true;
+}
+
 }  // namespace
 
-void InstallScanPaths() { next_pathlist = std::exchange(set_rel_pathlist_hook, ReplacePaths); }
+void InstallScanPaths() {
+  next_pathlist = std::exchange(set_rel_pathlist_hook, ReplacePaths);
+  next_statistics = std::exchange(get_relation_stats_hook, DescribeKey);
+}
 
 Request* RequestIn(const RangeTblEntry& entry) {
   const List* arguments = CarriedArguments(entry);

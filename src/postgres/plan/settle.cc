@@ -1,6 +1,7 @@
 #include "postgres/plan/settle.h"
 
 #include "postgres/logical/entities.h"
+#include "postgres/logical/estimates.h"
 #include "postgres/logical/passes.h"
 #include "postgres/lower/lower.h"
 #include "postgres/plan/switches.h"
@@ -16,9 +17,13 @@ bool HasGathered(const logical::Plan& plan) {
   return std::ranges::any_of(plan.rels(), &logical::Rel::As<logical::Gathered>);
 }
 
-std::optional<Request> Lowered(logical::Plan& plan, const BindOptions& options,
-                               const Request& results) {
+bool IsOfSmallTable(const logical::Refusal& refusal) {
+  return refusal.part.kind == logical::Part::Kind::kSmall;
+}
+
+std::optional<Request> Lowered(logical::Plan& plan, const BindOptions& options, Request results) {
   RunPasses(plan);
+  results.size = New<logical::ScanSize>(plan, results.keys, results.sets);
   if (!plan.takes_steps) return Lower(plan, results);
   const auto is_sent_to_slices = [](logical::Rel* rel) {
     return rel->As<logical::Gathered>() != nullptr && HasFacts(*rel);
@@ -36,7 +41,7 @@ const char* Settle(Query& query, BindOptions options, bool may_take_steps, Attem
   const bool prefers_steps = may_take_steps && (!IsEnabled(PlannerPass::kEntityAggregates) ||
                                                 ReadsLargeTable(AsNode(&query)));
   bool has_gathered = false;
-  const auto refusal_of = [&](auto adjust) {
+  const auto attempt = [&](auto adjust) {
     CHECK_FOR_INTERRUPTS();
     BindOptions adjusted = options;
     adjust(adjusted);
@@ -53,6 +58,13 @@ const char* Settle(Query& query, BindOptions options, bool may_take_steps, Attem
   const auto can_leave = [&](const logical::Refusal& refusal) {
     return refusal.part != logical::Part() &&
            !std::ranges::contains(options.left_out, refusal.part, &logical::Refusal::part);
+  };
+  const auto refusal_of = [&](auto adjust) {
+    for (;;) {
+      const logical::Refusal refusal = attempt(adjust);
+      if (!IsOfSmallTable(refusal) || !can_leave(refusal)) return refusal;
+      options.left_out.push_back(refusal);
+    }
   };
   const auto succeeds = [&](auto adjust) { return refusal_of(adjust).obstacle == nullptr; };
   for (;;) {
@@ -71,16 +83,13 @@ const char* Settle(Query& query, BindOptions options, bool may_take_steps, Attem
         refusal = general;
     }
     if (!can_leave(refusal)) return refusal.obstacle;
+    // Without that part, another table may be the largest.
+    std::erase_if(options.left_out, IsOfSmallTable);
     options.left_out.push_back(refusal);
   }
 }
 
-bool SuitsPartialGroups(logical::Plan& plan, const List* outputs) {
-  const auto is_additive = [](Node* output) {
-    const auto* call = As<Aggref>(output);
-    return call == nullptr ||
-           (call->aggdistinct == NIL && StatisticOf(*call) <= Statistic::kAverage);
-  };
+bool SuitsPartialGroups(logical::Plan& plan) {
   const auto only_combines = [](logical::Rel* rel) {
     return rel->As<logical::Facts>() != nullptr || rel->As<logical::Gathered>() != nullptr ||
            rel->As<logical::Join>() != nullptr || rel->As<logical::Derived>() != nullptr ||
@@ -90,8 +99,7 @@ bool SuitsPartialGroups(logical::Plan& plan, const List* outputs) {
     return column->As<logical::Drawn>() != nullptr || column->As<logical::Subquery>() != nullptr ||
            AsEntity(plan, AsNode(column->reference));
   };
-  if (!IsEnabled(PlannerPass::kPartialGroups) || !IsEnabled(PlannerPass::kEntityAggregates) ||
-      !std::ranges::all_of(Each(outputs), is_additive) ||
+  if (!plan.reader.adds_up || !IsEnabled(PlannerPass::kEntityAggregates) ||
       !std::ranges::all_of(plan.rels(), only_combines) ||
       std::ranges::any_of(plan.columns(), needs_steps))
     return false;
@@ -103,16 +111,10 @@ bool SuitsPartialGroups(logical::Plan& plan, const List* outputs) {
   const auto is_gathered = [&](Node* column) {
     return owner_is.template operator()<logical::Gathered>(column);
   };
-  for (logical::Rel* rel : plan.rels()) {
-    const auto* join = rel->As<logical::Join>();
-    List* conditions = join != nullptr ? list_copy(join->conditions) : NIL;
-    for (std::size_t i = 0; join != nullptr && i < join->members.size(); ++i)
-      conditions = list_concat(conditions, join->members[i].on);
-    for (Node* condition : Each(conditions)) {
-      const List* read = pull_var_clause(condition, 0);
-      for (Node* column : Each(std::ranges::any_of(Each(read), is_gathered) ? read : NIL)) {
-        if (!is_gathered(column)) Intern(levels, column);
-      }
+  for (Node* condition : Each(AllConditions(plan))) {
+    const List* read = pull_var_clause(condition, 0);
+    for (Node* column : Each(std::ranges::any_of(Each(read), is_gathered) ? read : NIL)) {
+      if (!is_gathered(column)) Intern(levels, column);
     }
   }
   if (!HasGathered(plan)) return true;

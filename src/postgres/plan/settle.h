@@ -19,12 +19,13 @@ const char* Settle(Query& query, logical::BindOptions options, bool may_take_ste
 
 // Runs the passes, and lowers the plan in the way that it was bound for. Nothing if it is refused.
 std::optional<Request> Lowered(logical::Plan& plan, const logical::BindOptions& options,
-                               const Request& results);
+                               Request results);
 
 bool HasGathered(const logical::Plan& plan);
+bool IsOfSmallTable(const logical::Refusal& refusal);
 
 // The nodes can group the facts by a level, often from a mini-cube, for PostgreSQL to finish a
 // union or a join on a range of it. Steps would repeat each fact for every row that it matches.
-bool SuitsPartialGroups(logical::Plan& plan, const List* outputs);
+bool SuitsPartialGroups(logical::Plan& plan);
 
 }  // namespace shellcube::postgres

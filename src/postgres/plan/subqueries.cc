@@ -127,6 +127,14 @@ Query* SelectFrom(const Query& outer, RangeTblEntry* entry, Node* target) {
   return query;
 }
 
+Query* Selecting(const Query& source, Node* target, List* conditions) {
+  Query* query = Copy(Shallow(&source));
+  query->targetList = ListOf(makeTargetEntry(AsExpr(target), 1, pstrdup("element"), false));
+  if (conditions != NIL) query->jointree->quals = Conjunction(Copy(conditions));
+  query->hasSubLinks = query->hasSubLinks || checkExprHasSubLink(AsNode(conditions));
+  return query;
+}
+
 Node* RowOf(List* fields) {
   RowExpr* row = makeNode(RowExpr);
   row->args = fields;
@@ -153,6 +161,23 @@ SortGroupClause* DefaultOrder(TargetEntry& target, Index reference) {
   if (!OidIsValid(clause->sortop)) return nullptr;
   clause->tleSortGroupRef = target.ressortgroupref = reference;
   return clause;
+}
+
+bool GroupBy(Query& query, const List* keys) {
+  RangeTblEntry* group = makeNode(RangeTblEntry);
+  group->rtekind = RTE_GROUP;
+  group->groupexprs = list_copy(keys);
+  query.rtable = lappend(query.rtable, group);
+  query.hasGroupRTE = query.hasAggs = true;
+  query.targetList = NIL;
+  for (AttrNumber number = 1; Node* key : Each(keys)) {
+    TargetEntry* target = makeTargetEntry(AsExpr(key), number, pstrdup("key"), false);
+    target->expr = AsExpr(makeVarFromTargetEntry(list_length(query.rtable), target));
+    query.targetList = lappend(query.targetList, target);
+    query.groupClause = lappend(query.groupClause, DefaultOrder(*target, number++));
+  }
+  group->eref = makeAlias("*GROUP*", ColumnNames(query));
+  return !list_member_ptr(query.groupClause, nullptr);
 }
 
 void MakeDistinct(Query& query) {
@@ -209,14 +234,17 @@ bool HoldsWhenRun(absl::FunctionRef<bool()> test) {
 
 std::uint64_t CountRows(Query* query) {
   constexpr const char* kSource = "/* checks a joined table for repeated keys */";
-  QueryDesc* run =
-      CreateQueryDesc(standard_planner(Copy(query), kSource, 0, nullptr), kSource,
-                      GetActiveSnapshot(), InvalidSnapshot, None_Receiver, nullptr, nullptr, 0);
-  standard_ExecutorStart(run, 0);
-  standard_ExecutorRun(run, ForwardScanDirection, 0);
+  // Only the hooks give facts their epoch and policies. With no text, they record the client's.
+  const bool has_facts = ReadsFacts(AsNode(query));
+  const char* source = has_facts ? "" : kSource;
+  PlannedStmt* plan = (has_facts ? planner : standard_planner)(Copy(query), source, 0, nullptr);
+  QueryDesc* run = CreateQueryDesc(plan, source, GetActiveSnapshot(), InvalidSnapshot,
+                                   None_Receiver, nullptr, nullptr, 0);
+  (has_facts ? ExecutorStart : standard_ExecutorStart)(run, 0);
+  (has_facts ? ExecutorRun : standard_ExecutorRun)(run, ForwardScanDirection, 0);
   const std::uint64_t rows = run->estate->es_processed;
-  standard_ExecutorFinish(run);
-  standard_ExecutorEnd(run);
+  (has_facts ? ExecutorFinish : standard_ExecutorFinish)(run);
+  (has_facts ? ExecutorEnd : standard_ExecutorEnd)(run);
   FreeQueryDesc(run);
   return rows;
 }

@@ -27,9 +27,14 @@ List* ColumnNames(const Query& query);
 Query* SelectFromSubquery(Query* subquery);
 // SELECT `target` FROM `entry`, as a subquery of `outer`. The target's Vars have varno 1.
 Query* SelectFrom(const Query& outer, RangeTblEntry* entry, Node* target);
+// A copy of such a query, with another target and these conditions.
+Query* Selecting(const Query& source, Node* target, List* conditions);
 Node* RowOf(List* fields);
 // Marks the target with `reference`. Null if its type has no order.
 SortGroupClause* DefaultOrder(TargetEntry& target, Index reference);
+// Makes the keys the select list of a query that has no groups, and groups by them. Returns false,
+// and leaves it in pieces, if one has no order.
+bool GroupBy(Query& query, const List* keys);
 // Does nothing unless the query has one plain column, with an order.
 void MakeDistinct(Query& query);
 // ARRAY(query).
@@ -43,7 +48,7 @@ Node* ArrayTest(Oid op, Oid collation, bool any, Node* subject, Node* array);
 bool CanRunAlone(Query& query);
 // Whether a test of own tables passes under each snapshot that the statement may run with.
 bool HoldsWhenRun(absl::FunctionRef<bool()> test);
-// Runs it, with the user's permissions.
+// Runs it, with the user's permissions. One that reads facts is a statement in the audit log.
 std::uint64_t CountRows(Query* query);
 
 }  // namespace shellcube::postgres

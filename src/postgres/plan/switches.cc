@@ -6,9 +6,10 @@ namespace shellcube::postgres {
 namespace {
 
 constexpr auto kNames = std::to_array<std::string_view>(
-    {"inline_functions", "inline_with", "share_limit", "count_entities", "partial_groups",
-     "narrow_joins", "entity_having", "first_rows", "tie_entities", "idle_sorts", "idle_repeats",
-     "flat_joins", "entity_aggregates", "entity_steps", "offer_limit"});
+    {"inline_functions", "inline_with", "share_limit", "group_limits", "count_entities",
+     "partial_groups", "narrow_joins", "entity_having", "decorrelate", "gather_tables",
+     "filter_gathered", "first_rows", "tie_entities", "idle_sorts", "idle_repeats", "flat_joins",
+     "entity_aggregates", "entity_steps", "offer_limit"});
 static_assert(kNames.size() == std::to_underlying(PlannerPass::kOfferLimit) + 1);
 
 char* setting = nullptr;
@@ -48,8 +49,9 @@ void Assign(const char* /*text*/, void* extra) {
 
 bool IsEnabled(PlannerPass pass) { return (disabled >> std::to_underlying(pass) & 1U) == 0; }
 
-void WithoutPass(PlannerPass pass, absl::FunctionRef<void()> body) {
-  const std::uint32_t before = std::exchange(disabled, disabled | (1U << std::to_underlying(pass)));
+void WithoutPasses(std::initializer_list<PlannerPass> passes, absl::FunctionRef<void()> body) {
+  const std::uint32_t before = disabled;
+  for (const PlannerPass pass : passes) disabled |= 1U << std::to_underlying(pass);
   PG_TRY();
   {
     Entered(body);

@@ -8,6 +8,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <initializer_list>
 
 namespace shellcube::postgres {
 
@@ -17,11 +18,15 @@ enum class PlannerPass : std::uint8_t {
   kInlineFunctions,
   kInlineWith,
   kShareLimit,
+  kGroupLimits,
   kCountEntities,
   kPartialGroups,
   kNarrowJoins,
   // On the logical plan.
   kEntityHaving,
+  kDecorrelate,
+  kGatherTables,
+  kFilterGathered,
   kFirstRows,
   kTieEntities,
   kIdleSorts,
@@ -35,7 +40,7 @@ enum class PlannerPass : std::uint8_t {
 };
 
 bool IsEnabled(PlannerPass pass);
-void WithoutPass(PlannerPass pass, absl::FunctionRef<void()> body);
+void WithoutPasses(std::initializer_list<PlannerPass> passes, absl::FunctionRef<void()> body);
 const char* NameOf(PlannerPass pass);
 void DefinePassSetting();
 

@@ -38,6 +38,21 @@ bool GivesDouble(pb::Expr::Op op, Term first) {
          op != pb::Expr::LESS_OR_EQUAL && op != pb::Expr::TO_INTEGER;
 }
 
+// What `second` makes of each of the first's results. Requires: it is sorted.
+std::vector<Entry> Composed(const pb::ValueMap& first, std::span<const Entry> second) {
+  const auto after = [&](std::int64_t value) {
+    const auto place = static_cast<std::size_t>(value);
+    if (place < second.size() && second[place].from == value) return second[place].to;
+    const auto found = std::ranges::lower_bound(second, Value(value), {}, &Entry::from);
+    return found != second.end() && found->from == value ? found->to : Value();
+  };
+  std::vector<Entry> both{{.to = first.has_null_to() ? after(first.null_to()) : Value()}};
+  for (int i = 0; i < first.to_size(); ++i)
+    both.emplace_back(first.from().empty() ? i : first.from(i), after(first.to(i)));
+  for (const std::uint32_t place : first.null_at()) both[place + 1].to.reset();
+  return both;
+}
+
 }  // namespace
 
 bool IsWithinLimits(const pb::Cuboid& cuboid) {
@@ -131,6 +146,11 @@ Term Terms::Lookup(Term arg, std::span<Entry> entries, bool is_double) {
   }
   if (!std::ranges::is_sorted(entries, {}, &Entry::from)) {
     std::ranges::sort(entries, {}, &Entry::from);
+  }
+  const bool keeps_null = entries.empty() || entries.front().from || !entries.front().to;
+  if (arg->op() == pb::Expr::LOOKUP && keeps_null) {
+    std::vector<Entry> both = Composed(arg->map(), entries);
+    return Lookup(&arg->args(0), both, is_double);
   }
   pb::Expr* term = Make(pb::Expr::LOOKUP, {{arg}}, is_double);
   pb::ValueMap& map = *term->mutable_map();

@@ -42,6 +42,8 @@ class Terms {
   Term If(Term when, Term then, Term otherwise);
   // Values that `entries` doesn't list go to NULL. Sorts them. Requires: no `from` repeats.
   Term Lookup(Term arg, std::span<Entry> entries, bool is_double = false);
+  // Numbers the distinct `values` from 0, in place. Returns a term that does the same to `arg`.
+  Term Densify(Term arg, std::span<Value> values);
   // One term that tells apart the combinations of `args` that are the rows of `columns`, and gives
   // any other a value that no row has. Fills `codes` with its value for each row.
   Term Combination(std::span<const Term> args, std::span<const Column> columns,
@@ -66,8 +68,6 @@ class Terms {
  private:
   pb::Expr* Make(pb::Expr::Op op, std::span<const Term> args, bool is_double);
   Term Junction(pb::Expr::Op op, std::span<const Term> conditions);
-  // Numbers the distinct `values` from 0, in place. Returns a term that does the same to `arg`.
-  Term Densify(Term arg, std::span<Value> values);
   Term CaseInSet(const pb::Expr& choice, const pb::ValueSet& set);
   // tuples.cc
   std::vector<Term> WithTuplesJoined(std::span<const Term> alternatives);

@@ -30,7 +30,7 @@ pb::ValueSet NullSet() {
 }
 
 pb::ValueSet SetOf(std::span<std::int64_t> values) {
-  std::ranges::sort(values);
+  if (!std::ranges::is_sorted(values)) std::ranges::sort(values);
   pb::ValueSet set;
   set.mutable_bounds()->Reserve(static_cast<int>(2 * values.size()));
   for (const std::int64_t value : values) AppendRange(set, value, value);

@@ -67,8 +67,6 @@ Datum TimeDatum(std::int64_t unix_s) { return TimestampTzGetDatum(time_t_to_time
 
 }  // namespace
 
-bool MayKnowSize(const FactTable& table) { return MaySee(table) && !IsRestricted(table); }
-
 bool MayRead(Oid relation, const std::string& column) {
   const AttrNumber attribute = get_attnum(relation, column.c_str());
   return attribute != InvalidAttrNumber &&

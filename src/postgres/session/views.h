@@ -20,9 +20,6 @@ class Listing {
   ReturnSetInfo* result_;
 };
 
-// Whether `shellcube.tables` would show the current user its number of facts.
-bool MayKnowSize(const FactTable& table);
-
 void ListTables(const Listing& listing);
 void ListColumns(const Listing& listing);
 void ListGroups(const Listing& listing);

@@ -73,17 +73,19 @@ Step* StepLowering::RowsOf(Rel& rel, const Gathered& gathered) {
         *step, AsNode(FieldOf(*column, kFactsVarno, static_cast<AttrNumber>(list_length(fields)))));
   }
   Query* rows = Copy(gathered.source);
-  const bool is_supplied = step->HasSource() && ReadsLargeTable(AsNode(rows)) &&
-                           !ReachesOut(AsNode(rows)) && IsRepeatable(AsNode(rows));
+  const bool is_supplied = step->HasSource() && !gathered.is_small_table &&
+                           ReadsLargeTable(AsNode(rows)) && !ReachesOut(AsNode(rows)) &&
+                           IsRepeatable(AsNode(rows));
+  if (!is_supplied) {
+    step->source = ArgumentFor(ArraySubquery(Selecting(*rows, RowOf(fields), gathered.filter)),
+                               plan_.arguments);
+    return step;
+  }
   rows->targetList = NIL;
-  for (AttrNumber number = 1; Node* field : Each(is_supplied ? fields : ListOf(RowOf(fields))))
+  for (AttrNumber number = 1; Node* field : Each(fields))
     rows->targetList = lappend(rows->targetList,
                                makeTargetEntry(AsExpr(field), number++, pstrdup("element"), false));
-  if (is_supplied) {
-    step->number = Intern(supplied_, rows);
-  } else {
-    step->source = ArgumentFor(ArraySubquery(rows), plan_.arguments);
-  }
+  step->number = Intern(supplied_, rows);
   return step;
 }
 

@@ -68,6 +68,24 @@ Input Constant() {
   return Repeated(kCopies);
 }
 
+// Where each value is among the keys, if it is. Requires: there are some, and they ascend.
+void FindPlaces(std::span<const std::int64_t> keys, std::span<const std::int64_t> values,
+                std::uint32_t* places) {
+  // A key's place is its distance from the first, less at most all the gaps.
+  const std::uint64_t first = keys.front();
+  const std::uint64_t gaps = keys.back() - first - (keys.size() - 1);
+  auto size = static_cast<std::uint32_t>(std::min(gaps, keys.size() - 1) + 1);
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    places[i] = static_cast<std::uint32_t>(
+        std::min(std::max(values[i] - first, gaps) - gaps, keys.size() - size));
+  }
+  for (; size > 1; size -= size / 2) {
+    const std::uint32_t half = size / 2;
+    for (std::size_t i = 0; i < values.size(); ++i)
+      places[i] += half * std::uint32_t{keys[places[i] + half] <= values[i]};
+  }
+}
+
 }  // namespace
 
 // Only `active` rows can fail, and what is said of the others means nothing.
@@ -158,14 +176,40 @@ class Formula::Chunk {
       result.present = ~result.present;
       return result;
     }
+    return Search(part, arg, active, room);
+  }
+
+  // The rows' binary searches go in step, so that their reads of memory overlap.
+  Result<Operand> Search(const Part& part, const Operand& arg, const Bits& active,
+                         std::int64_t* room) const {
+    const scan::ScratchFrame frame;
+    const pb::ValueMap& map = part.expr->map();
+    const std::span<const std::int64_t> from = map.from();
+    Operand result{{room}};
+    const auto give = [&](std::size_t row, std::int64_t value) {
+      room[row] = value;
+      result.present.words[row / 64] |= Word{1} << (row % 64);
+    };
+    std::int64_t* sought = Room();
+    auto* owners = scan::Take<std::uint32_t>(rows());
+    auto* places = scan::Take<std::uint32_t>(rows());
+    std::size_t count = 0;
     SC_TRY(active.ForEach([&](std::size_t row) {
-      if (part.listed && arg.present.Has(row) && !part.listed->MayHave(arg.rows[row]))
-        return Status();
-      const Value value = LookUp(part.expr->map(), arg.present.Has(row) ? arg.rows[row] : Value());
-      room[row] = value.value_or(0);
-      result.present.words[row / 64] |= Word{value.has_value()} << (row % 64);
+      if (from.empty() || !arg.present.Has(row)) {
+        if (const Value value = LookUp(map, arg.present.Has(row) ? arg.rows[row] : Value()))
+          give(row, *value);
+      } else if (!part.listed || part.listed->MayHave(arg.rows[row])) {
+        sought[count] = arg.rows[row];
+        owners[count++] = static_cast<std::uint32_t>(row);
+      }
       return Status();
     }));
+    if (count == 0) return result;
+    FindPlaces(from, {sought, count}, places);
+    for (std::size_t i = 0; i < count; ++i) {
+      if (from[places[i]] == sought[i] && !std::ranges::binary_search(map.null_at(), places[i]))
+        give(owners[i], map.to(static_cast<int>(places[i])));
+    }
     return result;
   }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <charconv>
 #include <cmath>
 #include <limits>
@@ -96,9 +97,37 @@ std::optional<std::int64_t> RootPart(QuotientForm form, std::int64_t dividend,
   return static_cast<std::int64_t>(digits.at(static_cast<std::size_t>(wanted)));
 }
 
+int BitsOf(Wide number) {
+  const auto high = static_cast<std::uint64_t>(number >> 64);
+  return high != 0 ? 64 + std::bit_width(high) : std::bit_width(static_cast<std::uint64_t>(number));
+}
+
+// The double nearest to the rounded quotient, in two divisions. Nothing if they need over 128 bits.
+std::optional<double> QuicklyAsDouble(const QuotientForm& form, Wide dividend, Wide divisor) {
+  const std::int64_t scale = ScaleOf(form, dividend, divisor);
+  const std::int64_t shift = scale + form.divisor_scale - form.dividend_scale;
+  if (std::max(scale, shift) >= std::ssize(kPowers) ||
+      BitsOf(dividend) + BitsOf(Power(shift)) > 127)
+    return std::nullopt;
+  const Wide digits = Divide((dividend * Power(shift)) + (divisor / 2), divisor);
+  // A power of ten is one of five and one of two. The result has over 60 bits, so its last can
+  // stand for any remainder.
+  const Wide fives = Power(scale) >> scale;
+  const int extra = std::max(62 + BitsOf(fives) - BitsOf(digits), 0);
+  const Wide bits = Divide(digits << extra, fives);
+  if (BitsOf(bits) > 63) return std::nullopt;
+  const auto sticky = static_cast<std::int64_t>(bits | Wide{bits * fives != digits << extra});
+  return std::ldexp(static_cast<double>(sticky), -extra - static_cast<int>(scale));
+}
+
 // PostgreSQL reads the quotient's decimal digits.
 std::optional<std::int64_t> NearestDouble(QuotientForm form, std::int64_t dividend,
                                           std::int64_t divisor) {
+  if (dividend == 0) return EncodeDouble(0);
+  if (const auto size = form.is_root
+                            ? std::nullopt
+                            : QuicklyAsDouble(form, Magnitude(dividend), Magnitude(divisor)))
+    return EncodeDouble((dividend < 0) == (divisor < 0) ? *size : -*size);
   std::array<std::uint64_t, QuotientForm::kScale> parts{};
   bool is_negative = false;
   for (form.part = 0; std::uint64_t& part : parts) {

@@ -32,3 +32,5 @@ SELECT count(*), sum(ratio), max(huge), count(*) FILTER (WHERE special = 'NaN')
 SELECT sex, count(*) FROM visits WHERE pid IN
   (SELECT pid FROM visits WHERE age > 0 GROUP BY 1 HAVING sum(100.0 / age) > 20) GROUP BY 1;
 SELECT sex, any_value(cost ORDER BY cost DESC), any_value(dx ORDER BY dx NULLS FIRST, day) FROM visits GROUP BY 1;
+SELECT regr_avgx(cost, age), regr_avgy(cost, age), regr_sxx(cost, age), regr_sxy(cost, age), regr_syy(cost,
+  age) FROM visits;

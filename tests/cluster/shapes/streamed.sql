@@ -16,10 +16,7 @@ SELECT pid, (SELECT max(cost) FROM visits o WHERE o.dx = v.dx) FROM visits v WHE
 SELECT array_agg(day) FROM (SELECT day FROM visits WHERE pid IN (SELECT pid FROM visits WHERE cost > 898)
   ORDER BY day) sorted;
 SELECT * FROM (SELECT cost, pid FROM visits ORDER BY 1 DESC NULLS LAST, 2) sorted LIMIT 5;
-SELECT count(*) FROM visits v WHERE cost > (SELECT avg(cost) FROM visits o WHERE o.region = v.region);
 SELECT DISTINCT ON (region) region, cost FROM visits ORDER BY region, cost DESC NULLS LAST;
-SELECT regr_avgx(cost, age), regr_avgy(cost, age), regr_sxx(cost, age), regr_sxy(cost, age), regr_syy(cost,
-  age) FROM visits;
 SELECT rank(50) WITHIN GROUP (ORDER BY age), percent_rank(50) WITHIN GROUP (ORDER BY age), cume_dist(50)
   WITHIN GROUP (ORDER BY age) FROM visits;
 SELECT sum(minutes * interval '1 minute'), avg(make_interval(mins => minutes)) FROM visits;

@@ -41,3 +41,4 @@ SELECT date_trunc('month', day), region, sex, count(*) FROM visits
 SELECT sum(cost) FROM pg_temp.with_dx('A1') WHERE pid IN (SELECT pid FROM pg_temp.with_dx(code => 'B1'));
 SELECT code, (SELECT sum(cost) FROM pg_temp.with_dx(code)) FROM codes;
 SELECT (SELECT sum(a.cost) FROM (SELECT cost FROM visits WHERE dx = code) a) FROM keyed;
+SELECT count(*) FROM visits v WHERE cost > (SELECT avg(cost) FROM visits o WHERE o.region = v.region);

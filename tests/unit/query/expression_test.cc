@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <format>
+
 #include "fragment/every_target.h"
 #include "query/expression/quotient.h"
 #include "query/random_cuboid.h"
@@ -101,6 +103,22 @@ TEST(Quotient, HasTheDigitsAndScaleOfNumericDivision) {
   EXPECT_EQ(parts(0, 2, 5, 0), (Parts{0, 0, 0, 20}));
   EXPECT_EQ(parts(199999999999999999, 0, 20000000000000000, 0), (Parts{10, 0, 0, 16}));
   EXPECT_EQ(parts(INT64_MAX, 0, 1, 1)[0], std::nullopt);
+}
+
+TEST(Quotient, AsADoubleIsTheNearestToItsDigits) {
+  std::mt19937_64 random(2);
+  const auto draw = [&] {
+    return static_cast<std::int64_t>(1 + (random() >> (2 + random() % 62)));
+  };
+  for (int round = 0; round < 200'000; ++round) {
+    const auto scales = static_cast<std::int64_t>(random() % 9 << 8 | random() % 9 << 16);
+    const auto part = [&, a = draw(), b = draw()](int number) {
+      return QuotientPart(QuotientForm(number | scales), a, b).value_or(-1);
+    };
+    if (part(0) < 0) continue;
+    const double nearest = std::stod(std::format("{}.{:018}{:018}", part(0), part(1), part(2)));
+    ASSERT_EQ(part(QuotientForm::kDouble), EncodeDouble(nearest)) << round;
+  }
 }
 
 TEST(Validate, RefusesWhatCouldCrashAnEvaluation) {

@@ -1,0 +1,28 @@
+// Numeric arithmetic that is too long for one term, such as a measure less an average. PostgreSQL
+// adds, subtracts and multiplies exactly, so it can be multiplied out and summed piece by piece.
+#pragma once
+
+#include "postgres/compile/operand.h"
+
+namespace shellcube::postgres {
+
+struct Polynomial {
+  struct Monomial {
+    Datum coefficient;     // A numeric.
+    Vector<Term> numbers;  // Whole operands, whose product may well fit 64 bits.
+    Vector<Term> limbs;
+  };
+  Vector<Monomial> monomials;
+  Vector<Term> shown;  // It shows as many decimals as the greatest of these.
+  // Where it isn't NULL. No other row may evaluate the terms above.
+  Term present = nullptr;
+  Vector<Term> checks;  // Every row must evaluate these, for their errors.
+};
+
+// Nothing if the engine couldn't sum it. With `may_overflow`, it multiplies at most two terms.
+std::optional<Polynomial> ProductOf(Terms& terms, const Polynomial& a, const Polynomial& b,
+                                    bool may_overflow);
+// At most two terms, whose product is the monomial's.
+Vector<Term> FactorsOf(Terms& terms, const Polynomial::Monomial& monomial);
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,205 @@
+#include "postgres/plan/decorrelate.h"
+
+#include "postgres/bind/known_fields.h"
+#include "postgres/compile/operand.h"
+#include "postgres/plan/subqueries.h"
+#include "postgres/properties.h"
+#include "postgres/statistic.h"
+
+namespace shellcube::postgres {
+namespace {
+
+bool ReadsOuter(Node* node) {
+  Query* alone = makeNode(Query);
+  alone->havingQual = node;
+  return ReadsPlan(*alone, INT_MAX);
+}
+
+// The test with the subquery's own operand first, if the other is the outer row's, and it compares
+// them as grouping and sorting would.
+const OpExpr* OwnFirst(const OpExpr* test) {
+  if (test != nullptr && ReadsOuter(Nth(test->args, 0))) test = Commuted(*test);
+  if (test == nullptr) return nullptr;
+  Node* own = Nth(test->args, 0);
+  Node* outer = Nth(test->args, 1);
+  const Oid family = ComparisonFamily(exprType(own));
+  const bool suits = !ReadsOuter(own) && !contain_vars_of_level(outer, 0) &&
+                     !checkExprHasSubLink(AsNode(test->args)) && OidIsValid(family) &&
+                     family == ComparisonFamily(exprType(outer)) &&
+                     (family != TEXTOID ||
+                      (SortsBytewise(test->inputcollid) && SortsBytewise(exprCollation(own))));
+  return suits ? test : nullptr;
+}
+
+class Rewrite {
+ public:
+  explicit Rewrite(const SubLink& link) : link_(link), query_(*As<Query>(link.subselect)) {}
+
+  std::optional<Decorrelated> Run() {
+    const bool is_test = link_.subLinkType == EXISTS_SUBLINK;
+    if (!SplitConditions(is_test)) return std::nullopt;
+    Node* value = nullptr;
+    if (query_.limitCount != nullptr) {
+      const auto* limit = As<Const>(eval_const_expressions(nullptr, query_.limitCount));
+      if (limit == nullptr || limit->constisnull || DatumGetInt64(limit->constvalue) != 1 ||
+          query_.limitOption != LIMIT_OPTION_COUNT)
+        return std::nullopt;
+    }
+    if (is_test) {
+      if (!query_.hasAggs) value = Existence();
+    } else if (query_.hasAggs) {
+      value = Totals();
+    } else if (query_.limitCount != nullptr) {
+      value = FirstValue();
+    }
+    if (value == nullptr) return std::nullopt;
+    return Decorrelated{.table = table_, .keys = keys_, .value = value};
+  }
+
+ private:
+  bool SplitConditions(bool may_compare) {
+    for (Node* condition : Each(Conjuncts(query_.jointree->quals))) {
+      if (!ReadsOuter(condition)) {
+        own_ = lappend(own_, condition);
+        continue;
+      }
+      const std::optional<Equality> equality = AsEquality(condition);
+      const OpExpr* test = OwnFirst(equality ? equality->test : BinaryOperation(condition));
+      if (test == nullptr) return false;
+      if (!equality) {
+        if (!may_compare || std::exchange(comparison_, test) != nullptr) return false;
+        continue;
+      }
+      Node* key = Nth(test->args, 0);
+      Node* column = ColumnOf(Intern(keys_, key), key);
+      const auto over_table = [&](this auto self, Node* node) -> Node* {
+        return equal(node, key) ? column : MapChildren(node, self);
+      };
+      if (!contain_var_clause(key)) return false;
+      ties_ = lappend(ties_, over_table(condition));
+    }
+    return keys_ != NIL;
+  }
+
+  static Node* ColumnOf(int position, Node* like) {
+    return AsNode(makeVar(1, static_cast<AttrNumber>(position + 1), exprType(like),
+                          exprTypmod(like), exprCollation(like), 0));
+  }
+
+  [[nodiscard]] Query* Uncorrelated() const {
+    Query* rows = Copy(Shallow(&query_));
+    rows->jointree->quals = Conjunction(Copy(own_));
+    rows->limitCount = nullptr;
+    rows->targetList = rows->sortClause = rows->distinctClause = NIL;
+    return rows;
+  }
+
+  TargetEntry& AddColumn(Node* value) {
+    const auto number = static_cast<AttrNumber>(list_length(table_->targetList) + 1);
+    table_->targetList = lappend(table_->targetList,
+                                 makeTargetEntry(AsExpr(value), number, pstrdup("value"), false));
+    return *llast_node(TargetEntry, table_->targetList);
+  }
+
+  Node* Added(Node* value) { return ColumnOf(AddColumn(value).resno - 1, value); }
+
+  // (SELECT `value` FROM table WHERE the keys match). Null if the table still reads the outer row.
+  [[nodiscard]] Node* LookUp(Node* value) const {
+    if (ReadsPlan(*table_, INT_MAX) || checkExprHasSubLink(value)) return nullptr;
+    Query* inner = Copy(table_);
+    IncrementVarSublevelsUp(AsNode(inner), 1, 1);
+    auto* link = As<SubLink>(ArraySubquery(Selecting(*SelectFromSubquery(inner), value, ties_)));
+    link->subLinkType = EXPR_SUBLINK;
+    return AsNode(link);
+  }
+
+  // Some value passes a comparison exactly if the least or the greatest does.
+  Node* Existence() {
+    GroupBy(*(table_ = Uncorrelated()), keys_);
+    Node* passes = makeBoolConst(true, false);
+    if (comparison_ != nullptr) {
+      const std::string_view name = BuiltinOperatorName(comparison_->opno);
+      if (name != "<" && name != "<=" && name != ">" && name != ">=" && name != "<>")
+        return nullptr;
+      Node* own = Nth(comparison_->args, 0);
+      List* either = NIL;
+      for (const auto& [sign, extreme] : {std::pair('<', "min"), std::pair('>', "max")}) {
+        if (!name.contains(sign)) continue;
+        const Oid function = BuiltinFunction(extreme, exprType(own));
+        if (!OidIsValid(function)) return nullptr;
+        OpExpr* test = Shallow(comparison_);
+        test->args =
+            ListOf(Added(AsNode(AggregateCall(function, ListOf(own)))), Nth(comparison_->args, 1));
+        either = lappend(either, test);
+      }
+      passes = list_length(either) == 1 ? Nth(either, 0) : AsNode(make_orclause(either));
+    }
+    Node* found = LookUp(passes);
+    return found != nullptr ? IsTrueTest(found) : nullptr;
+  }
+
+  Node* Totals() {
+    GroupBy(*(table_ = Uncorrelated()), keys_);
+    bool are_known = true;
+    bool has_null = false;  // Where there are no rows.
+    const auto add = [&](Node* call) { return Added(call); };
+    const auto over_table = [&](this auto self, Node* node) -> Node* {
+      const auto* call = As<Aggref>(node);
+      if (call == nullptr) return IsA(node, SubLink) ? node : MapChildren(node, self);
+      const std::optional<Statistic> statistic = StatisticOf(*call);
+      are_known = are_known && statistic && call->agglevelsup == 0;
+      has_null = has_null || (statistic != Statistic::kCount && statistic != Statistic::kPairCount);
+      return add(node);
+    };
+    Node* value = over_table(Target());
+    Node* found = are_known ? LookUp(value) : nullptr;
+    if (found == nullptr || (has_null && !contain_nonstrict_functions(value))) return found;
+    if (ReadsOuter(value)) return nullptr;
+    SubLink* of_none = Shallow(&link_);
+    of_none->subselect =
+        AsNode(Selecting(*Uncorrelated(), Copy(Target()), ListOf(makeBoolConst(false, false))));
+    return Choice(Existence(), found, AsNode(of_none));
+  }
+
+  Node* FirstValue() {
+    table_ = Uncorrelated();
+    table_->hasDistinctOn = true;
+    for (Node* key : Each(keys_)) {
+      TargetEntry& column = AddColumn(key);
+      table_->distinctClause = lappend(table_->distinctClause, DefaultOrder(column, column.resno));
+    }
+    table_->sortClause = Copy(table_->distinctClause);
+    for (auto* clause : Each<SortGroupClause>(Copy(query_.sortClause))) {
+      TargetEntry& column = AddColumn(get_sortgroupclause_expr(clause, query_.targetList));
+      clause->tleSortGroupRef = column.ressortgroupref = column.resno;
+      table_->sortClause = lappend(table_->sortClause, clause);
+    }
+    return LookUp(Added(Target()));
+  }
+
+  [[nodiscard]] Node* Target() const {
+    return AsNode(Nth<TargetEntry>(query_.targetList, 0)->expr);
+  }
+
+  const SubLink& link_;
+  const Query& query_;
+  List* own_ = NIL;  // The conditions that don't read the outer row.
+  List* keys_ = NIL;
+  List* ties_ = NIL;                    // The equalities, over the table's columns.
+  const OpExpr* comparison_ = nullptr;  // One more, for EXISTS.
+  Query* table_ = nullptr;
+};
+
+}  // namespace
+
+std::optional<Decorrelated> Decorrelate(const SubLink& link) {
+  const Query& query = *As<Query>(link.subselect);
+  if ((link.subLinkType != EXISTS_SUBLINK && link.subLinkType != EXPR_SUBLINK) ||
+      !IsKnownSubquery(query) || query.setOperations != nullptr || query.groupClause != NIL ||
+      query.havingQual != nullptr || query.hasWindowFuncs || query.hasDistinctOn ||
+      query.limitOffset != nullptr || !IsRepeatable(link.subselect))
+    return std::nullopt;
+  return Rewrite(link).Run();
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,184 @@
+#include "postgres/plan/table_sizes.h"
+
+#include "postgres/compile/operand.h"
+#include "postgres/plan/tables.h"
+#include "postgres/session/policies.h"
+#include "postgres/session/rights.h"
+#include "postgres/session/snapshot.h"
+
+extern "C" {
+#include <catalog/pg_statistic.h>
+}
+
+namespace shellcube::postgres {
+namespace {
+
+// Of a table whose size is hidden: large beside an analyst's own.
+constexpr double kHiddenFacts = 1e6;
+// No dictionary counts them. With none, IS NULL would seem to leave a single row.
+constexpr float kShareOfNulls = 0.05F;
+constexpr std::ptrdiff_t kMostBounds = 33;
+
+struct Planning {
+  MemoryContext parent = CurrentMemoryContext;
+  MemoryContext memory = nullptr;
+  Snapshot* snapshot = nullptr;  // Not the statement's: planning mustn't start an epoch.
+  bool offers_sizes = false;
+  bool has_chosen = false;
+};
+Planning* planning = nullptr;
+get_relation_stats_hook_type next_statistics = nullptr;
+
+// Null if the cluster has none such.
+const FactTable* Newest(Oid table) {
+  if (planning->memory == nullptr) {
+    planning->memory =
+        AllocSetContextCreate(planning->parent, "shellcube sizes", ALLOCSET_SMALL_SIZES);
+    planning->snapshot = InContext(planning->memory, [] { return Own<Snapshot>(); });
+  }
+  planning->snapshot->PinVersion();
+  return FindTable(planning->snapshot->tables(), table);
+}
+
+// Without an attribute, any will do. A grant may have come with a policy, so it is tested first.
+bool MayKnow(const FactTable& facts, Oid table, std::optional<AttrNumber> attribute) {
+  const Oid user = GetUserId();
+  const pb::TableSchema& schema = facts.description().schema();
+  return (pg_class_aclcheck(table, user, ACL_SELECT) == ACLCHECK_OK ||
+          (attribute
+               ? pg_attribute_aclcheck(table, *attribute, user, ACL_SELECT)
+               : pg_attribute_aclcheck_all(table, user, ACL_SELECT, ACLMASK_ANY)) == ACLCHECK_OK) &&
+         !PresentPolicies().Restrict(schema) && !RunsForNarrowerUser(schema);
+}
+
+double Magnitude(double number) { return std::pow(10, std::round(std::log10(number))); }
+
+double RowsOf(const FactTable& facts) {
+  return std::max(static_cast<double>(facts.description().rows()), 1.0);
+}
+
+// Nothing counts the entities, so each fact is taken to have its own, as in a look-up table.
+double ValuesOf(const FactTable& facts, const schema::ColumnRef& column) {
+  const auto& sampled = facts.description().layout().values();
+  const auto id = static_cast<int>(column.column->id());
+  double values = RowsOf(facts);
+  if (column.role == schema::Role::kLevel) {
+    values = static_cast<double>(facts.Members(column).values().size());
+  } else if (id < sampled.size() && sampled[id] != 0) {
+    values = sampled[id];
+  }
+  return std::clamp(values, 1.0, RowsOf(facts));
+}
+
+// As if each member had as many facts. Null unless they are integers or dates.
+ArrayType* HistogramOf(const FactTable& facts, const schema::ColumnRef& column, Oid type) {
+  if (column.role != schema::Role::kLevel || column.column->type() == pb::TYPE_TEXT ||
+      (type != DATEOID && ComparisonFamily(type) != INT8OID))
+    return nullptr;
+  const auto members = facts.Members(column).values();
+  const std::ptrdiff_t bounds = std::min<std::ptrdiff_t>(std::ssize(members), kMostBounds);
+  if (bounds < 2) return nullptr;
+  const Operand stored{.type = type, .form = type == DATEOID ? Form::kDate : Form::kInteger};
+  ArrayBuildState* array = initArrayResult(type, CurrentMemoryContext, false);
+  for (std::ptrdiff_t i = 0; i < bounds; ++i) {
+    const std::int64_t member = members[i * (std::ssize(members) - 1) / (bounds - 1)];
+    accumArrayResult(array, Decode(stored, member), false, type, CurrentMemoryContext);
+  }
+  return DatumGetArrayTypeP(makeArrayResult(array, CurrentMemoryContext));
+}
+
+void SetStatistics(VariableStatData& column, double values, ArrayType* histogram) {
+  std::array<Datum, Natts_pg_statistic> fields{};
+  std::array<bool, Natts_pg_statistic> nulls{};
+  std::fill(nulls.begin() + Anum_pg_statistic_stanumbers1 - 1, nulls.end(), true);
+  fields[Anum_pg_statistic_stanullfrac - 1] = Float4GetDatum(kShareOfNulls);
+  fields[Anum_pg_statistic_stadistinct - 1] = Float4GetDatum(static_cast<float>(values));
+  if (histogram != nullptr) {
+    fields[Anum_pg_statistic_stakind1 - 1] = Int16GetDatum(STATISTIC_KIND_HISTOGRAM);
+    fields[Anum_pg_statistic_staop1 - 1] =
+        ObjectIdGetDatum(lookup_type_cache(ARR_ELEMTYPE(histogram), TYPECACHE_LT_OPR)->lt_opr);
+    fields[Anum_pg_statistic_stavalues1 - 1] = PointerGetDatum(histogram);
+    nulls[Anum_pg_statistic_stavalues1 - 1] = false;
+  }
+  Relation catalog = table_open(StatisticRelationId, AccessShareLock);
+  column.statsTuple = heap_form_tuple(RelationGetDescr(catalog), fields.data(), nulls.data());
+  table_close(catalog, AccessShareLock);
+  column.freefunc = heap_freetuple;
+  column.acl_ok = true;
+}
+
+bool FindStatistics(PlannerInfo* root, RangeTblEntry* entry, AttrNumber attribute,
+                    VariableStatData* found) {
+  const bool is_shown = root->query_level != kUnshownLevel;
+  if (planning == nullptr || attribute <= 0 || (is_shown && !OffersSizes()) || !IsFactTable(*entry))
+    return next_statistics != nullptr && next_statistics(root, entry, attribute, found);
+  Entered([&] {
+    const Oid table = entry->relid;
+    const FactTable* facts = Newest(table);
+    const schema::ColumnRef* column =
+        facts != nullptr ? facts->Find(get_attname(table, attribute, false)) : nullptr;
+    if (column == nullptr) return;
+    if (MayKnow(*facts, table, attribute)) {
+      SetStatistics(*found, ValuesOf(*facts, *column),
+                    HistogramOf(*facts, *column, get_atttype(table, attribute)));
+    } else if (!is_shown) {
+      SetDistinctValues(*found, Magnitude(ValuesOf(*facts, *column)));
+    }
+  });
+  return true;
+}
+
+bool HasJoin(Node* node) {
+  const auto* query = As<Query>(node);
+  if (query != nullptr && query->jointree != nullptr) {
+    const List* from = query->jointree->fromlist;
+    if (list_length(from) > 1 || (from != NIL && IsA(Nth(from, 0), JoinExpr)) ||
+        query->commandType == CMD_MERGE || checkExprHasSubLink(query->jointree->quals))
+      return true;
+  }
+  return AnyChildWithQueries(node, HasJoin);
+}
+
+}  // namespace
+
+void InstallTableSizes() {
+  next_statistics = std::exchange(get_relation_stats_hook, FindStatistics);
+}
+
+PlannedStmt* WithTableSizes(absl::FunctionRef<PlannedStmt*()> plan) {
+  Planning* const outer = std::exchange(planning, New<Planning>());
+  PlannedStmt* volatile planned = nullptr;
+  PG_TRY();
+  {
+    planned = Entered(plan);
+  }
+  PG_FINALLY();
+  {
+    if (MemoryContext memory = std::exchange(planning, outer)->memory) MemoryContextDelete(memory);
+  }
+  PG_END_TRY();
+  return planned;
+}
+
+void OfferSizesForJoins(Query& query) { planning->offers_sizes = HasJoin(AsNode(&query)); }
+
+bool OffersSizes() { return planning != nullptr && planning->offers_sizes; }
+
+void OfferSizes() { planning->offers_sizes = true; }
+
+double FactsIn(const PlannerInfo& root, Oid table) {
+  const bool is_shown = root.query_level != kUnshownLevel;
+  if (!is_shown) planning->has_chosen = true;
+  const FactTable* facts = !is_shown || OffersSizes() ? Newest(table) : nullptr;
+  if (facts == nullptr) return kHiddenFacts;
+  if (MayKnow(*facts, table, std::nullopt)) return RowsOf(*facts);
+  return is_shown ? kHiddenFacts : Magnitude(RowsOf(*facts));
+}
+
+bool HasChosenBySize() { return planning->has_chosen; }
+
+void SetDistinctValues(VariableStatData& column, double values) {
+  SetStatistics(column, values, nullptr);
+}
+
+}  // namespace shellcube::postgres
