@@ -21,6 +21,11 @@ constexpr int kRowsAtOnce = 1000;
 constexpr int kPollMs = 20;
 // Then the connection is closed instead.
 constexpr int kCancelWaitMs = 2000;
+// A gateway that takes longer to begin a transaction is paused, or cut off from the nodes.
+constexpr auto kPatience = std::chrono::seconds(5);
+
+constexpr const char* kTryAgain =
+    "Try again in a moment. If it goes on, tell the cluster's operator.";
 
 // The page writes and reads SQL's text in these forms, whatever the analyst's own defaults are.
 // The search path keeps other users' functions from standing in for the built-in ones.
@@ -37,8 +42,7 @@ std::string Setting(std::string_view name, std::string_view value) {
 std::string Trimmed(const char* text) { return std::string(absl::StripAsciiWhitespace(text)); }
 
 std::unexpected<Error> Lost(const PGconn* connection) {
-  return Fail(code::kUnavailable, Trimmed(PQerrorMessage(connection)),
-              "Try again in a moment. If it goes on, tell the cluster's operator.");
+  return Fail(code::kUnavailable, Trimmed(PQerrorMessage(connection)), kTryAgain);
 }
 
 std::unexpected<Error> FailureOf(const PGconn* connection, const PGresult* result) {
@@ -128,7 +132,7 @@ Result<Connection> Connection::Open(const std::string& gateway, const Credential
                 Trimmed(PQerrorMessage(connection)));
   }
   PQsetNoticeReceiver(connection, KeepNotice, opened.notices_.get());
-  SC_TRY(opened.Execute(kSetUp, {}, [] { return false; }));
+  SC_TRY(opened.Promptly(kSetUp));
   return opened;
 }
 
@@ -141,21 +145,29 @@ Result<std::string> Connection::Run(const Batch& batch, const IsAbandoned& is_ab
   Result<std::string> answer = Transact(batch, is_abandoned);
   const PGTransactionStatusType state = PQtransactionStatus(connection_.get());
   if (state == PQTRANS_INTRANS || state == PQTRANS_INERROR) {
-    std::ignore = Execute("ROLLBACK", {}, is_abandoned);  // A failure leaves it unusable.
+    std::ignore = Promptly("ROLLBACK");  // A failure leaves it unusable.
   }
   return answer;
 }
 
-Result<std::string> Connection::Transact(const Batch& batch, const IsAbandoned& is_abandoned) {
-  SC_TRY(Execute(batch.writes ? "BEGIN" : "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", {},
-                 is_abandoned));
-  SC_TRY(Execute("SELECT set_config('shellcube.release', $1, true)", {batch.release.c_str()},
-                 is_abandoned));
-  std::string answer;
-  SC_TRY(Execute("SELECT shellcube.epoch()", {}, is_abandoned, [&](const PGresult* rows) {
-    answer = std::format(R"({{"epoch":"{}","results":[)", PQgetvalue(rows, 0, 0));
+Result<std::string> Connection::Promptly(const std::string& sql,
+                                         const std::vector<const char*>& parameters) {
+  const auto deadline = std::chrono::steady_clock::now() + kPatience;
+  const auto is_late = [&] { return std::chrono::steady_clock::now() > deadline; };
+  std::string value;
+  const Status done = Execute(sql, parameters, is_late, [&](const PGresult* rows) {
+    value = PQgetvalue(rows, 0, 0);
     return Status();
-  }));
+  });
+  if (!done && is_late()) return Fail(code::kUnavailable, "the gateway doesn't answer", kTryAgain);
+  return done.transform([&] { return value; });
+}
+
+Result<std::string> Connection::Transact(const Batch& batch, const IsAbandoned& is_abandoned) {
+  SC_TRY(Promptly(batch.writes ? "BEGIN" : "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"));
+  SC_TRY(Promptly("SELECT set_config('shellcube.release', $1, true)", {batch.release.c_str()}));
+  const std::string epoch = SC_TRY(Promptly("SELECT shellcube.epoch()"));
+  std::string answer = std::format(R"({{"epoch":"{}","results":[)", epoch);
   for (const std::string& statement : batch.statements) {
     if (is_abandoned()) return Fail(code::kCancelled, "the request was abandoned");
     if (statement.contains('\0')) return Fail(code::kInvalid, "the statement has a NUL character");

@@ -56,6 +56,9 @@ class Connection {
   explicit Connection(PGconn* connection) : connection_(connection, PQfinish) {}
 
   Result<std::string> Transact(const Batch& batch, const IsAbandoned& is_abandoned);
+  // For a statement that reads no facts. Gives its first value, or soon takes the gateway for lost.
+  Result<std::string> Promptly(const std::string& sql,
+                               const std::vector<const char*>& parameters = {});
   Status Execute(const std::string& sql, const std::vector<const char*>& parameters,
                  const IsAbandoned& is_abandoned, const OnRows& on_rows = {});
   void Cancel() const;

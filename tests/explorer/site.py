@@ -102,6 +102,10 @@ def new_analyst(cluster, *grant):
     return {"user": name, "password": password}
 
 
+def is_sleeping(cluster):
+    return bool(cluster.query("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"))
+
+
 @contextlib.contextmanager
 def exploring(*options, **popen):
     """Runs `shellcube explore`, and gives the address that it prints."""

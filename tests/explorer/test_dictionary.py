@@ -121,6 +121,11 @@ def test_the_page_describes_a_dimension_and_the_measures(page, cluster):
 
 
 def test_a_member_is_not_found_once_its_people_have_withdrawn(cluster):
-    assert cluster.query(FIND, ["island", 5]) == [("region", "island")]
-    cluster.run("withdraw", "--table", "visits", "--only", 0, 1, 2)
-    assert cluster.query(FIND, ["island", 5]) == []
+    account = new_analyst(cluster)
+    cluster.run("policy add", "few", "--user", account["user"], "--min-participants", 10)
+    find = "SELECT member, people FROM shellcube.find_members('visits', 'island')"
+    with cluster.connect(**account) as guest:
+        assert cluster.query(find) == [("island", 3)]
+        assert guest.execute(find).fetchall() == [("island", None)]
+        cluster.run("withdraw", "--table", "visits", "--only", 0, 1, 2)
+        assert cluster.query(find) == guest.execute(find).fetchall() == []

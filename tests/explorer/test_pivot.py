@@ -6,7 +6,9 @@ from selenium.webdriver import ActionChains, Keys
 from explorer.figures import PEOPLE, expect_body, figures, lines, shown
 from explorer.page import eventually
 from explorer.site import CODES, NOTE, NOTES, load
+from harness import wait_until
 
+TOP = "SELECT code, sum(cost) FROM visits GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 5"
 YEARS = [2021, 2022, 2023]
 BY_YEAR = ", ".join([PEOPLE, *(f"{PEOPLE} FILTER (WHERE visit_year = {year})" for year in YEARS)])
 
@@ -93,9 +95,7 @@ def test_top_rows_keep_the_whole_total_and_can_be_sorted(page, cluster):
     page.open(rows=["code"], measures=["Total cost"])
     page.choose("Top", "Top 5 by Total cost")
     total = cluster.query("SELECT 'Total', sum(cost) FROM visits")
-    top = cluster.query(
-        "SELECT code, sum(cost) FROM visits GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 5"
-    )
+    top = cluster.query(TOP)
     expect_body(page, [[code, shown(cost)] for code, cost in total + top])
     page.click("Total cost (GBP)", "Sort smallest first")
     expect_body(page, [[code, shown(cost)] for code, cost in total + top[::-1]])
@@ -189,6 +189,25 @@ def test_a_level_of_30000_members_from_the_keyboard(page, cluster):
     expect_body(page, lines(cluster, "code", "count(*), count(*)", "code = 'C29998'"))
 
 
+def test_expanding_drilling_and_filtering_from_the_keyboard(page, cluster):
+    page.open(rows=["region"])
+    regions, clinics = lines(cluster, "region"), lines(cluster, "clinic", where="region = 'east'")
+    eventually(lambda: page.find("Pivot", "[role=grid]").send_keys(Keys.DOWN, " "))
+    expect_body(page, regions[:2] + clinics[1:] + regions[2:])
+    page.press(Keys.ENTER)
+    page.shows("Drill down")
+    page.press(Keys.ENTER)
+    expect_body(page, clinics)
+    page.expect(lambda: page.browser.switch_to.active_element.aria_role, "grid")
+    page.find("region is east").send_keys(Keys.ENTER)
+    page.shows("counted over the whole table")
+    page.press("sou")
+    page.expect(lambda: page.texts("[role=dialog] [role=option] span"), ["south"])
+    page.press(Keys.ENTER, Keys.ESCAPE, Keys.ESCAPE)
+    expect_body(page, lines(cluster, "clinic", where="region IN ('east', 'south')"))
+    assert not page.texts("[role=dialog]")
+
+
 def test_labels_stay_text_in_the_page_the_sql_and_the_workbook(page, cluster):
     column = '"{}"'.format(NOTE.replace('"', '""'))
     page.open(rows=[NOTE])
@@ -230,3 +249,18 @@ def test_a_link_pinned_to_a_release_and_its_sql_outlast_a_load(page, cluster):
     page.shows(f"Epoch {epoch}")
     printed = cluster.run("sql", "-qAt", input=page.sql()).stdout.split()
     assert {shown(int(line.split("|")[-1])) for line in printed} == {n for _, n in before}
+
+
+def test_a_load_between_the_two_requests_of_a_top_mixes_no_epochs(page, cluster, analyst):
+    with cluster.connect(**analyst) as own:
+        own.execute("""SELECT pg_advisory_lock(1); CREATE VIEW gated AS
+            SELECT generate_series(0, 5999) AS participant_id FROM pg_advisory_xact_lock(1)""")
+        step = {"kind": "saved", "never": False, "name": f"{analyst['user']}.gated"}
+        everyone = {"name": "gated", "steps": [step]}
+        page.open(rows=["code"], measures=["Total cost"], top=5, within=everyone)
+        wait_until(lambda: cluster.query("SELECT 1 FROM pg_locks WHERE NOT granted"))
+        before = cluster.query(TOP)
+        epoch = load(cluster, "third", 5000)
+    assert dict(cluster.query(TOP)).keys() != dict(before).keys()
+    expect_body(page, [[code, shown(cost)] for code, cost in cluster.query(TOP)], headings=2)
+    page.shows(f"Epoch {epoch}")

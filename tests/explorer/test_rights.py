@@ -9,7 +9,7 @@ import pytest
 
 from analysts import audit_records
 from explorer.figures import expect_body, lines, shown
-from explorer.site import new_analyst
+from explorer.site import is_sleeping, new_analyst
 from harness import wait_until
 
 REFUSED = "You may not see this"
@@ -82,19 +82,26 @@ def test_a_link_cannot_make_its_reader_run_sql(page, cluster, analyst, view):
     assert "pg_sleep" not in statements and "lure" not in statements
 
 
-def test_a_changed_view_cancels_the_statement_that_it_waited_for(page, cluster, analyst):
-    def waiting():
-        return cluster.query("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+def test_a_link_cannot_name_a_view_that_another_analyst_has_granted(page, cluster):
+    author = new_analyst(cluster)
+    with cluster.connect(**author) as session:
+        session.execute(f"""CREATE VIEW bait AS SELECT 1::bigint AS participant_id;
+            GRANT SELECT ON bait TO PUBLIC; GRANT USAGE ON SCHEMA {author["user"]} TO PUBLIC""")
+    step = {"kind": "saved", "never": False, "name": f"{author['user']}.bait"}
+    page.open(within={"name": "bait", "steps": [step]})
+    page.shows(REFUSED)
 
+
+def test_a_changed_view_cancels_the_statement_that_it_waited_for(page, cluster, analyst):
     with cluster.connect(**analyst) as own:
         own.execute("CREATE VIEW slow AS SELECT 1::bigint AS participant_id FROM pg_sleep(500)")
     step = {"kind": "saved", "never": False, "name": f"{analyst['user']}.slow"}
     page.open(rows=["sex"], within={"name": "slow", "steps": [step]})
     page.shows("Waiting for the cluster")
-    wait_until(waiting)
+    wait_until(lambda: is_sleeping(cluster))
     page.find("Remove the cohort").click()
     expect_body(page, lines(cluster, "sex"))
-    wait_until(lambda: not waiting())
+    wait_until(lambda: not is_sleeping(cluster))
 
 
 @contextlib.contextmanager

@@ -1,5 +1,6 @@
 """The explorer's server, without a browser."""
 
+import contextlib
 import http.client
 import json
 import os
@@ -9,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from explorer.site import exploring
+from explorer.site import exploring, is_sleeping, new_analyst
 from harness import site_certificate, wait_until
 
 
@@ -19,15 +20,18 @@ class Client:
         self.authority = authority
         self.cookie = ""
 
-    def post(self, call, body, headers=()):
+    def send(self, call, body, headers=()):
         if self.authority:
             context = ssl.create_default_context(cafile=self.authority)
             connection = http.client.HTTPSConnection(self.host, context=context)
         else:
-            connection = http.client.HTTPConnection(self.host)
+            connection = http.client.HTTPConnection(self.host, timeout=90)
         usual = {"Content-Type": "application/json", "Cookie": self.cookie.partition(";")[0]}
         connection.request("POST", f"/api/{call}", json.dumps(body), usual | dict(headers))
-        with connection.getresponse() as response:
+        return connection
+
+    def post(self, call, body, headers=()):
+        with self.send(call, body, headers).getresponse() as response:
             if call == "sign-in":
                 self.cookie = response.getheader("Set-Cookie", "")
             return response.status, json.load(response)
@@ -108,9 +112,49 @@ def test_tls_is_needed_beyond_loopback(cluster, analyst, tmp_path):
         assert client.cookie.startswith("__Host-") and client.cookie.endswith("; Secure")
         assert client.run("SELECT 1 FROM pg_sleep(0.1)")[1]["results"] == [[["1"]]]
 
+        connection = client.send("run", {"statements": ["SELECT pg_sleep(500)"]})
+        wait_until(lambda: is_sleeping(cluster))
+        connection.sock.setblocking(False)
+        with contextlib.suppress(ssl.SSLWantReadError):
+            connection.sock.recv()  # Takes any tickets that the server has sent.
+        with contextlib.suppress(ssl.SSLWantReadError):
+            connection.sock.unwrap()  # Says farewell, as some browsers do.
+        connection.close()
+        wait_until(lambda: not is_sleeping(cluster))
+
 
 def test_a_port_that_is_taken_is_refused(cluster, client):
     assert "cannot listen" in cluster.refusal("explore", "--listen", client.host)
+
+
+def test_requests_and_sign_ins_go_round_a_paused_gateway(client, cluster, address, analyst):
+    cluster.pause("gateway-0")
+    try:
+        assert client.run("SELECT count(*) FROM public.visits")[1]["results"] == [[["40000"]]]
+        assert Client(address).post("sign-in", analyst) == (200, {})
+    finally:
+        cluster.resume("gateway-0")
+
+
+def test_analysts_at_once_each_get_their_own_answers(cluster, address, analyst):
+    def ask(number):
+        reply = clients[number % 2].run(f"SELECT session_user, {number}")[1]
+        assert reply["results"] == [[[accounts[number % 2]["user"], str(number)]]]
+
+    accounts = [analyst, new_analyst(cluster)]
+    clients = [Client(address), Client(address)]
+    for client, account in zip(clients, accounts, strict=True):
+        client.post("sign-in", account)
+    with ThreadPoolExecutor(12) as pool:
+        list(pool.map(ask, range(200)))
+
+
+def test_a_seventeenth_sign_in_ends_the_oldest_session(address, cluster):
+    account = new_analyst(cluster)
+    clients = [Client(address) for _ in range(17)]
+    for client in clients:
+        client.post("sign-in", account)
+    assert [client.run("SELECT 1")[0] for client in clients] == [401] + [200] * 16
 
 
 def test_a_request_starts_again_if_its_gateway_dies_under_it(client, cluster):

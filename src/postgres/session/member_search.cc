@@ -1,6 +1,7 @@
 // The labels come from the gateway's own image of the dictionary. That may list what no fact has,
 // so the best are then counted by the user's own SQL, until enough have proved to be members.
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
 
 #include "postgres/compile/shown_members.h"
 #include "postgres/session/data_dictionary.h"
@@ -17,6 +18,8 @@ namespace shellcube::postgres {
 namespace {
 
 constexpr std::size_t kLabelsAtOnce = 1024;
+// Each is tested against the facts of all, so a request's cost grows with the square of this.
+constexpr std::size_t kCountedAtOnce = 32;
 
 enum class Match : std::uint8_t { kWhole, kStart, kWordStart, kInside };
 
@@ -42,8 +45,7 @@ class Search {
     for (const auto& column : *Own<std::vector<schema::ColumnRef>>(schema::Columns(schema))) {
       if (!MayRead(relation_, column.name())) continue;
       if (column.role == schema::Role::kEntity) {
-        people_ =
-            psprintf("pg_catalog.count(DISTINCT %s)", quote_identifier(column.name().c_str()));
+        people_ = psprintf("DISTINCT %s", quote_identifier(column.name().c_str()));
       } else if (column.role == schema::Role::kLevel && column.type() == pb::TYPE_TEXT) {
         levels_.push_back(column);
       }
@@ -78,45 +80,58 @@ class Search {
     return found;
   }
 
-  // Lists up to `most` of these, which are all of one level, and returns how many.
-  [[nodiscard]] std::size_t List(const Listing& listing, std::span<const Candidate> candidates,
-                                 std::size_t most) const {
-    const schema::ColumnRef& level = levels_[candidates.front().level];
-    const std::vector<std::int64_t>* shown = ShownMembers(StatementSnapshot(), table_, level);
+  [[nodiscard]] bool IsHidden(const Candidate& candidate) const {
+    const auto* shown = ShownMembers(StatementSnapshot(), table_, levels_[candidate.level]);
+    return shown != nullptr && !std::ranges::binary_search(*shown, candidate.number);
+  }
+
+  // Lists those that have facts, by one request, and returns how many. Requires: none is hidden.
+  [[nodiscard]] std::size_t List(const Listing& listing,
+                                 std::span<const Candidate> candidates) const {
+    std::string& counts = *Own<std::string>();
+    std::string& tests = *Own<std::string>();
     Vector<Datum> labels;
     for (const Candidate& candidate : candidates) {
-      if (shown != nullptr && !std::ranges::binary_search(*shown, candidate.number)) continue;
+      const schema::ColumnRef& level = levels_[candidate.level];
       labels.push_back(TextDatum(*Own<std::string>(table_.Members(level).Label(candidate.number))));
-    }
-    if (labels.empty()) return 0;
-    const char* name = quote_identifier(level.name().c_str());
-    const char* sql = psprintf(
-        "SELECT %1$s, pg_catalog.count(*), %2$s FROM public.%3$s "
-        "WHERE %1$s OPERATOR(pg_catalog.=) ANY ($1) "
-        "GROUP BY 1 ORDER BY pg_catalog.array_position($1, %1$s)",
-        name, people_, quote_identifier(get_rel_name(relation_)));
-    Oid type = TEXTARRAYOID;
-    Datum list = PointerGetDatum(
-        construct_array_builtin(labels.data(), static_cast<int>(labels.size()), TEXTOID));
-    SPI_connect();
-    SPI_execute_with_args(sql, 1, &type, &list, nullptr, /*read_only=*/true, 0);
-    const std::size_t count = std::min<std::size_t>(SPI_processed, most);
-    for (HeapTuple row : std::span(SPI_tuptable->vals, count)) {
-      const auto field = [&](int number) {
-        bool is_null = false;
-        const Datum value = SPI_getbinval(row, SPI_tuptable->tupdesc, number, &is_null);
-        return is_null ? SqlValue() : value;
+      const char* test = psprintf("%s OPERATOR(pg_catalog.=) $%zu",
+                                  quote_identifier(level.name().c_str()), labels.size());
+      const auto count = [&](const char* argument) -> const char* {
+        return psprintf("pg_catalog.count(%s) FILTER (WHERE %s)", argument, test);
       };
-      listing.Add({TextDatum(level.name()), field(1), field(2), field(3)});
+      absl::StrAppend(&counts, counts.empty() ? "" : ", ", count("*"), ", ",
+                      people_ != nullptr ? count(people_) : "NULL");
+      absl::StrAppend(&tests, tests.empty() ? "" : " OR ", test);
+    }
+    Vector<Oid> types(labels.size(), TEXTOID);
+    SPI_connect();
+    SPI_execute_with_args(psprintf("SELECT %s FROM public.%s WHERE %s", counts.c_str(),
+                                   quote_identifier(get_rel_name(relation_)), tests.c_str()),
+                          static_cast<int>(labels.size()), types.data(), labels.data(), nullptr,
+                          /*read_only=*/true, 0);
+    const auto field = [&](std::size_t number) {
+      bool is_null = false;
+      const Datum value = SPI_getbinval(SPI_tuptable->vals[0], SPI_tuptable->tupdesc,
+                                        static_cast<int>(number), &is_null);
+      return is_null ? SqlValue() : value;
+    };
+    std::size_t listed = 0;
+    for (std::size_t i = 0; i < candidates.size(); ++i) {
+      // A masked count is NULL. Then IsHidden has already found that there are facts.
+      const SqlValue facts = field((2 * i) + 1);
+      if (facts == Int64GetDatum(0)) continue;
+      listing.Add(
+          {TextDatum(levels_[candidates[i].level].name()), labels[i], facts, field((2 * i) + 2)});
+      ++listed;
     }
     SPI_finish();
-    return count;
+    return listed;
   }
 
  private:
   const FactTable& table_;
   Oid relation_;
-  const char* people_ = "NULL::bigint";
+  const char* people_ = nullptr;  // What to count for them, if the user may.
   Vector<schema::ColumnRef> levels_;
 };
 
@@ -133,16 +148,16 @@ Oid RelationNamed(std::string_view name) {
 void FindMembers(const Listing& listing, std::string_view table, std::string_view text, int most) {
   const Search search(RelationNamed(table));
   Vector<Candidate> candidates = search.Candidates(text);
-  std::span rest(candidates);
-  std::size_t wanted = std::max(most, 0);
-  for (std::size_t step = wanted; wanted > 0 && !rest.empty(); step *= 4) {
-    const std::span best = rest.first(std::min(step, rest.size()));
-    std::ranges::partial_sort(rest, rest.begin() + std::ssize(best));
-    rest = rest.subspan(best.size());
-    const auto have_one_level = [](const auto& a, const auto& b) { return a.level == b.level; };
-    for (const auto& of_level : std::views::chunk_by(best, have_one_level)) {
-      if (wanted > 0) wanted -= search.List(listing, of_level, wanted);
+  std::ranges::make_heap(candidates, std::greater());
+  for (std::size_t wanted = std::max(most, 0); wanted > 0;) {
+    Vector<Candidate> best;
+    for (; !candidates.empty() && best.size() < std::min(wanted, kCountedAtOnce);
+         candidates.pop_back()) {
+      std::ranges::pop_heap(candidates, std::greater());
+      if (!search.IsHidden(candidates.back())) best.push_back(candidates.back());
     }
+    if (best.empty()) return;
+    wanted -= search.List(listing, best);
   }
 }
 

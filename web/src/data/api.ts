@@ -116,7 +116,8 @@ export function useAnswer<T>(key: unknown[], ask: (run: Run) => Promise<T>): Ask
           throw new Failure(EPOCH_MOVED, "the facts keep changing while this view is read");
         }
         answer.statements.push(...statements);
-        answer.masking ??= reply.notices[0];
+        const [notice] = reply.notices;
+        answer.masking ??= notice && `${notice}, as are totals that may include them`;
         return reply.results;
       });
       return { ...answer, value, milliseconds: performance.now() - began };
