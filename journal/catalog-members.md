@@ -74,6 +74,9 @@ them away, etcd exited with a warning that its log level hides, and the two had 
 
 An empty voter is no worse than an old one, which can't be excluded anyway.
 
+That passed its test on a busy machine, and then hung three times of three on a quieter one, with no member having written a log. That fits empty members asking each other before they answer, as at founding, but with no timeout.
+They now start a second apart, and one that answers no peer for 30 s starts again. It keeps its old log until then, or it would take its data for lost.
+
 ## Left open
 
 If the whole catalog stops, and three members that all lack the last commits start without the other two,

@@ -56,6 +56,8 @@ std::string IdIn(const json& status) { return status.value("/header/member_id"_j
 std::string PeerUrl(const Member& member) { return "https://" + member.At(member.peer_port); }
 fs::path DataOf(const Member& member) { return member.folder / "etcd"; }
 fs::path LogOf(const Member& member) { return DataOf(member) / "member" / "wal"; }
+// Where a log with a removed id stays, as proof of that, until the member has a new one.
+fs::path OldLogOf(const Member& member) { return DataOf(member) / "old-wal"; }
 
 // Kept apart from the member's disk. It says that an empty disk is a loss, not a first start.
 fs::path StartedMarkOf(const Config& config, const Member& member) {
@@ -132,7 +134,8 @@ Result<std::string> TakeTurn(const Config& config, const Member& leader) {
 // Each rejoining gives a member a new id, so an old disk has one that the others turn away. If any
 // of them does, this gives the seats that it knows. They answer their peers even without a quorum.
 std::optional<std::vector<Seat>> SeatsIfTurnedAway(const Config& config, const Member& self) {
-  const std::optional<EtcdIdentity> own = ReadEtcdIdentity(LogOf(self));
+  const std::optional<EtcdIdentity> own =
+      ReadEtcdIdentity(fs::exists(LogOf(self)) ? LogOf(self) : OldLogOf(self));
   if (!own) return std::nullopt;
   for (const Member& other : config.WithRole(net::Role::kCatalog)) {
     const auto get = [&](const std::string& path) {
@@ -161,14 +164,14 @@ std::optional<std::vector<Seat>> SeatsIfTurnedAway(const Config& config, const M
 }
 
 struct Entrance {
-  enum class Way : std::uint8_t { kFounding, kOnOwnData, kAfresh };
+  enum class Way : std::uint8_t { kFounding, kOnOwnData, kAsLearner, kInOwnSeat };
 
-  Way way = Way::kAfresh;
+  Way way = Way::kAsLearner;
   std::vector<std::string> peers;  // NAME=URL
 };
 
-Entrance Afresh(const std::vector<Member>& all, const std::vector<Seat>& seats) {
-  Entrance entrance;
+Entrance Afresh(Entrance::Way way, const std::vector<Member>& all, const std::vector<Seat>& seats) {
+  Entrance entrance{way};
   for (const Seat& seat : seats) {
     const auto member = std::ranges::find(all, seat.peer_url, PeerUrl);
     entrance.peers.push_back((member != all.end() ? member->name : seat.id) + "=" + seat.peer_url);
@@ -190,7 +193,7 @@ Result<Entrance> Enter(const Config& config, const Member& self, bool await_elec
     const std::string lease = SC_TRY(TakeTurn(config, *leader));
     const auto seats = Rejoin(config, self, *leader);
     std::ignore = Call(config, *leader, "lease/revoke", {{"ID", lease}});
-    return Afresh(all, SC_TRY(seats));
+    return Afresh(Entrance::Way::kAsLearner, all, SC_TRY(seats));
   }
   // The others can't give it a new seat without its vote, so it takes the one that it last had.
   if (const auto seats = SeatsIfTurnedAway(config, self)) {
@@ -199,8 +202,14 @@ Result<Entrance> Enter(const Config& config, const Member& self, bool await_elec
                   kCatalogRemedy);
     }
     spdlog::warn("its data is an old copy, so it takes the other members' instead");
-    fs::remove_all(DataOf(self));
-    return Afresh(all, *seats);
+    if (fs::exists(LogOf(self))) {
+      fs::remove_all(OldLogOf(self));
+      fs::rename(LogOf(self), OldLogOf(self));
+    }
+    fs::remove_all(LogOf(self).parent_path());
+    // See EndIfDeadlocked.
+    std::this_thread::sleep_for((std::ranges::find(all, self) - all.begin()) * 1s);
+    return Afresh(Entrance::Way::kInOwnSeat, all, *seats);
   }
   entrance.way = never_started ? Entrance::Way::kFounding : Entrance::Way::kOnOwnData;
   if (HasLostCatalogData(config, self)) {
@@ -246,9 +255,10 @@ void AwaitPredecessor(const Config& config, const Member& self) {
 }
 
 // Its next start discards its data and rejoins. One that `start` launched has nobody else for that.
-void EndToRejoin(const Config& config, const Member& self, pid_t etcd) {
+void EndToRejoin(const Config& config, const Member& self, pid_t etcd,
+                 std::string_view why = "the other members have gone on without this one's data") {
   if (cluster::PidOf(config, self) != etcd) return;
-  spdlog::warn("ending, since the other members have gone on without this one's data");
+  spdlog::warn("ending, since {}", why);
   const bool is_supervised = RunsUnderSystemd(config, self) || getsid(etcd) != etcd;
   kill(etcd, SIGKILL);
   while (cluster::PidOf(config, self) == etcd) std::this_thread::sleep_for(10ms);
@@ -267,6 +277,19 @@ void EndIfLeftBehind(const Config& config, const Member& self, pid_t etcd) {
     if (now - led_since > kLongestSilence) return EndToRejoin(config, self, etcd);
     std::this_thread::sleep_for(200ms);
   }
+}
+
+// An empty etcd asks each peer its version, with no time limit, before it answers any. So two that
+// start at one moment wait for each other until one is ended.
+void EndIfDeadlocked(const Config& config, const Member& self, pid_t etcd) {
+  const auto deadline = std::chrono::steady_clock::now() + 30s;
+  while (!AnswersPeers(config, self)) {
+    if (cluster::PidOf(config, self) != etcd || std::chrono::steady_clock::now() > deadline) {
+      return EndToRejoin(config, self, etcd, "it is stuck waiting for another member");
+    }
+    std::this_thread::sleep_for(200ms);
+  }
+  fs::remove_all(OldLogOf(self));
 }
 
 // Every key that the member had just after `mark` was written.
@@ -336,6 +359,7 @@ void WatchInBackground(const Config& config, const Member& self, Entrance::Way w
   if (child == 0) {
     if (fork() == 0) {
       if (way == Entrance::Way::kOnOwnData) EndIfLeftBehind(config, self, etcd);
+      if (way == Entrance::Way::kInOwnSeat) EndIfDeadlocked(config, self, etcd);
       Promote(config, self, etcd);
       if (way == Entrance::Way::kOnOwnData) EndIfDiverged(config, self, etcd);
       VoteUntilFounded(config, self, etcd);
