@@ -30,14 +30,15 @@ std::span<const int> BuildPass(const pb::Layout& layout, std::span<const int> gr
 
   for (std::size_t i = 0; i < cells.size(); ++i) {
     const pb::CubeGroup& group = layout.groups(groups[i]);
-    const std::vector<pb::CubeAxis> axes = AxesOf(group);
-    query::GroupTable table{.keys = finder.Keys(i)};
-    table.rows = finder.cells(i);
-    table.aggregates = measures.StatesOf(std::exchange(cells[i], {}), finder, i);
     SC_CHECK(group.fragment() < writers.size());
+    const std::vector<pb::CubeAxis> axes = AxesOf(group);
     writers[group.fragment()].StartGroup(
         static_cast<std::uint32_t>(groups[i]), axes,
         sign == Sign::kRemove ? -static_cast<std::int64_t>(facts.rows) : 0);
+    if (finder.IsOversized(i)) continue;
+    query::GroupTable table{.keys = finder.Keys(i)};
+    table.rows = finder.cells(i);
+    table.aggregates = measures.StatesOf(std::exchange(cells[i], {}), finder, i);
     writers[group.fragment()].AddCuboid(ColumnsOf(axes), table);
   }
   return groups.subspan(cells.size());

@@ -21,9 +21,9 @@
 namespace shellcube::cube {
 
 // One piece for each of layout.cube_fragments(), in the order of their ids. It is quickest for
-// rows in a run's order, where neighbours share few cells.
-// Requires: `facts` came from fragment::Concatenate with the table's schema, and has at most
-// fragment::kMaxRunRows rows.
+// rows in a run's order, where neighbours share few cells. It gives up a group that passes
+// MostCells. Requires: `facts` came from fragment::Concatenate with the table's schema, and has at
+// most fragment::kMaxRunRows rows.
 std::vector<Piece> BuildPieces(const pb::Layout& layout, const fragment::Facts& facts,
                                std::size_t threads = 1, Sign sign = Sign::kAdd);
 

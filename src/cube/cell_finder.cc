@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cube/lanes.h"
+#include "cube/size_limits.h"
 #include "fragment/numbers.h"
 
 namespace shellcube::cube {
@@ -11,6 +12,7 @@ void CellFinder::Add(const pb::CubeGroup& group) {
   // A slot for every possible cell is quickest, until clearing them costs more than the rows do.
   constexpr std::size_t kMostSlotsForARow = 4;
   Group& added = groups_.emplace_back();
+  added.most_cells = MostCells(group, facts_->rows);
   std::vector<const AxisFacts*> axes;
   double possible = 1;
   for (const pb::CubeAxis& axis : AxesOf(group)) {
@@ -41,7 +43,7 @@ void CellFinder::ReadBlock(std::size_t first_row) {
 }
 
 std::span<const std::uint32_t> CellFinder::Find(std::size_t group) {
-  auto& [axes, slots, cells] = groups_[group];
+  auto& [axes, slots, cells, most_cells] = groups_[group];
   if (slots.empty()) return std::span(cells.ids).subspan(first_row_, block_rows_);
   const std::span found = std::span(found_).first(block_rows_);
   std::ranges::fill(found, 0);
@@ -62,7 +64,7 @@ std::span<const std::uint32_t> CellFinder::Find(std::size_t group) {
 }
 
 std::uint32_t CellFinder::CellOf(std::size_t group, std::size_t row) const {
-  const auto& [axes, slots, cells] = groups_[group];
+  const auto& [axes, slots, cells, most_cells] = groups_[group];
   if (slots.empty()) return cells.ids[row];
   std::size_t code = 0;
   for (const Axis* axis : axes) {

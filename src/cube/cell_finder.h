@@ -30,6 +30,11 @@ class CellFinder {
   // The cell of each row of the block, valid until the next call. Call it for every group.
   std::span<const std::uint32_t> Find(std::size_t group);
 
+  // Whether the group has passed MostCells, and so needs no more calls of Find.
+  [[nodiscard]] bool IsOversized(std::size_t group) const {
+    return cells(group) > groups_[group].most_cells;
+  }
+
   // These three cover at least the rows that Find has seen.
   [[nodiscard]] std::size_t cells(std::size_t group) const { return groups_[group].cells.groups(); }
   [[nodiscard]] std::uint32_t CellOf(std::size_t group, std::size_t row) const;
@@ -49,6 +54,7 @@ class CellFinder {
     // `cells` has had every row's id from the start.
     std::vector<std::uint32_t> slots;
     query::Grouping cells;
+    std::size_t most_cells = 0;
   };
 
   const fragment::Facts* facts_;

@@ -211,6 +211,7 @@ std::vector<std::vector<Line>> Measures::Aggregate(CellFinder& finder) const {
     Transpose(first, std::span(block).first(rows * lines));
     finder.ReadBlock(first);
     for (std::size_t group = 0; group < cells.size(); ++group) {
+      if (finder.IsOversized(group)) continue;
       const std::span<const std::uint32_t> found = finder.Find(group);
       while (cells[group].size() < finder.cells(group) * lines) {
         cells[group].insert(cells[group].end(), empty.begin(), empty.end());

@@ -31,6 +31,15 @@ inline std::uint64_t MostCells(const pb::LearnedCuboid& cuboid) {
   return std::max(kTimesItsEstimate * cuboid.cells(), kHarmlessCells);
 }
 
+// The same for a group's cells among so many facts. Later batches may have far more varied labels
+// than the layout was chosen for, and a hundred groups would then each have a cell for every fact.
+inline std::uint64_t MostCells(const pb::CubeGroup& group, std::uint64_t facts) {
+  constexpr std::uint64_t kTimesItsEstimate = 8;  // A table grows fourfold under one layout.
+  constexpr std::uint64_t kHarmlessCells = 1 << 12;
+  constexpr std::uint64_t kFactsInACell = 32;
+  return std::max({kTimesItsEstimate * group.cells(), kHarmlessCells, facts / kFactsInACell});
+}
+
 // The most that one build may take on a node, and the sizes that follow from it.
 class BuildMemory {
  public:

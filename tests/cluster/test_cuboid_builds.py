@@ -3,11 +3,13 @@
 import contextlib
 import random
 import signal
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import duckdb
 import pytest
+from test_small_nodes import anonymous_mib
 
-from drawn_tables import declare
+from drawn_tables import declare, draw
 from harness import wait_until
 
 LEVELS = {f"d{members}": members for members in range(3, 13)}
@@ -17,6 +19,7 @@ PADDING = [f"pad{k}" for k in range(5)]
 SPARSE = ["s0", "s1", "s2", "s3"]
 AGGREGATES = ["count(m)", "sum(m)", "min(m)", "max(x)", "sum(x)"]
 PEOPLE = 5000
+MEMORY_MIB = 256
 
 
 class Facts:
@@ -187,6 +190,71 @@ def test_a_cuboid_far_past_its_estimate_is_given_up_once(make_cluster):
     facts.cluster.down()
     facts.cluster.up()
     assert "gave up" not in facts.optimize().stdout
+
+
+def peak_mib(cluster, *command):
+    """The most that any node holds while the command runs."""
+    pids, peak = [node["pid"] for node in cluster.status()["nodes"]], 0
+    with ThreadPoolExecutor(1) as pool:
+        running = pool.submit(cluster.run, *command)
+        while wait([running], timeout=0.002).not_done:
+            peak = max(peak, *map(anonymous_mib, pids))
+    running.result()
+    return peak
+
+
+@pytest.fixture
+def small_nodes(make_cluster):
+    return make_cluster(nodes=6, disks=1, options=["--memory-mib", MEMORY_MIB, "--threads", 1])
+
+
+def test_merging_a_large_cuboid_stays_within_memory(small_nodes):
+    """Each node has most of its cells, and their keys pack into a tenth of their size."""
+    levels = {f"d{k}": [f"d{k}_{part}" for part in (8, 4, 2, 1)] for k in range(5)}
+    more = "".join(f"{d} = {[f'{one} integer' for one in its]}\n" for d, its in levels.items())
+    small_nodes.create(
+        f'table = "t"\nentity = "id bigint"\nmeasures = ["pad bigint"]\n[dimensions]\n{more}'
+    )
+    columns = [
+        f"(hash(i || '{d}') % 12 // {one[-1]})::int AS {one}" for d in levels for one in levels[d]
+    ]
+    columns += ["i // 100 AS id", "(hash(i) >> 1)::bigint AS pad"]
+    oracle = draw(small_nodes, "t", 4_000_000, ", ".join(columns))
+    sql = question([its[-1] for its in levels.values()], ["count(*)"]).replace("<>", "=")
+    with small_nodes.connect(options="-c shellcube.result_cache=off") as session:
+        for _ in range(5):
+            session.execute(sql)
+        assert peak_mib(small_nodes, "optimize", "--table", "t") <= MEMORY_MIB
+        assert session.execute("SELECT max(cells) FROM shellcube.cuboids").fetchone() == (12**5,)
+        assert session.execute(sql).fetchall() == oracle.execute(sql).fetchall()
+
+
+def test_a_batch_that_multiplies_the_cells_of_groups_fills_no_memory_or_disk(small_nodes, tmp_path):
+    levels, measures = [f"d{k}" for k in range(12)], [f"m{k}" for k in range(10)]
+    declare(
+        small_nodes,
+        "t",
+        "id bigint",
+        *([f"{one} integer" for one in some] for some in (measures, levels)),
+    )
+
+    def columns(members):
+        drawn = [f"(hash(i || '{one}') % {members})::int AS {one}" for one in levels]
+        drawn += [f"(hash(i || '{one}') % 1000000)::int AS {one}" for one in measures]
+        return ", ".join(["i // 100 AS id", *drawn])
+
+    oracle = draw(small_nodes, "t", 200_000, columns(2))
+    path = tmp_path / "varied.parquet"
+    oracle.execute(f"COPY (SELECT {columns(500)} FROM range(100000) r(i)) TO '{path}'")
+    oracle.execute(f"INSERT INTO t FROM '{path}'")
+    assert peak_mib(small_nodes, "load", "--table", "t", "--batch", "varied", path) <= MEMORY_MIB
+    cubes, runs = (small_nodes.folder.glob(f"data/*/*/files-v1/1-{kind}-*") for kind in (2, 1))
+    assert sum(file.stat().st_size for file in cubes) < sum(file.stat().st_size for file in runs)
+    small_nodes.run("withdraw", "--table", "t", 7)
+    oracle.execute("DELETE FROM t WHERE id = 7")
+    for level in levels:
+        sql = question([level], ["count(*)", "sum(m0)"])
+        assert small_nodes.query(sql) == oracle.execute(sql).fetchall()
 
 
 def test_none_is_built_until_repair_has_ended(make_cluster):
