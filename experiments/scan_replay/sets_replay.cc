@@ -94,10 +94,10 @@ Status Run(const Options& options) {
   for (const std::string& path : options.runs) {
     slices.push_back(SC_TRY(query::Slice::Open({SC_TRY(MapRun(path))})));
   }
-  query::cells::Store::Review(options.mib_a_slice * slices.size() << 20);
+  cache::SetLimit(options.mib_a_slice * slices.size() << 20);
   SC_TRY(Learn(options, slices));
   std::println("{:.1f} MiB a slice",
-               query::cells::Store::total_bytes() / 1048576.0 / slices.size());
+               cache::HeldBytes(cache::Kind::kParticipantSets) / 1048576.0 / slices.size());
 
   auto cuboids = SC_TRY(Read(options, options.cuboids, SIZE_MAX));
   // In a session's order, each would find the last one's columns in the cache.

@@ -6,7 +6,7 @@
 #include <thread>
 #include <utility>
 
-#include "base/checked_copy.h"
+#include "base/cache.h"
 #include "base/memory_account.h"
 
 namespace shellcube {
@@ -33,10 +33,9 @@ constexpr std::string_view kLeftByOthers = "caches, loads and sessions leave it"
 
 bool Fits(std::uint64_t ceiling, std::uint64_t bytes) { return memory::Held() + bytes <= ceiling; }
 
-// Kept copies of files are cheap to make again, so they go before any work does.
-bool FitsWithoutCopies(std::uint64_t ceiling, std::uint64_t bytes) {
-  if (Fits(ceiling, bytes)) return true;
-  CheckedCopy::DropAll();
+// What the cache holds is cheap to make again, so it goes before any work does.
+bool FitsWithoutCache(std::uint64_t ceiling, std::uint64_t bytes) {
+  while (!Fits(ceiling, bytes) && cache::HeldBytes() > 0) cache::Evict(MemoryShares::SmallBytes());
   return Fits(ceiling, bytes);
 }
 
@@ -75,12 +74,12 @@ std::uint64_t MemoryShares::SmallBytes() { return std::max(memory::Limit() / 128
 std::uint64_t MemoryShares::GreedyBytes() { return std::max(memory::Limit() / 16, SmallBytes()); }
 
 bool MemoryShares::MayHold(std::uint64_t bytes) {
-  if (bytes <= SmallBytes() || FitsWithoutCopies(CeilingOfLarge(), 0)) return true;
+  if (bytes <= SmallBytes() || FitsWithoutCache(CeilingOfLarge(), 0)) return true;
   OfProcess().AskCaches(bytes, 0s);  // For the next try.
   return false;
 }
 
-bool MemoryShares::IsShort(std::uint64_t bytes) { return !Fits(CeilingOfLarge(), bytes); }
+bool MemoryShares::IsShort(std::uint64_t bytes) { return !FitsWithoutCache(CeilingOfLarge(), bytes); }
 
 bool MemoryShares::IsTight(const Work& work, std::uint64_t bytes) {
   const std::uint64_t wanted = work.memory_bytes() + bytes;
@@ -103,7 +102,7 @@ Status MemoryShares::Grant(Work& work, std::uint64_t bytes) {
   }
   const std::uint64_t ceiling = is_small ? CeilingOfSmall() : CeilingOfLarge();
   const auto began = Work::Clock::now();
-  for (bool has_asked_caches = false; !FitsWithoutCopies(ceiling, bytes);) {
+  for (bool has_asked_caches = false; !FitsWithoutCache(ceiling, bytes);) {
     const bool is_coming = StopEnoughFor(ceiling, bytes, &work);
     SC_TRY(work.status());
     if (!is_coming && wanted <= kTinyBytes) break;
@@ -131,7 +130,7 @@ Status MemoryShares::Grant(Work& work, std::uint64_t bytes) {
 
 bool MemoryShares::MakeRoom(std::uint64_t bytes) {
   const auto give_up = Work::Clock::now() + kLongestWait;
-  while (!FitsWithoutCopies(CeilingOfSmall(), bytes) &&
+  while (!FitsWithoutCache(CeilingOfSmall(), bytes) &&
          StopEnoughFor(CeilingOfSmall(), bytes, nullptr) && Work::Clock::now() < give_up) {
     std::this_thread::sleep_for(kBetweenLooks);
   }

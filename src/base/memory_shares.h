@@ -46,7 +46,8 @@ class MemoryShares {
   // Whether it is one that waiting might mend: messages or small works may have had the memory.
   static bool MayBePassing(const Error& error);
 
-  // Whether so much more would take the process past what large works may have.
+  // Whether so much more would take the process past what large works may have, even once the
+  // cache has made way for it.
   static bool IsShort(std::uint64_t bytes);
   // Whether `work` must ask Grant before it allocates `bytes` more.
   static bool IsTight(const Work& work, std::uint64_t bytes);

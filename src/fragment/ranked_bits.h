@@ -34,22 +34,15 @@ struct RankedBits {
 class RankedCopy {
  public:
   explicit RankedCopy(std::span<const Word> words);
-  RankedCopy(const RankedCopy&) = delete;
-  RankedCopy& operator=(const RankedCopy&) = delete;
-  ~RankedCopy();
+
+  // About what a copy of so many takes, with its ranks.
+  static constexpr std::size_t BytesFor(std::size_t bits) { return 128 + (bits / 8 * 17 / 16); }
 
   [[nodiscard]] RankedBits bits() const { return {.words = words_.get(), .ranks = ranks_.get()}; }
   [[nodiscard]] std::size_t set_bits() const { return ranks_[steps_]; }
 
-  // Whether all of the process's copies are within their limit, so that this one may be kept.
-  // Unlike the pages that they come from, the kernel can't take them back.
-  [[nodiscard]] static bool HasRoom();
-  static void SetLimit(std::size_t bytes);  // At first there is none.
-  [[nodiscard]] static std::size_t total_bytes();
-
  private:
   std::size_t steps_;
-  std::size_t bytes_;
   std::unique_ptr<Word[]> words_;
   std::unique_ptr<std::uint32_t[]> ranks_;
 };

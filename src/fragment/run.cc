@@ -25,6 +25,11 @@ std::string_view AsBytes(const Word* words, std::size_t count) {
   return {reinterpret_cast<const char*>(words), sizeof(Word) * count};
 }
 
+Result<RankedBits> Counted(const RankedCopy& copy, std::optional<std::size_t> set) {
+  if (set && copy.set_bits() != *set) return Damaged("a bitmap has the wrong number of bits set");
+  return copy.bits();
+}
+
 }  // namespace
 
 Result<std::shared_ptr<const Run>> Run::Open(Bytes file) {
@@ -66,7 +71,7 @@ Status Run::ReadDirectory() {
     }
   }
   sections_ = std::vector<SectionState>(sections);
-  lists_ = std::vector<KeptLists>(directory_.dimensions_size());
+  lists_ = decltype(lists_)(directory_.dimensions_size());
   for (int dimension = 0; dimension < directory_.dimensions_size(); ++dimension) {
     const auto& levels = directory_.dimensions(dimension).levels();
     if (levels.empty()) return Damaged("a dimension has no level");
@@ -147,30 +152,38 @@ Result<Planes> Run::PlanesAt(LevelPlace place, OwnCopies& own) const {
   return planes;
 }
 
-Result<RankedBits> Run::Ranked(std::uint32_t section, std::size_t bits,
-                               std::optional<std::size_t> set, OwnCopies* own) const {
-  const std::size_t count = WordsFor(bits);
-  SC_TRY(CheckSize(section, sizeof(Word) * count));
-  std::atomic<const RankedCopy*>& kept = sections_[section].kept;
-  const RankedCopy* copy = kept.load(std::memory_order_acquire);
-  if (copy == nullptr) {
-    const std::string_view stored = Stored(section);
-    if ((stored.data() - file_.view.data()) % sizeof(Word) != 0) {
-      return Damaged("a section is misaligned");
-    }
-    WillRead(stored);
-    auto made = std::make_unique<const RankedCopy>(
-        std::span(reinterpret_cast<const Word*>(stored.data()), count));
-    SC_TRY(Verify(section, AsBytes(made->bits().words, count)));
-    if (own != nullptr && !RankedCopy::HasRoom()) {
-      copy = made.get();
-      own->push_back(std::move(made));
-    } else if (kept.compare_exchange_strong(copy, made.get())) {
-      copy = made.release();
-    }
+Result<std::shared_ptr<const RankedCopy>> Run::CopyRanked(std::uint32_t section) const {
+  const std::string_view stored = Stored(section);
+  if ((stored.data() - file_.view.data()) % sizeof(Word) != 0) {
+    return Damaged("a section is misaligned");
   }
-  if (set && copy->set_bits() != *set) return Damaged("a bitmap has the wrong number of bits set");
-  return copy->bits();
+  WillRead(stored);
+  const std::size_t count = stored.size() / sizeof(Word);
+  auto copy = std::make_shared<const RankedCopy>(
+      std::span(reinterpret_cast<const Word*>(stored.data()), count));
+  SC_TRY(Verify(section, AsBytes(copy->bits().words, count)));
+  return copy;
+}
+
+Result<RankedBits> Run::Ranked(std::uint32_t section, std::size_t bits,
+                               std::optional<std::size_t> set, OwnCopies& own) const {
+  const std::size_t bytes = sizeof(Word) * WordsFor(bits);
+  SC_TRY(CheckSize(section, bytes));
+  const auto copy = SC_TRY(sections_[section].ranked.GetOrMake(
+      RankedCopy::BytesFor(bits), CopyingNs(2 * bytes), [&] { return CopyRanked(section); }));
+  own.push_back(copy);
+  return Counted(*copy, set);
+}
+
+Result<RankedBits> Run::SegmentStarts(std::size_t segments) const {
+  std::shared_ptr<const RankedCopy> kept = segment_starts_;
+  if (!kept) {
+    SC_TRY(CheckSize(directory_.segment_starts(), sizeof(Word) * WordsFor(rows())));
+    const auto copy = SC_TRY(CopyRanked(directory_.segment_starts()));
+    if (!TestBit(copy->bits().words, 0)) return Damaged("a row is in no segment");
+    if (segment_starts_.compare_exchange_strong(kept, copy)) kept = copy;
+  }
+  return Counted(*kept, segments);
 }
 
 Result<std::optional<LevelView>> Run::Level(ColumnId column) const {
@@ -191,7 +204,7 @@ Status Run::Warm(const Run* like) const {
   }
   if (like == nullptr) return {};
   for (const auto& [column, place] : like->levels_) {
-    if (like->was_used_[place.number] && RankedCopy::HasRoom()) SC_TRY(Level(column));
+    if (like->was_used_[place.number]) SC_TRY(Level(column));
   }
   return {};
 }
@@ -212,16 +225,15 @@ Result<LevelView> Run::LevelAt(LevelPlace place) const {
   view.zones = SC_TRY(Packed(dimension.zones(), view.copies));
   view.planes = SC_TRY(PlanesAt(place, view.copies));
   view.starts = SC_TRY(
-      Ranked(level.starts(), std::size_t{1} << level.bits(), view.labels.count, &view.copies));
+      Ranked(level.starts(), std::size_t{1} << level.bits(), view.labels.count, view.copies));
   if (!TestBit(view.starts.words, 0) || view.zones.count != 2 * fragment_ends().size()) {
     return Damaged("a level is incomplete");
   }
 
   if (view.storage == pb::RunDimension::UNCOMMON_ROWS) {
-    view.stored = SC_TRY(Ranked(dimension.uncommon(), rows(), dimension.stored(), &view.copies));
+    view.stored = SC_TRY(Ranked(dimension.uncommon(), rows(), dimension.stored(), view.copies));
   } else if (view.storage == pb::RunDimension::EVERY_SEGMENT && directory_.has_entities()) {
-    view.stored = SC_TRY(Ranked(directory_.segment_starts(), rows(), dimension.stored()));
-    if (!TestBit(view.stored.words, 0)) return Damaged("a row is in no segment");
+    view.stored = SC_TRY(SegmentStarts(dimension.stored()));
   } else if (view.storage != pb::RunDimension::EVERY_ROW || dimension.stored() != rows()) {
     return Damaged("a dimension has the wrong number of rows");
   }
@@ -230,19 +242,22 @@ Result<LevelView> Run::LevelAt(LevelPlace place) const {
 
 std::shared_ptr<const RowLists> Run::Lists(int dimension, std::size_t saving_ns) const {
   constexpr std::size_t kMakingNsARow = 4;
-  KeptLists& kept = lists_[dimension];
+  auto& kept = lists_[dimension];
+  kept.Credit(cache::Worth(static_cast<double>(saving_ns)));
   if (auto lists = kept.Get()) return lists;
   const pb::RunDimension& stored = directory_.dimensions(dimension);
   const std::size_t listed =
       stored.storage() == pb::RunDimension::UNCOMMON_ROWS ? stored.stored() : rows();
   const std::size_t codes = std::size_t{1}
                             << std::min(stored.levels().rbegin()->bits(), kMaxCodeBits);
-  if (kept.Reserve(saving_ns, kMakingNsARow * (rows() + codes),
-                   sizeof(std::uint32_t) * (listed + codes))) {
-    // Damage is reported by whoever reads those planes next.
-    kept.Put(MakeLists(dimension).value_or(nullptr));
-  }
-  return kept.Get();
+  const cache::Worth price(static_cast<double>(kMakingNsARow * (rows() + codes)));
+  const std::size_t bytes = sizeof(std::uint32_t) * (listed + codes);
+  if (kept.worth() < price || !kept.MakeRoom(bytes)) return nullptr;
+  const Work::Outside shared;
+  // Damage is reported by whoever reads those planes next.
+  auto lists = MakeLists(dimension).value_or(nullptr);
+  if (lists) kept.Put(lists, bytes);
+  return lists;
 }
 
 Result<std::shared_ptr<const RowLists>> Run::MakeLists(int dimension) const {
@@ -264,7 +279,7 @@ Result<std::optional<MeasureView>> Run::Measure(ColumnId column) const {
   if (found->has_present()) {
     view.present = SC_TRY(Ranked(found->present(), rows(),
                                  view.skips_nulls ? std::optional(view.values.count) : std::nullopt,
-                                 &view.copies));
+                                 view.copies));
   } else if (view.skips_nulls) {
     return Damaged("a measure has the wrong number of rows");
   }
@@ -280,9 +295,8 @@ Result<std::optional<SegmentsView>> Run::Segments() const {
   SegmentsView view;
   view.entities = SC_TRY(Packed(directory_.segment_entities(), view.copies));
   view.ids = SC_TRY(Packed(directory_.entities(), view.copies));
-  view.starts = SC_TRY(Ranked(directory_.segment_starts(), rows(), view.entities.count));
+  view.starts = SC_TRY(SegmentStarts(view.entities.count));
   if (are_segments_sound_) return view;
-  if (!TestBit(view.starts.words, 0)) return Damaged("a row is in no segment");
   for (std::size_t segment = 0; segment < view.entities.count; ++segment) {
     if (static_cast<std::size_t>(view.entities[segment]) >= view.ids.count) {
       return Damaged("a segment has no entity");

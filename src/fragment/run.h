@@ -115,9 +115,7 @@ class Run {
  private:
   struct SectionState {
     CheckedCopy copy;  // For planes, with those of the levels above.
-    std::atomic<const RankedCopy*> kept = nullptr;
-
-    ~SectionState() { delete kept.load(); }
+    cache::Slot<RankedCopy> ranked;
   };
   struct LevelPlace {
     int dimension = 0;
@@ -134,9 +132,11 @@ class Run {
   Result<const char*> Copy(std::span<const std::uint32_t> sections, OwnCopies& own) const;
   Result<PackedInts> Packed(const pb::PackedSection& packed, OwnCopies& own) const;
   Result<Planes> PlanesAt(LevelPlace place, OwnCopies& own) const;
-  // Without `own`, the run keeps its copy whether or not there is room.
+  Result<std::shared_ptr<const RankedCopy>> CopyRanked(std::uint32_t section) const;
   Result<RankedBits> Ranked(std::uint32_t section, std::size_t bits, std::optional<std::size_t> set,
-                            OwnCopies* own = nullptr) const;
+                            OwnCopies& own) const;
+  // The run keeps these whether or not there is room.
+  Result<RankedBits> SegmentStarts(std::size_t segments) const;
   Result<LevelView> LevelAt(LevelPlace place) const;
   Result<std::shared_ptr<const RowLists>> MakeLists(int dimension) const;
 
@@ -146,7 +146,8 @@ class Run {
   mutable std::vector<std::atomic<bool>> was_used_;  // By LevelPlace::number.
   mutable std::atomic<bool> are_segments_sound_ = false;
   mutable std::vector<SectionState> sections_;
-  mutable std::vector<KeptLists> lists_;
+  mutable std::vector<cache::Slot<RowLists, cache::Kind::kRowLists>> lists_;
+  mutable std::atomic<std::shared_ptr<const RankedCopy>> segment_starts_;
 };
 
 }  // namespace shellcube::fragment

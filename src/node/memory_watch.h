@@ -1,7 +1,8 @@
-// Tells whether a node's files fit in memory, and gives freed memory back to the system. The
+// Tells whether a node's files fit in memory, sizes its cache, and gives freed memory back to the system. The
 // allocator keeps it for a while, and for ever unless it is being called.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <ctime>
 
@@ -26,6 +27,7 @@ class MemoryWatch {
  private:
   const Options options_;
   std::clock_t cpu_time_ = 0;
+  std::chrono::steady_clock::time_point reviewed_ = std::chrono::steady_clock::now();
 };
 
 }  // namespace shellcube::node

@@ -113,11 +113,9 @@ QueryService::~QueryService() {
   supplied_.Stop();  // Its threads submit jobs, which use it.
 }
 
-// The next review of the node's memory lets participant sets be kept again.
 void QueryService::GiveWay(std::uint64_t bytes) {
   if (!MemoryShares::IsShort(bytes)) return;
   parcels_->CloseWhile([&](const CachedShard&) { return MemoryShares::IsShort(bytes); });
-  if (MemoryShares::IsShort(bytes)) query::cells::Store::Review(0);
 }
 
 void QueryService::Serve(pb::ScanRequest request, const std::shared_ptr<net::Call>& call) {

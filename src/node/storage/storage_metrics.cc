@@ -1,8 +1,7 @@
 #include "node/storage/storage_metrics.h"
 
 #include "cluster/runtime/metrics.h"
-#include "fragment/row_lists.h"
-#include "query/cells/store.h"
+#include "base/cache.h"
 
 namespace shellcube::node {
 namespace {
@@ -29,10 +28,11 @@ void SetStorageMetrics(const pb::NodeStatus& status) {
   Set(Counter("rows_scanned_total", "Facts scanned by queries"), status.rows_scanned());
   Set(Counter("damaged_files_total", "Files set aside as damaged"), status.damaged_files());
   Set(Counter("scrubbed_bytes_total", "Bytes verified in the background"), status.scrubbed_bytes());
+  Set(Gauge("cache_bytes", "Memory of all that the cache holds"), cache::HeldBytes());
   Set(Gauge("row_list_bytes", "Memory of the row lists that are kept"),
-      fragment::KeptLists::total_bytes());
+      cache::HeldBytes(cache::Kind::kRowLists));
   Set(Gauge("participant_set_bytes", "Memory of the participant sets that are kept"),
-      query::cells::Store::total_bytes());
+      cache::HeldBytes(cache::Kind::kParticipantSets));
   Set(Gauge("staged_bytes", "Bytes waiting to be built into files"), status.staged_bytes());
 }
 

@@ -1,15 +1,15 @@
 // Decides which cells a slice has. They are made once the scans that they would have spared are
-// worth the making, and stay while no others would save twice as much time for each byte.
+// worth the making, and stay for as long as the cache keeps them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <mutex>
 #include <vector>
 
+#include "base/cache.h"
 #include "base/work_vector.h"
 #include "query/cells/cells.h"
 
@@ -22,12 +22,10 @@ struct Need {
   bool of_entities = false;  // Only cells that are is_of_entities() will do.
 };
 
-// For all the versions of one slice. All of a process's stores share one limit.
+// For all the versions of one slice.
 // Thread-safety: any number of threads may use one at once.
 class Store {
  public:
-  using Clock = std::chrono::steady_clock;
-
   Store();
   Store(const Store&) = delete;
   Store& operator=(const Store&) = delete;
@@ -44,23 +42,26 @@ class Store {
   // Whether an entity has been seen to have two members of the level.
   [[nodiscard]] bool Varies(ColumnId level) const;
 
-  // Drops what is over the limit, out of date, or long out of use. At first there is no limit.
-  static void Review(std::size_t limit_bytes, Clock::time_point now = Clock::now());
-  [[nodiscard]] static std::size_t total_bytes();
+  // In all of the process's stores, frees the cells of runs that are gone.
+  static void Review();
 
  private:
+  using Slot = cache::Slot<Cells, cache::Kind::kParticipantSets>;
+
   struct Kept {
     Shape shape;
-    std::shared_ptr<const Cells> cells;  // Null from when their runs go until they are next needed.
+    std::shared_ptr<Slot> slot = std::make_shared<Slot>();
     std::size_t bytes = 0;
     std::size_t cell_count = 0;
-    double worth_ns = 0;
     bool is_of_entities = false;
     bool is_being_made = false;
+    bool is_due = false;  // From when their runs go until they are next needed.
+
+    [[nodiscard]] bool is_evicted() const { return !is_due && !is_being_made && !slot->is_full(); }
   };
   struct Wished {
-    float worth_ns = 0;
-    float unspent_ns = 0;  // Since the last attempt to make them.
+    cache::Worth worth;
+    double unspent_ns = 0;  // Since the last attempt to make them.
   };
   // What Get is to do.
   struct Task {
@@ -80,9 +81,6 @@ class Store {
   void DropWhere(Test test);
 
   Status Do(Task task, const Slice& slice);
-  // Drops cells that are worth less than `most_worth` a byte. Returns whether `bytes` then fit.
-  // Requires: the pool's mutex, and no store's.
-  static bool MakeRoom(std::size_t bytes, double most_worth);
 
   mutable std::mutex mutex_;
   std::vector<Kept> kept_;

@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "base/cache_limit.h"
 #include "base/memory_account.h"
 #include "base/work.h"
 
@@ -12,8 +13,6 @@ namespace {
 
 class CheckedCopyTest : public ::testing::Test {
  protected:
-  void TearDown() override { CheckedCopy::Review(0); }
-
   std::shared_ptr<const char> Get() {
     return place_.Get(stored_, [&](std::string_view copy) { return copy == sound_; });
   }
@@ -33,29 +32,27 @@ TEST_F(CheckedCopyTest, WithoutRoomEachUseIsChecked) {
   stored_[7] ^= 1;
   EXPECT_EQ(std::string_view(copy.get(), sound_.size()), sound_);
   EXPECT_EQ(Get(), nullptr);
-  EXPECT_EQ(CheckedCopy::total_bytes(), 0U);
+  EXPECT_EQ(cache::HeldBytes(), 0U);
 }
 
 TEST_F(CheckedCopyTest, AKeptCopyGoesOnceIdleAndOutlivesThatInItsReader) {
-  CheckedCopy::Review(2 * sound_.size());
+  const testing::CacheLimit limit(2 * sound_.size());
   const auto copy = Use();
   stored_[7] ^= 1;
   EXPECT_EQ(Get(), copy);
-  for (int i = 0; i <= CheckedCopy::kIdleReviews; ++i) {
-    EXPECT_GT(CheckedCopy::total_bytes(), sound_.size());
-    CheckedCopy::Review(2 * sound_.size());
-  }
-  EXPECT_EQ(CheckedCopy::total_bytes(), 0U);
+  EXPECT_GT(cache::HeldBytes(), sound_.size());
+  cache::Age(20);
+  EXPECT_EQ(cache::HeldBytes(), 0U);
   EXPECT_EQ(std::string_view(copy.get(), sound_.size()), sound_);
   EXPECT_EQ(Get(), nullptr);
 }
 
 TEST_F(CheckedCopyTest, KeptCopiesGiveWayToWhateverNeedsTheMemory) {
-  CheckedCopy::Review(2 * sound_.size());
+  const testing::CacheLimit limit(2 * sound_.size());
   Use();
-  ASSERT_GT(CheckedCopy::total_bytes(), 0U);
+  ASSERT_GT(cache::HeldBytes(), 0U);
   MakeRoom(memory::Limit());
-  EXPECT_EQ(CheckedCopy::total_bytes(), 0U);
+  EXPECT_EQ(cache::HeldBytes(), 0U);
 }
 
 }  // namespace

@@ -5,14 +5,13 @@
 #include <algorithm>
 #include <random>
 
+#include "base/cache_limit.h"
 #include "fragment/random_facts.h"
 #include "fragment/run.h"
 #include "fragment/run_builder.h"
 
 namespace shellcube::fragment {
 namespace {
-
-using std::chrono::minutes;
 
 TEST(RowLists, GiveTheRowsOfAnyRangeButForTheOmittedCode) {
   std::mt19937 random(1);
@@ -35,51 +34,24 @@ TEST(RowLists, GiveTheRowsOfAnyRangeButForTheOmittedCode) {
   }
 }
 
-class Keeping : public ::testing::Test {
- protected:
-  Keeping() { KeptLists::SetLimit(100); }
-  ~Keeping() override { KeptLists::SetLimit(SIZE_MAX); }
-
-  static bool Keep(KeptLists& kept, std::size_t bytes) {
-    if (!kept.Reserve(1, 1, bytes)) return false;
-    kept.Put(std::make_shared<RowLists>(std::span<const std::uint32_t>(), 0, std::nullopt));
-    return true;
-  }
-};
-
-TEST_F(Keeping, ListsAreMadeOnceWhenTheSavingsReachTheirPrice) {
-  KeptLists kept;
-  EXPECT_FALSE(kept.Reserve(6, 10, 1));
-  EXPECT_TRUE(kept.Reserve(6, 10, 1));
-  EXPECT_FALSE(kept.Reserve(60, 10, 1));
-}
-
-TEST_F(Keeping, ListsInUseKeepTheirPlaceUntilTheLimitFalls) {
-  KeptLists older;
-  KeptLists newer;
-  KeptLists late;
-  ASSERT_TRUE(Keep(older, 50) && Keep(newer, 50));
-  EXPECT_FALSE(Keep(late, 1));
-  KeptLists::SetLimit(60);
-  EXPECT_EQ(older.Get(), nullptr);
-  EXPECT_NE(newer.Get(), nullptr);
-  EXPECT_TRUE(Keep(late, 10));
-}
-
-TEST_F(Keeping, ListsGoWithTheirRunOrAfterLongDisuse) {
-  KeptLists lasting;
-  ASSERT_TRUE(Keep(lasting, 30));
-  {
-    KeptLists passing;
-    ASSERT_TRUE(Keep(passing, 20));
-  }
-  KeptLists::SetLimit(100, KeptLists::Clock::now() + minutes(5));
-  EXPECT_EQ(KeptLists::total_bytes(), 30U);
-  KeptLists::SetLimit(100, KeptLists::Clock::now() + minutes(60));
-  EXPECT_EQ(KeptLists::total_bytes(), 0U);
+TEST(RunLists, AreMadeOnceWhenTheSavingsReachTheirPriceAndGoWithTheRun) {
+  const testing::CacheLimit limit;
+  testing::RandomTable table(1);
+  const Facts made = table.Make(2000, 200);
+  const std::string file =
+      BuildRun(table.schema, table.layout, Concatenate(table.schema, {&made, 1}));
+  auto run = fragment::Run::Open({.view = file}).value();
+  int asked = 1;
+  while (!run->Lists(0, 1000)) ASSERT_LT(++asked, 1000);
+  EXPECT_GE(asked, 8);
+  EXPECT_EQ(run->Lists(0, 0), run->Lists(0, 0));
+  EXPECT_GT(cache::HeldBytes(cache::Kind::kRowLists), 0);
+  run.reset();
+  EXPECT_EQ(cache::HeldBytes(), 0);
 }
 
 TEST(RunLists, AreNotMadeFromPlanesThatChangedSinceTheyWereVerified) {
+  const testing::CacheLimit limit;
   int refused = 0;
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     testing::RandomTable table(seed);
@@ -91,6 +63,7 @@ TEST(RunLists, AreNotMadeFromPlanesThatChangedSinceTheyWereVerified) {
     const auto planes = static_cast<int>(run->directory().dimensions(0).levels(0).planes());
     if (run->directory().section_bytes(planes) == 0) continue;
     (*file)[run->directory().section_offsets(planes)] ^= 1;
+    cache::Evict(SIZE_MAX);
     EXPECT_EQ(run->Lists(0, 1 << 30), nullptr);
     EXPECT_NE(run->Lists(1, 1 << 30), nullptr);
     ++refused;

@@ -1,12 +1,12 @@
 #include "fragment/run.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
 
 #include "fragment/every_target.h"
 #include "fragment/hierarchy_codes.h"
+#include "base/cache_limit.h"
 #include "fragment/random_facts.h"
 #include "fragment/recode.h"
 #include "fragment/run_builder.h"
@@ -46,19 +46,18 @@ TEST_P(RunTest, DecodesToTheFactsItWasBuiltFrom) {
   }
 }
 
-TEST(RunFile, KeepsCopiesOfBitmapsOnlyWhileThereIsRoom) {
-  const absl::Cleanup lift = [] { RankedCopy::SetLimit(SIZE_MAX); };
+TEST(RunFile, KeepsCopiesOnlyWhileThereIsRoom) {
   RandomTable table(1);
   const Facts facts = MakeJoined(table, 20000, 70);
   const std::string file = BuildRun(table.schema, table.layout, facts);
   const auto kept_after_reading = [&](std::size_t limit) {
-    RankedCopy::SetLimit(limit);
+    const testing::CacheLimit room(limit);
     const auto run = fragment::Run::Open(Bytes::Own(file)).value();
     EXPECT_TRUE(run->Segments());
     for (int pass = 0; pass < 2; ++pass) {
       EXPECT_TRUE(SortedRows(run->Decode().value()) == SortedRows(facts));
     }
-    return RankedCopy::total_bytes();
+    return cache::HeldBytes();
   };
   const std::size_t least = kept_after_reading(0);
   const std::size_t most = kept_after_reading(SIZE_MAX);
@@ -66,7 +65,7 @@ TEST(RunFile, KeepsCopiesOfBitmapsOnlyWhileThereIsRoom) {
   const std::size_t some = kept_after_reading(std::midpoint(least, most));
   EXPECT_GT(some, least);
   EXPECT_LE(some, std::midpoint(least, most));
-  EXPECT_EQ(RankedCopy::total_bytes(), 0U);
+  EXPECT_EQ(cache::HeldBytes(), 0U);
 }
 
 TEST(RunFile, AFlippedBitIsNoticedOrHarmless) {
@@ -98,12 +97,11 @@ TEST(RunFile, EachBitOfItsVersionAndTrailerIsChecked) {
 }
 
 TEST(RunFile, BytesThatChangeAfterTheirFirstUseAreNotRead) {
-  const absl::Cleanup lower = [] { CheckedCopy::Review(0); };
   RandomTable table(1);
   const Facts facts = MakeJoined(table, 60, 7);
   std::string file = BuildRun(table.schema, table.layout, facts);
   for (const std::size_t room : {0UZ, 1UZ << 30}) {
-    CheckedCopy::Review(room);
+    const testing::CacheLimit limit(room);
     const auto run = fragment::Run::Open({.view = file}).value();
     const SegmentsView segments = run->Segments().value().value();
     const Column ids = segments.ids.ToColumn();

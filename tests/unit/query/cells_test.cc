@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "fragment/every_target.h"
+#include "base/cache_limit.h"
 #include "fragment/random_facts.h"
 #include "query/cells/store.h"
 #include "query/cuboid/building.h"
@@ -189,6 +190,7 @@ using CellsTest = testing::EveryTarget;
 SC_RUN_ON_EVERY_TARGET(CellsTest);
 
 TEST_P(CellsTest, AgreeWithTheFactsInEveryVersion) {
+  const testing::CacheLimit room;
   std::size_t by_cells_alone = 0;
   std::size_t with_a_scan = 0;
   for (std::uint64_t count = 0; count < 12; ++count) {
@@ -251,7 +253,6 @@ class Visits : public ::testing::Test {
     schema_.add_measures()->set_id(6);
     AddBatch(100000, [](std::int64_t entity) { return entity % 2; });
   }
-  ~Visits() override { Store::Review(SIZE_MAX); }
 
   void AddBatch(std::size_t rows, const std::function<std::int64_t(std::int64_t)>& sex_of) {
     fragment::Facts facts{.rows = rows};
@@ -304,6 +305,9 @@ class Visits : public ::testing::Test {
     return stats;
   }
 
+  static std::size_t SetBytes() { return cache::HeldBytes(cache::Kind::kParticipantSets); }
+
+  testing::CacheLimit room_;
   pb::TableSchema schema_;
   std::mt19937_64 random_{1};
   std::shared_ptr<Store> store_ = std::make_shared<Store>();
@@ -314,7 +318,7 @@ class Visits : public ::testing::Test {
 TEST_F(Visits, CellsAreMadeOnlyForWhatIsAskedAgain) {
   const pb::Cuboid request = EntitiesBy({kSite});
   EXPECT_EQ(Ask(request).cells_read, 0);
-  EXPECT_EQ(Store::total_bytes(), 0);
+  EXPECT_EQ(SetBytes(), 0);
   Teach(request, slices_);
   const ScanStats stats = Ask(request);
   EXPECT_EQ(stats.cells_read, 6);
@@ -375,8 +379,8 @@ TEST_F(Visits, CellsOfRunsThatAreGoneAreFreedAndMadeAgainWhenNeeded) {
   Teach(request, slices_);
   runs_.clear();
   AddBatch(50000, [](std::int64_t) { return 0; });
-  Store::Review(SIZE_MAX);
-  EXPECT_EQ(Store::total_bytes(), 0);
+  Store::Review();
+  EXPECT_EQ(SetBytes(), 0);
   EXPECT_EQ(Ask(request).cells_read, 6);
 }
 
@@ -384,19 +388,19 @@ TEST_F(Visits, CellsMakeWayOnlyForMuchBetterOnes) {
   const pb::Cuboid by_site = EntitiesBy({kSite});
   const pb::Cuboid by_year = EntitiesBy({kYear});
   Teach(by_site, slices_);
-  const std::size_t limit = Store::total_bytes() * 3 / 2;
-  Store::Review(limit);
+  const std::size_t limit = SetBytes() * 3 / 2;
+  cache::SetLimit(limit);
   Teach(by_year, slices_);
   EXPECT_EQ(Ask(by_year).cells_read, 0);
   EXPECT_EQ(Ask(by_site).cells_read, 6);
   Teach(by_year, slices_, 200);
   EXPECT_EQ(Ask(by_year).cells_read, 5);
   EXPECT_EQ(Ask(by_site).cells_read, 0);
-  EXPECT_LE(Store::total_bytes(), limit);
+  EXPECT_LE(SetBytes(), limit);
 
-  Store::Review(limit, Store::Clock::now() + std::chrono::days(7));
-  EXPECT_EQ(Store::total_bytes(), 0);
-  Store::Review(0);
+  cache::Age(42);
+  EXPECT_EQ(SetBytes(), 0);
+  cache::SetLimit(0);
   Teach(by_year, slices_);
   EXPECT_EQ(Ask(by_year).cells_read, 0);
 }
@@ -415,7 +419,8 @@ TEST_F(Visits, ThreadsShareCellsWhileTheyAreMadeAndDropped) {
       request.set_use_cells(true);
       for (std::size_t i = 1; i <= 300; ++i) {
         EXPECT_EQ(AnswerOf(request, slices, stats).value(), expected);
-        if (i % 100 == 0) Store::Review(i % 200 == 0 ? SIZE_MAX : 6000);
+        if (i % 100 == 0) cache::SetLimit(i % 200 == 0 ? SIZE_MAX : 6000);
+ if (i % 50 == 0) Store::Review();
       }
     });
   }

@@ -1,10 +1,10 @@
 // Compares the scanner with a row-by-row evaluation, on random tables and random cuboids.
 #include "query/scanner.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
 #include "fragment/every_target.h"
+#include "base/cache_limit.h"
 #include "fragment/random_facts.h"
 #include "fragment/run_builder.h"
 #include "query/merge/finish.h"
@@ -112,6 +112,7 @@ using ScannerTest = testing::EveryTarget;
 SC_RUN_ON_EVERY_TARGET(ScannerTest);
 
 TEST_P(ScannerTest, EqualsRowByRowEvaluation) {
+  const testing::CacheLimit room;
   const std::uint64_t first = (GetParam() + GTEST_FLAG_GET(random_seed)) * 100;
   int compared = 0;
   for (std::uint64_t seed = first; seed < first + 6; ++seed) {
@@ -133,7 +134,6 @@ TEST_P(ScannerTest, EqualsRowByRowEvaluation) {
 }
 
 TEST_P(ScannerTest, DrillsDownAlikeThroughPlanesAndRowLists) {
-  const absl::Cleanup lift = [] { fragment::KeptLists::SetLimit(SIZE_MAX); };
   const std::uint64_t first = (GetParam() + GTEST_FLAG_GET(random_seed)) * 100;
   int through_lists = 0;
   for (std::uint64_t seed = first; seed < first + 8; ++seed) {
@@ -148,7 +148,7 @@ TEST_P(ScannerTest, DrillsDownAlikeThroughPlanesAndRowLists) {
       if (!expected) continue;
       std::set<std::uint64_t> bytes_read;
       for (const std::size_t limit : {std::size_t{0}, SIZE_MAX}) {
-        fragment::KeptLists::SetLimit(limit);
+        const testing::CacheLimit room(limit);
         for (const Slice::Part& part : sample.slices.back()->parts()) {
           ASSERT_EQ(part.run->Lists(dimension, 1 << 30) != nullptr, limit != 0);
         }
@@ -166,18 +166,15 @@ TEST_P(ScannerTest, DrillsDownAlikeThroughPlanesAndRowLists) {
   EXPECT_GT(through_lists, 5);
 }
 
-TEST(ScannerShortOfMemory, AnswersTheSameWhenRunsKeepNoBitmaps) {
-  const absl::Cleanup lift = [] { fragment::RankedCopy::SetLimit(SIZE_MAX); };
+TEST(ScannerShortOfMemory, AnswersTheSameWithNoCache) {
   int compared = 0;
   for (std::uint64_t seed = 0; seed < 60; ++seed) {
     RandomTable table(seed);
     const Sample sample = MakeSample(table, 3000);
     const pb::Cuboid request = RandomRequest(seed, table, sample);
-    const std::size_t kept = fragment::RankedCopy::total_bytes();
-    fragment::RankedCopy::SetLimit(0);
     const auto without = AnswerOf(request, sample).transform(testing::CanonicalOf);
-    ASSERT_EQ(fragment::RankedCopy::total_bytes(), kept);
-    fragment::RankedCopy::SetLimit(SIZE_MAX);
+    ASSERT_EQ(cache::HeldBytes(), 0);
+    const testing::CacheLimit room;
     const auto with = AnswerOf(request, sample).transform(testing::CanonicalOf);
     ASSERT_EQ(without.has_value(), with.has_value()) << "seed " << seed;
     if (!with) continue;
