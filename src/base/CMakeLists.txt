@@ -1,3 +1,7 @@
 shellcube_library(base sc_proto Threads::Threads PkgConfig::xxhash spdlog::spdlog absl::flat_hash_map absl::flat_hash_set absl::strings)
 target_link_libraries(base_test sc_allocator)
 set_source_files_properties(version.cc PROPERTIES COMPILE_DEFINITIONS SHELLCUBE_VERSION="${SHELLCUBE_VERSION}")
+if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64")
+  set_source_files_properties(xxh3_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2 SKIP_PRECOMPILE_HEADERS ON)
+  set_source_files_properties(xxh3_avx512.cc PROPERTIES COMPILE_OPTIONS -mavx512f SKIP_PRECOMPILE_HEADERS ON)
+endif()

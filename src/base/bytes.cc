@@ -1,18 +1,18 @@
 #include "base/bytes.h"
 
-#include <xxhash.h>
-
 #include <format>
+
+#include "base/xxh3.h"
 
 namespace shellcube {
 
 std::string Digest::Hex() const { return std::format("{:016x}{:016x}", high, low); }
 
 Digest DigestOf(std::string_view bytes) {
-  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
-  return {.high = hash.high64, .low = hash.low64};
+  const xxh3::Halves hash = xxh3::Best().hash128(bytes.data(), bytes.size());
+  return {.high = hash.high, .low = hash.low};
 }
 
-std::uint64_t Checksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+std::uint64_t Checksum(std::string_view bytes) { return xxh3::Best().hash64(bytes.data(), bytes.size()); }
 
 }  // namespace shellcube

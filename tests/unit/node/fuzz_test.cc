@@ -2,8 +2,7 @@
 // must be refused or read unchanged, and with checksums disarmed, to reach the checks behind them.
 #include "node/fuzz.h"
 
-#include <xxhash.h>
-
+#include "base/xxh3-inl.h"
 #include "cube/builder.h"
 #include "cube/layout.h"
 #include "fragment/random_facts.h"
@@ -21,9 +20,14 @@ namespace {
 thread_local bool checksums_disarmed = false;
 }  // namespace
 
-// Stands in front of the library's function, for this whole program.
-extern "C" XXH64_hash_t XXH3_64bits(XXH_NOESCAPE const void* input, size_t length) {
-  return checksums_disarmed ? 0 : XXH3_64bits_withSeed(input, length, 0);
+// These take the place of base/xxh3.cc, for this whole program.
+void shellcube::xxh3::AvoidAvx512() {}
+const shellcube::xxh3::Functions& shellcube::xxh3::Best() {
+  static constexpr auto kHash64 = [](const void* bytes, std::size_t size) {
+    return checksums_disarmed ? 0 : kCompiledHere.hash64(bytes, size);
+  };
+  static constexpr Functions kOwn{.hash64 = kHash64, .hash128 = kCompiledHere.hash128};
+  return kOwn;
 }
 
 namespace shellcube::fuzz {
