@@ -187,15 +187,27 @@ Result<RankedBits> Run::SegmentStarts(std::size_t segments) const {
 }
 
 Result<std::optional<LevelView>> Run::Level(ColumnId column) const {
+  std::optional<LevelView> view = SC_TRY(Members(column));
+  if (view) SC_TRY(AddRows(*view));
+  return view;
+}
+
+Result<std::optional<LevelView>> Run::Members(ColumnId column) const {
   const auto found = levels_.find(column);
   if (found == levels_.end()) return std::nullopt;
   was_used_[found->second.number].store(true, std::memory_order_relaxed);
-  return SC_TRY(LevelAt(found->second));
+  return SC_TRY(MembersAt(found->second));
 }
 
 const pb::RunDimension* Run::DimensionOf(ColumnId column) const {
   const auto found = levels_.find(column);
   return found == levels_.end() ? nullptr : &directory_.dimensions(found->second.dimension);
+}
+
+const pb::RunMeasure* Run::MeasureOf(ColumnId column) const {
+  const auto found =
+      std::ranges::find(directory_.measures(), std::to_underlying(column), &pb::RunMeasure::column);
+  return found == directory_.measures().end() ? nullptr : &*found;
 }
 
 Status Run::Warm(const Run* like) const {
@@ -210,6 +222,12 @@ Status Run::Warm(const Run* like) const {
 }
 
 Result<LevelView> Run::LevelAt(LevelPlace place) const {
+  LevelView view = SC_TRY(MembersAt(place));
+  SC_TRY(AddRows(view));
+  return view;
+}
+
+Result<LevelView> Run::MembersAt(LevelPlace place) const {
   const pb::RunDimension& dimension = directory_.dimensions(place.dimension);
   const pb::RunLevel& level = dimension.levels(place.level);
   const std::uint32_t code_bits = dimension.levels().rbegin()->bits();
@@ -218,18 +236,24 @@ Result<LevelView> Run::LevelAt(LevelPlace place) const {
     return Damaged("a code is too long");
   }
   LevelView view{.dimension = place.dimension,
+                 .depth = place.level,
                  .storage = dimension.storage(),
+                 .planes = {.stride = PlaneStride(dimension.stored()), .bits = level.bits()},
                  .common_code = dimension.common_code() >> (code_bits - level.bits()),
                  .finer_bits = code_bits - level.bits()};
   view.labels = SC_TRY(Packed(level.labels(), view.copies));
   view.zones = SC_TRY(Packed(dimension.zones(), view.copies));
-  view.planes = SC_TRY(PlanesAt(place, view.copies));
   view.starts = SC_TRY(
       Ranked(level.starts(), std::size_t{1} << level.bits(), view.labels.count, view.copies));
   if (!TestBit(view.starts.words, 0) || view.zones.count != 2 * fragment_ends().size()) {
     return Damaged("a level is incomplete");
   }
+  return view;
+}
 
+Status Run::AddRows(LevelView& view) const {
+  const pb::RunDimension& dimension = directory_.dimensions(view.dimension);
+  view.planes = SC_TRY(PlanesAt({.dimension = view.dimension, .level = view.depth}, view.copies));
   if (view.storage == pb::RunDimension::UNCOMMON_ROWS) {
     view.stored = SC_TRY(Ranked(dimension.uncommon(), rows(), dimension.stored(), view.copies));
   } else if (view.storage == pb::RunDimension::EVERY_SEGMENT && directory_.has_entities()) {
@@ -237,7 +261,7 @@ Result<LevelView> Run::LevelAt(LevelPlace place) const {
   } else if (view.storage != pb::RunDimension::EVERY_ROW || dimension.stored() != rows()) {
     return Damaged("a dimension has the wrong number of rows");
   }
-  return view;
+  return {};
 }
 
 std::shared_ptr<const RowLists> Run::Lists(int dimension, std::size_t saving_ns) const {
@@ -270,9 +294,8 @@ Result<std::shared_ptr<const RowLists>> Run::MakeLists(int dimension) const {
 }
 
 Result<std::optional<MeasureView>> Run::Measure(ColumnId column) const {
-  const auto found =
-      std::ranges::find(directory_.measures(), std::to_underlying(column), &pb::RunMeasure::column);
-  if (found == directory_.measures().end()) return std::nullopt;
+  const pb::RunMeasure* found = MeasureOf(column);
+  if (found == nullptr) return std::nullopt;
   MeasureView view;
   view.values = SC_TRY(Packed(found->values(), view.copies));
   view.skips_nulls = view.values.count != rows();

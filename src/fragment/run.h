@@ -27,6 +27,7 @@ using OwnCopies = std::vector<std::shared_ptr<const void>>;
 // One level of a dimension. All of its codes are prefixes of `planes.bits` bits.
 struct LevelView {
   int dimension = 0;  // Its place in the run.
+  int depth = 0;      // Its place in the dimension.
   pb::RunDimension::Storage storage{};
   RankedBits stored;  // The rows that have a code in the planes, unless every row does.
   Planes planes;
@@ -91,10 +92,14 @@ class Run {
   // Each gives nothing if the run has no such column.
   [[nodiscard]] Result<std::optional<LevelView>> Level(ColumnId column) const;
   [[nodiscard]] Result<std::optional<MeasureView>> Measure(ColumnId column) const;
+  // A level in two steps. The first gives its members and zones, and nothing of each row.
+  [[nodiscard]] Result<std::optional<LevelView>> Members(ColumnId column) const;
+  [[nodiscard]] Status AddRows(LevelView& view) const;
   // Its `starts` live as long as the run.
   [[nodiscard]] Result<std::optional<SegmentsView>> Segments() const;
-  // The one that has this level, or null. It reads no section.
+  // The one that has this column, or null. These read no section.
   [[nodiscard]] const pb::RunDimension* DimensionOf(ColumnId column) const;
+  [[nodiscard]] const pb::RunMeasure* MeasureOf(ColumnId column) const;
 
   // One of the directory's.
   [[nodiscard]] Result<Column> Unpack(const pb::PackedSection& packed) const;
@@ -137,6 +142,7 @@ class Run {
                             OwnCopies& own) const;
   // The run keeps these whether or not there is room.
   Result<RankedBits> SegmentStarts(std::size_t segments) const;
+  Result<LevelView> MembersAt(LevelPlace place) const;
   Result<LevelView> LevelAt(LevelPlace place) const;
   Result<std::shared_ptr<const RowLists>> MakeLists(int dimension) const;
 

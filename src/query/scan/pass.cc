@@ -27,9 +27,21 @@ void FindAggregated(const pb::Cuboid& cuboid, std::vector<ColumnId>& columns) {
   }
 }
 
+std::vector<ColumnId> Filtered(const pb::Cuboid& cuboid) {
+  std::vector<ColumnId> columns;
+  FindColumns(cuboid.filter(), columns);
+  return columns;
+}
+
+std::vector<ColumnId> WithConsumed(const pb::Cuboid& cuboid, std::vector<ColumnId> columns) {
+  for (const pb::Expr& key : cuboid.keys()) FindColumns(key, columns);
+  for (const pb::Screen::Key& key : cuboid.screen().keys()) FindColumns(key.expr(), columns);
+  FindAggregated(cuboid, columns);
+  return columns;
+}
+
 std::vector<ColumnId> OnlyKeys(const pb::Cuboid& cuboid, std::vector<ColumnId> columns) {
-  std::vector<ColumnId> others;
-  FindColumns(cuboid.filter(), others);
+  std::vector<ColumnId> others = Filtered(cuboid);
   FindAggregated(cuboid, others);
   std::erase_if(columns, [&](ColumnId id) { return std::ranges::contains(others, id); });
   return columns;
@@ -50,9 +62,7 @@ class SourceScan {
  public:
   SourceScan(const PassPlan& plan, Source& source, const std::atomic<bool>& cancelled,
              const Consumer& consumer)
-      : source_(source), filter_(plan.filter, source), cancelled_(cancelled), consumer_(consumer) {
-    filter_.Confine(source);
-  }
+      : plan_(plan), source_(source), filter_(plan.filter, source), cancelled_(cancelled), consumer_(consumer) {}
 
   // Returns whether the consumer wants more.
   Result<bool> Scan(std::span<const std::uint32_t> ends, Stretches stretches) {
@@ -118,10 +128,19 @@ class SourceScan {
     source_.stats.rows_scanned += end - begin;
     source_.stats.rows_selected += selection.size();
     if (selection.size() == 0) return true;
-    if (!std::exchange(is_bound_, true)) consumer_.bind(source_);
+    if (!std::exchange(is_bound_, true)) SC_TRY(Bind());
     return consumer_.take(selection);
   }
 
+  // A run in which no row passes never has these columns read.
+  Status Bind() {
+    for (const ColumnId id : plan_.consumed) SC_TRY(source_.Load(*SC_TRY(source_.Describe(id))));
+    filter_.Confine(source_);
+    consumer_.bind(source_);
+    return {};
+  }
+
+  const PassPlan& plan_;
   Source& source_;
   Filter filter_;
   const std::atomic<bool>& cancelled_;
@@ -134,17 +153,14 @@ class SourceScan {
 PassPlan::PassPlan(pb::Cuboid request)
     : cuboid(std::move(request)),
       columns(ColumnsOf(cuboid)),
+      filtered(Filtered(cuboid)),
+      consumed(WithConsumed(cuboid, {})),
       only_keys(OnlyKeys(cuboid, columns)),
       filter(cuboid.has_filter() ? &cuboid.filter() : nullptr),
       aggregates(cuboid) {}
 
 std::vector<ColumnId> ColumnsOf(const pb::Cuboid& cuboid) {
-  std::vector<ColumnId> columns;
-  FindColumns(cuboid.filter(), columns);
-  for (const pb::Expr& key : cuboid.keys()) FindColumns(key, columns);
-  for (const pb::Screen::Key& key : cuboid.screen().keys()) FindColumns(key.expr(), columns);
-  FindAggregated(cuboid, columns);
-  return columns;
+  return WithConsumed(cuboid, Filtered(cuboid));
 }
 
 std::unexpected<Error> OutOfMemory(std::size_t limit_bytes) {
@@ -174,7 +190,8 @@ Result<bool> RunPart(const PassPlan& plan, const Entities& entities, const Slice
                      ScanStats& stats) {
   Source source{.entities = entities, .stats = stats, .part = &part};
   Stretches stretches(source);
-  SC_TRY(stretches.Open(plan.columns, plan.only_keys));
+  stretches.Plan(plan.columns, plan.only_keys);
+  for (const ColumnId id : plan.filtered) SC_TRY(source.Describe(id));
   return SourceScan(plan, source, cancelled, consumer)
       .Scan(entities.slice.FragmentEnds(part), std::move(stretches));
 }

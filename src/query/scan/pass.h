@@ -21,6 +21,8 @@ struct PassPlan {
 
   pb::Cuboid cuboid;
   std::vector<ColumnId> columns;    // The levels and measures that it reads.
+  std::vector<ColumnId> filtered;   // Those that its filter reads.
+  std::vector<ColumnId> consumed;   // Those that are read of the rows that pass.
   std::vector<ColumnId> only_keys;  // Those that no filter or aggregate reads.
   Condition filter;
   AggregatePlan aggregates;

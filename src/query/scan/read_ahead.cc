@@ -78,16 +78,17 @@ void ReadSegmentsAhead(const Block& block, bool with_entities) {
   }
 }
 
-void ReadTablesAhead(const fragment::LevelView& level, std::size_t rows) {
+void ReadMembersAhead(const fragment::LevelView& level) {
   constexpr std::size_t kFirstFew = 256;
   for (const fragment::PackedInts& table : {level.labels, level.zones}) {
     FetchNow(table.data, table.packing.BytesFor(std::min(table.count, kFirstFew)));
   }
   FetchNow(level.starts.words, 1);
   FetchNow(level.starts.ranks, 1);
-  if (level.stored.ranks != nullptr) {
-    FetchNow(level.stored.ranks, sizeof(*level.stored.ranks) * rows / kRankRows);
-  }
+}
+
+void ReadRanksAhead(const RankedBits& bits, std::size_t rows) {
+  if (bits.ranks != nullptr) FetchNow(bits.ranks, sizeof(*bits.ranks) * rows / kRankRows);
 }
 
 }  // namespace shellcube::query::scan

@@ -19,6 +19,7 @@ void ReadAhead(const Block& block, const fragment::MeasureView& measure, bool wi
 void ReadSegmentsAhead(const Block& block, bool with_entities);
 
 // The small tables that are consulted before a level's first block.
-void ReadTablesAhead(const fragment::LevelView& level, std::size_t rows);
+void ReadMembersAhead(const fragment::LevelView& level);
+void ReadRanksAhead(const fragment::RankedBits& bits, std::size_t rows);
 
 }  // namespace shellcube::query::scan

@@ -6,20 +6,33 @@
 
 namespace shellcube::query::scan {
 
-Status Source::Open(std::span<const ColumnId> ids) {
-  for (const ColumnId id : ids) {
-    RunColumn& column = columns[id];
-    if (!part->run) {
-      column.measure = entities.slice.Computed(id);
-      continue;
-    }
-    column.level = SC_TRY(part->run->Level(id));
-    if (column.level) {
-      ReadTablesAhead(*column.level, part->run->rows());
-    } else {
-      column.measure = SC_TRY(part->run->Measure(id));
-    }
+Result<RunColumn*> Source::Describe(ColumnId id) {
+  const auto [found, is_new] = columns.try_emplace(id, RunColumn{.id = id});
+  RunColumn& column = found->second;
+  if (!is_new) return &column;
+  if (!part->run) {
+    column.measure = entities.slice.Computed(id);
+    column.is_loaded = true;
+    return &column;
   }
+  column.level = SC_TRY(part->run->Members(id));
+  if (column.level) {
+    ReadMembersAhead(*column.level);
+  } else if (part->run->MeasureOf(id) != nullptr) {
+    column.measure.emplace();
+  }
+  return &column;
+}
+
+Status Source::Load(RunColumn& column) const {
+  if (column.is_loaded) return {};
+  if (column.level) {
+    SC_TRY(part->run->AddRows(*column.level));
+    ReadRanksAhead(column.level->stored, part->run->rows());
+  } else {
+    column.measure = SC_TRY(part->run->Measure(column.id));
+  }
+  column.is_loaded = true;
   return {};
 }
 

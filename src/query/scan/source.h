@@ -33,8 +33,11 @@ struct Entities {
   }
 };
 
-// With none of the first three, the run is older than the column, which reads as NULL.
+// If it is neither deferred, a level nor a measure, the run is older than the column, which reads as NULL.
 struct RunColumn {
+  ColumnId id{};
+  // Until then a level has only its members, and a measure nothing.
+  bool is_loaded = false;
   // A level that there is no room to hold. Only a formula can read it, which opens it each time.
   bool is_deferred = false;
   std::optional<fragment::LevelView> level;
@@ -64,8 +67,10 @@ struct Source {
   // Where the measures' values are only those of a stretch of rows, its first word of rows.
   std::optional<std::size_t> stretch;
 
-  // Verifies the sections of the given columns, so that reading them can't fail.
-  Status Open(std::span<const ColumnId> ids);
+  // Reads what a filter needs to judge the fragments. The column stays where it is.
+  Result<RunColumn*> Describe(ColumnId id);
+  // Verifies the column's other sections, so that reading its rows can't fail.
+  Status Load(RunColumn& column) const;
 
   // How many of the measure's values come before those that it holds. A multiple of 64.
   [[nodiscard]] std::size_t ValuesBefore(const fragment::MeasureView& measure) const;

@@ -42,45 +42,39 @@ std::size_t MostBytes() { return MemoryShares::MostBytes() / 4; }
 
 }  // namespace
 
-Status Stretches::Open(std::span<const ColumnId> ids, std::span<const ColumnId> only_keys) {
+void Stretches::Plan(std::span<const ColumnId> ids, std::span<const ColumnId> only_keys) {
   const fragment::Run* run = source_.part->run.get();
   // No code and label together take more.
   constexpr std::size_t kMostBytesARow = 12;
-  if (run == nullptr || kMostBytesARow * run->rows() * ids.size() <= MostBytes()) {
-    return source_.Open(ids);
-  }
-  std::vector<ColumnId> held;
+  if (run == nullptr || kMostBytesARow * run->rows() * ids.size() <= MostBytes()) return;
   std::size_t bytes = 0;
   for (const ColumnId id : ids) {
     const std::size_t own = LevelBytes(*run, id);
     if (own != 0 && bytes + own > MostBytes() && std::ranges::contains(only_keys, id)) {
-      source_.columns[id].is_deferred = true;
+      source_.columns[id] = {.id = id, .is_loaded = true, .is_deferred = true};
     } else {
-      held.push_back(id);
       bytes += own;
     }
   }
-  return OpenHeld(held);
+  PlanMeasures(ids);
 }
 
-Status Stretches::OpenHeld(std::span<const ColumnId> ids) {
-  const fragment::Run* run = source_.part->run.get();
-  const auto& stored = run->directory().measures();
-  const std::size_t most_bytes = MostBytes();
+void Stretches::PlanMeasures(std::span<const ColumnId> ids) {
+  const fragment::Run& run = *source_.part->run;
   std::vector<ColumnId> measures;
-  std::vector<ColumnId> others;
   std::size_t bytes = 0;
   for (const ColumnId id : ids) {
-    const auto found = std::ranges::find(stored, std::to_underlying(id), &pb::RunMeasure::column);
-    (found == stored.end() ? others : measures).push_back(id);
-    if (found != stored.end())
-      bytes += std::size_t{found->values().count()} * found->values().width() / 8;
+    const pb::RunMeasure* stored = run.MeasureOf(id);
+    if (stored == nullptr) continue;
+    measures.push_back(id);
+    bytes += std::size_t{stored->values().count()} * stored->values().width() / 8;
   }
-  if (bytes <= most_bytes) return source_.Open(ids);
+  if (bytes <= MostBytes()) return;
   measures_ = std::move(measures);
-  words_ = std::max(WordsFor(run->rows()) * most_bytes / bytes, WordsFor(kBlockRows));
-  SC_TRY(source_.Open(others));
-  return Load(0);
+  words_ = std::max(WordsFor(run.rows()) * MostBytes() / bytes, WordsFor(kBlockRows));
+  for (const ColumnId id : measures_) {
+    source_.columns[id] = {.id = id, .is_loaded = true, .measure = fragment::MeasureView()};
+  }
 }
 
 Status Stretches::Cover(const Block& block) {

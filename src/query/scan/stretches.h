@@ -1,4 +1,4 @@
-// Opens a run's columns. Where its measures together would take too much of a statement's memory,
+// Bounds what a run's columns take. Where its measures together would take too much of a statement's memory,
 // it holds their values for only a stretch of rows at a time. Where its levels would, it defers
 // some: see RunColumn.
 #pragma once
@@ -16,14 +16,14 @@ class Stretches {
  public:
   explicit Stretches(Source& source) : source_(source) {}
 
-  // In place of Source::Open. Only levels among `only_keys` may be deferred.
-  Status Open(std::span<const ColumnId> ids, std::span<const ColumnId> only_keys);
+  // Call it before the source describes any column. Only levels among `only_keys` may be deferred.
+  void Plan(std::span<const ColumnId> ids, std::span<const ColumnId> only_keys);
 
   // Call it before a block is read. Requires: blocks come in order.
   Status Cover(const Block& block);
 
  private:
-  Status OpenHeld(std::span<const ColumnId> ids);
+  void PlanMeasures(std::span<const ColumnId> ids);
   Status Load(std::size_t first_word);
 
   Source& source_;

@@ -103,6 +103,7 @@ Result<Vector> ReadLeaf(const pb::Expr& leaf, Selection& selection) {
     return values;
   }
   RunColumn& column = *source.Find(leaf.op() == pb::Expr::LOOKUP ? leaf.args(0) : leaf);
+  SC_TRY(source.Load(column));
   if (column.level) return ReadLevel(leaf, column, *column.level, selection);
   if (column.is_deferred) return ReadDeferred(leaf, selection);
   if (column.measure) return ReadMeasure(*column.measure, selection);

@@ -224,22 +224,39 @@ class OneDimension : public ::testing::Test {
         facts.dimensions.emplace_back(std::vector{ColumnId{2}}, std::vector<Column>(1));
     for (std::int64_t member = 0; member < 10; ++member) dimension.paths[0].push_back(member);
     for (std::int64_t row = 0; row < kRows; ++row) dimension.members.push_back(row % 10);
-    const auto run = fragment::Run::Open(Bytes::Own(BuildRun(schema, layout, facts)));
+    file_ = BuildRun(schema, layout, facts);
+    const auto run = fragment::Run::Open({.view = file_});
     sample_.slices.push_back(Slice::Open({run.value()}).value());
     cuboid_.add_keys()->set_op(Expr::COLUMN);
     cuboid_.mutable_keys(0)->set_value(2);
   }
 
+  void KeepMembers(std::int64_t low, std::int64_t high) {
+    Expr& filter = *cuboid_.mutable_filter() = Expr();
+    filter.set_op(Expr::IN_SET);
+    *filter.add_args() = cuboid_.keys(0);
+    filter.mutable_set()->add_bounds(low);
+    filter.mutable_set()->add_bounds(high);
+  }
+
+  std::string file_;
   Sample sample_;
   pb::Cuboid cuboid_;
 };
 
+TEST_F(OneDimension, PlanesAreCopiedOnlyIfARowNeedsThem) {
+  const pb::RunDirectory& directory = sample_.slices[0]->parts()[0].run->directory();
+  const auto planes = static_cast<int>(directory.dimensions(0).levels(0).planes());
+  file_[directory.section_offsets(planes)] ^= 1;
+  cuboid_.add_sets()->add_keys(0);
+  KeepMembers(20, 30);
+  EXPECT_EQ(ScanAll(cuboid_, sample_.slices, 1 << 20).value().tables[0].rows, 0);
+  KeepMembers(0, 1);
+  EXPECT_TRUE(ScanAll(cuboid_, sample_.slices, 1 << 20).error().Is(code::kCorrupt));
+}
+
 TEST_F(OneDimension, AFilterOnWholeFragmentsSkipsTheOthersAndReadsNoPlane) {
-  Expr& filter = *cuboid_.mutable_filter();
-  filter.set_op(Expr::IN_SET);
-  *filter.add_args() = cuboid_.keys(0);
-  filter.mutable_set()->add_bounds(3);
-  filter.mutable_set()->add_bounds(4);
+  KeepMembers(3, 4);
   cuboid_.add_aggregates()->set_function(Aggregate::COUNT);
   cuboid_.add_sets()->add_aggregates(0);
   ScanStats stats;

@@ -159,10 +159,10 @@ void Filter::Confine(Source& source) const {
 }
 
 void Filter::BindColumn(Source& source) {
-  const RunColumn& column = *source.Find(condition_->expr->args(0));
+  RunColumn& column = *source.Find(condition_->expr->args(0));
   SC_CHECK(!column.is_deferred);
   if (column.level) {
-    level_ = std::make_unique<LevelFilter>(*column.level, *condition_->set);
+    level_ = std::make_unique<LevelFilter>(column, *condition_->set);
     cost_ = kLevelCost;
   } else if (column.measure) {
     measure_ = &*column.measure;
@@ -231,7 +231,9 @@ Status Filter::Apply(const Block& block, Word* mask) const {
       return {};
     }
     case Kind::kColumnInSet:
-      level_ ? level_->Apply(block, mask) : ApplyMeasure(block, mask);
+      if (level_) return level_->Apply(block, mask);
+      SC_TRY(block.source.Load(*block.source.Find(condition_->expr->args(0))));
+      ApplyMeasure(block, mask);
       return {};
     case Kind::kOfEntity:
     case Kind::kAny:

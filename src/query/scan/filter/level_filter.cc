@@ -58,8 +58,8 @@ WorkVector<Word> MarkLabels(const fragment::PackedInts& packed, const ValueFilte
   return members;
 }
 
-LevelFilter::LevelFilter(const fragment::LevelView& level, const ValueFilter& labels)
-    : level_(level) {
+LevelFilter::LevelFilter(RunColumn& column, const ValueFilter& labels)
+    : column_(column), level_(column.level.value()) {
   FindCodes(labels);
   FindRanges();
 }
@@ -207,22 +207,23 @@ void LevelFilter::Match(const Block& block, std::size_t first_word, std::size_t 
   block.source.stats.bytes_read += 8 * words * planes.bits;
 }
 
-void LevelFilter::Apply(const Block& block, Word* mask) const {
+Status LevelFilter::Apply(const Block& block, Word* mask) const {
   const auto [least, most] = std::ranges::minmax(
       std::span(verdicts_).first(block.end_fragment).subspan(block.first_fragment));
-  if (least == Verdict::kAll) return;
+  if (least == Verdict::kAll) return {};
   if (most == Verdict::kNone) {
     std::fill_n(mask, block.words, 0);
-    return;
+    return {};
   }
   if (!listed_.empty()) {
     fragment::Intersect(mask, &listed_[block.first_word], lists_failures_, block.words, mask);
-    return;
+    return {};
   }
+  SC_TRY(block.source.Load(column_));
   ReadAhead(block, level_);
   if (level_.storage == pb::RunDimension::EVERY_ROW) {
     Match(block, block.first_word, block.words, mask);
-    return;
+    return {};
   }
 
   const ScratchFrame frame;
@@ -242,6 +243,7 @@ void LevelFilter::Apply(const Block& block, Word* mask) const {
   const bool others_pass = PassesOmitted();
   if (others_pass) fragment::Intersect(stored, rows, true, block.words, rows);
   fragment::Intersect(mask, rows, others_pass, block.words, mask);
+  return {};
 }
 
 }  // namespace shellcube::query::scan

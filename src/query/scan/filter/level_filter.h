@@ -20,8 +20,8 @@ WorkVector<Word> MarkLabels(const fragment::PackedInts& packed, const ValueFilte
 
 class LevelFilter {
  public:
-  // `level` must outlive this.
-  LevelFilter(const fragment::LevelView& level, const ValueFilter& labels);
+  // `column` is a level, and must outlive this.
+  LevelFilter(RunColumn& column, const ValueFilter& labels);
 
   // Also requires what `other` does, if that is of this level or of one above. Returns whether so.
   bool Absorb(const LevelFilter& other);
@@ -39,7 +39,7 @@ class LevelFilter {
   void Confine(Source& source) const;
 
   // Clears the bits of the rows that don't pass.
-  void Apply(const Block& block, Word* mask) const;
+  Status Apply(const Block& block, Word* mask) const;
 
  private:
   void FindCodes(const ValueFilter& labels);
@@ -51,6 +51,7 @@ class LevelFilter {
   [[nodiscard]] double PlanesNs(std::size_t rows, std::span<const std::uint32_t> scanned) const;
   void Match(const Block& block, std::size_t first_word, std::size_t words, Word* mask) const;
 
+  RunColumn& column_;
   const fragment::LevelView& level_;
   WorkVector<Word> codes_;
   std::vector<fragment::CodeRange> ranges_;  // The same codes.
