@@ -168,6 +168,7 @@ Status Itemise(const Slices& slices, const std::vector<pb::Cuboid>& cuboids) {
 }
 
 Status Run(const Options& options) {
+  cache::SetLimit(SIZE_MAX);
   const Slices slices = SC_TRY(options.as_stored ? Map(options) : Rebuild(options));
   auto cuboids = SC_TRY(ReadCuboids(options.cuboids, SIZE_MAX));
   // In a session's order, each query would find the last one's columns in the cache.

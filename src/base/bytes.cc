@@ -13,6 +13,8 @@ Digest DigestOf(std::string_view bytes) {
   return {.high = hash.high, .low = hash.low};
 }
 
-std::uint64_t Checksum(std::string_view bytes) { return xxh3::Best().hash64(bytes.data(), bytes.size()); }
+std::uint64_t Checksum(std::string_view bytes) {
+  return xxh3::Best().hash64(bytes.data(), bytes.size());
+}
 
 }  // namespace shellcube

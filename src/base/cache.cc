@@ -129,7 +129,9 @@ Worth& Worth::operator+=(Worth more) {
   return *this;
 }
 
-double Worth::Rank(std::size_t bytes) const { return log2_ - std::log2(static_cast<double>(bytes)); }
+double Worth::Rank(std::size_t bytes) const {
+  return log2_ - std::log2(static_cast<double>(bytes));
+}
 
 bool AnySlot::MakeRoom(std::size_t bytes) const {
   return bytes <= Limit() &&

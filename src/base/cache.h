@@ -95,8 +95,9 @@ class Slot : public AnySlot {
   // Keeps them if it is empty and room can be made. Requires: they were made outside any Work.
   void Put(Pointer contents, std::size_t bytes) { PutAny(std::move(contents), bytes); }
 
-  // For what a reader can't do without, and `make` takes `making_ns` to give. What is used only once
-  // isn't kept. What isn't kept is charged to the reader's Work, so it may throw as a WorkVector does.
+  // For what a reader can't do without, and `make` takes `making_ns` to give. What is used only
+  // once isn't kept. What isn't kept is charged to the reader's Work, so it may throw as a
+  // WorkVector does.
   template <class Make>
   Result<Pointer> GetOrMake(std::size_t bytes, double making_ns, Make make) {
     const Worth before = worth();

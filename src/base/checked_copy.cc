@@ -30,7 +30,7 @@ std::shared_ptr<const char> Make(std::string_view stored,
 
 double CopyingNs(std::size_t bytes) {
   constexpr double kFixedNs = 500;
-  constexpr double kNsAByte = 0.15;  // From the page cache.
+  constexpr double kNsAByte = 0.15;    // From the page cache.
   constexpr double kPagingFactor = 4;  // Some then come from a disk, at 5 ns a byte or more.
   return (IsPaging() ? kPagingFactor : 1) * (kFixedNs + (kNsAByte * static_cast<double>(bytes)));
 }

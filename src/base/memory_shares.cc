@@ -79,7 +79,9 @@ bool MemoryShares::MayHold(std::uint64_t bytes) {
   return false;
 }
 
-bool MemoryShares::IsShort(std::uint64_t bytes) { return !FitsWithoutCache(CeilingOfLarge(), bytes); }
+bool MemoryShares::IsShort(std::uint64_t bytes) {
+  return !FitsWithoutCache(CeilingOfLarge(), bytes);
+}
 
 bool MemoryShares::IsTight(const Work& work, std::uint64_t bytes) {
   const std::uint64_t wanted = work.memory_bytes() + bytes;

@@ -1,5 +1,5 @@
-// The library's source, for the instruction set of the file that includes this. All of it is local to
-// that file, so that the linker can't give another file these instructions.
+// The library's source, for the instruction set of the file that includes this. All of it is local
+// to that file, so that the linker can't give another file these instructions.
 #pragma once
 
 #define XXH_INLINE_ALL

@@ -16,8 +16,8 @@ namespace {
 // Between two looks. It allows for heartbeats and the scrub, which never stop.
 constexpr std::clock_t kIdleCpuTime = CLOCKS_PER_SEC / 20;
 
-// The cache's savings count for half after these, so that a new run soon gets its share, and a quiet
-// night forgets little.
+// The cache's savings count for half after these, so that a new run soon gets its share, and a
+// quiet night forgets little.
 constexpr std::chrono::duration<double> kBusyHalfLife = std::chrono::minutes(10);
 constexpr std::chrono::duration<double> kIdleHalfLife = std::chrono::hours(4);
 

@@ -1,5 +1,5 @@
-// Tells whether a node's files fit in memory, sizes its cache, and gives freed memory back to the system. The
-// allocator keeps it for a while, and for ever unless it is being called.
+// Tells whether a node's files fit in memory, sizes its cache, and gives freed memory back to the
+// system. The allocator keeps it for a while, and for ever unless it is being called.
 #pragma once
 
 #include <chrono>

@@ -1,7 +1,7 @@
 #include "node/storage/storage_metrics.h"
 
-#include "cluster/runtime/metrics.h"
 #include "base/cache.h"
+#include "cluster/runtime/metrics.h"
 
 namespace shellcube::node {
 namespace {

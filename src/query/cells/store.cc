@@ -165,7 +165,8 @@ void Store::Credit(const Cells& cells, double saving_ns) {
   const std::uint64_t own = cells.shape.Signature();
   for (auto [signature, kept] : std::views::zip(signatures_, kept_)) {
     if (signature == own && kept.slot->Get().get() == &cells) {
- kept.slot->Credit(cache::Worth(saving_ns)); }
+      kept.slot->Credit(cache::Worth(saving_ns));
+    }
   }
 }
 

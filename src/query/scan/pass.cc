@@ -62,7 +62,11 @@ class SourceScan {
  public:
   SourceScan(const PassPlan& plan, Source& source, const std::atomic<bool>& cancelled,
              const Consumer& consumer)
-      : plan_(plan), source_(source), filter_(plan.filter, source), cancelled_(cancelled), consumer_(consumer) {}
+      : plan_(plan),
+        source_(source),
+        filter_(plan.filter, source),
+        cancelled_(cancelled),
+        consumer_(consumer) {}
 
   // Returns whether the consumer wants more.
   Result<bool> Scan(std::span<const std::uint32_t> ends, Stretches stretches) {

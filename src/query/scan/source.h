@@ -33,7 +33,8 @@ struct Entities {
   }
 };
 
-// If it is neither deferred, a level nor a measure, the run is older than the column, which reads as NULL.
+// If it is neither deferred, a level nor a measure, the run is older than the column, which reads
+// as NULL.
 struct RunColumn {
   ColumnId id{};
   // Until then a level has only its members, and a measure nothing.

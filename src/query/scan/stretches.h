@@ -1,6 +1,6 @@
-// Bounds what a run's columns take. Where its measures together would take too much of a statement's memory,
-// it holds their values for only a stretch of rows at a time. Where its levels would, it defers
-// some: see RunColumn.
+// Bounds what a run's columns take. Where its measures together would take too much of a
+// statement's memory, it holds their values for only a stretch of rows at a time. Where its levels
+// would, it defers some: see RunColumn.
 #pragma once
 
 #include <cstddef>

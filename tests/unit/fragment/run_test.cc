@@ -4,9 +4,9 @@
 
 #include <numeric>
 
+#include "base/cache_limit.h"
 #include "fragment/every_target.h"
 #include "fragment/hierarchy_codes.h"
-#include "base/cache_limit.h"
 #include "fragment/random_facts.h"
 #include "fragment/recode.h"
 #include "fragment/run_builder.h"

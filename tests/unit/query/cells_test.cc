@@ -4,8 +4,8 @@
 
 #include <thread>
 
-#include "fragment/every_target.h"
 #include "base/cache_limit.h"
+#include "fragment/every_target.h"
 #include "fragment/random_facts.h"
 #include "query/cells/store.h"
 #include "query/cuboid/building.h"
@@ -420,7 +420,7 @@ TEST_F(Visits, ThreadsShareCellsWhileTheyAreMadeAndDropped) {
       for (std::size_t i = 1; i <= 300; ++i) {
         EXPECT_EQ(AnswerOf(request, slices, stats).value(), expected);
         if (i % 100 == 0) cache::SetLimit(i % 200 == 0 ? SIZE_MAX : 6000);
- if (i % 50 == 0) Store::Review();
+        if (i % 50 == 0) Store::Review();
       }
     });
   }

@@ -3,8 +3,8 @@
 
 #include <gtest/gtest.h>
 
-#include "fragment/every_target.h"
 #include "base/cache_limit.h"
+#include "fragment/every_target.h"
 #include "fragment/random_facts.h"
 #include "fragment/run_builder.h"
 #include "query/merge/finish.h"

@@ -1,0 +1,121 @@
+// Replays recorded cuboids as one node meets them: on a third of its slices each, through its
+// cache. in_turns.py drives it. For each line "FIRST END" of its input, it prints a line for each
+// of those cuboids.
+
+#include <absl/strings/str_split.h>
+
+#include <CLI/CLI.hpp>
+#include <ctime>
+#include <fstream>
+#include <iostream>
+#include <map>
+#include <print>
+
+#include "base/cache.h"
+#include "fragment/run_builder.h"
+#include "query/scanner.h"
+#include "recorded.h"
+#include "schema/schema.h"
+
+namespace shellcube {
+namespace {
+
+constexpr std::size_t kCopies = 3;
+
+struct Options {
+  std::string cuboids;
+  std::vector<std::filesystem::path> runs;  // Named as on a node's disk.
+  std::size_t cache_bytes_a_fact = 0;       // Of each copy.
+  std::string schema;
+  std::filesystem::path rebuild_into;
+  std::vector<std::string> fragment_by;
+};
+
+using Slices = std::vector<std::shared_ptr<const query::Slice>>;
+
+Status Rebuild(const Options& options) {
+  const auto schema = SC_TRY(schema::ParseSchema(SC_TRY(ReadFile(options.schema)), options.schema));
+  pb::Layout layout;
+  layout.mutable_fragment_by()->Add(options.fragment_by.begin(), options.fragment_by.end());
+  double rows = 0;
+  double bytes = 0;
+  double ticks = 0;
+  for (const auto& path : options.runs) {
+    const fragment::Facts decoded = SC_TRY(SC_TRY(MapRun(path))->Decode());
+    fragment::Facts facts = fragment::Concatenate(schema, {&decoded, 1});
+    const std::clock_t start = std::clock();
+    const std::string file = SortAndBuildRun(schema, layout, facts, 1);
+    ticks += static_cast<double>(std::clock() - start);
+    rows += static_cast<double>(facts.rows);
+    bytes += static_cast<double>(file.size());
+    std::ofstream(options.rebuild_into / path.filename()) << file;
+  }
+  std::println("{:.1f} bytes and {:.0f} ns a fact", bytes / rows,
+               1e9 * ticks / CLOCKS_PER_SEC / rows);
+  return {};
+}
+
+Result<Slices> OpenSlices(const Options& options) {
+  std::map<SliceId, std::vector<std::shared_ptr<const fragment::Run>>> runs;
+  for (const auto& path : options.runs) {
+    const std::vector<std::string> parts = absl::StrSplit(path.filename().string(), '-');
+    runs[static_cast<SliceId>(std::stoi(parts.at(2)))].push_back(SC_TRY(MapRun(path)));
+  }
+  Slices slices;
+  for (const auto& [id, own] : runs) slices.push_back(SC_TRY(query::Slice::Open(own, id)));
+  return slices;
+}
+
+Status Replay(const pb::Cuboid& cuboid, const Slices& slices, std::size_t copy) {
+  const std::atomic<bool> cancelled = false;
+  const std::clock_t start = std::clock();
+  query::Scanner scanner(SC_TRY(query::PlanScan(cuboid)), 1 << 30);
+  query::ScanStats stats;
+  std::size_t rows = 0;
+  for (std::size_t i = copy; i < slices.size(); i += kCopies) {
+    stats += SC_TRY(scanner.Scan(*slices[i], cancelled));
+    rows += slices[i]->rows();
+  }
+  const query::Partial partial = std::move(scanner).Finish();
+  const std::clock_t ticks = std::clock() - start;
+  const bool counts_entities = std::ranges::contains(
+      cuboid.aggregates(), pb::Aggregate::COUNT_ENTITIES, &pb::Aggregate::function);
+  std::string_view kind = counts_entities ? "distinct" : "plain";
+  if (!cuboid.entity_aggregates().empty()) kind = "across";
+  if (cuboid.has_screen()) kind = "top";
+  if (cuboid.has_sample()) kind = "sample";
+  std::println("{} {} {} {} {} {:x}", kind, 1'000'000'000 / CLOCKS_PER_SEC * ticks, rows,
+               stats.rows_selected, partial.tables[0].rows, Digest(partial));
+  return {};
+}
+
+Status Run(const Options& options) {
+  if (!options.rebuild_into.empty()) return Rebuild(options);
+  const Slices slices = SC_TRY(OpenSlices(options));
+  const auto cuboids = SC_TRY(ReadCuboids(options.cuboids, SIZE_MAX));
+  std::size_t rows = 0;
+  for (const auto& slice : slices) rows += slice->rows();
+  cache::SetLimit(rows * options.cache_bytes_a_fact);
+  for (std::size_t next = 0, end = 0; std::cin >> next >> end; std::fflush(stdout)) {
+    for (; next < end; ++next) SC_TRY(Replay(cuboids.at(next), slices, Mix(next) % kCopies));
+  }
+  return {};
+}
+
+}  // namespace
+}  // namespace shellcube
+
+int main(int argc, char** argv) {
+  shellcube::Options options;
+  CLI::App app("Replays cuboids against a node's run files");
+  app.add_option("--cuboids", options.cuboids);
+  app.add_option("--cache", options.cache_bytes_a_fact, "Bytes for each fact in the files");
+  app.add_option("--rebuild-into", options.rebuild_into, "Only write the runs as this build would")
+      ->needs(app.add_option("--schema", options.schema));
+  app.add_option("--fragment-by", options.fragment_by)->delimiter(',')->allow_extra_args(false);
+  app.add_option("runs", options.runs)->required();
+  CLI11_PARSE(app, argc, argv);
+  const shellcube::Status status = shellcube::Run(options);
+  if (!status) std::println(stderr, "{}", status.error().Text());
+  return status ? 0 : 1;
+}
