@@ -10,23 +10,20 @@ namespace {
 
 constexpr std::size_t kLineBytes = 64;
 
-std::size_t RoomFor(std::string_view stored) {
-  return kLineBytes + stored.size() + CheckedCopy::kSpareBytes;
-}
+}  // namespace
 
-std::shared_ptr<const char> Make(std::string_view stored,
-                                 absl::FunctionRef<bool(std::string_view)> is_sound) {
+std::size_t CheckedCopy::BytesFor(std::size_t stored) { return kLineBytes + stored + kSpareBytes; }
+
+std::shared_ptr<const char> CheckedCopy::Make(std::string_view stored, IsSound is_sound) {
   WillRead(stored);
-  std::size_t room = RoomFor(stored);
+  std::size_t room = BytesFor(stored.size());
   const auto block = MakeWorkArray<char>(room);
   void* start = block.get();
   auto* copy = static_cast<char*>(std::align(kLineBytes, stored.size(), start, room));
-  std::fill_n(std::ranges::copy(stored, copy).out, CheckedCopy::kSpareBytes, 0);
+  std::fill_n(std::ranges::copy(stored, copy).out, kSpareBytes, 0);
   if (!is_sound({copy, stored.size()})) return nullptr;
   return {block, copy};
 }
-
-}  // namespace
 
 double CopyingNs(std::size_t bytes) {
   constexpr double kFixedNs = 500;
@@ -35,9 +32,8 @@ double CopyingNs(std::size_t bytes) {
   return (IsPaging() ? kPagingFactor : 1) * (kFixedNs + (kNsAByte * static_cast<double>(bytes)));
 }
 
-std::shared_ptr<const char> CheckedCopy::Get(std::string_view stored,
-                                             absl::FunctionRef<bool(std::string_view)> is_sound) {
-  return *slot_.GetOrMake(RoomFor(stored), CopyingNs(stored.size()),
+std::shared_ptr<const char> CheckedCopy::Get(std::string_view stored, IsSound is_sound) {
+  return *slot_.GetOrMake(BytesFor(stored.size()), CopyingNs(stored.size()),
                           [&] { return Make(stored, is_sound); });
 }
 

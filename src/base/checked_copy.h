@@ -23,10 +23,16 @@ class CheckedCopy {
   // Zeros that follow a copy, since vector kernels read past the end.
   static constexpr std::size_t kSpareBytes = 1024;
 
+  using IsSound = absl::FunctionRef<bool(std::string_view)>;
+
   // A copy of `stored` that starts on a cache line, or null if `is_sound` refuses it. It may throw
-  // as a WorkVector does. Requires: `stored` is the same part each time.
-  [[nodiscard]] std::shared_ptr<const char> Get(std::string_view stored,
-                                                absl::FunctionRef<bool(std::string_view)> is_sound);
+  // as a WorkVector does.
+  [[nodiscard]] static std::shared_ptr<const char> Make(std::string_view stored, IsSound is_sound);
+  // What that takes, for so many stored bytes.
+  [[nodiscard]] static std::size_t BytesFor(std::size_t stored);
+
+  // As Make, unless one is kept. Requires: `stored` is the same part each time.
+  [[nodiscard]] std::shared_ptr<const char> Get(std::string_view stored, IsSound is_sound);
 
  private:
   cache::Slot<char> slot_;

@@ -25,9 +25,13 @@ std::string_view AsBytes(const Word* words, std::size_t count) {
   return {reinterpret_cast<const char*>(words), sizeof(Word) * count};
 }
 
-Result<RankedBits> Counted(const RankedCopy& copy, std::optional<std::size_t> set) {
-  if (set && copy.set_bits() != *set) return Damaged("a bitmap has the wrong number of bits set");
-  return copy.bits();
+// What a level's labels, starts and zones take in memory, if the directory is right.
+std::size_t MemberBytes(const pb::RunDimension& dimension, const pb::RunLevel& level) {
+  const auto copied = [](const pb::PackedSection& packed) {
+    return CheckedCopy::BytesFor(Packing{.width = packed.width()}.BytesFor(packed.count()));
+  };
+  return sizeof(LevelView) + copied(level.labels()) + copied(dimension.zones()) +
+         RankedCopy::BytesFor(std::size_t{1} << std::min(level.bits(), kMaxCodeBits));
 }
 
 }  // namespace
@@ -70,23 +74,27 @@ Status Run::ReadDirectory() {
       return Damaged(std::format("section {} is out of bounds", section));
     }
   }
-  sections_ = std::vector<SectionState>(sections);
-  lists_ = decltype(lists_)(directory_.dimensions_size());
+  dimension_slots_ = std::vector<DimensionSlots>(directory_.dimensions_size());
   for (int dimension = 0; dimension < directory_.dimensions_size(); ++dimension) {
     const auto& levels = directory_.dimensions(dimension).levels();
     if (levels.empty()) return Damaged("a dimension has no level");
+    auto& slots = dimension_slots_[dimension].levels = std::vector<LevelSlots>(levels.size());
     for (int level = 0; level < levels.size(); ++level) {
-      levels_.try_emplace(
-          ColumnId{levels[level].column()},
-          LevelPlace{.dimension = dimension, .level = level, .number = levels_.size()});
+      levels_.try_emplace(ColumnId{levels[level].column()},
+                          LevelPlace{.dimension = dimension, .level = level});
+      slots[level].member_bytes = MemberBytes(directory_.dimensions(dimension), levels[level]);
     }
   }
-  was_used_ = std::vector<std::atomic<bool>>(levels_.size());
+  measure_slots_ = std::vector<MeasureSlots>(directory_.measures_size());
+  for (int measure = 0; measure < directory_.measures_size(); ++measure) {
+    measures_.try_emplace(ColumnId{directory_.measures(measure).column()}, measure);
+  }
   return {};
 }
 
 Status Run::CheckSize(std::uint32_t section, std::size_t bytes) const {
-  if (section >= sections_.size() || directory_.section_bytes(static_cast<int>(section)) != bytes) {
+  if (std::cmp_greater_equal(section, directory_.section_bytes_size()) ||
+      directory_.section_bytes(static_cast<int>(section)) != bytes) {
     return Damaged(std::format("section {} has the wrong size", section));
   }
   return {};
@@ -104,31 +112,32 @@ std::string_view Run::Stored(std::uint32_t section) const {
   return file_.view.substr(directory_.section_offsets(index), directory_.section_bytes(index));
 }
 
-Result<const char*> Run::Copy(std::span<const std::uint32_t> sections, OwnCopies& own) const {
+Run::Shared<char> Run::Copy(std::span<const std::uint32_t> sections, CheckedCopy* place) const {
   static_assert(CheckedCopy::kSpareBytes >= kReadAheadBytes);
   const std::string_view stored(Stored(sections.front()).begin(), Stored(sections.back()).end());
   Status verified;
-  const auto copy = sections_[sections.back()].copy.Get(stored, [&](std::string_view rest) {
+  const auto is_sound = [&](std::string_view rest) {
     for (const std::uint32_t section : sections) {
       const std::size_t bytes = Stored(section).size();
       if (verified) verified = Verify(section, rest.substr(0, bytes));
       rest.remove_prefix(bytes);
     }
     return verified.has_value();
-  });
+  };
+  auto copy = place != nullptr ? place->Get(stored, is_sound) : CheckedCopy::Make(stored, is_sound);
   SC_TRY(verified);
-  own.push_back(copy);
-  return copy.get();
+  return copy;
 }
 
-Result<PackedInts> Run::Packed(const pb::PackedSection& packed, OwnCopies& own) const {
+Result<PackedInts> Run::Packed(const pb::PackedSection& packed, OwnCopies& own,
+                               CheckedCopy* place) const {
   Packing packing{.base = packed.base(), .width = packed.width()};
   if (packed.has_null_value()) packing.null_value = packed.null_value();
   if (!packing.IsValid() || packed.count() > 2 * kMaxRunRows) return Damaged("a width is wrong");
   SC_TRY(CheckSize(packed.section(), packing.BytesFor(packed.count())));
-  return PackedInts{.data = SC_TRY(Copy(std::array{packed.section()}, own)),
-                    .count = packed.count(),
-                    .packing = packing};
+  const auto copy = SC_TRY(Copy(std::array{packed.section()}, place));
+  own.push_back(copy);
+  return PackedInts{.data = copy.get(), .count = packed.count(), .packing = packing};
 }
 
 Result<Column> Run::Unpack(const pb::PackedSection& packed) const {
@@ -136,54 +145,56 @@ Result<Column> Run::Unpack(const pb::PackedSection& packed) const {
   return SC_TRY(Packed(packed, own)).ToColumn();
 }
 
-Result<Planes> Run::PlanesAt(LevelPlace place, OwnCopies& own) const {
+Run::Shared<char> Run::CopyPlanes(LevelPlace place) const {
   const pb::RunDimension& dimension = directory_.dimensions(place.dimension);
-  Planes planes{.stride = PlaneStride(dimension.stored())};
+  const std::size_t plane_bytes = sizeof(Word) * PlaneStride(dimension.stored());
   std::vector<std::uint32_t> sections;
+  std::uint32_t bits = 0;
   for (const pb::RunLevel& part : dimension.levels() | std::views::take(place.level + 1)) {
-    SC_TRY(CheckSize(part.planes(), sizeof(Word) * planes.stride * (part.bits() - planes.bits)));
+    SC_TRY(CheckSize(part.planes(), plane_bytes * (part.bits() - bits)));
     if (!sections.empty() && Stored(part.planes()).begin() != Stored(sections.back()).end()) {
       return Damaged("a dimension's planes are apart");
     }
     sections.push_back(part.planes());
-    planes.bits = part.bits();
+    bits = part.bits();
   }
-  planes.first = reinterpret_cast<const Word*>(SC_TRY(Copy(sections, own)));
-  return planes;
+  return Copy(sections);
 }
 
-Result<std::shared_ptr<const RankedCopy>> Run::CopyRanked(std::uint32_t section) const {
+Run::Shared<RankedCopy> Run::CopyRanked(std::uint32_t section, std::size_t bits,
+                                        std::optional<std::size_t> set) const {
+  const std::size_t count = WordsFor(bits);
+  SC_TRY(CheckSize(section, sizeof(Word) * count));
   const std::string_view stored = Stored(section);
   if ((stored.data() - file_.view.data()) % sizeof(Word) != 0) {
     return Damaged("a section is misaligned");
   }
   WillRead(stored);
-  const std::size_t count = stored.size() / sizeof(Word);
   auto copy = std::make_shared<const RankedCopy>(
       std::span(reinterpret_cast<const Word*>(stored.data()), count));
   SC_TRY(Verify(section, AsBytes(copy->bits().words, count)));
+  if (set && copy->set_bits() != *set) return Damaged("a bitmap has the wrong number of bits set");
   return copy;
 }
 
-Result<RankedBits> Run::Ranked(std::uint32_t section, std::size_t bits,
-                               std::optional<std::size_t> set, OwnCopies& own) const {
-  const std::size_t bytes = sizeof(Word) * WordsFor(bits);
-  SC_TRY(CheckSize(section, bytes));
-  const auto copy = SC_TRY(sections_[section].ranked.GetOrMake(
-      RankedCopy::BytesFor(bits), CopyingNs(2 * bytes), [&] { return CopyRanked(section); }));
-  own.push_back(copy);
-  return Counted(*copy, set);
+Result<RankedBits> Run::RowBits(cache::Slot<RankedCopy>& slot, OwnCopies& own,
+                                absl::FunctionRef<Shared<RankedCopy>()> copy) const {
+  const std::size_t bytes = RankedCopy::BytesFor(rows());
+  // Ranking takes as long as copying.
+  const auto bits = SC_TRY(slot.GetOrMake(bytes, CopyingNs(2 * bytes), copy));
+  own.push_back(bits);
+  return bits->bits();
 }
 
 Result<RankedBits> Run::SegmentStarts(std::size_t segments) const {
   std::shared_ptr<const RankedCopy> kept = segment_starts_;
   if (!kept) {
-    SC_TRY(CheckSize(directory_.segment_starts(), sizeof(Word) * WordsFor(rows())));
-    const auto copy = SC_TRY(CopyRanked(directory_.segment_starts()));
+    const auto copy = SC_TRY(CopyRanked(directory_.segment_starts(), rows(), std::nullopt));
     if (!TestBit(copy->bits().words, 0)) return Damaged("a row is in no segment");
     if (segment_starts_.compare_exchange_strong(kept, copy)) kept = copy;
   }
-  return Counted(*kept, segments);
+  if (kept->set_bits() != segments) return Damaged("it has the wrong number of segments");
+  return kept->bits();
 }
 
 Result<std::optional<LevelView>> Run::Level(ColumnId column) const {
@@ -195,7 +206,6 @@ Result<std::optional<LevelView>> Run::Level(ColumnId column) const {
 Result<std::optional<LevelView>> Run::Members(ColumnId column) const {
   const auto found = levels_.find(column);
   if (found == levels_.end()) return std::nullopt;
-  was_used_[found->second.number].store(true, std::memory_order_relaxed);
   return SC_TRY(MembersAt(found->second));
 }
 
@@ -205,29 +215,34 @@ const pb::RunDimension* Run::DimensionOf(ColumnId column) const {
 }
 
 const pb::RunMeasure* Run::MeasureOf(ColumnId column) const {
-  const auto found =
-      std::ranges::find(directory_.measures(), std::to_underlying(column), &pb::RunMeasure::column);
-  return found == directory_.measures().end() ? nullptr : &*found;
+  const auto found = measures_.find(column);
+  return found == measures_.end() ? nullptr : &directory_.measures(found->second);
 }
 
 Status Run::Warm(const Run* like) const {
-  for (std::uint32_t section = 0; section < sections_.size(); ++section) {
+  for (int section = 0; section < directory_.section_bytes_size(); ++section) {
     SC_TRY(Verify(section, Stored(section)));
   }
   if (like == nullptr) return {};
   for (const auto& [column, place] : like->levels_) {
-    if (like->was_used_[place.number]) SC_TRY(Level(column));
+    const LevelSlots& slots = like->dimension_slots_[place.dimension].levels[place.level];
+    if (!slots.members.worth().is_forgotten()) SC_TRY(Level(column));
   }
   return {};
 }
 
-Result<LevelView> Run::LevelAt(LevelPlace place) const {
-  LevelView view = SC_TRY(MembersAt(place));
-  SC_TRY(AddRows(view));
+Result<LevelView> Run::MembersAt(LevelPlace place) const {
+  constexpr int kSections = 3;
+  LevelSlots& slots = dimension_slots_[place.dimension].levels[place.level];
+  const double making_ns = kSections * CopyingNs(slots.member_bytes / kSections);
+  auto held = SC_TRY(
+      slots.members.GetOrMake(slots.member_bytes, making_ns, [&] { return CopyMembers(place); }));
+  LevelView view = held->view;
+  view.copies.push_back(std::move(held));
   return view;
 }
 
-Result<LevelView> Run::MembersAt(LevelPlace place) const {
+Run::Shared<Run::HeldLevel> Run::CopyMembers(LevelPlace place) const {
   const pb::RunDimension& dimension = directory_.dimensions(place.dimension);
   const pb::RunLevel& level = dimension.levels(place.level);
   const std::uint32_t code_bits = dimension.levels().rbegin()->bits();
@@ -241,32 +256,55 @@ Result<LevelView> Run::MembersAt(LevelPlace place) const {
                  .planes = {.stride = PlaneStride(dimension.stored()), .bits = level.bits()},
                  .common_code = dimension.common_code() >> (code_bits - level.bits()),
                  .finer_bits = code_bits - level.bits()};
-  view.labels = SC_TRY(Packed(level.labels(), view.copies));
-  view.zones = SC_TRY(Packed(dimension.zones(), view.copies));
-  view.starts = SC_TRY(
-      Ranked(level.starts(), std::size_t{1} << level.bits(), view.labels.count, view.copies));
+  OwnCopies own;
+  view.labels = SC_TRY(Packed(level.labels(), own));
+  view.zones = SC_TRY(Packed(dimension.zones(), own));
+  const auto starts =
+      SC_TRY(CopyRanked(level.starts(), std::size_t{1} << level.bits(), view.labels.count));
+  own.push_back(starts);
+  view.starts = starts->bits();
   if (!TestBit(view.starts.words, 0) || view.zones.count != 2 * fragment_ends().size()) {
     return Damaged("a level is incomplete");
   }
-  return view;
+  if (view.storage == pb::RunDimension::EVERY_SEGMENT && directory_.has_entities()) {
+    view.stored = SC_TRY(SegmentStarts(dimension.stored()));
+  } else if (view.storage != pb::RunDimension::UNCOMMON_ROWS &&
+             (view.storage != pb::RunDimension::EVERY_ROW || dimension.stored() != rows())) {
+    return Damaged("a dimension has the wrong number of rows");
+  }
+  return std::make_shared<const HeldLevel>(std::move(view), std::move(own));
 }
 
 Status Run::AddRows(LevelView& view) const {
-  const pb::RunDimension& dimension = directory_.dimensions(view.dimension);
-  view.planes = SC_TRY(PlanesAt({.dimension = view.dimension, .level = view.depth}, view.copies));
-  if (view.storage == pb::RunDimension::UNCOMMON_ROWS) {
-    view.stored = SC_TRY(Ranked(dimension.uncommon(), rows(), dimension.stored(), view.copies));
-  } else if (view.storage == pb::RunDimension::EVERY_SEGMENT && directory_.has_entities()) {
-    view.stored = SC_TRY(SegmentStarts(dimension.stored()));
-  } else if (view.storage != pb::RunDimension::EVERY_ROW || dimension.stored() != rows()) {
-    return Damaged("a dimension has the wrong number of rows");
+  DimensionSlots& slots = dimension_slots_[view.dimension];
+  const std::size_t bytes = sizeof(Word) * view.planes.stride * view.planes.bits;
+  // A finer level's planes begin with these, so no second copy need be kept.
+  std::shared_ptr<const char> planes;
+  for (auto finer = std::ssize(slots.levels) - 1; finer > view.depth && !planes; --finer) {
+    planes = slots.levels[finer].planes.Get();
+    if (planes) slots.levels[finer].planes.Credit(cache::Worth(CopyingNs(bytes)));
   }
+  cache::Slot<char>& own = slots.levels[view.depth].planes;
+  if (planes) {
+    own.Clear();
+  } else {
+    planes = SC_TRY(own.GetOrMake(CheckedCopy::BytesFor(bytes), CopyingNs(bytes), [&] {
+      return CopyPlanes({.dimension = view.dimension, .level = view.depth});
+    }));
+  }
+  view.planes.first = reinterpret_cast<const Word*>(planes.get());
+  view.copies.push_back(std::move(planes));
+  if (view.storage != pb::RunDimension::UNCOMMON_ROWS) return {};
+  view.stored = SC_TRY(RowBits(slots.uncommon, view.copies, [&] {
+    const pb::RunDimension& dimension = directory_.dimensions(view.dimension);
+    return CopyRanked(dimension.uncommon(), rows(), dimension.stored());
+  }));
   return {};
 }
 
 std::shared_ptr<const RowLists> Run::Lists(int dimension, std::size_t saving_ns) const {
   constexpr std::size_t kMakingNsARow = 4;
-  auto& kept = lists_[dimension];
+  auto& kept = dimension_slots_[dimension].lists;
   kept.Credit(cache::Worth(static_cast<double>(saving_ns)));
   if (auto lists = kept.Get()) return lists;
   const pb::RunDimension& stored = directory_.dimensions(dimension);
@@ -284,9 +322,10 @@ std::shared_ptr<const RowLists> Run::Lists(int dimension, std::size_t saving_ns)
   return lists;
 }
 
-Result<std::shared_ptr<const RowLists>> Run::MakeLists(int dimension) const {
+Run::Shared<RowLists> Run::MakeLists(int dimension) const {
   const auto& levels = directory_.dimensions(dimension).levels();
-  const LevelView leaves = SC_TRY(LevelAt({.dimension = dimension, .level = levels.size() - 1}));
+  LevelView leaves = SC_TRY(MembersAt({.dimension = dimension, .level = levels.size() - 1}));
+  SC_TRY(AddRows(leaves));
   const bool omits = leaves.storage == pb::RunDimension::UNCOMMON_ROWS;
   const std::vector<std::uint32_t> codes = DecodeCodes(leaves, rows());
   return std::make_shared<const RowLists>(std::span(codes).first(rows()), leaves.planes.bits,
@@ -296,13 +335,14 @@ Result<std::shared_ptr<const RowLists>> Run::MakeLists(int dimension) const {
 Result<std::optional<MeasureView>> Run::Measure(ColumnId column) const {
   const pb::RunMeasure* found = MeasureOf(column);
   if (found == nullptr) return std::nullopt;
+  MeasureSlots& slots = measure_slots_[measures_.at(column)];
   MeasureView view;
-  view.values = SC_TRY(Packed(found->values(), view.copies));
+  view.values = SC_TRY(Packed(found->values(), view.copies, &slots.values));
   view.skips_nulls = view.values.count != rows();
   if (found->has_present()) {
-    view.present = SC_TRY(Ranked(found->present(), rows(),
-                                 view.skips_nulls ? std::optional(view.values.count) : std::nullopt,
-                                 view.copies));
+    const auto set = view.skips_nulls ? std::optional(view.values.count) : std::nullopt;
+    view.present = SC_TRY(RowBits(slots.present, view.copies,
+                                  [&] { return CopyRanked(found->present(), rows(), set); }));
   } else if (view.skips_nulls) {
     return Damaged("a measure has the wrong number of rows");
   }
@@ -316,8 +356,8 @@ Result<std::optional<MeasureView>> Run::Measure(ColumnId column) const {
 Result<std::optional<SegmentsView>> Run::Segments() const {
   if (!directory_.has_entities()) return std::nullopt;
   SegmentsView view;
-  view.entities = SC_TRY(Packed(directory_.segment_entities(), view.copies));
-  view.ids = SC_TRY(Packed(directory_.entities(), view.copies));
+  view.entities = SC_TRY(Packed(directory_.segment_entities(), view.copies, &segment_entities_));
+  view.ids = SC_TRY(Packed(directory_.entities(), view.copies, &ids_));
   view.starts = SC_TRY(SegmentStarts(view.entities.count));
   if (are_segments_sound_) return view;
   for (std::size_t segment = 0; segment < view.entities.count; ++segment) {

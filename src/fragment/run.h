@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <atomic>
 #include <memory>
@@ -22,7 +23,7 @@
 namespace shellcube::fragment {
 
 // The checked copies that a view points into. None of its parts may outlive them.
-using OwnCopies = std::vector<std::shared_ptr<const void>>;
+using OwnCopies = absl::InlinedVector<std::shared_ptr<const void>, 3>;
 
 // One level of a dimension. All of its codes are prefixes of `planes.bits` bits.
 struct LevelView {
@@ -109,8 +110,8 @@ class Run {
   // planes.
   [[nodiscard]] std::shared_ptr<const RowLists> Lists(int dimension, std::size_t saving_ns) const;
 
-  // Verifies every section, which maps its pages, and indexes the levels that have been used in
-  // `like`, unless that is null.
+  // Verifies every section, which maps its pages, and counts one use of each level that has been
+  // used in `like`, unless that is null.
   [[nodiscard]] Status Warm(const Run* like) const;
 
   // Only `some` rows, unless that is empty. It then holds just one whole dimension for each thread.
@@ -118,14 +119,32 @@ class Run {
                                      std::span<const std::uint32_t> some = {}) const;
 
  private:
-  struct SectionState {
-    CheckedCopy copy;  // For planes, with those of the levels above.
-    cache::Slot<RankedCopy> ranked;
+  // A view that has no copies of its own, so that its readers need share only this.
+  struct HeldLevel {
+    LevelView view;
+    OwnCopies copies;
+  };
+  template <class T>
+  using Shared = Result<std::shared_ptr<const T>>;
+
+  // The cache's places. With all of a level in them, a scan never touches the directory.
+  struct LevelSlots {
+    std::size_t member_bytes = 0;
+    cache::Slot<HeldLevel> members;
+    cache::Slot<char> planes;  // With those of the levels above.
+  };
+  struct DimensionSlots {
+    std::vector<LevelSlots> levels;
+    cache::Slot<RankedCopy> uncommon;
+    cache::Slot<RowLists, cache::Kind::kRowLists> lists;
+  };
+  struct MeasureSlots {
+    CheckedCopy values;
+    cache::Slot<RankedCopy> present;
   };
   struct LevelPlace {
     int dimension = 0;
     int level = 0;
-    std::size_t number = 0;  // Among all the levels.
   };
 
   Run() = default;
@@ -134,26 +153,31 @@ class Run {
   [[nodiscard]] std::string_view Stored(std::uint32_t section) const;
   Status Verify(std::uint32_t section, std::string_view bytes) const;
   // Requires: the sections' sizes have been checked, and each begins where the one before ends.
-  Result<const char*> Copy(std::span<const std::uint32_t> sections, OwnCopies& own) const;
-  Result<PackedInts> Packed(const pb::PackedSection& packed, OwnCopies& own) const;
-  Result<Planes> PlanesAt(LevelPlace place, OwnCopies& own) const;
-  Result<std::shared_ptr<const RankedCopy>> CopyRanked(std::uint32_t section) const;
-  Result<RankedBits> Ranked(std::uint32_t section, std::size_t bits, std::optional<std::size_t> set,
-                            OwnCopies& own) const;
+  Shared<char> Copy(std::span<const std::uint32_t> sections, CheckedCopy* place = nullptr) const;
+  Result<PackedInts> Packed(const pb::PackedSection& packed, OwnCopies& own,
+                            CheckedCopy* place = nullptr) const;
+  Shared<RankedCopy> CopyRanked(std::uint32_t section, std::size_t bits,
+                                std::optional<std::size_t> set) const;
+  Shared<char> CopyPlanes(LevelPlace place) const;
+  Shared<HeldLevel> CopyMembers(LevelPlace place) const;
+  // A bit for each row, from the slot or else from `copy`.
+  Result<RankedBits> RowBits(cache::Slot<RankedCopy>& slot, OwnCopies& own,
+                             absl::FunctionRef<Shared<RankedCopy>()> copy) const;
   // The run keeps these whether or not there is room.
   Result<RankedBits> SegmentStarts(std::size_t segments) const;
   Result<LevelView> MembersAt(LevelPlace place) const;
-  Result<LevelView> LevelAt(LevelPlace place) const;
-  Result<std::shared_ptr<const RowLists>> MakeLists(int dimension) const;
+  Shared<RowLists> MakeLists(int dimension) const;
 
   Bytes file_;
   pb::RunDirectory directory_;
   absl::flat_hash_map<ColumnId, LevelPlace> levels_;
-  mutable std::vector<std::atomic<bool>> was_used_;  // By LevelPlace::number.
-  mutable std::atomic<bool> are_segments_sound_ = false;
-  mutable std::vector<SectionState> sections_;
-  mutable std::vector<cache::Slot<RowLists, cache::Kind::kRowLists>> lists_;
+  absl::flat_hash_map<ColumnId, int> measures_;
+  mutable std::vector<DimensionSlots> dimension_slots_;
+  mutable std::vector<MeasureSlots> measure_slots_;
+  mutable CheckedCopy ids_;
+  mutable CheckedCopy segment_entities_;
   mutable std::atomic<std::shared_ptr<const RankedCopy>> segment_starts_;
+  mutable std::atomic<bool> are_segments_sound_ = false;
 };
 
 }  // namespace shellcube::fragment

@@ -87,9 +87,10 @@ Result<Facts> Run::Decode(std::size_t threads, std::span<const std::uint32_t> so
     std::vector<ColumnId> columns;
     for (const pb::RunLevel& level : directory_.dimensions(dimension).levels()) {
       levels.push_back(
-          SC_TRY(LevelAt({.dimension = dimension, .level = static_cast<int>(levels.size())})));
+          SC_TRY(MembersAt({.dimension = dimension, .level = static_cast<int>(levels.size())})));
       columns.push_back(ColumnId{level.column()});
     }
+    SC_TRY(AddRows(levels.back()));
     Facts one{.rows = facts.rows};
     one.dimensions.emplace_back(DecodeDimension(levels, facts.rows)).levels = std::move(columns);
     if (!some.empty()) one = Take(one, some);

@@ -21,8 +21,8 @@ void Narrow(fragment::MeasureView& measure, std::size_t first, std::size_t end_w
   const auto kept = MakeWorkArray<char>(end - begin + CheckedCopy::kSpareBytes);
   std::fill_n(std::copy(values.data + begin, values.data + end, kept.get()),
               CheckedCopy::kSpareBytes, 0);
-  std::erase_if(measure.copies, [&](const auto& copy) { return copy.get() == values.data; });
-  measure.copies.push_back(kept);
+  std::ranges::replace_if(
+      measure.copies, [&](const auto& copy) { return copy.get() == values.data; }, kept);
   values.data = kept.get();
 }
 
