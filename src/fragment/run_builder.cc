@@ -25,6 +25,7 @@ namespace {
 // Smaller fragments let a query skip more, but each has a zone in every dimension, and a segment
 // for each of its entities.
 constexpr std::size_t kFragmentRows = 4096;
+constexpr std::size_t kFragmentsOfALargeRun = 24;  // Roughly. See journal/one-store.md.
 // A measure with at most one NULL in this many rows keeps their places, which is quicker to sum.
 constexpr std::size_t kNullsLeftInPlace = 8;
 
@@ -102,7 +103,8 @@ struct Arrangement {
 Arrangement Arrange(const Facts& facts, std::span<const SplitDimension> split) {
   Entities entities = NumberEntities(facts.entities);
   Arrangement rows{.order = OrderByEntity(entities, facts.rows)};
-  rows.fragment_ends = SplitRows(split, kFragmentRows, rows.order);
+  rows.fragment_ends =
+      SplitRows(split, std::max(kFragmentRows, facts.rows / kFragmentsOfALargeRun), rows.order);
   if (facts.entities.empty()) return rows;
 
   rows.entities = std::move(entities.ids);

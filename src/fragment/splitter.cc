@@ -1,6 +1,7 @@
 #include "fragment/splitter.h"
 
 #include <algorithm>
+#include <deque>
 #include <numeric>
 
 namespace shellcube::fragment {
@@ -9,6 +10,7 @@ namespace {
 // One level of one dimension.
 struct Cut {
   std::span<const std::uint32_t> paths;  // Of each row.
+  const Cut* finer = nullptr;            // The next level, in the first dimension only.
   std::vector<std::uint32_t> ancestors;  // Of each path: its member at this level.
 
   [[nodiscard]] std::uint32_t MemberOf(std::uint32_t row) const { return ancestors[paths[row]]; }
@@ -32,16 +34,20 @@ struct Bucket {
 
 class Splitter {
  public:
-  Splitter(std::vector<Cut> cuts, std::size_t fragment_rows)
-      : cuts_(std::move(cuts)), fragment_rows_(fragment_rows) {}
+  explicit Splitter(std::size_t fragment_rows) : fragment_rows_(fragment_rows) {}
 
-  void Split(std::span<std::uint32_t> rows, std::size_t depth) {
-    if (depth == cuts_.size() || rows.size() < 2 * fragment_rows_) {
+  void Split(std::span<std::uint32_t> rows, std::span<const Cut* const> cuts) {
+    if (cuts.empty() || rows.size() < 2 * fragment_rows_) {
       ends_.push_back((ends_.empty() ? 0 : ends_.back()) + rows.size());
       return;
     }
-    for (const Bucket& bucket : Distribute(rows, cuts_[depth])) {
-      Split(rows.first(bucket.rows), bucket.is_heavy ? depth + 1 : cuts_.size());
+    const std::size_t half = rows.size() / 2;
+    for (const Bucket& bucket : Distribute(rows, *cuts[0])) {
+      std::vector<const Cut*> rest(bucket.is_heavy ? cuts.begin() + 1 : cuts.end(), cuts.end());
+      if (bucket.rows > half) {
+        std::ranges::stable_partition(rest, [&](const Cut* cut) { return cut == cuts[0]->finer; });
+      }
+      Split(rows.first(bucket.rows), rest);
       rows = rows.subspan(bucket.rows);
     }
   }
@@ -77,7 +83,6 @@ class Splitter {
     return buckets;
   }
 
-  std::vector<Cut> cuts_;
   std::size_t fragment_rows_;
   std::vector<std::uint32_t> ends_;
 };
@@ -90,14 +95,21 @@ std::vector<std::uint32_t> SplitRows(std::span<const SplitDimension> dimensions,
   for (const SplitDimension& dimension : dimensions) {
     depth = std::max(depth, dimension.codes->levels.size());
   }
-  std::vector<Cut> cuts;
+  std::deque<Cut> cuts;
+  std::vector<const Cut*> order;
+  Cut* coarser = nullptr;
   for (std::size_t level = 0; level < depth; ++level) {
     for (const SplitDimension& dimension : dimensions) {
-      if (level < dimension.codes->levels.size()) cuts.push_back(MakeCut(dimension, level));
+      if (level >= dimension.codes->levels.size()) continue;
+      Cut& cut = cuts.emplace_back(MakeCut(dimension, level));
+      order.push_back(&cut);
+      if (&dimension != dimensions.data()) continue;
+      if (coarser != nullptr) coarser->finer = &cut;
+      coarser = &cut;
     }
   }
-  Splitter splitter(std::move(cuts), fragment_rows);
-  splitter.Split(rows, 0);
+  Splitter splitter(fragment_rows);
+  splitter.Split(rows, order);
   return std::move(splitter).Finish();
 }
 
