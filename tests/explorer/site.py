@@ -91,6 +91,24 @@ def fill(cluster):
     return cluster
 
 
+def add_stays(cluster, user):
+    """A table of two calendars, whose only small group is the one person of ward a3."""
+    cluster.create("""table = "stays"
+        entity = "who bigint"
+        measures = ["cost integer"]
+        [dimensions]
+        place = ["site text", "ward text"]
+        birth = ["birth_year integer"]
+        time = ["stay_year integer"]""")
+    groups = itertools.product(("a,a1", "a,a2", "b,b1"), (1960, 1961), (2021, 2022), range(10))
+    facts = [f"{at},{born},{year},{(born - 1959) * (year - 2020)}" for at, born, year, _ in groups]
+    rows = [f"{who},{fact}\n" for who, fact in enumerate([*facts, "a,a3,1990,2021,137"])]
+    path = cluster.folder / "stays.csv"
+    path.write_text("who,site,ward,birth_year,stay_year,cost\n" + "".join(rows))
+    cluster.load("stays", "all", path)
+    cluster.run("grant", "--user", user, "--table", "stays")
+
+
 USERS = itertools.count()
 
 

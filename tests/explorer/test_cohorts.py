@@ -136,6 +136,14 @@ def test_a_cohort_is_compared_with_everyone_else(page, facts):
         assert row[2:7] == [*shares, f"{math.copysign(size, difference.expected):+.3f}"]
 
 
+def test_a_null_id_in_a_saved_table_leaves_everyone_else(page, cluster, analyst, facts):
+    with cluster.connect(**analyst) as own:
+        own.execute("CREATE TABLE picks (participant_id) AS VALUES (1::bigint), (2), (NULL)")
+    step = {"kind": "saved", "never": False, "name": f"{analyst['user']}.picks"}
+    page.open(page="compare", cohort={"name": "picks", "steps": [step]})
+    page.shows(f"A has 2 people, and B has {len(who(facts)) - 2:,} people")
+
+
 def test_sql_compares_any_two_cohorts_on_every_dimension(cluster, facts):
     def compare(*conditions):
         rows = cluster.query(COMPARE, conditions)

@@ -5,7 +5,7 @@ from selenium.webdriver import ActionChains, Keys
 
 from explorer.figures import PEOPLE, expect_body, figures, lines, shown
 from explorer.page import eventually
-from explorer.site import CODES, NOTE, NOTES, load
+from explorer.site import CODES, NOTE, NOTES, add_stays, load
 from harness import wait_until
 
 TOP = "SELECT code, sum(cost) FROM visits GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 5"
@@ -127,6 +127,13 @@ def test_days_are_compared_with_those_a_year_before(page, cluster):
     costs = dict(figures(cluster, "visit_date", "sum(cost)"))
     changes = {days[2]: f"{costs[days[2]] / costs[days[1]] - 1:+.1%}"}
     expect_body(page, [[day, changes.get(day, "")] for day in ["Total", *days]])
+
+
+def test_only_one_of_two_calendars_goes_back_a_year(page, cluster, analyst):
+    add_stays(cluster, analyst["user"])
+    levels = ["birth_year", "stay_year"]
+    page.open(table="stays", rows=levels, measures=["Total cost"], show="yearly")
+    page.expect(lambda: [row for row in page.rows()[1:] if row[1]], [["2022", "+100.0%"]] * 2)
 
 
 @pytest.mark.parametrize(("chart", "mark"), [("Bars", "rect"), ("Lines", "circle")])

@@ -9,7 +9,7 @@ import pytest
 
 from analysts import audit_records
 from explorer.figures import expect_body, lines, shown
-from explorer.site import is_sleeping, new_analyst
+from explorer.site import add_stays, is_sleeping, new_analyst
 from harness import wait_until
 
 REFUSED = "You may not see this"
@@ -46,6 +46,23 @@ def test_a_guest_sees_which_counts_are_masked_and_why(page_of, cluster):
     page.expect(lambda: dict(page.rows())["island"], "masked")
     page.click("north", "Show the facts")
     page.shows("You are limited to aggregates")
+
+
+def test_no_total_gives_a_masked_cell_away(page_of, cluster):
+    account = new_analyst(cluster)
+    cluster.run("policy add", "few", "--user", account["user"], "--min-participants", 10)
+    add_stays(cluster, account["user"])
+    page = page_of(account)
+    page.open(table="stays", rows=["site"], measures=["Total cost"])
+    expect_body(page, [["Total", "407"], ["a", "317"], ["b", "90"]])
+    page.click("Expand a")
+    wanted = {"Total": "masked", "a": "masked", "a1": 90, "a2": 90, "a3": "masked", "b": 90}
+    expect_body(page, [[member, str(cost)] for member, cost in wanted.items()])
+    assert [row[-1] for row in page.download()[1:]] == list(wanted.values())
+    page.click("Swap axes")
+    expect_body(page, [["Total", *map(str, wanted.values())]], headings=2)
+    page.open(table="stays", rows=["ward"], measures=["Total cost"], top=3)
+    expect_body(page, [["Total", "masked"], ["a1", "90"], ["a2", "90"], ["b1", "90"]])
 
 
 def test_a_revocation_reaches_an_open_page_and_its_history(page_of, cluster):

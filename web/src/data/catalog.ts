@@ -16,7 +16,8 @@ export interface Column extends Described {
   dimension: string;
   unit: string;
   order: string[];
-  isOfCalendar?: boolean;
+  /** If its dimension is a calendar: whether that goes down to dates, or only has years. */
+  calendar?: "dates" | "years";
 }
 
 export interface Dimension extends Described {
@@ -127,11 +128,12 @@ function readTable(name: string, rows: Row[]): Table {
       }));
   const [own] = entries("table");
   const columns = entries("column");
-  const calendars = columns.filter(
-    ({ role, type, name }) => role === "level" && (type === "date" || name.endsWith("year")),
-  );
-  for (const column of columns)
-    column.isOfCalendar = calendars.some(({ dimension }) => dimension === column.dimension);
+  const levels = columns.filter(({ role }) => role === "level");
+  for (const hierarchy of Map.groupBy(levels, ({ dimension }) => dimension).values()) {
+    const hasDates = hierarchy.some(({ type }) => type === "date");
+    if (!hasDates && !hierarchy.some(({ name }) => name.endsWith("year"))) continue;
+    for (const level of hierarchy) level.calendar = hasDates ? "dates" : "years";
+  }
   const entity = columns.find((column) => column.role === "entity");
   const facts = count("Facts", "*", "The number of rows.");
   const people = entity && count("People", `DISTINCT ${entity.sql}`, "Each is counted once.");

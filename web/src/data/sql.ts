@@ -106,7 +106,7 @@ function stepSql(scope: Scope, step: Step): string {
   const test = `${id} ${step.never ? "NOT IN" : "IN"} (\n    SELECT ${id} FROM`;
   if (step.kind === "saved") {
     const saved = cohortsOf(scope).find(({ sql }) => sql === step.name) ?? unreadable(step.name);
-    return `${test} ${saved.sql}${step.never ? ` WHERE ${id} IS NOT NULL` : ""})`;
+    return `${test} ${saved.sql} WHERE ${id} IS NOT NULL)`;
   }
   const source = named(familyOf(scope), step.event.table);
   const tests = conditionsSql(source, step.event.conditions);

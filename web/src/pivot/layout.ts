@@ -1,5 +1,5 @@
 // A pivot as it is shown: its rows and columns in order, and the figure where each two meet.
-import { type Measure, memberOrder } from "../data/catalog";
+import { type Column, type Measure, memberOrder } from "../data/catalog";
 import { formatNumber, labelOf, type Style, titleOf } from "../data/format";
 import type { Member, Path, View } from "../data/view";
 import { numberCell, type Sheet } from "../data/workbook";
@@ -39,8 +39,10 @@ export function isOpen({ axis }: Tree, { path }: Node): boolean {
   return path.length < axis.levels.length !== axis.toggled.some((each) => isSame(each, path));
 }
 
-function hasCalendar({ chain }: Tree): boolean {
-  return chain.some(({ isOfCalendar }) => isOfCalendar);
+/** A level of the dimension that periods are in. A view may have others, such as the year of birth. */
+function calendarOf({ rows, columns }: Pivot): Column | undefined {
+  const levels = [...rows.chain, ...columns.chain].filter(({ calendar }) => calendar);
+  return levels.findLast(({ calendar }) => calendar === "dates") ?? levels.at(-1);
 }
 
 export class Layout {
@@ -50,6 +52,7 @@ export class Layout {
   /** The side along which periods are compared, and lines are drawn. */
   readonly periods: Side;
   readonly sort: View["sort"];
+  private readonly calendar: Column | undefined;
   private readonly previous = new Map<Node, Node>();
   private readonly styles: Style[];
 
@@ -60,7 +63,8 @@ export class Layout {
     private readonly masking: string | undefined,
   ) {
     const { rows, columns, measures, top } = pivot;
-    const isDown = !columns.chain.length || (hasCalendar(rows) && !hasCalendar(columns));
+    this.calendar = calendarOf(pivot);
+    const isDown = this.calendar ? rows.chain.includes(this.calendar) : !columns.chain.length;
     this.periods = isDown ? "rows" : "columns";
     const largestFirst = top && { measure: top.by, column: [], descending: true };
     this.sort = sort ?? largestFirst;
@@ -109,7 +113,7 @@ export class Layout {
   private yearBefore(period: Node): Node | undefined {
     const { chain, root } = this.pivot[this.periods];
     const earlier = (member: Member, depth: number): Member =>
-      member && chain[depth]?.isOfCalendar
+      member && chain[depth]?.dimension === this.calendar?.dimension
         ? member.replace(/^\d{4}/, (year) => `${Number(year) - 1}`)
         : member;
     const found = period.path

@@ -139,6 +139,32 @@ function takeNode(tree: Tree, { fixed, rolled }: Tier, row: Row): Node {
   return node;
 }
 
+function withAncestors(node: Node): Node[] {
+  return node.parent ? [node, ...withAncestors(node.parent)] : [node];
+}
+
+function withDescendants(node: Node): Node[] {
+  return [node, ...[...node.children.values()].flatMap(withDescendants)];
+}
+
+/**
+ * A total less its other parts would give a masked one away. The gateway masks the totals of each
+ * statement, and this does it across them. A top may leave out masked rows, so its total goes too.
+ */
+function maskTotals({ rows, top }: Pivot): void {
+  if (top && rows.chain.length) for (const values of rows.root.cells.values()) values.fill(null);
+  for (const row of withDescendants(rows.root)) {
+    for (const [column, values] of row.cells) {
+      const totals = withAncestors(row).flatMap(({ cells }) =>
+        withAncestors(column).map((across) => cells.get(across) ?? []),
+      );
+      for (const [place, value] of values.entries()) {
+        if (value === null) for (const total of totals) total[place] = null;
+      }
+    }
+  }
+}
+
 async function fetchLeaders(run: Run, table: Table, pivot: Pivot): Promise<Member[] | undefined> {
   const [level] = pivot.rows.chain;
   if (!pivot.top || !level) return undefined;
@@ -169,7 +195,9 @@ export async function fetchPivot(run: Run, scope: Scope, question: Question): Pr
   const pairs = tiersOf(pivot.rows, await fetchLeaders(run, table, pivot)).flatMap((down) =>
     tiersOf(pivot.columns).map((across): [Tier, Tier] => [down, across]),
   );
-  const results = await run(pairs.map((pair) => statement(table, pivot, pair)));
+  const statements = pairs.map((pair) => statement(table, pivot, pair));
+  const probe = `-- NULL if small counts are masked.\nSELECT count(*) FROM ${table.sql} WHERE false`;
+  const results = await run(pairs.length > 1 ? [...statements, probe] : statements);
   if (results.some((rows) => rows.length > MAX_CELLS)) {
     const cause = `the view has over ${formatNumber(MAX_CELLS)} cells`;
     throw new Failure(TOO_LARGE, cause, "Take the top rows, add a filter, or use a coarser level.");
@@ -179,5 +207,6 @@ export async function fetchPivot(run: Run, scope: Scope, question: Question): Pr
       takeNode(pivot.rows, down, row).cells.set(takeNode(pivot.columns, across, row), row);
     }
   }
+  if (results[pairs.length]?.[0]?.[0] === null) maskTotals(pivot);
   return pivot;
 }
