@@ -77,7 +77,7 @@ struct Request {
   List* limit = NIL;   // The count, and any offset.
   bool drops_ties =
       false;  // Whether any of the rows that `order` leaves tied at the limit will do.
-  // Only for rows. So many of `order` come first, and the limit holds for each of their values.
+  // So many of `order` come first, and the limit holds for each of their values.
   int partition_keys = 0;
   bool counts_ties_once = false;  // As dense_rank does.
 

@@ -48,6 +48,8 @@ def test_a_question_stays_on_the_nodes(session, judge, name):
         ("with", "code_map", 4000),
         ("filtered snowflake", "code_map", 1000),
         ("vocabulary", "concepts", 9000),
+        ("vocabulary in a view", "concepts", 9000),
+        ("titles of a top", "concepts", 9000),
     ],
 )
 def test_only_the_rows_that_can_match_are_gathered(session, name, table, most):

@@ -75,6 +75,7 @@ def test_policies_narrow_both_sides_and_hide_their_sizes(cluster, table):
             shown = [row for row in MAP if row[1] != "odd"]
             assert ask(session, sql, table) == right(cluster, sql, shown, "code ~ '[013]'")
         assert "Pushed Join" in str(ask(session, f"EXPLAIN {ROLLUP}", table))
+        session.execute("SET shellcube.disabled_passes = gather_tables")
         plan = ask(session, "EXPLAIN SELECT * FROM visits FULL JOIN {} USING (code)", table)
         assert re.findall(r"Foreign Scan.*?rows=(\d+)", str(plan)) == ["1000000"] * 2
 
@@ -119,6 +120,15 @@ def test_a_prepared_join_follows_a_map_that_gains_repeats(cluster, table):
             replace(cluster, table, rows)
             for sql in JOINS:
                 assert ask(session, sql, table, prepare=True) == right(cluster, sql, rows)
+
+
+def test_lateral_look_ups_follow_a_sorted_map(cluster, table):
+    sql = f"""SELECT m.code FROM (SELECT code FROM {table} ORDER BY 1 DESC) m,
+        LATERAL (SELECT FROM visits v WHERE v.code = m.code AND id < 9 ORDER BY days) v"""
+    for form in sql, sql.replace("ORDER BY days", "OFFSET 0"):
+        codes = cluster.query(form)
+        assert len(set(codes)) == 3
+        assert codes == sorted(codes, reverse=True)
 
 
 def test_a_map_that_may_not_be_gathered_is_joined_by_partial_groups(cluster, table):

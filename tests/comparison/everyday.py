@@ -85,6 +85,13 @@ LOOK_UPS = {
         FROM visits JOIN code_sets USING (code) GROUP BY 1""",
     "vocabulary": """SELECT title, count(DISTINCT person) FROM visits JOIN concepts USING (concept)
         GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20""",
+    "vocabulary in a view": """SELECT title, count(DISTINCT person) FROM visits
+        JOIN (SELECT * FROM concepts WHERE area <> 'domain 1') c USING (concept)
+        GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20""",
+    "titles of a top": """SELECT title, n FROM (SELECT concept, count(*) AS n FROM visits
+        GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10) t LEFT JOIN concepts USING (concept)""",
+    "full": """SELECT trust, count(DISTINCT person), count(*)
+        FROM visits v FULL JOIN sites s ON s.site = v.site + 150 GROUP BY 1""",
     "with": """WITH chosen AS (SELECT code, category FROM code_map WHERE weight > 3)
         SELECT category, count(DISTINCT person) FROM visits LEFT JOIN chosen USING (code)
         GROUP BY 1""",
@@ -117,12 +124,23 @@ ACROSS = {
     "top people of each year": """SELECT * FROM (SELECT seen_year, person, dense_rank() OVER (
         PARTITION BY seen_year ORDER BY sum(cost) DESC) AS n FROM visits GROUP BY 1, 2) r
         WHERE n <= 10""",
+    "lateral": """SELECT count(*) FROM visits a, LATERAL (
+        SELECT avg(cost) AS mean, stddev(cost) AS sd FROM visits b WHERE b.clinic = a.clinic) t
+        WHERE cost > mean + sd""",
+    "dearest of each site": """SELECT trust, cost FROM sites s LEFT JOIN (SELECT * FROM (
+        SELECT site, cost, row_number() OVER (PARTITION BY site ORDER BY cost DESC) AS n
+        FROM visits) r) w ON w.site = s.site AND n IN (1, 2)""",
+    "top codes of each clinic": """SELECT * FROM (SELECT clinic, count(*), row_number() OVER (
+        PARTITION BY clinic ORDER BY count(*) DESC) AS n FROM visits GROUP BY clinic, code) r
+        WHERE n <= 3""",
     "contacts": """SELECT count(DISTINCT b.person) FROM visits a JOIN visits b
         ON a.site = b.site AND a.seen = b.seen AND a.person <> b.person WHERE a.code = 'D7'""",
 }
 
 _PERSON_YEARS = """(SELECT sex, sum(cost) / ((max(seen) - min(seen) + 1) / 365.25) AS rate
     FROM visits GROUP BY person, sex) p"""
+_BESIDE_CLINIC = """visits JOIN (
+    SELECT clinic, avg(cost) AS mean, stddev(cost) AS sd FROM visits GROUP BY 1) c USING (clinic)"""
 ARITHMETIC = {
     "less the expected": """SELECT region, avg(cost - expected) FROM visits
         JOIN (SELECT code, avg(cost) AS expected FROM visits GROUP BY 1) e USING (code)
@@ -131,6 +149,11 @@ ARITHMETIC = {
         SELECT avg(cost) FILTER (WHERE seen_year > 2020) AS later,
                avg(cost) FILTER (WHERE seen_year <= 2020) AS earlier
         FROM visits GROUP BY person) p""",
+    "more after than before": """SELECT count(*) FROM (SELECT person FROM visits GROUP BY 1 HAVING
+        avg(cost) FILTER (WHERE seen_year > 2020) > avg(cost) FILTER (WHERE seen_year <= 2020))""",
+    "outliers": f"SELECT count(*) FROM {_BESIDE_CLINIC} WHERE abs(cost - mean) > 1.5 * sd",
+    "z-scores": f"SELECT count(*) FROM {_BESIDE_CLINIC} WHERE abs((cost - mean) / sd) > 1.5",
+    "mean deviation": f"SELECT sex, avg(abs(cost - mean)) FROM {_BESIDE_CLINIC} GROUP BY 1",
     "regressions": """SELECT sex, regr_sxx(cost, minutes), regr_sxy(cost, minutes),
         regr_syy(lab, minutes), regr_avgx(lab, minutes), regr_avgy(lab, minutes)
         FROM visits GROUP BY 1""",

@@ -234,14 +234,20 @@ class Queries(Sources):
     def first_across(self, scope):
         """The first rows of groups that span participants. Tied rows show the same."""
         clauses, rows = self.rows(scope)
-        if rows.of_type("id") and self.chance(0.25):
-            keys = self.pick(rows.of_type("id")), self.varying(rows, self.some_type(rows))
+        if is_grouped := self.chance(0.4):
+            kinds = self.pick(["id", self.some_type(rows)]), self.some_type(rows)
+            keys = tuple(self.varying(rows, kind) for kind in kinds)
             clauses = phrase(clauses, " GROUP BY ", listed(keys))
             rows = replace(rows, columns=keys, ungrouped=rows)
         groups, order = (
             [self.varying(rows, self.some_type(rows)) for _ in range(self.pick(counts))]
             for counts in ([0, 1, 1, 1, 2], [0, 1, 1, 2, 3])
         )
+        if is_grouped and self.chance(0.6):
+            groups, order = (
+                [keys[1]],
+                [self.aggregate(rows.ungrouped, self.some_type(rows)), *order],
+            )
         order = order or [self.varying(rows, "int")] * (not groups)
         directed = [self.directed(key) for key in order]
         if groups and self.chance(0.35):

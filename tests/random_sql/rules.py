@@ -216,6 +216,9 @@ EXPRESSIONS = {
             CASE WHEN {bool} THEN {numeric} ELSE 0 END; ({numeric} * 1.000); sign({numeric})
             ({numeric} * 1e15); div({numeric}, 2.5); sqrt(abs({numeric}))""",
         int="scale({numeric})",
+        bool="""({numeric} / 3 {order} {numeric} / 7); ({numeric} - {int} / 3.0 {order} {numeric})
+            (abs({numeric} - {numeric} / 3) {order} {numeric} / 7)
+            ({numeric} / 3 - {numeric} / 6 {order} {literal:numeric})""",
         text="({numeric})::text",
     ),
     "volatile": _by_type(
@@ -268,6 +271,7 @@ AGGREGATES = {
         numeric="""sum({numeric} - {numeric} / 7); avg({numeric} / 3 + {int} / 365.25)
             sum({numeric} * ({numeric} - 1 / 3.0)); var_pop({numeric} - {numeric} / 3)
             avg(({numeric} - 2 / 3.0) * ({again} - 2 / 3.0) * {numeric})
+            avg(abs({numeric} - {int} / 3.0)); sum(abs({numeric} / 7 - {numeric} / 3))
             sum({numeric} - {numeric}); avg({numeric} * {numeric}); stddev({numeric} + {numeric})"""
     ),
     "volatile": _by_type(bigint="count(DISTINCT {noise})"),

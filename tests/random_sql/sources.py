@@ -127,6 +127,8 @@ class Sources(Expressions):
             # Repeats make the subquery's few columns as likely to be read as the other side's.
             repeats = len(left.columns) // len(right.columns) if self.uses("outer_anywhere") else 0
             return Source(tree, left.columns + right.columns * (1 + repeats), many=True)
+        if left.many and not scope.outer and self.queries_left > 0 and self.uses("across", 0.15):
+            left = self.with_totals(scope, left)
         if left.many and self.uses("stars", 0.8 / (1 + scope.nesting)):
             return self.star(scope, left)
         while self.uses("joins", 0.6 / (1 + scope.nesting)) and len(left.tree.children()) < 3:
@@ -175,7 +177,7 @@ class Sources(Expressions):
         if not tie or self.chance(0.3):
             tests.append(self.comparison(left.columns, right.columns, both))
         how = self.pick(["JOIN", "JOIN", "LEFT JOIN" if left.many else "RIGHT JOIN"])
-        if self.ventures():
+        if self.ventures() or self.uses("stars", 0.15):
             how = self.pick(JOINS if tie else JOINS[:-1])
         condition = listed(map(self.optional, tests), " AND ")
         tree = node("from", left.tree, f" {how} ", right.tree, " ON ", condition)
@@ -195,19 +197,31 @@ class Sources(Expressions):
             return node("bool", "(", a, f" {self.pick(rules.WORDS['order'])} ", b, ")")
         return node("bool", "(", b, " BETWEEN ", a, " AND ", c, ")")
 
-    def beside_its_group(self, scope):
-        """A test of a row against the facts that share some values with it."""
+    def its_group(self, scope, compares=False):
+        """FROM and WHERE for the facts that share some values with a row, and their scope."""
         self.queries_left -= 1
         facts = self.facts()
         inner = Scope(facts.columns, nesting=scope.nesting + 1, many=True, rescanned=True)
         tests = [self.tie(scope.columns, facts.columns[1:]) for _ in range(self.pick([1, 1, 2]))]
         tests += [self.expression(inner, "bool")] * self.chance(0.4)
-        kind = self.some_type(inner)
-        form = self.pick(["exists", "exists and compares", "first", "total", "total", "formula"])
-        if form == "exists and compares":
+        if compares:
             tests.append(self.comparison(scope.columns, facts.columns, inner))
         tests = listed([self.optional(test) for test in tests if test] or ["true"], " AND ")
-        rows = phrase(" FROM ", facts.tree, " WHERE ", tests)
+        return phrase(" FROM ", facts.tree, " WHERE ", tests), inner
+
+    def with_totals(self, scope, left):
+        rows, inner = self.its_group(replace(scope, columns=left.columns))
+        columns = {self.name("c"): self.some_type(inner) for _ in range(self.pick([1, 2]))}
+        totals = (phrase(self.aggregate(inner, kind), f" {name}") for name, kind in columns.items())
+        right = self.aliased(phrase("LATERAL (SELECT ", listed(totals), rows, ")"), columns, False)
+        tree = node("from", left.tree, self.pick([" JOIN ", " LEFT JOIN "]), right.tree, " ON true")
+        return Source(tree, left.columns + right.columns * 5, many=True)
+
+    def beside_its_group(self, scope):
+        """A test of a row against those facts."""
+        form = self.pick(["exists", "exists and compares", "first", "total", "total", "formula"])
+        rows, inner = self.its_group(scope, compares=form == "exists and compares")
+        kind = self.some_type(inner)
         if form.startswith("exists"):
             return node("bool", self.pick(["", "NOT "]), "EXISTS (SELECT", rows, ")")
         if form == "first":

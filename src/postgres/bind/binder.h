@@ -136,6 +136,8 @@ class Binder {
   Node* Evaluated(const SubLink& link, const Query& uncorrelated, Scope& scope);
   Node* ExistsAsList(const SubLink& link, Scope& scope);
   Node* AsLookUp(const SubLink& link, Scope& scope);
+  // For a LATERAL subquery of aggregates. It has no `rel` unless each column can be looked up.
+  Entry AsLookUps(const Query& totals, Scope& scope);
   bool IsEntity(Node* expression, Scope& scope);
 
   // Why the part has been left out, or else null.

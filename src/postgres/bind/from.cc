@@ -180,6 +180,7 @@ Rel* Binder::FromEntry(RangeTblEntry& source, Entry& entry, Scope& scope) {
     if (entry.rel != nullptr) return entry.rel;
   }
   if (takes_steps()) Generate(source, entry, scope);
+  if (source.lateral && ObstacleIn(part) != nullptr) entry = AsLookUps(*source.subquery, scope);
   if (entry.rel != nullptr) return entry.rel;
   if (obstacle != nullptr) {
     Refuse(obstacle);

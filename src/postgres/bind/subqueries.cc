@@ -243,6 +243,21 @@ Node* Binder::AsLookUp(const SubLink& link, Scope& scope) {
   return value;
 }
 
+Binder::Entry Binder::AsLookUps(const Query& totals, Scope& scope) {
+  if (!totals.hasAggs || totals.sortClause != NIL || totals.distinctClause != NIL) return {};
+  List* values = NIL;
+  for (const auto* target : Each<TargetEntry>(totals.targetList)) {
+    auto* link = As<SubLink>(ArraySubquery(Selecting(totals, AsNode(Copy(target->expr)), NIL)));
+    link->subLinkType = EXPR_SUBLINK;
+    Node* value = AsLookUp(*link, scope);
+    if (value == nullptr) return {};
+    values = lappend(values, value);
+  }
+  if (values == NIL) return {};
+  return {.rel = plan_.Add(Derived{.input = plan_.Add(Join{}, part_), .is_lateral = true}, part_),
+          .values = values};
+}
+
 // EXISTS (SELECT ... WHERE y = outer.x) is (x = ANY (ARRAY(SELECT y ...))) IS TRUE.
 Node* Binder::ExistsAsList(const SubLink& link, Scope& scope) {
   if (link.subLinkType != EXISTS_SUBLINK || !IsRepeatable(link.subselect)) return nullptr;

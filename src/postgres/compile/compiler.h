@@ -177,10 +177,14 @@ class Compiler {
   std::optional<Operand> QuotientToCompare(Node* quotient, Comparison comparison, int scale);
   Term CompareWithConstant(Comparison comparison, Node* subject, Node* constant);
   Term CompareOperands(Comparison comparison, Operand left, Operand right, Oid collation);
-  Term CompareWithListed(Comparison comparison, const Operand& number, const Operand& listed);
+  Term CompareWithListed(Comparison comparison, const Operand& number, const Tabulation& listed);
   Term DistinctTest(const OpExpr& test, bool wanted);
   Term ListTest(const ScalarArrayOpExpr& test, bool wanted);
   Term PatternTest(const OpExpr& test, bool wanted);
+
+  // long_comparisons.cc. Likewise.
+  Term CompareLong(Comparison comparison, Node* left, Node* right);
+  Term CompareRatio(Comparison comparison, Node* quotient, Node* bound);
 
   // effort.cc. What `compile` gives, unless the node is a whole expression that takes too much.
   // Once that is so, its remaining parts are only placeholders.

@@ -4,6 +4,7 @@
 #include "postgres/compile/spread.h"
 #include "postgres/compile/wide_bounds.h"
 #include "postgres/numerics.h"
+#include "postgres/pure/value_map.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -69,6 +70,23 @@ std::optional<std::string_view> PrefixOf(std::string_view pattern) {
     return std::nullopt;
   }
   return pattern.substr(0, wildcard);
+}
+
+// The values of a numeric that is looked up, if `number` might overflow at their scale.
+const Tabulation* AsLongerList(const Operand& operand, const Operand& number) {
+  constexpr int kSafeDigits = 6;
+  if (number.form != Form::kNumeric) return nullptr;
+  if (operand.form == Form::kListed) return &TabulationOf(operand);
+  if (operand.form != Form::kNumeric || operand.term->op() != pb::Expr::LOOKUP ||
+      operand.scale <= number.scale + kSafeDigits)
+    return nullptr;
+  auto* table = New<Tabulation>(&operand.term->args(0));
+  for (const auto& [from, to] : *Own<std::vector<Entry>>(EntriesOf(operand.term->map()))) {
+    table->from.push_back(from);
+    table->values.push_back(
+        to.transform([&](std::int64_t value) { return Decode(operand, value); }));
+  }
+  return table;
 }
 
 }  // namespace
@@ -178,6 +196,11 @@ Term Compiler::Compare(Comparison comparison, Node* left, Node* right, Oid colla
     return Compare(kMirrors[std::to_underlying(comparison)], right, left, collation);
   }
   const bool comparable = AreComparable(exprType(left), exprType(right), collation);
+  const bool rounds_quotient =
+      IsQuotient(left) != IsQuotient(right) && comparison != kEqual && comparison != kUnequal;
+  if (const Term test =
+          comparable && !rounds_quotient ? CompareLong(comparison, left, right) : nullptr)
+    return test;
   if (!DependsOnFacts(right) && comparable) return CompareWithConstant(comparison, left, right);
   if (OnlyLevel(AsNode(ListOf(left, right))) != nullptr ||
       OnlyTable(AsNode(ListOf(left, right))) != nullptr)
@@ -196,6 +219,7 @@ Term Compiler::Compare(Comparison comparison, Node* left, Node* right, Oid colla
     const std::optional<Operand> rounded = other.form == Form::kNumeric
                                                ? QuotientToCompare(left, comparison, other.scale)
                                                : std::nullopt;
+    if (const Term test = rounded ? nullptr : CompareLong(comparison, left, right)) return test;
     return CompareOperands(comparison, rounded ? *rounded : ValueOf(left), other, collation);
   }
   if (comparable) return CompareOperands(comparison, ValueOf(left), ValueOf(right), collation);
@@ -221,6 +245,7 @@ std::optional<Operand> Compiler::QuotientToCompare(Node* quotient, Comparison co
 Term Compiler::CompareWithConstant(Comparison comparison, Node* subject, Node* constant) {
   const SqlValue value = ConstantValue(constant);
   if (!value) return terms_.Truth(false);
+  if (const Term test = CompareRatio(comparison, subject, constant)) return test;
   std::optional<Operand> operand;
   if (comparison != kEqual && comparison != kUnequal && LeadingDigits(subject) != nullptr)
     return nullptr;  // See HashValue.
@@ -246,10 +271,10 @@ std::optional<pb::ValueSet> Satisfying(const OpExpr& test, const Operand& operan
 
 // Each listed numeric, such as an average, becomes the nearest numbers of the other's scale.
 Term Compiler::CompareWithListed(Comparison comparison, const Operand& number,
-                                 const Operand& listed) {
+                                 const Tabulation& listed) {
   bool fits = true;
   const auto is_below = [&](Int128 Place::* end) {
-    const Term bound = LookupIn(terms_, TabulationOf(listed), false, [&](Datum value) {
+    const Term bound = LookupIn(terms_, listed, false, [&](Datum value) {
       const Int128 place = Locate(number, value, NUMERICOID).*end;
       fits = fits && place >= kLowest && place <= kHighest;
       return static_cast<std::int64_t>(place);
@@ -271,10 +296,10 @@ Term Compiler::CompareWithListed(Comparison comparison, const Operand& number,
 }
 
 Term Compiler::CompareOperands(Comparison comparison, Operand left, Operand right, Oid collation) {
-  if (left.form == Form::kNumeric && right.form == Form::kListed)
-    return CompareWithListed(comparison, left, right);
-  if (left.form == Form::kListed && right.form == Form::kNumeric)
-    return CompareWithListed(kMirrors[std::to_underlying(comparison)], right, left);
+  if (const Tabulation* listed = AsLongerList(right, left))
+    return CompareWithListed(comparison, left, *listed);
+  if (const Tabulation* listed = AsLongerList(left, right))
+    return CompareWithListed(kMirrors[std::to_underlying(comparison)], right, *listed);
   if (options_.cautious && left.scale != right.scale) return nullptr;
   const auto terms = comparison == kEqual || comparison == kUnequal
                          ? EquatedTerms(terms_, left, right, collation)

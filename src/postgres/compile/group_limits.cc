@@ -175,7 +175,67 @@ class Search {
   Vector<SortTerm> order_;
 };
 
+const query::Answer& Only(const query::AnswerTable& all, std::span<const std::size_t> rows) {
+  auto& answer = *Own<query::Answer>();
+  query::AnswerTable& kept = answer.tables.emplace_back();
+  kept.rows = rows.size();
+  const auto copy = [&](const auto& from, auto& to) {
+    for (const std::size_t row : rows.first(from.size() == all.rows ? rows.size() : 0))
+      to.push_back(from[row]);
+  };
+  for (const Column& key : all.keys) copy(key, kept.keys.emplace_back());
+  for (const query::AnswerColumn& from : all.aggregates) {
+    query::AnswerColumn& to = kept.aggregates.emplace_back();
+    to.kind = from.kind;
+    copy(from.column, to.column);
+    copy(from.wide, to.wide);
+    copy(from.decimals, to.decimals);
+  }
+  return answer;
+}
+
 }  // namespace
+
+// As doubles, some different values become ties. That only keeps more groups.
+const query::Answer& FirstGroups(const query::AnswerTable& groups, const Request& request,
+                                 int aggregate, std::int64_t wanted) {
+  const SortGroupClause& clause = *llast_node(SortGroupClause, request.order);
+  const auto place_of = [&](std::size_t index) {
+    const Row row{.table = &groups, .index = index};
+    if (row.IsNull(aggregate)) return clause.nulls_first ? -HUGE_VAL : HUGE_VAL;
+    const Int128 value = row.IntegerAt(aggregate);
+    // -0 sorts as 0 does.
+    return (clause.reverse_sort ? -1 : 1) *
+           static_cast<double>(value == EncodeDouble(-0.0) ? 0 : value);
+  };
+  Vector<std::size_t> partitions(groups.rows);
+  auto& numbers = *Own<absl::flat_hash_map<std::pair<std::size_t, Value>, std::size_t>>();
+  for (const auto* key :
+       Each<SortGroupClause>(list_copy_head(request.order, request.partition_keys))) {
+    numbers.clear();
+    for (std::size_t row = 0; row < groups.rows; ++row) {
+      const std::pair both(partitions[row], groups.keys[key->tleSortGroupRef][row]);
+      partitions[row] = numbers.try_emplace(both, numbers.size()).first->second;
+    }
+  }
+  Vector<Vector<double>> best(numbers.size());
+  for (std::size_t row = 0; row < groups.rows; ++row)
+    best[partitions[row]].push_back(place_of(row));
+  for (Vector<double>& places : best) {
+    if (request.counts_ties_once) {
+      std::ranges::sort(places);
+      places.erase(std::ranges::unique(places).begin(), places.end());
+    }
+    const auto last = places.begin() + (std::min(wanted, std::ssize(places)) - 1);
+    std::ranges::nth_element(places, last);
+    places.front() = *last;
+  }
+  Vector<std::size_t> rows;
+  for (std::size_t row = 0; row < groups.rows; ++row) {
+    if (place_of(row) <= best[partitions[row]].front()) rows.push_back(row);
+  }
+  return Only(groups, rows);
+}
 
 ChosenRows FirstOfEachPartition(Compiler& compiler, const Request& request, std::int64_t wanted) {
   return Search(compiler, request, wanted).Run();

@@ -14,4 +14,8 @@ struct ChosenRows {
 // come straight after. No row before a chosen one is left out, so each keeps its rank.
 ChosenRows FirstOfEachPartition(Compiler& compiler, const Request& request, std::int64_t wanted);
 
+// The same for groups that have come, and are sorted by that aggregate.
+const query::Answer& FirstGroups(const query::AnswerTable& groups, const Request& request,
+                                 int aggregate, std::int64_t wanted);
+
 }  // namespace shellcube::postgres

@@ -1,6 +1,7 @@
 // Grouped requests: keys, grouping sets, HAVING and top-N.
 #include "postgres/compile/aggregates.h"
 #include "postgres/compile/batch.h"
+#include "postgres/compile/group_limits.h"
 #include "postgres/session/statement.h"
 
 namespace shellcube::postgres {
@@ -47,8 +48,8 @@ class Groups {
     bool has_all_having = true;
     for (Node* condition : Each(request_.having))
       has_all_having = AddHaving(condition) && has_all_having;
-    if (const std::optional<std::int64_t> wanted = RowsWanted(request_); wanted && has_all_having)
-      AddTop(*wanted);
+    const std::optional<std::int64_t> wanted = has_all_having ? RowsWanted(request_) : std::nullopt;
+    if (wanted && !request_.limits_ranks()) AddTop(*wanted);
     Batch batch{
         .cuboid = &cuboid_,
         .group_limit = LimitOnGroups(cuboid_.sets_size() == 1 && KeepsToOneSlice(cuboid_, 0)),
@@ -56,6 +57,8 @@ class Groups {
         .signed_keys = signed_keys_};
     for (const Output& output : outputs_) batch.readers.push_back(output.reader);
     if (SuitsPieces()) batch.pieces = &compiler_.InPieces(cuboid_);
+    if (wanted && request_.limits_ranks() && batch.pieces == nullptr)
+      FetchFirstGroups(*wanted, batch);
     return batch;
   }
 
@@ -68,6 +71,16 @@ class Groups {
            KeepsToOneSlice(cuboid_, 0) &&
            std::cmp_greater(compiler_.facts(),
                             PieceRows(cuboid_.keys_size() + cuboid_.aggregates_size()));
+  }
+
+  // PostgreSQL takes many times as long to sort a group as this does to drop it.
+  void FetchFirstGroups(std::int64_t wanted, Batch& batch) {
+    const Output& key = outputs_[llast_node(SortGroupClause, request_.order)->tleSortGroupRef];
+    if (!key.aggregate || key.divisor || !compiler_.may_probe() || compiler_.retry()) return;
+    batch.outcome = compiler_.Send(cuboid_);
+    if (batch.outcome.answer == nullptr) return;
+    batch.outcome.answer =
+        &FirstGroups(batch.outcome.answer->tables.front(), request_, *key.aggregate, wanted);
   }
 
   Output AddKey(Operand operand) {

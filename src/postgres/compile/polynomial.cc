@@ -34,7 +34,87 @@ Polynomial FromLimbs(Terms& terms, const Limbs& limbs) {
   return sum;
 }
 
-// Nothing if it may be NaN or infinite.
+// A sum in three places: the whole, the first 18 decimals and the next 18. Carries are made last.
+class Places {
+ public:
+  static constexpr std::size_t kMostAddends = 9;  // Each adds less than 10^18 to a place.
+
+  explicit Places(Terms& terms) : terms_(terms) {}
+
+  bool Add(const Monomial& monomial) {
+    const Vector<Term> factors = Joined(monomial.numbers, monomial.limbs);
+    const int scale = ScaleOf(monomial.coefficient);
+    if (factors.size() > 1 || scale > 2 * kDigits) return false;
+    if (factors.empty()) return AddConstant(monomial.coefficient);
+    const std::int64_t sign = ScaledInteger(monomial.coefficient, scale).value_or(0);
+    if (sign != 1 && sign != -1) return false;
+    const Term term = terms_.Times(factors.front(), sign);
+    if (scale % kDigits == 0) {
+      AddAt(scale / kDigits, term);
+      return true;
+    }
+    const Term unit = terms_.Constant(PowerOfTen(scale % kDigits));
+    AddAt(scale / kDigits, terms_.Apply(pb::Expr::DIVIDE, {term, unit}));
+    AddAt((scale / kDigits) + 1, terms_.Times(terms_.Apply(pb::Expr::MODULO, {term, unit}),
+                                              PowerOfTen(kDigits - (scale % kDigits))));
+    return true;
+  }
+
+  Term Floor() {
+    const Term unit = terms_.Constant(PowerOfTen(kDigits));
+    for (const int place : {2, 1}) {
+      if (const Term sum = sums_[static_cast<std::size_t>(place)])
+        AddAt(place - 1, terms_.Apply(pb::Expr::FLOOR_DIVIDE, {sum, unit}));
+    }
+    return sums_.front();
+  }
+
+ private:
+  static constexpr int kDigits = kMaxArithmeticScale;
+
+  void AddAt(int place, Term term) {
+    Term& sum = sums_[static_cast<std::size_t>(place)];
+    sum = sum == nullptr ? term : terms_.Apply(pb::Expr::ADD, {sum, term});
+  }
+
+  bool AddConstant(Datum rest) {
+    for (const int place : {0, 1, 2}) {
+      const Value digits = ScaledInteger(rest, 0);
+      if (!digits) return false;
+      AddAt(place, terms_.Constant(digits));
+      rest = Shifted(Minus(rest, NumericOf(*digits)), kDigits);
+    }
+    return true;
+  }
+
+  Terms& terms_;
+  std::array<Term, 3> sums_{};
+};
+
+// Each repeats its argument several times, so one inside another would multiply the work.
+bool HasAbsolute(Node* value) {
+  const auto* call = As<FuncExpr>(value);
+  return (call != nullptr && call->funcid == F_ABS_NUMERIC) || AnyChild(value, HasAbsolute);
+}
+
+Polynomial Absolute(Terms& terms, Polynomial value, Term is_negative) {
+  const Term sign = terms.If(is_negative, terms.Constant(-1), terms.Constant(1));
+  for (Monomial& monomial : value.monomials) {
+    Vector<Term>& own = monomial.limbs.empty() ? monomial.numbers : monomial.limbs;
+    own = {own.empty() ? sign : terms.Apply(pb::Expr::MULTIPLY, {own.front(), sign})};
+  }
+  return value;
+}
+
+}  // namespace
+
+Node* UnderAbsolute(Node* value) {
+  const auto* call = As<FuncExpr>(value);
+  const bool is_one =
+      call != nullptr && call->funcid == F_ABS_NUMERIC && !HasAbsolute(AsNode(call->args));
+  return is_one ? Nth(call->args, 0) : nullptr;
+}
+
 std::optional<Polynomial> FromOperand(Terms& terms, const Operand& operand) {
   if (operand.form == Form::kListed && !std::ranges::all_of(operand.listed, IsFinite))
     return std::nullopt;
@@ -53,8 +133,6 @@ std::optional<Polynomial> FromOperand(Terms& terms, const Operand& operand) {
   if (query::CanFail(*operand.term)) one.checks = {operand.term};
   return one;
 }
-
-}  // namespace
 
 std::optional<Polynomial> ProductOf(Terms& terms, const Polynomial& a, const Polynomial& b,
                                     bool may_overflow) {
@@ -102,7 +180,24 @@ Vector<Term> FactorsOf(Terms& terms, const Monomial& monomial) {
   return Joined(factors, monomial.limbs);
 }
 
+Term FloorOf(Terms& terms, const Polynomial& polynomial) {
+  Places places(terms);
+  const bool fits = polynomial.monomials.size() <= Places::kMostAddends &&
+                    std::ranges::all_of(polynomial.monomials,
+                                        [&](const Monomial& each) { return places.Add(each); });
+  return fits ? places.Floor() : nullptr;
+}
+
 std::optional<Polynomial> Compiler::PolynomialOf(Node* node) {
+  if (Node* inner = UnderAbsolute(node)) {
+    const std::optional<Polynomial> value = PolynomialOf(inner);
+    const auto is_negative = value ? WithoutProbes([&] {
+      return Condition(Operator("<", inner, ConstantLike(inner, NumericOf(0))));
+    })
+                                   : std::nullopt;
+    if (!value || !is_negative) return std::nullopt;
+    return Absolute(terms_, *value, *is_negative);
+  }
   const OpExpr* operation = BinaryOperation(node);
   const Oid function = operation != nullptr ? operation->opfuncid : InvalidOid;
   if (function != F_NUMERIC_ADD && function != F_NUMERIC_SUB && function != F_NUMERIC_MUL) {
@@ -113,7 +208,11 @@ std::optional<Polynomial> Compiler::PolynomialOf(Node* node) {
     std::optional<Polynomial> value = Assuming(when, [&] { return PolynomialOf(guarded->value); });
     if (!value) return std::nullopt;
     value->present = terms_.Both(when, value->present);
-    for (Term& check : value->checks) check = terms_.If(when, check, terms_.Constant(std::nullopt));
+    const auto guard = [&](Term& term) {
+      term = terms_.If(when, term, terms_.Constant(std::nullopt));
+    };
+    std::ranges::for_each(value->checks, guard);
+    for (Monomial& monomial : value->monomials) std::ranges::for_each(monomial.limbs, guard);
     return value;
   }
   if (options_.cautious || std::cmp_greater(CountNodes(node), 8 * kMostMonomials) ||

@@ -13,16 +13,23 @@ struct Polynomial {
     Vector<Term> limbs;
   };
   Vector<Monomial> monomials;
-  Vector<Term> shown;  // It shows as many decimals as the greatest of these.
-  // Where it isn't NULL. No other row may evaluate the terms above.
-  Term present = nullptr;
-  Vector<Term> checks;  // Every row must evaluate these, for their errors.
+  Vector<Term> shown;      // It shows as many decimals as the greatest of these.
+  Term present = nullptr;  // Where it isn't NULL.
+  Vector<Term> checks;     // Every row must evaluate these, for their errors.
 };
 
+// Nothing if it may be NaN or infinite.
+std::optional<Polynomial> FromOperand(Terms& terms, const Operand& operand);
 // Nothing if the engine couldn't sum it. With `may_overflow`, it multiplies at most two terms.
 std::optional<Polynomial> ProductOf(Terms& terms, const Polynomial& a, const Polynomial& b,
                                     bool may_overflow);
 // At most two terms, whose product is the monomial's.
 Vector<Term> FactorsOf(Terms& terms, const Polynomial::Monomial& monomial);
+// The greatest integer that isn't above it, where it is present. Null unless it only adds and
+// subtracts numbers of up to 36 decimals.
+Term FloorOf(Terms& terms, const Polynomial& polynomial);
+
+// The argument of a numeric's abs(), unless it has another. Otherwise null.
+Node* UnderAbsolute(Node* value);
 
 }  // namespace shellcube::postgres

@@ -15,7 +15,8 @@ Program::Draft* ValuesIn(Program::Draft* draft) {
 }
 
 bool DropsUnmatched(const Step& step) {
-  return step.join == Join::INNER || step.join == Join::SEMI || step.keeps_more;
+  return step.join == Join::INNER || step.join == Join::SEMI ||
+         (step.keeps_more && !step.keeps_first);
 }
 
 // The labels of one column that each row of a table matches.
@@ -196,6 +197,7 @@ Steps::Draft* Steps::AddJoin(const Step& step) {
   if (!IsTrue(condition)) join.unsafe_arena_set_allocated_condition(Shared(condition));
   if (step.keeps_more) {
     draft = AddUnmatched(draft, *step.inputs.back());
+    if (step.keeps_first) join.set_kind(Join::LEFT);
     place_.outer = outer;
     return draft;
   }

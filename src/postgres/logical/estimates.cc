@@ -1,6 +1,8 @@
 #include "postgres/logical/estimates.h"
 
 #include "postgres/compile/evaluate.h"
+#include "postgres/plan/joined_table.h"
+#include "postgres/plan/subqueries.h"
 #include "postgres/plan/table_sizes.h"
 #include "postgres/plan/tables.h"
 
@@ -14,12 +16,28 @@ namespace {
 // Of a subquery or a function that PostgreSQL has yet to plan. It is its own guess for a function.
 constexpr double kUnplannedRows = 1000;
 
-// Null unless the operator reads one table, as it is.
+// Null unless the operator reads one table, perhaps through subqueries that only choose from it.
 RangeTblEntry* TableOf(Rel& rel) {
   if (const auto* facts = rel.As<Facts>()) return facts->entry;
   const auto* gathered = rel.As<Gathered>();
-  auto* entry = gathered != nullptr ? Nth<RangeTblEntry>(gathered->source->rtable, 0) : nullptr;
-  return entry != nullptr && entry->rtekind == RTE_RELATION ? entry : nullptr;
+  for (const Query* query = gathered != nullptr ? gathered->source : nullptr;
+       query != nullptr && IsPlainSelect(*query) && !IsGrouped(*query) &&
+       list_length(query->rtable) == 1;) {
+    auto* entry = Nth<RangeTblEntry>(query->rtable, 0);
+    if (IsFactTable(*entry) || (entry->rtekind == RTE_RELATION && query == gathered->source))
+      return entry;
+    query = entry->security_barrier ? nullptr : entry->subquery;
+  }
+  return nullptr;
+}
+
+// In that table. InvalidAttrNumber if a subquery computes it.
+AttrNumber AttributeOf(Column& stored) {
+  const AttrNumber own = stored.As<Stored>()->attribute;
+  const auto* gathered = stored.owner->As<Gathered>();
+  if (gathered == nullptr || TableOf(*stored.owner) == nullptr) return own;
+  const std::optional<TableColumn> origin = TableColumnOf(*gathered->source, 1, own);
+  return origin ? origin->attribute : AttrNumber{InvalidAttrNumber};
 }
 
 double RowsOfOwnTable(Oid table) {
@@ -78,10 +96,12 @@ Node* Estimates::OverRelations(Node* expression) const {
   if (reference == nullptr)
     return MapChildren(expression, [&](Node* child) { return OverRelations(child); });
   Column* origin = OriginOf(plan_, expression);
-  Var* var = WithVarno(*reference, (origin != nullptr ? origin->owner : plan_.root)->id + 1);
-  var->varattno = origin != nullptr
-                      ? origin->As<Stored>()->attribute
-                      : static_cast<AttrNumber>(1 + (reference->varno % PG_INT16_MAX));
+  const AttrNumber attribute =
+      origin != nullptr ? AttributeOf(*origin) : AttrNumber{InvalidAttrNumber};
+  const bool is_stored = attribute != InvalidAttrNumber;
+  Var* var = WithVarno(*reference, (is_stored ? origin->owner : plan_.root)->id + 1);
+  var->varattno =
+      is_stored ? attribute : static_cast<AttrNumber>(1 + (reference->varno % PG_INT16_MAX));
   return AsNode(var);
 }
 

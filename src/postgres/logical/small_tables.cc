@@ -28,7 +28,7 @@ class SmallTables {
   // The whole, if nothing is to be gathered.
   Part Choose() {
     for (Rel* rel : plan_.rels()) {
-      if (rel->As<Join>() == nullptr) continue;
+      if (rel->As<Join>() == nullptr && rel->As<FullJoin>() == nullptr) continue;
       if (const Part part = ChooseMember(InputsOf(*rel)); part != Part()) return part;
     }
     for (Column* column : plan_.columns()) {
@@ -134,6 +134,15 @@ class SmallTables {
     return std::ranges::none_of(TiedTo(a), [&](Rel* scan) { return Holds(b, scan); });
   }
 
+  // PostgreSQL runs a LATERAL subquery for each sorted row in turn, and the nodes keep no such
+  // order.
+  [[nodiscard]] bool SetsOrderOf(const Rel& small, Rel& large) const {
+    return large.As<Derived>() != nullptr && large.As<Derived>()->is_lateral &&
+           std::ranges::any_of(plan_.rels(), [&](Rel* rel) {
+             return rel->As<Sort>() != nullptr && Holds(small, rel);
+           });
+  }
+
   Part ChooseMember(Vector<Rel*> members) {
     if (members.size() < 2) return {};
     std::erase_if(members, [&](Rel* member) { return ScansIn(*member).empty(); });
@@ -141,8 +150,8 @@ class SmallTables {
       return {};
     Rel* large = std::ranges::max(members, {}, [&](Rel* rel) { return Weight(Heaviest(*rel)); });
     for (Rel* small : members) {
-      if (!AreApart(*small, *large) || !IsSmallBeside(*small, *large) ||
-          SuitsPartialGroups(*small, *large))
+      if (!AreApart(*small, *large) || SetsOrderOf(*small, *large) ||
+          !IsSmallBeside(*small, *large) || SuitsPartialGroups(*small, *large))
         continue;
       return Part::Small(small->As<Derived>() != nullptr
                              ? small->part.node

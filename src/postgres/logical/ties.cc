@@ -92,6 +92,11 @@ class Ties {
 
   Rel* Prove(Rel& rel, FullJoin& join) {
     const auto& [left, right] = join.sides;
+    // The rows of a list that nobody matches are given to one entity that stands for nobody.
+    if (plan_.takes_steps && HasFacts(*left) != HasFacts(*right)) {
+      if (Prove(*left) != nullptr || Prove(*right) != nullptr) plan_.Refuse(kOuterJoin, rel.part);
+      return nullptr;
+    }
     const auto links = [&](Rel* a, Rel* b) { return Holds(*left, a) && Holds(*right, b); };
     const bool is_alone = list_length(join.on) == 1;
     bool is_tied = false;

@@ -3,6 +3,7 @@
 #include "postgres/compile/operand.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/switches.h"
+#include "postgres/plan/table_sizes.h"
 #include "postgres/plan/tables.h"
 #include "postgres/statistic.h"
 
@@ -87,6 +88,21 @@ bool IsUniqueNow(const JoinedEntry& joined, const List* conditions) {
          HoldsWhenRun([&] { return CountRows(repeated) == 0; });
 }
 
+// A query of all the values that `other` may have, if it is a level that has few of those of a
+// large loaded table's `column`. Otherwise null.
+Query* FewKeys(const Query& query, const Var& column, const Var& other) {
+  constexpr double kManyKeys = 50'000;  // Streaming them takes longer than listing a level.
+  const RangeTblEntry& table = *rt_fetch(column.varno, query.rtable);
+  const std::optional<TableColumn> origin = TableColumnOf(query, other.varno, other.varattno);
+  if (!IsFactTable(table) || column.varattno <= 0 || !origin || !IsFactTable(*origin->entry) ||
+      ValuesIn(table.relid, column.varattno) <
+          std::max(kManyKeys, 4 * ValuesIn(origin->entry->relid, origin->attribute)))
+    return nullptr;
+  Var* key = WithVarno(other, 1);
+  key->varattno = key->varattnosyn = origin->attribute;
+  return SelectFrom(*origin->query, origin->entry, AsNode(key));
+}
+
 // x = other.y implies x = ANY (ARRAY(SELECT y FROM other)). Null if that is no use, or not safe.
 Node* ImpliedList(const Query& query, Node* condition) {
   const OpExpr* test = BinaryOperation(condition);
@@ -101,11 +117,12 @@ Node* ImpliedList(const Query& query, Node* condition) {
     RangeTblEntry* source = rt_fetch(facts->varno, query.rtable);
     const bool is_of_facts =
         source->rtekind != RTE_CTE && !IsGatherable(*source) && ReadsFacts(AsNode(ListOf(source)));
-    if (!is_of_facts || entry->rtekind != RTE_RELATION || entry->tablesample != nullptr ||
-        !IsGatherable(*entry))
-      continue;
-    Node* array =
-        ListFrom(SelectFrom(query, entry, AsNode(WithVarno(*other, 1))), exprType(element));
+    const bool is_own =
+        entry->rtekind == RTE_RELATION && entry->tablesample == nullptr && IsGatherable(*entry);
+    if (!is_of_facts) continue;
+    Query* keys = is_own ? SelectFrom(query, entry, AsNode(WithVarno(*other, 1)))
+                         : FewKeys(query, *facts, *other);
+    Node* array = keys != nullptr ? ListFrom(keys, exprType(element)) : nullptr;
     if (array == nullptr) continue;
     return ArrayTest(side == 0 ? test->opno : get_commutator(test->opno), test->inputcollid, true,
                      Copy(Nth(test->args, side)), array);
@@ -143,6 +160,19 @@ bool IsGatherable(const RangeTblEntry& entry) {
     return IsGrouped(query) || query.distinctClause != NIL || query.limitCount != nullptr;
   }
   return !IsFactTable(entry) && StandsAlone(entry);
+}
+
+std::optional<TableColumn> TableColumnOf(const Query& query, int index, AttrNumber attribute) {
+  RangeTblEntry* entry = rt_fetch(index, query.rtable);
+  if (attribute <= 0 || entry->security_barrier) return std::nullopt;
+  if (entry->rtekind == RTE_RELATION) return TableColumn{&query, entry, attribute};
+  const Query* owner = entry->rtekind == RTE_SUBQUERY ? entry->subquery : &query;
+  const Var* var = nullptr;
+  if (entry->rtekind == RTE_GROUP) var = As<Var>(Nth(entry->groupexprs, attribute - 1));
+  if (entry->rtekind == RTE_SUBQUERY && owner->setOperations == nullptr)
+    var = As<Var>(get_tle_by_resno(owner->targetList, attribute)->expr);
+  if (var == nullptr || var->varlevelsup != 0) return std::nullopt;
+  return TableColumnOf(*owner, var->varno, var->varattno);
 }
 
 std::optional<JoinKey> AsJoinKey(Node* condition, int varno) {

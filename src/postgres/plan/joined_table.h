@@ -19,6 +19,15 @@ bool StandsAlone(const RangeTblEntry& entry);
 // The same, without fetching raw facts.
 bool IsGatherable(const RangeTblEntry& entry);
 
+struct TableColumn {
+  const Query* query;  // That has `entry`.
+  RangeTblEntry* entry;
+  AttrNumber attribute;
+};
+// The table's column that has every value, but NULL, of a column of entry `index`. Nothing if it is
+// computed, or lies behind a security barrier.
+std::optional<TableColumn> TableColumnOf(const Query& query, int index, AttrNumber attribute);
+
 // If the condition lets facts look up the rows of the table `varno`.
 std::optional<JoinKey> AsJoinKey(Node* condition, int varno);
 

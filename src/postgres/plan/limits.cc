@@ -25,6 +25,20 @@ std::optional<std::int64_t> MostAllowed(const OpExpr& test) {
   return *whole - (name == "<" ? 1 : 0);
 }
 
+// For n IN (1, 2).
+std::optional<UpperLimit> LimitOfList(const ScalarArrayOpExpr& test) {
+  std::optional<UpperLimit> widest;
+  if (!test.useOr || !IsA(Nth(test.args, 1), ArrayExpr)) return widest;
+  for (Node* element : Each(Nth<ArrayExpr>(test.args, 1)->elements)) {
+    const std::optional<UpperLimit> limit =
+        AsUpperLimit(AsNode(make_opclause(test.opno, BOOLOID, false, Nth<Expr>(test.args, 0),
+                                          AsExpr(element), InvalidOid, InvalidOid)));
+    if (!limit) return std::nullopt;
+    if (!widest || limit->most > widest->most) widest = limit;
+  }
+  return widest;
+}
+
 // Null unless FROM is one subquery, which the query may rearrange.
 Query* OnlySubquery(const Query& query) {
   const List* from = query.jointree->fromlist;
@@ -127,12 +141,18 @@ void LimitByRank(const Query& query, int index, Query& inner) {
 
 }  // namespace
 
+bool HasWindows(Node* node) {
+  const auto* query = As<Query>(node);
+  return (query != nullptr && query->hasWindowFuncs) || AnyChildWithQueries(node, HasWindows);
+}
+
 bool IsRank(const WindowFunc& call) {
   return call.winfnoid == F_ROW_NUMBER || call.winfnoid == F_RANK_ ||
          call.winfnoid == F_DENSE_RANK_;
 }
 
 std::optional<UpperLimit> AsUpperLimit(Node* condition) {
+  if (const auto* list = As<ScalarArrayOpExpr>(condition)) return LimitOfList(*list);
   const OpExpr* test = BinaryOperation(condition);
   if (test != nullptr && !contain_var_clause(Nth(test->args, 0))) test = Commuted(*test);
   auto* column = test != nullptr ? As<Var>(strip_implicit_coercions(Nth(test->args, 0))) : nullptr;

@@ -5,6 +5,8 @@
 
 namespace shellcube::postgres {
 
+// Whether a query has any, at any depth.
+bool HasWindows(Node* node);
 // Whether it is row_number, rank or dense_rank.
 bool IsRank(const WindowFunc& call);
 

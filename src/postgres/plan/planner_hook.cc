@@ -130,6 +130,7 @@ void Push(Query& query, bool ignores_repeats) {
   const char* obstacle = nullptr;
   if (IsGrouped(query) || query.distinctClause != NIL || query.hasWindowFuncs) {
     if (IsEnabled(PlannerPass::kCountEntities)) CountEntitiesInstead(query);
+    if (IsGrouped(query) && PushDistinctOn(query)) return;
     obstacle = PushGrouping(query);
     if (obstacle == nullptr) return;
     if (!IsGrouped(query) &&
@@ -137,7 +138,7 @@ void Push(Query& query, bool ignores_repeats) {
          (query.hasWindowFuncs && (query.distinctClause != NIL || IsTop(query)))) &&
         PushWrapped(query))
       return;
-    if (PushDistinctOn(query)) return;
+    if (!IsGrouped(query) && PushDistinctOn(query)) return;
   }
   if (!GroupFactsFirst(query, ignores_repeats, obstacle)) {
     if (PushSelection(query, obstacle)) return;
@@ -245,11 +246,6 @@ Query* Pushed(Query* query, std::size_t most_size) {
   SimplifySortedPicks(AsNode(query));
   PushEverywhere(*query);
   return query;
-}
-
-bool HasWindows(Node* node) {
-  const auto* query = As<Query>(node);
-  return (query != nullptr && query->hasWindowFuncs) || AnyChildWithQueries(node, HasWindows);
 }
 
 // Drivers send the 1 of "rank = 1" as a parameter. A plan that is made for its value may use it.

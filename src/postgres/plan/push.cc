@@ -90,6 +90,32 @@ void SortByKey(const Query& query, List* targets, Binder& binder, List*& keys) {
       AsExpr(ScanColumn(Intern(keys, key), expression, 0));
 }
 
+void SetLimit(const GroupLimit& limit, Request& request) {
+  request.limit = ListOf(BigintConstant(limit.rows));
+  request.partition_keys = list_length(limit.partition);
+  request.drops_ties = limit.ties == GroupLimit::Ties::kBroken;
+  request.counts_ties_once = limit.ties == GroupLimit::Ties::kCountedOnce;
+}
+
+// Lets the scan drop groups by the first sort key. `targets` are in terms of the scan.
+void OfferFirstGroups(const GroupLimit& limit, List* targets, Request& request) {
+  List* order = NIL;
+  for (auto* clause :
+       Each<SortGroupClause>(list_concat_copy(limit.partition, list_copy_head(limit.order, 1)))) {
+    const auto* column = As<Var>(get_sortgroupclause_expr(clause, targets));
+    const bool is_key = list_length(order) < list_length(limit.partition);
+    if (column == nullptr || column->varlevelsup != 0 ||
+        !IsDefaultOrder(*clause, column->vartype) ||
+        is_key != (column->varattno <= list_length(request.keys)))
+      return;
+    order = lappend(order, Shallow(clause));
+    llast_node(SortGroupClause, order)->tleSortGroupRef = column->varattno - 1;
+  }
+  if (limit.order == NIL || limit.partition == NIL || request.limit != NIL) return;
+  request.order = order;
+  SetLimit(limit, request);
+}
+
 // Has the nodes compute the keys of the groups and of their order, and drop the later rows.
 void OfferGroupLimit(const Query& query, const GroupLimit& limit, List* targets, Binder& binder,
                      logical::Plan& plan, Request& request) {
@@ -105,10 +131,7 @@ void OfferGroupLimit(const Query& query, const GroupLimit& limit, List* targets,
     get_sortgroupclause_tle(clause, targets)->expr =
         AsExpr(ScanColumn(static_cast<int>(order->tleSortGroupRef), key, 0));
   }
-  request.limit = ListOf(BigintConstant(limit.rows));
-  request.partition_keys = list_length(limit.partition);
-  request.drops_ties = limit.ties == GroupLimit::Ties::kBroken;
-  request.counts_ties_once = limit.ties == GroupLimit::Ties::kCountedOnce;
+  SetLimit(limit, request);
   List* partition = list_copy_head(keys, request.partition_keys);
   if (keys == NIL ||
       std::ranges::any_of(Each(partition), [&](Node* key) { return FollowsEntity(plan, key); }))
@@ -131,7 +154,7 @@ class Grouping {
       : query_(query), plan_(plan), options_(options), binder_(plan, query, options) {}
 
   // Changes the query, unless the plan is refused.
-  void Push(const char* obstacle_above) {
+  void Push(const char* obstacle_above, const GroupLimit* limit) {
     if (plan_.failed()) return;
     AddKeys();
     List* targets = Targets();
@@ -145,6 +168,7 @@ class Grouping {
     for (Node* test : Each(Conjuncts(having)))
       results.having = lappend(results.having, IsSelfContained(test) ? Copy(test) : nullptr);
     if (!is_grouped_ || query_.distinctClause == NIL) OfferLimit(query_, targets, binder_, results);
+    if (limit != nullptr) OfferFirstGroups(*limit, targets, results);
 
     plan_.reader = {
         .ignores_repeats = !AnyAggregate([](const Aggref& call) { return !IgnoresRepeats(call); }),
@@ -384,7 +408,7 @@ bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, con
 
 }  // namespace
 
-const char* PushGrouping(Query& query, const char* obstacle_above) {
+const char* PushGrouping(Query& query, const char* obstacle_above, const GroupLimit* limit) {
   if (!IsGrouped(query) && query.hasDistinctOn) return "DISTINCT ON";
   if (!IsGrouped(query) && query.hasWindowFuncs) return "a window over facts";
   bool has_gathered = false;
@@ -392,7 +416,7 @@ const char* PushGrouping(Query& query, const char* obstacle_above) {
     return Settle(query, {.gathers_groups = gathers_groups, .allows_flat_joins = allows_flat_joins},
                   /*may_take_steps=*/allows_flat_joins && !gathers_groups,
                   [&](logical::Plan& plan, const BindOptions& options) {
-                    Grouping(query, plan, options).Push(obstacle_above);
+                    Grouping(query, plan, options).Push(obstacle_above, limit);
                     has_gathered |= HasGathered(plan);
                   });
   };

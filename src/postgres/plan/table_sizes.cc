@@ -17,7 +17,7 @@ namespace {
 constexpr double kHiddenFacts = 1e6;
 // No dictionary counts them. With none, IS NULL would seem to leave a single row.
 constexpr float kShareOfNulls = 0.05F;
-constexpr std::ptrdiff_t kMostBounds = 33;
+constexpr std::ptrdiff_t kMostListed = 50;
 
 struct Planning {
   MemoryContext parent = CurrentMemoryContext;
@@ -38,6 +38,12 @@ const FactTable* Newest(Oid table) {
   }
   planning->snapshot->PinVersion();
   return FindTable(planning->snapshot->tables(), table);
+}
+
+std::pair<const FactTable*, const schema::ColumnRef*> NewestColumn(Oid table,
+                                                                   AttrNumber attribute) {
+  const FactTable* facts = Newest(table);
+  return {facts, facts != nullptr ? facts->Find(get_attname(table, attribute, false)) : nullptr};
 }
 
 // Without an attribute, any will do. A grant may have come with a policy, so it is tested first.
@@ -70,35 +76,53 @@ double ValuesOf(const FactTable& facts, const schema::ColumnRef& column) {
   return std::clamp(values, 1.0, RowsOf(facts));
 }
 
-// As if each member had as many facts. Null unless they are integers or dates.
-ArrayType* HistogramOf(const FactTable& facts, const schema::ColumnRef& column, Oid type) {
-  if (column.role != schema::Role::kLevel || column.column->type() == pb::TYPE_TEXT ||
-      (type != DATEOID && ComparisonFamily(type) != INT8OID))
+// All of a level's members if they are few, or else evenly spaced integers or dates. Otherwise
+// null.
+ArrayType* SampleOf(const FactTable& facts, const schema::ColumnRef& column, Oid type) {
+  const bool is_text = column.column->type() == pb::TYPE_TEXT;
+  if (column.role != schema::Role::kLevel ||
+      (is_text ? type != TEXTOID : type != DATEOID && ComparisonFamily(type) != INT8OID))
     return nullptr;
   const auto members = facts.Members(column).values();
-  const std::ptrdiff_t bounds = std::min<std::ptrdiff_t>(std::ssize(members), kMostBounds);
-  if (bounds < 2) return nullptr;
-  const Operand stored{.type = type, .form = type == DATEOID ? Form::kDate : Form::kInteger};
+  const std::ptrdiff_t listed = std::min<std::ptrdiff_t>(std::ssize(members), kMostListed);
+  if (listed < 2 || (is_text && listed < std::ssize(members))) return nullptr;
+  Operand stored{.type = type, .form = type == DATEOID ? Form::kDate : Form::kInteger};
+  if (is_text) stored = {.type = type, .form = Form::kLabel, .labels = &facts.Members(column)};
   ArrayBuildState* array = initArrayResult(type, CurrentMemoryContext, false);
-  for (std::ptrdiff_t i = 0; i < bounds; ++i) {
-    const std::int64_t member = members[i * (std::ssize(members) - 1) / (bounds - 1)];
+  for (std::ptrdiff_t i = 0; i < listed; ++i) {
+    const std::int64_t member = members[i * (std::ssize(members) - 1) / (listed - 1)];
     accumArrayResult(array, Decode(stored, member), false, type, CurrentMemoryContext);
   }
   return DatumGetArrayTypeP(makeArrayResult(array, CurrentMemoryContext));
 }
 
-void SetStatistics(VariableStatData& column, double values, ArrayType* histogram) {
+// As if each member had as many facts. A sample of them all is given as the common values, and any
+// other as a histogram.
+void SetStatistics(VariableStatData& column, double values, ArrayType* sample) {
   std::array<Datum, Natts_pg_statistic> fields{};
   std::array<bool, Natts_pg_statistic> nulls{};
   std::fill(nulls.begin() + Anum_pg_statistic_stanumbers1 - 1, nulls.end(), true);
-  fields[Anum_pg_statistic_stanullfrac - 1] = Float4GetDatum(kShareOfNulls);
-  fields[Anum_pg_statistic_stadistinct - 1] = Float4GetDatum(static_cast<float>(values));
-  if (histogram != nullptr) {
-    fields[Anum_pg_statistic_stakind1 - 1] = Int16GetDatum(STATISTIC_KIND_HISTOGRAM);
-    fields[Anum_pg_statistic_staop1 - 1] =
-        ObjectIdGetDatum(lookup_type_cache(ARR_ELEMTYPE(histogram), TYPECACHE_LT_OPR)->lt_opr);
-    fields[Anum_pg_statistic_stavalues1 - 1] = PointerGetDatum(histogram);
-    nulls[Anum_pg_statistic_stavalues1 - 1] = false;
+  const auto set = [&](std::size_t attribute, Datum value) {
+    fields[attribute - 1] = value;
+    nulls[attribute - 1] = false;
+  };
+  set(Anum_pg_statistic_stanullfrac, Float4GetDatum(kShareOfNulls));
+  set(Anum_pg_statistic_stadistinct, Float4GetDatum(static_cast<float>(values)));
+  if (sample != nullptr) {
+    const int listed = *ARR_DIMS(sample);
+    const bool is_all = listed >= values;
+    const TypeCacheEntry& type =
+        *lookup_type_cache(ARR_ELEMTYPE(sample), TYPECACHE_EQ_OPR | TYPECACHE_LT_OPR);
+    set(Anum_pg_statistic_stakind1,
+        Int16GetDatum(is_all ? STATISTIC_KIND_MCV : STATISTIC_KIND_HISTOGRAM));
+    set(Anum_pg_statistic_staop1, ObjectIdGetDatum(is_all ? type.eq_opr : type.lt_opr));
+    set(Anum_pg_statistic_stacoll1, ObjectIdGetDatum(type.typcollation));
+    set(Anum_pg_statistic_stavalues1, PointerGetDatum(sample));
+    Vector<Datum> shares(static_cast<std::size_t>(listed),
+                         Float4GetDatum((1 - kShareOfNulls) / static_cast<float>(listed)));
+    if (is_all)
+      set(Anum_pg_statistic_stanumbers1,
+          PointerGetDatum(construct_array_builtin(shares.data(), listed, FLOAT4OID)));
   }
   Relation catalog = table_open(StatisticRelationId, AccessShareLock);
   column.statsTuple = heap_form_tuple(RelationGetDescr(catalog), fields.data(), nulls.data());
@@ -114,15 +138,13 @@ bool FindStatistics(PlannerInfo* root, RangeTblEntry* entry, AttrNumber attribut
     return next_statistics != nullptr && next_statistics(root, entry, attribute, found);
   Entered([&] {
     const Oid table = entry->relid;
-    const FactTable* facts = Newest(table);
-    const schema::ColumnRef* column =
-        facts != nullptr ? facts->Find(get_attname(table, attribute, false)) : nullptr;
+    const auto [facts, column] = NewestColumn(table, attribute);
     if (column == nullptr) return;
     if (MayKnow(*facts, table, attribute)) {
       SetStatistics(*found, ValuesOf(*facts, *column),
-                    HistogramOf(*facts, *column, get_atttype(table, attribute)));
+                    SampleOf(*facts, *column, get_atttype(table, attribute)));
     } else if (!is_shown) {
-      SetDistinctValues(*found, Magnitude(ValuesOf(*facts, *column)));
+      SetDistinctValues(*found, ValuesIn(table, attribute));
     }
   });
   return true;
@@ -176,6 +198,13 @@ double FactsIn(const PlannerInfo& root, Oid table) {
 }
 
 bool HasChosenBySize() { return planning->has_chosen; }
+
+double ValuesIn(Oid table, AttrNumber attribute) {
+  const auto [facts, column] = NewestColumn(table, attribute);
+  if (column == nullptr) return kHiddenFacts;
+  const double values = ValuesOf(*facts, *column);
+  return MayKnow(*facts, table, attribute) ? values : Magnitude(values);
+}
 
 void SetDistinctValues(VariableStatData& column, double values) {
   SetStatistics(column, values, nullptr);

@@ -33,6 +33,9 @@ double FactsIn(const PlannerInfo& root, Oid table);
 // Whether that has been asked at kUnshownLevel, as it is to choose what to gather.
 bool HasChosenBySize();
 
+// For a choice, and never to be shown.
+double ValuesIn(Oid table, AttrNumber attribute);
+
 // Statistics that say only how many different values a column has.
 void SetDistinctValues(VariableStatData& column, double values);
 

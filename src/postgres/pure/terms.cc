@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "postgres/pure/value_map.h"
 #include "postgres/pure/value_set.h"
 
 namespace shellcube::postgres {
@@ -36,21 +37,6 @@ bool TestSameLeaf(Term a, Term b) {
 bool GivesDouble(pb::Expr::Op op, Term first) {
   return first->is_double() && op != pb::Expr::EQUAL && op != pb::Expr::LESS &&
          op != pb::Expr::LESS_OR_EQUAL && op != pb::Expr::TO_INTEGER;
-}
-
-// What `second` makes of each of the first's results. Requires: it is sorted.
-std::vector<Entry> Composed(const pb::ValueMap& first, std::span<const Entry> second) {
-  const auto after = [&](std::int64_t value) {
-    const auto place = static_cast<std::size_t>(value);
-    if (place < second.size() && second[place].from == value) return second[place].to;
-    const auto found = std::ranges::lower_bound(second, Value(value), {}, &Entry::from);
-    return found != second.end() && found->from == value ? found->to : Value();
-  };
-  std::vector<Entry> both{{.to = first.has_null_to() ? after(first.null_to()) : Value()}};
-  for (int i = 0; i < first.to_size(); ++i)
-    both.emplace_back(first.from().empty() ? i : first.from(i), after(first.to(i)));
-  for (const std::uint32_t place : first.null_at()) both[place + 1].to.reset();
-  return both;
 }
 
 }  // namespace

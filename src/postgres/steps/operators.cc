@@ -181,7 +181,10 @@ Step* StepLowering::RowsOf(Rel& rel, const Join& join) {
 Step* StepLowering::RowsOf(Rel& rel, const FullJoin& join) {
   std::array sides{RowsOf(*join.sides[0]), RowsOf(*join.sides[1])};
   for (const auto& [side, rows] : std::views::zip(join.sides, sides)) AddNullable(rel, side, rows);
+  if (!HasFacts(*join.sides[0])) std::ranges::reverse(sides);
   Step* full = JoinOf(JoinKind::FULL, sides[0], sides[1]);
+  full->keeps_more = full->keeps_first = !HasFacts(*join.sides[0]) || !HasFacts(*join.sides[1]);
+  if (full->keeps_more && sides[1]->kind != kGathered) Refuse("an outer join from a list to facts");
   Step* above = full;
   full->conditions = AsList(Value(AsNode(join.on), above));
   if (above != full) Refuse("a subquery in a full join");

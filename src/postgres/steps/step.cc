@@ -7,7 +7,7 @@ namespace {
 void ForEachNumber(auto& step, auto visit) {
   visit(step.kind), visit(step.table), visit(step.function), visit(step.number);
   visit(step.entity), visit(step.join), visit(step.operation), visit(step.keeps_more);
-  visit(step.count), visit(step.offset), visit(step.collation);
+  visit(step.count), visit(step.offset), visit(step.collation), visit(step.keeps_first);
 }
 
 auto ListsOf(auto& step) {

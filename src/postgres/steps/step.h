@@ -65,7 +65,8 @@ struct Step {
   // A group's row for no input, a limit's ties, or a set operation's repeats. A FULL join with it
   // keeps only the second input's rows that no entity matches, and that input is gathered rows.
   bool keeps_more = false;
-  std::int64_t count = 0;  // Of a limit.
+  bool keeps_first = false;  // Such a join then keeps its first input's unmatched rows too.
+  std::int64_t count = 0;    // Of a limit.
   std::int64_t offset = 0;
 
   // Whether its rows have that input's columns too.

@@ -69,7 +69,8 @@ Input Constant() {
 }
 
 // Where each value is among the keys, if it is. Requires: there are some, and they ascend.
-void FindPlaces(std::span<const std::int64_t> keys, std::span<const std::int64_t> values,
+template <class Key>
+void FindPlaces(std::span<const Key> keys, std::span<const std::int64_t> values,
                 std::uint32_t* places) {
   // A key's place is its distance from the first, less at most all the gaps.
   const std::uint64_t first = keys.front();
@@ -195,20 +196,26 @@ class Formula::Chunk {
     auto* places = scan::Take<std::uint32_t>(rows());
     std::size_t count = 0;
     SC_TRY(active.ForEach([&](std::size_t row) {
-      if (from.empty() || !arg.present.Has(row)) {
-        if (const Value value = LookUp(map, arg.present.Has(row) ? arg.rows[row] : Value()))
-          give(row, *value);
+      if (!arg.present.Has(row)) {
+        if (map.has_null_to()) give(row, map.null_to());
       } else if (!part.listed || part.listed->MayHave(arg.rows[row])) {
         sought[count] = arg.rows[row];
         owners[count++] = static_cast<std::uint32_t>(row);
       }
       return Status();
     }));
-    if (count == 0) return result;
-    FindPlaces(from, {sought, count}, places);
+    // From here on, what is sought is a place in the map.
+    if (!from.empty()) {
+      FindPlaces(from, {sought, count}, places);
+      for (std::size_t i = 0; i < count; ++i)
+        sought[i] = from[places[i]] == sought[i] ? std::int64_t{places[i]} : -1;
+    }
+    const std::span<const std::uint32_t> nulls = map.null_at();
+    if (!nulls.empty()) FindPlaces(nulls, {sought, count}, places);
     for (std::size_t i = 0; i < count; ++i) {
-      if (from[places[i]] == sought[i] && !std::ranges::binary_search(map.null_at(), places[i]))
-        give(owners[i], map.to(static_cast<int>(places[i])));
+      if (sought[i] >= 0 && sought[i] < map.to_size() &&
+          (nulls.empty() || nulls[places[i]] != sought[i]))
+        give(owners[i], map.to(static_cast<int>(sought[i])));
     }
     return result;
   }

@@ -122,3 +122,15 @@ SELECT pid, day - lag(day) OVER (PARTITION BY pid ORDER BY day) gap FROM visits 
 SELECT pid FROM visits GROUP BY 1 HAVING count(DISTINCT (pid, day)) > 9 OR mode() WITHIN GROUP (ORDER BY age) = 5;
 SELECT count(*) FROM visits a, LATERAL (SELECT FROM visits b LEFT JOIN LATERAL (SELECT pid FROM visits c WHERE c.pid = a.pid) l
   ON true WHERE l.pid = a.pid AND b.cost > 895) m WHERE a.cost > 895;
+SELECT sex, avg(cost - m), sum(m - cost), stddev(cost - m), sum((cost - m) * (age - a)), avg(abs(cost - m))
+  FROM visits JOIN (SELECT dx, avg(cost) m, stddev(cost) s, avg(age) a FROM visits GROUP BY 1) g USING (dx) GROUP BY 1;
+SELECT cost < m, cost <= m, age = a, age <> a, cost - m >= s, abs(cost - m) <= s, cost - m = age - a, count(*)
+  FROM visits JOIN (SELECT dx, avg(cost) m, stddev(cost) s, avg(age) a FROM visits GROUP BY 1) g USING (dx) GROUP BY 1, 2, 3, 4, 5, 6, 7;
+SELECT (cost - m) / s > 1, abs((cost - m) / s) < 0.5, (cost - m) / s <= -1, cost / m >= 1.5, (cost - m) / -s > 0, count(*)
+  FROM visits JOIN (SELECT dx, avg(cost) m, stddev(cost) s, avg(age) a FROM visits GROUP BY 1) g USING (dx) GROUP BY 1, 2, 3, 4, 5;
+SELECT age / k >= 3, age / k > 3, age / k < 6, age = k, age >= k, count(*) FROM visits
+  JOIN (VALUES ('F', 20 / 3.0), ('M', 10.0000000000000000)) t (sex, k) USING (sex) GROUP BY 1, 2, 3, 4, 5;
+SELECT count(*) FROM visits JOIN (VALUES ('F', 1 / 3.0), ('M', 0)) t (sex, k) USING (sex) WHERE cost / k > 2;
+SELECT count(*) FROM visits, (SELECT avg(cost) m, stddev(cost) s FROM visits) g WHERE abs((cost - m) / s) > 1;
+SELECT a < b, a = b, a - b >= 1, count(*), avg(a - b), var_pop(a - b) FROM (SELECT avg(age) FILTER (WHERE smoker) a,
+  avg(age) b FROM visits GROUP BY pid) p GROUP BY 1, 2, 3;
