@@ -1,5 +1,6 @@
 #include "load/timestamps.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 
 #include "cluster/runtime/process.h"
@@ -33,6 +34,7 @@ std::optional<absl::Time> ParseTimestamp(std::string_view text, const CellType& 
 }
 
 std::optional<absl::TimeZone> FindZone(std::string_view name) {
+  if (absl::EqualsIgnoreCase(name, "UTC")) return absl::UTCTimeZone();
   if (absl::Time start; absl::ParseTime("%Ez", absl::StripPrefix(name, "UTC"), &start, nullptr)) {
     return absl::FixedTimeZone(-static_cast<int>(absl::ToUnixSeconds(start)));
   }

@@ -47,6 +47,11 @@ def test_a_timestamp_has_the_day_of_its_own_zone(table, tmp_path, zone, int96):
     assert "time of day" in table("id bigint", "v date").refusal(write(in_utc))
 
 
+def test_utc_may_be_in_lower_case(table, file):
+    path = file(timed(pa.array(pd.DatetimeIndex(DAYS)).cast(pa.timestamp("us", "utc"))))
+    assert loaded(table, "date", path) == DAYS
+
+
 def test_a_zone_may_be_known_only_to_pandas(table, tmp_path):
     def write(zone):
         facts = pa.table(timed(pa.array(pd.DatetimeIndex(DAYS).tz_localize("Asia/Tokyo"))))

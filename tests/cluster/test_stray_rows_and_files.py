@@ -21,6 +21,7 @@ COLUMNS = "person_id text", "site text", "smoker text"
         ":--,:-:,--:",
         "Participant,Study site,Do you smoke?",
         "Response,Where?,Smoking\n{ImportId:id},{ImportId:QID1},{ImportId:QID2}",
+        "Number (8 digits),Study site,Do you smoke?",
         "varchar(8),text,text",
         "Person ID,Site,Smoker",
     ],
@@ -29,6 +30,14 @@ def test_a_second_header_is_refused(table, file, rows):
     path = file(f"{HEADER}{rows}\n{FACTS}")
     for said in table(*COLUMNS).refusal(path), infer_refusal(path):
         assert "(line 2)" in said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only CSV is judged by whole rows")
+@pytest.mark.parametrize("row", ["Participant,Study site,Do you smoke?", HEADER.strip()])
+def test_a_second_header_is_refused_in_parquet(table, file, row):
+    columns = zip(*(line.split(",") for line in [row, *FACTS.split()]), strict=True)
+    converted = dict(zip(HEADER.strip().split(","), map(list, columns), strict=True))
+    assert "row 1" in table(*COLUMNS).refusal(file(converted))
 
 
 def test_a_ruled_line_is_refused_anywhere(table, file):

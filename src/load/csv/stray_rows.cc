@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <format>
-#include <functional>
 #include <ranges>
 
 #include "load/csv/text_stream.h"
@@ -36,7 +35,9 @@ bool HasOnlyRuling(std::string_view value) {
          value.find_first_of("-=_") != std::string_view::npos;
 }
 
-bool IsNumbered(std::string_view value) { return std::ranges::any_of(value, absl::ascii_isdigit); }
+bool HasNoDigit(std::string_view value) { return std::ranges::none_of(value, absl::ascii_isdigit); }
+
+bool IsPhrase(std::string_view value) { return absl::StripAsciiWhitespace(value).contains(' '); }
 
 class Search {
  public:
@@ -103,9 +104,10 @@ class Search {
              }).size() > 1;
     };
     const std::size_t headings = std::ranges::count_if(filled, is_heading);
-    const bool is_odd =
-        (headings >= 2 && 2 * headings >= filled.size()) ||
-        std::ranges::any_of(dialect_.id_columns, [&](std::size_t i) { return BeginsWithWords(i); });
+    const bool is_odd = (headings >= 2 && 2 * headings >= filled.size()) ||
+                        std::ranges::any_of(dialect_.id_columns, [&](std::size_t i) {
+                          return AreOnlyFirst(i, HasNoDigit) || AreOnlyFirst(i, IsPhrase);
+                        });
     if (!is_odd || filled.empty() || std::ranges::any_of(filled, recurs)) return std::nullopt;
     return Summary(0, filled.front(), "a second header");
   }
@@ -151,12 +153,12 @@ class Search {
     });
   }
 
-  // Whether only the first few ids have no digit.
-  [[nodiscard]] bool BeginsWithWords(std::size_t column) const {
-    if (IsNumbered(rows_.At(0, column))) return false;
-    const std::vector<std::size_t> words = RowsWith(column, std::not_fn(IsNumbered));
+  // Whether only the first few ids are words, by that test.
+  [[nodiscard]] bool AreOnlyFirst(std::size_t column, const auto& is_words) const {
+    if (!is_words(rows_.At(0, column))) return false;
+    const std::vector<std::size_t> words = RowsWith(column, is_words);
     return !words.empty() && words.size() <= kMostHeaderRows && words.back() + 1 == words.size() &&
-           words.size() < rows_.rows() && IsNumbered(rows_.At(words.size(), column));
+           words.size() < rows_.rows() && !is_words(rows_.At(words.size(), column));
   }
 
   // Each distinct value is tested once. Those that the user has called labels never pass.
