@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 
+import pytest
 from test_moved_etcd import site_etcd
 
 from harness import free_port, site_certificate, wait_until
@@ -47,6 +48,21 @@ def test_a_copy_uses_only_its_own_members(make_cluster):
     load_small(original, "third")
     original.wait_until_healthy()
     assert original.query(TOTALS) == totals(3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a folder can't tell them apart")
+def test_a_copy_deletes_none_of_the_originals_backups(make_cluster, tmp_path):
+    original, there = fill(make_cluster(nodes=3, disks=1)), own_address(34)
+    original.run("backup", "--to", tmp_path)
+    saved = set(tmp_path.glob("*/*"))
+    copy = copy_of(original, make_cluster, lambda text: text.replace("127.0.0.1", there))
+    original.up()
+    copy.run("renew")
+    copy.run("reset-catalog")
+    copy.run("start", "--host", there)
+    copy.run("drop", "--table", "visits")
+    copy.run("backup", "--to", tmp_path, "--keep", 1, check=False)
+    assert saved <= set(tmp_path.glob("*/*"))
 
 
 def test_a_copy_gets_the_keys_in_a_sites_etcd_only_by_a_reset_after_a_stop(make_cluster, tmp_path):
