@@ -9,8 +9,8 @@ cohort was of, so [`--only` emptied the cohorts of the others](bugs/only-emptied
 
 ## The design
 
-The record of a shared table lists its columns of ids, each with its entity and its fact tables. That is settled once, from names and
-types alone. A withdrawal compares whole values. `mentions`, `id_ranges`, the spellings of uuids and the controller's
+The record of a shared table lists its columns of ids, each with its entity and its fact tables. That is settled from names and
+types alone, and [again if a later entity has a column's name](bugs/shared-ids-of-a-later-entity.md). A withdrawal compares whole values. `mentions`, `id_ranges`, the spellings of uuids and the controller's
 standing search are gone. Only this design was built. The other options were reasoned about.
 
 | Question | Option | Verdict |

@@ -92,6 +92,8 @@ def test_a_list_without_ids_keeps_its_rows(cluster, ana):
         ("'P7'::char(8) AS donor", None, "donor is character"),
         ("gen_random_uuid() AS donor", None, "donor is uuid"),
         ("'{P7}'::varchar(8)[] AS who", {"who": "samples"}, "could not tell whose rows"),
+        ("7 AS pid", {}, "pid is named as the entity of visits"),
+        ("7 AS pid, 8 AS control", {"control": "visits"}, "pid is named as the entity of visits"),
         ("7 AS who", {"whom": "visits"}, 'no column "whom"'),
         ("7 AS who", {"who": "visit"}, "no fact table with an entity for who"),
         ("7 AS who", {"who": None}, "must be an object"),
@@ -158,6 +160,26 @@ def test_the_first_entity_sets_aside_what_may_hold_its_ids(make_cluster, tmp_pat
         with pytest.raises(errors.InsufficientPrivilege):
             author.execute('TABLE team."renamed (set aside)"')
         reader.execute("SELECT shellcube.unshare('renamed', 'team')")
+    cluster.wait_until_healthy()
+
+
+def test_a_later_entity_sets_aside_its_namesake_and_no_view_is_lost(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1)
+    create(cluster, "visits", "pid bigint")
+    ana, bo = add_team(cluster)
+    with ana() as author, bo() as reader:
+        share(author, "gifts", "SELECT n AS pid, 'D' || n AS donor FROM generate_series(7, 8) n")
+        reader.execute("CREATE VIEW mine AS TABLE team.gifts")
+        create(cluster, "samples", "donor text")
+        said = cluster.run("withdraw", "--table", "samples", "D7").stderr
+        assert "team.gifts is set aside" in said
+        assert_set_aside(cluster, author, reader, ["gifts"])
+        with pytest.raises(errors.InsufficientPrivilege):
+            reader.execute("TABLE mine")
+        author.execute("SELECT shellcube.share('gifts', 'team')")
+        assert column_of(reader, "mine") == [8]
+        with pytest.raises(errors.UndefinedTable):
+            author.execute('TABLE team."gifts (set aside)"')
     cluster.wait_until_healthy()
 
 

@@ -44,10 +44,10 @@ def test_a_dot_in_a_name_confuses_no_two_shares(cluster):
     cluster.run("group add", "cardio", "bo")
     cluster.run("group add", "cardio.uk", "cy")
     with bo() as one, cy() as other:
-        share(other, "codes", "SELECT 1", "cardio.uk")
+        share(other, "codes", "SELECT 1", "cardio.uk", ids={})
         with pytest.raises(errors.UndefinedObject):
             one.execute("SELECT shellcube.unshare('uk.codes', 'cardio')")
-        share(one, '"uk.codes"', "SELECT 2", "cardio")
+        share(one, '"uk.codes"', "SELECT 2", "cardio", ids={})
         assert column_of(other, '"cardio.uk".codes') == [1]
         assert column_of(one, 'cardio."uk.codes"') == [2]
 

@@ -91,12 +91,14 @@ Status FillTable(net::Network& network, const pb::State& state, const pb::Shared
   return {};
 }
 
-bool IsUnreviewed(const pb::Shared& shared) {
-  return shared.query().empty() && !shared.has_ids() && shared.set_aside().empty();
+bool IsUnreviewed(const pb::Shared& shared, const pb::State& state) {
+  if (shared.has_ids()) return !CheckIdsAreComplete(shared, state);
+  return shared.query().empty() && shared.set_aside().empty();
 }
 
 bool AwaitsReview(const pb::State& state) {
-  return std::ranges::any_of(state.access().shared(), IsUnreviewed) && HasEntities(state);
+  const auto is_unreviewed = [&](const pb::Shared& shared) { return IsUnreviewed(shared, state); };
+  return std::ranges::any_of(state.access().shared(), is_unreviewed) && HasEntities(state);
 }
 
 void NoteDeletion(pb::State& state) {
@@ -121,9 +123,7 @@ Result<std::uint64_t> Share(Cluster& cluster, const pb::SharingRequest& request)
   return SC_TRY(EditAccess(cluster, edit))->state.access().serial();
 }
 
-std::string ShownName(const pb::Shared& shared) {
-  const std::string& name = shared.name();
-  if (shared.set_aside().empty()) return name;
+std::string SetAsideName(const std::string& name) {
   return name.size() + kSetAside.size() <= schema::kMaxNameBytes
              ? std::format("{}{}", name, kSetAside)
              : std::format("{:016x}{}", Checksum(name), kSetAside);
@@ -137,7 +137,7 @@ std::vector<Error> SetAsideShares(const pb::Access& access) {
         {.cause = std::format("{} is set aside, out of the reach of withdrawals: {}",
                               SharedSubject(shared), shared.set_aside()),
          .remedy = std::format("Have {} share it again or unshare it. Its rows are in \"{}\".",
-                               shared.author(), ShownName(shared))});
+                               shared.author(), SetAsideName(shared.name()))});
   }
   return all;
 }
@@ -164,10 +164,11 @@ Result<bool> ReviewShared(net::Network& network, pb::State& state) {
   const Withdrawn withdrawn(network, state, Withdrawn::For::kEarlierShare);
   bool has_deleted = false;
   for (pb::Shared& shared : *state.mutable_access()->mutable_shared()) {
-    if (awaits_review && IsUnreviewed(shared)) {
+    if (awaits_review && IsUnreviewed(shared, state)) {
       if (Result<pb::SharedIds> ids = ResolveIds(shared, state)) {
         *shared.mutable_ids() = *std::move(ids);
       } else {
+        shared.clear_ids();
         shared.set_set_aside(ids.error().cause);
       }
     }

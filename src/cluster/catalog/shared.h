@@ -12,8 +12,8 @@ namespace shellcube::cluster {
 // Carries out an analyst's request, if the analyst may make it, and gives the serial that has it.
 Result<std::uint64_t> Share(Cluster& cluster, const pb::SharingRequest& request);
 
-// Its name in the group's schema, which differs if it is set aside.
-std::string ShownName(const pb::Shared& shared);
+// A table's name in the group's schema while it is set aside.
+std::string SetAsideName(const std::string& name);
 
 // For the operator, one for each table that is set aside.
 std::vector<Error> SetAsideShares(const pb::Access& access);
@@ -27,8 +27,8 @@ Status ForgetWithdrawn(net::Network& network, pb::State& state, const pb::TableS
 // deletes all the withdrawn. Says whether anything changed. Requires: it is called by a Mutation.
 Result<bool> ReviewShared(net::Network& network, pb::State& state);
 
-// Commits that, if a table was shared by an earlier release, or before there was any entity. Gives
-// the SetAsideShares.
+// Commits that, if a table was shared by an earlier release, or before any entity or one that it
+// names. Gives the SetAsideShares.
 Result<std::vector<Error>> ReviewShared(Cluster& cluster);
 
 }  // namespace shellcube::cluster

@@ -114,9 +114,26 @@ bool IsSameEntity(const pb::ColumnSchema& a, const pb::ColumnSchema& b) {
 
 bool HasEntities(const pb::State& state) { return !EntitiesOf(state).empty(); }
 
+Status CheckIdsAreComplete(const pb::Shared& shared, const pb::State& state) {
+  for (const pb::Table& table : LiveTables(state)) {
+    const std::string& name = table.schema().entity().name();
+    if (std::ranges::contains(shared.columns(), name, &Column::name) &&
+        !std::ranges::contains(shared.ids().columns(), name, &pb::IdColumn::name)) {
+      return Fail(code::kUnsupported,
+                  std::format("{} is named as the entity of {}, and is not declared to hold ids",
+                              name, table.schema().name()),
+                  "Add it to ids if it does, and otherwise rename it.");
+    }
+  }
+  return {};
+}
+
 Result<pb::SharedIds> ResolveIds(const pb::Shared& shared, const pb::State& state) {
   const std::vector<Entity> entities = EntitiesOf(state);
-  if (shared.has_ids()) return Declared(shared, entities);
+  if (shared.has_ids()) {
+    SC_TRY(CheckIdsAreComplete(shared, state));
+    return Declared(shared, entities);
+  }
   pb::SharedIds ids = SC_TRY(NamedAsEntities(shared, entities));
   for (const Column& column : shared.columns()) {
     if (entities.empty() || IsPlain(column, state) ||

@@ -27,6 +27,9 @@ constexpr std::string_view kDeleteStatistics = R"(
     {0}::regclass::oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = {0}::regclass));
   DELETE FROM pg_statistic_ext_data
   WHERE stxoid IN (SELECT oid FROM pg_statistic_ext WHERE stxrelid = {0}::regclass))";
+constexpr std::string_view kReaders = R"(
+  SELECT DISTINCT coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC')
+  FROM pg_class, aclexplode(relacl) WHERE oid = {}::regclass AND grantee <> relowner)";
 constexpr std::string_view kClosed = "Closed";
 
 std::string AsKeeper(const PostgresSession& session, const std::string& sql) {
@@ -43,7 +46,7 @@ std::vector<pb::Shared> Shown(const pb::Access& access) {
   std::vector<pb::Shared> all(access.shared().begin(), access.shared().end());
   for (pb::Shared& shared : all) {
     if (shared.set_aside().empty()) continue;
-    shared.set_name(cluster::ShownName(shared));
+    shared.set_name(cluster::SetAsideName(shared.name()));
     const pb::Group* group = cluster::FindNamed(access.groups(), shared.group());
     if (group == nullptr || !std::ranges::contains(group->members(), shared.author()))
       shared.clear_author();
@@ -53,7 +56,7 @@ std::vector<pb::Shared> Shown(const pb::Access& access) {
 
 // What can't change while a reader holds the object, and then the rest.
 std::string FormOf(const pb::Shared& shared) {
-  std::string form = shared.set_aside().empty() ? shared.query() : shared.author();
+  std::string form = shared.query();
   for (const auto& column : shared.columns()) form += column.SerializeAsString();
   return std::format("Shared {:016x} ", Checksum(form));
 }
@@ -146,6 +149,24 @@ Status Retire(SqlTransaction& transaction, const Present& old) {
   return transaction.Change(SettingAside(session, name));
 }
 
+// Whether they are one object, which may have been set aside or shared again in between.
+bool IsSameObject(const pb::Shared& a, const pb::Shared& b) {
+  return a.group() == b.group() &&
+         (a.name() == b.name() || a.name() == cluster::SetAsideName(b.name()) ||
+          b.name() == cluster::SetAsideName(a.name()));
+}
+
+// A table is set aside and taken back in place, so that others' views on it stay. Nobody reads it
+// until Make has filled it again.
+Status HandOver(SqlTransaction& transaction, const Present& old, const pb::Shared& shared) {
+  PostgresSession& session = transaction.session();
+  const std::string name = NameOf(session, old.names);
+  std::string sql = std::format("COMMENT ON TABLE {} IS '{}';", name, FormOf(shared));
+  for (const auto& reader : SC_TRY(session.Run(std::format(kReaders, session.Literal(name)))))
+    sql += std::format("REVOKE ALL ON {} FROM {} CASCADE;", name, reader[0]);
+  return transaction.Change(sql + Renaming(session, name, shared.name()));
+}
+
 // A view is replaced in place if it can be, so that others' views on it stay.
 Status Show(SqlTransaction& transaction, const pb::Shared& shared, const Present* old) {
   Status made = transaction.Try([&] { return Make(transaction, shared, old != nullptr); });
@@ -170,11 +191,17 @@ Status Close(SqlTransaction& transaction, const Present& view) {
 Status RetireShared(SqlTransaction& transaction, const pb::Access& access) {
   const std::vector<pb::Shared> all = Shown(access);
   for (const auto& [subject, old] : SC_TRY(ListShared(transaction.session()))) {
-    const auto wanted = std::ranges::find(all, subject, cluster::SharedSubject);
+    const auto wanted = std::ranges::find_if(
+        all, [&](const pb::Shared& shared) { return IsSameObject(shared, old.names); });
     const bool stays =
         wanted != all.end() &&
         (old.is_view ? !wanted->query().empty() : old.label.starts_with(FormOf(*wanted)));
-    if (!stays) SC_TRY(Retire(transaction, old));
+    if (!stays) {
+      SC_TRY(Retire(transaction, old));
+    } else if (wanted->name() != old.names.name() ||
+               (!wanted->set_aside().empty() && !old.Is(*wanted))) {
+      SC_TRY(HandOver(transaction, old, *wanted));
+    }
   }
   return {};
 }

@@ -9,8 +9,8 @@ namespace {
 
 // Its row type has its name too.
 constexpr std::string_view kRename = R"(
-  UPDATE pg_type SET typname = '{1}' || typrelid WHERE typrelid = {0}::regclass;
-  UPDATE pg_class SET relname = '{1}' || oid WHERE oid = {0}::regclass;)";
+  UPDATE pg_type SET typname = {1} WHERE typrelid = {0}::regclass;
+  UPDATE pg_class SET relname = {1} WHERE oid = {0}::regclass;)";
 
 constexpr std::string_view kDrops = R"(
   SELECT format('DROP %s IF EXISTS %s CASCADE',
@@ -22,7 +22,14 @@ constexpr std::string_view kDrops = R"(
 }  // namespace
 
 std::string SettingAside(const PostgresSession& session, const std::string& relation) {
-  return std::format(kRename, session.Literal(relation), kSetAside);
+  const std::string literal = session.Literal(relation);
+  return std::format(kRename, literal,
+                     std::format("'{}' || {}::regclass::oid", kSetAside, literal));
+}
+
+std::string Renaming(const PostgresSession& session, const std::string& relation,
+                     const std::string& name) {
+  return std::format(kRename, session.Literal(relation), session.Literal(name));
 }
 
 std::string IsSetAside(std::string_view alias) {

@@ -14,6 +14,10 @@ namespace shellcube::gateway {
 // The statements that free its name. Requires: `relation` is quoted for SQL.
 std::string SettingAside(const PostgresSession& session, const std::string& relation);
 
+// The statements that rename it in that way, and leave it in use. Requires: the same.
+std::string Renaming(const PostgresSession& session, const std::string& relation,
+                     const std::string& name);
+
 // A condition that the row of pg_class with that alias has been set aside.
 std::string IsSetAside(std::string_view alias);
 
