@@ -8,7 +8,9 @@
 #include <cerrno>
 #include <csignal>
 #include <mutex>
-#include <thread>
+#include <utility>
+
+#include "base/byte_cost.h"
 
 namespace shellcube {
 namespace {
@@ -23,19 +25,19 @@ constexpr int kPacedNiceness = 3;
 // A second or two. When queries wait for one busy node the others fall idle, and must not take that
 // as leave to send it more.
 constexpr int kSamplesRemembered = 48;
-// On virtual machines, whose networks are tunnels, each end spends about half of this.
-constexpr nanoseconds kWorkOfAByteAtBothEnds{20};
-constexpr timespec kStint{.tv_nsec = 5'000'000};
-// After a long system call, or a machine's suspension, a thread doesn't repay all that it took.
+constexpr nanoseconds kStint = std::chrono::milliseconds(5);
+// After a long system call, a thread doesn't repay all that it took.
 constexpr nanoseconds kLongestRest = std::chrono::milliseconds(500);
+// The budget of this long is kept when it goes unused, as while work waits for a disk or a reply.
+constexpr nanoseconds kMostSaved = std::chrono::milliseconds(250);
 
 constinit std::atomic<double> background_share = 1;
+constinit std::atomic<double> budget_cores = 1;
+constinit std::atomic<double> byte_ns = ByteCost::kMostNs;
+// When the budget will have repaid all that was charged, by CLOCK_MONOTONIC.
+constinit std::atomic<nanoseconds> repaid_at;
 
-struct Clocks {
-  nanoseconds cpu{};
-  nanoseconds wall{};
-};
-constinit thread_local Clocks stint_began;
+constinit thread_local nanoseconds charged_cpu{};  // The thread's clock at its last charge.
 constinit thread_local bool is_paced = false;
 
 int PaceSignal() { return SIGRTMIN + 1; }  // The store has SIGRTMIN.
@@ -46,20 +48,28 @@ nanoseconds Read(clockid_t clock) {
   return std::chrono::seconds(now.tv_sec) + nanoseconds(now.tv_nsec);
 }
 
-Clocks Now() { return {.cpu = Read(CLOCK_THREAD_CPUTIME_ID), .wall = Read(CLOCK_MONOTONIC)}; }
-
 // Time spent waiting for a core counts as rest, so where niceness works this adds little.
+// A signal handler may call it.
+void ChargeAndRest(nanoseconds work) {
+  const double share = background_share;
+  if (share >= 1) return;
+  const auto lasts = std::chrono::duration_cast<nanoseconds>(work / (share * budget_cores));
+  const nanoseconds now = Read(CLOCK_MONOTONIC);
+  nanoseconds before = repaid_at;
+  nanoseconds after{};
+  do {
+    after = std::min(std::max(before, now - kMostSaved) + lasts, now + kLongestRest);
+  } while (!repaid_at.compare_exchange_weak(before, after));
+  if (after <= now) return;
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(after);
+  const timespec until{.tv_sec = seconds.count(), .tv_nsec = (after - seconds).count()};
+  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
+}
+
 void OnStintEnd(int /*number*/) {
   const int saved = errno;
-  const Clocks now = Now();
-  const nanoseconds work = now.cpu - stint_began.cpu;
-  const nanoseconds rested = std::max(now.wall - stint_began.wall - work, nanoseconds());
-  const nanoseconds rest = std::min(RestAfter(work, background_share) - rested, kLongestRest);
-  if (rest > nanoseconds()) {
-    const timespec time{.tv_nsec = rest.count()};
-    nanosleep(&time, nullptr);
-  }
-  stint_began = Now();
+  const nanoseconds cpu = Read(CLOCK_THREAD_CPUTIME_ID);
+  ChargeAndRest(cpu - std::exchange(charged_cpu, cpu));
   errno = saved;
 }
 
@@ -92,12 +102,24 @@ nanoseconds RestAfter(nanoseconds work, double share) {
   return std::chrono::duration_cast<nanoseconds>(work * ((1 / share) - 1));
 }
 
-void SetBackgroundShare(double share) { background_share = share; }
+void SetBackgroundShare(double share, std::size_t cores) {
+  budget_cores = static_cast<double>(cores);
+  background_share = share;
+  static std::mutex mutex;  // Guards `cost`.
+  static ByteCost cost;
+  const std::unique_lock lock(mutex, std::try_to_lock);  // Its holder may be resting.
+  if (!lock) return;
+  cost.Sample();
+  byte_ns = cost.ns();
+}
 
 double BackgroundShare() { return background_share; }
 
 void RestAfterMoving(std::size_t bytes) {
-  std::this_thread::sleep_for(RestAfter(kWorkOfAByteAtBothEnds * bytes, background_share));
+  const nanoseconds work(static_cast<std::int64_t>(2 * byte_ns * static_cast<double>(bytes)));
+  // A stint at a time, so that other threads don't wait for the whole of a large file.
+  for (nanoseconds paid{}; paid < work; paid += kStint)
+    ChargeAndRest(std::min(work - paid, kStint));
 }
 
 PacedThread::PacedThread() {
@@ -105,7 +127,7 @@ PacedThread::PacedThread() {
   std::call_once(installed, InstallHandler);
   SetNiceness(kPacedNiceness);
   is_paced = true;
-  stint_began = Now();
+  charged_cpu = Read(CLOCK_THREAD_CPUTIME_ID);
   sigevent event{};
   event.sigev_notify = SIGEV_THREAD_ID;
   event.sigev_signo = PaceSignal();
@@ -114,13 +136,16 @@ PacedThread::PacedThread() {
   // With no timer to be had, the thread is only niced.
   if (timer_create(CLOCK_THREAD_CPUTIME_ID, &event, &timer) != 0) return;
   timer_ = timer;
-  const itimerspec period{.it_interval = kStint, .it_value = kStint};
+  const timespec stint{.tv_nsec = kStint.count()};
+  const itimerspec period{.it_interval = stint, .it_value = stint};
   timer_settime(timer, 0, &period, nullptr);
 }
 
 PacedThread::~PacedThread() {
   is_paced = false;
   if (timer_) timer_delete(*timer_);
+  // Helpers often end within one stint.
+  ChargeAndRest(Read(CLOCK_THREAD_CPUTIME_ID) - charged_cpu);
 }
 
 bool PacedThread::IsHere() { return is_paced; }

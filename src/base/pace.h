@@ -2,7 +2,8 @@
 //
 // Niceness can't do that between processes: Linux first divides a core equally between sessions or
 // control groups, and only then looks at niceness inside each. Nor does it cover the kernel's own
-// work of moving bytes. So background work rests instead.
+// work of moving bytes. So background work rests instead. All of it in one process draws on one
+// budget of CPU time.
 #pragma once
 
 #include <chrono>
@@ -13,7 +14,7 @@
 namespace shellcube {
 
 // What background work keeps of a machine that queries saturate.
-inline constexpr double kLeastBackgroundShare = 1.0 / 12;
+inline constexpr double kLeastBackgroundShare = 1.0 / 7;
 
 // The share that leaves room for queries, when they keep a node busy for `busy` of the time.
 double BackgroundShareBeside(double busy);
@@ -37,16 +38,17 @@ constexpr std::chrono::nanoseconds WorkOfMoving(std::size_t bytes) {
   return std::chrono::nanoseconds(4) * bytes;
 }
 
-// For the whole process. It starts at 1, where nothing rests. Thread-safety: any thread.
-void SetBackgroundShare(double share);
+// Makes the process's budget `share` of `cores`. It starts at 1, where nothing rests. Call it often
+// while work goes on, since it also measures the cost of a byte. Thread-safety: any thread.
+void SetBackgroundShare(double share, std::size_t cores = 1);
 double BackgroundShare();
 
-// Sleeps for as long as the process's share asks. It pays for the other end's work too, since in a
-// load every machine receives as much as it sends. Requires: the caller holds no lock.
+// Charges the budget, and sleeps until that is repaid. It pays for the other end's work too, since
+// in a load every machine receives as much as it sends. Requires: the caller holds no lock.
 void RestAfterMoving(std::size_t bytes);
 
-// While this lives, its thread is interrupted every few milliseconds of CPU time, and sleeps for as
-// long as the process's share asks. It also lowers the thread's priority, for good.
+// While this lives, its thread is interrupted every few milliseconds of CPU time, charges them to
+// the budget, and sleeps until they are repaid. It also lowers the thread's priority, for good.
 // Requires: it is destroyed on that thread, which keeps no lease and answers no request.
 class PacedThread {
  public:

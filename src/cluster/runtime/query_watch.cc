@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/pace.h"
+#include "base/parallel.h"
 #include "cluster/waiting.h"
 #include "net/connection.h"
 #include "proto/node.pb.h"
@@ -48,7 +49,7 @@ void Watch(const std::stop_token& stop, net::Network& network, const Nodes& node
   for (std::size_t turn = 0; !stop.stop_requested(); ++turn) {
     const auto reply = network.Ask<pb::NodeStatus>(addresses[turn % addresses.size()],
                                                    pb::NodeStatusRequest(), {}, kSampleTimeout);
-    SetBackgroundShare(gauge.Add(reply && reply->message.has_queries()));
+    SetBackgroundShare(gauge.Add(reply && reply->message.has_queries()), CoreCount());
     Sleep(stop, kSampleInterval);
   }
   SetBackgroundShare(1);

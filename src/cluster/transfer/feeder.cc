@@ -1,8 +1,10 @@
 #include <algorithm>
 #include <format>
 #include <functional>
+#include <future>
 #include <mutex>
 
+#include "base/pace.h"
 #include "base/random_id.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/stager.h"
@@ -60,8 +62,13 @@ class Feeder::Impl {
   }
 
   Result<pb::FeedReceipt> Finish() {
-    SC_TRY(SendGathered(std::unique_lock(mutex_)));
-    return stager_.Finish();
+    // What is gathered may be the whole feed, and the caller's own thread can't be paced.
+    const auto finish = [this]() -> Result<pb::FeedReceipt> {
+      const PacedThread paced;
+      SC_TRY(SendGathered(std::unique_lock(mutex_)));
+      return stager_.Finish();
+    };
+    return std::async(std::launch::async, finish).get();
   }
 
  private:

@@ -49,7 +49,7 @@ Result<Bytes> BuildJob::Fetch(const pb::File& file) {
     if (DigestOf(copy.view) == digest) return copy;
     resources_.store.ReportCorrupt(digest);
   }
-  RestAfterMoving(file.bytes() / resources_.threads);
+  RestAfterMoving(file.bytes());
   return files_.Get(file);
 }
 
@@ -63,7 +63,7 @@ bool BuildJob::Peek(const pb::File& file,
 
 std::future<Result<pb::File>> BuildJob::Store(const pb::BuildTarget& target, std::string bytes,
                                               std::uint64_t rows) {
-  RestAfterMoving((cluster::kCopies - 1) * bytes.size() / resources_.threads);
+  RestAfterMoving((cluster::kCopies - 1) * bytes.size());
   store_slots_.acquire();
   const auto store = [this, &target, rows](std::string contents) {
     Result<pb::File> file = files_.Put(request_.plan().change(), cluster::ShardFor(target),

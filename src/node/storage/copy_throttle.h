@@ -15,14 +15,16 @@ class CopyThrottle {
  public:
   using Clock = std::chrono::steady_clock;
 
+  // What copies get of a node that has queries.
+  static constexpr double kShare = 1.0 / 12;
+
   explicit CopyThrottle(std::size_t cores) : cores_(cores) {}
 
   // How long the copy that has just moved `bytes` must wait before it moves more.
   Clock::duration Charge(std::size_t bytes, bool has_queries, Clock::time_point now) {
     if (!has_queries) return {};
     const std::scoped_lock lock(mutex_);
-    free_at_ =
-        std::max(free_at_, now) + RestAfter(WorkOfMoving(bytes / cores_), kLeastBackgroundShare);
+    free_at_ = std::max(free_at_, now) + RestAfter(WorkOfMoving(bytes / cores_), kShare);
     return free_at_ - now;
   }
 

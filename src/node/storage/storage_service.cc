@@ -173,7 +173,8 @@ void StorageService::FollowQueries(const std::weak_ptr<BusyGauge>& gauge) {
   if (!held) return;
   const bool is_hurried = std::chrono::steady_clock::now() < hurried_until_.load();
   SetBackgroundShare(
-      std::max(held->Add(options_.has_queries()), is_hurried ? hurried_share_.load() : 0));
+      std::max(held->Add(options_.has_queries()), is_hurried ? hurried_share_.load() : 0),
+      options_.threads);
   network_.After(kSampleInterval, [this, gauge] { FollowQueries(gauge); });
 }
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <ctime>
+#include <future>
 #include <latch>
 #include <thread>
 
@@ -68,6 +69,30 @@ TEST(PaceTest, APacedThreadRestsInTheMidstOfItsWork) {
   EXPECT_GT(Clock::now() - began, 300ms);
 }
 
+TEST(PaceTest, ThreadsShareOneBudgetHoweverShortTheyAre) {
+  SetBackgroundShare(0.1);
+  const auto began = Clock::now();
+  {
+    std::vector<std::jthread> threads(20);
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([] {
+        const PacedThread paced;
+        for (const auto until = ThreadTime() + 3ms; ThreadTime() < until;) continue;
+      });
+    }
+  }
+  SetBackgroundShare(1);
+  EXPECT_GT(Clock::now() - began, 300ms);
+}
+
+TEST(PaceTest, TheRestForBytesLastsOnlyAsLongAsTheQueries) {
+  SetBackgroundShare(0.1);
+  const auto moved = std::async(std::launch::async, RestAfterMoving, 100'000 * kMebibyte);
+  EXPECT_EQ(moved.wait_for(100ms), std::future_status::timeout);
+  SetBackgroundShare(1);
+  EXPECT_EQ(moved.wait_for(1min), std::future_status::ready);
+}
+
 TEST(PaceTest, APacedThreadsHelpersArePacedToo) {
   const auto paced_calls = [] {
     std::atomic<int> count = 0;
@@ -128,7 +153,7 @@ class GentleCopyTest : public ::testing::Test {
 };
 
 TEST_F(GentleCopyTest, QueriesAtEitherEndSlowACopy) {
-  const auto least = RestAfter(WorkOfMoving(3 * kMebibyte), kLeastBackgroundShare);
+  const auto least = RestAfter(WorkOfMoving(3 * kMebibyte), CopyThrottle::kShare);
   cluster_[3].has_queries = true;
   auto began = Clock::now();
   ExpectCopiedTo(3);
