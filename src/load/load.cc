@@ -5,11 +5,11 @@
 #include <thread>
 
 #include "cluster/runtime/query_watch.h"
+#include "cluster/transfer/relay.h"
 #include "load/commit/erase.h"
 #include "load/commit/follower.h"
 #include "load/commit/part.h"
 #include "load/commit/stored.h"
-#include "load/commit/turns.h"
 #include "load/commit/writer.h"
 #include "load/file_list.h"
 
@@ -25,6 +25,17 @@ Status CheckBatchName(std::string_view name) {
               std::format("Use 1 to {} bytes of printable UTF-8.", kMaxBatchNameBytes));
 }
 
+// Part 1 has none, since most of what it reads is for itself alone.
+cluster::Nodes RelaysOf(std::uint32_t part, const cluster::Config& config) {
+  cluster::Nodes nodes;
+  for (const cluster::Member& member : config.WithRole(net::Role::kNode)) {
+    pb::Node& node = *nodes.Add();
+    node.set_id(member.id);
+    node.set_address(member.Address());
+  }
+  return part == 1 || nodes.empty() ? cluster::Nodes() : cluster::RelaysFor(nodes, part - 2);
+}
+
 // Calls `work` unless the batch is already in the table.
 Result<Loaded> UnlessRepeat(const Session& session, const LoadRequest& request,
                             LoadProgress& progress,
@@ -35,7 +46,8 @@ Result<Loaded> UnlessRepeat(const Session& session, const LoadRequest& request,
                 "a batch can't replace itself, since a name always means the same files",
                 "Give the new files another name with --batch.");
   }
-  std::this_thread::sleep_for(DelayToStart(request.part, request.parts));
+  const cluster::RelayedReads relayed(session.cluster.network(),
+                                      RelaysOf(request.part, session.config));
   const pb::Table table = SC_TRY(session.FindTable(request.table));
   std::vector<std::filesystem::path> files =
       SC_TRY(ListFiles(request.paths, &table.schema(), progress.notes));

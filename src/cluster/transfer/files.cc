@@ -15,6 +15,8 @@
 #include "base/parallel.h"
 #include "base/random_id.h"
 #include "cluster/placement/nearness.h"
+#include "cluster/transfer/laggards.h"
+#include "cluster/transfer/relay.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -89,35 +91,6 @@ const pb::Node* NextHolder(const Peers& peers, const pb::Shard& shard,
   const auto best = std::ranges::min_element(untried, {}, rank);
   return best == untried.end() ? nullptr : &*best;
 }
-
-// The nodes that have lately kept a read of this process waiting. A Files may serve only one read,
-// and probes take seconds to find a paused node.
-class Laggards {
- public:
-  static Laggards& OfProcess() {
-    static auto* const laggards = new Laggards;
-    return *laggards;
-  }
-
-  void Note(std::uint32_t node) {
-    const std::scoped_lock lock(mutex_);
-    until_[node] = Clock::now() + kRemembered;
-  }
-  void Forgive(std::uint32_t node) {
-    const std::scoped_lock lock(mutex_);
-    until_.erase(node);
-  }
-  bool Has(std::uint32_t node) {
-    const std::scoped_lock lock(mutex_);
-    return until_.contains(node) && Clock::now() < until_[node];
-  }
-
- private:
-  static constexpr auto kRemembered = 60s;  // It is only asked last meanwhile.
-
-  std::mutex mutex_;
-  std::map<std::uint32_t, Clock::time_point> until_;
-};
 
 using Holdings = absl::flat_hash_set<std::pair<std::uint32_t, Digest>>;
 
@@ -251,6 +224,7 @@ Result<pb::File> Files::Put(std::uint64_t change, const pb::Shard& shard, const 
 }
 
 Result<Bytes> Files::Get(const pb::File& file) {
+  if (auto relayed = RelayedReads::Get(file, peers_.nodes())) return *std::move(relayed);
   std::vector<std::uint32_t> holders(file.holders().begin(), file.holders().end());
   std::ranges::shuffle(holders, std::minstd_rand(RandomId()));
   Laggards& laggards = Laggards::OfProcess();

@@ -6,7 +6,6 @@
 
 #include "load/commit/part_server.h"
 #include "load/commit/stored.h"
-#include "load/commit/turns.h"
 #include "schema/labels.h"
 
 namespace shellcube::load {
@@ -125,9 +124,6 @@ class Follower {
   }
 
   Status FeedAndReport() {
-    if (std::exchange(awaited_change_, writer_.change()) != writer_.change()) {
-      AwaitTurnToFeed(part_.request.part, part_.request.parts);
-    }
     has_lost_writer_ = false;
     pb::JoinBatchRequest join;
     join.set_part(part_.request.part);
@@ -157,7 +153,6 @@ class Follower {
   Part& part_;
   const Session& session_;
   pb::WriterRecord writer_;
-  std::uint64_t awaited_change_ = 0;
   std::uint64_t reported_change_ = 0;
   std::uint64_t troubled_change_ = 0;
   bool has_joined_ = false;

@@ -19,9 +19,4 @@ using cluster::SoleShard;
 Result<absl::flat_hash_set<std::int64_t>> FetchWithdrawn(cluster::Files& files,
                                                          const pb::Shard& shard);
 
-// A shard with the same contents, in copies enough that `readers` don't swamp its three homes. They
-// last as long as the change. If they aren't needed, or can't be made, it is `shard` itself.
-pb::Shard CopiedForReaders(cluster::Files& files, std::uint64_t change, const pb::Shard& shard,
-                           const cluster::Nodes& nodes, std::size_t readers);
-
 }  // namespace shellcube::load

@@ -122,9 +122,7 @@ class Attempt {
     pb::Assignment theirs = assignment_;
     theirs.mutable_plan()->clear_layout();  // Feeders need neither.
     theirs.mutable_plan()->clear_cubes();
-    *theirs.mutable_dictionary() =
-        CopiedForReaders(files_, change_.id(), SC_TRY(DictionaryForParts()),
-                         assignment_.plan().nodes(), part_.request.parts);
+    *theirs.mutable_dictionary() = SC_TRY(DictionaryForParts());
     server_->Open(std::move(theirs), labels_);
     pb::WriterRecord record;
     record.set_batch(part_.request.batch);

@@ -60,6 +60,7 @@ StorageService::StorageService(net::Network& network, store::Store& store, Stora
     : network_(network),
       store_(store),
       options_(std::move(options)),
+      relay_(network, options_.memory_bytes / 8),
       staging_(store, options_.memory_bytes / 4),
       gate_(options_.threads, options_.memory_bytes / 2),
       throttle_(options_.threads),

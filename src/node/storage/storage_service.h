@@ -11,6 +11,7 @@
 #include "node/build/build_job.h"
 #include "node/build/staging.h"
 #include "node/storage/copy_throttle.h"
+#include "node/storage/file_relay.h"
 #include "node/workers.h"
 #include "store/store.h"
 
@@ -48,6 +49,7 @@ class StorageService {
   net::Network& network_;
   store::Store& store_;
   const StorageOptions options_;
+  FileRelay relay_;
   Staging staging_;
   BuildGate gate_;
   CopyThrottle throttle_;
