@@ -127,6 +127,9 @@ Result<BuildOutcome> BuildStaged(Peers& peers, const pb::BuildPlan& plan, const 
     // A builder that missed something may still have all of this target's chunks, and it checks.
     std::ranges::stable_partition(*(*task.add_targets() = targets[index]).mutable_builders(),
                                   [&](std::uint32_t node) { return !missed.contains(node); });
+    while (index + 1 < targets.size() && targets[index + 1].shares_chunks()) {
+      *task.add_targets() = targets[++index];
+    }
     if (whole != nullptr) whole->AddTo(task);
   }
   return RunTasks(peers, std::move(common), std::move(tasks), districts);
@@ -316,6 +319,7 @@ Result<std::vector<pb::Shard>> Build(net::Network& network, const pb::BuildPlan&
   const CubeDistricts districts(of_groups, district_nodes);
   Peers peers(network, plan.nodes());
   BuildOutcome outcome = SC_TRY(BuildStaged(peers, of_groups, plan.slices(), receipts, &districts));
+  std::erase_if(outcome.shards, [](const pb::Shard& slice) { return slice.files().empty(); });
 
   auto learned =
       std::async(std::launch::async, BuildLearnedDeltas, std::ref(network), std::cref(plan),

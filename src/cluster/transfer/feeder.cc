@@ -15,7 +15,7 @@ namespace shellcube::cluster {
 namespace {
 
 // A chunk lists the members that it uses, which outweigh its rows when those are few. So facts that
-// would give each slice fewer than the least are gathered, in their encoded form, until each gets
+// would give each chunk fewer than the least are gathered, in their encoded form, until each gets
 // the wanted number or they take about 128 MB.
 constexpr std::size_t kLeastChunkRows = 128;
 constexpr std::size_t kWantedChunkRows = 256;
@@ -36,7 +36,7 @@ class Feeder::Impl {
         peers_(network, plan_.nodes()),
         stager_(peers_, plan_.change(), plan_.slices()) {
     for (const pb::BuildTarget& slice : plan_.slices()) {
-      by_builders_.push_back(static_cast<int>(slices_.size()));
+      if (!slice.shares_chunks()) by_builders_.push_back(static_cast<int>(slices_.size()));
       slices_.push_back(SliceId{slice.key().id()});
     }
     std::ranges::sort(by_builders_, std::ranges::lexicographical_compare,
@@ -51,13 +51,14 @@ class Feeder::Impl {
     if (!fragment::FollowsSchema(plan_.schema(), facts)) {
       facts = fragment::Concatenate(plan_.schema(), {&facts, 1});
     }
-    if (facts.rows >= kLeastChunkRows * slices_.size()) return Send(facts);
+    if (facts.rows >= kLeastChunkRows * by_builders_.size()) return Send(facts);
     const std::size_t rows = facts.rows;
     std::string encoded = fragment::Encode(std::exchange(facts, {}));
     std::unique_lock lock(mutex_);
     gathered_.push_back(std::move(encoded));
     gathered_rows_ += rows;
-    if (gathered_rows_ < std::min(kMaxGatheredRows, kWantedChunkRows * slices_.size())) return {};
+    if (gathered_rows_ < std::min(kMaxGatheredRows, kWantedChunkRows * by_builders_.size()))
+      return {};
     return SendGathered(std::move(lock));
   }
 
@@ -79,9 +80,13 @@ class Feeder::Impl {
     Cut cut;
     std::size_t taken = 0;
     const std::size_t first = RandomId() >> 1;
-    for (std::size_t turn = 0; turn < slices_.size(); ++turn) {
-      const std::size_t slice = by_builders_[(first + turn) % slices_.size()];
+    for (std::size_t turn = 0; turn < by_builders_.size(); ++turn) {
+      const int slice = by_builders_[(first + turn) % by_builders_.size()];
       std::vector<std::uint32_t>& rows = by_slice[slice];
+      for (int next = slice + 1; next < plan_.slices_size() && plan_.slices(next).shares_chunks();
+           ++next) {
+        rows.insert(rows.end(), by_slice[next].begin(), by_slice[next].end());
+      }
       taken += rows.size();
       while (rows.size() > kMaxChunkRows) {
         cut.chunks.emplace_back(rows.end() - kMaxChunkRows, rows.end());
@@ -122,7 +127,7 @@ class Feeder::Impl {
   Peers peers_;
   Stager stager_;
   std::vector<SliceId> slices_;
-  std::vector<int> by_builders_;  // Places in `slices_`.
+  std::vector<int> by_builders_;  // Places in `slices_`, of those with chunks of their own.
 
   std::mutex mutex_;
   std::vector<std::string> gathered_;

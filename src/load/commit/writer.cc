@@ -10,6 +10,7 @@
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/relayout.h"
+#include "cluster/transfer/shared_chunks.h"
 #include "cube/layout.h"
 #include "load/commit/coming_dictionary.h"
 #include "load/commit/erase.h"
@@ -66,8 +67,8 @@ class Attempt {
     const pb::State& state = change_.base()->state;
     if (!part_.request.replace.empty()) SC_TRY(LeaveOutReplaced());
     LoadedFiles loaded = SC_TRY(part_.CheckNew(table_, files_));
+    expected_rows_ = EstimatedRows(part_, *SC_TRY(part_.Open(table_.schema())));
     if (!table_.has_layout()) {
-      expected_rows_ = EstimatedRows(part_, *SC_TRY(part_.Open(table_.schema())));
       cluster::SliceEmptyTable(state, table_, expected_rows_);
       first_layout_ = std::async(std::launch::async, LayoutFromFiles, std::cref(part_), table_);
     }
@@ -78,6 +79,7 @@ class Attempt {
     const std::size_t parts = std::max(part_.request.parts, is_retry ? 2U : 1U);
     *assignment_.mutable_plan() =
         SC_TRY(cluster::PlanBuild(network_, change_.id(), state.nodes(), table_, parts));
+    cluster::ShareChunks(*assignment_.mutable_plan(), expected_rows_, part_.request.parts);
 
     Result<pb::Batch> batch = FeedAndCommit(loaded);
     spdlog::info("ended after {:.2f} s", stopwatch_);
@@ -238,7 +240,7 @@ class Attempt {
   pb::Table table_;
   ReadyErasure retraction_;  // Of the batch that this one replaces, if any.
   spdlog::stopwatch stopwatch_;
-  std::uint64_t expected_rows_ = 0;  // Of a first batch.
+  std::uint64_t expected_rows_ = 0;
   pb::Assignment assignment_;
   std::future<Result<pb::Layout>> first_layout_;  // Chosen while the first batch is fed.
   std::shared_ptr<LabelBook> labels_;

@@ -4,7 +4,9 @@
 
 #include "base/file_digest.h"
 #include "base/parallel.h"
+#include "cluster/placement/placement.h"
 #include "cluster/transfer/relayout.h"
+#include "cluster/transfer/shared_chunks.h"
 #include "cube/builder.h"
 #include "cube/chooser.h"
 #include "cube/layout.h"
@@ -163,6 +165,31 @@ TEST_P(BuildTest, ABuilderThatLostItsChunksFailsTheBuild) {
 TEST_P(BuildTest, AReserveTakesOverFromADeadBuilder) {
   const pb::BuildPlan plan = Plan(2);
   const pb::FeedReceipt first = FeedNewBatch(plan);
+  cluster_[plan.slices(0).builders(0)].Kill();
+  Build(plan, {first, FeedNewBatch(plan)}).value();
+  ExpectTableHoldsExpectedFacts();
+}
+
+TEST_P(BuildTest, SlicesThatShareChunksGetTheirOwnRowsFromAReserveToo) {
+  google::protobuf::erase_if(*table_.mutable_shards(), [](const pb::Shard& shard) {
+    return shard.key().kind() == pb::SHARD_KIND_SLICE;
+  });
+  for (std::uint32_t id = 32; id < 64; ++id) {
+    *table_.add_shards() = cluster_.NewShard(pb::SHARD_KIND_SLICE, id);
+  }
+  pb::BuildPlan plan = Plan(2);
+  cluster::ShareChunks(plan, 100'000'000, 400);
+  EXPECT_TRUE(std::ranges::none_of(plan.slices(), &pb::BuildTarget::shares_chunks));
+  cluster::ShareChunks(plan, 3000, 400);
+
+  expected_.push_back(NewBatch(1, 1));
+  const std::vector lone = {Feed(plan, expected_.back()).value()};
+  const std::vector<pb::Shard> added = cluster::Build(*cluster_.admin, plan, lone).value();
+  EXPECT_EQ(added.size(), 1 + table_.layout().cube_fragments());
+  cluster::AppendFiles(table_, added);
+
+  const pb::FeedReceipt first = FeedNewBatch(plan);
+  EXPECT_EQ(first.rows_size() - std::ranges::count(first.rows(), 0), cluster_.nodes.size());
   cluster_[plan.slices(0).builders(0)].Kill();
   Build(plan, {first, FeedNewBatch(plan)}).value();
   ExpectTableHoldsExpectedFacts();
