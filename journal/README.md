@@ -26,8 +26,10 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [mapped-files](mapped-files.md) | How are mapped files read safely, and when they don't fit? | Its choices for data larger than memory: [short-memory](short-memory.md) |
 | [short-memory](short-memory.md) | Why did a real limit on memory collapse throughput? | |
 | [rereads](rereads.md) | What if an evicted page comes back different? | Its guard: scans now read [checked copies](bugs/mapped-pages-trusted.md) |
+| [one-store](one-store.md) | How are runs and removal marks stored, and what does a node cache? | |
 | [reading-files](reading-files.md) | How are Parquet and CSV read quickly? | That a tokenizer of our own would gain little, further down the entry |
 | [misread-files](misread-files.md) | Which files loaded as other facts? | That sentinels and totals with no word can't be told, further down the entry |
+| [judging-a-batch](judging-a-batch.md) | Who judges a batch's formats, and where do guesses go? | |
 | [batches-and-labels](batches-and-labels.md) | Who numbers labels, and what identifies a batch? | |
 | [large-dictionaries](large-dictionaries.md) | What if a dictionary outgrows a node? | |
 | [staging](staging.md) | How does each row reach its builder exactly once? | |
@@ -47,6 +49,8 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [false-errors](false-errors.md) | What if the nodes meet a bad value that PostgreSQL would skip? | |
 | [extracts](extracts.md) | How do any number of rows leave the cluster? | |
 | [running-postgres](running-postgres.md) | How does PostgreSQL run from anywhere, as anyone? | |
+| [explorer](explorer.md) | How does a page pivot and search with only an analyst's rights? | |
+| [comparing-cohorts](comparing-cohorts.md) | How are two cohorts compared on every dimension? | |
 
 ## Queries
 
@@ -78,15 +82,20 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 |---|---|---|
 | [witnesses](witnesses.md) | How does no query go back in time, with old or empty disks? | That the catalog may stand in for a witness, which lost a batch, and skipped version numbers: [its later section](witnesses.md#quorum-intersection). That a witness should keep the first of two rivals: [the next](witnesses.md#rivals) |
 | [catalog-members](catalog-members.md) | How does an etcd member return with an old disk? | That 8 s of silence finds every member that has diverged, further down the entry |
+| [copies-of-a-cluster](copies-of-a-cluster.md) | How does a cluster tell its own members from a copy's? | |
 | [controller](controller.md) | How are moves, repairs and clean-up planned? | |
 | [recovery](recovery.md) | What becomes of users, keys and backups after a loss? | That matching tables by id finds every later withdrawal: [what-stays-erased](what-stays-erased.md) |
+| [whole-rights](whole-rights.md) | Whose rights hold after a restore or a recovery? | |
 | [what-stays-erased](what-stays-erased.md) | How do withdrawn people stay gone, and files count once? | |
 | [erasure-and-cubes](erasure-and-cubes.md) | How does a withdrawal reach the cubes without reading the whole table? | That it can't: [its later section](erasure-and-cubes.md#subtracting-after-all) |
 | [erasure-on-full-disks](erasure-on-full-disks.md) | How are facts erased with no room for a second copy? | |
+| [purge-progress](purge-progress.md) | When is an erasure purged, if old disks can return? | |
 | [releases](releases.md) | How is an old epoch kept, and a batch replaced? | |
 | [rights](rights.md) | How does a `revoke` hold against open transactions? | |
 | [policies](policies.md) | Where is a row policy applied, and what can be said of a small group? | |
+| [masked-totals](masked-totals.md) | Which totals would reveal a masked cell? | |
 | [sharing](sharing.md) | Where do a group's code lists, cohorts and views live? | |
+| [shared-ids](shared-ids.md) | How does a withdrawal find its rows in a shared table? | |
 | [under-systemd](under-systemd.md) | What did running the units find? | |
 
 ## Measuring and checking
@@ -103,4 +112,5 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [hard-mix-at-400](hard-mix-at-400.md) | What holds the hard mix back on 400 machines? | |
 | [fault-check](fault-check.md) | What did recorded clients see under faults? | Its runs found no lost batch, but directed restarts later did: [witnesses](witnesses.md#quorum-intersection) |
 | [random-statements](random-statements.md) | What do random statements find, beside an ordinary table? | |
+| [quick-check](quick-check.md) | Where does a build's time go, and what is checked before a commit? | |
 | [leads](leads.md) | What became of the defects and leads that 0.3.0 left, and which were never tried? | |

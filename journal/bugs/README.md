@@ -5,26 +5,21 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 ## Open, in whole or in part
 
 - [One dead disk keeps a cluster down at the first start after an upgrade](dead-disk-without-roster.md)
-- [A restore can apply 0.3.0's `withdraw --only` to a table that 0.3.0 had dropped](earlier-only-after-a-drop.md)
-- [A uuid in mixed case that 0.3.0 withdrew stays in a shared `uuid` column](earlier-uuid-in-mixed-case.md)
-- [A failed `recover`'s state can outlive the purge of an erasure that it meant to give up](failed-recovery-before-an-erasure.md)
 - [A statement can raise an error for a value that PostgreSQL would never compute](false-errors-without-fallback.md)
 - [A loader takes several times the size of a file's labels](loader-outside-the-account.md)
 - [One withdrawal of very many ids needs free space](long-withdrawal-on-full-disks.md)
 - [`min` and `max` are refused over some 12 million live labels](max-of-millions-of-labels.md)
-- [A withdrawal deletes a shared row that holds the id's number with another meaning](other-number-taken-for-an-id.md)
-- [`recover` undoes a revocation of which no copy is left](revocation-with-no-copy-left.md)
 - [Small nodes can't answer under a policy of millions of scattered participants](scattered-consent-refused.md)
 - [Small nodes pass their memory, and keep statements waiting, while they build](small-nodes-pass-their-memory.md)
-- [A refreshed standby keeps policies that its source no longer has](standby-piled-up-policies.md)
+- [A total from another `SELECT` reveals a masked cell](total-from-another-select.md)
 - [On nearly full disks, a purge doesn't end behind a retracted batch that a release keeps](withdrawal-behind-kept-batch.md)
-- [A withdrawal misses a shared text id that no value spells out](withdrawal-misses-hidden-text-ids.md)
 
 ## Fixed
 
 - [Two elements of one `array_agg` could be the same row](array-elements-from-two-sorts.md)
 - [A statement that didn't itself read the cluster was audited only if it finished](audit-waited-for-the-end.md)
 - [Autovacuum read facts for an analyst, unaudited and past her limit](autovacuum-read-facts.md)
+- [A backup deleted files that it had never written](backup-deletes-other-files.md)
 - [`backup --keep 1` kept withdrawn and retracted facts that were only marked](backup-of-an-unpurged-frozen-copy.md)
 - [A cluster that was put back from a snapshot overwrote the backup of what it lost](backup-overwrites-another-history.md)
 - [The first backup after an upgrade replaced the way back, or gave 0.2.0 users without their policies](backup-replaces-the-way-back.md)
@@ -45,6 +40,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Nodes' new addresses strand a stopped cluster, and fail open transactions](changed-addresses.md)
 - [`status --check` passed while LDAP or a keytab kept analysts out](check-missed-ldap-and-keytab.md)
 - [`status --check` succeeded while analysts could not log in or read](check-only-inferred.md)
+- [`status --check` passed `ldapserver=HOST:PORT`](check-passes-ldap-host-with-port.md)
 - [`NULLIF`, `CASE`, `lag` and `UNION ALL` ignored their collation](choice-loses-collation.md)
 - [Clean-up deleted what was left on nodes that were put back from a snapshot](clean-up-after-nodes-went-back.md)
 - [Withdrawing participant 7 deletes shared rows that hold the time 12:07:00](clock-taken-for-an-id.md)
@@ -79,16 +75,20 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Every `drop` copied the table's whole list of the withdrawn into the state, for good](drops-swell-the-state.md)
 - [Parquet durations loaded as bare counts of each file's unit](durations-lose-their-unit.md)
 - [Clean-up deleted a pinned file from its earlier heirs before the next had it](earlier-heirs-lose-pinned-files.md)
+- [A restore applied 0.3.0's `withdraw --only` to a table that 0.3.0 had dropped](earlier-only-after-a-drop.md)
 - [An earlier release's `withdraw --only` reached tables that the person never left](earlier-only-bars-later-table.md)
 - [An earlier release started an upgraded cluster as new, if its catalog was empty](earlier-release-founds-upgraded-cluster.md)
+- [A uuid in mixed case that 0.3.0 withdrew stays in a shared `uuid` column](earlier-uuid-in-mixed-case.md)
 - [A uuid with odd hyphens that 0.3.0 withdrew stayed in a shared `uuid` column](earlier-uuid-with-odd-hyphens.md)
 - [With ties, `a[1]` wasn't the first element of `a`](element-and-whole-array.md)
 - [An emptied witness and an emptied catalog waited for each other](empty-witness-and-empty-catalog.md)
 - [An export through a pooler took the timeout from later clients](export-lifts-a-poolers-timeout.md)
 - [An export beside `policy add` wrote a file that was right under neither policy](export-mixes-policies.md)
+- [`export` failed on a file system without hard links](export-needs-hard-links.md)
 - [An export replaced a file that appeared while it ran](export-replaces-a-new-file.md)
 - [max_extract_rows didn't bound SELECT DISTINCT](extract-limit-ignored-groups.md)
 - [An extract through a function was refused past 5 million rows](extract-through-a-function-refused.md)
+- [A failed `recover`'s state can outlive the purge of an erasure that it meant to give up](failed-recovery-before-an-erasure.md)
 - [The state that a failed `recover` had stored outlived `purged`](failed-recovery-leaves-its-state.md)
 - [Naming an obstacle failed a statement that reads a field of a record](field-of-a-record.md)
 - [A file's own column won in silence over a partition folder that disagreed](file-against-its-folder.md)
@@ -170,8 +170,10 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Two disks of a node that were one folder spoiled each other's files](one-folder-as-two-disks.md)
 - [A node at a dead node's address counted as two copies](one-node-counted-as-two.md)
 - [One product past 64 bits had a statement's other arithmetic refused](one-overflow-refuses-all-arithmetic.md)
+- [`withdraw --only` deleted a participant from other studies' cohorts](only-emptied-other-cohorts.md)
 - [Open cursors and prepared statements went on reading what a group had given](open-reads-outlive-group-leave.md)
 - [`substr(code, 1, days)` fails for a fact that PostgreSQL would have filtered out](option-from-a-column.md)
+- [A withdrawal deletes a shared row that holds the id's number with another meaning](other-number-taken-for-an-id.md)
 - [A test of pacing fails on a busy machine](pace-test-missed-the-ticks.md)
 - [A restricted analyst got hidden rows through a colleague's function in a parallel worker](parallel-worker-passed-a-policy.md)
 - [A parallel worker read an epoch of its own, unaudited](parallel-worker-read-its-own-epoch.md)
@@ -213,6 +215,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`node remove` left a linked disk's facts, with no word](removed-node-on-a-linked-disk.md)
 - [A removed user's views showed more than she could see](removed-user-passes-facts-on.md)
 - [Once a cluster had been recovered, a column renamed in SQL lost its views](rename-after-a-recovery.md)
+- [An id in a renamed column, or before a colon, outlived its withdrawal](renamed-id-outlived-the-purge.md)
 - [A restore that `recover` had given up was repeated, and gave no grant](repeated-restore-silent-on-grants.md)
 - [After the first nodes had been replaced, `reset-catalog` stopped every load for good](reset-catalog-after-nodes-were-replaced.md)
 - [After `reset-catalog`, clean-up deletes an open transaction's files](reset-catalog-drops-pins.md)
@@ -224,6 +227,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A restore that died after its tables never got its users back](restore-dies-before-its-users.md)
 - [A restore forgot who withdrew from dropped tables](restore-forgets-dropped-tables.md)
 - [Repeating the loads after a restore brought back a retracted batch](restore-frees-a-retracted-name.md)
+- [A restore brought back a batch that the same cluster had retracted](restore-goes-by-commit-times.md)
 - [A restore gave a group's grants to a group that had a member's name](restore-grants-to-a-namesake-group.md)
 - [A restore brought back somebody whose withdrawal had been interrupted and repeated](restore-misses-a-repeated-withdrawal.md)
 - [A restore took other backups, and other clusters, for its own earlier try](restore-mistakes-a-repeat.md)
@@ -235,9 +239,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A restore gave no grant on an earlier release's table that had been empty](restored-empty-table-loses-grants.md)
 - [Labels of a retracted batch counted for good](retracted-labels-count.md)
 - [Retracting a batch that a release keeps used up the room of nearly full disks](retraction-beside-release.md)
+- [A table made again with text ids readmitted the withdrawn](retyped-entity-readmitted-the-withdrawn.md)
 - [A catalog that went back gave a change's id again, and one part's rows got another's labels](reused-change-id.md)
+- [`recover` undid a revocation of which no copy is left](revocation-with-no-copy-left.md)
 - [A `revoke` succeeded and was lost, if the catalog went back while it ran](revoke-lost-with-the-catalog.md)
 - [Quick changes of rights used up a full disk's reserve, and `withdraw` failed](rights-use-up-the-reserve.md)
+- [One `ROLLUP` revealed a masked participant's value](rollup-revealed-a-masked-cell.md)
 - [Ids that SAS rounded loaded as exact](rounded-ids-taken-as-exact.md)
 - [`load` dropped rows above a fuller header as a title](rows-above-header-skipped.md)
 - [A run that was overwritten with another sound run reached answers and withdrawals](run-under-another-name.md)
@@ -262,6 +269,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A stalled `user add` brought back a removed user](stalled-command-undid-user-remove.md)
 - [A refreshed standby kept the users that its source had removed](standby-keeps-removed-users.md)
 - [A refreshed standby deletes a table that its source has shared again](standby-lost-a-reshared-table.md)
+- [A refreshed standby keeps policies that its source no longer has](standby-piled-up-policies.md)
 - [All three copies of the state could be on one machine](state-on-one-machine.md)
 - [A statement moved to a newer layout halfway](statement-mixes-layouts.md)
 - [A request that was stopped while it was copied leaked for good](stopped-request-leaks-memory.md)
@@ -287,6 +295,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A witness's record that gave a read error was never written again](unreadable-record-never-mended.md)
 - [A site file that could not be read counted as empty](unreadable-site-file.md)
 - [`up` on a copy of the cluster folder threw out the running catalog members](up-on-a-copy-of-the-folder.md)
+- [`backup --to s3://...` wrote to a local folder](url-taken-for-a-folder.md)
 - [A value that can't be sorted failed a statement that PostgreSQL answers](values-without-order.md)
 - [An expression that began with a name such as `selected` read two epochs](variable-named-selected.md)
 - [After `alter` added a column, older views streamed their facts](view-from-before-alter-streams.md)
@@ -298,6 +307,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A withdrawal deleted other people's rows from a shared cohort](withdrawal-deleted-others-shared-rows.md)
 - [A withdrawal missed shared ids inside arrays, JSON, XML, `tsvector` and `bytea`, and in some uuids](withdrawal-missed-ids-inside-values.md)
 - [A withdrawal missed shared ids of type `char(n)`, `real` or `double precision`](withdrawal-missed-shared-ids.md)
+- [A withdrawal misses a shared text id that no value spells out](withdrawal-misses-hidden-text-ids.md)
 - [A withdrawal missed a shared id that lay within a range](withdrawal-misses-ids-in-ranges.md)
 - [Witnesses stay on the first machine or rack as a cluster grows](witnesses-stay-on-first-machine.md)
 - [`query_to_xml` and a domain's check read two epochs in one statement of a `DO` block](xml-and-domains-read-two-epochs.md)
