@@ -22,7 +22,7 @@ ROWS = 20_000
 
 
 def run_benchmark(work, *options, density="day-one"):
-    options += ("--density", density, "--nodes", 3)
+    options += ("--density", density, "--nodes", 3, "--cores", machine.CORES)
     options += ("--rows", ROWS, "--clients", 8, "--tools", BIN, "--work", work)
     command = [sys.executable, "-m", "bench", *map(str, options)]
     done = subprocess.run(command, cwd=ROOT / "tools", capture_output=True, text=True)
@@ -35,7 +35,7 @@ def test_benchmark_checks_every_class(tmp_path):
     results, _ = run_benchmark(tmp_path, "--mix=mixed", "--warm-up=0.2", *options)
     assert results["answers"]["checked"] > 25 * len(results["classes"])
     assert set(results["engines"]["shellcube"]["one_client"]) == {"all", *results["classes"]}
-    assert (tmp_path / "latency.svg").read_text().count("<polyline") == 4
+    assert (tmp_path / "day-one" / "latency.svg").read_text().count("<polyline") == 4
 
 
 def test_two_builds_take_turns_on_the_hard_mix(tmp_path):

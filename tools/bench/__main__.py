@@ -66,6 +66,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--keep", action="store_true", help="keep each build's loaded cluster for later runs")
     add("--density", type=_some_of(list(DENSITIES)), default="all", help=",".join(DENSITIES))
     add("--nodes", type=int, help="of one core and 4 GiB each, if not as many as fit")
+    add("--cores", type=int, help="for each engine and its clients, if not one for each node")
     add("--rows", type=int, help="facts in the table, if not as many as the density gives")
     add("--no-learning", action="store_true", help="build no cuboids for the statements seen")
     add("--seed", type=_seed, default=1, help="for the rows: a number, or 'fresh'")
@@ -122,7 +123,7 @@ def _measure(settings: Settings, options: argparse.Namespace) -> Results:
         for name, key in zip(builds, ("answers", "baseline_answers"), strict=False):
             results[key] = check(observed[name], data.workload, files, loaded)
 
-    with machine.confined_to(settings.nodes.count):
+    with machine.confined_to(settings.cores):
         if "shellcube" in engines:
             if settings.sections != ["growth"]:
                 measured |= _take_turns(settings, builds, options.rounds, observed)
@@ -184,6 +185,7 @@ def _settings(parser: argparse.ArgumentParser, options: argparse.Namespace, name
         warm_up_s=options.duration if options.warm_up is None else options.warm_up,
         tight_bytes=int(options.tight_gib * 2**30),
         nodes=Nodes(nodes, learn=not options.no_learning),
+        cores=min(options.cores or nodes, machine.CORES),
         keep=options.keep,
     )
 
@@ -196,7 +198,7 @@ def _run(parser: argparse.ArgumentParser, options: argparse.Namespace, density: 
         "density": density,
         "facts": settings.data.facts,
         "nodes": settings.nodes.count,
-        "cores": min(settings.nodes.count, machine.CORES),
+        "cores": settings.cores,
         "classes": settings.classes,
     }
     results |= {key: getattr(options, key) for key in (*RECIPE, "clients", "duration", "tight_gib")}

@@ -41,6 +41,7 @@ class Settings:
     warm_up_s: float
     tight_bytes: int
     nodes: Nodes
+    cores: int
     keep: bool
 
     def cluster(self, observed: Observed, keep: bool = False) -> AbstractContextManager[Shellcube]:
@@ -127,27 +128,18 @@ def _peer_spend(peer: Peer, data: Dataset, workload: dict[str, Any], clients: in
 
 def _cost(cluster: Shellcube, settings: Settings, workload: dict[str, Any]) -> Results:
     """The CPU and memory that the mixed classes take, and the time of a mini-cube's answer."""
-    cluster.drive(workload, "--once", "--clients", settings.clients)
+    once = partial(cluster.drive, workload, "--once", "--clients", settings.clients)
+    once()
     timing = ["--warm-up=0", "--duration", settings.duration_s]
     with machine.peak_memory(cluster.pids()) as peaks:
-        answered, busy_s = cluster.observed.times.total(), machine.busy_seconds()
+        cpu_ms = _spend(cluster, settings.data, once)["cpu_ms"]
         mixed = cluster.drive(workload, "--clients", settings.clients, *timing)
-        answered, busy_s = (
-            cluster.observed.times.total() - answered,
-            machine.busy_seconds() - busy_s,
-        )
-    alone = [
-        "--clients=1",
-        "--class=mini_cube",
-        "--warm-up=0",
-        "--duration",
-        max(settings.duration_s / 5, 1),
-    ]
+    alone = cluster.drive(workload, "--once", "--clients=1", "--class=mini_cube")
     return {
         "mixed": mixed,
-        "cpu_ms": 1000 * busy_s / answered,
+        "cpu_ms": cpu_ms,
         "query_peaks": peaks,
-        "mini_cube_ms": cluster.drive(workload, *alone)["all"]["p50_ms"],
+        "mini_cube_ms": alone["all"]["p50_ms"],
     }
 
 
