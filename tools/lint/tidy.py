@@ -42,6 +42,7 @@ class Source:
     path: Path
     options: list[str]
     build: Path
+    uses_precompiled: bool
 
     @functools.cached_property
     def reached(self) -> set[Path]:
@@ -69,7 +70,7 @@ def read_sources(build: Path) -> list[Source]:
             target = Path(compiler).name.removesuffix("-g++")
             sysroot = Path(compiler).parents[1] / target / "sysroot"
             options += [f"--target={target}", f"--sysroot={sysroot}", "-Wno-unknown-warning-option"]
-            sources.append(Source(path, options, build))
+            sources.append(Source(path, options, build, "cmake_pch" in entry["command"]))
     return sources
 
 
@@ -98,7 +99,8 @@ def precompile(plainest: Source) -> Path:
 
 def passes(source: Source, header: Path) -> bool:
     command = ["nice", "clang-tidy", "--quiet", str(source.path), "--", *source.options]
-    result = subprocess.run([*command, "-include-pch", header], capture_output=True, text=True)
+    command += ["-include-pch", str(header)] if source.uses_precompiled else []
+    result = subprocess.run(command, capture_output=True, text=True)
     if result.returncode == 0:
         source.record.touch()
     else:
