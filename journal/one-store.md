@@ -26,6 +26,8 @@ over 100 on 32 cores, and **builds that should be equal differed by up to 3%.** 
 So the hash gains 5 to 9% and late copying 1 to 3% where nothing is cached, and neither shows with a cache. The large gain is for a node whose files outgrow its memory: 0.3.1 then
 had no cache, which is the fourth column's 3.48 ns against 2.32 now. That compares two runs, and no disk was read in either.
 
+With AVX2 only, year end took 0.90, and no kind of scan was over 1.01. There is no cliff: against a cache of 119 bytes a fact, it took 1.04 with 51, 1.09 with 25, 1.19 with 10, and 1.33 with none.
+
 Three one-thread nodes then ran 700 new statements through SQL for 16 clients, after 700 others, with no learned cuboids. The old and new node took turns on the same files, so without the new fragments, and gave the same answers.
 Year end was 9 million facts on nodes of a third of the memory.
 

@@ -2,11 +2,11 @@
 
 #include <absl/base/thread_annotations.h>
 #include <absl/container/btree_set.h>
-#include <absl/synchronization/mutex.h>
 
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <mutex>
 
 #include "base/memory_account.h"
 
@@ -49,7 +49,7 @@ class Ranking {
   bool Evict(std::size_t bytes, double rank) {
     if (bytes == 0 || lowest_rank_.load(std::memory_order_relaxed) >= rank) return bytes == 0;
     const Work::Outside outside;
-    const absl::MutexLock lock(mutex_);
+    const std::scoped_lock lock(mutex_);
     while (bytes > 0 && !slots_.empty() && slots_.begin()->first < rank) {
       AnySlot& slot = *slots_.begin()->second;
       if (slot.worth().Rank(slot.bytes_) > slot.listed_rank_) {
@@ -68,7 +68,7 @@ class Ranking {
 
   void Fill(AnySlot& slot, std::shared_ptr<const void> contents, std::size_t bytes) {
     const Work::Outside outside;
-    const absl::MutexLock lock(mutex_);
+    const std::scoped_lock lock(mutex_);
     if (slot.is_full()) return;
     held_bytes.at(std::to_underlying(slot.kind_)) += slot.bytes_ = bytes;
     slot.contents_ = std::move(contents);
@@ -77,7 +77,7 @@ class Ranking {
 
   void Clear(AnySlot& slot) {
     const Work::Outside outside;
-    const absl::MutexLock lock(mutex_);
+    const std::scoped_lock lock(mutex_);
     if (slot.is_full()) Empty(slot);
   }
 
@@ -97,7 +97,7 @@ class Ranking {
     slot.bytes_ = 0;
   }
 
-  absl::Mutex mutex_;
+  std::mutex mutex_;
   absl::btree_set<std::pair<double, AnySlot*>> slots_ ABSL_GUARDED_BY(mutex_);
   std::atomic<double> lowest_rank_ = kEverything;
 };
