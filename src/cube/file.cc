@@ -100,7 +100,7 @@ Result<query::States> CuboidReader::State(StateId id, Cells cells) const {
   if (cells) in.Select(*cells);
   query::States states = query::UnpackStates(id.kind, stored_->cells(), in);
   if (in.finished()) return states;
-  // Other cells' exact sums have tails, which can be told apart only by reading them all.
+  // Exact sums refuse a selection if any of them has a tail.
   if (cells && id.kind == query::StateKind::kExact) return query::Gather(SC_TRY(State(id)), *cells);
   return Damaged(absl::StrCat("column ", id.column, " is malformed"));
 }

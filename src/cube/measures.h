@@ -25,7 +25,8 @@ class Measures {
   [[nodiscard]] const std::vector<StateId>& states() const { return states_; }
   [[nodiscard]] std::size_t bytes_per_cell() const { return shape_.lines() * sizeof(Line); }
 
-  // For each of the finder's groups, its cells' records, unless it is oversized. It reads the rows once.
+  // For each of the finder's groups, its cells' records, unless it is oversized. It reads the rows
+  // once.
   [[nodiscard]] std::vector<std::vector<Line>> Aggregate(CellFinder& finder) const;
 
   // Those states of one group's cells.

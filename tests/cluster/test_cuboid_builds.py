@@ -1,6 +1,7 @@
 """Building cuboids harms nothing, and nothing that happens meanwhile makes them wrong."""
 
 import contextlib
+import math
 import random
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -18,6 +19,9 @@ PADDING = [f"pad{k}" for k in range(5)]
 # These are filled in together, in one row of eight. The estimates take them to be independent.
 SPARSE = ["s0", "s1", "s2", "s3"]
 AGGREGATES = ["count(m)", "sum(m)", "min(m)", "max(x)", "sum(x)"]
+# Their sums need tails. DuckDB rounds the last away, as the exact sum does in the end.
+ODD_DOUBLES = """WHEN i % 200000 = 5001 THEN 'NaN'::double WHEN i = 5002 THEN 'inf'::double
+    WHEN i = 5003 THEN '-inf'::double WHEN i % 2000 = 4 THEN 1e-300"""
 PEOPLE = 5000
 MEMORY_MIB = 256
 
@@ -44,7 +48,7 @@ class Facts:
         columns = [
             f"{self.withdrawn} + {drawn('id', PEOPLE)}::bigint AS id",
             f"nullif({drawn('m', 10**9)}, 0)::bigint AS m",
-            f"({drawn('x', 10**6)} / 8)::double AS x",
+            f"CASE {ODD_DOUBLES} ELSE ({drawn('x', 10**6)} / 8)::double END AS x",
             *(f"(hash(i || '{name}') >> 1)::bigint AS {name}" for name in PADDING),
             *(f"nullif({drawn(name, members)}, 1) AS {name}" for name, members in LEVELS.items()),
             *(f"CASE WHEN i % 8 = 0 THEN {drawn(name, 25)} END AS {name}" for name in SPARSE),
@@ -89,7 +93,7 @@ class Facts:
     def ask(self, questions, use_cubes="on"):
         settings = f"-c shellcube.result_cache=off -c shellcube.use_cubes={use_cubes}"
         with self.cluster.connect(options=settings) as session:
-            return [session.execute(sql).fetchall() for sql in questions]
+            return [comparable(session.execute(sql)) for sql in questions]
 
     def cuboids(self):
         return self.cluster.query("SELECT id, levels, aggregates FROM shellcube.cuboids")
@@ -99,7 +103,7 @@ class Facts:
 
     def compare(self, questions):
         """Returns how many were answered from learned cuboids."""
-        expected = [self.oracle.execute(sql).fetchall() for sql in questions]
+        expected = [comparable(self.oracle.execute(sql).fetchall()) for sql in questions]
         assert self.ask(questions, "off") == expected
         before = self.hits()
         assert self.ask(questions) == expected
@@ -124,6 +128,10 @@ def question(levels, aggregates):
     tests = " AND ".join(f"coalesce({level}, 0) % 5 <> 3" for level in levels)
     shown = ", ".join([levels[0], *aggregates])
     return f"SELECT {shown} FROM t WHERE {tests} GROUP BY 1 ORDER BY 1 NULLS LAST"
+
+
+def comparable(rows):
+    return [["NaN" if value and math.isnan(value) else value for value in row] for row in rows]
 
 
 def reaches(process, text):

@@ -56,6 +56,8 @@ void PackExact(std::span<const ExactSum> sums, Packer& out) {
 WorkVector<ExactSum> UnpackExact(std::size_t rows, Unpacker& in) {
   const WorkVector<Int128> mantissas = in.WideInts(rows);
   const WorkVector<std::int64_t> exponents = in.Ints(rows);
+  // Tails can be told apart only by reading them all, so a selection fails if any row has one.
+  if (mantissas.size() < rows) in.Require(Unpacker(in).Number() == 0);
   const WorkVector<std::uint8_t> has_tail = in.Flags(rows);
   if (!in.ok()) return {};
   WorkVector<ExactSum> sums(mantissas.size());

@@ -113,6 +113,28 @@ TEST_F(LargeCuboidTest, RangesOfKeysGiveEachCellOnce) {
   }
 }
 
+TEST_F(LargeCuboidTest, ACellReadsTheSameWhicheverOtherHasATail) {
+  using Limits = std::numeric_limits<double>;
+  for (const double odd : {Limits::quiet_NaN(), Limits::infinity(), -Limits::infinity(), 1e-300}) {
+    for (std::uint32_t cells = 2; cells < 300; ++cells) {
+      query::GroupTable table = Draw(cells, 9);
+      query::States& sums = table.aggregates[2];
+      sums.exact[0] = {};
+      sums.exact[random_() % cells].Add(odd);
+      CubeWriter writer;
+      writer.StartLearned(cuboid_, kStates, cells);
+      writer.AddCuboid(kLevels, table);
+      const auto file = CubeFile::Open(Bytes::Own(std::move(writer).Finish().bytes)).value();
+      const CuboidReader reader = file->Read(cuboid_.id(), kLevels, 0).value();
+      for (std::uint32_t cell = 0; cell < cells; ++cell) {
+        const query::States read = reader.State(kSum, std::span(&cell, 1)).value();
+        ASSERT_EQ(read.column.nulls[0], 0) << odd << " among " << cells;
+        ASSERT_EQ(EncodeDouble(read.exact[0].Round()), EncodeDouble(sums.exact[cell].Round()));
+      }
+    }
+  }
+}
+
 TEST_F(LargeCuboidTest, OnlyAPendingOneIsHeldToItsEstimate) {
   const std::vector pieces = {LearnedPiece(30'000, 1000), LearnedPiece(30'000, 1000)};
   cuboid_.set_cells(10'000);
