@@ -16,18 +16,18 @@ namespace {
 // A record is its kind, its format's number, a checksum of the message, and the message.
 constexpr std::string_view kRootKind = "SCROOT";
 constexpr std::string_view kStateKind = "SCSTAT";
-constexpr std::string_view kFormat = "03";
+constexpr std::string_view kFormat = "04";
 // They only lack fields. But their readers would skip those, such as a pending erasure, so they are
 // never written: an earlier release can't open what this one has changed.
-constexpr std::array<std::string_view, 2> kEarlierFormats = {"01", "02"};
+constexpr std::array<std::string_view, 3> kEarlierFormats = {"01", "02", "03"};
 constexpr std::size_t kHeaderBytes = 16;
 
 // Short, since any node that answers will do.
 constexpr std::chrono::seconds kProbeTimeout{1};
 
-// One wrong bit makes 03 into 02, so the number is covered too.
+// One wrong bit makes 03 into 02, so from 03 on the number is covered too.
 std::uint64_t ChecksumOf(std::string_view format, std::string_view body) {
-  return format == kFormat ? Checksum(body) ^ Checksum(format) : Checksum(body);
+  return format >= "03" ? Checksum(body) ^ Checksum(format) : Checksum(body);
 }
 
 std::string Encode(std::string_view kind, const google::protobuf::Message& message) {
