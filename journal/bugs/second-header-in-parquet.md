@@ -7,8 +7,8 @@ A repeated header does the same. A number, date or boolean among the columns ref
 
 **Cause.** Parquet is read a column at a time, and only single values are doubted, such as `Total` or dashes.
 
-**Open.** The search for stray rows would have to take any source's first rows.
+**Fix.** If every column of a file is text, its first piece gets CSV's search for headers. A header that is repeated in a later piece isn't found.
 
-**Cost.** None.
+**Cost.** That piece's columns are in memory together. It was not timed.
 
-**Test.** `test_a_second_header_is_refused_in_parquet` in tests/cluster/test_stray_rows_and_files.py, expected to fail.
+**Test.** `test_a_second_header_is_refused_in_parquet` in tests/cluster/test_stray_rows_and_files.py.

@@ -32,7 +32,6 @@ def test_a_second_header_is_refused(table, file, rows):
         assert "(line 2)" in said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only CSV is judged by whole rows")
 @pytest.mark.parametrize("row", ["Participant,Study site,Do you smoke?", HEADER.strip()])
 def test_a_second_header_is_refused_in_parquet(table, file, row):
     columns = zip(*(line.split(",") for line in [row, *FACTS.split()]), strict=True)

@@ -11,6 +11,7 @@
 #include "load/csv/csv_header.h"
 #include "load/csv/csv_spellings.h"
 #include "load/name_hints.h"
+#include "load/stray_rows.h"
 
 namespace shellcube::load {
 namespace {
@@ -115,8 +116,7 @@ Result<CsvDialect> FindDialect(std::string_view head, const ReadOptions& options
     }
     dialect.columns.push_back(
         {.name = dialect.names.Resolve(name), .header = name, .is_spelled = true});
-    const std::string& own = dialect.columns.back().name;
-    if (!own.empty() && (schema != nullptr ? own == schema->entity().name() : NamesAPerson(own))) {
+    if (MayHoldIds(dialect.columns.back().name, schema)) {
       dialect.id_columns.push_back(dialect.columns.size() - 1);
     }
   }

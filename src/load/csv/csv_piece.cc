@@ -11,7 +11,7 @@
 #include "load/arrow_result.h"
 #include "load/csv/csv_columns.h"
 #include "load/csv/csv_cut.h"
-#include "load/csv/stray_rows.h"
+#include "load/stray_rows.h"
 
 namespace shellcube::load {
 namespace {
@@ -52,8 +52,12 @@ class CsvPiece : public Piece {
     const Status parsed = rest.and_then([&](const auto&) { return Parse(); });
     extent_.set_value({.rows = columns_.rows(), .lines = lines_});
     SC_TRY(parsed);
-    if (const auto stray =
-            FindStrayRow(columns_, dialect_, options_, block_.is_first, block_.is_last)) {
+    const TextRows rows{.count = columns_.rows(),
+                        .columns = dialect_.columns,
+                        .id_columns = dialect_.id_columns,
+                        .entries_of = std::bind_front(&CsvColumns::EntriesOf, &columns_),
+                        .code_at = std::bind_front(&CsvColumns::CodeAt, &columns_)};
+    if (const auto stray = FindStrayRow(rows, options_, block_.is_first, block_.is_last)) {
       return Fail(code::kBadData, std::format("{}: {}", Locate(stray->row), stray->what),
                   stray->remedy);
     }

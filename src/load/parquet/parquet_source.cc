@@ -13,6 +13,7 @@
 #include "load/parquet/parquet_values.h"
 #include "load/parquet/shared_group.h"
 #include "load/parquet/writer_metadata.h"
+#include "load/stray_rows.h"
 #include "load/timestamps.h"
 
 namespace shellcube::load {
@@ -111,6 +112,7 @@ Cells CellsOf(const RangeIndex& index, const Stretch& stretch) {
 struct Reading {
   std::optional<RangeIndex> index;
   std::vector<std::size_t> naming_columns;  // Those in which a word may show a total.
+  std::vector<std::size_t> id_columns;
   ReadOptions options;
 };
 
@@ -126,10 +128,12 @@ class ParquetPiece : public Piece {
 
   Result<std::size_t> Open() override {
     file_ = SC_TRY(FromArrow(arrow::io::ReadableFile::Open(source_.path), source_.path));
+    if (stretch_.first_in_file == 0) SC_TRY(CheckForHeaders());
     return stretch_.rows;
   }
 
   Result<Cells> Read(std::size_t column, bool repeats) override {
+    if (column < read_ahead_.size()) return std::move(read_ahead_[column]);
     const int index = static_cast<int>(column);
     return Guarded(source_.path, [&] {
       if (reading_.index && index == metadata_->num_columns()) {
@@ -160,12 +164,34 @@ class ParquetPiece : public Piece {
   }
 
  private:
+  // A header that was converted as a row has made every column text.
+  Status CheckForHeaders() {
+    const auto columns = std::span(source_.columns).first(metadata_->num_columns());
+    const auto is_text = [](const SourceColumn& one) { return one.type.kind == CellType::kText; };
+    if (!std::ranges::all_of(columns, is_text)) return {};
+    while (read_ahead_.size() < columns.size()) {
+      read_ahead_.push_back(SC_TRY(Read(read_ahead_.size(), true)));
+    }
+    const TextRows rows{
+        .count = stretch_.rows,
+        .columns = columns,
+        .id_columns = reading_.id_columns,
+        .entries_of = [&](std::size_t column) { return std::span(read_ahead_[column].entries); },
+        .code_at = [&](std::size_t row,
+                       std::size_t column) { return read_ahead_[column].codes[row]; }};
+    const auto stray = FindFurtherHeader(rows, reading_.options);
+    if (!stray) return {};
+    return Fail(code::kBadData, std::format("{}: {}", Locate(stray->row), stray->what),
+                stray->remedy);
+  }
+
   const Source& source_;
   std::shared_ptr<parquet::FileMetaData> metadata_;
   const Reading& reading_;
   Stretch stretch_;
   std::shared_ptr<SharedGroup> group_;
   std::shared_ptr<arrow::io::ReadableFile> file_;
+  std::vector<Cells> read_ahead_;
 };
 
 // Of the text in a group's data pages, apart from its dictionaries, which every piece reads whole.
@@ -203,6 +229,7 @@ class ParquetSource : public Source {
       columns.push_back(Describe(descriptor));
       columns.back().name = names.Resolve(descriptor.name());
       columns.back().type.spelling = SpellingOf(names.Find(columns.back().name), options);
+      if (MayHoldIds(columns.back().name, schema)) reading_.id_columns.push_back(i);
       if (columns.back().type.kind == CellType::kText &&
           (i == 0 || NamesAPerson(columns.back().name) ||
            std::ranges::contains(indexes, descriptor.name()))) {

@@ -9,7 +9,7 @@
 #include <format>
 #include <limits>
 
-#include "load/csv/stray_rows.h"
+#include "load/stray_rows.h"
 #include "load/survey/totals.h"
 #include "load/timestamps.h"
 

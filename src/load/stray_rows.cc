@@ -1,4 +1,4 @@
-#include "load/csv/stray_rows.h"
+#include "load/stray_rows.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
@@ -8,6 +8,7 @@
 #include <format>
 #include <ranges>
 
+#include "load/csv/csv_dialect.h"
 #include "load/csv/text_stream.h"
 #include "load/initials.h"
 #include "load/missing.h"
@@ -41,10 +42,9 @@ bool IsPhrase(std::string_view value) { return absl::StripAsciiWhitespace(value)
 
 class Search {
  public:
-  Search(const CsvColumns& rows, const CsvDialect& dialect, const ReadOptions& options)
-      : rows_(rows), dialect_(dialect), options_(options) {
-    for (std::size_t i = 0; i < dialect.columns.size(); ++i) {
-      if (!dialect.columns[i].name.empty()) named_.push_back(i);
+  Search(const TextRows& rows, const ReadOptions& options) : rows_(rows), options_(options) {
+    for (std::size_t i = 0; i < rows.columns.size(); ++i) {
+      if (!rows.columns[i].name.empty()) named_.push_back(i);
     }
   }
 
@@ -52,7 +52,7 @@ class Search {
   [[nodiscard]] std::optional<StrayRow> Header() const {
     if (named_.empty()) return std::nullopt;
     absl::flat_hash_set<std::string> names;
-    for (const std::size_t i : named_) names.insert(LooseName(dialect_.columns[i].name));
+    for (const std::size_t i : named_) names.insert(LooseName(rows_.columns[i].name));
     const auto is_name = [&](std::string_view value) {
       return names.contains(
           LooseName(FoldName(Unpadded(absl::StripPrefix(value, kByteOrderMark)))));
@@ -91,11 +91,11 @@ class Search {
 
   // It describes the columns, so no value of it recurs. Requires: the rows begin the file.
   [[nodiscard]] std::optional<StrayRow> SecondHeader() const {
-    if (rows_.rows() < 2 || named_.size() < 2 || HasLabel(0)) return std::nullopt;
+    if (rows_.count < 2 || named_.size() < 2 || HasLabel(0)) return std::nullopt;
     const std::vector<std::size_t> filled = FilledIn(0);
     const auto is_heading = [&](std::size_t column) {
       const std::string word = LooseName(FoldName(rows_.At(0, column)));
-      return word == LooseName(dialect_.columns[column].name) ||
+      return word == LooseName(rows_.columns[column].name) ||
              std::ranges::contains(kTypeNames, word.substr(0, word.find('(')));
     };
     const auto recurs = [&](std::size_t column) {
@@ -105,7 +105,7 @@ class Search {
     };
     const std::size_t headings = std::ranges::count_if(filled, is_heading);
     const bool is_odd = (headings >= 2 && 2 * headings >= filled.size()) ||
-                        std::ranges::any_of(dialect_.id_columns, [&](std::size_t i) {
+                        std::ranges::any_of(rows_.id_columns, [&](std::size_t i) {
                           return AreOnlyFirst(i, HasNoDigit) || AreOnlyFirst(i, IsPhrase);
                         });
     if (!is_odd || filled.empty() || std::ranges::any_of(filled, recurs)) return std::nullopt;
@@ -115,7 +115,7 @@ class Search {
   [[nodiscard]] std::optional<StrayRow> Total() const {
     for (const std::size_t column : named_ | std::views::take(kLeadingColumns)) {
       for (const std::size_t row : RowsWith(column, IsWordForTotal)) {
-        if (FilledIn(row).front() == column || NamesAPerson(dialect_.columns[column].name)) {
+        if (FilledIn(row).front() == column || NamesAPerson(rows_.columns[column].name)) {
           return Summary(row, column, "a total");
         }
       }
@@ -124,7 +124,7 @@ class Search {
   }
 
   [[nodiscard]] std::optional<StrayRow> Footer() const {
-    std::size_t row = rows_.rows();
+    std::size_t row = rows_.count;
     std::vector<std::size_t> filled;
     while (row > 0 && filled.empty()) filled = FilledIn(--row);
     if (filled.empty() || named_.size() < 2) return std::nullopt;
@@ -137,7 +137,7 @@ class Search {
     const bool is_summary = std::ranges::contains(kSummaries, words.front()) ||
                             std::ranges::contains(kSummaries, words.back());
     const bool has_gaps = filled.size() < named_.size() || rows_.At(row, filled[1]) == value;
-    const bool is_person = NamesAPerson(dialect_.columns[column].name);
+    const bool is_person = NamesAPerson(rows_.columns[column].name);
     if (is_summary && (has_gaps || is_person)) return Summary(row, column, "a total");
     const bool is_sentence = value.contains(": ") || (is_person && words.size() > 2);
     if (filled.size() == 1 && column == named_.front() && is_sentence) {
@@ -158,21 +158,22 @@ class Search {
     if (!is_words(rows_.At(0, column))) return false;
     const std::vector<std::size_t> words = RowsWith(column, is_words);
     return !words.empty() && words.size() <= kMostHeaderRows && words.back() + 1 == words.size() &&
-           words.size() < rows_.rows() && !is_words(rows_.At(words.size(), column));
+           words.size() < rows_.count && !is_words(rows_.At(words.size(), column));
   }
 
   // Each distinct value is tested once. Those that the user has called labels never pass.
   [[nodiscard]] std::vector<std::size_t> RowsWith(std::size_t column, const auto& test) const {
-    const std::span<const std::string_view> entries = rows_.EntriesOf(column);
+    const std::span<const std::string_view> entries = rows_.entries_of(column);
     absl::flat_hash_set<std::uint32_t> codes;
     for (std::uint32_t code = 1; code < entries.size(); ++code) {
-      if (test(entries[code]) && !std::ranges::contains(options_.labels, entries[code])) {
+      if (!entries[code].empty() && test(entries[code]) &&
+          !std::ranges::contains(options_.labels, entries[code])) {
         codes.insert(code);
       }
     }
     std::vector<std::size_t> found;
-    for (std::size_t row = 0; row < rows_.rows() && !codes.empty(); ++row) {
-      if (codes.contains(rows_.CodeAt(row, column))) found.push_back(row);
+    for (std::size_t row = 0; row < rows_.count && !codes.empty(); ++row) {
+      if (codes.contains(rows_.code_at(row, column))) found.push_back(row);
     }
     return found;
   }
@@ -193,23 +194,32 @@ class Search {
             .remedy = std::format("Remove it or, if it is a fact, pass --label {}.", value)};
   }
 
-  const CsvColumns& rows_;
-  const CsvDialect& dialect_;
+  const TextRows& rows_;
   const ReadOptions& options_;
   std::vector<std::size_t> named_;  // Positions of the columns that have names.
 };
 
 }  // namespace
 
-std::optional<StrayRow> FindStrayRow(const CsvColumns& rows, const CsvDialect& dialect,
-                                     const ReadOptions& options, bool begins_file, bool ends_file) {
-  const Search search(rows, dialect, options);
+std::optional<StrayRow> FindStrayRow(const TextRows& rows, const ReadOptions& options,
+                                     bool begins_file, bool ends_file) {
+  const Search search(rows, options);
   std::optional<StrayRow> stray = search.Header();
   if (!stray) stray = search.RuledLine(begins_file);
   if (!stray) stray = search.Total();
   if (!stray && begins_file) stray = search.SecondHeader();
   if (!stray && ends_file) stray = search.Footer();
   return stray;
+}
+
+std::optional<StrayRow> FindFurtherHeader(const TextRows& rows, const ReadOptions& options) {
+  const Search search(rows, options);
+  return search.Header().or_else([&] { return search.SecondHeader(); });
+}
+
+bool MayHoldIds(const std::string& name, const pb::TableSchema* schema) {
+  return !name.empty() &&
+         (schema != nullptr ? name == schema->entity().name() : NamesAPerson(name));
 }
 
 bool IsRuledLine(std::string_view value) {
