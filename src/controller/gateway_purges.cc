@@ -26,7 +26,7 @@ bool GatewayPurges::Ask(const pb::State& state, std::uint64_t erasure) {
     const auto reply = network_.Ask<pb::GatewayPurge>(
         {gateway.Address(), net::Role::kGateway, gateway.id}, request, {}, kTimeout);
     if (!reply || reply->message.purged_version() < erasure) have_all = false;
-    const absl::MutexLock lock(mutex_);
+    const std::scoped_lock lock(mutex_);
     if (reply) {
       heard_[gateway.name] = reply->message;
     } else if (const auto last = heard_.find(gateway.name); last != heard_.end()) {
@@ -39,7 +39,7 @@ bool GatewayPurges::Ask(const pb::State& state, std::uint64_t erasure) {
 
 std::vector<std::string> GatewayPurges::Waits(const pb::State& state, std::uint64_t recorded) {
   std::vector<std::string> waits;
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   for (const cluster::Member& gateway : cluster::GatewaysOf(config_, state)) {
     const auto last = heard_.find(gateway.name);
     const bool is_heard = last != heard_.end();

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <absl/base/thread_annotations.h>
-#include <absl/synchronization/mutex.h>
 
 #include <cstdint>
 #include <map>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -33,7 +33,7 @@ class GatewayPurges {
  private:
   const cluster::Config config_;
   net::Network& network_;
-  absl::Mutex mutex_;
+  std::mutex mutex_;
   std::map<std::string, pb::GatewayPurge> heard_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -36,7 +36,7 @@ Result<std::string> Session::Run(const Batch& batch, const IsAbandoned& is_aband
   std::size_t first = 0;
   std::optional<Connection> idle;
   {
-    const absl::MutexLock lock(mutex_);
+    const std::scoped_lock lock(mutex_);
     first = gateway_;
     if (!idle_.empty()) {
       idle = std::move(idle_.back());
@@ -59,7 +59,7 @@ Result<std::string> Session::RunOn(Connection connection, std::size_t gateway, c
                                    const IsAbandoned& is_abandoned) {
   Result<std::string> answer = connection.Run(batch, is_abandoned);
   if (!connection.is_usable() || (!answer && IsGatewayLost(answer.error()))) return answer;
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   if (std::exchange(gateway_, gateway) != gateway) idle_.clear();
   if (idle_.size() < kMaxIdleConnections) idle_.push_back(std::move(connection));
   used_ = Clock::now();
@@ -67,7 +67,7 @@ Result<std::string> Session::RunOn(Connection connection, std::size_t gateway, c
 }
 
 void Session::CloseIfIdle(Clock::time_point now) {
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   if (now - used_ < kIdleLife) return;
   idle_.clear();
   gateway_ = 0;
@@ -77,7 +77,7 @@ Result<std::string> Sessions::SignIn(Credentials credentials, const IsAbandoned&
   const auto session = std::make_shared<Session>(gateways_, std::move(credentials));
   SC_TRY(session->Run({}, is_abandoned));
   std::string token = NewToken();
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   auto own = std::views::filter(
       sessions_, [&](const auto& entry) { return entry.second->user() == session->user(); });
   if (std::ranges::distance(own) >= kMaxSessionsOfUser) {
@@ -89,19 +89,19 @@ Result<std::string> Sessions::SignIn(Credentials credentials, const IsAbandoned&
 }
 
 Result<std::shared_ptr<Session>> Sessions::Find(const std::string& token) {
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   const auto found = sessions_.find(DigestOf(token));
   if (found == sessions_.end()) return Fail(kNotSignedIn, "you are not signed in");
   return found->second;
 }
 
 void Sessions::SignOut(const std::string& token) {
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   sessions_.erase(DigestOf(token));
 }
 
 void Sessions::Sweep(Clock::time_point now) {
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   std::erase_if(sessions_,
                 [&](const auto& entry) { return now - entry.second->began() > kSessionLife; });
   for (const auto& [digest, session] : sessions_) session->CloseIfIdle(now);

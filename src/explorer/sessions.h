@@ -3,11 +3,11 @@
 #pragma once
 
 #include <absl/base/thread_annotations.h>
-#include <absl/synchronization/mutex.h>
 
 #include <chrono>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -45,7 +45,7 @@ class Session {
   const Credentials credentials_;
   const Clock::time_point began_ = Clock::now();
 
-  absl::Mutex mutex_;
+  std::mutex mutex_;
   std::size_t gateway_ ABSL_GUARDED_BY(mutex_) = 0;
   std::vector<Connection> idle_ ABSL_GUARDED_BY(mutex_);  // All are to `gateway_`.
   Clock::time_point used_ ABSL_GUARDED_BY(mutex_);
@@ -67,7 +67,7 @@ class Sessions {
  private:
   const std::vector<std::string> gateways_;
 
-  absl::Mutex mutex_;
+  std::mutex mutex_;
   // By the token's digest, so that the time of a look-up tells nothing of any token.
   std::map<std::string, std::shared_ptr<Session>> sessions_ ABSL_GUARDED_BY(mutex_);
 };

@@ -54,13 +54,13 @@ Purge::Purge(const cluster::Member& self, const ViewKeeper& views,
 }
 
 void Purge::Answer(std::uint64_t erasure, const std::shared_ptr<net::Call>& call) {
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   if (report_.purged_version() >= erasure || std::exchange(is_working_, true)) {
     return call->Respond(report_);
   }
   asio::post(thread_, [this, erasure, call] {
     const Status done = Complete(erasure);
-    const absl::MutexLock ending(mutex_);
+    const std::scoped_lock ending(mutex_);
     is_working_ = false;
     report_.set_obstacle(done ? "" : done.error().cause);
     if (done) report_.set_purged_version(erasure);

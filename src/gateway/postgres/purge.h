@@ -4,13 +4,13 @@
 #pragma once
 
 #include <absl/base/thread_annotations.h>
-#include <absl/synchronization/mutex.h>
 
 #include <asio/thread_pool.hpp>
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "cluster/runtime/config.h"
@@ -52,7 +52,7 @@ class Purge {
   const ViewKeeper& views_;
   const std::shared_ptr<ErasureProgress> progress_;
 
-  absl::Mutex mutex_;
+  std::mutex mutex_;
   pb::GatewayPurge report_ ABSL_GUARDED_BY(mutex_);
   bool is_working_ ABSL_GUARDED_BY(mutex_) = false;
 

@@ -31,7 +31,7 @@ CuboidFeed::CuboidFeed(BuildJob& job, cluster::Stager& stager) : job_(job), stag
 Status CuboidFeed::Add(Bytes run) {
   const std::uint64_t bytes = run.view.size();
   auto slice = SC_TRY(query::Slice::Open({SC_TRY(fragment::Run::Open(std::move(run)))}));
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   held_bytes_ += bytes + slice->memory_bytes();
   held_.push_back(std::move(slice));
   return {};
@@ -42,10 +42,10 @@ Status CuboidFeed::FlushIfFull() { return FlushFrom(job_.gate().budget_bytes() /
 Status CuboidFeed::Flush() { return FlushFrom(0); }
 
 Status CuboidFeed::FlushFrom(std::uint64_t least_bytes) {
-  const absl::MutexLock flushing(flushing_);
+  const std::scoped_lock flushing(flushing_);
   std::vector<std::shared_ptr<const query::Slice>> slices;
   {
-    const absl::MutexLock lock(mutex_);
+    const std::scoped_lock lock(mutex_);
     if (held_bytes_ < least_bytes) return {};
     held_bytes_ = 0;
     slices.swap(held_);

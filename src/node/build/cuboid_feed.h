@@ -2,10 +2,11 @@
 // builders.
 #pragma once
 
-#include <absl/synchronization/mutex.h>
+#include <absl/base/thread_annotations.h>
 
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "cluster/transfer/stager.h"
@@ -40,9 +41,9 @@ class CuboidFeed {
   BuildJob& job_;
   cluster::Stager& stager_;
   // Held during a flush, so that other threads don't pile up more meanwhile.
-  absl::Mutex flushing_ ABSL_ACQUIRED_BEFORE(mutex_);
+  std::mutex flushing_ ABSL_ACQUIRED_BEFORE(mutex_);
   std::vector<Wanted> wanted_ ABSL_GUARDED_BY(flushing_);
-  absl::Mutex mutex_;
+  std::mutex mutex_;
   std::vector<std::shared_ptr<const query::Slice>> held_ ABSL_GUARDED_BY(mutex_);
   std::uint64_t held_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 };

@@ -25,7 +25,7 @@ FileRelay::FileRelay(net::Network& network, std::uint64_t memory_bytes)
 
 void FileRelay::Serve(pb::RelayFileRequest request, std::shared_ptr<net::Call> call) {
   const Digest digest = DigestOf(request.file());
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   if (!files_.contains(digest)) {
     if (request.file().bytes() > free_bytes_) {
       return call->Fail(Fail(code::kOverloaded, "it has no room to relay the file").error());
@@ -57,12 +57,12 @@ void FileRelay::Answer(const pb::File& file, const Result<Bytes>& bytes) {
 }
 
 FileRelay::Calls FileRelay::Keep(const pb::File& file, const Bytes& bytes) {
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   return std::exchange(files_[DigestOf(file)], {.bytes = bytes}).waiting;
 }
 
 FileRelay::Calls FileRelay::Forget(const pb::File& file) {
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   free_bytes_ += file.bytes();
   return std::move(files_.extract(DigestOf(file)).mapped().waiting);
 }

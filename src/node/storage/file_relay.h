@@ -3,10 +3,10 @@
 
 #include <absl/base/thread_annotations.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/synchronization/mutex.h>
 
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -39,7 +39,7 @@ class FileRelay {
   Calls Forget(const pb::File& file);
 
   net::Network& network_;
-  absl::Mutex mutex_;
+  std::mutex mutex_;
   std::uint64_t free_bytes_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<Digest, Entry> files_ ABSL_GUARDED_BY(mutex_);
   Workers fetches_;
