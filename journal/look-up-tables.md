@@ -1,0 +1,56 @@
+# Joins to loaded tables, and estimates
+
+## The problem
+
+In 0.3.1 a join to a loaded code map fell to `partial_groups`. With a distinct count, that is a group for each participant and code: 5,327 ms at 3 million
+facts, and refused at 11 million. A private copy of the same map took 25 ms, so the machinery existed and the planner didn't choose it.
+
+## Choices
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Who picks the side to gather? | A pass that refuses a `Part::Small`, after which the plan is bound again | Turning `Facts` into `Gathered` in place leaves a gathered subquery's operators behind. Keeping the statement's largest table is wrong when that is only in an `IN` |
+| By what size? | Rows times the square root of the filter's share | Unfiltered rows would gather a million facts beside ten rows of a 70-million-row hierarchy. Filtered rows trust an even spread too far |
+| Do a map's keys repeat? | A request while planning, audited, and checked again at execution. If a load came between, the statement is planned again in its own epoch | A dictionary keeps members that are gone, so it proves nothing. Planning both ways needs steps, which a table with no entity lacks |
+| Estimates | Made-up `pg_statistic` rows from the dictionaries, for PostgreSQL's own estimators | The sample that `EXPLAIN` uses would cost a request for every scan |
+
+The losers were reasoned about, and not built.
+
+## Numbers
+
+`experiments/everyday/beside_duckdb.py`, 12 million skewed facts, three one-thread nodes, result cache off, DuckDB 1.5.1 on three threads, in turns. CPU ms, the least and
+most of three runs. The machine's load was about 200 on 32 cores, which inflates both sides. Every answer agreed.
+
+| Question | Ours | DuckDB |
+|---|---|---|
+| People by a level of 200 members | 44 to 3,825 (the first after a start) | 1,576 to 1,878 |
+| People by a map of 13,000 codes | 110 to 126 | 3,002 to 3,350 |
+| The same through a snowflake | 143 to 156 | 3,049 to 3,536 |
+| A top by title, from a vocabulary of 2.4 million | 201 to 321 | 3,171 to 3,883 |
+| A full join | 1,327 to 1,482 | 2,746 to 2,949 |
+| Contacts by site and day | 509 to 575 | 787 to 856 |
+| Star Schema Benchmark as a star, sum of the least | 1,340 | 3,685 |
+| The same, flat | 76 | |
+
+| Change | By itself, in single runs |
+|---|---|
+| Narrowing a vocabulary in a subquery by the facts' keys | from over 4 s to 0.2 s |
+| The same where PostgreSQL joins it to a top | from 2.4 million rows at the gateway to 9,000 |
+| Not gathering columns that only the filter reads, and sorting unique keys once | question 4.1's backend, from 261 ms to 100 |
+
+## What went wrong
+
+- A cohort that lies between two tables ties them, but the passes learn that late. An existing study lost its plan until `EquatedColumns` followed equalities through any table.
+- With real sizes PostgreSQL chose another join, which no longer kept a sorted view's hidden key as the tie-break. `WithTiesBroken` now selects that key.
+- Gathering a sorted map lost the order of its `LATERAL` look-ups. Such a map now stays with PostgreSQL. Row order is still no property of the plan.
+- With only a count of members, a label that no fact has seemed common, and a fallback ran the side of a join that an ordinary table skips. Short dictionaries are now listed whole.
+- The judge of random statements now also tries joins in their written order, since two errors were PostgreSQL's own under that order.
+  One difference is left in the last 12,000, and 0.3.1 has it too: seed 11880250837 raises an error from one side of an `INTERSECT ALL` whose answer is empty.
+
+## Left
+
+A star costs 18 times its flat form, and a map 2.5 times a level. The aims were 2 and 1.5. Each statement gathers the rows again, at about 0.6 µs each, and each slice
+maps its members again. A flat table also has mini-cubes by those attributes. So a map should be kept on the nodes by its table's version, as saved cohorts are, with each
+run's mapping cached, and learned cuboids should be able to have a mapped level as an axis.
+
+Nothing counts a table's participants, so each fact is taken to have its own. TPC-DS was not run again. Three self-joins of grouped results in its manner take 0.1 to 0.5 s.
