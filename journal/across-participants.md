@@ -38,6 +38,9 @@ The five in bold miss the aim of twice DuckDB, which computes them in doubles. F
 Searching a long look-up for a chunk's rows in step took the logarithm's nodes from 6.9 s to 2.0. Sorting the probe once, and splitting numerics by their
 printed digits, took its backend from 4.2 s to 2.3. Those are single runs, and the later one in the table was slower, so the machine's noise is large.
 
+At 100 million facts, on three nodes of 2 GiB, 45 of the 46 questions were answered, in at most 11 s. Those answers were not checked. The top people of each year
+were refused: a sum was guessed to have 200 values, so its ties seemed too many to cut. A computed key is now taken not to tie, and that question takes 8 s.
+
 ## Left
 
 - Each piece of a quotient is computed again by every aggregate that reads it, about 19 times for a deviation. A scan should evaluate a shared expression once.

@@ -139,7 +139,11 @@ void OfferGroupLimit(const Query& query, const GroupLimit& limit, List* targets,
   if (plan.failed()) return;
   const logical::Estimates estimates(plan, /*are_shown=*/false);
   const double all = estimates.SizeOf(*plan.root).rows();
-  const double ties = request.drops_ties ? 1 : all / estimates.GroupsOf(keys, all);
+  // Nothing says how many values an aggregate has, and its highest seldom tie.
+  const bool is_computed =
+      std::ranges::any_of(Each(pull_var_clause(AsNode(keys), 0)),
+                          [&](Node* column) { return OriginOf(plan, column) == nullptr; });
+  const double ties = request.drops_ties || is_computed ? 1 : all / estimates.GroupsOf(keys, all);
   const double first = estimates.GroupsOf(partition, all) * static_cast<double>(limit.rows) * ties;
   if (first > kMostRows) plan.Refuse(kLeftToOthers, {});
 }
