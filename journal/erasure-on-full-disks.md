@@ -1,5 +1,7 @@
 # Erasing without room for a second copy
 
+This way has since become the only one: see [mark, then purge](mark-then-purge.md).
+
 A retraction touches every slice, and so does a withdrawal of a few thousand people. Both wrote all their new runs
 before one commit swapped them in, so they failed once disks were two thirds full. On full disks even `drop` failed, since
 its commit stores a state.

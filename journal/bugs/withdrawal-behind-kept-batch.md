@@ -1,7 +1,5 @@
 # On nearly full disks, a purge doesn't end behind a retracted batch that a release keeps
 
-**Open.**
-
 **Found by** a model testing the core
 
 **How it showed.** A retraction [waits for room](retraction-beside-release.md) beside a release. After a later withdrawal, `purged` stays false. Answers are right.
@@ -10,6 +8,9 @@
 the dictionary, and that waits for the batch. So their text ids, and labels that only they had, stay in the table's dictionary. Those slices also lose the batch, and so
 stop sharing runs with the release. A withdrawal from many slices, or the retraction of a batch that no release has, can therefore still use up the room.
 
-**Fix.** None. It takes a list of pending slices for entities apart from that for batches, which changes the stored state, and none was tried. Dropping the release or adding space lets the purge end.
+**Fix.** An entity's [mark](../mark-then-purge.md) comes off with its slice, and the list of pending slices is for batches alone. Labels are purged once only
+waiting slices are left, and a batch that a release keeps no longer counts against `purged` or `backup --keep`.
 
-**Test.** `test_a_later_withdrawal_is_purged` in `tests/cluster/test_retraction_beside_release.py`, which is expected to fail.
+**Still open.** A withdrawal from many slices can use up the room, since those stop sharing runs with the release. That goes when frozen copies do.
+
+**Test.** `test_a_later_withdrawal_is_purged` in `tests/cluster/test_retraction_beside_release.py`.

@@ -3,9 +3,10 @@
 #include <algorithm>
 #include <vector>
 
+#include "cluster/catalog/marks.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/deltas.h"
-#include "cluster/transfer/erasure.h"
+#include "cluster/transfer/purge.h"
 #include "cluster/transfer/relayout.h"
 #include "cluster/transfer/room.h"
 #include "cluster/waiting.h"
@@ -53,14 +54,19 @@ class TableRound {
              const std::stop_token& stop)
       : cluster_(cluster), office_(office), view_(view), liveness_(liveness), stop_(stop) {}
 
-  Result<bool> Run(const pb::Table& seen, cluster::ErasureRounds& erasure) {
+  Result<bool> Run(const pb::Table& seen, cluster::PurgeRounds& purge) {
+    if (!seen.has_erasing()) return Compact(seen);
+    if (!SC_TRY(purge.Run(cluster_, OptionsFor("purge", seen, pb::TABLE_LOCK_REWRITE))))
+      return false;
+    office_.Observe(SC_TRY(cluster_.Latest()));
+    // A stream of withdrawals mustn't put merging off. But it would only spread a marked batch.
+    if (seen.erasing().rows().batches().empty() && cluster::HasCubes(seen)) SC_TRY(Compact(seen));
+    return true;
+  }
+
+ private:
+  Result<bool> Compact(const pb::Table& seen) {
     if (HoldsLock(view_, seen, pb::TABLE_LOCK_REWRITE)) return false;
-    if (seen.has_erasing()) {
-      if (!SC_TRY(erasure.Run(cluster_, OptionsFor("erasure", seen, pb::TABLE_LOCK_REWRITE))))
-        return false;
-      office_.Observe(SC_TRY(cluster_.Latest()));
-      return true;
-    }
     const bool split = !PlanSplits(view_.snapshot->state, seen, liveness_).empty();
     const bool loading = HoldsLock(view_, seen, pb::TABLE_LOCK_APPEND);
     if (!split && PlanCompaction(seen, liveness_, loading).empty())
@@ -78,7 +84,6 @@ class TableRound {
         split ? PlanSplits(base, *table, liveness_) : PlanCompaction(*table, liveness_, loading));
   }
 
- private:
   [[nodiscard]] cluster::ChangeOptions OptionsFor(const std::string& work, const pb::Table& table,
                                                   pb::TableLock lock) const {
     cluster::ChangeOptions options =
@@ -136,15 +141,15 @@ class TableRound {
 }  // namespace
 
 Duty Compactor(cluster::Cluster& cluster, Office& office, Survey& survey) {
-  return [&, erasure = cluster::ErasureRounds()](
-             const View& view, const std::stop_token& stop) mutable -> Result<bool> {
+  return [&, purge = cluster::PurgeRounds()](const View& view,
+                                             const std::stop_token& stop) mutable -> Result<bool> {
     const auto began = Clock::now();
     const Liveness liveness = survey.liveness();
     bool worked = false;
     bool is_full = false;
     for (const pb::Table& table : view.snapshot->state.tables()) {
       const Result<bool> round =
-          TableRound(cluster, office, view, liveness, stop).Run(table, erasure);
+          TableRound(cluster, office, view, liveness, stop).Run(table, purge);
       if (!round)
         spdlog::warn("merging in {} failed: {}", table.schema().name(), round.error().cause);
       is_full |= !round && round.error().Is(code::kDiskFull);

@@ -45,6 +45,7 @@ Router::Router(const pb::Table& table) : table_(table) {
       }
     }
   }
+  facts_ -= table.erasing().marked_rows();
   for (const pb::LearnedCuboid& cuboid : ReadyCuboids(table.layout())) {
     if (files_.contains(cuboid.fragment())) by_size_.push_back(&cuboid);
   }

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <format>
 
+#include "cluster/catalog/marks.h"
 #include "cluster/runtime/metrics.h"
 #include "cube/learned.h"
-#include "gateway/erased_rows.h"
 #include "gateway/joined_tables.h"
 #include "query/cuboid/answer.h"
 
@@ -71,8 +71,7 @@ Result<Bytes> Coordinator::Run(const ViewPtr& view, pb::RunRequest request, Wait
   if (!request.cuboid().steps().empty()) {
     table = SC_TRY(PrepareSteps(*view, *table, *request.mutable_cuboid()));
     request.set_avoid_cubes(true);
-  } else if (table->table->has_erasing()) {
-    LeaveOutErased(*table->table, *request.mutable_cuboid());
+  } else if (!cluster::HasCubes(*table->table)) {
     request.set_avoid_cubes(true);
   }
   const auto execute = [&](const pb::Cuboid& cuboid) {

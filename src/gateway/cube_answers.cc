@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "cluster/catalog/marks.h"
 #include "cube/learned.h"
 #include "gateway/execution.h"
 #include "query/cuboid/split.h"
@@ -70,7 +71,7 @@ Result<query::Partial> Execution::ScanWhatCubesLack(const pb::Cuboid& cuboid) {
 
 void Execution::LogShape(const pb::Cuboid& cuboid, const pb::WorkStats& before) {
   const auto facts = static_cast<double>(table_->router->facts());
-  if (facts == 0 || table_->table->has_erasing()) return;
+  if (facts == 0 || !cluster::HasCubes(*table_->table)) return;
   const pb::WorkStats& work = reply_.work();
   std::optional<double> scan_ns;
   if (reply_.path() == pb::QUERY_PATH_ASSEMBLY && !reply_.cubes_helped()) {

@@ -1,7 +1,6 @@
 #include "gateway/erased_rows.h"
 
 #include <array>
-#include <set>
 
 #include "query/cuboid/building.h"
 
@@ -16,8 +15,7 @@ Expr IsRemaining(const pb::RowDrop& erased) {
     if (values.empty()) return;
     Expr column = query::Node(Expr::COLUMN, false);
     column.set_value(std::to_underlying(id));
-    const std::set<std::int64_t> distinct(values.begin(), values.end());
-    const Expr is_erased = query::IsAmong(column, {distinct.begin(), distinct.end()});
+    const Expr is_erased = query::IsAmong(column, {values.begin(), values.end()});
     *all.add_args() = query::Node(Expr::NOT, false, {&is_erased});
   };
   exclude(kEntityColumn, erased.entities());
@@ -40,7 +38,10 @@ void LeaveOutErased(const pb::Table& table, pb::Step::Scan& scan) {
 }
 
 void LeaveOutErased(const pb::Table& table, pb::Cuboid& cuboid) {
-  KeepOnly(IsRemaining(table.erasing().rows()), cuboid);
+  const pb::RowDrop& marks = table.erasing().rows();
+  if (marks.batches().empty()) return KeepOnlyEntities(IsRemaining(marks), cuboid);
+  KeepOnly(IsRemaining(marks), cuboid);
+  cuboid.set_use_cells(false);  // They don't tell batches apart.
 }
 
 void KeepOnly(const Expr& is_remaining, pb::Step::Scan& scan) { Guard(scan, is_remaining); }

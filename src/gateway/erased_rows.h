@@ -6,8 +6,8 @@
 
 namespace shellcube::gateway {
 
-// Makes `cuboid` mean what it would if the rows of the table's pending erasure were gone: nothing
-// is counted or even computed for them. Requires: table.has_erasing(), and cubes are then avoided.
+// Makes `cuboid` mean what it would if the table's marked rows were gone: nothing is counted or
+// even computed for them. Requires: it has marks.
 void LeaveOutErased(const pb::Table& table, pb::Cuboid& cuboid);
 // The same, for a step that reads that table.
 void LeaveOutErased(const pb::Table& table, pb::Step::Scan& scan);

@@ -3,6 +3,7 @@
 #include <format>
 #include <set>
 
+#include "cluster/catalog/marks.h"
 #include "cluster/placement/families.h"
 #include "gateway/erased_rows.h"
 
@@ -22,7 +23,7 @@ Result<const TableView*> PrepareSteps(const View& view, const TableView& own, pb
       return Fail(code::kNotFound,
                   std::format("a joined table does not exist at epoch {}", view.state().epoch()));
     }
-    if (table->table->has_erasing()) LeaveOutErased(*table->table, scan);
+    if (cluster::HasMarks(*table->table)) LeaveOutErased(*table->table, scan);
     if (table == &own) continue;
     if (!cluster::IsSlicedById(own.table->schema()) ||
         !cluster::IsSlicedById(table->table->schema())) {

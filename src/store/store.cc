@@ -1,6 +1,7 @@
 #include "store/store.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <format>
@@ -25,6 +26,11 @@ constexpr std::size_t kDirectoryBytes = 64 << 10;
 std::uint64_t SealOf(std::string_view bytes) {
   constexpr std::size_t kSealBytes = 256;
   return Checksum(bytes.substr(bytes.size() - std::min(bytes.size(), kSealBytes)));
+}
+
+void Advise(const OpenFile& file, int advice) {
+  const std::string_view bytes = file.mapping->view();
+  madvise(const_cast<char*>(bytes.data()), bytes.size(), advice);
 }
 
 std::unexpected<Error> Damaged(const Digest& digest) {
@@ -96,6 +102,15 @@ class Store::Impl {
         return Damaged(digest);
       });
     });
+  }
+
+  Status Identify(const Digest& digest, const OpenFile& file) {
+    const std::uint64_t seal = SealOf(file.mapping->view());
+    if (HasSeal(digest, seal)) return {};
+    Advise(file, MADV_NORMAL);
+    if (DigestOf(file.mapping->view()) != digest || !file.intact()) return Damaged(digest);
+    NoteSeal(digest, seal);
+    return {};
   }
 
   void NoteSeal(const Digest& digest, std::uint64_t seal) {
@@ -222,11 +237,21 @@ Result<OpenFile> Store::Open(const Digest& digest) {
 
 Result<OpenFile> Store::OpenIdentified(const Digest& digest) {
   OpenFile file = SC_TRY(Open(digest));
-  const std::uint64_t seal = SealOf(file.mapping->view());
-  if (impl_->HasSeal(digest, seal)) return file;
-  if (DigestOf(file.mapping->view()) != digest || !file.intact()) return Damaged(digest);
-  impl_->NoteSeal(digest, seal);
+  SC_TRY(impl_->Identify(digest, file));
   return file;
+}
+
+Status Store::Skim(const Digest& digest, const std::function<Status(Bytes)>& read) {
+  return impl_->OnHolder(digest, [&](std::size_t number) {
+    Disk* disk = impl_->disks[number].get();
+    return disk->tether().Await([=, impl = impl_.get()]() -> Status {
+      const OpenFile file{.mapping = SC_TRY(disk->Map(digest)), .disk = number};
+      Advise(file, MADV_RANDOM);
+      SC_TRY(impl->Identify(digest, file));
+      SC_TRY(read(file.bytes()));
+      return file.intact() ? Status() : Damaged(digest);
+    });
+  });
 }
 
 Result<OpenFile> Store::OpenVerified(const Digest& digest) { return impl_->OpenVerified(digest); }

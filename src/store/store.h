@@ -52,6 +52,10 @@ class Store {
   Result<OpenFile> OpenVerified(const Digest& digest);
   Result<Bytes> Read(const Digest& digest);
 
+  // Gives `read` a file as OpenIdentified does, but the disk reads only the pages that it touches.
+  // It fails unless the file stayed intact. Requires: `read` owns what it uses, as for a Tether.
+  Status Skim(const Digest& digest, const std::function<Status(Bytes)>& read);
+
   // A copy of up to `bytes`, which is not verified.
   Result<Bytes> ReadPart(const Digest& digest, std::uint64_t offset, std::uint64_t bytes);
 

@@ -107,7 +107,10 @@ def test_a_frozen_copy_that_awaits_its_purge_is_warned_of(small, tmp_path):
     small.run("load", "--table", "labs", "--batch", "two", "--replace", "one", facts(small, 5))
     small.kill(*(controller["name"] for controller in small.status()["controllers"]))
     small.run("withdraw", "--table", "labs", 6)
+    small.kill("node-2")  # Or else the backup would finish the purge.
     assert "withdrawal from labs" in small.run("backup", "--to", tmp_path).stderr
+    small.start("node-2")
+    assert "withdrawal from labs" not in small.run("backup", "--to", tmp_path).stderr
 
 
 def test_only_files_that_a_backup_wrote_are_deleted(make_cluster, tmp_path):

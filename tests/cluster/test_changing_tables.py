@@ -120,6 +120,7 @@ def test_a_withdrawal_rewrites_only_what_holds_its_participants(table):
         stored(kind) <= old for kind, old in zip((RUNS, CUBES, DICTIONARIES), before, strict=True)
     )
     table.run("withdraw", 7)
+    wait_until(lambda: table.cluster.status()["purged"])
     assert len({slice for _, _, slice, _ in stored(RUNS) - before[0]}) == 1
 
 

@@ -3,6 +3,8 @@
 import duckdb
 import pytest
 
+from harness import wait_until
+
 SCHEMA = """
 table = "{}"
 entity = "id bigint"
@@ -12,10 +14,10 @@ d = ["site text"]
 """
 
 
-def load(cluster, table, batch, site, rows):
+def load(cluster, table, batch, site, rows, *options):
     path = cluster.folder / f"{table}-{batch}.parquet"
     duckdb.sql(f"COPY (SELECT 1 id, n, {site} site FROM range({rows}) r(n)) TO '{path}'")
-    cluster.load(table, batch, path)
+    cluster.load(table, batch, *options, path)
 
 
 @pytest.fixture(scope="module")
@@ -36,9 +38,10 @@ def test_the_labels_of_a_retracted_batch_no_longer_count(cluster):
     load(cluster, "visits", "first", "'a'", 10)
     load(cluster, "visits", "barcodes", "hex(n)", 13_000_000)
     cluster.run("retract", "--table", "visits", "--batch", "barcodes")
-    assert cluster.query("SELECT max(site) FROM visits") == [("a",)]
     load(cluster, "visits", "later", "'b' || n", 4_000_000)
     cluster.run("retract", "--table", "visits", "--batch", "later")
+    wait_until(lambda: cluster.status()["purged"], 180)
+    assert cluster.query("SELECT max(site) FROM visits") == [("a",)]
     load(cluster, "visits", "last", "['', chr(1) || '7', 'z'][n + 1]", 3)
     for sql, expected in {
         "SELECT min(site), max(site) FROM visits": [("", "z")],
@@ -51,6 +54,13 @@ def test_the_labels_of_a_retracted_batch_no_longer_count(cluster):
         "SELECT upper(site) FROM visits GROUP BY 1 ORDER BY 1": [("",), ("\x017",), ("A",), ("Z",)],
     }.items():
         assert cluster.query(sql) == expected, sql
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/replaced-labels-still-count.md")
+def test_a_replaced_batchs_labels_no_longer_count(cluster):
+    cluster.create(SCHEMA.format("samples"))
+    load(cluster, "samples", "barcodes", "n::text", 1000)
+    load(cluster, "samples", "corrected", "'b' || n", 2**24, "--replace", "barcodes")
 
 
 def test_labels_keep_their_order_around_a_few_that_are_gone(cluster):

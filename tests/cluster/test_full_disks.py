@@ -110,7 +110,7 @@ def erase_on_full_disks(cluster, folder, disks):
     with asking(table, dict(enumerate(map(expected, stages), epoch + 1))):
         wait_until(lambda: cluster.status()["nodes"][0]["disks"][0]["free_bytes"] < 1 << 20)
         done = cluster.run("withdraw", "--table", table.name, *WITHDRAWN)
-        assert "a few slices at a time" in done.stderr
+        assert f"removing {len(stages[0]) - len(stages[1]):,} rows" in done.stdout
         assert not cluster.status()["purged"]
         table.run("retract", "--batch", "retracted")
         cluster.restart("controller-0", "controller-1", "controller-2")

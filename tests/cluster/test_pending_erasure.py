@@ -11,26 +11,27 @@ from comparison.forms import FORMS, make_queries
 from comparison.judges import Session, fail_on_any, fault_in
 
 
+@pytest.mark.parametrize("has_cubes", [True, False])
 @pytest.mark.parametrize("entity", ["bigint", None])
-def test_answers_equal_an_ordinary_tables(make_cluster, tmp_path, entity):
+def test_answers_equal_an_ordinary_tables(make_cluster, tmp_path, entity, has_cubes):
     cluster, saved = make_cluster(nodes=3, disks=1), tmp_path / "backup"
     schema, files = awkward.write(tmp_path, "t", entity, extreme=False)
     rows = load(cluster, "t", schema, files)
     profile = Profile(schema, rows.database)
     cluster.run("backup", "--to", saved)
+    # It takes a controller to purge the runs.
+    cluster.kill(*(controller["name"] for controller in cluster.status()["controllers"]))
     if entity:
         rows.withdraw("who", "who % 7 = 0", tmp_path / "withdrawn.txt")
         cluster.run("withdraw", "--table", "t", "--file", tmp_path / "withdrawn.txt")
     rows.retract(files[1].stem)
     cluster.run("retract", "--table", "t", "--batch", files[1].stem)
-    cluster.run("drop", "--table", "t")
-    # A restore only marks them, and it takes a controller to rewrite the runs.
-    cluster.kill(*(controller["name"] for controller in cluster.status()["controllers"]))
-    cluster.run("restore", "--from", saved)
+    if not has_cubes:
+        cluster.run("drop", "--table", "t")
+        cluster.run("restore", "--from", saved)  # It marks them, and gives up the cubes.
+        assert "they are purged" in cluster.refusal("optimize", "--table", "t")
     [(facts,)] = cluster.query("SELECT count(*) FROM t")
     assert cluster.query("SELECT facts FROM shellcube.tables") == [(facts,)]
-    # It refuses only while the runs hold erased facts.
-    assert "they are purged" in cluster.refusal("optimize", "--table", "t")
 
     queries = [
         query

@@ -48,7 +48,8 @@ def retract(cluster, disks, case):
         rows -= 80
         assert is_purged_within(cluster, 30)
     else:
-        is_purged_within(cluster, 20)  # Time for the rounds to take the room.
+        cluster.run("backup", "--to", cluster.folder / "backup", "--keep", 1)
+        time.sleep(20)  # For the rounds to take the room, if they would.
         load(cluster, "next", 40_000)  # A third of the room that there was.
         rows += 40_000
     if case == "merged":
@@ -73,7 +74,6 @@ def test_a_rewrite_that_fits_does_not_wait(tmp_path, monkeypatch):
     assert run_script(__file__, tmp_path) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/withdrawal-behind-kept-batch.md")
 def test_a_later_withdrawal_is_purged(tmp_path, monkeypatch):
     monkeypatch.setenv("CASE", "withdrawal")
     assert run_script(__file__, tmp_path) == 0

@@ -47,13 +47,9 @@ def test_keep_leaves_nothing_that_a_frozen_copy_only_marks(make_cluster, tmp_pat
     else:
         cluster.run("withdraw", "--table", "visits", 2)
 
-    def back_up(*options):
-        told = cluster.run("backup", "--to", tmp_path, *options).stderr
-        holds = any(b"Unconsented" in one for one in contents(tmp_path).values())
-        return "warning" in told, holds
-
-    assert back_up() == (True, True)
-    assert back_up("--keep", 1) == (False, False)
+    done = cluster.run("backup", "--to", tmp_path, "--keep", 1)
+    assert "yet to be purged" in done.stdout and "warning" not in done.stderr
+    assert not any(b"Unconsented" in one for one in contents(tmp_path).values())
     target.run("restore", "--from", tmp_path)
     assert people(target, "visits") == [3]
     with target.connect() as session:

@@ -11,11 +11,11 @@
 #include "base/file_digest.h"
 #include "base/parallel.h"
 #include "cli/backup/backup_folder.h"
-#include "cli/backup/finish_purges.h"
 #include "cli/backup/later_erasures.h"
 #include "cli/backup/lineage.h"
 #include "cli/command.h"
 #include "cli/connection.h"
+#include "cli/finish_purges.h"
 #include "cluster/catalog/users.h"
 #include "cluster/cluster.h"
 #include "cluster/transfer/files.h"
@@ -149,7 +149,7 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   for (const pb::Table& table : cluster::LiveTables(backup))
     std::ranges::copy(Unpurged(backup.tables(), table), std::back_inserter(unpurged));
   Status purged;
-  if (options.keep && !unpurged.empty()) {
+  if (!unpurged.empty()) {
     std::println("it holds facts that are yet to be purged, so it is made again after that");
     purged = FinishPurges(cluster, unpurged);
     if (purged) {
@@ -164,7 +164,7 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   }
   SC_TRY(folder.Prune(config.id, options.keep.value_or(SIZE_MAX)));
   SC_TRY(WarnOfWithdrawn(folder, backup));
-  if (purged) return {};
+  if (purged || !options.keep) return {};
   return Fail(purged.error().sqlstate,
               "the backup is whole, but holds facts that were withdrawn or retracted, since " +
                   purged.error().cause,

@@ -29,12 +29,9 @@ struct Options {
 void Report(const load::Erased& erased, const std::string& done, const std::string& repeated) {
   const auto epoch = std::to_underlying(erased.epoch);
   if (erased.is_repeat) return std::println("epoch {}: {}", epoch, repeated);
-  if (erased.rows)
-    return std::println("epoch {}: {}, removing {}", epoch, done, Counted(*erased.rows, "row"));
-  std::println("epoch {}: {}", epoch, done);
-  std::println(stderr,
-               "No query sees those facts now. The disks are short of room, so their runs are "
-               "rewritten a few slices at a time, and until then queries do without cubes.");
+  std::println("epoch {}: {}, removing {}", epoch, done, Counted(erased.rows, "row"));
+  if (erased.has_cubes) return;
+  std::println(stderr, "note: queries do without the table's cubes until the facts are purged");
 }
 
 void TellOfPurge() {

@@ -3,6 +3,7 @@
 
 #include <print>
 
+#include "cli/finish_purges.h"
 #include "cli/progress_bar.h"
 #include "cli/tables/load_options.h"
 #include "cli/tables/table_session.h"
@@ -64,6 +65,22 @@ Status RunLoad(const load::Session& session, const Options& options) {
   return {};
 }
 
+// The labels of removed facts count towards the dictionary's limits until they are purged.
+Status LoadOrPurgeFirst(const load::Session& session, const Options& options) {
+  const auto unpurged = [&]() -> Result<bool> {
+    const pb::Table table = SC_TRY(session.FindTable(options.request.table));
+    return table.has_erasing();
+  };
+  // Asked first, since the purge may end while the files are being read.
+  const bool may_purge = !options.dry_run && options.request.parts == 1 && SC_TRY(unpurged());
+  Status loaded = RunLoad(session, options);
+  if (loaded || !loaded.error().Is(code::kLimit) || !may_purge) return loaded;
+  session.tell("trying again once removed facts are purged, since " + loaded.error().cause);
+  const TableId table{SC_TRY(session.FindTable(options.request.table)).id()};
+  SC_TRY(FinishPurges(session.cluster, {table}));
+  return RunLoad(session, options);
+}
+
 const Command kLoad(
     "load", "Loads Parquet or CSV files as one batch", [](CLI::App& app) -> ClusterAction {
       auto options = std::make_shared<Options>();
@@ -88,8 +105,8 @@ const Command kLoad(
                    "Leave out the rows of withdrawn entities, instead of refusing the batch");
       app.add_flag("--again", request.again, "Count files that are already loaded once more");
       AddReadOptions(app, request.read);
-      return WithSession(app,
-                         [options](const auto& session) { return RunLoad(session, *options); });
+      return WithSession(
+          app, [options](const auto& session) { return LoadOrPurgeFirst(session, *options); });
     });
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <print>
 
 #include "cli/tables/table_session.h"
+#include "cluster/catalog/marks.h"
 #include "cluster/transfer/optimize.h"
 
 namespace shellcube::cli {
@@ -12,7 +13,7 @@ namespace {
 
 Status Optimize(const load::Session& session, const std::string& name) {
   const pb::Table table = SC_TRY(session.FindTable(name));
-  if (table.has_erasing()) {
+  if (!cluster::HasCubes(table)) {
     return Fail(code::kConflict, std::format("table {} is still erasing facts", name),
                 "Run this again once 'shellcube status' says that they are purged.");
   }

@@ -10,9 +10,9 @@
 #include <utility>
 
 #include "base/file_digest.h"
+#include "cluster/catalog/marks.h"
 #include "cluster/placement/placement.h"
 #include "cluster/snapshot.h"
-#include "cluster/transfer/erasure.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -77,7 +77,7 @@ bool Trim(pb::Table& frozen, std::uint64_t epoch) {
       std::ranges::max(frozen.releases(), {}, &pb::ReleasedBatches::last_batch).last_batch());
   pb::RowDrop drop;
   drop.mutable_batches()->Assign(later.begin(), later.end());
-  MarkErased(frozen, drop);
+  MarkAndGiveUpCubes(frozen, drop);
   for (pb::Batch& batch : *frozen.mutable_batch_log()) {
     if (std::ranges::contains(later, batch.number())) batch.set_retracted_epoch(epoch);
   }
@@ -228,6 +228,7 @@ Result<pb::State> AsReleased(const pb::State& state, std::string_view name) {
   for (pb::Table& table : *released.mutable_tables()) {
     for (const std::uint32_t later : BatchesAfter(table, PartOf(table, name)->last_batch())) {
       table.mutable_erasing()->mutable_rows()->add_batches(later);
+      table.mutable_erasing()->clear_marked_rows();  // The cubes have that batch.
     }
     if (table.origin() == 0) continue;
     *table.mutable_schema() = OriginOf(state, table).schema();

@@ -182,13 +182,11 @@ std::vector<pb::BuildTask> RewritesOf(const auto& shards, const Nodes& nodes) {
   return tasks;
 }
 
-Result<BuildOutcome> DropFrom(net::Network& network, std::uint64_t change, const Nodes& nodes,
-                              const pb::Table& table, std::span<const pb::Shard> slices,
-                              const pb::RowDrop& drop, std::uint32_t pieces) {
-  pb::BuildRequest common;
+// Runs `common` with a task for each of the shards that is a slice.
+Result<BuildOutcome> RunOnSlices(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                                 const pb::Table& table, const auto& slices,
+                                 pb::BuildRequest common, std::uint32_t pieces = 1) {
   *common.mutable_plan() = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
-  *common.mutable_drop() = drop;
-  common.set_keep_unchanged(true);
   Peers peers(network, common.plan().nodes());
   std::vector<pb::BuildTask> tasks = RewritesOf(slices, peers.nodes());
   for (pb::BuildTask& task : tasks) task.set_pieces(pieces);
@@ -208,10 +206,11 @@ void Unstage(Peers& peers, std::uint64_t change) {
 
 // Scans the work's slices for the plan's cubes.
 Result<BuildOutcome> ScanForCuboids(Peers& peers, const pb::BuildPlan& plan, const CuboidWork& work,
-                                    const Whole* whole = nullptr) {
+                                    const pb::RowDrop& marked = {}, const Whole* whole = nullptr) {
   pb::BuildRequest common;
   *common.mutable_plan() = plan;
   *common.mutable_drop() = work.drop;
+  *common.mutable_marked() = marked;
   common.set_first_new_cuboid(work.first_cuboid);
   const CubeDistricts districts(plan, work.district_nodes);
   BuildOutcome scanned =
@@ -359,24 +358,37 @@ Result<std::vector<pb::Shard>> DropRows(net::Network& network, std::uint64_t cha
                                         const Nodes& nodes, const pb::Table& table,
                                         std::span<const pb::Shard> slices, const pb::RowDrop& drop,
                                         std::uint32_t pieces) {
-  return SC_TRY(DropFrom(network, change, nodes, table, slices, drop, pieces)).shards;
+  pb::BuildRequest request;
+  *request.mutable_drop() = drop;
+  request.set_keep_unchanged(true);
+  return SC_TRY(RunOnSlices(network, change, nodes, table, slices, request, pieces)).shards;
+}
+
+Result<std::uint64_t> CountFacts(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                                 const pb::Table& table, std::span<const pb::Shard> slices,
+                                 const pb::RowDrop& rows) {
+  pb::BuildRequest request;
+  request.set_survey(pb::BuildRequest::SURVEY_DROPPED_ROWS);
+  *request.mutable_drop() = rows;
+  *request.mutable_marked() = table.erasing().rows();
+  return SC_TRY(RunOnSlices(network, change, nodes, table, slices, request)).dropped_rows;
 }
 
 Result<fragment::UsedValues> FindUsedValues(net::Network& network, std::uint64_t change,
-                                            const Nodes& nodes, const pb::Table& table,
-                                            const pb::RowDrop& drop) {
-  const std::vector<pb::Shard> shards(table.shards().begin(), table.shards().end());
-  return SC_TRY(DropFrom(network, change, nodes, table, shards, drop, 1)).used;
+                                            const Nodes& nodes, const pb::Table& table) {
+  pb::BuildRequest request;
+  request.set_survey(pb::BuildRequest::SURVEY_USED_VALUES);
+  return SC_TRY(RunOnSlices(network, change, nodes, table, table.shards(), request)).used;
 }
 
-Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes& nodes,
-                        pb::Table table, const pb::RowDrop& drop, bool rewrite_all) {
+Result<std::vector<pb::Shard>> Rebuild(net::Network& network, std::uint64_t change,
+                                       const Nodes& nodes, pb::Table table, bool rewrite_all) {
   ForgetLearned(table);
   const pb::BuildPlan plan = SC_TRY(PlanBuild(network, change, nodes, table));
   SC_TRY(CheckCubes(plan));
   pb::BuildRequest common;
   *common.mutable_plan() = plan;
-  *common.mutable_drop() = drop;
+  *common.mutable_marked() = table.erasing().rows();
   common.set_keep_unchanged(!rewrite_all);
   std::vector<pb::BuildTask> tasks = RewritesOf(table.shards(), plan.nodes());
   Peers peers(network, plan.nodes());
@@ -385,10 +397,9 @@ Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes
   const std::vector<pb::Shard> built = SC_TRY(BuildCubes(peers, plan, districts, outcome)).shards;
   Unstage(peers, change);
 
+  if (!rewrite_all) outcome.shards.clear();
   AddFragments(plan, built, outcome.shards);
-  return Rebuilt{.shards = std::move(outcome.shards),
-                 .dropped_rows = outcome.dropped_rows,
-                 .used = std::move(outcome.used)};
+  return std::move(outcome.shards);
 }
 
 Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, const Nodes& nodes,
@@ -407,7 +418,7 @@ Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, c
     }
     Peers peers(network, plan.nodes());
     const absl::Cleanup unstage = [&] { Unstage(peers, change); };
-    BuildOutcome merged = SC_TRY(ScanForCuboids(peers, plan, work, &whole));
+    BuildOutcome merged = SC_TRY(ScanForCuboids(peers, plan, work, table.erasing().rows(), &whole));
     BuiltCuboids built{.sizes = std::move(merged.sizes)};
     AddFragments(plan, merged.shards, built.shards);
     return built;

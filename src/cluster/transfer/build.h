@@ -91,23 +91,22 @@ Result<std::vector<pb::Shard>> DropRows(net::Network& network, std::uint64_t cha
                                         std::span<const pb::Shard> slices, const pb::RowDrop& drop,
                                         std::uint32_t pieces = 1);
 
-// The values that the table's runs use, from their lists of members.
-// Requires: `drop` isn't empty, and has been dropped from them.
+// How many of the slices' rows are among `rows`, and not marked. It writes nothing.
+Result<std::uint64_t> CountFacts(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                                 const pb::Table& table, std::span<const pb::Shard> slices,
+                                 const pb::RowDrop& rows);
+
+// The values that the table's runs use, marked rows included. It reads only their lists of members.
 Result<fragment::UsedValues> FindUsedValues(net::Network& network, std::uint64_t change,
-                                            const Nodes& nodes, const pb::Table& table,
-                                            const pb::RowDrop& drop);
+                                            const Nodes& nodes, const pb::Table& table);
 
-struct Rebuilt {
-  std::vector<pb::Shard> shards;  // Every slice and cube fragment, with its whole list of files.
-  std::uint64_t dropped_rows = 0;
-  fragment::UsedValues used;  // Of the facts that remain. Empty if the drop was.
-};
-
-// Drops rows from every slice, and builds every cube fragment anew for the table's layout. Runs
-// that lose no row are kept, unless `rewrite_all`, which a change of fragment_by needs.
+// Builds every fragment of groups anew for the table's layout, from the rows that aren't marked.
+// With `rewrite_all`, which a change of fragment_by needs, it builds every slice from them too.
+// Returns those shards, each with its whole list of files.
 // Requires: as PlanBuild. The cube fragments' files are ignored, and so are learned cuboids.
-Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes& nodes,
-                        pb::Table table, const pb::RowDrop& drop, bool rewrite_all = false);
+Result<std::vector<pb::Shard>> Rebuild(net::Network& network, std::uint64_t change,
+                                       const Nodes& nodes, pb::Table table,
+                                       bool rewrite_all = false);
 
 struct CuboidWork {
   // Each is written anew. They are of learned cuboids, or with a drop they may be all the groups'.
@@ -128,8 +127,9 @@ struct BuiltCuboids {
   std::map<std::uint32_t, pb::LearnedCuboid> sizes;
 };
 
-// Adds to the fragments' files, or takes from them. It keeps only the cuboids of the table's
-// layout. It is cube::kLacking if groups can't lose the rows, and must be built again.
+// Adds to the fragments' files, or takes from them, passing over marked rows. It keeps only the
+// cuboids of the table's layout. It is cube::kLacking if groups can't lose the rows, and must be
+// built again.
 Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, const Nodes& nodes,
                                   const pb::Table& table, const CuboidWork& work);
 

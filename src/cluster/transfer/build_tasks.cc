@@ -101,7 +101,7 @@ class TaskRunner {
       }
     }
     // A value missing here would lose its label.
-    if (DropsRows(common_) && !response.has_used()) {
+    if (common_.survey() == pb::BuildRequest::SURVEY_USED_VALUES && !response.has_used()) {
       return Fail(code::kProtocol, "a build's reply doesn't list the values in use");
     }
     for (const pb::LearnedCuboid& size : response.cuboids()) outcome_.sizes[size.id()] = size;

@@ -8,6 +8,7 @@
 #include <ranges>
 #include <tuple>
 
+#include "cluster/catalog/marks.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/relayout.h"
@@ -30,7 +31,7 @@ Result<SnapshotPtr> CommitEdit(Change& change, TableId id,
                                absl::FunctionRef<void(pb::Table&)> edit) {
   return change.CommitLocked(pb::TABLE_LOCK_APPEND, [&](pb::State& state) -> Result<Effect> {
     pb::Table* table = FindTable(state, id);
-    if (table == nullptr || table->has_erasing()) return Effect::kNone;
+    if (table == nullptr || !HasCubes(*table)) return Effect::kNone;
     edit(*table);
     PlaceCubeFragments(state, *table);
     return Effect::kNewLayout;
@@ -150,7 +151,7 @@ std::set<std::uint32_t> RecordMerged(const pb::Table& before, const BuiltCuboids
 
 const pb::Table* TableForCuboids(const pb::State& state, TableId id) {
   const auto found = std::ranges::find(state.tables(), std::to_underlying(id), &pb::Table::id);
-  if (found == state.tables().end() || found->has_erasing() || RowsOf(*found) == 0) return nullptr;
+  if (found == state.tables().end() || !HasCubes(*found) || RowsOf(*found) == 0) return nullptr;
   return &*found;
 }
 

@@ -1,7 +1,7 @@
 // The changes that add and drop learned cuboids. Other writers wait only for their commits.
 //
 // Each requires a change that holds TABLE_LOCK_LEARN, and returns the table's layout afterwards.
-// code::kConflict means that the table has been dropped or emptied, or has a pending erasure.
+// code::kConflict means that the table has been dropped or emptied, or has given up its cubes.
 #pragma once
 
 #include <cstddef>

@@ -1,46 +1,27 @@
-// Takes rows out of a table's files. docs/erasing.md describes both ways.
-//
-// With room for the new files beside the old, one commit swaps them. Without, the commit only marks
-// the rows, which every scan then leaves out. The controller rewrites a few slices at a time, each
-// round in the room that the last one freed. Those are new layouts of the same facts.
+// Takes facts out of a table by marking them. No run is written: cluster/transfer/purge.h does
+// that.
 #pragma once
 
-#include <chrono>
-#include <cstddef>
-#include <limits>
+#include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "cluster/catalog/change.h"
-#include "cluster/transfer/build.h"
 
 namespace shellcube::cluster {
 
-// Within this time, clean-up has deleted what no version needs, and the nodes report the room.
-inline constexpr std::chrono::seconds kCleanUpTime{12};
+struct Marking {
+  pb::RowDrop rows;         // Empty if no file can have anything of them.
+  std::uint64_t facts = 0;  // That the table loses.
+  // The cube fragments that change, each with all its files. Nothing, if the cubes are given up.
+  std::optional<std::vector<pb::Shard>> cubes;
 
-// Builds the table's slices, cubes and dictionary without `rows`, for ReplaceFiles. Gives nothing
-// if they don't fit. Requires: `change` has the table's TABLE_LOCK_REWRITE.
-Result<std::optional<Rebuilt>> EraseAtOnce(net::Network& network, const Change& change,
-                                           const pb::Table& table, const pb::RowDrop& rows);
-
-// Adds `rows` to the table's pending erasure, and gives up its cubes' files, which have them too.
-void MarkErased(pb::Table& table, const pb::RowDrop& rows);
-
-// Works off pending erasures. Thread-safety: one thread at a time.
-class ErasureRounds {
- public:
-  // A whole change. The last one builds the cubes again, and clears the mark. False if nothing is
-  // pending, or nothing fits until clean-up has run. After code::kDiskFull, wait for clean-up.
-  // Requires: `options` has a table and TABLE_LOCK_REWRITE.
-  Result<bool> Run(Cluster& cluster, ChangeOptions options);
-
- private:
-  using Clock = std::chrono::steady_clock;
-
-  Clock::time_point last_round_ = Clock::now();
-  // Halved whenever a disk had less room than it reported, as under a quota. It then grows by one a
-  // round.
-  std::size_t most_slices_ = std::numeric_limits<std::size_t>::max();
+  void ApplyTo(pb::Table& table) const;
 };
+
+// Counts the facts among `rows`, and writes the cubes without them if there is room.
+// Requires: `change` has the table's TABLE_LOCK_REWRITE.
+Result<Marking> PrepareMarking(net::Network& network, const Change& change, const pb::Table& table,
+                               const pb::RowDrop& rows);
 
 }  // namespace shellcube::cluster

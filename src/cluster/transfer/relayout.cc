@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/file_digest.h"
+#include "cluster/catalog/marks.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/build.h"
 #include "cube/layout.h"
@@ -39,7 +40,7 @@ std::uint64_t RowsOf(const pb::Table& table) {
     if (shard.key().kind() != pb::SHARD_KIND_SLICE) continue;
     for (const pb::File& file : shard.files()) rows += file.rows();
   }
-  return rows;
+  return rows - table.erasing().marked_rows();
 }
 
 bool Outgrows(const pb::Table& table, std::uint64_t rows) {
@@ -92,14 +93,17 @@ Status Relayout(Cluster& cluster, ChangeOptions options, const LayoutChooser& ch
   PlaceCubeFragments(base, planned);
   const bool rewrite_all =
       !std::ranges::equal(old->layout().fragment_by(), planned.layout().fragment_by());
-  const Rebuilt rebuilt =
-      SC_TRY(Rebuild(cluster.network(), change->id(), base.nodes(), planned, {}, rewrite_all));
+  const std::vector<pb::Shard> rebuilt =
+      SC_TRY(Rebuild(cluster.network(), change->id(), base.nodes(), planned, rewrite_all));
   SC_TRY(change->Commit([&](pb::State& state) -> Result<Effect> {
     pb::Table* table = FindTable(state, id);
-    if (table == nullptr) return Effect::kNone;
+    if (table == nullptr || !HaveSameMarks(*table, *old)) return Effect::kNone;
     *table->mutable_layout() = planned.layout();
     PlaceCubeFragments(state, *table);
-    ReplaceFiles(*table, rebuilt.shards);
+    ReplaceFiles(*table, rebuilt);
+    if (rewrite_all && HasMarks(*old)) {
+      NotePurged(*table, MarkedSlices(*old), old->erasing().marked_rows());
+    }
     return Effect::kNewLayout;
   }));
   return {};

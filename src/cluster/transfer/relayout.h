@@ -11,6 +11,7 @@
 
 namespace shellcube::cluster {
 
+// Its facts. While its cubes are given up, marked rows count too.
 std::uint64_t RowsOf(const pb::Table& table);
 
 // Whether `rows` is so far past what the layout was chosen for that it should be chosen again.

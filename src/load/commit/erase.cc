@@ -4,12 +4,11 @@
 #include <format>
 #include <map>
 
+#include "cluster/catalog/marks.h"
 #include "cluster/catalog/releases.h"
 #include "cluster/catalog/shared.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/erasure.h"
-#include "cluster/transfer/relayout.h"
-#include "cube/learned.h"
 #include "load/commit/identity.h"
 #include "load/commit/stored.h"
 #include "load/facts_reader.h"
@@ -91,33 +90,30 @@ Result<Erasure> PlanWithdrawal(std::span<const std::int64_t> keys, Leaving leavi
   return erasure;
 }
 
-// With no `rebuilt` files, the rows are only marked, as they always are in frozen copies.
 // Requires: the erasure is of entities or of batches, not both.
-Result<Erased> Apply(const Erasure& erasure, const std::optional<cluster::Rebuilt>& rebuilt,
-                     Epoch epoch, TableId id, pb::State& state) {
+Result<Erased> Apply(const Erasure& erasure, const cluster::Marking& marking, Epoch epoch,
+                     TableId id, pb::State& state) {
   SC_TRY(TableIn(state, id));
   Erased erased = erasure.outcome;
   erased.epoch = epoch;
   erased.keepers = cluster::KeepForReleases(state, id, erasure.drop.batches());
   pb::Table& table = *cluster::FindTable(state, id);
-  if (rebuilt) {
-    erased.rows = rebuilt->dropped_rows;
-    cluster::ReplaceFiles(table, rebuilt->shards);
-    if (rebuilt->dropped_rows > 0) cube::ForgetExtremes(*table.mutable_layout());
-  } else {
-    cluster::MarkErased(table, erasure.drop);
-  }
+  marking.ApplyTo(table);
+  erased.rows = marking.facts;
+  erased.has_cubes = cluster::HasCubes(table);
   cluster::AppendFiles(table, erasure.additions);
   for (pb::Batch& batch : *table.mutable_batch_log()) {
     if (std::ranges::contains(erasure.drop.batches(), batch.number())) {
       batch.set_retracted_epoch(std::to_underlying(epoch));
     }
   }
-  if (!erasure.drop.entities().empty() && erased.rows != 0) cluster::NoteLoss(state, table, epoch);
+  // A restore gives up the cubes, and counts nothing.
+  const bool may_lose_facts = marking.facts > 0 || !marking.cubes;
+  if (!marking.rows.entities().empty() && may_lose_facts) cluster::NoteLoss(state, table, epoch);
   for (const auto& [copy, drop] : erasure.frozen_drops) {
     pb::Table* frozen = cluster::FindTable(state, copy);
     if (frozen == nullptr || drop.entities().empty()) continue;
-    cluster::MarkErased(*frozen, drop);
+    cluster::MarkAndGiveUpCubes(*frozen, drop);
     cluster::NoteLoss(state, *frozen, epoch);
   }
   return erased;
@@ -129,14 +125,13 @@ Status ApplyToShared(net::Network& network, const Erasure& erasure, TableId id, 
                                   erasure.listed, erasure.leaving == Leaving::kEveryTable);
 }
 
-// Builds the files that remain, if they fit.
 Result<ReadyErasure> MakeReady(const Session& session, const cluster::Change& change,
                                const pb::Table& locked, Erasure erasure) {
-  std::optional<cluster::Rebuilt> rebuilt =
-      SC_TRY(cluster::EraseAtOnce(session.cluster.network(), change, locked, erasure.drop));
-  return [erasure = std::move(erasure), rebuilt = std::move(rebuilt), id = TableId{locked.id()},
+  cluster::Marking marking =
+      SC_TRY(cluster::PrepareMarking(session.cluster.network(), change, locked, erasure.drop));
+  return [erasure = std::move(erasure), marking = std::move(marking), id = TableId{locked.id()},
           &network = session.cluster.network()](pb::State& state) -> Result<Erased> {
-    Erased erased = SC_TRY(Apply(erasure, rebuilt, Epoch{state.epoch() + 1}, id, state));
+    Erased erased = SC_TRY(Apply(erasure, marking, Epoch{state.epoch() + 1}, id, state));
     SC_TRY(ApplyToShared(network, erasure, id, state));
     return erased;
   };
@@ -245,10 +240,10 @@ Result<bool> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch e
                             pb::State& state) {
   const Erasure withdrawal =
       SC_TRY(PlanWithdrawal(keys, leaving, state, *SC_TRY(TableIn(state, table)), files, change));
-  SC_TRY(Apply(withdrawal, std::nullopt, epoch, table, state));
+  SC_TRY(Apply(withdrawal, {.rows = withdrawal.drop}, epoch, table, state));
   Erasure retraction;
   retraction.drop.mutable_batches()->Assign(batches.begin(), batches.end());
-  SC_TRY(Apply(retraction, std::nullopt, epoch, table, state));
+  SC_TRY(Apply(retraction, {.rows = retraction.drop}, epoch, table, state));
   return !withdrawal.IsDone() || !retraction.IsDone();
 }
 

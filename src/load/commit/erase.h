@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -18,11 +17,11 @@ namespace shellcube::load {
 
 struct Erased {
   Epoch epoch{};
-  // Unknown if the disks lacked room, so that the controller rewrites the runs afterwards.
-  std::optional<std::uint64_t> rows;
+  std::uint64_t rows = 0;
   std::uint64_t entities = 0;           // Newly withdrawn.
   std::vector<std::int64_t> strangers;  // Of their keys, those of text ids that no fact has.
   std::vector<std::string> keepers;     // The releases that still have a retracted batch.
+  bool has_cubes = true;                // Otherwise queries do without them until the purge.
   bool is_repeat = false;
 };
 

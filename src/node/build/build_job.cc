@@ -53,14 +53,6 @@ Result<Bytes> BuildJob::Fetch(const pb::File& file) {
   return files_.Get(file);
 }
 
-bool BuildJob::Peek(const pb::File& file,
-                    absl::FunctionRef<Status(const fragment::Run&)> read) const {
-  const auto local = resources_.store.OpenVerified(DigestOf(file));
-  if (!local) return false;
-  const auto run = fragment::Run::Open(local->bytes());
-  return run && (*run)->rows() == file.rows() && read(**run) && local->intact();
-}
-
 std::future<Result<pb::File>> BuildJob::Store(const pb::BuildTarget& target, std::string bytes,
                                               std::uint64_t rows) {
   RestAfterMoving((cluster::kCopies - 1) * bytes.size());

@@ -2,17 +2,19 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
-#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <future>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <semaphore>
 #include <string>
 #include <vector>
 
+#include "base/file_digest.h"
 #include "cluster/transfer/files.h"
 #include "fragment/run.h"
 #include "node/build/build_gate.h"
@@ -53,9 +55,22 @@ class BuildJob {
   // A verified copy in memory, which no fault of a disk can alter. From another node if need be.
   Result<Bytes> Fetch(const pb::File& file);
 
-  // Calls `read` with this node's copy of a run, verified but not copied.
-  // False if it has none, if that fails meanwhile, or if `read` does. Fetch then finds the cause.
-  bool Peek(const pb::File& file, absl::FunctionRef<Status(const fragment::Run&)> read) const;
+  // What `read` finds in a few sections of a run. The rest stays on the disk, unless this node has
+  // no sound copy. Requires: `read` owns what it uses, since a disk that hangs may keep it.
+  template <class T>
+  Result<T> Skim(const pb::File& file, const std::function<Result<T>(const fragment::Run&)>& read) {
+    const auto open_and_read = [read](Bytes bytes) -> Result<T> {
+      const auto run = SC_TRY(fragment::Run::Open(std::move(bytes)));
+      return read(*run);
+    };
+    const auto found = std::make_shared<T>();
+    const auto keep = [open_and_read, found](Bytes bytes) -> Status {
+      *found = SC_TRY(open_and_read(std::move(bytes)));
+      return {};
+    };
+    if (resources_.store.Skim(DigestOf(file), keep)) return std::move(*found);
+    return open_and_read(SC_TRY(Fetch(file)));
+  }
 
   // Starts to sync a file on three nodes, after waiting if too many are on their way.
   // Requires: `target` and the job outlive the result.

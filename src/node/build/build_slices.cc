@@ -9,10 +9,9 @@
 #include "cluster/transfer/build.h"
 #include "fragment/run.h"
 #include "fragment/run_builder.h"
-#include "fragment/used_values.h"
 #include "node/build/build_job.h"
 #include "node/build/cube_feed.h"
-#include "node/build/dropped_rows.h"
+#include "node/build/marked_rows.h"
 
 namespace shellcube::node {
 namespace {
@@ -33,7 +32,6 @@ struct Unit {
   std::size_t threads = 1;
 
   std::vector<std::pair<int, std::shared_future<Result<pb::File>>>> outputs;  // With their targets.
-  std::uint64_t dropped_rows = 0;
 };
 
 class SliceBuilder {
@@ -43,7 +41,7 @@ class SliceBuilder {
         request_(job.request()),
         schema_(request_.plan().schema()),
         most_rows_(fragment::MostRunRows(schema_, job.gate().most_bytes())),
-        drop_(request_.drop()) {
+        left_out_(job, cluster::DropsRows(request_) ? request_.drop() : request_.marked()) {
     if (!request_.plan().cubes().empty()) cubes_.emplace(job);
   }
 
@@ -52,7 +50,6 @@ class SliceBuilder {
     SC_TRY(ParallelFor(units_.size(), job_.threads(),
                        [this](std::size_t index) { return Build(units_[index]); }));
     pb::BuildResponse response;
-    if (cluster::DropsRows(request_)) *response.mutable_used() = used_.ToMessage();
     if (cubes_) *response.mutable_cube_feed() = SC_TRY(cubes_->Finish());
 
     std::vector<int> first_shard;
@@ -61,7 +58,6 @@ class SliceBuilder {
       for (const auto& target : task.targets()) *response.add_shards() = cluster::ShardFor(target);
     }
     for (const Unit& unit : units_) {
-      response.set_dropped_rows(response.dropped_rows() + unit.dropped_rows);
       for (const auto& [target, file] : unit.outputs) {
         *response.mutable_shards(first_shard[unit.task] + target)->add_files() = SC_TRY(file.get());
       }
@@ -74,12 +70,14 @@ class SliceBuilder {
     return task.targets_size() == 1 && !cubes_ && !cluster::DropsRows(request_);
   }
 
+  // Rows are left out by their numbers in one run.
+  [[nodiscard]] bool JoinsRuns() const { return !request_.keep_unchanged() && left_out_.empty(); }
+
   Status Divide(int index) {
     const pb::BuildTask& task = request_.tasks(index);
     const auto unit_for = [&](std::uint64_t rows) -> Result<Unit*> {
       if (rows > fragment::kMaxRunRows) return Fail(code::kLimit, "an input has too many rows");
-      const bool is_open =
-          !units_.empty() && units_.back().task == index && !request_.keep_unchanged();
+      const bool is_open = !units_.empty() && units_.back().task == index && JoinsRuns();
       // Two runs are joined whatever memory that takes, or the controller would ask for ever.
       const bool is_lone_run = is_open && units_.back().files.size() == 1 && IsCompaction(task);
       if (!is_open ||
@@ -98,21 +96,13 @@ class SliceBuilder {
     return {};
   }
 
-  // Whether the unit is a run that loses nothing, and is needed only for the values that it uses.
-  bool CanSkip(const Unit& unit) {
-    if (!request_.keep_unchanged() || !cluster::DropsRows(request_) || cubes_ ||
-        unit.files.size() != 1) {
-      return false;
-    }
-    return job_.Peek(*unit.files.front(), [this](const fragment::Run& run) -> Status {
-      SC_TRY(drop_.CheckNoneIn(run));
-      const std::scoped_lock lock(used_mutex_);
-      return used_.Add(schema_, run);
-    });
-  }
-
   Status Build(Unit& unit) {
-    if (CanSkip(unit) && KeepIfUnchanged(unit)) return job_.Continue();
+    SC_TRY(job_.Continue());
+    RowNumbers left_out;
+    if (!unit.files.empty()) left_out = SC_TRY(left_out_.In(*unit.files.front()));
+    const bool loses_rows = cluster::DropsRows(request_) && !left_out.empty();
+    const bool is_kept = !loses_rows && KeepIfWanted(unit);
+    if (is_kept && !cubes_) return {};
     const pb::BuildTask& task = request_.tasks(unit.task);
     const std::uint64_t rows =
         unit.files.size() == 1 && !IsCompaction(task)
@@ -123,39 +113,14 @@ class SliceBuilder {
     const BuildGate::Pass pass =
         job_.gate().Enter(rows * fragment::BuildBytesPerRow(schema_), (unit.threads + 1) / 2);
     SC_TRY(job_.Continue());
-    if (rows < unit.rows) return BuildInParts(unit, rows);
-    Facts facts = SC_TRY(Read(unit));
-    unit.dropped_rows = DropRows(facts);
-    const bool is_kept = KeepIfUnchanged(unit);
-    return Emit(unit, std::move(facts), is_kept);
+    const auto emit = [&](Facts facts) { return Emit(unit, std::move(facts), is_kept); };
+    if (rows == unit.rows && left_out.empty()) return emit(SC_TRY(Read(unit)));
+    const pb::File& run = *unit.files.front();
+    return DecodeInParts(job_, run, OtherRows(run, left_out), rows, unit.threads, emit);
   }
 
-  Status BuildInParts(Unit& unit, std::uint64_t part_rows) {
-    const auto run = SC_TRY(fragment::Run::Open(SC_TRY(job_.Fetch(*unit.files.front()))));
-    const auto read = [&](const auto& rows) -> Result<Facts> {
-      SC_TRY(job_.Continue());
-      std::vector<Facts> part;
-      part.push_back(SC_TRY(run->Decode(1, rows | std::ranges::to<std::vector>())));
-      return fragment::ConcatenateAndFree(schema_, std::move(part), unit.threads);
-    };
-    const auto parts = std::views::iota(0U, static_cast<std::uint32_t>(run->rows())) |
-                       std::views::chunk(static_cast<std::ptrdiff_t>(part_rows));
-    for (const auto rows : parts) {
-      if (!cluster::DropsRows(request_)) break;
-      Facts facts = SC_TRY(read(rows));
-      unit.dropped_rows += DropRows(facts);
-    }
-    const bool is_kept = KeepIfUnchanged(unit);
-    for (const auto rows : parts) {
-      Facts facts = SC_TRY(read(rows));
-      DropRows(facts);
-      SC_TRY(Emit(unit, std::move(facts), is_kept));
-    }
-    return {};
-  }
-
-  bool KeepIfUnchanged(Unit& unit) const {
-    if (!request_.keep_unchanged() || unit.dropped_rows > 0 || unit.files.empty() ||
+  bool KeepIfWanted(Unit& unit) const {
+    if (!request_.keep_unchanged() || unit.files.empty() ||
         request_.tasks(unit.task).targets_size() > 1) {
       return false;
     }
@@ -171,10 +136,6 @@ class SliceBuilder {
       SC_TRY(Split(unit, facts));
     } else if (!is_kept) {
       Write(unit, 0, facts);
-    }
-    if (cluster::DropsRows(request_)) {
-      const std::scoped_lock lock(used_mutex_);
-      used_.Add(schema_, facts);
     }
     return cubes_ ? cubes_->Add(std::move(facts), unit.threads) : Status();
   }
@@ -203,15 +164,6 @@ class SliceBuilder {
       return Fail(code::kCorrupt, "a build's inputs don't have the rows and columns expected");
     }
     return facts;
-  }
-
-  // Returns how many.
-  std::size_t DropRows(Facts& facts) const {
-    if (!cluster::DropsRows(request_)) return 0;
-    const std::vector<std::uint32_t> kept = drop_.Kept(facts);
-    const std::size_t dropped = facts.rows - kept.size();
-    if (dropped > 0) facts = fragment::Take(std::move(facts), kept);
-    return dropped;
   }
 
   Status Split(Unit& unit, const Facts& facts) {
@@ -248,11 +200,9 @@ class SliceBuilder {
   const pb::BuildRequest& request_;
   const pb::TableSchema& schema_;
   const std::uint64_t most_rows_;
-  const DroppedRows drop_;
+  const MarkedRows left_out_;
   std::optional<CubeFeed> cubes_;
   std::vector<Unit> units_;
-  std::mutex used_mutex_;
-  fragment::UsedValues used_;
 };
 
 }  // namespace

@@ -1,37 +1,50 @@
-// Feeds stored runs to mini-cubes: all their rows to new learned cuboids, or dropped rows to be
-// taken away.
+// Reads stored runs without writing any. It feeds their facts to new learned cuboids, feeds dropped
+// facts to the cubes that are to lose them, or only surveys the runs.
 #include <algorithm>
-#include <ranges>
+#include <atomic>
+#include <iterator>
+#include <mutex>
 
 #include "base/parallel.h"
 #include "cube/learned.h"
 #include "fragment/run_builder.h"
+#include "fragment/used_values.h"
 #include "node/build/cube_feed.h"
 #include "node/build/cuboid_feed.h"
-#include "node/build/dropped_rows.h"
+#include "node/build/marked_rows.h"
 
 namespace shellcube::node {
 namespace {
 
 using Feed = absl::FunctionRef<Status(fragment::Facts)>;
 
-Status FeedDropped(BuildJob& job, const pb::File& file, const DroppedRows& drop, Feed feed) {
-  if (job.Peek(file, [&](const fragment::Run& run) { return drop.CheckNoneIn(run); })) return {};
-  const pb::BuildPlan& plan = job.request().plan();
-  const std::uint64_t most_rows =
-      std::min(file.rows(), fragment::MostRunRows(plan.schema(), job.gate().most_bytes()));
-  const BuildGate::Pass pass =
-      job.gate().Enter(most_rows * fragment::BuildBytesPerRow(plan.schema()));
-  const auto run = SC_TRY(fragment::Run::Open(SC_TRY(job.Fetch(file))));
-  for (const auto rows : std::views::iota(0U, static_cast<std::uint32_t>(run->rows())) |
-                             std::views::chunk(static_cast<std::ptrdiff_t>(most_rows))) {
-    std::vector<fragment::Facts> part;
-    part.push_back(SC_TRY(run->Decode(1, rows | std::ranges::to<std::vector>())));
-    fragment::Facts facts = fragment::ConcatenateAndFree(plan.schema(), std::move(part));
-    const std::vector<std::uint32_t> dropped = drop.Dropped(facts);
-    if (!dropped.empty()) SC_TRY(feed(fragment::Take(std::move(facts), dropped)));
+// The request's dropped rows, less those that are no facts anyway.
+class DroppedFacts {
+ public:
+  explicit DroppedFacts(BuildJob& job)
+      : drop_(job, job.request().drop()), marked_(job, job.request().marked()) {}
+
+  [[nodiscard]] Result<RowNumbers> In(const pb::File& run) const {
+    const RowNumbers dropped = SC_TRY(drop_.In(run));
+    RowNumbers facts;
+    if (dropped.empty()) return facts;
+    const RowNumbers marked = SC_TRY(marked_.In(run));
+    std::ranges::set_difference(dropped, marked, std::back_inserter(facts));
+    return facts;
   }
-  return {};
+
+ private:
+  MarkedRows drop_;
+  MarkedRows marked_;
+};
+
+Status FeedRows(BuildJob& job, const pb::File& file, const RowNumbers& rows, Feed feed) {
+  if (rows.empty()) return {};
+  const pb::TableSchema& schema = job.request().plan().schema();
+  const std::uint64_t most_rows =
+      std::min(file.rows(), fragment::MostRunRows(schema, job.gate().most_bytes()));
+  const BuildGate::Pass pass = job.gate().Enter(most_rows * fragment::BuildBytesPerRow(schema));
+  return DecodeInParts(job, file, rows, most_rows, 1, feed);
 }
 
 Status ForEachInput(BuildJob& job, absl::FunctionRef<Status(const pb::File&)> use) {
@@ -47,9 +60,11 @@ Status ForEachInput(BuildJob& job, absl::FunctionRef<Status(const pb::File&)> us
 
 Result<pb::FeedReceipt> FeedGroups(BuildJob& job) {
   CubeFeed feed(job, cube::Sign::kRemove);
-  const DroppedRows drop(job.request().drop());
+  const DroppedFacts dropped(job);
   const auto add = [&](fragment::Facts facts) { return feed.Add(std::move(facts), 1); };
-  SC_TRY(ForEachInput(job, [&](const auto& file) { return FeedDropped(job, file, drop, add); }));
+  SC_TRY(ForEachInput(job, [&](const pb::File& file) -> Status {
+    return FeedRows(job, file, SC_TRY(dropped.In(file)), add);
+  }));
   return feed.Finish();
 }
 
@@ -57,13 +72,17 @@ Result<pb::FeedReceipt> FeedLearned(BuildJob& job) {
   const pb::BuildPlan& plan = job.request().plan();
   cluster::Stager stager(job.peers(), plan.change(), plan.cubes());
   CuboidFeed feed(job, stager);
-  const DroppedRows drop(job.request().drop());
+  const MarkedRows marked(job, job.request().marked());
+  const DroppedFacts dropped(job);
   const auto add = [&](fragment::Facts facts) {
     return feed.Add(Bytes::Own(fragment::BuildRun(plan.schema(), plan.layout(), std::move(facts))));
   };
   SC_TRY(ForEachInput(job, [&](const pb::File& file) -> Status {
     if (cluster::DropsRows(job.request())) {
-      SC_TRY(FeedDropped(job, file, drop, add));
+      const RowNumbers rows = SC_TRY(dropped.In(file));
+      SC_TRY(FeedRows(job, file, rows, add));
+    } else if (const RowNumbers gone = SC_TRY(marked.In(file)); !gone.empty()) {
+      SC_TRY(FeedRows(job, file, OtherRows(file, gone), add));
     } else {
       MakeRoom(file.bytes());
       SC_TRY(feed.Add(SC_TRY(job.Fetch(file))));
@@ -72,6 +91,34 @@ Result<pb::FeedReceipt> FeedLearned(BuildJob& job) {
   }));
   SC_TRY(feed.Flush());
   return stager.Finish();
+}
+
+Result<std::uint64_t> CountDropped(BuildJob& job) {
+  const DroppedFacts dropped(job);
+  std::atomic<std::uint64_t> facts = 0;
+  SC_TRY(ForEachInput(job, [&](const pb::File& file) -> Status {
+    facts += SC_TRY(dropped.In(file)).size();
+    return {};
+  }));
+  return facts.load();
+}
+
+Result<pb::DictionaryDelta> ListUsedValues(BuildJob& job) {
+  const auto schema = std::make_shared<pb::TableSchema>(job.request().plan().schema());
+  const auto list = [schema](const fragment::Run& run) -> Result<pb::DictionaryDelta> {
+    fragment::UsedValues used;
+    SC_TRY(used.Add(*schema, run));
+    return used.ToMessage();
+  };
+  std::mutex mutex;
+  fragment::UsedValues all;
+  SC_TRY(ForEachInput(job, [&](const pb::File& file) -> Status {
+    const auto used = SC_TRY(job.Skim<pb::DictionaryDelta>(file, list));
+    const std::scoped_lock lock(mutex);
+    all.Add(used);
+    return {};
+  }));
+  return all.ToMessage();
 }
 
 }  // namespace
@@ -84,8 +131,13 @@ Result<pb::BuildResponse> ScanSlices(BuildJob& job) {
   }
   const bool is_of_groups = std::ranges::any_of(
       request.plan().cubes(), [](const auto& target) { return !cube::IsLearned(target.key()); });
-  *response.mutable_cube_feed() = SC_TRY(is_of_groups ? FeedGroups(job) : FeedLearned(job));
-  if (cluster::DropsRows(request)) response.mutable_used();
+  if (request.survey() == pb::BuildRequest::SURVEY_DROPPED_ROWS) {
+    response.set_dropped_rows(SC_TRY(CountDropped(job)));
+  } else if (request.survey() == pb::BuildRequest::SURVEY_USED_VALUES) {
+    *response.mutable_used() = SC_TRY(ListUsedValues(job));
+  } else {
+    *response.mutable_cube_feed() = SC_TRY(is_of_groups ? FeedGroups(job) : FeedLearned(job));
+  }
   return response;
 }
 

@@ -194,7 +194,9 @@ Result<pb::BuildResponse> StorageService::Build(const pb::BuildRequest& request,
   FollowQueries(gauge);
   BuildJob job(resources_, *network, request, call.cancelled());
   if (all_of_kind(pb::SHARD_KIND_SLICE)) {
-    return request.has_first_new_cuboid() ? ScanSlices(job) : BuildSlices(job);
+    const bool only_reads =
+        request.has_first_new_cuboid() || request.survey() != pb::BuildRequest::SURVEY_NONE;
+    return only_reads ? ScanSlices(job) : BuildSlices(job);
   }
   if (all_of_kind(pb::SHARD_KIND_CUBE)) return BuildCubeFragments(job);
   return Fail(code::kInvalid, "one build must be of slices only, or of cube fragments only");

@@ -4,6 +4,7 @@
 
 #include "base/file_digest.h"
 #include "base/parallel.h"
+#include "cluster/catalog/marks.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/relayout.h"
 #include "cluster/transfer/shared_chunks.h"
@@ -105,6 +106,21 @@ class BuildTest : public ::testing::TestWithParam<int> {
   pb::Shard& ShardLike(const pb::Shard& other) {
     return *std::ranges::find(*table_.mutable_shards(), store::ShardName::Of(other.key()),
                               [](const pb::Shard& own) { return store::ShardName::Of(own.key()); });
+  }
+
+  // The cubes are built while the runs still have the rows. Returns how many those were.
+  std::uint64_t MarkAndPurge(const pb::RowDrop& rows) {
+    net::Network& network = *cluster_.admin;
+    const cluster::Nodes& nodes = cluster_.nodes;
+    const std::vector<pb::Shard> shards(table_.shards().begin(), table_.shards().end());
+    const auto facts = cluster::CountFacts(network, kChange, nodes, table_, shards, rows);
+    pb::Table marked = table_;
+    cluster::Mark(marked, rows, facts.value());
+    EXPECT_EQ(cluster::CountFacts(network, kChange, nodes, marked, shards, rows).value(), 0);
+    cluster::ReplaceFiles(table_, cluster::Rebuild(network, kChange, nodes, marked).value());
+    cluster::ReplaceFiles(table_,
+                          cluster::DropRows(network, kChange, nodes, marked, shards, rows).value());
+    return facts.value();
   }
 
   void ExpectTableHoldsExpectedFacts() {
@@ -323,9 +339,7 @@ TEST_P(BuildTest, DroppedRowsLeaveRunsAndCubes) {
     facts = fragment::Take(facts, kept);
     left += kept.size();
   }
-  const cluster::Rebuilt rebuilt =
-      cluster::Rebuild(*cluster_.admin, kChange, cluster_.nodes, table_, drop).value();
-  EXPECT_EQ(rebuilt.dropped_rows, (3 * 1500) - left);
+  EXPECT_EQ(MarkAndPurge(drop), (3 * 1500) - left);
   fragment::UsedValues used;
   for (const Facts& facts : expected_) used.Add(random_.schema, facts);
   const auto listed = [](const fragment::UsedValues& values) {
@@ -336,8 +350,8 @@ TEST_P(BuildTest, DroppedRowsLeaveRunsAndCubes) {
     }
     return all;
   };
-  EXPECT_TRUE(listed(rebuilt.used) == listed(used));
-  table_.mutable_shards()->Assign(rebuilt.shards.begin(), rebuilt.shards.end());
+  const auto found = cluster::FindUsedValues(*cluster_.admin, kChange, cluster_.nodes, table_);
+  EXPECT_TRUE(listed(found.value()) == listed(used));
   ExpectTableHoldsExpectedFacts();
 }
 
@@ -396,10 +410,7 @@ TEST_P(LargeBuildTest, ARunTooLargeForMemoryIsRewrittenInPartsAndOnlyIfItLosesRo
   const auto retract = [&](std::uint32_t batch) {
     pb::RowDrop drop;
     drop.add_batches(batch);
-    const auto rebuilt =
-        cluster::Rebuild(*cluster_.admin, kChange, cluster_.nodes, table_, drop).value();
-    table_.mutable_shards()->Assign(rebuilt.shards.begin(), rebuilt.shards.end());
-    return rebuilt.dropped_rows;
+    return MarkAndPurge(drop);
   };
   EXPECT_EQ(retract(3), 0);
   EXPECT_EQ(table_.shards(0).SerializeAsString(), large.SerializeAsString());

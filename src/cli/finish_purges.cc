@@ -1,10 +1,11 @@
-#include "cli/backup/finish_purges.h"
+#include "cli/finish_purges.h"
 
 #include <algorithm>
 #include <chrono>
 #include <thread>
 
-#include "cluster/transfer/erasure.h"
+#include "cluster/catalog/marks.h"
+#include "cluster/transfer/purge.h"
 
 namespace shellcube::cli {
 namespace {
@@ -26,20 +27,14 @@ std::string MarksOf(const pb::State& state) {
 std::vector<TableId> Unpurged(const Tables& tables, const pb::Table& table) {
   std::vector<TableId> unpurged;
   for (const pb::Table& one : tables) {
-    if (one.id() != table.id() && one.origin() != table.id()) continue;
-    const pb::RowDrop& rows = one.erasing().rows();
-    // A frozen copy's marks also hide the batches that came after its releases.
-    const auto is_held = [&](const pb::Batch& batch) {
-      return batch.retracted_epoch() != 0 && std::ranges::contains(rows.batches(), batch.number());
-    };
-    if (!rows.entities().empty() || std::ranges::any_of(table.batch_log(), is_held))
+    if (cluster::ShareOrigin(one, table) && cluster::AwaitsPurge(tables, one))
       unpurged.push_back(TableId{one.id()});
   }
   return unpurged;
 }
 
 Status FinishPurges(cluster::Cluster& cluster, std::vector<TableId> tables) {
-  cluster::ErasureRounds rounds;
+  cluster::PurgeRounds rounds;
   std::string marks;
   Clock::time_point deadline;
   Status outcome;
@@ -47,7 +42,7 @@ Status FinishPurges(cluster::Cluster& cluster, std::vector<TableId> tables) {
     pb::State state = SC_TRY(cluster.Latest())->state;
     std::erase_if(tables, [&](TableId id) {
       const pb::Table* table = cluster::FindTable(state, id);
-      return table == nullptr || !table->has_erasing();
+      return table == nullptr || !cluster::AwaitsPurge(state.tables(), *table);
     });
     if (tables.empty()) return {};
     if (std::exchange(marks, MarksOf(state)) != MarksOf(state)) deadline = Clock::now() + kPatience;
@@ -61,9 +56,8 @@ Status FinishPurges(cluster::Cluster& cluster, std::vector<TableId> tables) {
     for (const pb::Table& table : state.tables()) {
       if (!table.has_erasing()) continue;
       const Result<bool> round =
-          rounds.Run(cluster, {.purpose = "erasure of " + table.schema().name(),
+          rounds.Run(cluster, {.purpose = "purge of " + table.schema().name(),
                                .table = TableId{table.id()},
-                               .lock = pb::TABLE_LOCK_REWRITE,
                                .lock_patience = kLockPatience,
                                .patience = kPatience});
       if (!round) outcome = std::unexpected(round.error());

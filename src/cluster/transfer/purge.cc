@@ -1,0 +1,293 @@
+#include "cluster/transfer/purge.h"
+
+#include <absl/functional/function_ref.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "base/file_digest.h"
+#include "cluster/catalog/marks.h"
+#include "cluster/transfer/build.h"
+#include "cluster/transfer/deltas.h"
+#include "cluster/transfer/relayout.h"
+#include "cluster/transfer/room.h"
+
+namespace shellcube::cluster {
+namespace {
+
+// A disk has six slices or more, so an eighth of one is about a fiftieth of the disk.
+constexpr std::uint32_t kMostPieces = 8;
+
+// The next removal waits for a round, so that is kept short.
+constexpr std::size_t kSlicesPerNode = 4;
+
+// The runs of the table's relatives. None, unless they keep every batch that it has marked.
+std::set<Digest> RunsOfKeepers(const pb::State& state, const pb::Table& table) {
+  if (!AreMarkedBatchesKept(state.tables(), table)) return {};
+  std::set<Digest> runs;
+  for (const pb::Table& relative : state.tables()) {
+    if (relative.id() == table.id() || !ShareOrigin(relative, table)) continue;
+    for (const pb::Shard& shard : relative.shards() | std::views::filter(IsFilledSlice)) {
+      for (const pb::File& file : shard.files()) runs.insert(DigestOf(file));
+    }
+  }
+  return runs;
+}
+
+// Erasing a batch that a relative keeps frees nothing, and takes room for good. These pending
+// slices wait until there is room for all of them. One that may hold a withdrawn entity never
+// waits.
+SliceIds SlicesThatWait(const pb::State& state, const pb::Table& table, Room room) {
+  const std::set<Digest> kept_runs = RunsOfKeepers(state, table);
+  if (kept_runs.empty()) return {};
+  const SliceIds urgent = SlicesOfMarkedEntities(table);
+  const SliceIds pending = MarkedSlices(table);
+  std::multimap<std::uint64_t, const pb::Shard*> sharing;  // By the bytes that they share.
+  std::uint64_t unshared_before = 0;
+  std::uint64_t unshared_after = 0;
+  std::size_t done = 0;
+  for (const pb::Shard& shard : table.shards() | std::views::filter(IsFilledSlice)) {
+    if (urgent.contains(shard.key().id())) continue;
+    std::uint64_t shared = 0;
+    std::uint64_t unshared = 0;
+    for (const pb::File& file : shard.files()) {
+      (kept_runs.contains(DigestOf(file)) ? shared : unshared) += file.bytes();
+    }
+    if (!pending.contains(shard.key().id())) {
+      ++done;
+      unshared_after += unshared;
+    } else if (shared > 0) {
+      sharing.emplace(shared, &shard);
+      unshared_before += unshared;
+    }
+  }
+  if (sharing.empty()) return {};
+
+  // A batch in runs of its own costs nothing, and a merged one up to a copy of the slice. Only the
+  // slices that are done tell which, so the smallest goes ahead if there are none.
+  std::uint64_t growth = sharing.rbegin()->first;
+  if (done > 0) {
+    growth = unshared_after / done;
+    growth -= std::min<std::uint64_t>(growth, unshared_before / sharing.size());
+  }
+  SliceIds waiting;
+  bool all_fit = true;
+  for (const auto& [shared, slice] : sharing) {
+    pb::Shard added;
+    *added.mutable_homes() = slice->homes();
+    added.add_files()->set_bytes(std::min(shared, growth));
+    all_fit &= room.Take(added, kMostPieces);
+    waiting.insert(slice->key().id());
+  }
+  if (all_fit) return {};
+  if (done == 0) waiting.erase(sharing.begin()->second->key().id());
+  return waiting;
+}
+
+struct Candidate {
+  const pb::Shard* slice = nullptr;
+  std::size_t sharers = 1;  // The tables that must rewrite it before its old runs are freed.
+};
+
+// The pending slices that the table should rewrite next. It and its frozen copies share runs, so
+// they all finish the slices that one of them has begun before any begins others.
+std::vector<Candidate> NextSlices(const pb::State& state, const pb::Table& table,
+                                  const Room& room) {
+  std::vector<const pb::Shard*> slices;
+  std::map<Digest, std::set<std::uint32_t>> users;
+  for (const pb::Table& relative : state.tables()) {
+    if (!ShareOrigin(relative, table)) continue;
+    SliceIds pending = MarkedSlices(relative);
+    for (const std::uint32_t slice : SlicesThatWait(state, relative, room)) pending.erase(slice);
+    for (const pb::Shard& shard : relative.shards() | std::views::filter(IsFilledSlice)) {
+      if (!pending.contains(shard.key().id())) continue;
+      slices.push_back(&shard);
+      for (const pb::File& file : shard.files()) users[DigestOf(file)].insert(relative.id());
+    }
+  }
+  std::map<std::size_t, std::vector<Candidate>> by_sharers;
+  for (const pb::Shard* slice : slices) {
+    Candidate candidate{.slice = slice};
+    for (const pb::File& file : slice->files()) {
+      candidate.sharers = std::max(candidate.sharers, users[DigestOf(file)].size());
+    }
+    std::vector<Candidate>& alike = by_sharers[candidate.sharers];
+    if (slice->key().table() == table.id()) alike.push_back(candidate);
+  }
+  return by_sharers.empty() ? std::vector<Candidate>() : by_sharers.begin()->second;
+}
+
+// Up to `most` of them, which fit for every sharer if their runs are cut into so many pieces.
+std::vector<pb::Shard> Choose(std::span<const Candidate> candidates, Room& room, std::size_t most,
+                              std::uint32_t pieces) {
+  std::vector<pb::Shard> chosen;
+  for (const auto& [slice, sharers] : candidates) {
+    if (chosen.size() == most) break;
+    if (!room.Take(*slice, pieces)) continue;
+    bool fits_all = true;
+    for (std::size_t other = 1; other < sharers; ++other) fits_all &= room.Take(*slice, pieces);
+    // The others may come to the very same file, which then takes no more room.
+    if (fits_all || chosen.empty()) chosen.push_back(*slice);
+    if (!fits_all) break;
+  }
+  return chosen;
+}
+
+enum class Step : std::uint8_t { kNone, kSlices, kDictionary, kCubes };
+
+Step NextStep(const pb::State& state, const pb::Table& table, const Room& room) {
+  if (MarkedSlices(table) != SlicesThatWait(state, table, room)) return Step::kSlices;
+  if (!table.erasing().is_dictionary_purged()) return Step::kDictionary;
+  return HasCubes(table) ? Step::kNone : Step::kCubes;
+}
+
+// A load adds no marked row, so it may go on while slices are rewritten. But it may take up a label
+// that seems unused, and it adds to the cubes.
+pb::TableLock LockFor(Step step) {
+  return step == Step::kSlices ? pb::TABLE_LOCK_COMPACT : pb::TABLE_LOCK_REWRITE;
+}
+
+// Null unless it has a pending erasure.
+const pb::Table* TableToPurge(const pb::State& state, TableId id) {
+  const auto table = std::ranges::find(state.tables(), std::to_underlying(id), &pb::Table::id);
+  return table == state.tables().end() || !table->has_erasing() ? nullptr : &*table;
+}
+
+Status CommitRound(Change& change, const pb::Table& base,
+                   absl::FunctionRef<void(pb::Table&)> edit) {
+  SC_TRY(change.Commit([&](pb::State& state) -> Result<Effect> {
+    pb::Table* table = FindTable(state, TableId{base.id()});
+    if (table == nullptr || !HaveSameMarks(*table, base)) return Effect::kNone;
+    edit(*table);
+    if (table->erasing().is_dictionary_purged()) {
+      state.set_erasure_version(state.version() + 1);
+      if (!HasMarks(*table) && HasCubes(*table)) table->clear_erasing();
+    }
+    return Effect::kNewLayout;
+  }));
+  return {};
+}
+
+// Runs that loads have added meanwhile stay.
+void RecordRewritten(std::span<const pb::Shard> inputs, std::span<const pb::Shard> outputs,
+                     pb::Table& table) {
+  ShardIndex<pb::Shard> shards;
+  for (pb::Shard& shard : *table.mutable_shards()) shards[IdOf(shard.key())] = &shard;
+  SliceIds purged;
+  std::uint64_t rows = 0;
+  for (const auto& [input, output] : std::views::zip(inputs, outputs)) {
+    pb::Shard* slice = shards[IdOf(input.key())];
+    if (slice == nullptr || !ReplaceMerged(*slice, input, output)) continue;
+    purged.insert(input.key().id());
+    for (const pb::File& run : input.files()) rows += run.rows();
+    for (const pb::File& run : output.files()) rows -= run.rows();
+  }
+  NotePurged(table, purged, rows);
+}
+
+// Marked rows keep their labels, so it is safe at any time, but `is_last` only after the slices. A
+// dictionary that doesn't fit at once is purged over several tries.
+Status PurgeLabels(net::Network& network, Change& change, const pb::Table& table, bool is_last) {
+  const Nodes& nodes = change.base()->state.nodes();
+  const fragment::UsedValues used = SC_TRY(FindUsedValues(network, change.id(), nodes, table));
+  Files files(network, nodes);
+  const Purged purged =
+      SC_TRY(PurgeDictionary(files, change.id(), SoleShard(table, pb::SHARD_KIND_DICTIONARY),
+                             std::bind_front(&fragment::UsedValues::Has, &used)));
+  SC_TRY(CommitRound(change, table, [&](pb::Table& latest) {
+    ReplaceFiles(latest, {&purged.dictionary, 1});
+    NotePurged(latest, {}, 0);  // Some marks may have had no slice.
+    latest.mutable_erasing()->set_is_dictionary_purged(is_last && purged.outcome);
+  }));
+  return purged.outcome;
+}
+
+Status RestoreCubes(net::Network& network, Change& change, const pb::Table& table) {
+  const Nodes& nodes = change.base()->state.nodes();
+  pb::Table unmarked = table;
+  unmarked.clear_erasing();
+  const std::vector<pb::Shard> shards(table.shards().begin(), table.shards().end());
+  const std::uint64_t marked_rows =
+      SC_TRY(CountFacts(network, change.id(), nodes, unmarked, shards, table.erasing().rows()));
+  const std::vector<pb::Shard> cubes = SC_TRY(Rebuild(network, change.id(), nodes, table));
+  return CommitRound(change, table, [&](pb::Table& latest) {
+    ReplaceFiles(latest, cubes);
+    latest.mutable_erasing()->set_marked_rows(marked_rows);
+  });
+}
+
+}  // namespace
+
+Result<bool> PurgeRounds::Run(Cluster& cluster, ChangeOptions options) {
+  net::Network& network = cluster.network();
+  SnapshotPtr seen = SC_TRY(cluster.Latest());
+  const pb::Table* table = TableToPurge(seen->state, options.table);
+  if (table == nullptr) return false;
+  const bool is_due = labels_due_.erase(options.table) > 0;
+  const Step step =
+      is_due ? Step::kDictionary
+             : NextStep(seen->state, *table, Room::Measure(network, seen->state.nodes()));
+  if (step == Step::kNone) return false;
+  seen.reset();
+
+  options.lock = LockFor(step);
+  const auto change = SC_TRY(Change::Begin(cluster, options));
+  const pb::State& base = change->base()->state;
+  table = TableToPurge(base, options.table);
+  if (table == nullptr) return false;
+  Room room = Room::Measure(network, base.nodes());
+  const bool is_next = NextStep(base, *table, room) == step;
+  if (!is_next && step != Step::kDictionary) return false;
+  if (step == Step::kSlices) return RewriteSlices(network, *change, *table, room);
+  SC_TRY(step == Step::kDictionary ? PurgeLabels(network, *change, *table, is_next)
+                                   : RestoreCubes(network, *change, *table));
+  last_round_ = Clock::now();
+  if (is_next) most_slices_ = kAnyNumber;
+  return true;
+}
+
+Result<bool> PurgeRounds::RewriteSlices(net::Network& network, Change& change,
+                                        const pb::Table& table, Room& room) {
+  const pb::State& base = change.base()->state;
+  std::vector<Candidate> candidates = NextSlices(base, table, room);
+  if (candidates.empty()) return false;
+  const SliceIds urgent = SlicesOfMarkedEntities(table);
+  const auto is_urgent = [&](const pb::Shard& slice) { return urgent.contains(slice.key().id()); };
+  std::ranges::stable_partition(candidates,
+                                [&](const Candidate& one) { return is_urgent(*one.slice); });
+  const std::size_t most = std::min(most_slices_, kSlicesPerNode * base.nodes_size());
+  std::uint32_t pieces = 1;
+  std::vector<pb::Shard> chosen = Choose(candidates, room, most, pieces);
+  if (chosen.empty() && Clock::now() < last_round_ + kCleanUpTime) return false;
+  // Waiting has not helped. With few slices on each disk, a run can be larger than any disk's room.
+  room.DropSlack();
+  for (std::uint32_t more = 1; chosen.empty() && more <= kMostPieces; more *= 2) {
+    pieces = more;
+    chosen = Choose(candidates, room, most, pieces);
+  }
+  if (chosen.empty()) {
+    return Fail(code::kDiskFull, "no slice's new runs fit beside its old ones",
+                "End old transactions, free some space, or add nodes.");
+  }
+  const auto rewritten =
+      DropRows(network, change.id(), base.nodes(), table, chosen, table.erasing().rows(), pieces);
+  if (!rewritten) {
+    if (rewritten.error().Is(code::kDiskFull)) most_slices_ = (chosen.size() + 1) / 2;
+    return std::unexpected(rewritten.error());
+  }
+  SC_TRY(CommitRound(change, table,
+                     [&](pb::Table& latest) { RecordRewritten(chosen, *rewritten, latest); }));
+  spdlog::info("purged {} slices of {}; {} are left", chosen.size(), table.schema().name(),
+               MarkedSlices(table).size() - chosen.size());
+  last_round_ = Clock::now();
+  if (chosen.size() == most_slices_) ++most_slices_;
+  if (!urgent.empty() && std::ranges::count_if(chosen, is_urgent) == std::ssize(urgent)) {
+    labels_due_.insert(TableId{table.id()});
+  }
+  return true;
+}
+
+}  // namespace shellcube::cluster

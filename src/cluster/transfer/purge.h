@@ -1,0 +1,44 @@
+// Removes marked rows from a table's runs, and then the labels that only they had.
+//
+// Each round rewrites a few slices, so it needs only the room that the last one freed, and takes
+// all the marks that have gathered by then. Each commits a new layout of the same facts.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <limits>
+#include <set>
+
+#include "cluster/catalog/change.h"
+
+namespace shellcube::cluster {
+
+// Within this time, clean-up has deleted what no version needs, and the nodes report the room.
+inline constexpr std::chrono::seconds kCleanUpTime{12};
+
+class Room;
+
+// Thread-safety: one thread at a time.
+class PurgeRounds {
+ public:
+  // One round, as a whole change with the lock that it needs. False if nothing is left, or nothing
+  // fits for now. After code::kDiskFull, wait for clean-up. Requires: `options` has a table.
+  Result<bool> Run(Cluster& cluster, ChangeOptions options);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  static constexpr std::size_t kAnyNumber = std::numeric_limits<std::size_t>::max();
+
+  Result<bool> RewriteSlices(net::Network& network, Change& change, const pb::Table& table,
+                             Room& room);
+
+  Clock::time_point last_round_ = Clock::now();
+  // Halved whenever a disk had less room than it reported, as under a quota. It then grows by one a
+  // round.
+  std::size_t most_slices_ = kAnyNumber;
+  // Their withdrawn entities have just left the runs. Their labels go next, ahead of any marked
+  // batch or later removal, which could otherwise put that off for long.
+  std::set<TableId> labels_due_;
+};
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,209 @@
+"""A removal commits marks, beside which cubes and scans are right, and a purge follows it."""
+
+import contextlib
+import random
+from collections import Counter, defaultdict
+
+import pytest
+from test_lost_disks import CONTROLLERS
+
+from harness import wait_until
+
+SCHEMA = """
+table = "visits"
+entity = "person text"
+measures = ["cost bigint"]
+groups = [["site"]]
+[dimensions]
+site = ["site text"]
+drug = ["drug text"]
+note = ["note text"]
+"""
+PEOPLE = [f"person-{number:04}" for number in range(1500)]
+COLUMNS = ["person", "site", "drug", "note"]
+TOTALS = "SELECT {}, count(*), sum(cost) FROM visits GROUP BY 1"
+VISITS = "SELECT n, count(*) FROM (SELECT count(*) AS n FROM visits GROUP BY person) p GROUP BY 1"
+
+
+class Visits:
+    """The table, and what it and its releases should hold."""
+
+    def __init__(self, cluster, seed):
+        self.cluster, self.chance = cluster, random.Random(seed)
+        self.batches, self.releases, self.withdrawn, self.names = {}, {}, set(), []
+        cluster.create(SCHEMA)
+
+    def run(self, command, *arguments):
+        return self.cluster.run(command, "--table", "visits", *arguments).stdout
+
+    def facts(self, batches):
+        return [row for rows in batches.values() for row in rows if row[0] not in self.withdrawn]
+
+    def load(self, count, replaced=None):
+        name, draw = f"batch-{len(self.names):03}", self.chance.randrange
+        self.names.append(name)
+        people = self.chance.choices(sorted(set(PEOPLE) - self.withdrawn), k=count)
+        # Each note is a label that only one person, or only this batch, has.
+        rows = [
+            (one, f"s{draw(9)}", f"d{draw(12)}", one if draw(2) else f"in-{name}", draw(10**6))
+            for one in people
+        ]
+        path = self.cluster.folder / "facts.csv"
+        path.write_text("\n".join(",".join(map(str, row)) for row in [[*COLUMNS, "cost"], *rows]))
+        self.run("load", "--batch", name, *(["--replace", replaced] if replaced else []), path)
+        self.batches.pop(replaced, None)
+        self.batches[name] = rows
+        return name
+
+    def withdraw(self, count):
+        before = len(self.facts(self.batches))
+        people = self.chance.sample(sorted(set(PEOPLE) - self.withdrawn), count)
+        self.withdrawn.update(people)
+        lost = before - len(self.facts(self.batches))
+        assert f"removing {lost:,} row" in self.run("withdraw", *people)
+
+    def retract(self, name):
+        lost = len(self.facts({name: self.batches.pop(name)}))
+        assert f"removing {lost:,} row" in self.run("retract", "--batch", name)
+
+    def release(self, name):
+        self.cluster.run("release create", name)
+        self.releases[name] = dict(self.batches)
+
+    def drop_release(self, name):
+        self.cluster.run("release drop", name)
+        del self.releases[name]
+
+    def check(self):
+        with self.cluster.connect() as session:
+            session.execute("SET shellcube.result_cache = off")
+            for release, batches in {"": self.batches, **self.releases}.items():
+                session.execute(f"SET shellcube.release = '{release}'")
+                facts = self.facts(batches)
+                for position, column in enumerate(COLUMNS):
+                    costs = defaultdict(list)
+                    for row in facts:
+                        costs[row[position]].append(row[-1])
+                    totals = sorted((key, len(its), sum(its)) for key, its in costs.items())
+                    assert sorted(session.execute(TOTALS.format(column))) == totals
+                visits = Counter(row[0] for row in facts)
+                assert dict(session.execute(VISITS).fetchall()) == Counter(visits.values())
+
+    def is_from_a_cube(self, column):
+        with self.cluster.connect() as session:
+            session.execute("SET shellcube.result_cache = off")
+            plan = session.execute("EXPLAIN ANALYZE " + TOTALS.format(column)).fetchall()
+        return "Path: cube" in str(plan)
+
+    def traces(self, paths):
+        """The removed ids and labels that those files have."""
+        stored = []
+        for path in paths:
+            with contextlib.suppress(FileNotFoundError):
+                stored.append(path.read_bytes())
+        held = {name for batches in [self.batches, *self.releases.values()] for name in batches}
+        removed = self.withdrawn | {f"in-{name}" for name in set(self.names) - held}
+        return {text for text in removed if any(text.encode() in one for one in stored)}
+
+    def on_nodes(self, pattern="*"):
+        return list(self.cluster.folder.glob(f"data/node-*/*/files-v1/{pattern}"))
+
+    def runs(self):
+        return {path.read_bytes() for path in self.on_nodes("*-1-*-*-*-*")}
+
+    def check_purge(self):
+        wait_until(lambda: self.cluster.status()["purged"], 180)
+        assert not self.traces(self.on_nodes())
+        self.check()
+        wait_until(lambda: self.is_from_a_cube("site"))
+
+
+def test_cubes_serve_beside_marks_that_overlap(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1)
+    visits = Visits(cluster, 1)
+    small, smaller, large = (visits.load(rows) for rows in (900, 700, 20_000))
+    visits.load(30_000)
+    wait_until(lambda: cluster.status()["shards_to_compact"] == 0)
+    cluster.kill(*CONTROLLERS)  # So nothing is purged.
+
+    def check(*columns):
+        wait_until(lambda: all(map(visits.is_from_a_cube, columns)))
+        visits.check()
+
+    runs = visits.runs()
+    visits.withdraw(20)
+    check("site")
+    visits.retract(small)
+    check("site")
+    for _ in range(20):
+        visits.is_from_a_cube("drug")
+    visits.run("optimize")
+    check("site", "drug")
+    visits.withdraw(20)
+    check("site", "drug")
+    visits.retract(large)  # Too much to subtract from the groups.
+    check("site", "drug")
+    assert visits.runs() == runs
+    visits.load(500, replaced=smaller)
+    check("site", "drug")
+    assert visits.traces(visits.on_nodes()) >= visits.withdrawn
+
+    cluster.start(*CONTROLLERS)
+    visits.check_purge()
+    check("site", "drug")
+
+
+def test_a_new_layout_leaves_marked_rows_out(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1)
+    visits = Visits(cluster, 2)
+    visits.load(200)
+    retracted = visits.load(200)
+    cluster.kill(*CONTROLLERS)
+    visits.withdraw(100)
+    visits.retract(retracted)
+    for rows in (60_000, 100):
+        visits.load(rows)
+        wait_until(lambda: visits.is_from_a_cube("site"))
+        visits.check()
+    cluster.start(*CONTROLLERS)
+    visits.check_purge()
+
+
+def test_a_backup_after_a_removal_has_no_trace_of_it(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3, disks=1)
+    visits = Visits(cluster, 3)
+    visits.load(5000)
+    cluster.kill(*CONTROLLERS)
+    visits.retract(visits.load(100))
+    visits.withdraw(3)
+    cluster.run("backup", "--to", tmp_path / "backup")
+    files = list(tmp_path.glob("backup/files/*"))
+    assert files and not visits.traces(files)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_random_changes_beside_purges_and_kills(make_cluster, seed):
+    cluster = make_cluster(nodes=4, disks=1)
+    visits = Visits(cluster, seed)
+    chance = visits.chance
+    visits.load(20_000)
+    for step in range(30):
+        size = chance.choice([50, 600, 6000])
+        batch = chance.choice([*visits.batches][1:] or [visits.load(size)])
+        match chance.randrange(9):
+            case 0 | 1 | 2:
+                visits.withdraw(chance.choice([1, 5, 40]))
+            case 3:
+                visits.retract(batch)
+            case 4:
+                visits.load(size, replaced=batch)
+            case 5 if len(visits.releases) < 2:
+                visits.release(f"r{step}")
+            case 5:
+                visits.drop_release(chance.choice([*visits.releases]))
+            case 6:
+                cluster.restart(f"node-{chance.randrange(4)}", chance.choice(CONTROLLERS))
+            case _:
+                visits.load(size)
+        visits.check()
+    visits.check_purge()
