@@ -113,6 +113,9 @@ class Facts:
         """A busy node may miss a query's short patience for cells, so each has several chances."""
         asked = [question(levels.split(", "), [shown]) for _, levels, shown in self.cuboids()]
         assert asked
+        self.compare(asked)
+        # A sum with a tail can't be subtracted, so a removal may leave that one state to scans.
+        asked = [sql.replace(", sum(x)", "") for sql in asked]
         if self.compare(asked) < len(asked):
             for sql in asked:
                 wait_until(lambda sql=sql: self.compare([sql]), what=f"a cuboid to answer {sql}")
