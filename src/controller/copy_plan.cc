@@ -19,6 +19,8 @@ using Nodes = std::vector<std::uint32_t>;
 
 // Each source slows its copies for its own queries, so a node without any needs several at once.
 constexpr std::uint32_t kLanesToFill = 3;
+// Each stand-in of a parcel makes another parcel, which every scan must route.
+constexpr int kMostStandInParcels = 128;
 
 bool Serves(std::uint32_t node, const pb::File& file, const Liveness& liveness) {
   return std::ranges::contains(file.holders(), node) && liveness[node].MayServe(DigestOf(file));
@@ -39,9 +41,17 @@ bool SharesPlace(const pb::State& state, std::uint32_t id, const Nodes& others) 
   });
 }
 
+// Scatters a parcel's shards, so that each stand-in soon has its own and can pass it on. The more
+// nodes are away, the more receive anyway, and the less it scatters. The table plays no part, so a
+// family's slices stay together.
+std::uint64_t StandInHash(const pb::State& state, const pb::Shard& shard, std::uint32_t home) {
+  const int away = std::max(state.nodes_size() - state.ring_size(), 1);
+  const int ways = std::max(kMostStandInParcels / (cluster::kCopies * away), 1);
+  return Mix(Mix(Mix(shard.homes(0)) + home) + (Mix(shard.key().id()) % ways));
+}
+
 // The node that has most of the shard already, or else one in the far half of the ring, since the
-// homes' neighbours have the missing one's queries to answer. Shards with the same homes get the
-// same one, and so stay one parcel.
+// homes' neighbours have the missing one's queries to answer.
 std::optional<std::uint32_t> StandIn(const pb::State& state, const pb::Shard& shard,
                                      std::uint32_t home, const Nodes& taken,
                                      const Liveness& liveness) {
@@ -50,7 +60,7 @@ std::optional<std::uint32_t> StandIn(const pb::State& state, const pb::Shard& sh
   const auto& ring = state.ring();
   const std::uint64_t start = (std::ranges::find_first_of(ring, shard.homes()) - ring.begin()) +
                               (ring.size() / 4) +
-                              (Mix(Mix(shard.homes(0)) + home) % ((ring.size() / 2) + 1));
+                              (StandInHash(state, shard, home) % ((ring.size() / 2) + 1));
   std::optional<std::uint32_t> best;
   std::tuple<std::uint64_t, bool, bool> best_rank;
   for (int step = 0; step < ring.size(); ++step) {

@@ -20,9 +20,13 @@ using namespace std::chrono_literals;
 // Each slice has one run, at its homes.
 class Watched {
  public:
-  explicit Watched(std::uint32_t count) {
+  // The first nodes are in the first rack.
+  explicit Watched(std::uint32_t count, std::uint32_t racks = 0) {
     std::vector<pb::Node> nodes(count);
-    for (std::uint32_t id = 0; id < count; ++id) nodes[id].set_id(id);
+    for (std::uint32_t id = 0; id < count; ++id) {
+      nodes[id].set_id(id);
+      if (racks > 0) nodes[id].set_rack(std::to_string(id * racks / count));
+    }
     state = cluster::FirstState(nodes);
     for (pb::Shard& shard : *cluster::AddTable(state, {}).mutable_shards()) {
       if (shard.key().kind() != pb::SHARD_KIND_SLICE) continue;
@@ -59,6 +63,15 @@ class Watched {
       liveness.OnInventory(node, {}, inventory);
     }
     return plan;
+  }
+
+  [[nodiscard]] int FewestCopies() const {
+    int fewest = state.nodes_size();
+    for (const pb::Shard& shard : cluster::ShardsOf(state)) {
+      for (const pb::File& file : shard.files())
+        fewest = std::min(fewest, LiveCopies(file, liveness));
+    }
+    return fewest;
   }
 
   // With `per_machine` of 0, they have no labels.
@@ -198,6 +211,48 @@ TEST(Repair, ALargeClusterMovesNothingBackToNodesThatReturn) {
       ASSERT_EQ(was.SerializeAsString(), is.SerializeAsString());
     }
   }
+}
+
+TEST(Repair, ThirdCopiesAreMadeWhileLastCopiesAreStillSent) {
+  Watched cluster(400);
+  ASSERT_TRUE(cluster.Pass(20s, 2));
+  std::vector<Copy> sent = PlanCopies(cluster.state, cluster.liveness, 1 << 30);
+  sent.resize(8);
+  RecordCopies(cluster.state, sent);
+  std::vector<Copy> plan = PlanCopies(cluster.state, cluster.liveness, 1 << 30);
+  HoldBackForRescues(plan);
+  EXPECT_TRUE(plan.front().is_rescue);
+  const auto is_passed_on = [&](const Copy& first) {
+    return std::ranges::any_of(
+        plan, [&](const Copy& copy) { return copy.shard.id() == first.shard.id(); });
+  };
+  EXPECT_GE(std::ranges::count_if(sent, is_passed_on), 4);
+}
+
+TEST(Repair, StandInsAddFewParcelsHoweverManyNodesAreLost) {
+  for (const std::uint32_t lost : {1, 2, 10, 40}) {
+    Watched cluster(400, /*racks=*/10);
+    for (pb::Node& node : *cluster.state.mutable_nodes()) node.clear_rack();
+    ASSERT_TRUE(cluster.Pass(20s, lost));
+    cluster.Move(1 << 30);
+    EXPECT_EQ(cluster.FewestCopies(), 3);
+    std::set<std::vector<std::uint32_t>> parcels;
+    for (const pb::Shard& shard : cluster::ShardsOf(cluster.state)) {
+      parcels.insert(cluster::CompleteHolders(shard));
+    }
+    EXPECT_LE(parcels.size(), 400 + 128) << lost;
+  }
+}
+
+TEST(Repair, AStandInThatWasChosenAnotherWayKeepsItsShards) {
+  Watched cluster(400);
+  EXPECT_FALSE(cluster.Pass(1s, 0));
+  EXPECT_THAT(cluster.Move(1 << 30), testing::IsEmpty());
+  ASSERT_TRUE(cluster.Pass(20s, 1));
+  std::vector<Copy> plan = PlanCopies(cluster.state, cluster.liveness, 1 << 30);
+  for (Copy& copy : plan) copy.to = 50;
+  RecordCopies(cluster.state, plan);
+  EXPECT_THAT(cluster.Move(1 << 30), testing::IsEmpty());
 }
 
 TEST(Repair, AnAwaitedNodeIsGivenUpInTimeOrOnOrder) {
