@@ -81,16 +81,27 @@ std::optional<std::uint32_t> StandIn(const pb::State& state, const pb::Shard& sh
 }
 
 // The live nodes that should hold the whole shard. A home that is full, or has left the ring, has a
-// stand-in. One that is only silent has none: it will soon either answer or leave.
+// stand-in. One that is only silent has none: it will soon either answer or leave. Nor has one
+// whose rack is restarting, unless the shard would be left with one copy.
 Nodes Targets(const pb::State& state, const pb::Shard& shard, const Liveness& liveness) {
   Nodes targets;
+  const auto replace = [&](std::uint32_t home) {
+    if (const auto node = StandIn(state, shard, home, targets, liveness)) targets.push_back(*node);
+  };
+  std::size_t in_grace = 0;
   for (const std::uint32_t home : shard.homes()) {
     const Sighting& seen = liveness[home];
-    if (!seen.alive && std::ranges::contains(state.ring(), home)) continue;
-    const bool suits = seen.CanStore() || (seen.alive && ServesAll(home, shard, liveness));
-    if (const auto node = suits ? home : StandIn(state, shard, home, targets, liveness)) {
-      targets.push_back(*node);
+    if (seen.CanStore() || (seen.alive && ServesAll(home, shard, liveness))) {
+      targets.push_back(home);
+    } else if (seen.alive ||
+               (seen.restarting <= Millis() && !std::ranges::contains(state.ring(), home))) {
+      replace(home);
+    } else if (seen.silent < kGrace) {
+      ++in_grace;
     }
+  }
+  for (const std::uint32_t home : shard.homes()) {
+    if (targets.size() + in_grace < 2 && liveness[home].restarting > Millis()) replace(home);
   }
   return targets;
 }
@@ -251,6 +262,13 @@ std::vector<Copy> PlanRefills(const pb::State& state, const Liveness& liveness) 
   }
   OrderSources(plan, state, liveness);
   return plan;
+}
+
+bool IsRepairingForAwaited(const pb::State& state, const Liveness& liveness) {
+  return std::ranges::any_of(cluster::ShardsOf(state), [&](const pb::Shard& shard) {
+    return cluster::AwaitsHome(state, shard) &&
+           std::ranges::any_of(CopiesFor(state, shard, liveness), &Copy::is_repair);
+  });
 }
 
 std::vector<Copy> HoldBackForRescues(std::vector<Copy>& plan) {

@@ -31,6 +31,9 @@ std::vector<Copy> PlanCopies(const pb::State& state, const Liveness& liveness,
 // Only those that give a node back a file that `state` says it holds. They need no commit.
 std::vector<Copy> PlanRefills(const pb::State& state, const Liveness& liveness);
 
+// Whether repair has copies left to make of a shard that awaits a home.
+bool IsRepairingForAwaited(const pb::State& state, const Liveness& liveness);
+
 // Takes from `plan` the copies that would slow a rescue, by sharing a node with it.
 std::vector<Copy> HoldBackForRescues(std::vector<Copy>& plan);
 

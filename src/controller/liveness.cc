@@ -1,6 +1,7 @@
 #include "controller/liveness.h"
 
 #include <algorithm>
+#include <string_view>
 
 #include "base/file_digest.h"
 #include "cluster/snapshot.h"
@@ -20,6 +21,30 @@ constexpr Millis kAuditInterval = 1min;
 void Reincarnate(Sighting& sighting, std::uint64_t incarnation) {
   if (sighting.status.incarnation() != incarnation) sighting.present.clear();
   sighting.status.set_incarnation(incarnation);
+}
+
+// Those with most of their nodes silent, and more than two. None if most of the cluster is silent.
+absl::flat_hash_set<std::string_view> SilentRacks(const pb::State& state,
+                                                  const Liveness& liveness) {
+  struct Count {
+    int all = 0;
+    int silent = 0;
+  };
+  absl::flat_hash_map<std::string_view, Count> counts;
+  int silent = 0;
+  for (const pb::Node& node : state.nodes()) {
+    Count& count = counts[node.rack()];
+    ++count.all;
+    if (liveness[node.id()].alive) continue;
+    ++count.silent;
+    ++silent;
+  }
+  absl::flat_hash_set<std::string_view> racks;
+  if (silent > state.nodes_size() / 2) return racks;
+  for (const auto& [rack, count] : counts) {
+    if (!rack.empty() && count.silent > std::max(2, count.all / 2)) racks.insert(rack);
+  }
+  return racks;
 }
 
 }  // namespace
@@ -55,7 +80,7 @@ void Liveness::OnHeartbeat(std::uint32_t node, const std::optional<pb::NodeStatu
   if (!status) return;
   Reincarnate(sighting, status->incarnation());
   sighting.status = *status;
-  sighting.silent = {};
+  sighting.silent = sighting.restarting = {};
   if (sighting.HasDisk()) sighting.spent_grace = {};
 }
 
@@ -73,6 +98,7 @@ void Liveness::OnTime(const pb::State& state, Millis elapsed) {
   const Millis charge =
       silent > std::max(2, state.ring_size() / 10) ? elapsed / (kMassGrace / kGrace) : elapsed;
 
+  const auto silent_racks = SilentRacks(state, *this);
   absl::flat_hash_set<std::uint32_t> members;
   for (const pb::Node& node : state.nodes()) {
     members.insert(node.id());
@@ -85,6 +111,11 @@ void Liveness::OnTime(const pb::State& state, Millis elapsed) {
       sighting.until_audit = kAuditInterval;
     }
     if (!sighting.alive) sighting.silent += elapsed;
+    // A node that was lost before its rack is still repaired. The last to return get a grace.
+    const bool is_with_rack = !sighting.alive && silent_racks.contains(node.rack()) &&
+                              sighting.silent < kMassGrace &&
+                              (sighting.restarting > Millis() || !sighting.IsLost());
+    sighting.restarting = is_with_rack ? kGrace : std::max(sighting.restarting - elapsed, Millis());
     if (!sighting.alive || !sighting.HasDisk()) sighting.spent_grace += charge;
   }
   absl::erase_if(nodes_, [&](const auto& entry) { return !members.contains(entry.first); });

@@ -28,8 +28,9 @@ struct Sighting {
   pb::NodeStatus status;
   Millis silent{};
   Millis spent_grace{};
-  Millis refusing{};   // For how much longer it is taken to be too full for more files.
-  Millis faltering{};  // For how much longer others are preferred, since a copy to it failed.
+  Millis refusing{};    // For how much longer it is taken to be too full for more files.
+  Millis faltering{};   // For how much longer others are preferred, since a copy to it failed.
+  Millis restarting{};  // For how much longer its silence is put down to its rack's restart.
 
   Millis until_audit{};
 

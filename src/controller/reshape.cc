@@ -13,6 +13,7 @@
 #include "cluster/snapshot.h"
 #include "cluster/transfer/files.h"
 #include "cluster/witness/quorum.h"
+#include "controller/copy_plan.h"
 
 namespace shellcube::controller {
 namespace {
@@ -80,13 +81,16 @@ bool HasHomeOutsideRing(const pb::State& state) {
   });
 }
 
-// A lost node stays a home while it is awaited, so that nothing must move if it returns.
-bool ReshapeHomes(pb::State& state, const Liveness& liveness, bool has_new_ring) {
+// A lost node stays a home while it is awaited, so that nothing must move if it returns. No wait
+// ends during a repair, since new homes would start the copying again.
+bool ReshapeHomes(pb::State& state, const Liveness& liveness, bool has_new_ring,
+                  bool is_repairing) {
   const auto ring = state.ring();
   std::vector<std::uint32_t> awaited;
   for (const pb::Node& node : state.nodes()) {
     const Sighting& seen = liveness[node.id()];
-    if (!seen.alive && seen.silent < kMassGrace && !node.draining()) awaited.push_back(node.id());
+    const bool has_time = is_repairing || seen.silent < kMassGrace;
+    if (!seen.alive && has_time && !node.draining()) awaited.push_back(node.id());
   }
   if (ring.size() >= kLeastNodesToAwait) Reseat(state, awaited);
   const bool changed = (has_new_ring || std::ranges::none_of(state.tables(), IsSplitting) ||
@@ -123,8 +127,10 @@ bool ReshapeWitnesses(pb::State& state, const Liveness& liveness) {
 }  // namespace
 
 bool Reshape(pb::State& state, const Liveness& liveness) {
+  // Asked first, so that nodes which spent their whole wait in the ring get no stand-ins.
+  const bool is_repairing = HasHomeOutsideRing(state) && IsRepairingForAwaited(state, liveness);
   bool changed = ReshapeRing(state, liveness);
-  changed |= ReshapeHomes(state, liveness, changed);
+  changed |= ReshapeHomes(state, liveness, changed, is_repairing);
   return ReshapeWitnesses(state, liveness) || changed;
 }
 

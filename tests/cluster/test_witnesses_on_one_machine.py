@@ -7,17 +7,17 @@ from harness import wait_until
 from small_table import TOTALS, fill, load_small, totals
 
 
-def label(cluster, machines):
+def label(cluster, labels, kind="machine"):
     settings = cluster.folder / "cluster.toml"
-    text = re.sub(r"\nmachine = .*", "", settings.read_text())
+    text = re.sub(rf"\n{kind} = .*", "", settings.read_text())
     settings.write_text(
         re.sub(
             r"folder = .data/(node-\d+).\n",
-            lambda entry: f"{entry[0]}machine = '{machines[entry[1]]}'\n",
+            lambda entry: f"{entry[0]}{kind} = '{labels[entry[1]]}'\n",
             text,
         )
     )
-    cluster.run("node add", "--name", *machines)
+    cluster.run("node add", "--name", *labels)
 
 
 def test_loads_go_on_without_the_first_machine_of_a_cluster_that_has_grown(make_cluster):

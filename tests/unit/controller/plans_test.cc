@@ -272,6 +272,67 @@ TEST(Repair, AnAwaitedNodeIsGivenUpInTimeOrOnOrder) {
   }
 }
 
+TEST(Repair, NoWaitEndsDuringARepair) {
+  Watched cluster(64);
+  ASSERT_TRUE(cluster.Pass(20s, 2));
+  const auto is_awaiting = [&] {
+    return std::ranges::any_of(cluster::ShardsOf(cluster.state), [&](const pb::Shard& shard) {
+      return cluster::AwaitsHome(cluster.state, shard);
+    });
+  };
+  cluster.Move(1 << 30);
+  cluster.Pass(11min, 2);
+  EXPECT_TRUE(is_awaiting());
+  cluster.Move(1 << 30);
+  EXPECT_EQ(cluster.FewestCopies(), 3);
+  cluster.Pass(1s, 2);
+  EXPECT_FALSE(is_awaiting());
+}
+
+TEST(Repair, ARackThatRestartsCopiesNothing) {
+  Watched cluster(400, /*racks=*/10);
+  const std::string before = cluster.state.tables(0).SerializeAsString();
+  for (const auto& [time, silent] : {std::pair{20s, 40}, {500s, 40}, {10s, 5}, {1s, 0}}) {
+    cluster.Pass(time, silent);
+    EXPECT_EQ(cluster.state.ring_size(), 400 - silent);
+    EXPECT_EQ(cluster.Move(1 << 30).size(), 0) << silent;
+  }
+  EXPECT_TRUE(cluster.state.tables(0).SerializeAsString() == before);
+}
+
+TEST(Repair, NodesThatDoNotReturnWithTheirRackAreRepaired) {
+  for (const auto& [time, silent] : {std::pair{20s, 5}, {600s, 40}}) {
+    Watched cluster(400, /*racks=*/10);
+    cluster.Pass(20s, 40);
+    cluster.Pass(time, silent);
+    cluster.Move(1 << 30);
+    EXPECT_EQ(cluster.FewestCopies(), 3) << silent;
+  }
+}
+
+TEST(Repair, ANodeThatWasLostBeforeItsRackIsStillRepaired) {
+  Watched cluster(400, /*racks=*/10);
+  cluster.Pass(20s, 1);
+  const std::size_t copies = PlanCopies(cluster.state, cluster.liveness, 1 << 30).size();
+  EXPECT_GT(copies, 0);
+  cluster.Pass(20s, 40);
+  EXPECT_EQ(cluster.Move(1 << 30).size(), copies);
+}
+
+TEST(Repair, LastCopiesDoNotWaitForRacks) {
+  Watched cluster(400, /*racks=*/10);
+  cluster.Pass(10s, 80);
+  EXPECT_EQ(cluster.Move(1 << 30).size(), 0);
+  EXPECT_EQ(cluster.FewestCopies(), 1);
+  cluster.Pass(10s, 80);
+  EXPECT_TRUE(std::ranges::all_of(cluster.Move(1 << 30), &Copy::is_rescue));
+  EXPECT_EQ(cluster.FewestCopies(), 2);
+  EXPECT_EQ(cluster.Move(1 << 30).size(), 0);
+  cluster.Pass(1s, 0);
+  EXPECT_EQ(cluster.Move(1 << 30).size(), 0);
+  EXPECT_TRUE(std::ranges::all_of(cluster::ShardsOf(cluster.state), IsHome));
+}
+
 TEST(Repair, ANodeJoinsWhileAnotherIsAwaited) {
   Watched cluster(64);
   ASSERT_TRUE(cluster.Pass(20s, 1));
