@@ -10,13 +10,15 @@
 
 namespace shellcube::node {
 
-// All of a node's copies share one budget. Uses no clock. Thread-safety: any thread.
+// All of a node's copies share one token bucket. Uses no clock. Thread-safety: any thread.
 class CopyThrottle {
  public:
   using Clock = std::chrono::steady_clock;
 
   // What copies get of a node that has queries.
   static constexpr double kShare = 1.0 / 12;
+  // The budget of this long is saved up while copies fetch, store, or wait for their next round.
+  static constexpr Clock::duration kMostSaved = std::chrono::milliseconds(250);
 
   explicit CopyThrottle(std::size_t cores) : cores_(cores) {}
 
@@ -24,8 +26,9 @@ class CopyThrottle {
   Clock::duration Charge(std::size_t bytes, bool has_queries, Clock::time_point now) {
     if (!has_queries) return {};
     const std::scoped_lock lock(mutex_);
-    free_at_ = std::max(free_at_, now) + RestAfter(WorkOfMoving(bytes / cores_), kShare);
-    return free_at_ - now;
+    free_at_ =
+        std::max(free_at_, now - kMostSaved) + RestAfter(WorkOfMoving(bytes / cores_), kShare);
+    return std::max(free_at_, now) - now;
   }
 
  private:

@@ -131,11 +131,24 @@ TEST(CopyThrottleTest, CopiesShareOneBudgetThatGrowsWithTheCores) {
   const Clock::time_point now = Clock::now();
   CopyThrottle small(1);
   EXPECT_EQ(small.Charge(kMebibyte, /*has_queries=*/false, now), 0s);
-  const Clock::duration rest = small.Charge(kMebibyte, true, now);
+  const Clock::duration rest = small.Charge(8 * kMebibyte, true, now);
   EXPECT_GT(rest, 0s);
-  EXPECT_EQ(small.Charge(kMebibyte, true, now), 2 * rest);
-  EXPECT_EQ(small.Charge(kMebibyte, true, now + 1h), rest);
-  EXPECT_EQ(CopyThrottle(8).Charge(8 * kMebibyte, true, now), rest);
+  EXPECT_EQ(small.Charge(8 * kMebibyte, true, now), (2 * rest) + CopyThrottle::kMostSaved);
+  EXPECT_EQ(small.Charge(8 * kMebibyte, true, now + 1h), rest);
+  EXPECT_EQ(CopyThrottle(8).Charge(64 * kMebibyte, true, now), rest);
+}
+
+TEST(CopyThrottleTest, TimeSpentFetchingAndStoringCountsAsRest) {
+  const Clock::time_point began = Clock::now();
+  const auto time_to_copy = [&](Clock::duration between_parts) {
+    CopyThrottle throttle(1);
+    Clock::time_point now = began;
+    for (int part = 0; part < 100; ++part) {
+      now += throttle.Charge(kMebibyte, true, now) + between_parts;
+    }
+    return now - between_parts - began;
+  };
+  EXPECT_EQ(time_to_copy(20ms), time_to_copy(0ms));
 }
 
 class GentleCopyTest : public ::testing::Test {
@@ -148,12 +161,13 @@ class GentleCopyTest : public ::testing::Test {
   StorageNodes cluster_;
   cluster::Files files_{*cluster_.admin, cluster_.nodes};
   pb::Shard shard_ = cluster_.NewShard(pb::SHARD_KIND_SLICE, 0);
-  Bytes bytes_ = Bytes::Own(std::string((3 * kMebibyte) + 5, 'x') + "end");
+  Bytes bytes_ = Bytes::Own(std::string((9 * kMebibyte) + 5, 'x') + "end");
   pb::File file_ = files_.Put(1, shard_, bytes_).value();
 };
 
 TEST_F(GentleCopyTest, QueriesAtEitherEndSlowACopy) {
-  const auto least = RestAfter(WorkOfMoving(3 * kMebibyte), CopyThrottle::kShare);
+  const auto least =
+      RestAfter(WorkOfMoving(9 * kMebibyte), CopyThrottle::kShare) - CopyThrottle::kMostSaved;
   cluster_[3].has_queries = true;
   auto began = Clock::now();
   ExpectCopiedTo(3);
