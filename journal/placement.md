@@ -125,7 +125,7 @@ Its neighbours answer for it, supply its files and, as the new homes, receive mo
 | New homes after 15 s | 44, many to its neighbours | most of that again | Kept under 32 nodes, where no node is far |
 | It leaves the ring but stays a home for 10 minutes, and far nodes stand in | its own 30 or so, none to a neighbour | none | Chosen |
 | It stays in the ring too | the same | none | Witnesses, catching up and `status` all go by the ring. Not built |
-| A different stand-in for each slice | the same | none | The senders set the pace, and three parcels would become thirty. Not built |
+| A different stand-in for each slice | the same | none | The senders set the pace, and three parcels would become thirty. Not built then: [see why it was later](repair.md) |
 | The third copy always far along the ring | | | [Simulated](around-the-scan.md) at 3 to 11% more throughput. It would move a third of every stored cluster, and two lost nodes could still leave a parcel with one holder. Not switched then: [see below](#trading-third-homes) |
 
 The counts are the planner's, which `Repair` in `build/tests/controller_test` checks for one and two lost nodes. With 34 real nodes, a
