@@ -6,8 +6,8 @@
 
 **Cause.** A folder knows its cluster by the stored id and history, which the copy shares until the original's next backup of a later change.
 
-**Open.** A manifest could record the catalog's addresses, as the handshake does. A cluster that has moved for good would then need a way to take its folder along.
+**Fix.** A manifest records the catalog's addresses, and the next backup must share one, as in the handshake. A folder whose last backup is an earlier release's has none, and goes to the first that backs up.
 
-**Cost.** None.
+**Cost.** A cluster whose whole catalog has moved since its last backup needs a new folder. It can still restore from the old one.
 
-**Test.** `test_a_copy_deletes_none_of_the_originals_backups` in tests/cluster/test_copied_cluster.py, expected to fail.
+**Test.** `test_a_copy_deletes_none_of_the_originals_backups` in tests/cluster/test_copied_cluster.py.

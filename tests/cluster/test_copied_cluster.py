@@ -50,7 +50,6 @@ def test_a_copy_uses_only_its_own_members(make_cluster):
     assert original.query(TOTALS) == totals(3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a folder can't tell them apart")
 def test_a_copy_deletes_none_of_the_originals_backups(make_cluster, tmp_path):
     original, there = fill(make_cluster(nodes=3, disks=1)), own_address(34)
     original.run("backup", "--to", tmp_path)
@@ -63,6 +62,7 @@ def test_a_copy_deletes_none_of_the_originals_backups(make_cluster, tmp_path):
     copy.run("drop", "--table", "visits")
     copy.run("backup", "--to", tmp_path, "--keep", 1, check=False)
     assert saved <= set(tmp_path.glob("*/*"))
+    original.run("backup", "--to", tmp_path)
 
 
 def test_a_copy_gets_the_keys_in_a_sites_etcd_only_by_a_reset_after_a_stop(make_cluster, tmp_path):

@@ -157,6 +157,22 @@ def test_a_seventeenth_sign_in_ends_the_oldest_session(address, cluster):
     assert [client.run("SELECT 1")[0] for client in clients] == [401] + [200] * 16
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only a new request checks its gateway")
+def test_a_request_starts_again_if_its_gateway_is_paused_under_it(client, cluster):
+    with cluster.connect() as holder, ThreadPoolExecutor() as pool:
+        holder.execute("SELECT pg_advisory_lock(1)")
+        answer = pool.submit(
+            client.run, "SELECT pg_advisory_xact_lock(1)", "SELECT count(*) FROM public.visits"
+        )
+        wait_until(lambda: holder.execute("SELECT FROM pg_locks WHERE NOT granted").fetchall())
+        cluster.pause("gateway-0")
+        try:
+            holder.close()
+            assert answer.result(timeout=20)[1]["results"] == [[[""]], [["40000"]]]
+        finally:
+            cluster.resume("gateway-0")
+
+
 def test_a_request_starts_again_if_its_gateway_dies_under_it(client, cluster):
     with cluster.connect() as holder, ThreadPoolExecutor() as pool:
         holder.execute("SELECT pg_advisory_lock(1)")

@@ -51,6 +51,15 @@ Result<std::optional<pb::Backup>> ReadLast(const BackupFolder& folder,
   if (last->cluster() != config.id) {
     return Fail(code::kInvalid, "the folder holds another cluster's backups", "Use a new folder.");
   }
+  const auto wrote_it = [&](const cluster::Member& anchor) {
+    return std::ranges::contains(last->anchors(), anchor.Address());
+  };
+  if (!last->anchors().empty() && std::ranges::none_of(config.Anchors(), wrote_it)) {
+    return Fail(code::kInvalid,
+                std::format("the folder holds the backups of another copy of this cluster, at {}",
+                            last->anchors(0)),
+                "Use a new folder.");
+  }
   if (last->epoch() > state.epoch() || (last->has_lineage() && !Descends(state, *last))) {
     return GoneBack(*last, state.epoch());
   }
@@ -107,6 +116,7 @@ Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cl
 
   pb::Backup backup;
   backup.set_cluster(config.id);
+  for (const cluster::Member& anchor : config.Anchors()) backup.add_anchors(anchor.Address());
   backup.set_taken_unix_s(began);
   backup.set_epoch(pinned->state.epoch());
   SetLineage(backup, pinned->state);

@@ -1,0 +1,13 @@
+# The explorer waits for a gateway that is paused in the middle of a request
+
+**Found by** a model reading [the explorer's server](../explorer.md).
+
+**How it showed.** The view waits until it is changed or reloaded, though another gateway could answer.
+
+**Cause.** A request checks its gateway only when it begins. A paused gateway's kernel keeps the connection alive.
+
+**Open.** A request that waits would have to check the gateway over a second connection.
+
+**Cost.** None.
+
+**Test.** `test_a_request_starts_again_if_its_gateway_is_paused_under_it` in tests/explorer/test_server.py, expected to fail.
