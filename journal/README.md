@@ -35,6 +35,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [staging](staging.md) | How does each row reach its builder exactly once? | |
 | [load-speed-on-the-nodes](load-speed-on-the-nodes.md) | Where did a load's time go? | |
 | [pacing](pacing.md) | How do loads and repairs keep out of queries' way? | The price of 4 ns, further down the entry. A niceness of 10 for builds, and that all repair waits for last copies: [its later section](pacing.md#hurrying-the-last-builders) |
+| [load-budget](load-budget.md) | Why did loads mostly sleep, and how are they paced? | |
 
 ## SQL
 
@@ -45,6 +46,8 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [cohort-steps](cohort-steps.md) | How does whatever concerns one participant stay on the nodes? | |
 | [relations](relations.md) | How do nodes run joins, windows and subqueries within a participant? | |
 | [sql-expressions](sql-expressions.md) | How does any expression run on nodes that know only integers? | |
+| [look-up-tables](look-up-tables.md) | Which side of a join of loaded tables is gathered, and by what estimates? | |
+| [across-participants](across-participants.md) | How are groups' first rows, correlated subqueries and long numerics computed with no new executor? | |
 | [forms](forms.md) | What does each form cost beside a plain `GROUP BY`? | Its figures for tops: [top-n](top-n.md). Those for parts of participants: [cohort-steps](cohort-steps.md) |
 | [false-errors](false-errors.md) | What if the nodes meet a bad value that PostgreSQL would skip? | |
 | [extracts](extracts.md) | How do any number of rows leave the cluster? | |
@@ -66,6 +69,8 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [shares](shares.md) | How do nodes merge an answer too large for a gateway? | |
 | [cube-groups](cube-groups.md) | Which mini-cubes are built? | That a log of queries isn't worth having, and that cubes can win only 7 to 10%: [learned cuboids](learned-cuboids.md) |
 | [learned-cuboids](learned-cuboids.md) | What can cuboids that are chosen from the queries save, and what limits that? | |
+| [cuboid-builds](cuboid-builds.md) | How are cuboids built in bounded memory, with no writer waiting? | |
+| [people-in-cells](people-in-cells.md) | How could cells count distinct participants? | |
 | [participant-sets](participant-sets.md) | Are sets of participants stored, or derived? | |
 | [query-path](query-path.md) | What does a query cost outside its scans? | That messages gain nothing by waiting for one another: [around-the-scan](around-the-scan.md) |
 | [around-the-scan](around-the-scan.md) | How are large results sent, many replies merged, and packets shared? What grows with the nodes? | |
@@ -84,11 +89,13 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [catalog-members](catalog-members.md) | How does an etcd member return with an old disk? | That 8 s of silence finds every member that has diverged, further down the entry |
 | [copies-of-a-cluster](copies-of-a-cluster.md) | How does a cluster tell its own members from a copy's? | |
 | [controller](controller.md) | How are moves, repairs and clean-up planned? | |
+| [repair](repair.md) | How is repair spread and paced, and what does a restarting rack copy? | |
 | [recovery](recovery.md) | What becomes of users, keys and backups after a loss? | That matching tables by id finds every later withdrawal: [what-stays-erased](what-stays-erased.md) |
 | [whole-rights](whole-rights.md) | Whose rights hold after a restore or a recovery? | |
 | [what-stays-erased](what-stays-erased.md) | How do withdrawn people stay gone, and files count once? | |
 | [erasure-and-cubes](erasure-and-cubes.md) | How does a withdrawal reach the cubes without reading the whole table? | That it can't: [its later section](erasure-and-cubes.md#subtracting-after-all) |
 | [erasure-on-full-disks](erasure-on-full-disks.md) | How are facts erased with no room for a second copy? | |
+| [mark-then-purge](mark-then-purge.md) | How are facts removed without rewriting runs at the commit? | |
 | [purge-progress](purge-progress.md) | When is an erasure purged, if old disks can return? | |
 | [releases](releases.md) | How is an old epoch kept, and a batch replaced? | |
 | [rights](rights.md) | How does a `revoke` hold against open transactions? | |

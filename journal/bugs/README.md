@@ -5,10 +5,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 ## Open, in whole or in part
 
 - [One dead disk keeps a cluster down at the first start after an upgrade](dead-disk-without-roster.md)
+- [The explorer waits for a gateway that is paused in the middle of a request](explorer-waits-for-paused-gateway.md)
 - [A statement can raise an error for a value that PostgreSQL would never compute](false-errors-without-fallback.md)
 - [A loader takes several times the size of a file's labels](loader-outside-the-account.md)
 - [One withdrawal of very many ids needs free space](long-withdrawal-on-full-disks.md)
 - [`min` and `max` are refused over some 12 million live labels](max-of-millions-of-labels.md)
+- [The labels of a replaced batch count towards a level's limit](replaced-labels-still-count.md)
 - [Small nodes can't answer under a policy of millions of scattered participants](scattered-consent-refused.md)
 - [Small nodes pass their memory, and keep statements waiting, while they build](small-nodes-pass-their-memory.md)
 - [A total from another `SELECT` reveals a masked cell](total-from-another-select.md)
@@ -51,6 +53,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A trial's `withdraw --only` deleted a real participant from restored cohorts](confined-trial-takes-shared-rows.md)
 - [A consent table that was made again with another entity showed those who had refused](consent-table-of-another-entity.md)
 - [Every fact had the same `ctid`](constant-ctid.md)
+- [A copy of a cluster deletes the original's backups](copy-deletes-the-originals-backups.md)
 - [A participant's `corr` and `regr_r2` were NaN where PostgreSQL gives NULL](correlation-with-nan.md)
 - [A cube's filtered sum of doubles was wrong because of an excluded cell](cube-misreads-sums-of-doubles.md)
 - [One bit of a cube file's version gave a wrong minimum](cube-version-unchecked.md)
@@ -250,10 +253,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A run that was overwritten with another sound run reached answers and withdrawals](run-under-another-name.md)
 - [A site's sampled logging puts shared rows and password verifiers in the log](sampled-statements-logged.md)
 - [A saved cohort's file had no checksum](saved-cohort-unchecked.md)
+- [A second header loads from Parquet](second-header-in-parquet.md)
 - [Excel's `sep=,` line was refused as data](sep-line-taken-for-data.md)
 - [A gateway ignored a revocation whose serial had been given out before](serial-given-twice.md)
 - [`withdraw 101,102,103` erased participant 101102103](several-ids-read-as-one.md)
 - [A share or unshare that had returned was undone if the catalog was lost](share-lost-with-the-catalog.md)
+- [A shared column that was named as an entity kept the withdrawn](shared-ids-of-a-later-entity.md)
 - [`shellcube.share` dropped a column's collation](shared-table-lost-collation.md)
 - [A shared view vanished when its table was dropped and made again beside a reader](shared-view-lost-with-its-table.md)
 - [Shares had no merger after one node died, or on an empty table](shares-lack-mergers.md)
@@ -279,6 +284,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A running node wiped another owner's disk that appeared at its path](swapped-disk-is-wiped.md)
 - [A table whose name began with "dropped table " vanished when another was dropped](table-named-as-set-aside.md)
 - [`shellcube.tables` counted facts that were only marked as erased](tables-counts-marked-facts.md)
+- [A cube gave NULL for a sum of doubles when another cell held a NaN](tail-read-as-nulls.md)
 - [A top by `round(aggregate, (correlated subquery))` gave the wrong groups](top-by-correlated-scale.md)
 - [A top-N by a long CASE spun for ever in the gateway](top-spins-on-infinite-estimate.md)
 - [A trigger that joined facts to its transition table failed with XX000](transition-table-not-found.md)

@@ -1,6 +1,5 @@
 """A quotient by a joined average has a small answer, however many values it reads."""
 
-import psycopg
 import pytest
 
 from drawn_tables import declare, draw
@@ -9,7 +8,6 @@ RATIO = """SELECT avg(cost / expected) FROM bills
   JOIN (SELECT code, avg(cost) AS expected FROM bills GROUP BY 1) e USING (code)"""
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.DatabaseError, reason="PostgreSQL divides each pair")
 def test_millions_of_different_dividends(make_cluster):
     cluster = make_cluster(nodes=3, disks=1)
     declare(cluster, "bills", "id bigint", ["cost numeric(12,2)"], ["code integer"])
