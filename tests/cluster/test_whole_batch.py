@@ -152,3 +152,18 @@ def test_padding_in_parquet_is_noted(table, file):
 def test_an_option_for_csv_refuses_parquet(table, file, option):
     said = table().refusal(file({"id": [1], "city": ["a\\tb"]}), option)
     assert f"{option.split('=')[0]} doesn't apply" in said
+
+
+@pytest.mark.parametrize(
+    ("row", "column"), [("1.250|1.5||", "x"), ("||01/02/2026|01/31/2026", "d")]
+)
+def test_a_format_settles_nothing_against_a_column_that_has_none(
+    shared_cluster, tmp_path, row, column
+):
+    shared_cluster.create(
+        'table = "against"\nmeasures = ["x numeric(9,3)", "y numeric(9,3)"]\n'
+        '[dimensions]\nd = ["d date"]\ne = ["e date"]\n[formats]\nx = "comma"\nd = "dmy"\n'
+    )
+    (path := tmp_path / "facts.csv").write_text(f"x|y|d|e\n{row}\n")
+    said = shared_cluster.refusal("load", "--table", "against", "--batch", column, path)
+    assert f"column {column} (" in said

@@ -83,17 +83,19 @@ class Neighbours {
  public:
   void Add(const Proof<Habit>& own, Habit declared) {
     all_.Add(own);
+    if (declared == Habit::kUnknown) undeclared_.Add(own);
     departs_ |= declared != Habit::kUnknown && own.Or(declared) != declared;
   }
 
   // A file that departs from one column's format may well depart from another's.
   [[nodiscard]] Habit For(Habit declared, Habit usual) const {
     if (declared == Habit::kUnknown) return all_.Or(usual);
-    return departs_ ? Habit::kUnknown : declared;
+    return departs_ || undeclared_.Or(declared) != declared ? Habit::kUnknown : declared;
   }
 
  private:
   Proof<Habit> all_;
+  Proof<Habit> undeclared_;  // Of the columns that have no format in the schema.
   bool departs_ = false;
 };
 
