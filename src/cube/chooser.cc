@@ -375,7 +375,8 @@ Choice ChooseCuboids(const pb::Table& table, const pb::Shapes& shapes,
   return Chooser(table, shapes, sample, options).Choose(requests < kTellingRequests);
 }
 
-void AddCuboids(std::span<const NewCuboid> added, std::size_t fragments, pb::Layout& layout) {
+void AddCuboids(std::span<const NewCuboid> added, std::size_t fragments, pb::Layout& layout,
+                std::size_t spread) {
   std::vector<const NewCuboid*> order;
   double merge_ns = 0;
   double bytes = 1;
@@ -390,11 +391,15 @@ void AddCuboids(std::span<const NewCuboid> added, std::size_t fragments, pb::Lay
     const std::size_t place = old.fragment() - kFirstLearnedFragment;
     if (place < fragments) burdens[place] += static_cast<double>(old.bytes()) * merge_ns / bytes;
   }
+  const auto burden_of = [&](std::size_t place) { return burdens[place]; };
+  auto places = std::views::iota(0UZ, fragments) | std::ranges::to<std::vector>();
+  std::ranges::stable_sort(places, {}, burden_of);
+  places.resize(std::min(fragments, spread));
   for (const NewCuboid* one : order) {
-    const auto lightest = std::ranges::min_element(burdens);
-    *lightest += one->merge_ns;
+    const std::size_t lightest = std::ranges::min(places, {}, burden_of);
+    burdens[lightest] += one->merge_ns;
     pb::LearnedCuboid& cuboid = *layout.add_learned() = one->cuboid;
-    cuboid.set_fragment(kFirstLearnedFragment + (lightest - burdens.begin()));
+    cuboid.set_fragment(kFirstLearnedFragment + lightest);
     cuboid.set_id(std::max(kFirstLearnedId, layout.last_cuboid_id() + 1));
     layout.set_last_cuboid_id(cuboid.id());
   }

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <span>
 #include <vector>
 
@@ -41,8 +42,10 @@ struct Choice {
 Choice ChooseCuboids(const pb::Table& table, const pb::Shapes& shapes,
                      const fragment::Facts& sample, const ChoiceOptions& options);
 
-// Adds the cuboids, with new ids, each to the least burdened of that many fragments.
-void AddCuboids(std::span<const NewCuboid> added, std::size_t fragments, pb::Layout& layout);
+// Adds the cuboids, with new ids, each to the least burdened of that many fragments. Only the
+// `spread` that had least get any.
+void AddCuboids(std::span<const NewCuboid> added, std::size_t fragments, pb::Layout& layout,
+                std::size_t spread = std::numeric_limits<std::size_t>::max());
 
 // Whether a cuboid with these levels has all those of one that was given up, and so at least its
 // cells.

@@ -161,7 +161,7 @@ Result<RoundOutcome> BuildRound(net::Network& network, Change& change, TableId i
     ErasePending(table);
     pb::Layout& layout = *table.mutable_layout();
     const int ready = layout.learned_size();
-    cube::AddCuboids(round.cuboids, round.fragments, layout);
+    cube::AddCuboids(round.cuboids, round.fragments, layout, round.spread);
     for (auto& added : *layout.mutable_learned() | std::views::drop(ready))
       added.set_is_pending(true);
   };

@@ -21,6 +21,7 @@ const pb::Table* TableForCuboids(const pb::State& state, TableId id);
 struct Round {
   std::span<const cube::NewCuboid> cuboids;
   std::size_t fragments = 1;          // That all the table's learned cuboids share.
+  std::size_t spread = 1;             // The most of those that it adds to.
   std::function<Status()> may_retry;  // As in CuboidWork.
 };
 

@@ -36,12 +36,14 @@ constexpr std::uint64_t kFragmentBytes = 4 << 20;
 constexpr std::size_t kMostFragments = 1024;
 constexpr std::chrono::seconds kProbeTimeout{3};
 
-// Every disk gets a fragment, unless they would be tiny.
-std::size_t FragmentsFor(const pb::State& state, const pb::Layout& layout,
-                         const cube::Choice& choice, cube::BuildMemory memory) {
+std::uint64_t BytesOf(std::span<const cube::NewCuboid> cuboids) {
   std::uint64_t bytes = 0;
-  for (const pb::LearnedCuboid& cuboid : layout.learned()) bytes += cuboid.bytes();
-  for (const cube::NewCuboid& added : choice.added) bytes += added.cuboid.bytes();
+  for (const cube::NewCuboid& one : cuboids) bytes += one.cuboid.bytes();
+  return bytes;
+}
+
+// Every disk gets a fragment, unless they would be tiny.
+std::size_t FragmentsFor(const pb::State& state, std::uint64_t bytes, cube::BuildMemory memory) {
   std::size_t disks = 0;
   for (const pb::Node& node : state.nodes()) disks += node.disks();
   // A smaller fragment isn't worth its files, even to give every disk one.
@@ -53,12 +55,20 @@ std::size_t FragmentsFor(const pb::State& state, const pb::Layout& layout,
   return std::min(std::max(wanted, kRoomToGrow * bytes / memory.most_footprint()), kMostFragments);
 }
 
-cube::BuildMemory LeastMemory(net::Network& network, const pb::State& state) {
+struct Builders {
+  cube::BuildMemory least_memory;
+  std::size_t threads = 0;
+};
+
+Builders MeasureBuilders(net::Network& network, const pb::State& state) {
   std::uint64_t bytes = cube::BuildMemory().bytes();
+  std::size_t threads = 0;
   for (const auto& status : Probe(network, state.nodes(), kProbeTimeout)) {
-    if (status) bytes = std::min(bytes, status->build_bytes());
+    if (!status) continue;
+    bytes = std::min(bytes, status->build_bytes());
+    threads += status->threads();
   }
-  return cube::BuildMemory(bytes);
+  return {.least_memory = cube::BuildMemory(bytes), .threads = threads};
 }
 
 // Each round is a change of its own, since clean-up and purges wait for a change to end.
@@ -116,9 +126,10 @@ class Optimizer {
   Result<cube::Choice> Choose(const pb::Table& table) {
     const spdlog::stopwatch stopwatch;
     const pb::State& state = change_->base()->state;
+    builders_ = MeasureBuilders(cluster_.network(), state);
     const cube::ChoiceOptions options{.nodes = static_cast<std::size_t>(state.ring_size()),
                                       .must_pay = options_.urgency == Urgency::kBackground,
-                                      .memory = LeastMemory(cluster_.network(), state)};
+                                      .memory = builders_.least_memory};
     Files files(cluster_.network(), state.nodes());
     cube::Choice choice = cube::ChooseCuboids(
         table, shapes_, SC_TRY(SampleRuns(table, files, kSampleRows, kSampledRows)), options);
@@ -128,8 +139,20 @@ class Optimizer {
         !choice.drops_waste) {
       return cube::Choice{.saved_before = choice.saved_before, .saved_after = choice.saved_before};
     }
-    fragments_ = FragmentsFor(state, layout_, choice, options.memory);
+    planned_bytes_ = BytesOf(choice.added);
+    for (const pb::LearnedCuboid& cuboid : layout_.learned()) planned_bytes_ += cuboid.bytes();
+    fragments_ = FragmentsFor(state, planned_bytes_, options.memory);
     return choice;
+  }
+
+  // A fragment that several rounds add to is merged again, so each keeps to its share of them, as
+  // long as every thread has one to merge.
+  [[nodiscard]] Round RoundOf(std::span<const cube::NewCuboid> cuboids) const {
+    const std::size_t share = 1 + (fragments_ * BytesOf(cuboids) / planned_bytes_);
+    return {.cuboids = cuboids,
+            .fragments = fragments_,
+            .spread = std::max(share, builders_.threads),
+            .may_retry = [this] { return CheckRepaired(); }};
   }
 
   Status Build(std::vector<cube::NewCuboid> rest) {
@@ -139,10 +162,8 @@ class Optimizer {
       double ns = 0;
       while (count < rest.size() && ns < round_ns) ns += rest[count++].build_ns;
       SC_TRY(Resume());
-      RoundOutcome round = SC_TRY(BuildRound(cluster_.network(), *change_, id_,
-                                             {.cuboids = std::span(rest).first(count),
-                                              .fragments = fragments_,
-                                              .may_retry = [this] { return CheckRepaired(); }}));
+      RoundOutcome round = SC_TRY(
+          BuildRound(cluster_.network(), *change_, id_, RoundOf(std::span(rest).first(count))));
       change_.reset();
       layout_ = std::move(round.layout);
       if (round.built + round.given_up == 0) {
@@ -172,6 +193,8 @@ class Optimizer {
   const TableId id_ = options_.change.table;
   std::unique_ptr<Change> change_;
   pb::Layout layout_;  // As this last saw it.
+  Builders builders_;
+  std::uint64_t planned_bytes_ = 0;  // Of all the cuboids, once those that were chosen are built.
   std::size_t fragments_ = 1;
   std::set<std::uint32_t> grown_;
 };
