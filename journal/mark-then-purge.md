@@ -26,10 +26,28 @@ it, as all earlier ones are, has given up its cubes.
 - **A run is skimmed,** with `MADV_RANDOM` and its sections' checksums, on the disk's tether. A node still hashes a run that it hasn't opened since it started.
 - **Every backup finishes a pending purge.** Otherwise one that is made just after a withdrawal would hold the person, which 0.3.1's didn't unless disks were full.
 
-## What it costs
+## What it gains and costs
+
+`experiments/marks/removals.py` ran on a million full-width facts and three nodes, with three seeds, 0.3.1 and then this. It checked the counts. The figures are the nodes' CPU time, from best to worst.
+The new build had other changes too, and no larger table was tried.
+
+| Seconds | To the exit, 0.3.1 | Now | To `purged`, 0.3.1 | Now |
+|---|---|---|---|---|
+| Withdrawing one | 0.36 to 0.40 | 0.15 to 0.16 | 0.68 to 0.75 | 0.75 to 0.83 |
+| Withdrawing 200 | 4.4 to 4.7 | 0.80 to 0.81 | 4.7 to 5.0 | 4.7 to 5.6 |
+| Retracting 2% | 3.9 to 4.2 | 0.70 to 0.78 | 4.3 to 4.6 | 4.2 to 4.7 |
+
+`purged` came after 8 to 13 s, against 7 to 9. On a cold table of 71 MiB, 2 MiB had been read when a withdrawal of one ended.
+
+| Milliseconds | No marks | 200 people marked | And a batch |
+|---|---|---|---|
+| A count and a sum | 1.7 to 1.8 | 2.5 to 2.6 | 2.6 to 3.0 |
+| People by region | 2.6 to 2.9 | 3.1 to 3.4 | 3.3 to 3.8 |
+
+So until the purge the filter costs these scans 17 to 67%, where the aim is 5%. That needs the bitmaps below.
 
 A marked batch keeps scans from participant sets until its last slice is done. Labels count towards limits until the purge. An older test caught that: after a retraction of 13 million labels, `max(site)` is still refused until then. A load finishes
-the purge and tries again, but [a replacement can't](bugs/replaced-labels-still-count.md). Old and new have not been timed against each other, nor scans beside marks.
+the purge and tries again, but [a replacement can't](bugs/replaced-labels-still-count.md).
 
 ## What is left
 

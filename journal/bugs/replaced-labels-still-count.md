@@ -2,9 +2,9 @@
 
 **Open.**
 
-**Found by** reading the source, after `test_the_labels_of_a_retracted_batch_no_longer_count` failed under [marks](../mark-then-purge.md). It has not been run.
+**Found by** reading the source, after `test_the_labels_of_a_retracted_batch_no_longer_count` failed under [marks](../mark-then-purge.md).
 
-**How it would show.** `load --replace` is refused if the old and the new batch together pass 16,777,216 values in a level. So is a load with `--part` before an earlier removal is purged.
+**How it shows.** `load --replace` is refused if the old and the new batch together pass 16,777,216 values in a level. So is a load with `--part` before an earlier removal is purged.
 Nothing is lost. Retracting, waiting for `purged` and then loading works.
 
 **Cause.** Labels now leave with the purge, and the replacement's own commit used to take them out.
