@@ -57,6 +57,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A participant's `corr` and `regr_r2` were NaN where PostgreSQL gives NULL](correlation-with-nan.md)
 - [A cube's filtered sum of doubles was wrong because of an excluded cell](cube-misreads-sums-of-doubles.md)
 - [One bit of a cube file's version gave a wrong minimum](cube-version-unchecked.md)
+- [Building a cuboid got nodes killed for memory](cuboid-merge-past-memory.md)
 - [An open cursor gave no rows after its own table was truncated](cursor-lost-a-truncated-cohort.md)
 - [A cursor went on under a colleague's row security for a group that the reader had left](cursor-outlives-row-security.md)
 - [A cursor over a function read the epoch of its first FETCH](cursor-over-function-read-a-later-epoch.md)
@@ -107,6 +108,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A function that ran outside an executor read two epochs](function-read-two-epochs.md)
 - [Clean-up deleted an open transaction's files while its gateway had no record yet](gateway-without-a-pin-record.md)
 - [`purged` was true while gateways' files held a withdrawn participant's shared rows](gateways-kept-shared-rows.md)
+- [A batch with more varied labels filled memory and disks with cells](groups-multiplied-by-a-batch.md)
 - [A hash of `concat(...)` ignored a cast from text](hash-ignores-cast.md)
 - [`status` was healthy while only one node could answer for a shard](healthy-with-one-whole-holder.md)
 - [`status --check` succeeded while the only PostgreSQL took no connections](healthy-with-postgres-paused.md)

@@ -5,6 +5,7 @@
 **Found by** reading the source, after `test_the_labels_of_a_retracted_batch_no_longer_count` failed under [marks](../mark-then-purge.md).
 
 **How it shows.** `load --replace` is refused if the old and the new batch together pass 16,777,216 values in a level. So is a load with `--part` before an earlier removal is purged.
+`max` of a level with 13 million retracted labels was seen to fail with 54000 for 7 s, until the purge. 0.3.1 answered it.
 Nothing is lost. Retracting, waiting for `purged` and then loading works.
 
 **Cause.** Labels now leave with the purge, and the replacement's own commit used to take them out.
