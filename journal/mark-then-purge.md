@@ -60,3 +60,9 @@ the purge and tries again, but [a replacement can't](bugs/replaced-labels-still-
    One dictionary serves all. It needs step 1 first, and releases lose the frozen copy's cubes.
    To migrate, decode from each frozen copy only the batches that its origin has retracted, and feed them to the origin's slices as kept runs. Labels must go by their text, since the origin may have purged one
    and given it a new number. Until then, a withdrawal gives up each frozen copy's cubes, and reads the copy to build them again.
+
+## A purge is no withdrawal
+
+A purge's commit raises `erasure_version`, from which gateways inferred that shared tables had lost rows. A transaction that began after the withdrawal
+could then fail with 40001. A gateway now also wants a new epoch, or a shared table whose rows changed under the same token. A serial of the last
+deletion in `Access` would say so directly, and should replace that inference.

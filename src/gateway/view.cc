@@ -50,6 +50,18 @@ TableView MakeTableView(const pb::State& state, const pb::Table& table,
   return view;
 }
 
+// A purge raises the erasure's version too, but makes no epoch and deletes no shared row. Across
+// epochs the rows can't tell, since a table may have been shared again after it lost some.
+bool MayHaveErasedSharedRows(const pb::State& before, const pb::State& after) {
+  if (before.erasure_version() == after.erasure_version()) return false;
+  if (before.epoch() != after.epoch()) return true;
+  return std::ranges::any_of(before.access().shared(), [&](const pb::Shared& old) {
+    return std::ranges::any_of(after.access().shared(), [&](const pb::Shared& now) {
+      return now.token() == old.token() && now.name() == old.name() && now.rows() != old.rows();
+    });
+  });
+}
+
 }  // namespace
 
 std::optional<Source> FewOfSample(const pb::State& state, const Source& source,
@@ -90,7 +102,7 @@ Result<ViewPtr> View::Make(cluster::SnapshotPtr snapshot, const View* earlier,
   }
   view->is_remade_ = earlier != nullptr && earlier->state().version() == view->state().version();
   view->erasure_serial_ = view->state().access().serial();
-  if (earlier != nullptr && earlier->state().erasure_version() == view->state().erasure_version())
+  if (earlier != nullptr && !MayHaveErasedSharedRows(earlier->state(), view->state()))
     view->erasure_serial_ = std::min(view->erasure_serial_, earlier->erasure_serial_);
   view->Announce(earlier);
   return view;

@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 from analysts import add_analyst
+from harness import wait_until
 from small_table import fill
 from twin_tables import await_lock_wait
 
@@ -119,6 +120,20 @@ def test_a_transaction_has_a_participant_in_the_facts_and_the_cohort_or_in_neith
         assert last_of(reading, joined) == (1,)
         assert last_of(idle, joined) == "40001"
         assert last_of(idle, f"ROLLBACK; {joined}") == (0,)
+
+
+def test_a_purge_fails_no_transaction_that_began_after_its_withdrawal(team):
+    cluster, connect = team
+    controllers = [member["name"] for member in cluster.status()["controllers"]]
+    with connect() as reading:
+        cluster.kill(*controllers)
+        cluster.run("withdraw", "--table", "visits", 6)
+        size = last_of(reading, "SELECT count(*) FROM team.cohort")
+        reading.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        cluster.run("group add", "others", "ana")
+        cluster.start(*controllers)
+        wait_until(lambda: cluster.status()["purged"], timeout=120)
+        assert last_of(reading, "SELECT count(*) FROM team.cohort") == size
 
 
 def test_a_withdrawal_reaches_the_statistics(team):
