@@ -32,7 +32,11 @@ Status Optimize(const load::Session& session, const std::string& name) {
       .change = session.Options("new cuboids", id, pb::TABLE_LOCK_LEARN),
       // With no controller there is no repair to wait for.
       .needs_repair =
-          [&] { return session.cluster.Health().transform(cluster::NeedsRepair).value_or(false); },
+          [&] {
+            return session.cluster.Health(/*fresh=*/true)
+                .transform(cluster::NeedsRepair)
+                .value_or(false);
+          },
       .on_round =
           [&](const cluster::OptimizeProgress& so_far) {
             session.tell(std::format("{} now in use, and {} to build",
