@@ -1,6 +1,7 @@
 #!/bin/sh
 # Usage: sanitize.sh SANITIZER [PYTEST_ARGUMENT...]
 # Runs the unit tests, and by default the cluster's life cycle and SQL, in a build of their own.
+# PHASE=busy leaves out the tests that need a quiet machine, and PHASE=quiet runs only those.
 set -eu
 
 sanitizer=$1
@@ -50,6 +51,13 @@ skipped=Simulation
 unit_tests() {
   ctest --test-dir "$folder" --output-on-failure --parallel "$(nproc)" --timeout 900 "$@"
 }
+# These have deadlines, which other work on the machine could make them miss.
+quiet=RelayTest
+case ${PHASE:-} in
+  busy) skipped="$skipped|$quiet" ;;
+  quiet) unit_tests --no-tests=error --tests-regex "$quiet"; exit ;;
+esac
+
 status=0
 unit_tests --exclude-regex "$skipped" || status=1
 if [ "$sanitizer" = thread ]; then
