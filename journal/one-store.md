@@ -40,6 +40,20 @@ Year end was 9 million facts on nodes of a third of the memory.
 
 The price is memory: a node of 2,048 MiB held 1,120 MiB on day one, and 850 to 980 before.
 
+### On a quiet machine
+
+Commit 7e96b7b and 0.3.1 took turns on 32 idle EPYC cores with AVX2, after a warm-up each. The benchmark had
+`--nodes 3 --seed 463469450 --sections cost --no-learning --statements 800` and the ordered shape. Every answer equalled DuckDB's.
+
+| Nodes' CPU, ms a statement | Day one, 0.3.1 | Now | Year end, 0.3.1 | Now |
+|---|---|---|---|---|
+| `hard` | 19.3, 19.7, 20.0 | 16.8, 16.8, 17.4 | 53.0, 56.6, 50.4 | 42.5, 43.1, 45.2 |
+| Wide groups | 77, 65, 68 | 62, 58, 73 | 150, 153, 135 | 131, 144, 135 |
+| Wide tops | 315, 265, 293 | 259, 245, 250 | 545, 406, 438 | 463, 436, 407 |
+| Last week | 6.8, 6.3, 6.4 | 2.4, 2.5, 2.6 | 24.1, 17.4, 18.0 | 6.8, 5.4, 6.1 |
+
+By medians, `hard` costs 0.85 and 0.81 of what it did. The aim is 0.5.
+
 ## One cache
 
 0.3.1 had four pools, for checked copies, ranked bitmaps, row lists and participant sets. Each had a fixed share, and two kept whatever came first.

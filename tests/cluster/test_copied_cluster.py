@@ -4,7 +4,6 @@ import os
 import re
 import subprocess
 
-import pytest
 from test_moved_etcd import site_etcd
 
 from harness import free_port, site_certificate, wait_until
