@@ -33,6 +33,7 @@ def test_nodes_stay_within_their_memory(make_cluster, tmp_path):
     wait_until(lambda: cluster.status()["shards_to_compact"] == 0)
     before = deltas()
     cluster.run("withdraw", "--table", "t", LABELS // 2)
+    wait_until(lambda: cluster.status()["purged"], timeout=180)
     assert len(deltas() - before) == 1
 
     labels = [f"{number}{PADDING}" for number in (0, LABELS // 2, LABELS - 1, LABELS + 8)]
