@@ -66,3 +66,4 @@ the purge and tries again, but [a replacement can't](bugs/replaced-labels-still-
 A purge's commit raises `erasure_version`, from which gateways inferred that shared tables had lost rows. A transaction that began after the withdrawal
 could then fail with 40001. A gateway now also wants a new epoch, or a shared table whose rows changed under the same token. A serial of the last
 deletion in `Access` would say so directly, and should replace that inference.
+By reading, it misses a deletion that makes no epoch, if the table is shared again before the gateway has seen that version.

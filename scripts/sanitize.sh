@@ -51,23 +51,30 @@ skipped=Simulation
 unit_tests() {
   ctest --test-dir "$folder" --output-on-failure --parallel "$(nproc)" --timeout 900 "$@"
 }
+status=0
+finish() {
+  for report in "$reports"/*; do
+    [ -f "$report" ] || continue
+    head -n 100 "$report"
+    status=1
+  done
+  exit $status
+}
+
 # These have deadlines, which other work on the machine could make them miss.
 quiet=RelayTest
 case ${PHASE:-} in
   busy) skipped="$skipped|$quiet" ;;
-  quiet) unit_tests --no-tests=error --tests-regex "$quiet"; exit ;;
+  quiet)
+    unit_tests --no-tests=error --tests-regex "$quiet" || status=1
+    finish
+    ;;
 esac
 
-status=0
 unit_tests --exclude-regex "$skipped" || status=1
 if [ "$sanitizer" = thread ]; then
   # The query code's other unit tests have one thread.
   unit_tests --no-tests=error --tests-regex '^query.*(Cells|ManyGroups|MergePartitions)' || status=1
 fi
 pytest --numprocesses auto "$@" || status=1
-for report in "$reports"/*; do
-  [ -f "$report" ] || continue
-  head -n 100 "$report"
-  status=1
-done
-exit $status
+finish
