@@ -18,21 +18,15 @@ namespace cells {
 class Store;
 }  // namespace cells
 
-// Opening numbers the entities across the runs, so keep it for as long as the runs stay the same.
+// An entity has the same number in all the runs, so a tile is the same entities in each.
+// Opening checks that, so keep it for as long as the runs stay the same.
 // Thread-safety: any number of threads may scan one at once.
 class Slice {
  public:
   struct Part {
     std::shared_ptr<const fragment::Run> run;  // Null if the rows were computed.
-    fragment::RankedBits segment_starts;       // Has no words in a table with no entity.
-    // The number of each segment's entity, in halves, padded to a multiple of 64. Few slices need
-    // the high halves, and the others have none.
-    WorkVector<std::uint16_t> low_halves;
-    WorkVector<std::uint16_t> high_halves;
-
-    [[nodiscard]] std::uint32_t EntityOf(std::size_t segment) const {
-      return low_halves[segment] | (high_halves.empty() ? 0U : high_halves[segment] << 16U);
-    }
+    std::span<const fragment::Fragment> fragments;
+    std::optional<fragment::ColumnView> places;  // As Run::Places. Absent with no entity.
   };
 
   // The runs are oldest first. Versions of a slice that share a `cell_store` keep up its cells.
@@ -41,22 +35,23 @@ class Slice {
       std::shared_ptr<cells::Store> cell_store = nullptr);
 
   // Rows that steps have computed, as one fragment of measures whose ids begin at kFirstUserColumn.
-  // `starts` is as entity_starts. Requires: each entity has a row, and they are at most 2^16.
+  // `starts` is as entity_starts, and the rows go by entity.
   static std::unique_ptr<const Slice> OfComputed(SliceId id, Column entities,
                                                  WorkVector<std::uint32_t> starts,
                                                  std::vector<fragment::MeasureView> measures);
 
-  [[nodiscard]] std::span<const std::uint32_t> FragmentEnds(const Part& part) const {
-    return part.run ? part.run->fragment_ends() : entity_starts().last(1);
-  }
   // Of computed rows. It gives nothing if they have no such column.
   [[nodiscard]] std::optional<fragment::MeasureView> Computed(ColumnId column) const;
 
   [[nodiscard]] SliceId id() const { return id_; }
   [[nodiscard]] std::size_t rows() const { return rows_; }
   [[nodiscard]] const std::vector<Part>& parts() const { return parts_; }
-  // The id of each entity, by its number.
+  // The id of each entity, by its number. A purge can leave a number unused: it has no rows, and a
+  // NULL id.
   [[nodiscard]] const Column& entities() const { return entities_; }
+  // A bit for each number that is in use, in whole tiles.
+  [[nodiscard]] std::span<const fragment::Word> used_numbers() const { return used_numbers_; }
+  [[nodiscard]] std::size_t tiles() const { return used_numbers_.size() * 64 / fragment::kTileEntities; }
   // How many rows the entities before each have, and then how many all have.
   [[nodiscard]] std::span<const std::uint32_t> entity_starts() const { return entity_starts_; }
   // What its numbering of the entities takes.
@@ -68,10 +63,12 @@ class Slice {
   std::size_t rows_ = 0;
   std::vector<Part> parts_;
   Column entities_;
+  WorkVector<fragment::Word> used_numbers_;
   WorkVector<std::uint32_t> entity_starts_{0};
   std::shared_ptr<cells::Store> cell_store_;
   std::vector<fragment::MeasureView> computed_;
-  std::optional<fragment::RankedCopy> computed_starts_;
+  WorkVector<std::uint32_t> computed_tile_ends_;
+  fragment::Fragment computed_fragment_;
 };
 
 }  // namespace shellcube::query

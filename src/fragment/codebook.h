@@ -1,0 +1,62 @@
+// Small codes for a level's labels, which are the same in all the runs that a node has of a table.
+// They exist only in memory, and are only ever added to.
+// Thread-safety: any thread.
+#pragma once
+
+#include <absl/base/thread_annotations.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+
+#include "base/column.h"
+#include "base/ids.h"
+
+namespace shellcube::fragment {
+
+// The label of each code. Code 0 is NULL, whether or not any row is, and no label has two codes.
+struct Labels {
+  std::shared_ptr<const std::int64_t[]> values;  // NOLINT(*-avoid-c-arrays)
+  std::uint32_t size = 1;
+
+  [[nodiscard]] Value operator[](std::uint32_t code) const {
+    return code == 0 ? Value() : Value(values[code]);
+  }
+};
+
+class LevelCodebook {
+ public:
+  static constexpr std::size_t kMostCodes = 1 << 16;
+
+  // All so far. A later call's begin with these.
+  [[nodiscard]] Labels labels() const;
+  [[nodiscard]] std::optional<std::uint32_t> Find(std::int64_t label) const;
+
+  // Gives the code of each, or else returns false and adds nothing, since they might not fit.
+  [[nodiscard]] bool Add(const Column& labels, std::span<std::uint32_t> codes);
+
+ private:
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<std::int64_t, std::uint32_t> codes_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<std::int64_t[]> labels_ ABSL_GUARDED_BY(mutex_);  // NOLINT(*-avoid-c-arrays)
+  std::size_t room_ ABSL_GUARDED_BY(mutex_) = 0;
+};
+
+class Codebook {
+ public:
+  // For runs that were opened without one.
+  static std::shared_ptr<Codebook> OfProcess();
+
+  // It lives as long as this.
+  LevelCodebook& Of(ColumnId level);
+
+ private:
+  std::mutex mutex_;
+  absl::node_hash_map<ColumnId, LevelCodebook> levels_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace shellcube::fragment
