@@ -132,7 +132,7 @@ Result<pb::BuildResponse> ScanSlices(BuildJob& job) {
   const bool is_of_groups = std::ranges::any_of(
       request.plan().cubes(), [](const auto& target) { return !cube::IsLearned(target.key()); });
   if (request.survey() == pb::BuildRequest::SURVEY_DROPPED_ROWS) {
-    response.set_dropped_rows(SC_TRY(CountDropped(job)));
+    response.mutable_dropped()->set_facts(SC_TRY(CountDropped(job)));
   } else if (request.survey() == pb::BuildRequest::SURVEY_USED_VALUES) {
     *response.mutable_used() = SC_TRY(ListUsedValues(job));
   } else {
