@@ -4,8 +4,8 @@
 #include <chrono>
 #include <thread>
 
-#include "cluster/catalog/marks.h"
-#include "cluster/transfer/purge.h"
+#include "cluster/erasure/marks.h"
+#include "cluster/erasure/purge.h"
 
 namespace shellcube::cli {
 namespace {

@@ -11,7 +11,7 @@
 #include "cli/access_commands.h"
 #include "cluster/catalog/policies.h"
 #include "load/cells.h"
-#include "load/commit/erase.h"
+#include "load/erasure/erase.h"
 #include "schema/schema.h"
 
 namespace shellcube::cli {

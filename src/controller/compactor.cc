@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <vector>
 
-#include "cluster/catalog/marks.h"
+#include "cluster/erasure/marks.h"
+#include "cluster/erasure/purge.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/deltas.h"
-#include "cluster/transfer/purge.h"
 #include "cluster/transfer/relayout.h"
 #include "cluster/transfer/room.h"
 #include "cluster/waiting.h"

@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "base/random_id.h"
-#include "cluster/catalog/marks.h"
 #include "cluster/catalog/upkeep.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/runtime/metrics.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/witness_client.h"

@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "base/file_digest.h"
-#include "cluster/catalog/releases.h"
 #include "cluster/catalog/shared.h"
+#include "cluster/erasure/releases.h"
 #include "cluster/placement/holders.h"
 #include "controller/copy_plan.h"
 #include "controller/merge_plan.h"

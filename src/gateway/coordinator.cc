@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <format>
 
-#include "cluster/catalog/marks.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/runtime/metrics.h"
 #include "cube/learned.h"
 #include "gateway/joined_tables.h"

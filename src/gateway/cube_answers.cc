@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "cluster/catalog/marks.h"
+#include "cluster/erasure/marks.h"
 #include "cube/learned.h"
 #include "gateway/execution.h"
 #include "query/cuboid/split.h"

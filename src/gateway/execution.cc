@@ -5,7 +5,7 @@
 
 #include "base/random_id.h"
 #include "base/work.h"
-#include "cluster/catalog/marks.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/runtime/metrics.h"
 #include "gateway/erased_rows.h"
 #include "gateway/slice_ranges.h"

@@ -1,6 +1,6 @@
 #include "gateway/history.h"
 
-#include "cluster/catalog/releases.h"
+#include "cluster/erasure/releases.h"
 #include "cluster/snapshot.h"
 
 namespace shellcube::gateway {

@@ -3,7 +3,7 @@
 #include <format>
 #include <set>
 
-#include "cluster/catalog/marks.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/placement/families.h"
 #include "gateway/erased_rows.h"
 

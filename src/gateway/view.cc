@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "cluster/catalog/releases.h"
+#include "cluster/erasure/releases.h"
 #include "cluster/gather/joint_slices.h"
 #include "cluster/placement/heirs.h"
 #include "proto/node.pb.h"

@@ -6,11 +6,11 @@
 
 #include "cluster/runtime/query_watch.h"
 #include "cluster/transfer/relay.h"
-#include "load/commit/erase.h"
 #include "load/commit/follower.h"
 #include "load/commit/part.h"
 #include "load/commit/stored.h"
 #include "load/commit/writer.h"
+#include "load/erasure/erase.h"
 #include "load/file_list.h"
 
 namespace shellcube::load {

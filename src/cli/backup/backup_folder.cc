@@ -15,7 +15,7 @@
 
 #include "base/file_digest.h"
 #include "cluster/transfer/deltas.h"
-#include "load/commit/erase.h"
+#include "load/erasure/erase.h"
 #include "schema/dictionary.h"
 #include "store/file_system.h"
 

@@ -17,11 +17,11 @@
 #include "cli/command.h"
 #include "cli/tables/table_session.h"
 #include "cluster/catalog/change.h"
-#include "cluster/catalog/releases.h"
 #include "cluster/catalog/shared.h"
+#include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/files.h"
-#include "load/commit/erase.h"
+#include "load/erasure/erase.h"
 #include "load/session.h"
 
 namespace shellcube::cli {

@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "cli/backup/lineage.h"
-#include "load/commit/erase.h"
-#include "load/commit/identity.h"
+#include "load/erasure/erase.h"
+#include "load/erasure/identity.h"
 #include "load/session.h"
 
 namespace shellcube::cli {

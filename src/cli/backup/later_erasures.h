@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "cli/backup/backup_folder.h"
-#include "load/commit/identity.h"
+#include "load/erasure/identity.h"
 
 namespace shellcube::cli {
 

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "cluster/snapshot.h"
-#include "load/commit/identity.h"
+#include "load/erasure/identity.h"
 
 namespace shellcube::cli {
 namespace {

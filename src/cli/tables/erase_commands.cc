@@ -10,8 +10,8 @@
 #include "cli/tables/table_session.h"
 #include "cluster/catalog/shared.h"
 #include "cluster/catalog/users.h"
-#include "load/commit/erase.h"
-#include "load/commit/padded_ids.h"
+#include "load/erasure/erase.h"
+#include "load/erasure/padded_ids.h"
 #include "load/id_list.h"
 
 namespace shellcube::cli {

@@ -5,7 +5,7 @@
 #include <print>
 
 #include "cli/tables/table_session.h"
-#include "cluster/catalog/marks.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/transfer/optimize.h"
 
 namespace shellcube::cli {

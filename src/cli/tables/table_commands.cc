@@ -9,8 +9,8 @@
 #include "cli/tables/table_session.h"
 #include "cluster/catalog/shared.h"
 #include "cluster/catalog/users.h"
-#include "load/commit/erase.h"
 #include "load/commit/tables.h"
+#include "load/erasure/erase.h"
 #include "schema/schema.h"
 
 namespace shellcube::cli {

@@ -8,7 +8,7 @@
 #include <ranges>
 #include <tuple>
 
-#include "cluster/catalog/marks.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/relayout.h"

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "base/file_digest.h"
-#include "cluster/catalog/marks.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/build.h"
 #include "cube/layout.h"

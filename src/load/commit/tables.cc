@@ -3,13 +3,13 @@
 #include <format>
 
 #include "base/random_id.h"
-#include "cluster/catalog/releases.h"
 #include "cluster/catalog/users.h"
+#include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
-#include "load/commit/erase.h"
-#include "load/commit/identity.h"
+#include "load/erasure/erase.h"
+#include "load/erasure/identity.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {

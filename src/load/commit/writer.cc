@@ -13,9 +13,9 @@
 #include "cluster/transfer/shared_chunks.h"
 #include "cube/layout.h"
 #include "load/commit/coming_dictionary.h"
-#include "load/commit/erase.h"
 #include "load/commit/part_server.h"
 #include "load/commit/stored.h"
+#include "load/erasure/erase.h"
 
 namespace shellcube::load {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/file_digest.h"
 #include "base/parallel.h"
-#include "cluster/catalog/marks.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/relayout.h"
 #include "cluster/transfer/shared_chunks.h"

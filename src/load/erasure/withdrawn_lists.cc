@@ -1,9 +1,9 @@
-#include "load/commit/withdrawn_lists.h"
+#include "load/erasure/withdrawn_lists.h"
 
 #include <utility>
 
-#include "load/commit/erase.h"
-#include "load/commit/identity.h"
+#include "load/erasure/erase.h"
+#include "load/erasure/identity.h"
 
 namespace shellcube::load {
 

@@ -1,4 +1,4 @@
-#include "cluster/catalog/marks.h"
+#include "cluster/erasure/marks.h"
 
 #include <algorithm>
 #include <map>

@@ -10,7 +10,7 @@
 
 #include "cluster/catalog/shared_ids.h"
 #include "cluster/transfer/deltas.h"
-#include "load/commit/withdrawn_lists.h"
+#include "load/erasure/withdrawn_lists.h"
 #include "load/session.h"
 
 namespace shellcube::load {

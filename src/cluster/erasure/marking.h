@@ -1,4 +1,4 @@
-// Takes facts out of a table by marking them. No run is written: cluster/transfer/purge.h does
+// Takes facts out of a table by marking them. No run is written: cluster/erasure/purge.h does
 // that.
 #pragma once
 

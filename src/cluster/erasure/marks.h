@@ -1,7 +1,7 @@
 // Marks say which rows of a table's runs are facts no more: those of some entities, and those of
 // some batches. They are conditions and not positions, so they outlast merges and splits. No I/O.
 //
-// cluster/transfer/erasure.h adds them, and cluster/transfer/purge.h works them off.
+// cluster/erasure/marking.h adds them, and cluster/erasure/purge.h works them off.
 #pragma once
 
 #include <cstdint>

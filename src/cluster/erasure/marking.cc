@@ -1,4 +1,4 @@
-#include "cluster/transfer/erasure.h"
+#include "cluster/erasure/marking.h"
 
 #include <spdlog/spdlog.h>
 
@@ -6,7 +6,7 @@
 #include <ranges>
 #include <set>
 
-#include "cluster/catalog/marks.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/relayout.h"
 #include "cluster/transfer/room.h"

@@ -1,16 +1,16 @@
-#include "load/commit/erase.h"
+#include "load/erasure/erase.h"
 
 #include <algorithm>
 #include <format>
 #include <map>
 
-#include "cluster/catalog/marks.h"
-#include "cluster/catalog/releases.h"
 #include "cluster/catalog/shared.h"
+#include "cluster/erasure/marking.h"
+#include "cluster/erasure/marks.h"
+#include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
-#include "cluster/transfer/erasure.h"
-#include "load/commit/identity.h"
 #include "load/commit/stored.h"
+#include "load/erasure/identity.h"
 #include "load/facts_reader.h"
 #include "schema/labels.h"
 #include "schema/schema.h"

@@ -1,4 +1,4 @@
-#include "load/commit/padded_ids.h"
+#include "load/erasure/padded_ids.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>

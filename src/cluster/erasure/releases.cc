@@ -1,4 +1,4 @@
-#include "cluster/catalog/releases.h"
+#include "cluster/erasure/releases.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "base/file_digest.h"
-#include "cluster/catalog/marks.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/placement/placement.h"
 #include "cluster/snapshot.h"
 

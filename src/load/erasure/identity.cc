@@ -1,9 +1,9 @@
-#include "load/commit/identity.h"
+#include "load/erasure/identity.h"
 
 #include <algorithm>
 #include <functional>
 
-#include "load/commit/erase.h"
+#include "load/erasure/erase.h"
 
 namespace shellcube::load {
 

@@ -1,4 +1,4 @@
-#include "cluster/transfer/purge.h"
+#include "cluster/erasure/purge.h"
 
 #include <absl/functional/function_ref.h>
 #include <spdlog/spdlog.h>
@@ -9,7 +9,7 @@
 #include <set>
 
 #include "base/file_digest.h"
-#include "cluster/catalog/marks.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
