@@ -115,8 +115,11 @@ class Run {
   [[nodiscard]] Status Warm(const Run* like) const;
 
   // Only `some` rows, unless that is empty. It then holds just one whole dimension for each thread.
+  // Unless `columns` is empty, it gives only the entities, and the measures and dimensions with
+  // those.
   [[nodiscard]] Result<Facts> Decode(std::size_t threads = 1,
-                                     std::span<const std::uint32_t> some = {}) const;
+                                     std::span<const std::uint32_t> some = {},
+                                     std::span<const ColumnId> columns = {}) const;
 
  private:
   // A view that has no copies of its own, so that its readers need share only this.

@@ -1,4 +1,5 @@
 // Turns a run back into facts, for compaction, splits and withdrawals.
+#include <algorithm>
 #include <span>
 
 #include "base/parallel.h"
@@ -72,7 +73,11 @@ std::vector<std::uint32_t> DecodeCodes(const LevelView& level, std::size_t rows)
   return codes;
 }
 
-Result<Facts> Run::Decode(std::size_t threads, std::span<const std::uint32_t> some) const {
+Result<Facts> Run::Decode(std::size_t threads, std::span<const std::uint32_t> some,
+                          std::span<const ColumnId> columns) const {
+  const auto is_wanted = [&](const auto& stored) {
+    return columns.empty() || std::ranges::contains(columns, ColumnId{stored.column()});
+  };
   Facts facts{.rows = rows()};
   if (const auto segments = SC_TRY(Segments())) {
     facts.entities.resize(facts.rows);
@@ -80,24 +85,30 @@ Result<Facts> Run::Decode(std::size_t threads, std::span<const std::uint32_t> so
       facts.entities[row] = segments->ids[segments->entities[owner]];
     });
   }
-  std::vector<DimensionFacts> dimensions(directory_.dimensions_size());
+  std::vector<int> wanted;
+  for (int dimension = 0; dimension < directory_.dimensions_size(); ++dimension) {
+    if (std::ranges::any_of(directory_.dimensions(dimension).levels(), is_wanted))
+      wanted.push_back(dimension);
+  }
+  std::vector<DimensionFacts> dimensions(wanted.size());
   SC_TRY(ParallelFor(dimensions.size(), threads, [&](std::size_t index) -> Status {
-    const auto dimension = static_cast<int>(index);
+    const int dimension = wanted[index];
     std::vector<LevelView> levels;
-    std::vector<ColumnId> columns;
+    std::vector<ColumnId> ids;
     for (const pb::RunLevel& level : directory_.dimensions(dimension).levels()) {
       levels.push_back(
           SC_TRY(MembersAt({.dimension = dimension, .level = static_cast<int>(levels.size())})));
-      columns.push_back(ColumnId{level.column()});
+      ids.push_back(ColumnId{level.column()});
     }
     SC_TRY(AddRows(levels.back()));
     Facts one{.rows = facts.rows};
-    one.dimensions.emplace_back(DecodeDimension(levels, facts.rows)).levels = std::move(columns);
+    one.dimensions.emplace_back(DecodeDimension(levels, facts.rows)).levels = std::move(ids);
     if (!some.empty()) one = Take(one, some);
     dimensions[index] = std::move(one.dimensions.front());
     return {};
   }));
   for (const pb::RunMeasure& measure : directory_.measures()) {
+    if (!is_wanted(measure)) continue;
     const ColumnId column{measure.column()};
     if (const auto view = SC_TRY(Measure(column))) {
       facts.measures.emplace_back(column, measure.is_double(), DecodeMeasure(*view, facts.rows));

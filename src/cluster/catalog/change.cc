@@ -162,6 +162,7 @@ class Change::Impl {
       pulse_ = SC_TRY(Pulse::Start(cluster_.catalog(), change_.lease, options_.lifetime));
     }
     change_.record.set_id_base(stored.root.id_base());
+    change_.record.set_seen_version(stored.root.version());
     const std::string key = KeyUnder(kChangesPrefix, change_.lease);
     const auto staged = cluster_.catalog().Apply(
         {.guards = {{key, Transaction::Guard::kCreated, 0}},

@@ -33,8 +33,8 @@ void CopyHolders(const FileIndex& from, pb::State& state) {
 
 bool Excludes(const pb::StagingRecord& a, const pb::StagingRecord& b) {
   const auto rewrite_excludes = [](pb::TableLock one, pb::TableLock other) {
-    return one == pb::TABLE_LOCK_REWRITE &&
-           (other == pb::TABLE_LOCK_APPEND || other == pb::TABLE_LOCK_COMPACT);
+    return one == pb::TABLE_LOCK_REWRITE && other != pb::TABLE_LOCK_NONE &&
+           other != pb::TABLE_LOCK_LEARN;
   };
   if (a.table() != b.table() || a.lock() == pb::TABLE_LOCK_NONE) return false;
   return a.lock() == b.lock() || rewrite_excludes(a.lock(), b.lock()) ||
