@@ -103,6 +103,10 @@ std::vector<pb::File> FilesToMerge(const pb::TableSchema& schema, const pb::Shar
   }
   files.resize(count);
   std::ranges::reverse(files);
+  if (files.empty() && shard.key().kind() == pb::SHARD_KIND_SLICE) {
+    const auto old = std::ranges::find(shard.files(), false, &pb::File::is_tiled);
+    if (old != shard.files().end()) files.push_back(*old);
+  }
   return files;
 }
 

@@ -14,6 +14,7 @@ namespace shellcube::controller {
 // The files of `shard` that should become one, or none. Afterwards each file is over four times the
 // size of all the smaller ones together, so a shard has few, and a row is rewritten rarely. A run
 // stays as it is once it has half of the rows that its homes have the memory to build.
+// With nothing to merge, it gives a run of the earlier format, to be rewritten by itself.
 std::vector<pb::File> FilesToMerge(const pb::TableSchema& schema, const pb::Shard& shard,
                                    const Liveness& liveness);
 

@@ -36,8 +36,10 @@ class LevelCodebook {
   [[nodiscard]] Labels labels() const;
   [[nodiscard]] std::optional<std::uint32_t> Find(std::int64_t label) const;
 
-  // Gives the code of each, or else returns false and adds nothing, since they might not fit.
-  [[nodiscard]] bool Add(const Column& labels, std::span<std::uint32_t> codes);
+  // Gives the code of each, unless there would then be over `most`, when it adds nothing. For the
+  // same labels, the outcome never changes.
+  [[nodiscard]] bool Add(const Column& labels, std::span<std::uint32_t> codes,
+                         std::size_t most = kMostCodes);
 
  private:
   mutable std::mutex mutex_;

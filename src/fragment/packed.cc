@@ -277,7 +277,8 @@ HWY_EXPORT(Match);
 HWY_EXPORT(Pack64);
 HWY_EXPORT(Pack32);
 
-// A value that the column doesn't hold, and that widens its range as little as possible.
+}  // namespace
+
 std::int64_t UnusedValue(const Column& column) {
   std::int64_t high = std::numeric_limits<std::int64_t>::min();
   for (std::size_t row = 0; row < column.size(); ++row) {
@@ -290,8 +291,6 @@ std::int64_t UnusedValue(const Column& column) {
   while (std::ranges::binary_search(sorted, high)) --high;
   return high;
 }
-
-}  // namespace
 
 void PackedInts::Unpack(std::size_t first, std::size_t n, std::int64_t* out) const {
   HWY_DYNAMIC_DISPATCH(Unpack)(*this, first, n, out);

@@ -63,6 +63,9 @@ struct PackedInts {
   [[nodiscard]] Column ToColumn() const;
 };
 
+// A value that the column doesn't hold, and that widens its range as little as possible.
+std::int64_t UnusedValue(const Column& column);
+
 // Each appends to `out`.
 Packing Pack(std::span<const std::int64_t> values, std::string& out);
 Packing Pack(std::span<const std::uint32_t> values, std::string& out);

@@ -1,58 +1,53 @@
-// The encoded bitmap index: one bitmap for each bit of a code, most significant first. The planes
-// are also the only copy of the codes.
+// Kernels between a block's numbers and its planes: one bitmap for each bit of a number. The planes
+// are both the encoded bitmap index and the only stored copy of the numbers.
+//
+// For n numbers a plane has s = PlaneBytes(n) bytes, and number i is bit i / s of byte i % s. In
+// that order eight planes become bytes by shifts and masks alone, on vectors of any length.
+//
+// Each kernel may touch kSpareBytes past the end of any array.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "fragment/bits.h"
 
 namespace shellcube::fragment {
 
-// The first `bits` planes of a dimension, which spell the prefixes of its codes.
-struct Planes {
-  const Word* first = nullptr;
-  std::size_t stride = 0;  // Words from one plane to the next.
-  std::uint32_t bits = 0;
+inline constexpr std::size_t kSpareBytes = 128;
 
-  [[nodiscard]] Planes From(std::size_t word) const {
-    return {.first = first + word, .stride = stride, .bits = bits};
-  }
+constexpr std::size_t PlaneBytes(std::size_t numbers) { return (numbers + 7) / 8; }
+
+// Writes the planes of `bits` bits from bit `low` up, side by side.
+// Requires: at most kBlockRows numbers.
+void ToPlanes(std::span<const std::uint32_t> numbers, unsigned low, unsigned bits,
+              std::uint8_t* out);
+void ToPlanes(std::span<const std::uint64_t> numbers, unsigned low, unsigned bits,
+              std::uint8_t* out);
+
+// A block as it is stored, and what its numbers stand for.
+struct PackedBlock {
+  std::size_t count = 0;                        // Of the numbers in the planes.
+  std::span<const std::uint8_t* const> planes;  // Lowest bit first.
+  std::size_t rows = 0;
+  const Word* present = nullptr;  // If set, only these rows have a number,
+  std::uint64_t common = 0;       // and the others have this.
+  // If set, each number is a place in this array of elements.
+  const void* table = nullptr;
+  // Its first 256 elements, as their low bytes, then their second ones, and so on.
+  const std::uint8_t* table_bytes = nullptr;
+  std::uint64_t base = 0;  // Is added to elements of 8 bytes.
 };
 
-struct CodeRange {
-  std::uint32_t low = 0;
-  std::uint32_t high = 0;  // Inclusive.
-};
+// Writes an element of `width` bytes for each row of at least the `words` that have a bit, and
+// returns the words that it wrote. Requires: the planes fit the width, unless there is a table.
+Word UnpackBlock(const PackedBlock& block, Word words, std::size_t width, void* out);
 
-// Long planes start on cache lines.
-constexpr std::size_t PlaneStride(std::size_t codes) {
-  return codes < 4096 ? WordsFor(codes) : (codes + 511) / 512 * 8;
-}
-
-// Returns `bits` planes of PlaneStride(codes.size()) words.
-std::vector<Word> ToPlanes(std::span<const std::uint32_t> codes, std::uint32_t bits);
-
-// Writes 64 codes for each word.
-void DecodePlanes(Planes planes, std::size_t words, std::uint32_t* out);
-
-// Writes the codes where `chosen` is set, and up to kWriteAhead more.
-void SelectCodes(Planes planes, const Word* chosen, std::size_t words, std::uint32_t* out);
-
-// Writes the codes at a few positions.
-void PickCodes(Planes planes, std::span<const std::uint16_t> positions, std::uint32_t* out);
-
-// MatchRanges reads and writes whole multiples of this many words.
-inline constexpr std::size_t kMatchWords = 32;
-
-// Clears each bit of `mask` whose code is in none of the ranges.
-void MatchRanges(Planes planes, std::size_t words, std::span<const CodeRange> ranges, Word* mask);
-
-inline constexpr std::size_t kLeastSetWords = 16;
-
-// Clears each bit of `mask` whose code's bit is clear in `wanted`. The cost hardly depends on how
-// many codes are wanted. Requires: `wanted` has 2^bits bits, and at least kLeastSetWords words.
-void MatchSet(Planes planes, std::size_t words, const Word* wanted, Word* mask);
+// A sparse block's bitmap is stored as a byte for each word, which says which of the word's bytes
+// aren't 0, and then those bytes. Each returns how many bytes that is.
+std::size_t PackBitmap(std::span<const Word> words, std::uint8_t* out);
+// Requires: room for 8 words more, and 9 bytes of `packed` for each word.
+std::size_t UnpackBitmap(const std::uint8_t* packed, std::size_t words, Word* out);
 
 }  // namespace shellcube::fragment

@@ -4,73 +4,121 @@
 
 #include "base/parallel.h"
 #include "fragment/numbers.h"
+#include "fragment/old_run.h"
 #include "fragment/run.h"
+#include "fragment/run_format.h"
+#include "fragment/stored_column.h"
 
 namespace shellcube::fragment {
 namespace {
 
-// For each row, the number of the last set bit at or before it.
-template <class Use>
-void ForEachOwner(const Word* bits, std::size_t rows, Use use) {
-  std::size_t owners = 0;
-  for (std::size_t row = 0; row < rows; ++row) {
-    const bool is_set = TestBit(bits, row);
-    owners += is_set ? 1 : 0;
-    use(row, owners - 1, is_set);
-  }
-}
-
-std::vector<std::uint32_t> DecodeMembers(const LevelView& leaves, std::size_t rows) {
-  std::vector<std::uint32_t> member_of(std::size_t{1} << leaves.planes.bits);
-  ForEachOwner(leaves.starts.words, member_of.size(),
-               [&](std::size_t code, std::size_t owner, bool) { member_of[code] = owner; });
-  std::vector<std::uint32_t> members = DecodeCodes(leaves, rows);
-  LookUp(member_of.data(), std::span(members).first(rows), members.data());
-  members.resize(rows);
-  return members;
-}
-
-DimensionFacts DecodeDimension(std::span<const LevelView> levels, std::size_t rows) {
-  const LevelView& leaves = levels.back();
-  DimensionFacts dimension{.paths = std::vector<Column>(levels.size()),
-                           .members = DecodeMembers(leaves, rows)};
-  for (std::uint32_t code = 0; code >> leaves.planes.bits == 0; ++code) {
-    if (!TestBit(leaves.starts.words, code)) continue;
-    for (std::size_t level = 0; level < levels.size(); ++level) {
-      dimension.paths[level].push_back(levels[level].LabelOf(code >> levels[level].finer_bits));
-    }
-  }
-  return dimension;
-}
-
-Column DecodeMeasure(const MeasureView& measure, std::size_t rows) {
-  Column stored = measure.values.ToColumn();
-  if (measure.divisor != 0) {
-    for (std::int64_t& value : stored.values) {
-      value = EncodeDouble(static_cast<double>(value) / measure.divisor);
-    }
-  }
-  if (measure.present.words == nullptr) return stored;
-  Column column;
-  column.resize(rows);
-  ForEachOwner(measure.present.words, rows, [&](std::size_t row, std::size_t owner, bool is_set) {
-    column.values[row] = is_set ? stored.values[measure.skips_nulls ? owner : row] : 0;
-    column.nulls[row] = is_set ? 0 : 1;
+template <class T>
+Status ReadAll(const StoredColumn& column, T* out) {
+  return Attempt([&] {
+    column.ReadAll(out);
+    return Status();
   });
-  return column;
 }
 
 }  // namespace
 
-std::vector<std::uint32_t> DecodeCodes(const LevelView& level, std::size_t rows) {
-  std::vector<std::uint32_t> stored((64 * level.planes.stride) + kWriteAhead);
-  DecodePlanes(level.planes, level.planes.stride, stored.data());
-  if (level.storage == pb::RunDimension::EVERY_ROW) return stored;
-  std::optional<std::uint32_t> gap;
-  if (level.storage == pb::RunDimension::UNCOMMON_ROWS) gap = level.common_code;
-  std::vector<std::uint32_t> codes(rows + kWriteAhead);
-  Expand(stored.data(), level.stored.words, rows, gap, codes.data());
-  return codes;
+Result<std::vector<std::uint32_t>> Run::DecodeNumbers() const {
+  std::vector<std::uint32_t> numbers(rows());
+  SC_TRY(ReadAll(*Places().value().stored, numbers.data()));
+  for (const Fragment& fragment : fragments_) {
+    std::uint32_t* own = numbers.data() + fragment.first_row;
+    for (std::uint32_t row = 0, first = 0; const std::uint32_t end : fragment.tile_ends) {
+      for (; row < end; ++row) own[row] += first;
+      first += kTileEntities;
+    }
+  }
+  return numbers;
+}
+
+Result<std::vector<std::int64_t>> Run::DecodeEntities() const {
+  if (!directory().has_entities()) return std::vector<std::int64_t>();
+  if (is_old()) return old::DecodeEntities(file_);
+  const RunEntities listed = SC_TRY(Entities());
+  constexpr std::uint32_t kUnused = ~0U;
+  std::vector<std::uint32_t> places(of_entities_.rows, kUnused);
+  for (std::size_t i = 0; i < listed.ids.size(); ++i) places[listed.numbers[i]] = i;
+  const std::vector<std::uint32_t> numbers = SC_TRY(DecodeNumbers());
+  std::vector<std::int64_t> entities(rows());
+  for (std::size_t row = 0; row < entities.size(); ++row) {
+    if (places[numbers[row]] == kUnused) return Damaged("a row has no entity");
+    entities[row] = listed.ids[places[numbers[row]]];
+  }
+  return entities;
+}
+
+Result<DimensionFacts> Run::DecodeDimension(const pb::RunDimension& dimension) const {
+  const pb::RunLevel& finest = *dimension.levels().rbegin();
+  Members leaves = SC_TRY(file_.MembersOf(finest));
+  std::vector<std::uint32_t> codes(leaves.labels.size());
+  for (std::size_t code = leaves.of_prefix.size(); code-- > 0;)
+    codes[leaves.of_prefix[code]] = code;
+
+  DimensionFacts facts;
+  for (const pb::RunLevel& level : dimension.levels()) {
+    facts.levels.push_back(ColumnId{level.column()});
+    Column& labels = facts.paths.emplace_back();
+    if (&level == &finest) {
+      labels = std::move(leaves.labels);
+      break;
+    }
+    const Members members = SC_TRY(file_.MembersOf(level));
+    labels.resize(codes.size());
+    for (std::size_t leaf = 0; leaf < codes.size(); ++leaf) {
+      const std::uint32_t member = members.of_prefix[codes[leaf] >> (finest.bits() - level.bits())];
+      labels.values[leaf] = members.labels.values[member];
+      labels.nulls[leaf] = members.labels.nulls[member];
+    }
+  }
+
+  if (is_old()) {
+    facts.members = SC_TRY(old::DecodeCodes(file_, dimension));
+    LookUp(leaves.of_prefix.data(), facts.members, facts.members.data());
+    return facts;
+  }
+  const StoredColumn column = SC_TRY(StoredColumn::OfLevel(
+      file_, FragmentsOf(dimension), dimension, dimension.levels_size() - 1, leaves.of_prefix));
+  facts.members.resize(dimension.is_by_entity() ? of_entities_.rows : rows());
+  SC_TRY(ReadAll(column, facts.members.data()));
+  if (!dimension.is_by_entity()) return facts;
+  const std::vector<std::uint32_t> by_number =
+      std::exchange(facts.members, SC_TRY(DecodeNumbers()));
+  LookUp(by_number.data(), facts.members, facts.members.data());
+  return facts;
+}
+
+Result<MeasureFacts> Run::DecodeMeasure(const pb::RunMeasure& measure) const {
+  MeasureFacts facts{.id = ColumnId{measure.column()}, .is_double = measure.is_double()};
+  Column& column = facts.column;
+  if (is_old()) {
+    column = SC_TRY(old::DecodeValues(file_, measure));
+  } else {
+    column.resize(rows());
+    SC_TRY(ReadAll(SC_TRY(StoredColumn::Plain(file_, fragments_, measure.stream(), measure.bits(),
+                                              measure.common())),
+                   column.values.data()));
+    const std::uint64_t base = measure.base();
+    const std::uint64_t step = measure.step();
+    const bool has_nulls = measure.has_nulls();
+    std::int64_t* values = column.values.data();
+    std::uint8_t* nulls = column.nulls.data();
+    for (std::size_t row = 0, end = rows(); row < end; ++row) {
+      const bool is_null = has_nulls && values[row] == 0;
+      values[row] = is_null ? 0 : static_cast<std::int64_t>(base + (step * values[row]));
+      nulls[row] = is_null ? 1 : 0;
+    }
+  }
+  if (!measure.has_decimals()) return facts;
+  // A NULL row's 0 stays 0.
+  const double divisor = kPowersOfTen[measure.decimals()];
+  for (std::int64_t& value : column.values) {
+    value = EncodeDouble(static_cast<double>(value) / divisor);
+  }
+  return facts;
 }
 
 Result<Facts> Run::Decode(std::size_t threads, std::span<const std::uint32_t> some,
@@ -78,41 +126,21 @@ Result<Facts> Run::Decode(std::size_t threads, std::span<const std::uint32_t> so
   const auto is_wanted = [&](const auto& stored) {
     return columns.empty() || std::ranges::contains(columns, ColumnId{stored.column()});
   };
-  Facts facts{.rows = rows()};
-  if (const auto segments = SC_TRY(Segments())) {
-    facts.entities.resize(facts.rows);
-    ForEachOwner(segments->starts.words, facts.rows, [&](std::size_t row, std::size_t owner, bool) {
-      facts.entities[row] = segments->ids[segments->entities[owner]];
-    });
-  }
-  std::vector<int> wanted;
-  for (int dimension = 0; dimension < directory_.dimensions_size(); ++dimension) {
-    if (std::ranges::any_of(directory_.dimensions(dimension).levels(), is_wanted))
-      wanted.push_back(dimension);
+  std::vector<const pb::RunDimension*> wanted;
+  for (const pb::RunDimension& dimension : directory().dimensions()) {
+    if (std::ranges::any_of(dimension.levels(), is_wanted)) wanted.push_back(&dimension);
   }
   std::vector<DimensionFacts> dimensions(wanted.size());
   SC_TRY(ParallelFor(dimensions.size(), threads, [&](std::size_t index) -> Status {
-    const int dimension = wanted[index];
-    std::vector<LevelView> levels;
-    std::vector<ColumnId> ids;
-    for (const pb::RunLevel& level : directory_.dimensions(dimension).levels()) {
-      levels.push_back(
-          SC_TRY(MembersAt({.dimension = dimension, .level = static_cast<int>(levels.size())})));
-      ids.push_back(ColumnId{level.column()});
-    }
-    SC_TRY(AddRows(levels.back()));
-    Facts one{.rows = facts.rows};
-    one.dimensions.emplace_back(DecodeDimension(levels, facts.rows)).levels = std::move(ids);
+    Facts one{.rows = rows()};
+    one.dimensions.push_back(SC_TRY(DecodeDimension(*wanted[index])));
     if (!some.empty()) one = Take(one, some);
     dimensions[index] = std::move(one.dimensions.front());
     return {};
   }));
-  for (const pb::RunMeasure& measure : directory_.measures()) {
-    if (!is_wanted(measure)) continue;
-    const ColumnId column{measure.column()};
-    if (const auto view = SC_TRY(Measure(column))) {
-      facts.measures.emplace_back(column, measure.is_double(), DecodeMeasure(*view, facts.rows));
-    }
+  Facts facts{.rows = rows(), .entities = SC_TRY(DecodeEntities())};
+  for (const pb::RunMeasure& measure : directory().measures()) {
+    if (is_wanted(measure)) facts.measures.push_back(SC_TRY(DecodeMeasure(measure)));
   }
   if (!some.empty()) facts = Take(facts, some);
   facts.dimensions = std::move(dimensions);

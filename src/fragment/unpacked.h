@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <string_view>
+#include <vector>
 
 #include "fragment/bits.h"
 #include "fragment/codebook.h"
@@ -16,7 +18,8 @@ inline constexpr std::size_t kBlockRows = 4096;
 // An entity's number in its slice is its tile's times this, plus its place in the tile.
 inline constexpr std::size_t kTileEntities = 256;
 
-// Its rows go by tile, and then by the first dimension of `fragment_by`, which is normally the date.
+// Its rows go by tile, and then by the first dimension of `fragment_by`, which is normally the
+// date.
 struct Fragment {
   std::uint32_t first_row = 0;  // In the run. All other rows here count from the fragment's first.
   std::uint32_t rows = 0;
@@ -70,6 +73,11 @@ struct ColumnView {
 
   // It counts as a use for the cache, and may fill that. It throws as BlockReader::Read does.
   [[nodiscard]] BlockReader Open(std::size_t fragment) const;
+  // Appends the parts of the file that reading the fragment would need, since the cache lacks it.
+  void ListMissing(std::size_t fragment, std::vector<std::string_view>& ranges) const;
+
+  // For one fragment of rows that were computed.
+  static ColumnView OfBytes(std::span<const std::uint8_t> bytes);
 };
 
 // One level of a dimension. Its elements are codes.

@@ -1,79 +1,65 @@
 #include "query/slice.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
-#include <bit>
-#include <functional>
 #include <numeric>
 
+#include "fragment/run_builder.h"
 #include "query/cells/store.h"
 
 namespace shellcube::query {
 namespace {
 
-// Adds the part's rows of each entity.
-void CountRows(const Slice::Part& part, std::span<std::uint32_t> counts) {
-  const std::size_t rows = part.run->rows();
-  std::size_t segments = 0;
-  std::size_t begin = 0;
-  const auto end_segment = [&](std::size_t end) {
-    if (segments != 0) counts[part.EntityOf(segments - 1)] += end - begin;
-    begin = end;
-    ++segments;
-  };
-  for (std::size_t w = 0; w < fragment::WordsFor(rows); ++w) {
-    for (fragment::Word word = part.segment_starts.words[w]; word != 0; word &= word - 1) {
-      end_segment(std::min((64 * w) + std::countr_zero(word), rows));
-    }
+using fragment::kTileEntities;
+using Runs = std::vector<std::shared_ptr<const fragment::Run>>;
+
+std::size_t TilesFor(std::size_t numbers) { return (numbers + kTileEntities - 1) / kTileEntities; }
+
+// Returns each run's entities, once all are in today's format and agree.
+Result<std::vector<fragment::RunEntities>> Align(Runs& runs, const Slice::Spill& spill) {
+  std::vector<fragment::RunEntities> entities;
+  for (const auto& run : runs) entities.push_back(SC_TRY(run->Entities()));
+  std::vector<std::size_t> misfits;
+  auto numbering = fragment::Numbering::Of(entities, misfits);
+  for (std::size_t i = 0; i < runs.size(); ++i) {
+    if (!runs[i]->is_old() && !std::ranges::contains(misfits, i)) continue;
+    std::string file = SC_TRY(Retile(*runs[i], [&](auto ids) { return numbering.Add(ids); }));
+    Bytes kept = spill ? SC_TRY(spill(std::move(file))) : Bytes::Own(std::move(file));
+    runs[i] = SC_TRY(fragment::Run::Open(std::move(kept), runs[i]->codebook()));
+    entities[i] = SC_TRY(runs[i]->Entities());
   }
-  end_segment(rows);
+  return entities;
 }
 
 }  // namespace
 
-Result<std::shared_ptr<const Slice>> Slice::Open(
-    std::vector<std::shared_ptr<const fragment::Run>> runs, SliceId id,
-    std::shared_ptr<cells::Store> cell_store) {
+Result<std::shared_ptr<const Slice>> Slice::Open(Runs runs, SliceId id,
+                                                 std::shared_ptr<cells::Store> cell_store,
+                                                 const Spill& spill) {
   auto slice = std::make_shared<Slice>();
   slice->id_ = id;
   slice->cell_store_ = cell_store ? std::move(cell_store) : std::make_shared<cells::Store>();
-  // Entities are numbered as the largest run meets them, so that its scan visits them in order.
-  // The others keep their order, so that a new batch changes no entity's number.
-  const auto largest = std::ranges::max_element(runs, {}, &fragment::Run::rows);
-  if (largest != runs.end()) std::rotate(runs.begin(), largest, largest + 1);
-  absl::flat_hash_map<std::int64_t, std::uint32_t> numbers;
-  for (std::shared_ptr<const fragment::Run>& run : runs) {
+  const std::vector<fragment::RunEntities> listed = SC_TRY(Align(runs, spill));
+  for (const std::shared_ptr<const fragment::Run>& run : runs) {
     slice->rows_ += run->rows();
-    const auto segments = SC_TRY(run->Segments());
-    Part& part = slice->parts_.emplace_back(std::move(run));
-    if (!segments) continue;
-    part.segment_starts = segments->starts;
-    constexpr std::uint32_t kUnknown = ~0U;
-    WorkVector<std::uint32_t> known(segments->ids.count, kUnknown);
-    const bool is_last = slice->parts_.size() == runs.size();  // None will look its entities up.
-    part.low_halves.resize(64 * fragment::WordsFor(segments->entities.count));
-    for (std::size_t segment = 0; segment < segments->entities.count; ++segment) {
-      const auto position = static_cast<std::size_t>(segments->entities[segment]);
-      if (known[position] == kUnknown) {
-        const std::int64_t entity = segments->ids[position];
-        const std::uint32_t next = slice->entities_.size();
-        const auto found = is_last ? numbers.find(entity) : numbers.try_emplace(entity, next).first;
-        known[position] = found == numbers.end() ? next : found->second;
-        if (known[position] == next) slice->entities_.push_back(entity);
-      }
-      part.low_halves[segment] = known[position];
-      if (const std::uint32_t high = known[position] >> 16; high != 0) {
-        part.high_halves.resize(part.low_halves.size());
-        part.high_halves[segment] = high;
-      }
-    }
-    slice->entity_starts_.resize(slice->entities_.size() + 1);
-    CountRows(part, std::span(slice->entity_starts_).subspan(1));
+    slice->parts_.push_back({.run = run, .fragments = run->fragments(), .places = run->Places()});
   }
-  slice->entities_.values.shrink_to_fit();
-  slice->entities_.nulls.shrink_to_fit();
-  slice->entity_starts_.shrink_to_fit();
+  std::size_t count = 0;
+  for (const fragment::RunEntities& own : listed) {
+    if (!own.numbers.empty()) count = std::max(count, std::ranges::max(own.numbers) + 1UZ);
+  }
+  slice->entities_.values.resize(count);
+  slice->entities_.nulls.resize(count, 1);
+  slice->entity_starts_.resize(count + 1);
+  slice->used_numbers_.resize(TilesFor(count) * kTileEntities / 64);
+  for (const fragment::RunEntities& own : listed) {
+    for (std::size_t i = 0; i < own.ids.size(); ++i) {
+      const std::uint32_t number = own.numbers[i];
+      slice->entities_.values[number] = own.ids[i];
+      slice->entities_.nulls[number] = 0;
+      slice->entity_starts_[number + 1] += own.rows[i];
+      fragment::SetBit(slice->used_numbers_.data(), number);
+    }
+  }
   std::partial_sum(slice->entity_starts_.begin(), slice->entity_starts_.end(),
                    slice->entity_starts_.begin());
   return slice;
@@ -82,18 +68,23 @@ Result<std::shared_ptr<const Slice>> Slice::Open(
 std::unique_ptr<const Slice> Slice::OfComputed(SliceId id, Column entities,
                                                WorkVector<std::uint32_t> starts,
                                                std::vector<fragment::MeasureView> measures) {
-  SC_CHECK(entities.size() <= 1 << 16);
   auto slice = std::make_unique<Slice>();
   slice->id_ = id;
   slice->rows_ = starts.back();
-  WorkVector<fragment::Word> firsts(fragment::WordsFor(slice->rows_));
-  for (const std::uint32_t row : std::span(starts).first(entities.size())) {
-    fragment::SetBit(firsts.data(), row);
+  const std::size_t count = entities.size();
+  slice->used_numbers_.resize(TilesFor(count) * kTileEntities / 64);
+  WorkVector<std::uint8_t> places(slice->rows_);
+  for (std::size_t number = 0; number < count; ++number) {
+    if (starts[number] != starts[number + 1]) fragment::SetBit(slice->used_numbers_.data(), number);
+    std::fill(places.begin() + starts[number], places.begin() + starts[number + 1],
+              number % kTileEntities);
   }
-  Part& part = slice->parts_.emplace_back();
-  part.segment_starts = slice->computed_starts_.emplace(firsts).bits();
-  part.low_halves.resize(64 * fragment::WordsFor(entities.size()));
-  std::iota(part.low_halves.begin(), part.low_halves.begin() + std::ssize(entities), 0);
+  for (std::size_t tile = 1; tile <= TilesFor(count); ++tile) {
+    slice->computed_tile_ends_.push_back(starts[std::min(count, tile * kTileEntities)]);
+  }
+  slice->computed_fragment_ = {.rows = starts.back(), .tile_ends = slice->computed_tile_ends_};
+  slice->parts_.push_back({.fragments = {&slice->computed_fragment_, 1},
+                           .places = fragment::ColumnView::OfBytes(places)});
   slice->entities_ = std::move(entities);
   slice->entity_starts_ = std::move(starts);
   slice->computed_ = std::move(measures);
@@ -106,9 +97,7 @@ std::optional<fragment::MeasureView> Slice::Computed(ColumnId column) const {
 }
 
 std::size_t Slice::memory_bytes() const {
-  std::size_t bytes = (9 * entities_.size()) + (4 * entity_starts_.size());
-  for (const Part& part : parts_) bytes += 2 * (part.low_halves.size() + part.high_halves.size());
-  return bytes;
+  return (9 * entities_.size()) + (4 * entity_starts_.size()) + (8 * used_numbers_.size());
 }
 
 }  // namespace shellcube::query

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -29,10 +30,15 @@ class Slice {
     std::optional<fragment::ColumnView> places;  // As Run::Places. Absent with no entity.
   };
 
-  // The runs are oldest first. Versions of a slice that share a `cell_store` keep up its cells.
+  // Gives a file that opening has made a place outside the heap.
+  using Spill = std::function<Result<Bytes>(std::string)>;
+
+  // The runs are oldest first, and so are the parts. One that is old, or whose numbers don't agree
+  // with the others', is replaced by a copy from fragment::Retile, which takes as long as loading
+  // it. Versions of a slice that share a `cell_store` keep up its cells.
   static Result<std::shared_ptr<const Slice>> Open(
       std::vector<std::shared_ptr<const fragment::Run>> runs, SliceId id = SliceId{1},
-      std::shared_ptr<cells::Store> cell_store = nullptr);
+      std::shared_ptr<cells::Store> cell_store = nullptr, const Spill& spill = {});
 
   // Rows that steps have computed, as one fragment of measures whose ids begin at kFirstUserColumn.
   // `starts` is as entity_starts, and the rows go by entity.
@@ -51,7 +57,9 @@ class Slice {
   [[nodiscard]] const Column& entities() const { return entities_; }
   // A bit for each number that is in use, in whole tiles.
   [[nodiscard]] std::span<const fragment::Word> used_numbers() const { return used_numbers_; }
-  [[nodiscard]] std::size_t tiles() const { return used_numbers_.size() * 64 / fragment::kTileEntities; }
+  [[nodiscard]] std::size_t tiles() const {
+    return used_numbers_.size() * 64 / fragment::kTileEntities;
+  }
   // How many rows the entities before each have, and then how many all have.
   [[nodiscard]] std::span<const std::uint32_t> entity_starts() const { return entity_starts_; }
   // What its numbering of the entities takes.

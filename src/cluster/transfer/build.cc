@@ -13,6 +13,7 @@
 
 #include "base/parallel.h"
 #include "cluster/placement/placement.h"
+#include "cluster/snapshot.h"
 #include "cluster/transfer/build_tasks.h"
 #include "cluster/transfer/stager.h"
 #include "cube/learned.h"
@@ -99,6 +100,19 @@ struct Whole {
     task.mutable_inputs()->MergeFrom(stored.at(task.targets(0).key().id())->files());
   }
 };
+
+// Tells the builders how each of these slices numbers its entities.
+void AddRuns(const pb::Table& table, auto&& targets) {
+  if (!table.schema().has_entity()) return;
+  ShardIndex<const pb::Shard> shards;
+  for (const pb::Shard& shard : table.shards()) shards[IdOf(shard.key())] = &shard;
+  for (pb::BuildTarget& target : targets) {
+    const pb::Shard* shard = shards[IdOf(target.key())];
+    if (shard != nullptr && target.key().kind() == pb::SHARD_KIND_SLICE) {
+      *target.mutable_runs() = shard->files();
+    }
+  }
+}
 
 // Builds those of `targets` for which the receipts count anything, or with `whole` all of them.
 Result<BuildOutcome> BuildStaged(Peers& peers, const pb::BuildPlan& plan, const Targets& targets,
@@ -307,6 +321,7 @@ void SetLayout(pb::BuildPlan& plan, const pb::Table& table) {
 }
 
 Result<std::vector<pb::Shard>> Build(net::Network& network, const pb::BuildPlan& plan,
+                                     const pb::Table& table,
                                      std::span<const pb::FeedReceipt> receipts,
                                      std::size_t district_nodes) {
   SC_TRY(CheckCubes(plan));
@@ -317,7 +332,9 @@ Result<std::vector<pb::Shard>> Build(net::Network& network, const pb::BuildPlan&
   });
   const CubeDistricts districts(of_groups, district_nodes);
   Peers peers(network, plan.nodes());
-  BuildOutcome outcome = SC_TRY(BuildStaged(peers, of_groups, plan.slices(), receipts, &districts));
+  Targets slices = plan.slices();
+  AddRuns(table, slices);
+  BuildOutcome outcome = SC_TRY(BuildStaged(peers, of_groups, slices, receipts, &districts));
   std::erase_if(outcome.shards, [](const pb::Shard& slice) { return slice.files().empty(); });
 
   auto learned =
@@ -350,6 +367,9 @@ Result<std::vector<pb::Shard>> MergeFiles(net::Network& network, std::uint64_t c
     if (merge.outputs.empty()) *task.add_targets() = TargetFor(merge.input);
     choice.Assign(*task.mutable_targets(0), kCopies);
   }
+  // A split takes all the slice's runs, and the table has none of its targets.
+  AddRuns(table, tasks | std::views::transform(
+                             [](auto& task) -> auto& { return *task.mutable_targets(0); }));
   Peers peers(network, common.plan().nodes());
   return SC_TRY(RunTasks(peers, std::move(common), std::move(tasks))).shards;
 }

@@ -63,8 +63,10 @@ class Feeder {
 };
 
 // Builds exactly the rows that the receipts count, or fails. Returns the slices and cube fragments
-// that gained files, with only the new files. Frees what was staged, if it succeeds.
+// that gained files, with only the new files. Frees what was staged, if it succeeds. `table` has
+// the runs that the new ones will join.
 Result<std::vector<pb::Shard>> Build(net::Network& network, const pb::BuildPlan& plan,
+                                     const pb::Table& table,
                                      std::span<const pb::FeedReceipt> receipts,
                                      std::size_t district_nodes = kDistrictNodes);
 

@@ -17,6 +17,7 @@
 #include "cluster/placement/nearness.h"
 #include "cluster/transfer/laggards.h"
 #include "cluster/transfer/relay.h"
+#include "fragment/run_format.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -185,6 +186,7 @@ Result<pb::File> Files::Put(std::uint64_t change, const pb::Shard& shard, const 
   }
   pb::File file = FileNamed(DigestOf(bytes.view), bytes.view.size());
   file.set_rows(rows);
+  file.set_is_tiled(bytes.view.starts_with(fragment::kRunMagic));
   pb::PutFileRequest request;
   request.set_change(change);
   *request.mutable_shard() = shard.key();

@@ -198,7 +198,7 @@ class Attempt {
     std::vector additions = {SC_TRY(StoreNewLabels())};
     AnnounceDictionary(part_.session, assignment_.dictionary(), additions.front());
     auto list = std::async(std::launch::async, [&] { return loaded.Store(files_, change_.id()); });
-    std::ranges::move(SC_TRY(cluster::Build(network_, assignment_.plan(), receipts)),
+    std::ranges::move(SC_TRY(cluster::Build(network_, assignment_.plan(), table_, receipts)),
                       std::back_inserter(additions));
     additions.push_back(SC_TRY(list.get()));
     spdlog::info("built after {:.2f} s", stopwatch_);

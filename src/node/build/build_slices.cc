@@ -12,6 +12,7 @@
 #include "node/build/build_job.h"
 #include "node/build/cube_feed.h"
 #include "node/build/marked_rows.h"
+#include "node/build/slice_numbers.h"
 
 namespace shellcube::node {
 namespace {
@@ -41,7 +42,8 @@ class SliceBuilder {
         request_(job.request()),
         schema_(request_.plan().schema()),
         most_rows_(fragment::MostRunRows(schema_, job.gate().most_bytes())),
-        left_out_(job, cluster::DropsRows(request_) ? request_.drop() : request_.marked()) {
+        left_out_(job, cluster::DropsRows(request_) ? request_.drop() : request_.marked()),
+        numbers_(job) {
     if (!request_.plan().cubes().empty()) cubes_.emplace(job);
   }
 
@@ -67,7 +69,8 @@ class SliceBuilder {
 
  private:
   [[nodiscard]] bool IsCompaction(const pb::BuildTask& task) const {
-    return task.targets_size() == 1 && !cubes_ && !cluster::DropsRows(request_);
+    return task.inputs_size() > 1 && task.targets_size() == 1 && !cubes_ &&
+           !cluster::DropsRows(request_);
   }
 
   // Rows are left out by their numbers in one run.
@@ -190,9 +193,9 @@ class SliceBuilder {
   }
 
   void Write(Unit& unit, int target, Facts& facts) {
-    std::string run =
-        fragment::SortAndBuildRun(schema_, request_.plan().layout(), facts, unit.threads);
     const pb::BuildTarget& where = request_.tasks(unit.task).targets(target);
+    std::string run = fragment::SortAndBuildRun(schema_, request_.plan().layout(), facts,
+                                                unit.threads, numbers_.For(unit.task, target));
     unit.outputs.emplace_back(target, job_.Store(where, std::move(run), facts.rows));
   }
 
@@ -201,6 +204,7 @@ class SliceBuilder {
   const pb::TableSchema& schema_;
   const std::uint64_t most_rows_;
   const MarkedRows left_out_;
+  SliceNumbers numbers_;
   std::optional<CubeFeed> cubes_;
   std::vector<Unit> units_;
 };

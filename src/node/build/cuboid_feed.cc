@@ -30,7 +30,7 @@ CuboidFeed::CuboidFeed(BuildJob& job, cluster::Stager& stager) : job_(job), stag
 
 Status CuboidFeed::Add(Bytes run) {
   const std::uint64_t bytes = run.view.size();
-  auto slice = SC_TRY(query::Slice::Open({SC_TRY(fragment::Run::Open(std::move(run)))}));
+  auto slice = SC_TRY(query::Slice::Open({SC_TRY(fragment::Run::Open(std::move(run), codebook_))}));
   const std::scoped_lock lock(mutex_);
   held_bytes_ += bytes + slice->memory_bytes();
   held_.push_back(std::move(slice));

@@ -40,6 +40,7 @@ class CuboidFeed {
 
   BuildJob& job_;
   cluster::Stager& stager_;
+  const std::shared_ptr<fragment::Codebook> codebook_ = std::make_shared<fragment::Codebook>();
   // Held during a flush, so that other threads don't pile up more meanwhile.
   std::mutex flushing_ ABSL_ACQUIRED_BEFORE(mutex_);
   std::vector<Wanted> wanted_ ABSL_GUARDED_BY(flushing_);

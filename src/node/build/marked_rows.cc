@@ -19,12 +19,8 @@ Result<RowNumbers> RowsOfEntities(const fragment::Run& run, const Values& entiti
   const auto is_marked = [&](std::int64_t id) { return entities.contains(id); };
   const Column ids = SC_TRY(run.Unpack(run.directory().entities()));
   if (std::ranges::none_of(ids.values, is_marked)) return rows;
-  const auto segments = SC_TRY(run.Segments());
-  if (!segments) return Fail(code::kCorrupt, "a run has no entities");
-  for (std::uint32_t row = 0; row < run.rows(); ++row) {
-    if (is_marked(ids.values[segments->entities[segments->starts.OwnerOf(row)]])) {
-      rows.push_back(row);
-    }
+  for (const auto [row, id] : std::views::enumerate(SC_TRY(run.DecodeEntities()))) {
+    if (is_marked(id)) rows.push_back(row);
   }
   return rows;
 }
@@ -32,10 +28,9 @@ Result<RowNumbers> RowsOfEntities(const fragment::Run& run, const Values& entiti
 Result<RowNumbers> RowsOfBatches(const fragment::Run& run, const Values& batches) {
   RowNumbers rows;
   if (batches.empty()) return rows;
-  const auto column = SC_TRY(run.Measure(kBatchColumn));
-  if (!column) return Fail(code::kCorrupt, "a run has no batches");
-  const Column numbers = column->values.ToColumn();
-  if (numbers.size() != run.rows()) return Fail(code::kCorrupt, "a run's row has no batch");
+  const pb::RunMeasure* column = run.MeasureOf(kBatchColumn);
+  if (column == nullptr) return Fail(code::kCorrupt, "a run has no batches");
+  const Column numbers = SC_TRY(run.DecodeMeasure(*column)).column;
   for (std::uint32_t row = 0; row < numbers.size(); ++row) {
     if (batches.contains(numbers.values[row])) rows.push_back(row);
   }

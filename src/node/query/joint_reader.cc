@@ -70,12 +70,13 @@ Result<JointReader::SlicePtr> JointReader::Borrow(const JointSlice& joint, int m
   }
   cluster::Files lenders(network_, joint.description.lenders());
   std::vector<std::shared_ptr<const fragment::Run>> runs;
+  const auto codebook = std::make_shared<fragment::Codebook>();
   for (const pb::File& file : shard.files()) {
     Result<Bytes> bytes = lenders.Get(file);
     // kUnavailable would say that it is this node that can't be reached.
     if (!bytes) return Fail(code::kNotFound, bytes.error().cause, bytes.error().remedy);
     borrowed.Increment(static_cast<double>(file.bytes()));
-    runs.push_back(SC_TRY(fragment::Run::Open(*std::move(bytes))));
+    runs.push_back(SC_TRY(fragment::Run::Open(*std::move(bytes), codebook)));
   }
   loan = {.shard = joint.shards[member],
           .slice = SC_TRY(query::Slice::Open(std::move(runs), SliceId{shard.key().id()}))};

@@ -46,13 +46,15 @@ std::uint64_t MostOpenFiles() {
 }
 
 CachedShard::CachedShard(store::Store& store, pb::ShardKey key, std::vector<Digest> files,
-                         std::shared_ptr<LastOpened> last, OpenRoom room)
+                         std::shared_ptr<LastOpened> last, OpenRoom room,
+                         std::shared_ptr<fragment::Codebook> codebook)
     : store_(store),
       key_(std::move(key)),
       is_cube_(key_.kind() == pb::SHARD_KIND_CUBE),
       files_(std::move(files)),
       last_(std::move(last)),
-      room_(std::move(room)) {}
+      room_(std::move(room)),
+      codebook_(std::move(codebook)) {}
 
 Result<ShardReading> CachedShard::Open() {
   used_ = std::chrono::steady_clock::now();
@@ -113,12 +115,15 @@ Status CachedShard::Read(OpenShard& open) const {
     if (is_cube_ && !open.cubes[i]) {
       open.cubes[i] = SC_TRY(cube::CubeFile::Open(bytes));
     } else if (!is_cube_ && !open.runs[i]) {
-      open.runs[i] = SC_TRY(fragment::Run::Open(bytes));
+      open.runs[i] = SC_TRY(fragment::Run::Open(bytes, codebook_));
     }
   }
   if (is_cube_) return {};
-  open.slice =
-      Charged(SC_TRY(query::Slice::Open(open.runs, SliceId{key().id()}, last_->cells)), room_);
+  const auto spill = [this](std::string file) { return store_.Spill(std::move(file)); };
+  open.slice = Charged(
+      SC_TRY(query::Slice::Open(open.runs, SliceId{key().id()}, last_->cells, spill)), room_);
+  // The next list of files takes over any copies that it has made.
+  std::ranges::transform(open.slice->parts(), open.runs.begin(), &query::Slice::Part::run);
   return {};
 }
 
@@ -209,8 +214,10 @@ std::shared_ptr<CachedShard> ParcelCache::ShardOf(const pb::ShardKey& key,
                                                   std::vector<Digest> files) {
   std::weak_ptr<CachedShard>& known = shards_[{KeyOf(key), files}];
   if (auto same = known.lock()) return same;
+  auto codebook = codebooks_[key.table()].lock();
+  if (!codebook) codebooks_[key.table()] = codebook = std::make_shared<fragment::Codebook>();
   auto made = std::make_shared<CachedShard>(store_, key, std::move(files),
-                                            histories_[KeyOf(key)].last, room_);
+                                            histories_[KeyOf(key)].last, room_, codebook);
   known = made;
   return made;
 }
@@ -332,7 +339,9 @@ void ParcelCache::SweepReplaced(Clock::time_point now) {
   for (auto& [key, history] : histories_) {
     if (history.warmed && !history.warmed->IsLastOpened()) history.warmed = nullptr;
   }
-  absl::erase_if(shards_, [](const auto& named) { return named.second.expired(); });
+  const auto is_gone = [](const auto& named) { return named.second.expired(); };
+  absl::erase_if(shards_, is_gone);
+  absl::erase_if(codebooks_, is_gone);
 }
 
 }  // namespace shellcube::node

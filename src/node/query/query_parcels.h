@@ -55,7 +55,8 @@ using ShardReading = std::shared_ptr<const OpenShard>;
 class CachedShard {
  public:
   CachedShard(store::Store& store, pb::ShardKey key, std::vector<Digest> files,
-              std::shared_ptr<LastOpened> last, OpenRoom room);
+              std::shared_ptr<LastOpened> last, OpenRoom room,
+              std::shared_ptr<fragment::Codebook> codebook);
 
   // Fails unless every file is here. Touches the disk. It stays open only if there is room.
   Result<ShardReading> Open();
@@ -87,6 +88,7 @@ class CachedShard {
   const std::vector<Digest> files_;
   const std::shared_ptr<LastOpened> last_;
   const OpenRoom room_;
+  const std::shared_ptr<fragment::Codebook> codebook_;
   std::mutex opening_;
   std::atomic<std::shared_ptr<const OpenShard>> open_;
   std::atomic<std::chrono::steady_clock::time_point> used_;
@@ -172,6 +174,7 @@ class ParcelCache {
   // Two shards may have the same files, as a slice has that is the only child of a split.
   absl::flat_hash_map<std::pair<Key, std::vector<Digest>>, std::weak_ptr<CachedShard>> shards_;
   absl::flat_hash_map<Key, History> histories_;
+  absl::flat_hash_map<std::uint32_t, std::weak_ptr<fragment::Codebook>> codebooks_;  // By table.
 };
 
 }  // namespace shellcube::node

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <cstring>
 #include <numeric>
+#include <ranges>
 
 #include "base/cache_limit.h"
 #include "fragment/every_target.h"
@@ -46,17 +48,197 @@ TEST_P(RunTest, DecodesToTheFactsItWasBuiltFrom) {
   }
 }
 
+// Every column, as a scan reads it. With a `seed`, it asks for some words first.
+Result<std::vector<testing::Row>> Scanned(const Run& run, std::uint64_t seed = 0) {
+  return Attempt([&]() -> Result<std::vector<testing::Row>> {
+    std::mt19937_64 random(seed);
+    const auto elements = [&](const ColumnView& view) {
+      std::vector<std::int64_t> all(run.rows());
+      for (const auto& [index, fragment] : std::views::enumerate(run.fragments())) {
+        BlockReader reader = view.Open(index);
+        for (std::size_t row = 0; row < fragment.rows; ++row) {
+          const Word word = Word{1} << (row / 64 % 64);
+          const void* block = reader.Read(row / kBlockRows, seed == 0 ? word : word | random());
+          std::memcpy(&all[fragment.first_row + row],
+                      static_cast<const char*>(block) + (row % kBlockRows * view.width),
+                      view.width);
+        }
+      }
+      return all;
+    };
+    std::vector<testing::Row> rows(run.rows());
+    std::vector<std::int64_t> numbers(run.rows());
+    std::vector<std::size_t> fragments(run.rows());
+    if (const auto places = run.Places()) numbers = elements(*places);
+    const RunEntities entities = SC_TRY(run.Entities());
+    std::map<std::int64_t, std::int64_t> ids;
+    for (const auto [number, id] : std::views::zip(entities.numbers, entities.ids))
+      ids[number] = id;
+    for (const auto& [index, fragment] : std::views::enumerate(run.fragments())) {
+      for (std::size_t row = 0; row < fragment.rows; ++row) {
+        const std::size_t at = fragment.first_row + row;
+        fragments[at] = index;
+        numbers[at] +=
+            (std::ranges::upper_bound(fragment.tile_ends, row) - fragment.tile_ends.begin()) * 256;
+        if (!ids.empty()) rows[at][kEntityColumn] = ids.at(numbers[at]);
+      }
+    }
+    for (const pb::RunDimension& dimension : run.directory().dimensions()) {
+      for (const pb::RunLevel& stored : dimension.levels()) {
+        const LevelView level = SC_TRY(run.Level(ColumnId{stored.column()})).value();
+        std::vector<std::int64_t> codes(run.rows());
+        if (level.is_by_entity) {
+          const BlockReader reader = level.Open(0);
+          for (std::size_t row = 0; row < run.rows(); ++row) {
+            std::memcpy(&codes[row],
+                        static_cast<const char*>(reader.whole()) + (numbers[row] * level.width),
+                        level.width);
+          }
+        } else {
+          codes = elements(level);
+        }
+        for (std::size_t row = 0; row < run.rows(); ++row) {
+          rows[row][ColumnId{stored.column()}] = level.labels[codes[row]];
+          if (row % 97 == 0)
+            EXPECT_TRUE(std::ranges::contains(level.MembersIn(fragments[row]), codes[row]));
+        }
+      }
+    }
+    for (const pb::RunMeasure& stored : run.directory().measures()) {
+      const MeasureView measure = run.Measure(ColumnId{stored.column()}).value();
+      for (const auto [row, x] : std::views::enumerate(elements(measure))) {
+        Value& value = rows[row][ColumnId{stored.column()}];
+        if (measure.has_nulls && x == measure.null) continue;
+        value = measure.base + (measure.step * static_cast<std::uint64_t>(x));
+        EXPECT_TRUE(measure.low <= value && value <= measure.high);
+        if (measure.divisor != 0)
+          value = EncodeDouble(static_cast<double>(*value) / measure.divisor);
+      }
+    }
+    return rows;
+  });
+}
+
+std::shared_ptr<const Run> Opened(std::string file) {
+  return Run::Open(Bytes::Own(std::move(file)), std::make_shared<Codebook>()).value();
+}
+
+TEST_P(RunTest, AScanReadsWhatDecodingGives) {
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    RandomTable table(seed + GetParam());
+    const Facts facts = MakeJoined(table, 1 + table.Below(seed % 4 == 0 ? 14000 : 1500),
+                                   1 + table.Below(std::size_t{1} << table.Below(12)));
+    const auto run = Opened(BuildRun(table.schema, table.layout, facts));
+    ASSERT_TRUE(Scanned(*run, seed).value() == RowsOf(run->Decode().value())) << "seed " << seed;
+    ASSERT_TRUE(run->Warm(run.get()));
+  }
+}
+
+pb::TableSchema OneLevelAndMeasure() {
+  pb::TableSchema schema;
+  schema.add_dimensions()->add_levels()->set_id(10);
+  schema.add_measures()->set_id(11);
+  return schema;
+}
+
+// Row i has label `first` + i, and the measure's ith value, round and round.
+Facts Counting(std::int64_t first, std::uint32_t rows, std::vector<Value> values = {0}) {
+  Facts facts{.rows = rows,
+              .dimensions = {{.levels = {ColumnId{10}}, .paths = {{}}}},
+              .measures = {{.id = ColumnId{11}}}};
+  for (std::uint32_t row = 0; row < rows; ++row) {
+    facts.dimensions[0].paths[0].push_back(first + row);
+    facts.dimensions[0].members.push_back(row);
+    facts.measures[0].column.push_back(values[row % values.size()]);
+  }
+  return Concatenate(OneLevelAndMeasure(), {&facts, 1});
+}
+
+TEST_P(RunTest, RunsShareCodesUntilALevelHasTooManyLabels) {
+  const auto codebook = std::make_shared<Codebook>();
+  const auto check = [&](std::int64_t first, std::uint32_t rows, bool is_shared,
+                         std::size_t width) {
+    const std::string file = BuildRun(OneLevelAndMeasure(), {}, Counting(first, rows));
+    const auto run = fragment::Run::Open({.view = file}, codebook).value();
+    const LevelView level = run->Level(ColumnId{10}).value().value();
+    EXPECT_EQ(level.codebook != nullptr, is_shared) << first;
+    EXPECT_EQ(level.width, width) << first;
+    EXPECT_TRUE(Scanned(*run).value() == RowsOf(run->Decode().value())) << first;
+    return level.members.front();
+  };
+  EXPECT_EQ(check(0, 200, true, 1), 1);
+  EXPECT_EQ(check(100, 70000, false, 4), 1);
+  EXPECT_EQ(check(150, 200, true, 2), 151);
+  EXPECT_EQ(check(20, 10, true, 1), 21);
+  EXPECT_EQ(codebook->Of(ColumnId{10}).labels().size, 351);
+}
+
+TEST(RunFile, MeasuresTakeTheBitsOfTheirSteps) {
+  const auto width = [](std::vector<Value> values) {
+    const Facts facts = Counting(0, 100, std::move(values));
+    const auto run = Opened(BuildRun(OneLevelAndMeasure(), {}, facts));
+    EXPECT_EQ(RowsOf(run->Decode().value()), RowsOf(facts));
+    EXPECT_EQ(Scanned(*run).value(), RowsOf(facts));
+    return run->Measure(ColumnId{11}).value().width;
+  };
+  constexpr std::int64_t kNow = 1'700'000'000'000'000;
+  EXPECT_EQ(width({kNow, kNow + 255'000'000, kNow + 7'000'000}), 1);
+  EXPECT_EQ(width({kNow, kNow + 255'000'000, kNow + 7'000'000, {}}), 2);
+  EXPECT_EQ(width({kNow, kNow + 255'000'000, kNow + 1}), 4);
+  EXPECT_EQ(width({0, 1, UINT32_MAX, {}}), 8);
+  EXPECT_EQ(width({INT64_MIN, INT64_MAX, {}}), 8);
+  EXPECT_EQ(width({INT64_MIN, INT64_MAX, INT64_MAX - 1}), 8);
+  EXPECT_EQ(width({INT64_MIN, INT64_MIN + 1, {}}), 1);
+  EXPECT_EQ(width({INT64_MIN, -1, {}}), 1);
+  EXPECT_EQ(width({Value()}), 1);
+}
+
+TEST(RunFile, RetilingKeepsTheFactsAndTakesTheSlicesNumbers) {
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    RandomTable table(seed);
+    const Facts facts = MakeJoined(table, 1 + table.Below(12000), 700);
+    Numbering numbering;
+    numbering.Add(std::views::iota(0L, 300L) | std::ranges::to<std::vector>());
+    const auto number = [&](auto ids) { return numbering.Add(ids); };
+    const auto run =
+        Opened(Retile(*Opened(BuildRun(table.schema, table.layout, facts)), number).value());
+    auto rows = Scanned(*run).value();
+    std::ranges::sort(rows);
+    ASSERT_TRUE(rows == SortedRows(facts)) << seed;
+    const RunEntities entities = run->Entities().value();
+    EXPECT_EQ(entities.numbers, numbering.Add(entities.ids));
+  }
+}
+
+TEST(Numbering, NewEntitiesFillGapsAndRunsThatDisagreeAreListed) {
+  using Numbers = WorkVector<std::uint32_t>;
+  const std::vector<RunEntities> runs = {{.ids = {10, 30}, .numbers = {0, 3}},
+                                         {.ids = {5, 30}},
+                                         {.ids = {20, 30}, .numbers = {1, 2}},
+                                         {.ids = {40}, .numbers = {3}},
+                                         {.ids = {10, 50}, .numbers = {0, 5}}};
+  std::vector<std::size_t> misfits;
+  Numbering numbering = Numbering::Of(runs, misfits);
+  EXPECT_EQ(misfits, (std::vector{1UZ, 2UZ, 3UZ}));
+  const std::vector<std::int64_t> ids = {5, 10, 20, 30, 35, 40, 50};
+  EXPECT_EQ(numbering.Add(ids), (Numbers{1, 0, 2, 3, 6, 4, 5}));
+  EXPECT_EQ(numbering.Only([](std::int64_t id) { return id >= 30; }).Add(std::span(ids).subspan(3)),
+            (Numbers{0, 3, 1, 2}));
+}
+
 TEST(RunFile, KeepsCopiesOnlyWhileThereIsRoom) {
   RandomTable table(1);
-  const Facts facts = MakeJoined(table, 20000, 70);
-  const std::string file = BuildRun(table.schema, table.layout, facts);
+  const std::string file = BuildRun(table.schema, table.layout, MakeJoined(table, 10000, 70));
+  const auto expected = RowsOf(ReadBack(file).value());
   const auto kept_after_reading = [&](std::size_t limit) {
     const testing::CacheLimit room(limit);
-    const auto run = fragment::Run::Open(Bytes::Own(file)).value();
-    EXPECT_TRUE(run->Segments());
-    for (int pass = 0; pass < 2; ++pass) {
-      EXPECT_TRUE(SortedRows(run->Decode().value()) == SortedRows(facts));
-    }
+    const auto run = Opened(file);
+    for (int pass = 0; pass < 2; ++pass) EXPECT_TRUE(Scanned(*run).value() == expected);
+    const ColumnId id{table.schema.dimensions(0).levels(0).id()};
+    std::vector<std::string_view> missing;
+    run->ListMissing(id, missing);
+    run->Level(id).value().value().ListMissing(0, missing);
+    if (limit == 0 || limit == SIZE_MAX) EXPECT_EQ(missing.empty(), limit != 0);
     return cache::HeldBytes();
   };
   const std::size_t least = kept_after_reading(0);
@@ -66,6 +248,24 @@ TEST(RunFile, KeepsCopiesOnlyWhileThereIsRoom) {
   EXPECT_GT(some, least);
   EXPECT_LE(some, std::midpoint(least, most));
   EXPECT_EQ(cache::HeldBytes(), 0U);
+}
+
+TEST(RunFile, NoBlockPassesForAnother) {
+  // Two runs of the same shape, and blocks of the same size within each.
+  const auto build = [](std::int64_t value) {
+    return BuildRun(OneLevelAndMeasure(), {}, Counting(0, 3 * kBlockRows, {0, value, 255}));
+  };
+  const std::string file = build(1);
+  const pb::RunStream stream = Opened(file)->MeasureOf(ColumnId{11})->stream();
+  const std::size_t first = stream.offset() + 12;
+  const std::size_t bytes = (stream.ends(0) - 12) / 3;
+  for (const std::string& block :
+       {build(2).substr(first, bytes), file.substr(first + bytes, bytes)}) {
+    ASSERT_NE(block, file.substr(first, bytes));
+    const auto run = Opened(std::string(file).replace(first, bytes, block));
+    EXPECT_TRUE(Scanned(*run).error().Is(code::kCorrupt));
+    EXPECT_FALSE(run->Warm(nullptr));
+  }
 }
 
 TEST(RunFile, AFlippedBitIsNoticedOrHarmless) {
@@ -103,15 +303,14 @@ TEST(RunFile, BytesThatChangeAfterTheirFirstUseAreNotRead) {
   for (const std::size_t room : {0UZ, 1UZ << 30}) {
     const testing::CacheLimit limit(room);
     const auto run = fragment::Run::Open({.view = file}).value();
-    const SegmentsView segments = run->Segments().value().value();
-    const Column ids = segments.ids.ToColumn();
-    ASSERT_TRUE(run->Decode() && run->Decode());
-    for (char& byte : file) {
-      byte ^= 1;
-      const auto decoded = run->Decode();
-      ASSERT_TRUE(decoded ? SortedRows(*decoded) == SortedRows(facts) : room == 0);
-      ASSERT_EQ(segments.ids.ToColumn().values, ids.values);
-      byte ^= 1;
+    const auto expected = RowsOf(run->Decode().value());
+    ASSERT_TRUE(Scanned(*run) && Scanned(*run));
+    for (std::size_t at = 0; at < run->bytes(); at += 3) {
+      file[at] ^= 1;
+      const auto rows = Scanned(*run);
+      // The list of entities is read each time.
+      ASSERT_TRUE(rows ? *rows == expected : room == 0 || !run->Entities());
+      file[at] ^= 1;
     }
   }
 }

@@ -1,0 +1,91 @@
+// One column of a run file: where its blocks are, and what their numbers stand for.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/cache.h"
+#include "base/error.h"
+#include "fragment/run_file.h"
+#include "fragment/unpacked.h"
+
+namespace shellcube::fragment {
+
+// Of the elements up to this.
+constexpr std::size_t WidthFor(std::uint64_t highest) {
+  return std::bit_ceil((static_cast<std::size_t>(std::bit_width(highest | 1)) + 7) / 8);
+}
+
+// It mustn't outlive what it is given. Thread-safety: any thread, once it is made.
+class StoredColumn {
+ public:
+  using Slots = std::span<cache::Slot<char>>;
+
+  // The elements are the stored numbers, plus `base` if they have 8 bytes.
+  static Result<StoredColumn> Plain(const RunFile& file, std::span<const Fragment> fragments,
+                                    const pb::RunStream& stream, unsigned bits,
+                                    std::uint64_t common = 0, std::uint64_t base = 0);
+  // `elements` has one for each prefix of the level's length.
+  static Result<StoredColumn> OfLevel(const RunFile& file, std::span<const Fragment> fragments,
+                                      const pb::RunDimension& dimension, int depth,
+                                      std::span<const std::uint32_t> elements);
+
+  // One for each fragment. Without them nothing is kept.
+  void KeepIn(Slots slots) { slots_ = slots; }
+
+  [[nodiscard]] std::size_t width() const { return width_; }
+  [[nodiscard]] std::size_t memory_bytes() const;
+
+  // These two throw as BlockReader::Read does.
+  [[nodiscard]] BlockReader Open(std::size_t fragment) const;
+  // Every row's element, from the first fragment to the last.
+  template <class T>
+  void ReadAll(T* out) const;
+
+  // Checks every block, on the file itself.
+  [[nodiscard]] Status Verify() const;
+  void ListMissing(std::size_t fragment, std::vector<std::string_view>& ranges) const;
+
+ private:
+  friend class BlockReader;
+
+  struct Stream {
+    const char* data = nullptr;
+    const std::uint32_t* ends = nullptr;
+    std::uint64_t salt = 0;
+    unsigned bits = 0;  // At most.
+
+    [[nodiscard]] std::string_view Of(std::size_t fragment) const {
+      return {data + (fragment == 0 ? 0 : ends[fragment - 1]), data + ends[fragment]};
+    }
+  };
+
+  Status AddStream(const RunFile& file, const pb::RunStream& stream, unsigned bits);
+  [[nodiscard]] std::size_t BlocksOf(std::size_t fragment) const;
+  // With its checksum. It is empty if the stream's list of blocks is wrong.
+  [[nodiscard]] std::string_view Find(const Stream& stream, std::size_t fragment,
+                                      std::size_t block) const;
+  [[nodiscard]] Error DamageAt(const Stream& stream, std::size_t fragment) const;
+  // Returns the bytes of `out` that the block has.
+  std::size_t CopyChecked(const Stream& stream, std::size_t fragment, std::size_t block,
+                          std::span<std::uint8_t> out) const;
+  Word Unpack(std::size_t fragment, std::size_t block, Word words, void* out) const;
+  [[nodiscard]] std::shared_ptr<const char> UnpackWhole(std::size_t fragment) const;
+
+  const char* file_ = nullptr;
+  std::span<const Fragment> fragments_;
+  absl::InlinedVector<Stream, 4> streams_;  // The highest bits first.
+  Slots slots_;
+  std::size_t width_ = 1;
+  bool is_by_entity_ = false;
+  std::uint64_t common_ = 0;
+  std::uint64_t base_ = 0;
+  WorkVector<std::uint8_t> table_;  // As a PackedBlock's, and then its `table_bytes`.
+  std::size_t table_bytes_at_ = 0;
+};
+
+}  // namespace shellcube::fragment
