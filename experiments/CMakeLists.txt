@@ -16,6 +16,7 @@ experiment(tree_simulation query_path/tree_simulation.cc sc_cluster)
 experiment(merge_replies query_path/merge_replies.cc sc_query)
 experiment(scan_replay scan_replay/scan_replay.cc sc_query)
 experiment(node_replay scan_replay/node_replay.cc sc_query)
+experiment(blocks scan_replay/blocks.cc sc_fragment)
 experiment(sets_replay scan_replay/sets_replay.cc sc_query)
 experiment(steps steps.cc sc_query)
 

@@ -33,6 +33,11 @@ struct Options {
 
 using Slices = std::vector<std::shared_ptr<const query::Slice>>;
 
+SliceId SliceOf(const std::filesystem::path& run) {
+  const std::vector<std::string> parts = absl::StrSplit(run.filename().string(), '-');
+  return static_cast<SliceId>(std::stoi(parts.at(2)));
+}
+
 Status Rebuild(const Options& options) {
   const auto schema = SC_TRY(schema::ParseSchema(SC_TRY(ReadFile(options.schema)), options.schema));
   pb::Layout layout;
@@ -40,11 +45,13 @@ Status Rebuild(const Options& options) {
   double rows = 0;
   double bytes = 0;
   double ticks = 0;
+  std::map<SliceId, fragment::Numbering> numberings;
   for (const auto& path : options.runs) {
+    const auto number = [&](auto ids) { return numberings[SliceOf(path)].Add(ids); };
     const fragment::Facts decoded = SC_TRY(SC_TRY(MapRun(path))->Decode());
     fragment::Facts facts = fragment::Concatenate(schema, {&decoded, 1});
     const std::clock_t start = std::clock();
-    const std::string file = SortAndBuildRun(schema, layout, facts, 1);
+    const std::string file = SortAndBuildRun(schema, layout, facts, 1, number);
     ticks += static_cast<double>(std::clock() - start);
     rows += static_cast<double>(facts.rows);
     bytes += static_cast<double>(file.size());
@@ -57,10 +64,7 @@ Status Rebuild(const Options& options) {
 
 Result<Slices> OpenSlices(const Options& options) {
   std::map<SliceId, std::vector<std::shared_ptr<const fragment::Run>>> runs;
-  for (const auto& path : options.runs) {
-    const std::vector<std::string> parts = absl::StrSplit(path.filename().string(), '-');
-    runs[static_cast<SliceId>(std::stoi(parts.at(2)))].push_back(SC_TRY(MapRun(path)));
-  }
+  for (const auto& path : options.runs) runs[SliceOf(path)].push_back(SC_TRY(MapRun(path)));
   Slices slices;
   for (const auto& [id, own] : runs) slices.push_back(SC_TRY(query::Slice::Open(own, id)));
   return slices;

@@ -22,7 +22,7 @@ constexpr double kEverything = std::numeric_limits<double>::infinity();
 
 constinit std::atomic<double> all_halvings = 0;
 constinit std::atomic<std::size_t> limit_bytes = 0;
-constinit std::array<std::atomic<std::size_t>, 3> held_bytes{};  // By Kind.
+constinit std::array<std::atomic<std::size_t>, 2> held_bytes{};  // By Kind.
 
 std::size_t Over(std::size_t bytes, std::size_t limit) { return bytes - std::min(bytes, limit); }
 

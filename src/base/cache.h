@@ -19,7 +19,7 @@
 namespace shellcube::cache {
 
 // For the metrics. All kinds compete alike.
-enum class Kind : std::uint8_t { kColumns, kRowLists, kParticipantSets };
+enum class Kind : std::uint8_t { kColumns, kParticipantSets };
 
 // Evicts what is over the limit, which at first is 0.
 void SetLimit(std::size_t bytes);

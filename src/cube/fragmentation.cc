@@ -7,7 +7,7 @@
 namespace shellcube::cube {
 namespace {
 
-// Each further one shortens the segments, and lets a query skip little more: see
+// Each further one shortens the tiles, and lets a query skip little more: see
 // journal/row-order.md.
 constexpr std::size_t kFragmentationDimensions = 3;
 

@@ -31,6 +31,9 @@ class Numbering {
   // The number of each of `ids`, which ascend. A new one gets the lowest that is free.
   WorkVector<std::uint32_t> Add(std::span<const std::int64_t> ids);
 
+  // Those in use, in the order of their ids.
+  [[nodiscard]] const WorkVector<std::uint32_t>& numbers() const { return numbers_; }
+
   // Some of the entities, in the same order, with no number left free.
   [[nodiscard]] Numbering Only(absl::FunctionRef<bool(std::int64_t)> is_kept) const;
 

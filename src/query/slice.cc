@@ -15,11 +15,12 @@ using Runs = std::vector<std::shared_ptr<const fragment::Run>>;
 std::size_t TilesFor(std::size_t numbers) { return (numbers + kTileEntities - 1) / kTileEntities; }
 
 // Returns each run's entities, once all are in today's format and agree.
-Result<std::vector<fragment::RunEntities>> Align(Runs& runs, const Slice::Spill& spill) {
+Result<std::vector<fragment::RunEntities>> Align(Runs& runs, fragment::Numbering& numbering,
+                                                 const Slice::Spill& spill) {
   std::vector<fragment::RunEntities> entities;
   for (const auto& run : runs) entities.push_back(SC_TRY(run->Entities()));
   std::vector<std::size_t> misfits;
-  auto numbering = fragment::Numbering::Of(entities, misfits);
+  numbering = fragment::Numbering::Of(entities, misfits);
   for (std::size_t i = 0; i < runs.size(); ++i) {
     if (!runs[i]->is_old() && !std::ranges::contains(misfits, i)) continue;
     std::string file = SC_TRY(Retile(*runs[i], [&](auto ids) { return numbering.Add(ids); }));
@@ -38,15 +39,15 @@ Result<std::shared_ptr<const Slice>> Slice::Open(Runs runs, SliceId id,
   auto slice = std::make_shared<Slice>();
   slice->id_ = id;
   slice->cell_store_ = cell_store ? std::move(cell_store) : std::make_shared<cells::Store>();
-  const std::vector<fragment::RunEntities> listed = SC_TRY(Align(runs, spill));
+  fragment::Numbering numbering;
+  const std::vector<fragment::RunEntities> listed = SC_TRY(Align(runs, numbering, spill));
+  slice->numbers_by_id_ = numbering.numbers();
   for (const std::shared_ptr<const fragment::Run>& run : runs) {
     slice->rows_ += run->rows();
     slice->parts_.push_back({.run = run, .fragments = run->fragments(), .places = run->Places()});
   }
-  std::size_t count = 0;
-  for (const fragment::RunEntities& own : listed) {
-    if (!own.numbers.empty()) count = std::max(count, std::ranges::max(own.numbers) + 1UZ);
-  }
+  const std::size_t count =
+      numbering.numbers().empty() ? 0 : std::ranges::max(numbering.numbers()) + 1;
   slice->entities_.values.resize(count);
   slice->entities_.nulls.resize(count, 1);
   slice->entity_starts_.resize(count + 1);
@@ -97,7 +98,8 @@ std::optional<fragment::MeasureView> Slice::Computed(ColumnId column) const {
 }
 
 std::size_t Slice::memory_bytes() const {
-  return (9 * entities_.size()) + (4 * entity_starts_.size()) + (8 * used_numbers_.size());
+  return (9 * entities_.size()) + (4 * entity_starts_.size()) + (8 * used_numbers_.size()) +
+         (4 * numbers_by_id_.size());
 }
 
 }  // namespace shellcube::query

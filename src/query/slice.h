@@ -60,6 +60,8 @@ class Slice {
   [[nodiscard]] std::size_t tiles() const {
     return used_numbers_.size() * 64 / fragment::kTileEntities;
   }
+  // The numbers in use, in the order of their ids. Computed rows have none.
+  [[nodiscard]] std::span<const std::uint32_t> numbers_by_id() const { return numbers_by_id_; }
   // How many rows the entities before each have, and then how many all have.
   [[nodiscard]] std::span<const std::uint32_t> entity_starts() const { return entity_starts_; }
   // What its numbering of the entities takes.
@@ -72,6 +74,7 @@ class Slice {
   std::vector<Part> parts_;
   Column entities_;
   WorkVector<fragment::Word> used_numbers_;
+  WorkVector<std::uint32_t> numbers_by_id_;
   WorkVector<std::uint32_t> entity_starts_{0};
   std::shared_ptr<cells::Store> cell_store_;
   std::vector<fragment::MeasureView> computed_;

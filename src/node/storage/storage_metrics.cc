@@ -29,8 +29,6 @@ void SetStorageMetrics(const pb::NodeStatus& status) {
   Set(Counter("damaged_files_total", "Files set aside as damaged"), status.damaged_files());
   Set(Counter("scrubbed_bytes_total", "Bytes verified in the background"), status.scrubbed_bytes());
   Set(Gauge("cache_bytes", "Memory of all that the cache holds"), cache::HeldBytes());
-  Set(Gauge("row_list_bytes", "Memory of the row lists that are kept"),
-      cache::HeldBytes(cache::Kind::kRowLists));
   Set(Gauge("participant_set_bytes", "Memory of the participant sets that are kept"),
       cache::HeldBytes(cache::Kind::kParticipantSets));
   Set(Gauge("staged_bytes", "Bytes waiting to be built into files"), status.staged_bytes());

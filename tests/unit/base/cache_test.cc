@@ -67,11 +67,11 @@ TEST_F(Cache, TheLeastUsedMakesWayThoughItCameLast) {
 
 TEST_F(Cache, KindsCompeteByTheirSavingForEachByte) {
   Use(first_, 5);
-  Slot<int, Kind::kRowLists> lists;
+  Slot<int, Kind::kParticipantSets> lists;
   lists.Credit(Worth(5000));
   EXPECT_FALSE(lists.MakeRoom(3 * kBytes));
   lists.Put(std::make_shared<const int>(), 2 * kBytes);
-  EXPECT_EQ(HeldBytes(Kind::kRowLists), 2 * kBytes);
+  EXPECT_EQ(HeldBytes(Kind::kParticipantSets), 2 * kBytes);
   EXPECT_EQ(Full(first_), kFitting - 2);
 }
 

@@ -121,6 +121,7 @@ pb::File LayoutWorld::NewFile(Rows rows) {
   const Digest name = rows.empty() ? Digest{.low = Random()} : DigestOf(bytes);
   pb::File file = FileNamed(name, rows.size());
   file.set_rows(rows.size() * 10'000);
+  file.set_is_tiled(true);
   contents_[name] = std::move(rows);
   return file;
 }

@@ -416,6 +416,7 @@ TEST(Compaction, YearsOfNightsLeaveFewRunsAndRewriteRowsRarely) {
   const auto run = [&](std::uint64_t rows) {
     pb::File file = FileNamed({.low = ++names}, rows);
     file.set_rows(rows);
+    file.set_is_tiled(true);
     return file;
   };
   constexpr std::uint64_t kNights = 1000;
@@ -447,6 +448,7 @@ TEST(Compaction, LeavesRunsThatAHomeCouldNotJoin) {
   slice.mutable_key()->set_kind(pb::SHARD_KIND_SLICE);
   for (const std::uint32_t node : {0, 1, 2}) slice.add_homes(node);
   for (int i = 0; i < 2; ++i) slice.add_files()->set_rows(200'000);
+  for (pb::File& run : *slice.mutable_files()) run.set_is_tiled(true);
   Liveness liveness;
   pb::NodeStatus status;
   status.set_build_bytes(1 << 30);
@@ -455,6 +457,12 @@ TEST(Compaction, LeavesRunsThatAHomeCouldNotJoin) {
   status.set_build_bytes(150 << 20);
   liveness.OnHeartbeat(1, status);
   EXPECT_TRUE(FilesToMerge(schema, slice, liveness).empty());
+
+  // A run of the earlier format is rewritten, however large it is.
+  slice.mutable_files(1)->clear_is_tiled();
+  const std::vector<pb::File> old = FilesToMerge(schema, slice, liveness);
+  ASSERT_EQ(old.size(), 1);
+  EXPECT_FALSE(old[0].is_tiled());
 }
 
 TEST(Compaction, AnEqualDeltaThatCameLaterIsKept) {

@@ -64,7 +64,7 @@ class BuildTest : public ::testing::TestWithParam<int> {
   }
 
   Facts NewBatch(std::int64_t number, std::size_t rows = 1500) {
-    Facts facts = random_.Make(rows, 100);
+    Facts facts = random_.Make(rows, 100, -40 * number);
     Column& batch = facts.measures.emplace_back(kBatchColumn, false).column;
     while (batch.size() < facts.rows) batch.push_back(number);
     return fragment::Concatenate(random_.schema, {&facts, 1});
@@ -92,7 +92,7 @@ class BuildTest : public ::testing::TestWithParam<int> {
 
   Status Build(const pb::BuildPlan& plan, const std::vector<pb::FeedReceipt>& receipts) {
     for (const pb::Shard& added :
-         SC_TRY(cluster::Build(*cluster_.admin, plan, receipts, district_nodes_))) {
+         SC_TRY(cluster::Build(*cluster_.admin, plan, table_, receipts, district_nodes_))) {
       ShardLike(added).mutable_files()->MergeFrom(added.files());
     }
     return {};
@@ -139,12 +139,19 @@ class BuildTest : public ::testing::TestWithParam<int> {
         EXPECT_TRUE(CellsOf(contents) == CellsOf(whole));
         continue;
       }
+      std::vector<fragment::RunEntities> entities;
       for (const Bytes& bytes : contents) {
-        runs.push_back(fragment::Run::Open(bytes).value()->Decode().value());
+        const auto run = fragment::Run::Open(bytes).value();
+        entities.push_back(run->Entities().value());
+        runs.push_back(run->Decode().value());
         EXPECT_TRUE(std::ranges::all_of(runs.back().entities, [&](std::int64_t entity) {
           return fragment::SliceHolds(SliceId{shard.key().id()}, entity);
         }));
       }
+      std::vector<std::size_t> misfits;
+      fragment::Numbering::Of(entities, misfits);
+      EXPECT_TRUE(misfits.empty()) << "the runs of a slice number their entities differently";
+      EXPECT_TRUE(std::ranges::all_of(shard.files(), &pb::File::is_tiled));
     }
     EXPECT_TRUE(Sorted(testing::RowsOf(fragment::Concatenate(random_.schema, runs))) ==
                 Sorted(testing::RowsOf(all)));
@@ -200,7 +207,7 @@ TEST_P(BuildTest, SlicesThatShareChunksGetTheirOwnRowsFromAReserveToo) {
 
   expected_.push_back(NewBatch(1, 1));
   const std::vector lone = {Feed(plan, expected_.back()).value()};
-  const std::vector<pb::Shard> added = cluster::Build(*cluster_.admin, plan, lone).value();
+  const std::vector<pb::Shard> added = cluster::Build(*cluster_.admin, plan, table_, lone).value();
   EXPECT_EQ(added.size(), 1 + table_.layout().cube_fragments());
   cluster::AppendFiles(table_, added);
 
@@ -321,6 +328,17 @@ TEST_P(BuildTest, CompactionAndSplitsKeepEveryFact) {
     merged.mutable_shards()->Add(outputs.begin(), outputs.end());
   }
   table_ = merged;
+  ExpectTableHoldsExpectedFacts();
+}
+
+TEST_P(BuildTest, AMergeOfSomeRunsKeepsTheSlicesNumbersWhileALoadAddsMore) {
+  for (int batch = 0; batch < 3; ++batch) Load();
+  cluster::Merge merge{.input = table_.shards(0)};
+  merge.input.mutable_files()->DeleteSubrange(0, 1);
+  const auto merged =
+      cluster::MergeFiles(*cluster_.admin, kChange, cluster_.nodes, table_, {&merge, 1}).value();
+  Load();
+  ASSERT_TRUE(cluster::ReplaceMerged(*table_.mutable_shards(0), merge.input, merged.at(0)));
   ExpectTableHoldsExpectedFacts();
 }
 
