@@ -255,7 +255,7 @@ Result<cluster::Gathered> Execution::Gather(const Source& source, cluster::Erran
   const auto cancel = commons_.dispatcher.Start(
       std::move(errand), [slot](auto gathered) { slot->Fill(std::move(gathered)); });
   auto gathered = waiter_.Take(*slot);
-  if (!gathered) cancel();
+  gathered ? commons_.slow_scans.Note(view_->state(), *gathered) : cancel();
   return gathered;
 }
 

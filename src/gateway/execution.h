@@ -12,6 +12,7 @@
 #include "gateway/fan_out.h"
 #include "gateway/query_log.h"
 #include "gateway/shape_keeper.h"
+#include "gateway/slow_scans.h"
 #include "gateway/view_keeper.h"
 #include "proto/gateway.pb.h"
 #include "query/plan/solve.h"
@@ -33,6 +34,7 @@ class Execution {
     ShapeKeeper& shapes;
     cluster::Dispatcher dispatcher;
     FanOut fan_out{threads};
+    SlowScans slow_scans;
     Admission scans{256, std::chrono::seconds(60)};
     // Each may take much of every node, and for long, so only its own timeout ends a query's wait.
     Admission scans_in_shares{2, std::chrono::hours(24)};

@@ -25,6 +25,23 @@ def test_paused_and_restarted_nodes_fail_no_query(facts):
     assert metric(cluster, "gateway-0", "query_retries_total") > 0
 
 
+def test_a_slow_scan_is_logged_with_its_last_node(facts):
+    cluster = facts.cluster
+    names = [f"node-{i}" for i in range(5)]
+    with facts.connect() as connection:
+        connection.execute("SET shellcube.use_cubes = off")
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        connection.execute(BY_REGION)  # The next statement needs no witness.
+        before = len(cluster.log("gateway-0"))
+        cluster.pause(*names)
+        threading.Timer(1, cluster.resume, names).start()
+        assert connection.execute(BY_REGION).fetchall() == facts.by_region()
+    logged = cluster.log("gateway-0")[before:]
+    assert re.search(
+        r"a slow scan took \d+ ms.* Last, node-\d was asked .* of merging 0 kB", logged
+    )
+
+
 def test_the_result_cache_serves_one_epoch(facts):
     def hits():
         return metric(facts.cluster, "gateway-0", 'query_seconds_count{path="result_cache"}')

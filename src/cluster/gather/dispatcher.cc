@@ -128,6 +128,7 @@ struct Dispatcher::Run {
                 .seed = seed}) {}
 
   [[nodiscard]] std::optional<Result<Gathered>> TakeOutcome();
+  void NoteLast(std::uint32_t attempt, NodeId node, const net::Reply<pb::ScanReply>& reply);
   // Whether to give a stuck merger's part to another. A tree's owner asks the holders itself.
   [[nodiscard]] bool MayReplace(NodeId merger) {
     if (errand.routes->kind != Gather::Kind::kPieces) return false;
@@ -143,7 +144,6 @@ struct Dispatcher::Run {
   std::function<void(Result<Gathered>)> done;  // Empty once called.
   Gathered gathered;
   std::uint64_t rows = 0;
-  std::uint64_t received_bytes = 0;
   std::uint64_t decoded_bytes = 0;
   std::optional<Error> error;
   std::set<NodeId> stuck_mergers;
@@ -152,6 +152,7 @@ struct Dispatcher::Run {
   struct Request {
     std::function<void()> cancel;  // Empty until it has been sent.
     bool cancelled = false;
+    Time sent;
   };
   std::vector<Request> requests;
 };
@@ -173,6 +174,16 @@ std::optional<Result<Gathered>> Dispatcher::Run::TakeOutcome() {
               std::format("{} is unreachable: {}",
                           errand.describe ? errand.describe(*part) : "a part", last_failure),
               std::string(kSeeStatus));
+}
+
+void Dispatcher::Run::NoteLast(std::uint32_t attempt, NodeId node,
+                               const net::Reply<pb::ScanReply>& reply) {
+  pb::Stay& stay = gathered.last_stays.emplace_back(reply.message.stay());
+  stay.set_node(std::to_underlying(node));
+  stay.set_sent_after_us((requests[attempt].sent - started) / 1us);
+  stay.set_waited_us((Now() - requests[attempt].sent) / 1us);
+  stay.set_reply_bytes(reply.attachment.view.size());
+  std::ranges::copy(reply.message.last_stays(), std::back_inserter(gathered.last_stays));
 }
 
 pb::ScanRequest Dispatcher::Run::RequestFor(const Gather::Send& send, std::size_t sent_at_once,
@@ -255,7 +266,7 @@ void Dispatcher::Advance(const RunPtr& run, Lock lock) {
     runs_[run] = {.asked = run->started - (run->errand.request.age_us() * 1us),
                   .due = run->gather.due()};
   }
-  run->requests.resize(run->requests.size() + actions.sends.size());
+  run->requests.resize(run->requests.size() + actions.sends.size(), {.sent = now});
   std::vector<std::function<void()>> cancels;
   for (const std::uint32_t attempt : actions.cancels) {
     run->requests[attempt].cancelled = true;
@@ -320,13 +331,14 @@ void Dispatcher::OnReply(const RunPtr& run, std::uint32_t attempt, NodeId node,
   } else if (reply->message.outcome() != pb::ScanReply::ANSWERED) {
     run->gather.OnFailure(attempt, false, now);
   } else if (run->gather.OnAnswer(attempt, ReportOf(reply->message), now)) {
-    Accept(*run, *std::move(reply));
+    Accept(*run, attempt, node, *std::move(reply));
   }
   Advance(run, std::move(lock));
 }
 
-void Dispatcher::Accept(Run& run, net::Reply<pb::ScanReply> reply) const {
-  run.received_bytes += reply.attachment.view.size();
+void Dispatcher::Accept(Run& run, std::uint32_t attempt, NodeId node,
+                        net::Reply<pb::ScanReply> reply) const {
+  run.gathered.bytes += reply.attachment.view.size();
   // Ungrouped rows, and finished shares, are only joined.
   const bool is_merged = !run.errand.enough_rows && !run.errand.request.has_share();
   const std::uint64_t decoded = reply.message.decoded_bytes();
@@ -342,12 +354,13 @@ void Dispatcher::Accept(Run& run, net::Reply<pb::ScanReply> reply) const {
                          memory_budget_bytes_ >> 20),
              "Ask for fewer, or raise the member's memory_mib.")
             .error();
-  } else if (!MemoryShares::MayHold(run.received_bytes)) {
+  } else if (!MemoryShares::MayHold(run.gathered.bytes)) {
     run.error = MemoryShares::Crowded();
     if (run.errand.is_branch) run.error->sqlstate = code::kOverloaded;
   }
   run.rows += reply.message.rows();
   AddWork(run.gathered.work, reply.message.work());
+  if (run.gather.complete()) run.NoteLast(attempt, node, reply);
   run.gathered.partials.push_back(std::move(reply.attachment));
 }
 

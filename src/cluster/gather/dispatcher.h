@@ -33,7 +33,10 @@ struct Errand {
 // Covers each part exactly once, unless it has enough rows.
 struct Gathered {
   std::vector<Bytes> partials;
+  std::uint64_t bytes = 0;  // Of those.
   pb::WorkStats work;
+  std::vector<pb::Stay>
+      last_stays;             // Of the last reply, of the last that it waited for, and so on.
   bool is_cut_short = false;  // It had enough rows before every part had answered.
 
   [[nodiscard]] Result<query::Partial> Merge(const pb::Cuboid& cuboid, std::size_t threads) const;
@@ -79,7 +82,7 @@ class Dispatcher {
   void Send(const RunPtr& run, const Gather::Send& send, const pb::ScanRequest& request);
   void OnReply(const RunPtr& run, std::uint32_t attempt, NodeId node,
                Result<net::Reply<pb::ScanReply>> reply);
-  void Accept(Run& run, net::Reply<pb::ScanReply> reply) const;
+  void Accept(Run& run, std::uint32_t attempt, NodeId node, net::Reply<pb::ScanReply> reply) const;
   void HearRumours(const Routes& routes, const google::protobuf::RepeatedField<std::uint32_t>& ids);
   [[nodiscard]] std::shared_ptr<const Routes> WithStuckMergersLast(Routes routes) const;
   void Tick();

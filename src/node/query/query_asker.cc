@@ -2,6 +2,7 @@
 
 #include "base/work.h"
 #include "cluster/gather/dispatcher.h"
+#include "node/query/effort.h"
 #include "query/merge/finish.h"
 
 namespace shellcube::node {
@@ -10,15 +11,6 @@ namespace {
 // Hash tables and counters take more than the groups that are made from them.
 constexpr std::uint64_t kWorkingCopies = 2;
 constexpr std::uint64_t kWorkingBytes = std::uint64_t{32} << 20;
-
-Status Send(net::Call& call, const pb::ScanReply& reply, Bytes attachment) {
-  if (attachment.view.size() > net::kMaxAttachmentBytes) {
-    return Fail(code::kOutOfMemory, "a node's part of the answer is too large to send");
-  }
-  const Work::Outside sending;
-  call.Respond(reply, std::move(attachment));
-  return {};
-}
 
 class Caller : public Asker {
  public:
@@ -37,13 +29,21 @@ class Caller : public Asker {
                 query::Partial partial) override {
     SC_TRY(CheckSize(cluster::DecodedBytes(partial)));
     Bytes encoded = cluster::EncodeForReply(std::exchange(partial, {}), reply);
-    return Send(*call_, reply, std::move(encoded));
+    return Send(reply, std::move(encoded));
   }
 
   void Decline(const Result<pb::ScanReply>& why) override { node::Decline(*call_, why); }
 
  protected:
-  [[nodiscard]] net::Call& call() const { return *call_; }
+  Status Send(pb::ScanReply& reply, Bytes attachment) const {
+    if (attachment.view.size() > net::kMaxAttachmentBytes) {
+      return Fail(code::kOutOfMemory, "a node's part of the answer is too large to send");
+    }
+    *reply.mutable_stay() = received_.Since();
+    const Work::Outside sending;
+    call_->Respond(reply, std::move(attachment));
+    return {};
+  }
 
  private:
   [[nodiscard]] Status CheckSize(std::uint64_t bytes) const {
@@ -53,6 +53,7 @@ class Caller : public Asker {
 
   const std::shared_ptr<net::Call> call_;
   const std::uint64_t most_reply_bytes_;
+  const Effort received_;
 };
 
 class ShareCaller final : public Caller {
@@ -70,7 +71,7 @@ class ShareCaller final : public Caller {
     for (const query::AnswerTable& table : answer.tables) {
       reply.set_decoded_bytes(reply.decoded_bytes() + query::MemoryBytes(table));
     }
-    return Send(call(), reply, Bytes::Own(query::Encode(answer)));
+    return Send(reply, Bytes::Own(query::Encode(answer)));
   }
 
  private:

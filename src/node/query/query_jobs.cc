@@ -7,6 +7,7 @@
 
 #include "cube/answer.h"
 #include "node/memory_watch.h"
+#include "node/query/effort.h"
 #include "node/query/joint_reader.h"
 #include "node/query/query_metrics.h"
 #include "query/expression/expression.h"
@@ -53,7 +54,9 @@ class ScanJob final : public QueryJob {
     const auto started = Clock::now();
     if (step == 0) lane.work.set_queue_us((started - query_.received) / 1us);
     Note(Scan(step, lane, work));
-    lane.spent += Clock::now() - started;
+    const Clock::duration took = Clock::now() - started;
+    lane.spent += took;
+    Effort::CountScanning(took);
     return !has_failed_;
   }
 
@@ -297,12 +300,16 @@ std::shared_ptr<QueryJob> MakeCubeJob(QueryCall call, std::shared_ptr<CachedShar
 std::shared_ptr<QueryJob> MakeMergeJob(QueryCall call, cluster::Gathered gathered,
                                        pb::ScanReply reply) {
   *reply.mutable_work() = gathered.work;
+  reply.mutable_last_stays()->Assign(gathered.last_stays.begin(), gathered.last_stays.end());
   return std::make_shared<OneStepJob>(
       std::move(call), std::move(reply),
       [gathered = std::move(gathered)](const pb::Cuboid& cuboid, Work& work) {
-        return work.Run([&] {
+        const auto started = Clock::now();
+        auto merged = work.Run([&] {
           return query::Validate(cuboid).and_then([&] { return gathered.Merge(cuboid, 1); });
         });
+        Effort::CountMerging(Clock::now() - started, gathered.bytes);
+        return merged;
       });
 }
 
