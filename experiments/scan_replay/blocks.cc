@@ -13,6 +13,8 @@
 namespace shellcube {
 namespace {
 
+constexpr int kPasses = 20;
+
 struct Cost {
   double ns = 0;
   double rows = 0;
@@ -83,7 +85,9 @@ Status Run(std::span<char*> arguments) {
     fragments += static_cast<double>(runs.back()->fragments().size());
     SC_TRY(Timed(costs["decode"], rows, [&] { return runs.back()->Decode(); }));
   }
-  for (const auto& run : runs) SC_TRY(TimeColumns(*run, costs));
+  for (int pass = 0; pass < kPasses; ++pass) {
+    for (const auto& run : runs) SC_TRY(TimeColumns(*run, costs));
+  }
   const double rows = costs["build"].rows;
   std::println("{:.1f} bytes a fact, {:.0f} facts a fragment", bytes / rows, rows / fragments);
   for (const auto& [name, cost] : costs) {

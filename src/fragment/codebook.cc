@@ -24,6 +24,8 @@ bool LevelCodebook::Add(const Column& labels, std::span<std::uint32_t> codes, st
   const std::size_t before = codes_.size() + 1;
   std::vector<std::int64_t> added;
   for (std::size_t i = 0; i < labels.size(); ++i) {
+    constexpr std::size_t kAhead = 12;
+    if (i + kAhead < labels.size()) codes_.prefetch(labels.values[i + kAhead]);
     codes[i] = 0;
     if (labels.nulls[i] != 0) continue;
     const auto [found, is_new] = codes_.try_emplace(labels.values[i], before + added.size());

@@ -1,7 +1,7 @@
 #include "fragment/old_run.h"
 
 #include <array>
-#include <cstring>
+#include <bit>
 
 namespace shellcube::fragment::old {
 namespace {
@@ -86,11 +86,20 @@ Result<std::vector<std::uint32_t>> DecodeCodes(const RunFile& file,
   const WorkVector<Word> marks = SC_TRY(is_sparse ? RowBits(file, dimension.old_uncommon(), count)
                                                   : SegmentStarts(file, count));
   std::vector<std::uint32_t> codes(file.rows());
-  for (std::size_t row = 0, marked = 0; row < codes.size(); ++row) {
-    const bool is_marked = TestBit(marks.data(), row);
-    marked += is_marked ? 1 : 0;
-    codes[row] = is_sparse && !is_marked ? dimension.common_code() : stored[marked - 1];
+  if (!is_sparse) {
+    for (std::size_t row = 0, segments = 0; row < codes.size(); ++row) {
+      segments += TestBit(marks.data(), row) ? 1 : 0;
+      codes[row] = stored[segments - 1];
+    }
+    return codes;
   }
+  codes.assign(64 * marks.size(), dimension.common_code());
+  for (std::size_t word = 0, next = 0; word < marks.size(); ++word) {
+    for (Word left = marks[word]; left != 0; left &= left - 1) {
+      codes[(64 * word) + std::countr_zero(left)] = stored[next++];
+    }
+  }
+  codes.resize(file.rows());
   return codes;
 }
 

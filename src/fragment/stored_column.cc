@@ -134,6 +134,10 @@ std::size_t StoredColumn::CopyChecked(const Stream& stream, std::size_t fragment
   const std::string_view stored = Find(stream, fragment, block);
   if (!stored.empty() && stored.size() <= out.size()) {
     std::memcpy(out.data(), stored.data(), stored.size());
+    // The next block is probably as long, and arrives while this one is used.
+    for (std::size_t at = 0; at <= stored.size(); at += kLineBytes) {
+      __builtin_prefetch(stored.end() + at, 0, 2);
+    }
     const std::string_view copy(reinterpret_cast<char*>(out.data()),
                                 stored.size() - kChecksumBytes);
     if ((Checksum(copy) ^ LoadWord(&out[copy.size()])) == BlockKey(stream.salt, fragment, block)) {

@@ -9,6 +9,7 @@
 #include "base/cache_limit.h"
 #include "fragment/every_target.h"
 #include "fragment/hierarchy_codes.h"
+#include "fragment/old_run_file.h"
 #include "fragment/random_facts.h"
 #include "fragment/recode.h"
 #include "fragment/run_builder.h"
@@ -207,6 +208,23 @@ TEST(RunFile, RetilingKeepsTheFactsAndTakesTheSlicesNumbers) {
     ASSERT_TRUE(rows == SortedRows(facts)) << seed;
     const RunEntities entities = run->Entities().value();
     EXPECT_EQ(entities.numbers, numbering.Add(entities.ids));
+  }
+}
+
+TEST(RunFile, OneOfTheEarlierFormatHasTheFactsThatItWasBuiltFrom) {
+  const auto old = Opened(testing::OldRun());
+  const auto retiled = Opened(Retile(*old, {}).value());
+  ASSERT_TRUE(old->is_old() && !retiled->is_old());
+  for (const auto& rows : {RowsOf(old->Decode().value()), Scanned(*retiled).value()}) {
+    std::uint64_t digest = 0;
+    for (const testing::Row& row : rows) {
+      std::uint64_t hash = 0;
+      for (const auto& [id, value] : row) {
+        hash = Mix(hash + std::to_underlying(id) + Mix(value.value_or(7)));
+      }
+      digest += hash;
+    }
+    EXPECT_EQ(digest, 0x3d3df429e29dcb47);  // Taken when it was written.
   }
 }
 

@@ -5,6 +5,7 @@
 #include "base/xxh3-inl.h"
 #include "cube/builder.h"
 #include "cube/layout.h"
+#include "fragment/old_run_file.h"
 #include "fragment/random_facts.h"
 #include "fragment/run.h"
 #include "fragment/run_builder.h"
@@ -59,6 +60,37 @@ pb::Expr ColumnExpr(const pb::ColumnSchema& column) {
   return expr;
 }
 
+Result<std::string> Elements(const fragment::Run& run) {
+  std::string all;
+  const auto add = [&](const fragment::ColumnView& view) {
+    for (const auto& [index, fragment] : std::views::enumerate(run.fragments())) {
+      fragment::BlockReader reader = view.Open(index);
+      for (std::size_t row = 0; row < fragment.rows; row += fragment::kBlockRows) {
+        all.append(static_cast<const char*>(reader.Read(row / fragment::kBlockRows)),
+                   view.width * std::min(fragment::kBlockRows, fragment.rows - row));
+      }
+    }
+  };
+  for (const pb::RunDimension& dimension : run.directory().dimensions()) {
+    for (const pb::RunLevel& stored : dimension.levels()) {
+      const fragment::LevelView level = SC_TRY(run.Level(ColumnId{stored.column()})).value();
+      for (const std::uint32_t code : level.MembersIn(0))
+        all += std::to_string(level.labels[code].value_or(0));
+      if (level.is_by_entity) {
+        all.append(static_cast<const char*>(level.Open(0).whole()),
+                   level.width * fragment::kTileEntities);
+      } else {
+        add(level);
+      }
+    }
+  }
+  for (const pb::RunMeasure& measure : run.directory().measures()) {
+    add(run.Measure(ColumnId{measure.column()}).value());
+  }
+  if (const auto places = run.Places()) add(*places);
+  return all;
+}
+
 class FuzzTable : public ::testing::TestWithParam<int> {
  protected:
   // Groups by a level, filters on another, and has every kind of state.
@@ -111,6 +143,38 @@ TEST_P(FuzzTable, Runs) {
              [&](const Bytes& bytes) -> Result<std::string> {
                return fragment::Encode(SC_TRY(SC_TRY(fragment::Run::Open(bytes))->Decode()));
              });
+}
+
+// Two tiles, with sparse blocks, and each column read as a scan reads it.
+TEST_P(FuzzTable, ScannedRuns) {
+  const Facts facts = fragment::Concatenate(table_.schema, {{table_.Make(1100, 300)}});
+  FuzzStored([&] { return fragment::BuildRun(table_.schema, table_.layout, facts); },
+             [&](const Bytes& bytes) -> Result<std::string> {
+               const auto run =
+                   SC_TRY(fragment::Run::Open(bytes, std::make_shared<fragment::Codebook>()));
+               SC_TRY(query::Slice::Open({run}));
+               return Attempt([&] { return Elements(*run); });
+             });
+}
+
+TEST(Fuzz, RunsOfTheEarlierFormat) {
+  const auto write = [] {
+    std::string file = testing::OldRun();
+    if (!checksums_disarmed) return file;
+    fragment::RunTrailer trailer;
+    std::memcpy(&trailer, &file[file.size() - sizeof trailer], sizeof trailer);
+    const std::size_t at = file.size() - sizeof trailer - trailer.directory_bytes;
+    pb::RunDirectory directory;
+    SC_CHECK(directory.ParseFromString(file.substr(at, trailer.directory_bytes)));
+    std::ranges::fill(*directory.mutable_section_checksums(), 0);
+    file = file.substr(0, at) + directory.SerializeAsString();
+    trailer = {.directory_bytes = file.size() - at};
+    return file.append(reinterpret_cast<const char*>(&trailer), sizeof trailer);
+  };
+  FuzzStored(write, [](const Bytes& bytes) -> Result<std::string> {
+    const auto run = SC_TRY(fragment::Run::Open(bytes));
+    return fragment::Retile(*run, {});
+  });
 }
 
 TEST_P(FuzzTable, CubeFiles) {
