@@ -93,8 +93,8 @@ class Scanner::Impl {
     SC_TRY(RunPass(plan_->main, entities, cancelled, {.bind = bind, .take = take}, stats));
     if (lost_slice_) return false;
     if (many_) many_->EndSlice(entities.size());
-    if (census_) census_->EndSlice(entities.size());
-    aggregator_.EndSlice(entities.size());
+    if (census_) census_->EndSlice();
+    aggregator_.EndSlice();
     has_slices_ = true;
     return true;
   }
@@ -243,7 +243,7 @@ Result<ScanStats> Scanner::Scan(const relation::Sources& sources,
 
 Result<ScanStats> Scanner::ScanFacts(const Slice& slice, const std::atomic<bool>& cancelled) {
   ScanStats stats;
-  const auto has_no_entity = [](const Slice::Part& part) { return part.low_halves.empty(); };
+  const auto has_no_entity = [](const Slice::Part& part) { return !part.places; };
   if (plan_->needs_entity && std::ranges::any_of(slice.parts(), has_no_entity)) {
     return Fail(code::kProtocol, "a cuboid asks for the entity of a table that has none");
   }

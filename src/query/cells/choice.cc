@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <bit>
 
-#include "query/scan/filter/level_filter.h"
+#include "query/scan/filter/value_filter.h"
+#include "query/scan/scratch.h"
 
 namespace shellcube::query::cells {
 namespace {
@@ -14,6 +15,28 @@ using Tests = std::vector<const Question::Test*>;
 
 // Each is looked for in every cell.
 constexpr std::size_t kMostStretches = 8;
+
+// Whether each of the packed labels is in the set. Bits past the last are arbitrary.
+WorkVector<Word> MarkLabels(const fragment::PackedInts& packed, const scan::ValueFilter& labels) {
+  WorkVector<Word> members(WordsFor(packed.count) + 2);
+  constexpr std::size_t kStep = 2048;
+  for (std::size_t first = 0; first < packed.count; first += kStep) {
+    const scan::ScratchFrame frame;
+    const std::size_t count = std::min(kStep, packed.count - first);
+    auto* values = scan::Take<std::int64_t>(count);
+    packed.Unpack(first, count, values);
+    Word* matches = &members[first / 64];
+    labels.Mark({values, count}, matches);
+    if (const Value null = packed.packing.null_value) {
+      std::array<Word, kStep / 64> nulls{};
+      scan::MarkWithin(values, count, {.low = *null, .high = *null}, nulls.data());
+      for (std::size_t w = 0; w < WordsFor(count); ++w) {
+        matches[w] = labels.has_null() ? matches[w] | nulls[w] : matches[w] & ~nulls[w];
+      }
+    }
+  }
+  return members;
+}
 
 // Applies the tests on the axis's levels, and takes them out of `tests`. Gives no words if there
 // are none, and otherwise a bit for each member and at least one clear bit after them.
@@ -28,8 +51,8 @@ WorkVector<Word> PassingMembers(const Axis& axis, Tests& tests) {
       passing.back() >>= -axis.members % 64;
       passing.resize(words + fragment::kWriteAhead);
     }
-    fragment::Intersect(passing.data(), scan::MarkLabels(*labels, *test->set).data(),
-                        test->is_negated, words, passing.data());
+    fragment::Intersect(passing.data(), MarkLabels(*labels, *test->set).data(), test->is_negated,
+                        words, passing.data());
     std::fill(passing.begin() + static_cast<std::ptrdiff_t>(words), passing.end(), 0);
     return true;
   });

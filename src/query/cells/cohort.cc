@@ -12,7 +12,7 @@ namespace {
 using pb::Aggregate;
 using Limits = std::numeric_limits<std::int64_t>;
 
-// A pass finds its rows in every block of the slice, and then their segments and entities.
+// A pass finds its rows in every block of the slice, and then their entities.
 double FactsNs(const Slice& slice, std::size_t selected) {
   return 20'000 + (0.2 * static_cast<double>(slice.rows())) + (1.5 * static_cast<double>(selected));
 }

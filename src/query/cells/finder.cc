@@ -20,7 +20,7 @@ Result<Found> Finder::Find(const Question& question, const Slice& slice) {
   Known& known = entry->second;
   if (!known.uses) return Found();
   for (Use& use : *known.uses) {
-    if (!use.is_by_segment || use.depth == 0) continue;
+    if (!use.is_by_entity || use.depth == 0) continue;
     const bool seems_constant = !store.Varies(use.levels[use.depth - 1]);
     has_changed |= std::exchange(use.seems_constant, seems_constant) != seems_constant;
   }

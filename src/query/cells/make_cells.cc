@@ -5,7 +5,9 @@
 #include "fragment/members.h"
 #include "fragment/numbers.h"
 #include "query/cells/cells.h"
+#include "query/cuboid/building.h"
 #include "query/scan/accumulate/sums.h"
+#include "query/scan/pass.h"
 
 namespace shellcube::query::cells {
 namespace {
@@ -19,44 +21,15 @@ constexpr std::size_t kMostMarkedWords = std::size_t{1} << 18;
 // A bitmap is as small as a list at one entity in 16, and as quick to read at about one in 100.
 constexpr std::size_t kEntitiesPerListed = 32;
 
-void Append(Numbers more, Numbers& all) {
-  if (all.empty()) return all.swap(more);
-  all.insert(all.end(), more.begin(), more.end());
-}
-
 // The member of each entry, while cells are being made.
 class DraftAxis {
  public:
   explicit DraftAxis(Levels levels) : levels_(std::move(levels)), paths_(levels_.size()) {}
 
-  Status AddRun(const fragment::Run& run) {
-    std::vector<std::optional<fragment::LevelView>> views;
-    for (const ColumnId level : levels_) views.push_back(SC_TRY(run.Level(level)));
-    // A run that is older than a level reads it as NULL.
-    const auto finest = std::ranges::find_last_if(views, [](auto& view) { return !!view; }).begin();
-    std::vector<Column> paths(levels_.size());
-    if (finest == views.end()) {
-      for (Column& labels : paths) labels.push_back(std::nullopt);
-      members.resize(members.size() + run.rows(), Add(paths)[0]);
-      return {};
-    }
-    const fragment::LevelView& leaves = **finest;
-    Numbers of_code(std::size_t{1} << leaves.planes.bits);
-    for (std::uint32_t code = 0; code < of_code.size(); ++code) {
-      if (code == 0 || fragment::TestBit(leaves.starts.words, code)) {
-        for (auto [labels, view] : std::views::zip(paths, views)) {
-          labels.push_back(view ? view->LabelOf(code << leaves.finer_bits >> view->finer_bits)
-                                : Value());
-        }
-      }
-      of_code[code] = paths[0].size() - 1;
-    }
-    fragment::LookUp(Add(paths).data(), of_code, of_code.data());
-    auto codes = std::ranges::to<Numbers>(fragment::DecodeCodes(leaves, run.rows()));
-    codes.resize(run.rows());
-    fragment::LookUp(of_code.data(), codes, codes.data());
-    Append(std::move(codes), members);
-    return {};
+  // Its last `count` members are groups, which have these paths.
+  void NameLast(std::size_t count, const std::vector<Column>& paths) {
+    const std::span last = std::span(members).last(count);
+    fragment::LookUp(Add(paths).data(), last, last.data());
   }
 
   // Returns the number that each of its members has here.
@@ -150,21 +123,49 @@ class Maker {
     for (const Number member : earlier.details) detail_->members.push_back(numbers[member]);
   }
 
-  Status AddRun(const Slice::Part& part) {
-    for (DraftAxis& axis : axes_) SC_TRY(axis.AddRun(*part.run));
-    if (detail_) SC_TRY(detail_->AddRun(*part.run));
-    Numbers of_segments(part.low_halves.begin(), part.low_halves.end());
-    of_segments.resize(of_segments.size() + fragment::kWriteAhead);
-    Numbers of_rows(part.run->rows() + fragment::kWriteAhead);
-    fragment::Expand(of_segments.data(), part.segment_starts.words, part.run->rows(), std::nullopt,
-                     of_rows.data());
-    of_rows.resize(part.run->rows());
-    Append(std::move(of_rows), entities_);
+  // Adds the facts of the slice's parts from `first_part` on.
+  Status AddFacts(const Slice& slice, std::size_t first_part) {
+    std::vector<DraftAxis*> drafts;
+    for (DraftAxis& axis : axes_) drafts.push_back(&axis);
+    if (detail_) drafts.push_back(&*detail_);
+    pb::Cuboid cuboid;
+    for (DraftAxis* draft : drafts) {
+      draft->members.reserve(slice.rows());
+      pb::GroupingSet& set = *cuboid.add_sets();
+      for (const ColumnId level : draft->levels()) {
+        set.add_keys(cuboid.keys_size());
+        *cuboid.add_keys() = Node(pb::Expr::COLUMN, false);
+        cuboid.mutable_keys()->rbegin()->set_value(std::to_underlying(level));
+      }
+    }
+    const scan::PassPlan plan(std::move(cuboid));
+    scan::Grouper grouper(plan.cuboid);
+    const std::size_t before = entities_.size();
+    entities_.reserve(slice.rows());
+    const auto take = [&](scan::Selection& selection) -> Result<bool> {
+      const std::size_t rows = selection.size();
+      const std::span<const scan::Groups> sets = SC_TRY(grouper.Read(selection));
+      for (const auto& [draft, groups] : std::views::zip(drafts, sets)) {
+        Numbers& members = draft->members;
+        if (groups.ids != nullptr) members.insert(members.end(), groups.ids, groups.ids + rows);
+        members.resize(entities_.size() + rows);
+      }
+      entities_.insert(entities_.end(), selection.entities(), selection.entities() + rows);
+      return true;
+    };
+    const std::atomic<bool> never = false;
+    ScanStats uncounted;
+    SC_TRY(RunPass(plan, {.slice = slice}, never,
+                   {.bind = [&](scan::Source& source) { grouper.Bind(source); }, .take = take},
+                   uncounted, first_part));
+    for (std::size_t set = 0; set < drafts.size() && entities_.size() != before; ++set) {
+      drafts[set]->NameLast(entities_.size() - before, grouper.Keys(set));
+    }
     return {};
   }
 
-  std::shared_ptr<Cells> Finish(std::size_t entities) && {
-    cells_->entities = entities;
+  std::shared_ptr<Cells> Finish(const Slice& slice) && {
+    cells_->entities = slice.entities().size();
     if (!Combine()) return nullptr;
     facts_.resize(combinations_);
     for (const auto [entry, facts] : unlisted_) facts_[codes_[entry]] += facts;
@@ -173,7 +174,7 @@ class Maker {
     } else {
       AddBySorting();
     }
-    Close();
+    Close(fragment::CountBits(slice.used_numbers().data(), slice.used_numbers().size()));
     return std::move(cells_);
   }
 
@@ -307,7 +308,7 @@ class Maker {
     made.cells.push_back(cell);
   }
 
-  void Close() {
+  void Close(std::size_t used_numbers) {
     Cells& made = *cells_;
     made.cells.push_back({.first_entry = static_cast<std::uint32_t>(made.entries.size())});
     made.entries.shrink_to_fit();
@@ -319,7 +320,7 @@ class Maker {
     for (const Number member : first.of_cells) ++made.first_cells[member];
     CountsToStarts(made.first_cells);
     // Every entity has a fact, so it is in at least one cell.
-    if (made.axes.size() != 1 || made.shape.lists_facts || memberships_ != made.entities) return;
+    if (made.axes.size() != 1 || made.shape.lists_facts || memberships_ != used_numbers) return;
     made.member_of.resize(made.entities);
     for (const auto [entity, code] : std::views::zip(entities_, codes_))
       made.member_of[entity] = code;
@@ -344,11 +345,8 @@ Result<std::shared_ptr<const Cells>> MakeCells(const Shape& shape, const Slice& 
                                                const Cells* earlier) {
   Maker maker(shape);
   if (earlier != nullptr) maker.AddCells(*earlier);
-  for (const Slice::Part& part :
-       slice.parts() | std::views::drop(earlier != nullptr ? earlier->runs.size() : 0)) {
-    SC_TRY(maker.AddRun(part));
-  }
-  const std::shared_ptr<Cells> cells = std::move(maker).Finish(slice.entities().size());
+  SC_TRY(maker.AddFacts(slice, earlier != nullptr ? earlier->runs.size() : 0));
+  const std::shared_ptr<Cells> cells = std::move(maker).Finish(slice);
   if (!cells) return nullptr;
   for (const Slice::Part& part : slice.parts()) cells->runs.emplace_back(part.run);
   return cells;

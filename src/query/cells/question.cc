@@ -48,7 +48,7 @@ std::pair<Use*, std::size_t> FindUse(ColumnId column, const Slice& slice, std::v
   for (const Slice::Part& part : slice.parts()) {
     const pb::RunDimension* dimension = part.run->DimensionOf(column);
     if (dimension == nullptr) continue;
-    Use found{.is_by_segment = dimension->storage() == pb::RunDimension::EVERY_SEGMENT};
+    Use found{.is_by_entity = dimension->is_by_entity()};
     for (const pb::RunLevel& level : dimension->levels()) {
       found.levels.push_back(ColumnId{level.column()});
       found.members.push_back(level.labels().count());

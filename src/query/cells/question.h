@@ -48,7 +48,7 @@ struct Use {
   std::size_t key_depth = 0;         // and the keys alone.
   bool has_only_ranges = true;
   bool is_compared = false;
-  bool is_by_segment = false;   // As the run stores it, which it would if it were constant.
+  bool is_by_entity = false;    // As the run stores it, which it would if it were constant.
   bool seems_constant = false;  // For each entity. Only cells can show that it is.
 
   [[nodiscard]] Levels Top(std::size_t count) const {

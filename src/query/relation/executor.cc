@@ -1,7 +1,6 @@
 #include "query/relation/executor.h"
 
 #include "query/relation/reader.h"
-#include "query/scan/kernels.h"
 
 namespace shellcube::query::relation {
 namespace {
@@ -12,7 +11,7 @@ constexpr std::size_t kMostReadBytes = 64 << 20;
 // Aggregation does some work for each group at the end of a slice, so rows wait until they are
 // many. They stay in the second-level cache.
 constexpr std::size_t kOutputValues = 1 << 16;
-constexpr std::size_t kOutputEntities = 1 << 15;  // With a batch more, their numbers fit 16 bits.
+constexpr std::size_t kOutputEntities = 1 << 15;
 
 // Rows that are waiting to be aggregated. Their owners have no gaps.
 class Output {
@@ -63,23 +62,10 @@ class Output {
 
  private:
   static fragment::MeasureView ViewOf(const Field& field) {
-    static_assert(sizeof(std::int64_t) * Array<std::int64_t>::kSpare >=
-                  512 + fragment::kReadAheadBytes);
-    // A block is whole words of rows, and those past the last are read too.
-    std::fill_n(field.values.end(), 64, 0);
-    fragment::MeasureView view{
-        .values = {.data = reinterpret_cast<const char*>(field.values.data()),
-                   .count = field.size(),
-                   .packing = {.width = 64}}};
-    if (!field.HasNulls()) return view;
-    WorkVector<fragment::Word> present(fragment::WordsFor(field.size()));
-    scan::FlagsToBits(field.nulls.data(), field.size(), present.data());
-    for (fragment::Word& word : present) word = ~word;
-    present.back() &= ~fragment::Word{0} >> (-field.size() % 64);
-    const auto copy = std::make_shared<const fragment::RankedCopy>(present);
-    view.present = copy->bits();
-    view.copies.push_back(copy);
-    return view;
+    Column column{.values = {field.values.begin(), field.values.end()}};
+    if (field.HasNulls()) column.nulls.assign(field.nulls.begin(), field.nulls.end());
+    column.nulls.resize(column.size());
+    return fragment::MeasureView::Of(column);
   }
 
   const StepPlan& last_;

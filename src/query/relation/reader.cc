@@ -17,26 +17,11 @@ Flags Combined(const Flags& a, const Flags& b, Combine combine) {
   return result;
 }
 
-// For each segment that has a chosen row, its entity's position among the run's ids.
-std::span<const std::int64_t> PositionsOf(Selection& selection, const Roster::Part& part) {
-  const Selection::Segments& chosen = selection.segments();
-  auto* positions = scan::Take<std::int64_t>(chosen.count);
-  const std::size_t first = 64 * chosen.first_word;
-  // With fewer in each word, taking them one at a time is quicker.
-  constexpr std::size_t kFew = 8;
-  if (chosen.list != nullptr || chosen.count < kFew * chosen.words ||
-      !part.segments.entities.Select(first, chosen.bits, chosen.words, positions)) {
-    part.segments.entities.Gather(first, chosen.List(), positions);
-  }
-  return {positions, chosen.count};
-}
-
 Status ForEachSelection(const StepPlan& step, const Roster::Part& part,
                         const std::atomic<bool>& cancelled, ScanStats& stats,
                         std::function<Result<bool>(Selection&)> take) {
-  SC_TRY(RunPart(*step.pass, {.slice = *part.slice}, *part.run, cancelled,
-                 {.bind = [](scan::Source&) {}, .take = std::move(take)}, stats));
-  return {};
+  return RunPass(*step.pass, {.slice = *part.slice}, cancelled,
+                 {.bind = [](scan::Source&) {}, .take = std::move(take)}, stats);
 }
 
 }  // namespace
@@ -63,13 +48,14 @@ Result<Flags> Reader::EntitiesWithRows(const StepPlan& step, Known& known) {
   for (const Roster::Part& part : roster_.parts[step.origin]) {
     if (!has_filter || !step.narrows_others) {
       for (const std::uint32_t number : part.numbers) marks[number] = 1;
-      known.most_rows += part.run != nullptr ? part.run->run->rows() : 0;
+      known.most_rows += part.slice != nullptr ? part.slice->rows() : 0;
       continue;
     }
     ScanStats uncounted;  // The same rows are counted when they are read.
     SC_TRY(ForEachSelection(step, part, *cancelled_, uncounted, [&](Selection& selection) {
       const std::uint32_t* numbers = part.numbers.data();
-      for (const std::int64_t at : PositionsOf(selection, part)) marks[numbers[at]] = 1;
+      for (const std::uint32_t at : std::span(selection.entities(), selection.size()))
+        marks[numbers[at]] = 1;
       known.most_rows += selection.size();
       return true;
     }));
@@ -150,25 +136,20 @@ Result<HeldRows> Reader::Scan(const StepPlan& step, const Indexes& places, std::
   for (const Roster::Part& part : roster_.parts[step.origin]) {
     const Indexes place_of = Take(places, part.numbers);
     const auto take = [&](Selection& all) -> Result<bool> {
-      const std::span positions = PositionsOf(all, part);
-      auto* of_segments = scan::Take<std::uint32_t>(positions.size());
-      std::ranges::transform(positions, of_segments,
-                             [to = place_of.data()](auto at) { return to[at]; });
       auto* of_rows = scan::Take<std::uint32_t>(all.size());
-      fragment::Expand(of_segments, all.segments().heads, all.size(), std::nullopt, of_rows);
+      scan::Pick(place_of.data(), sizeof *of_rows, {all.entities(), all.size()}, 0, of_rows);
       Word* is_wanted = scan::Take<Word>(fragment::WordsFor(all.size()));
       scan::MarkNumbers(of_rows, all.size(), 0, ids_.size(), is_wanted);
       const std::size_t rows = fragment::Keep(of_rows, all.size(), is_wanted, false, of_rows);
       std::copy_n(of_rows, rows, owners.Grow(rows));
       if (rows == 0 || step.columns_read.empty()) return true;
-      const Selection wanted =
+      Selection wanted =
           rows == all.size() ? all : Selection(all.block(), all.MaskWhere(is_wanted));
       for (const auto& [column, expr] :
            std::views::zip(step.columns_read, step.pass->cuboid.keys())) {
         const scan::ScratchFrame frame;
-        Selection own = wanted;  // What it keeps ends with the frame.
-        held.columns[column].Append(SC_TRY(scan::EvaluateVector(scan::FormulaFor(expr, own), own)),
-                                    rows);
+        held.columns[column].Append(
+            SC_TRY(scan::EvaluateVector(scan::FormulaFor(expr, wanted), wanted)), rows);
       }
       return true;
     };

@@ -1,7 +1,7 @@
 // Reads the rows that a plan's sources have in one slice, and puts them in the order of entities.
 //
-// A run keeps its rows by fragment, so one entity's are scattered. Each Scan therefore reads many
-// entities' rows at once, as they lie, and batches then pick theirs out.
+// A run keeps its rows by fragment and date, so one entity's are scattered. Each Scan therefore
+// reads many entities' rows at once, as they lie, and batches then pick theirs out.
 #pragma once
 
 #include <atomic>

@@ -73,14 +73,24 @@ Ids United(const Ids& all, const Ids& more) {
 // A part, and its ids.
 using Listing = std::pair<Roster::Part, Ids>;
 
-Result<Listing> ListingOf(const Slice& slice, const Slice::Part& run) {
-  if (run.low_halves.empty())
+Result<Listing> ListingOf(const Slice& slice) {
+  if (std::ranges::any_of(slice.parts(), [](const Slice::Part& part) { return !part.places; })) {
     return Fail(code::kProtocol, "a cuboid's steps read a table that has no entity");
-  auto segments = SC_TRY(run.run->Segments());
-  SC_CHECK(segments);
-  const Ids ids(segments->ids.count);
-  segments->ids.Unpack(0, ids.size(), ids.data());
-  return Listing{{.slice = &slice, .run = &run, .segments = *std::move(segments)}, ids};
+  }
+  const std::span numbers = slice.numbers_by_id();
+  const Ids ids(numbers.size());
+  std::ranges::transform(numbers, ids.begin(),
+                         [all = slice.entities().values.data()](auto at) { return all[at]; });
+  return Listing{{.slice = &slice}, ids};
+}
+
+// Puts the places of the slice's ids in the order of its own numbers.
+Indexes ByNumber(const Slice& slice, const Indexes& places, std::uint32_t absent) {
+  const Indexes by_number(slice.entities().size(), absent);
+  for (const auto [number, place] : std::views::zip(slice.numbers_by_id(), places)) {
+    by_number[number] = place;
+  }
+  return by_number;
 }
 
 Listing ListingOf(const StepPlan& values, SliceId id) {
@@ -144,9 +154,7 @@ Result<Roster> Roster::Of(const Plan& plan, const Sources& sources) {
       continue;
     }
     for (const auto& slice : sources.slices[step.origin]) {
-      for (const Slice::Part& run : slice->parts()) {
-        listings[step.origin].push_back(SC_TRY(ListingOf(*slice, run)));
-      }
+      listings[step.origin].push_back(SC_TRY(ListingOf(*slice)));
     }
   }
   Roster roster{.ids = Ids(0)};
@@ -169,6 +177,8 @@ Result<Roster> Roster::Of(const Plan& plan, const Sources& sources) {
     std::vector<Part>& parts = roster.parts.emplace_back();
     for (auto& [part, ids] : of_origin) {
       part.numbers = PlacesIn(roster.ids, std::exchange(ids, {}));
+      if (part.slice != nullptr)
+        part.numbers = ByNumber(*part.slice, part.numbers, roster.ids.size());
       parts.push_back(std::move(part));
     }
   }

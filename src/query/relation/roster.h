@@ -9,19 +9,17 @@
 
 namespace shellcube::query::relation {
 
-// They are numbered in the order of their ids. That is their order in a run's list of ids, so lists
-// are matched by merging. It is also their order in every fragment.
+// They are numbered in the order of their ids, so lists are matched by merging.
 struct Roster {
   // Requires: `sources` outlives the result.
   static Result<Roster> Of(const Plan& plan, const Sources& sources);
 
-  // One run, or the slice's rows of a Values that has entities.
+  // One slice of a table, or the slice's rows of a Values that has entities.
   struct Part {
     const Slice* slice = nullptr;
-    const Slice::Part* run = nullptr;
-    fragment::SegmentsView segments;  // Of a run.
-    Indexes rows;                     // Of a Values, in the order of their ids.
-    // For each of the run's ids or those rows. One that isn't in the roster has `ids.size()`.
+    Indexes rows;  // Of a Values, in the order of their ids.
+    // For each of the slice's entities, by its number there, or for each of those rows. One that
+    // isn't in the roster has `ids.size()`.
     Indexes numbers;
   };
 

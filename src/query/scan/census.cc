@@ -86,12 +86,12 @@ Status Census::Add(Selection& selection, SlotReader& reader) {
   if (others == 0 || plan_.of_rest.subsets.empty()) return {};
   Selection rest(selection.block(), selection.MaskWhere(marks));
   return rest_.Add(rest, std::array{Groups{.ids = buckets, .rows = others, .count = plan_.buckets},
-                                    Groups{.rows = others, .count = 1, .follow_segments = true}});
+                                    Groups{.rows = others, .count = 1}});
 }
 
-void Census::EndSlice(std::size_t entities) {
-  candidates_.EndSlice(entities);
-  rest_.EndSlice(entities);
+void Census::EndSlice() {
+  candidates_.EndSlice();
+  rest_.EndSlice();
 }
 
 Partial Census::Finish() {

@@ -34,7 +34,7 @@ class Census {
 
   void Bind(Source& source);
   Status Add(Selection& selection, SlotReader& reader);
-  void EndSlice(std::size_t entities);
+  void EndSlice();
 
   Partial Finish();
   [[nodiscard]] std::size_t memory_bytes() const;

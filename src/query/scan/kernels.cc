@@ -6,6 +6,7 @@
 #include <limits>
 #include <memory>
 
+#include "base/bytes.h"
 #include "base/column.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -106,14 +107,56 @@ void SetBits(const std::uint32_t* positions, std::size_t n, Word* bits) {
   for (std::size_t i = kWays * part; i < n; ++i) fragment::SetBit(bits, positions[i]);
 }
 
-std::size_t TakeFlags(std::uint8_t* flags, std::size_t n) {
-  const Lanes<std::uint8_t> d;
-  std::size_t count = 0;
-  for (std::size_t i = 0; i < n; i += hn::Lanes(d)) {
-    count += hn::CountTrue(d, hn::Ne(hn::LoadU(d, flags + i), hn::Zero(d)));
-    hn::StoreU(hn::Zero(d), d, flags + i);
+void SetBitsFrom(const std::uint32_t* positions, std::size_t n, std::uint32_t first,
+                 std::uint8_t* bits) {
+  constexpr std::size_t kStep = 512;
+  std::array<std::uint32_t, kStep> bytes;  // NOLINT(*-member-init)
+  std::array<std::uint8_t, kStep> masks;   // NOLINT(*-member-init)
+  for (std::size_t done = 0; done < n; done += kStep) {
+    const std::size_t some = std::min(kStep, n - done);
+    const std::uint32_t* own = positions + done;
+    for (std::size_t i = 0; i < some; ++i) {
+      bytes[i] = (own[i] - first) / 8;
+      masks[i] = 1U << (own[i] % 8);
+    }
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < some; ++i) bits[bytes[i]] |= masks[i];
   }
-  return count;
+}
+
+void TakeFlags(std::uint8_t* flags, std::size_t each, std::span<std::int64_t> counts) {
+  const Lanes<std::uint8_t> d;
+  for (std::int64_t& count : counts) {
+    auto sums = hn::Zero(kInts);
+    for (const std::uint8_t* end = flags + each; flags < end; flags += hn::Lanes(d)) {
+      sums = hn::Add(sums, hn::BitCast(kInts, hn::SumsOf8(hn::LoadU(d, flags))));
+      hn::StoreU(hn::Zero(d), d, flags);
+    }
+    count += hn::ReduceSum(kInts, sums);
+  }
+}
+
+void TakeBits(std::uint8_t* bits, std::size_t each, std::span<std::int64_t> counts) {
+  const hn::CappedTag<std::uint8_t, 32> d;
+  const hn::Repartition<Word, decltype(d)> words;
+  for (std::int64_t& count : counts) {
+    auto sums = hn::Zero(words);
+    for (const std::uint8_t* end = bits + each; bits < end; bits += hn::Lanes(d)) {
+      sums = hn::Add(sums, hn::PopulationCount(hn::BitCast(words, hn::LoadU(d, bits))));
+      hn::StoreU(hn::Zero(d), d, bits);
+    }
+    count += static_cast<std::int64_t>(hn::ReduceSum(words, sums));
+  }
+}
+
+void HashPairs(const std::uint32_t* a, const std::uint32_t* b, std::size_t n, std::uint64_t seed,
+               int bits, std::uint32_t* HWY_RESTRICT out) {
+  const auto of_a = static_cast<std::uint32_t>(Mix(2 * seed) | 1);
+  const auto of_b = static_cast<std::uint32_t>(Mix((2 * seed) + 1) | 1);
+  for (std::size_t i = 0; i < n; ++i) {
+    const std::uint32_t sum = (a[i] * of_a) + (b[i] * of_b);
+    out[i] = ((sum ^ (sum >> 15)) * 0x9e3779b1) >> (32 - bits);
+  }
 }
 
 // In registers, entries take a byte each, and the greatest stands for kUnnumbered.
@@ -353,7 +396,10 @@ HWY_EXPORT(LookUpInRegisters);
 HWY_EXPORT(JoinIndexes);
 HWY_EXPORT(CountIds);
 HWY_EXPORT(SetBits);
+HWY_EXPORT(SetBitsFrom);
 HWY_EXPORT(TakeFlags);
+HWY_EXPORT(TakeBits);
+HWY_EXPORT(HashPairs);
 HWY_EXPORT(BoundsOf);
 HWY_EXPORT(SumOf);
 HWY_EXPORT(DivideToDoubles);
@@ -389,8 +435,22 @@ void SetBits(const std::uint32_t* positions, std::size_t n, Word* bits) {
   HWY_DYNAMIC_DISPATCH(SetBits)(positions, n, bits);
 }
 
-std::size_t TakeFlags(std::uint8_t* flags, std::size_t n) {
-  return HWY_DYNAMIC_DISPATCH(TakeFlags)(flags, n);
+void SetBitsFrom(const std::uint32_t* positions, std::size_t n, std::uint32_t first,
+                 std::uint8_t* bits) {
+  HWY_DYNAMIC_DISPATCH(SetBitsFrom)(positions, n, first, bits);
+}
+
+void TakeFlags(std::uint8_t* flags, std::size_t each, std::span<std::int64_t> counts) {
+  HWY_DYNAMIC_DISPATCH(TakeFlags)(flags, each, counts);
+}
+
+void TakeBits(std::uint8_t* bits, std::size_t each, std::span<std::int64_t> counts) {
+  HWY_DYNAMIC_DISPATCH(TakeBits)(bits, each, counts);
+}
+
+void HashPairs(const std::uint32_t* a, const std::uint32_t* b, std::size_t n, std::uint64_t seed,
+               int bits, std::uint32_t* out) {
+  HWY_DYNAMIC_DISPATCH(HashPairs)(a, b, n, seed, bits, out);
 }
 
 void JoinIndexes(Indexes indexes, std::size_t n, std::uint32_t* out) {

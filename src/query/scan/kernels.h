@@ -35,8 +35,18 @@ void CountIds(const std::uint32_t* ids, std::size_t n, std::int64_t step,
 
 void SetBits(const std::uint32_t* positions, std::size_t n, Word* bits);
 
-// Counts the flags that aren't 0, and clears them. Requires: n is a multiple of 64.
-std::size_t TakeFlags(std::uint8_t* flags, std::size_t n);
+// Sets bit positions[i] - first.
+void SetBitsFrom(const std::uint32_t* positions, std::size_t n, std::uint32_t first,
+                 std::uint8_t* bits);
+
+// Each count has `each` bytes, a multiple of 64 for flags and of 32 for bits. These add to it the
+// flags, which are 0 or 1, or the bits that are set there, and clear them.
+void TakeFlags(std::uint8_t* flags, std::size_t each, std::span<std::int64_t> counts);
+void TakeBits(std::uint8_t* bits, std::size_t each, std::span<std::int64_t> counts);
+
+// Writes a hash of each pair, of 1 to 32 `bits`. Each seed gives others.
+void HashPairs(const std::uint32_t* a, const std::uint32_t* b, std::size_t n, std::uint64_t seed,
+               int bits, std::uint32_t* out);
 
 inline constexpr std::uint32_t kUnnumbered = ~0U;
 

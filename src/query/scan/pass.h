@@ -1,5 +1,5 @@
-// One pass over a slice: prunes fragments, filters the rest a block at a time, and hands on the
-// rows that remain.
+// One pass over a slice: prunes fragments, filters the rest, and hands on the rows that remain a
+// block at a time.
 #pragma once
 
 #include <atomic>
@@ -20,19 +20,16 @@ struct PassPlan {
   PassPlan& operator=(const PassPlan&) = delete;
 
   pb::Cuboid cuboid;
-  std::vector<ColumnId> columns;    // The levels and measures that it reads.
-  std::vector<ColumnId> filtered;   // Those that its filter reads.
-  std::vector<ColumnId> consumed;   // Those that are read of the rows that pass.
-  std::vector<ColumnId> only_keys;  // Those that no filter or aggregate reads.
   Condition filter;
   AggregatePlan aggregates;
+  bool counts_distinct;  // Its rows then come in bands of a few tiles.
 };
 
 // The levels and measures that it reads, apart from those of its entity aggregates and steps.
 std::vector<ColumnId> ColumnsOf(const pb::Cuboid& cuboid);
 
 struct Consumer {
-  // Called before a source's first rows, and not at all if it has none.
+  // Called before the first rows, and not at all if there are none.
   std::function<void(Source&)> bind;
   // Returns whether it wants more. Requires: the selection isn't empty.
   std::function<Result<bool>(Selection&)> take;
@@ -40,11 +37,8 @@ struct Consumer {
 
 std::unexpected<Error> OutOfMemory(std::size_t limit_bytes);
 
+// It leaves out the slice's parts before `first_part`.
 Status RunPass(const PassPlan& plan, const Entities& entities, const std::atomic<bool>& cancelled,
-               const Consumer& consumer, ScanStats& stats);
-// The same for the facts of one of the slice's runs. Returns whether the consumer wants more.
-Result<bool> RunPart(const PassPlan& plan, const Entities& entities, const Slice::Part& part,
-                     const std::atomic<bool>& cancelled, const Consumer& consumer,
-                     ScanStats& stats);
+               const Consumer& consumer, ScanStats& stats, std::size_t first_part = 0);
 
 }  // namespace shellcube::query::scan

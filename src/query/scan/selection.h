@@ -1,8 +1,6 @@
 // The chosen rows of a block, and their codes and values. Everything lives in scratch memory.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -32,40 +30,15 @@ struct Values {
   std::optional<Bounds> bounds;
 };
 
-// Some elements of an array, from a whole word on: as bits or, if they are few, as a list.
-struct Choice {
-  std::size_t first_word = 0;
-  std::size_t words = 0;
-  std::size_t count = 0;
-  const Word* bits = nullptr;
-  const std::uint16_t* list = nullptr;
-
-  [[nodiscard]] std::span<const std::uint16_t> List() const;
-};
-
+// Reading throws as a Source does.
 class Selection {
  public:
-  // Replaces codes or entities with other numbers. It is given only those that chosen rows have,
-  // and before they are repeated for each row.
-  using Translator = absl::FunctionRef<void(std::span<std::uint32_t>)>;
-
-  // The segments that have a chosen row. Where those rows are few, or are entities, each stands
-  // for a segment of its own.
-  struct Segments : Choice {
-    const Word* heads = nullptr;  // For each chosen row, whether it is the first of its segment.
-  };
-
-  // `mask` must stay as it is while this is used.
+  // `mask` must stay as it is while this is used, and the present scratch frame must stay open.
   Selection(const Block& block, const Word* mask);
 
   [[nodiscard]] const Block& block() const { return block_; }
-  [[nodiscard]] const Word* mask() const { return rows_.bits; }
-  [[nodiscard]] std::size_t size() const { return rows_.count; }
-
-  // They are kept, so the scratch frame of the first call must outlast the last. Reading codes
-  // or entities may be that call.
-  const Segments& segments();
-  const std::uint32_t* segment_entities();  // One for each of those segments.
+  [[nodiscard]] const Word* mask() const { return mask_; }
+  [[nodiscard]] std::size_t size() const { return size_; }
 
   // Of `bits`, which has one for each row of the block, those of the chosen rows.
   [[nodiscard]] const Word* Among(const Word* bits) const;
@@ -73,33 +46,36 @@ class Selection {
   // The inverse: the block's mask, with only the chosen rows whose bit is set.
   [[nodiscard]] const Word* MaskWhere(const Word* bits) const;
 
-  // Each writes one number for each chosen row. Requires: `out` came from Take.
-  void ReadCodes(const fragment::LevelView& level, std::uint32_t* out,
-                 Translator translate = Unchanged);
-  void ReadEntities(std::uint32_t* out, Translator translate = Unchanged);
+  // The number of each chosen row's entity.
+  const std::uint32_t* entities();
 
-  [[nodiscard]] Values ReadMeasure(const fragment::MeasureView& measure, Nulls nulls) const;
+  // Each writes one number for each chosen row. Requires: `out` came from Take.
+  void ReadCodes(SliceColumn& level, std::uint32_t* out);
+  void ReadEntities(std::uint32_t* out);
+
+  // With `as_stored`, doubles are left as their multiples of the column's divisor, unless that is
+  // 0.
+  [[nodiscard]] Values ReadMeasure(SliceColumn& measure, Nulls nulls, bool as_stored = false) const;
 
  private:
-  static void Unchanged(std::span<std::uint32_t> /*numbers*/) {}
-
-  // The chosen rows among those that `marks` has. Their elements begin at `first_element`.
-  [[nodiscard]] Choice Within(const Word* marks, std::size_t first_element) const;
-  [[nodiscard]] Choice Within(const fragment::RankedBits& marks) const;
-  [[nodiscard]] Choice OwnersOf(const fragment::RankedBits& marks,
-                                std::span<const std::uint16_t> rows) const;
-  // Whether a chosen row has an element in about every cache line of such an array.
-  [[nodiscard]] bool IsDense(std::size_t bits_each) const {
-    return 8 * size() >= bits_each * block_.words;
-  }
-  [[nodiscard]] bool IsWhole() const { return size() == 64 * block_.words; }
-  [[nodiscard]] std::span<const std::uint16_t> Lacking(const Word* bits) const;
-  void Decode(fragment::Planes planes, const Choice& choice, std::uint32_t* out) const;
+  // Calls use(strip, part, first, count) for each strip that has chosen rows.
+  template <class Use>
+  void ForEachStrip(Use use) const;
+  // Writes a strip's elements. `first` is the number of its first chosen row.
+  template <class Out>
+  void ReadElements(SliceColumn& column, const Strip& strip, std::size_t first, Out* out) const;
+  void ReadByEntity(SliceColumn& level, const Strip& strip, std::size_t first, std::size_t count,
+                    std::uint32_t* out);
 
   const Block& block_;
-  Choice rows_;
-  std::optional<Segments> segments_;
-  const std::uint32_t* segment_entities_ = nullptr;
+  const Word* mask_;
+  std::uint32_t* strip_ends_;  // How many rows are chosen up to the end of each.
+  std::size_t size_ = 0;
+  // Only if the chosen rows are few: their positions in the block, and in their pieces.
+  const std::uint16_t* positions_ = nullptr;
+  std::uint32_t* rows_ = nullptr;
+  std::uint32_t* entities_ = nullptr;
+  bool has_entities_ = false;
 };
 
 }  // namespace shellcube::query::scan

@@ -1,61 +1,175 @@
 #include "query/scan/source.h"
 
 #include <algorithm>
+#include <ranges>
 
-#include "query/scan/read_ahead.h"
+#include "base/work.h"
+#include "query/scan/values.h"
 
 namespace shellcube::query::scan {
+namespace {
 
-Result<RunColumn*> Source::Describe(ColumnId id) {
-  const auto [found, is_new] = columns.try_emplace(id, RunColumn{.id = id});
-  RunColumn& column = found->second;
-  if (!is_new) return &column;
-  if (!part->run) {
-    column.measure = entities.slice.Computed(id);
-    column.is_loaded = true;
-    return &column;
+constexpr std::size_t kWordsAStoredBlock = fragment::kBlockRows / 64;
+// Each holds one unpacked block, so together they take 8 MiB at most.
+constexpr std::size_t kMostBuffers = 256;
+
+// Gives the parts' codes one range, of which each part has its own stretch.
+void JoinLabels(SliceColumn& column) {
+  std::uint32_t size = 1;
+  for (SliceColumn::InPart& part : column.parts) {
+    if (!part.level) continue;
+    part.code_offset = size - 1;
+    size += part.level->labels.size - 1;
   }
-  column.level = SC_TRY(part->run->Members(id));
-  if (column.level) {
-    ReadMembersAhead(*column.level);
-  } else if (part->run->MeasureOf(id) != nullptr) {
-    column.measure.emplace();
+  const auto labels = MakeWorkArray<std::int64_t>(size);
+  labels[0] = 0;
+  for (const SliceColumn::InPart& part : column.parts) {
+    if (!part.level || part.level->labels.size == 1) continue;
+    std::copy_n(&part.level->labels.values[1], part.level->labels.size - 1,
+                &labels[part.code_offset + 1]);
   }
+  column.labels = {.values = labels, .size = size};
+  column.codebook = nullptr;
+}
+
+}  // namespace
+
+Source::Source(const Entities& entities, ScanStats& stats, bool is_of_entities)
+    : entities(entities),
+      stats(stats),
+      is_of_entities(is_of_entities),
+      is_excluded_(entities.slice.parts().size(), is_of_entities) {
+  if (is_of_entities) {
+    pieces_.emplace_back();
+    return;
+  }
+  for (const auto& [number, part] : std::views::enumerate(entities.slice.parts())) {
+    for (std::size_t fragment = 0; fragment < part.fragments.size(); ++fragment) {
+      pieces_.emplace_back(number, fragment);
+    }
+  }
+}
+
+SliceColumn& Source::Get(ColumnId id) {
+  SliceColumn& column = columns_[id];
+  column.id = id;
+  column.parts.resize(is_excluded_.size());
+  return column;
+}
+
+const SliceColumn::InPart& Source::View(SliceColumn& column, std::size_t part) const {
+  SliceColumn::InPart& own = column.parts[part];
+  if (own.is_viewed) return own;
+  if (const fragment::Run* run = entities.slice.parts()[part].run.get()) {
+    auto level = run->Level(column.id);
+    if (!level) throw Work::Stopped(std::move(level).error());
+    own.level = *std::move(level);
+    if (!own.level) own.measure = run->Measure(column.id);
+  } else {
+    own.measure = entities.slice.Computed(column.id);
+  }
+  own.is_viewed = true;
+  return own;
+}
+
+SliceColumn* Source::Find(const pb::Expr& expr) {
+  const auto id = static_cast<ColumnId>(expr.value());
+  if (expr.op() != pb::Expr::COLUMN || id == kEntityColumn) return nullptr;
+  SliceColumn& column = Get(id);
+  if (!column.is_summed_up) SumUp(column);
   return &column;
 }
 
-Status Source::Load(RunColumn& column) const {
-  if (column.is_loaded) return {};
-  if (column.level) {
-    SC_TRY(part->run->AddRows(*column.level));
-    ReadRanksAhead(column.level->stored, part->run->rows());
-  } else {
-    column.measure = SC_TRY(part->run->Measure(column.id));
+void Source::SumUp(SliceColumn& column) const {
+  bool is_alike = true;
+  for (std::size_t part = 0; part < column.parts.size(); ++part) {
+    if (is_excluded_[part]) continue;
+    const SliceColumn::InPart& own = View(column, part);
+    if (const auto& level = own.level) {
+      is_alike &= !column.is_level || (column.codebook && level->codebook == column.codebook);
+      column.is_level = true;
+      column.codebook = level->codebook;
+      if (level->labels.size > column.labels.size) column.labels = level->labels;
+    }
+    column.is_measure |= own.measure.has_value();
+    column.has_nulls |= !own.measure || own.measure->has_nulls;
+    if (!own.measure || own.measure->low > own.measure->high) continue;
+    const Bounds bounds{.low = own.measure->low, .high = own.measure->high};
+    const Bounds before = column.stored_bounds.value_or(bounds);
+    is_alike &= !column.stored_bounds || own.measure->divisor == column.divisor;
+    column.divisor = own.measure->divisor;
+    column.stored_bounds = {std::min(bounds.low, before.low), std::max(bounds.high, before.high)};
   }
-  column.is_loaded = true;
-  return {};
+  if (!is_alike) {
+    if (column.is_level) JoinLabels(column);
+    column.divisor = 0;
+    column.stored_bounds.reset();
+  }
+  column.is_summed_up = true;
 }
 
-std::size_t Source::ValuesBefore(const fragment::MeasureView& measure) const {
-  if (!stretch) return 0;
-  if (!measure.skips_nulls) return 64 * *stretch;
-  // As in a Window.
-  return (std::max<std::size_t>(measure.present.BeforeWord(*stretch), 1) - 1) / 64 * 64;
+const void* Source::ByEntity(SliceColumn& column, std::size_t part) const {
+  SliceColumn::InPart& own = column.parts[part];
+  if (!own.by_entity) {
+    own.by_entity = own.level->Open(0);
+    stats.bytes_read += own.level->width * entities.size();
+  }
+  return own.by_entity->whole();
 }
 
-RunColumn* Source::Find(const pb::Expr& expr) {
-  if (expr.op() != pb::Expr::COLUMN) return nullptr;
-  const auto found = columns.find(static_cast<ColumnId>(expr.value()));
-  return found == columns.end() ? nullptr : &found->second;
+void Source::Read(SliceColumn& column, const Block& block, const Strip& strip, const Word* masks,
+                  UseWords use) {
+  const Piece piece = pieces_[strip.piece];
+  const auto& view = [&] -> const fragment::ColumnView& {
+    if (&column == &places_) return *entities.slice.parts()[piece.part].places;
+    const SliceColumn::InPart& own = column.parts[piece.part];
+    if (own.level) return *own.level;
+    return *own.measure;
+  }();
+  if (column.readers.empty()) column.readers.resize(pieces_.size());
+  std::optional<fragment::BlockReader>& reader = column.readers[strip.piece];
+  if (!reader) {
+    reader = view.Open(piece.fragment);
+    buffers_ += reader->whole() == nullptr ? 1 : 0;
+  }
+  stats.bytes_read += 64 * view.width * (strip.end - strip.begin);
+  const auto show = [&](const void* data, std::uint32_t first_word, std::size_t begin,
+                        std::size_t end) {
+    use({.data = data,
+         .width = view.width,
+         .first_word = first_word,
+         .words = block.numbers + begin,
+         .tiles = block.tiles + begin,
+         .size = end - begin},
+        begin);
+  };
+  if (reader->whole() != nullptr) return show(reader->whole(), 0, strip.begin, strip.end);
+  for (std::size_t begin = strip.begin, end = begin; begin < strip.end; begin = end) {
+    const std::uint32_t stored = block.numbers[begin] / kWordsAStoredBlock;
+    Word wanted = 0;
+    Word any = 0;
+    for (; end < strip.end && block.numbers[end] / kWordsAStoredBlock == stored; ++end) {
+      wanted |= Word{1} << (block.numbers[end] % kWordsAStoredBlock);
+      any |= masks[end];
+    }
+    if (any != 0) show(reader->Read(stored, wanted), stored * kWordsAStoredBlock, begin, end);
+  }
 }
 
-Window Window::Of(const fragment::RankedBits& bits, const Block& block) {
-  const std::size_t begin = bits.BeforeWord(block.first_word);
-  const std::size_t end = bits.BeforeWord(block.first_word + block.words);
-  const std::size_t first_word = begin == 0 ? 0 : (begin - 1) / 64;
-  return {.first_word = first_word,
-          .skip = begin - 64 * first_word,
-          .words = fragment::WordsFor(end) - first_word};
+void Source::Trim() {
+  if (buffers_ <= kMostBuffers) return;
+  buffers_ = 0;
+  for (auto& [id, column] : columns_) {
+    for (std::optional<fragment::BlockReader>& reader : column.readers) {
+      if (reader && reader->whole() == nullptr) reader.reset();
+    }
+  }
+}
+
+const WorkVector<Word>* Source::Passing(const pb::Expr& condition) {
+  const auto [found, is_new] = passing_.try_emplace(&condition);
+  if (is_new) found->second = PassingIfSafe(condition, entities);
+  return found->second ? &*found->second : nullptr;
 }
 
 }  // namespace shellcube::query::scan

@@ -1,7 +1,9 @@
-// What a scan reads: the rows of one run, or the entities of a slice, a block at a time.
+// What a pass reads: the rows of all of a slice's runs, or its entities.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <optional>
@@ -11,13 +13,16 @@
 #include "base/work_vector.h"
 #include "fragment/run.h"
 #include "proto/cuboid.pb.h"
+#include "query/scan/kernels.h"
+#include "query/scan/word_kernels.h"
 #include "query/scanner.h"
 #include "query/slice.h"
 
 namespace shellcube::query::scan {
 
-// Positions in a block fit 16 bits, and its working arrays fit the second-level cache.
+// No block has more chosen rows, or more words. Positions in it then fit 16 bits.
 inline constexpr std::size_t kBlockRows = 16384;
+inline constexpr std::size_t kBlockWords = 1024;
 
 // What one scan of a slice knows of each entity.
 struct Entities {
@@ -33,82 +38,119 @@ struct Entities {
   }
 };
 
-// If it is neither deferred, a level nor a measure, the run is older than the column, which reads
-// as NULL.
-struct RunColumn {
+// One fragment of one of the slice's parts.
+struct Piece {
+  std::uint32_t part = 0;
+  std::uint32_t fragment = 0;
+};
+
+// A level or a measure in all the parts. A part that is older than the column reads it as NULL.
+struct SliceColumn {
+  struct InPart {
+    bool is_viewed = false;
+    std::optional<fragment::LevelView> level;
+    std::optional<fragment::MeasureView> measure;
+    std::uint32_t code_offset = 0;  // Added to its codes, other than 0, to give the column's.
+    std::optional<fragment::BlockReader> by_entity;
+  };
+
   ColumnId id{};
-  // Until then a level has only its members, and a measure nothing.
-  bool is_loaded = false;
-  // A level that there is no room to hold. Only a formula can read it, which opens it each time.
-  bool is_deferred = false;
-  std::optional<fragment::LevelView> level;
-  std::optional<fragment::MeasureView> measure;
-  std::optional<fragment::CodeRange> chosen_codes;  // Where the filter bounds the level's codes.
-  std::size_t rows_read = 0;                        // As values rather than codes.
-  // For the level itself (null) and each look-up of it, the value of every code.
-  std::map<const pb::Expr*, Column> by_code;
+  std::vector<InPart> parts;
+  std::vector<std::optional<fragment::BlockReader>> readers;  // By piece.
+
+  // The rest is of the parts that may still be read, once Source::Find has given the column.
+  bool is_summed_up = false;
+  bool is_level = false;
+  bool is_measure = false;
+
+  // Null if some part has codes of its own. A label may then have several.
+  const fragment::LevelCodebook* codebook = nullptr;
+  fragment::Labels labels;
+  std::size_t rows_read = 0;                  // As values rather than codes.
+  std::map<const pb::Expr*, Column> by_code;  // For look-ups of the level.
+
+  bool has_nulls = false;
+  // If all parts store the measure alike: the divisor of its doubles, or 0, and the bounds of the
+  // integers that are stored.
+  double divisor = 0;
+  std::optional<Bounds> stored_bounds;
 };
 
-// An array with a stretch for each block.
-struct BlockArray {
-  const void* data = nullptr;
-  std::size_t bits_each = 1;
-  std::size_t planes = 1;  // How many such arrays there are, `stride` bytes apart.
-  std::size_t stride = 0;
-  fragment::RankedBits marks;  // The rows that have an element, unless every row does.
-  bool was_read = false;       // In the latest block.
+// The words of a block that are of one piece.
+struct Strip {
+  std::uint32_t piece = 0;
+  std::uint32_t begin = 0;
+  std::uint32_t end = 0;
 };
 
-struct Source {
-  const Entities& entities;
-  ScanStats& stats;
-  const Slice::Part* part = nullptr;  // Null when the rows are the entities.
-  absl::node_hash_map<ColumnId, RunColumn> columns;
-  std::vector<BlockArray> arrays;  // Those that are being read ahead.
-  // Where the measures' values are only those of a stretch of rows, its first word of rows.
-  std::optional<std::size_t> stretch;
+// Whole tiles' entities. All of their rows come before any of the next band's.
+struct Band {
+  std::uint32_t first = 0;
+  std::uint32_t size = 0;
 
-  // Reads what a filter needs to judge the fragments. The column stays where it is.
-  Result<RunColumn*> Describe(ColumnId id);
-  // Verifies the column's other sections, so that reading its rows can't fail.
-  Status Load(RunColumn& column) const;
-
-  // How many of the measure's values come before those that it holds. A multiple of 64.
-  [[nodiscard]] std::size_t ValuesBefore(const fragment::MeasureView& measure) const;
-
-  // Null unless `expr` is a level or a measure.
-  RunColumn* Find(const pb::Expr& expr);
+  bool operator==(const Band&) const = default;
 };
 
-// Some whole words of a source's rows.
+class Source;
+
+// Some words of 64 rows, from anywhere in a source. Masks have a word for each, in this order.
+// In a strip they ascend, and a word's rows are of one tile.
 struct Block {
   Source& source;
-  std::size_t first_word = 0;
+  std::span<const Strip> strips;
+  const std::uint32_t* numbers = nullptr;  // Of each word, in its piece.
+  const std::uint32_t* tiles = nullptr;
   std::size_t words = 0;
-  // The fragments that the rows to be read are in.
-  std::size_t first_fragment = 0;
-  std::size_t end_fragment = 0;
-  // The rows of the next block, for reading ahead.
-  std::size_t next_begin = 0;
-  std::size_t next_end = 0;
+  Band band;
 };
 
-// The part of a shorter array that a block's rows refer to, where a bitmap says which rows have
-// an element. It begins on a whole word.
-struct Window {
-  std::size_t first_word = 0;
-  std::size_t skip = 0;  // Elements before the one of the block's first set bit.
-  std::size_t words = 0;
+// Its methods throw Work::Stopped at damage, as fragment::BlockReader::Read does.
+class Source {
+ public:
+  // Is given some of a strip's words, and the position of the first in its block.
+  using UseWords = absl::FunctionRef<void(const ArrayWords&, std::size_t)>;
 
-  // It includes the element before, to which a block's first rows may belong.
-  static Window Of(const fragment::RankedBits& bits, const Block& block);
+  // If the rows are the entities, it has one piece, of no part.
+  Source(const Entities& entities, ScanStats& stats, bool is_of_entities);
+
+  const Entities& entities;
+  ScanStats& stats;
+  const bool is_of_entities;
+
+  [[nodiscard]] std::span<const Piece> pieces() const { return pieces_; }
+  // From now on no row of the part is read, so columns needn't be viewed in it.
+  void Exclude(std::size_t part) { is_excluded_[part] = true; }
+
+  // The column, which stays where it is, and its view in one part.
+  SliceColumn& Get(ColumnId id);
+  const SliceColumn::InPart& View(SliceColumn& column, std::size_t part) const;
+  // Null unless `expr` is a column other than the entity's.
+  SliceColumn* Find(const pb::Expr& expr);
+  // Each row's place in its tile.
+  SliceColumn& places() { return places_; }
+
+  // A level's code for each entity. Requires: the part stores it so.
+  const void* ByEntity(SliceColumn& column, std::size_t part) const;
+  // Shows `use` the strip's words of the column. It may leave out some whose masks are 0.
+  // Requires: the strip's part has the column, with an element for each row.
+  void Read(SliceColumn& column, const Block& block, const Strip& strip, const Word* masks,
+            UseWords use);
+  // Frees the readers' buffers if they are many. Call it between blocks.
+  void Trim();
+
+  // The entities for which `condition` holds, as PassingEntities gives them, or null if it might
+  // fail. They are found once.
+  const WorkVector<Word>* Passing(const pb::Expr& condition);
+
+ private:
+  void SumUp(SliceColumn& column) const;
+
+  std::vector<Piece> pieces_;
+  absl::InlinedVector<bool, 16> is_excluded_;
+  absl::node_hash_map<ColumnId, SliceColumn> columns_;
+  SliceColumn places_;
+  std::size_t buffers_ = 0;
+  std::map<const pb::Expr*, std::optional<WorkVector<Word>>> passing_;
 };
-
-// Gives each row the bit of its segment, from one bit for each segment in the window.
-inline void SpreadSegments(const fragment::Word* segments, const Window& window,
-                           const fragment::Word* starts, std::size_t words, fragment::Word* out) {
-  const bool before = window.skip > 0 && fragment::TestBit(segments, window.skip - 1);
-  fragment::Spread(segments, window.skip, before, starts, words, out);
-}
 
 }  // namespace shellcube::query::scan

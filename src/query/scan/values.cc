@@ -1,13 +1,10 @@
 #include "query/scan/values.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <bit>
 #include <numeric>
 #include <ranges>
 
-#include "fragment/members.h"
 #include "query/cuboid/building.h"
 #include "query/expression/expression.h"
 #include "query/expression/vector_kernels.h"
@@ -27,6 +24,16 @@ bool ReadsFacts(const pb::Expr& expr) {
          expr.op() == pb::Expr::COUNT_WITHIN || std::ranges::any_of(expr.args(), ReadsFacts);
 }
 
+bool ReadsOnlyId(const pb::Expr& expr) {
+  bool reads_id = false;
+  const auto reads_other = [&](this const auto& self, const pb::Expr& part) -> bool {
+    reads_id |= IsEntity(part);
+    return (part.op() == pb::Expr::COLUMN && !IsEntity(part)) ||
+           part.op() == pb::Expr::ENTITY_AGGREGATE || std::ranges::any_of(part.args(), self);
+  };
+  return !reads_other(expr) && reads_id;
+}
+
 Vector TakeRows(const Column& from, const std::uint32_t* indexes, std::size_t rows) {
   auto* values = Take<std::int64_t>(rows);
   auto* flags = Take<std::uint8_t>(rows);
@@ -41,44 +48,38 @@ Vector TakeRows(const Column& from, const std::uint32_t* indexes, std::size_t ro
   return {.values = values, .present = present};
 }
 
-// `expr` is the level, or a look-up of it, which is then made once for each member.
-Vector ReadLevel(const pb::Expr& expr, RunColumn& column, const fragment::LevelView& level,
-                 Selection& selection) {
-  auto* codes = Take<std::uint32_t>(selection.size());
+// `expr` is the level, or a look-up of it, which is then made once for each label.
+Vector ReadLevel(const pb::Expr& expr, SliceColumn& level, Selection& selection) {
+  const std::size_t rows = selection.size();
+  auto* codes = Take<std::uint32_t>(rows);
   selection.ReadCodes(level, codes);
-  const auto apply = [&expr](Column labels) {
-    if (expr.op() == pb::Expr::COLUMN) return labels;
+  if (expr.op() == pb::Expr::COLUMN) {
+    Vector labels{.values = Take<std::int64_t>(rows)};
+    auto* flags = Take<std::uint8_t>(rows);
+    Word* present = Take<Word>(fragment::WordsFor(rows));
+    if (level.labels.size > 1) Pick(level.labels.values.get(), {codes, rows}, 0, labels.values);
+    FlagPresent(codes, rows, flags);
+    FlagsToBits(flags, rows, present);
+    labels.present = present;
+    return labels;
+  }
+  const auto look_up = [&](const auto& some_codes) {
+    Column labels;
+    for (const std::uint32_t code : some_codes) labels.push_back(level.labels[code]);
     return Evaluate(expr, labels.size(), [&](const pb::Expr&) -> const Column& { return labels; })
         .value();
   };
   // A table pays only once it has served a fair share of its entries.
-  const std::size_t possible = std::size_t{1} << level.planes.bits;
-  Column& by_code = column.by_code[expr.op() == pb::Expr::COLUMN ? nullptr : &expr];
-  column.rows_read += selection.size();
-  if (by_code.size() == 0 && possible <= 8 * column.rows_read) {
-    WorkVector<std::uint32_t> members(possible + 64);
-    WorkVector<std::uint32_t> in_order(level.labels.count + 64);
-    std::ranges::iota(in_order, 0U);
-    fragment::Expand(in_order.data(), level.starts.words, possible, std::nullopt, members.data());
-    fragment::TakeRows(apply(level.labels.ToColumn()), std::span(members).first(possible), by_code);
+  Column& by_code = level.by_code[&expr];
+  level.rows_read += rows;
+  if (by_code.size() == 0 && level.labels.size <= 2 * level.rows_read) {
+    by_code = look_up(std::views::iota(0U, level.labels.size));
   }
-  if (by_code.size() != 0) return TakeRows(by_code, codes, selection.size());
-  Column values;
-  for (std::size_t i = 0; i < selection.size(); ++i) values.push_back(level.LabelOf(codes[i]));
-  return ToVector(apply(std::move(values)), 0, selection.size());
+  return by_code.size() != 0 ? TakeRows(by_code, codes, rows)
+                             : ToVector(look_up(std::span(codes, rows)), 0, rows);
 }
 
-Result<Vector> ReadDeferred(const pb::Expr& leaf, Selection& selection) {
-  Source& source = selection.block().source;
-  const auto level = SC_TRY(source.part->run->Level(static_cast<ColumnId>(leaf.value())));
-  const absl::Cleanup forget = [&source, before = source.arrays.size()] {
-    source.arrays.resize(before);  // They point into the level.
-  };
-  RunColumn column;
-  return ReadLevel(leaf, column, level.value(), selection);
-}
-
-Vector ReadMeasure(const fragment::MeasureView& measure, Selection& selection) {
+Vector ReadMeasure(SliceColumn& measure, Selection& selection) {
   const Values read = selection.ReadMeasure(measure, Nulls::kKeptIfQuicker);
   const std::size_t words = fragment::WordsFor(selection.size());
   if (read.dropped != 0) {
@@ -93,20 +94,16 @@ Vector ReadMeasure(const fragment::MeasureView& measure, Selection& selection) {
   return {.values = read.values.data(), .present = present};
 }
 
-Result<Vector> ReadLeaf(const pb::Expr& leaf, Selection& selection) {
+Vector ReadLeaf(const pb::Expr& leaf, Selection& selection) {
   Source& source = selection.block().source;
   if (IsEntityLeaf(leaf)) {
-    auto* entities = Take<std::uint32_t>(selection.size());
-    selection.ReadEntities(entities);
-    Vector values = TakeRows(source.entities.Of(leaf), entities, selection.size());
+    Vector values = TakeRows(source.entities.Of(leaf), selection.entities(), selection.size());
     values.listed = source.entities.listed.data();
     return values;
   }
-  RunColumn& column = *source.Find(leaf.op() == pb::Expr::LOOKUP ? leaf.args(0) : leaf);
-  SC_TRY(source.Load(column));
-  if (column.level) return ReadLevel(leaf, column, *column.level, selection);
-  if (column.is_deferred) return ReadDeferred(leaf, selection);
-  if (column.measure) return ReadMeasure(*column.measure, selection);
+  SliceColumn& column = *source.Find(leaf.op() == pb::Expr::LOOKUP ? leaf.args(0) : leaf);
+  if (column.is_level) return ReadLevel(leaf, column, selection);
+  if (column.is_measure) return ReadMeasure(column, selection);
   Word* none = Take<Word>(selection.block().words);
   std::fill_n(none, selection.block().words, 0);
   return Vector{.values = Take<std::int64_t>(selection.size()), .present = none};
@@ -117,15 +114,14 @@ Result<Vector> ReadLeaf(const pb::Expr& leaf, Selection& selection) {
 Formula FormulaFor(const pb::Expr& expr, const Selection& selection) {
   return {expr, selection.size(), [&](const pb::Expr& part) {
             if (part.op() != pb::Expr::LOOKUP) return false;
-            const RunColumn* column = selection.block().source.Find(part.args(0));
-            return column != nullptr && column->level;
+            const SliceColumn* column = selection.block().source.Find(part.args(0));
+            return column != nullptr && column->is_level;
           }};
 }
 
 Result<Vector> EvaluateVector(const Formula& formula, Selection& selection) {
   std::vector<Vector> leaves;
-  for (const pb::Expr* leaf : formula.leaves())
-    leaves.push_back(SC_TRY(ReadLeaf(*leaf, selection)));
+  for (const pb::Expr* leaf : formula.leaves()) leaves.push_back(ReadLeaf(*leaf, selection));
   return formula.Run(leaves, selection.size());
 }
 
@@ -136,10 +132,8 @@ Result<Column> EvaluateRows(const pb::Expr& expr, Selection& selection) {
 }
 
 Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, Nulls nulls) {
-  const RunColumn* column = selection.block().source.Find(expr);
-  if (column != nullptr && column->measure) {
-    return selection.ReadMeasure(*column->measure, nulls);
-  }
+  SliceColumn* column = selection.block().source.Find(expr);
+  if (column != nullptr && column->is_measure) return selection.ReadMeasure(*column, nulls);
   const Vector all = SC_TRY(EvaluateVector(FormulaFor(expr, selection), selection));
   const std::size_t words = fragment::WordsFor(selection.size());
   const std::size_t count = fragment::CountBits(all.present, words);
@@ -152,20 +146,6 @@ Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, Nulls null
   if (nulls == Nulls::kOnlyFound) read.values = {};
   if (!read.values.empty() && !expr.is_double()) read.bounds = BoundsOf(all.values, count);
   return read;
-}
-
-std::uint32_t SpareBits(const fragment::LevelView& level,
-                        absl::FunctionRef<Value(Value)> of_label) {
-  // The bits of every code where the value changes. One plane is always read.
-  std::uint32_t changes = 1U << (std::max<std::uint32_t>(level.planes.bits, 1) - 1);
-  Value last;
-  for (std::size_t w = 0, member = 0; member < level.labels.count && changes % 2 == 0; ++w) {
-    for (Word starts = level.starts.words[w]; starts != 0; starts &= starts - 1) {
-      const Value value = of_label(level.labels.Nullable(member++));
-      if (std::exchange(last, value) != value) changes |= (64 * w) + std::countr_zero(starts);
-    }
-  }
-  return std::countr_zero(changes);
 }
 
 bool IsOfEntity(const pb::Expr& expr) {
@@ -216,6 +196,21 @@ WorkVector<Word> PassingEntities(const pb::Expr& condition, const Entities& enti
     }
   }
   if (words != 0) bits[words - 1] &= ~Word{0} >> (-column.size() % 64);
+  return bits;
+}
+
+// A test of the id alone, such as a hashed sample's, is tried for each entity. If that fails, only
+// the rows can tell whether one reaches the failure.
+std::optional<WorkVector<Word>> PassingIfSafe(const pb::Expr& condition, const Entities& entities) {
+  if (IsOfEntity(condition)) return PassingEntities(condition, entities);
+  if (!ReadsOnlyId(condition)) return {};
+  const Result<Column> passes = Evaluate(condition, entities.size(),
+                                         [&](const pb::Expr&) -> auto& { return entities.ids(); });
+  if (!passes) return {};
+  WorkVector<Word> bits(fragment::WordsFor(entities.size()) + fragment::kWriteAhead);
+  for (std::size_t i = 0; i < entities.size(); ++i) {
+    bits[i / 64] |= Word{passes->values[i] != 0} << (i % 64);
+  }
   return bits;
 }
 

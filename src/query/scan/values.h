@@ -16,17 +16,7 @@ Formula FormulaFor(const pb::Expr& expr, const Selection& selection);
 Result<Vector> EvaluateVector(const Formula& formula, Selection& selection);
 Result<Column> EvaluateRows(const pb::Expr& expr, Selection& selection);
 
-// Reads the integers that a measure stores, without turning any into doubles.
-inline fragment::MeasureView AsStored(fragment::MeasureView measure) {
-  measure.divisor = 0;
-  return measure;
-}
-
 Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, Nulls nulls);
-
-// How many of the last bits of the level's codes make no difference to `of_label`. A quarter, say,
-// is settled by the bits of the month, so the planes of the day needn't be read.
-std::uint32_t SpareBits(const fragment::LevelView& level, absl::FunctionRef<Value(Value)> of_label);
 
 // Whether `expr` has one value for all of an entity's rows, and can't fail.
 bool IsOfEntity(const pb::Expr& expr);
@@ -35,5 +25,7 @@ bool IsOfEntity(const pb::Expr& expr);
 Column EvaluateEntities(const pb::Expr& expr, const Entities& entities);
 // The same for a condition, as a bit for each, and fragment::kWriteAhead spare words.
 WorkVector<Word> PassingEntities(const pb::Expr& condition, const Entities& entities);
+// The same for any condition, or nothing unless it can be judged for each entity without failing.
+std::optional<WorkVector<Word>> PassingIfSafe(const pb::Expr& condition, const Entities& entities);
 
 }  // namespace shellcube::query::scan

@@ -1,10 +1,9 @@
-// Distinct counts, in each of their forms and across the changes between them.
+// Distinct counts, in each of their forms.
 #include "query/scan/accumulate/distinct.h"
 
 #include <gtest/gtest.h>
 
 #include <map>
-#include <numeric>
 #include <random>
 #include <set>
 
@@ -28,31 +27,31 @@ TEST_P(DistinctTest, EqualsTheSizesOfSets) {
     scan::DistinctCounts distinct;
     std::map<std::uint32_t, std::int64_t> expected;
     std::size_t groups = 0;
-    for (int slice = 0; slice < 3; ++slice) {
-      const std::size_t items = any_size(17);
-      const std::size_t busy_items = 1 + below(below(2) == 0 ? items : std::min(items, 3UZ));
+    const bool are_entities = seed % 8 != 0;
+    scan::Band band;
+    for (int bands = 0; bands < 5; ++bands) {
+      band = {.first = below(3) == 0 ? 0 : band.first + band.size,
+              .size = static_cast<std::uint32_t>(fragment::kTileEntities * any_size(9))};
+      if (band.first == 0) distinct.EndBand();
+      const std::size_t busy_items = 1 + below(below(2) == 0 ? band.size : 3);
       std::set<std::pair<std::uint32_t, std::uint32_t>> pairs;
-      std::vector<std::pair<scan::Groups, const std::uint32_t*>> added;
-      std::vector<std::uint32_t> starts(items + 1);
-      const scan::ScratchFrame frame;
       for (std::size_t blocks = below(5); blocks > 0; --blocks) {
-        groups += seed % 7 == 0 ? 20000 : any_size(11);
-        const std::size_t rows = any_size(12);
+        const scan::ScratchFrame frame;
+        groups += seed % 7 == 0 ? 20000 : any_size(1 + (seed % 11));
+        const std::size_t rows = any_size(13);
         auto* ids = scan::Take<std::uint32_t>(rows);
-        auto* of_rows = scan::Take<std::uint32_t>(rows);
+        auto* items = scan::Take<std::uint32_t>(rows);
         for (std::size_t row = 0; row < rows; ++row) {
           pairs.emplace(ids[row] = below(1 + below(groups)),
-                        of_rows[row] = items - 1 - below(busy_items));
-          ++starts[of_rows[row] + 1];
+                        items[row] = band.first + band.size - 1 - below(busy_items));
         }
-        added.emplace_back(scan::Groups{.ids = ids, .rows = rows, .count = groups}, of_rows);
+        const scan::Groups block{.ids = ids, .rows = rows, .count = groups};
+        are_entities ? distinct.AddEntities(block, items, band)
+                     : distinct.AddValues(block, items, band);
       }
-      std::partial_sum(starts.begin(), starts.end(), starts.begin());
-      if (seed % 8 == 0) starts.clear();
-      for (const auto& [block, of_rows] : added) distinct.Add(block, of_rows, starts);
-      distinct.EndSlice(items);
       for (const auto& [group, item] : pairs) ++expected[group];
     }
+    distinct.EndBand();
     for (std::uint32_t group = 0; group < groups; ++group) {
       ASSERT_EQ(distinct.Of(group), expected[group]) << "seed " << seed << ", group " << group;
     }

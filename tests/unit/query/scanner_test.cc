@@ -133,37 +133,30 @@ TEST_P(ScannerTest, EqualsRowByRowEvaluation) {
   EXPECT_GT(compared, 50);
 }
 
-TEST_P(ScannerTest, DrillsDownAlikeThroughPlanesAndRowLists) {
+TEST_P(ScannerTest, DrillsDownAlikeWithTheCacheAndWithout) {
   const std::uint64_t first = (GetParam() + GTEST_FLAG_GET(random_seed)) * 100;
-  int through_lists = 0;
+  int compared = 0;
   for (std::uint64_t seed = first; seed < first + 8; ++seed) {
     RandomTable table(seed);
     Sample sample = MakeSample(table, 40000);
-    std::ranges::reverse(sample.slices);  // The statistics are of the last, and largest.
     RandomCuboids random(seed, table.schema, sample.rows);
     for (int query = 0; query < 18; ++query) {
       const int dimension = query % table.schema.dimensions_size();
       const pb::Cuboid request = random.DrillDown(table.schema.dimensions(dimension));
       const auto expected = testing::NaiveAnswer(request, sample.rows);
       if (!expected) continue;
-      std::set<std::uint64_t> bytes_read;
       for (const std::size_t limit : {std::size_t{0}, SIZE_MAX}) {
         const testing::CacheLimit room(limit);
-        for (const Slice::Part& part : sample.slices.back()->parts()) {
-          ASSERT_EQ(part.run->Lists(dimension, 1 << 30) != nullptr, limit != 0);
-        }
-        ScanStats stats;
         const Lowered lowered = Lower(request).value();
         const auto answer =
-            Finish(lowered, ScanAll(lowered.cuboid, sample.slices, 1 << 30, &stats).value());
+            Finish(lowered, ScanAll(lowered.cuboid, sample.slices, 1 << 30).value());
         ASSERT_TRUE(testing::CanonicalOf(answer.value()) == *expected)
             << "seed " << seed << ", limit " << limit << ": " << request.ShortDebugString();
-        bytes_read.insert(stats.bytes_read);
       }
-      through_lists += bytes_read.size() == 2 ? 1 : 0;
+      ++compared;
     }
   }
-  EXPECT_GT(through_lists, 5);
+  EXPECT_GT(compared, 50);
 }
 
 TEST(ScannerShortOfMemory, AnswersTheSameWithNoCache) {
@@ -244,10 +237,10 @@ class OneDimension : public ::testing::Test {
   pb::Cuboid cuboid_;
 };
 
-TEST_F(OneDimension, PlanesAreCopiedOnlyIfARowNeedsThem) {
+TEST_F(OneDimension, BlocksAreReadOnlyIfARowNeedsThem) {
   const pb::RunDirectory& directory = sample_.slices[0]->parts()[0].run->directory();
-  const auto planes = static_cast<int>(directory.dimensions(0).levels(0).planes());
-  file_[directory.section_offsets(planes)] ^= 1;
+  const pb::RunStream& stream = directory.dimensions(0).levels(0).stream();
+  file_[stream.offset() + stream.ends(0) - 1] ^= 1;
   cuboid_.add_sets()->add_keys(0);
   KeepMembers(20, 30);
   EXPECT_EQ(ScanAll(cuboid_, sample_.slices, 1 << 20).value().tables[0].rows, 0);

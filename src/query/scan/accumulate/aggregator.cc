@@ -56,27 +56,13 @@ void KeepBest(const Groups& groups, std::span<const std::int64_t> values, std::i
   }
 }
 
-void AddEntities(Selection& selection, const Groups& groups, DistinctCounts& distinct) {
-  const Selection::Segments& segments = selection.segments();
-  const std::uint32_t* of_segments = selection.segment_entities();
-  const auto starts = selection.block().source.entities.slice.entity_starts();
-  const ScratchFrame frame;
-  if (groups.follow_segments) {
-    distinct.Add(groups.Where(segments.heads, segments.count), of_segments, starts);
-    return;
-  }
-  auto* owners = Take<std::uint32_t>(selection.size());
-  selection.ReadEntities(owners);
-  distinct.Add(groups, owners, starts);
-}
-
 void AddDistinctValues(const Groups& groups, std::span<const std::int64_t> values, bool are_doubles,
-                       ValueNumbering& numbering, DistinctCounts& distinct) {
+                       Band band, ValueNumbering& numbering, DistinctCounts& distinct) {
   auto* items = Take<std::uint32_t>(values.size());
   std::ranges::transform(values, items, [&](std::int64_t value) {
     return numbering.Number(are_doubles && value == EncodeDouble(-0.0) ? 0 : value);
   });
-  distinct.Add(groups, items);
+  distinct.AddValues(groups, items, band);
 }
 
 }  // namespace
@@ -167,21 +153,23 @@ Status Aggregator::AddSubset(const AggregatePlan::Subset& subset, Selection& sel
   for (auto [use, cell] : std::views::zip(subset.inputs[0].uses, cells[0])) {
     Checkpoint();
     if (use.Has(Aggregate::COUNT)) cell.values.Count(sets[use.set], 1);
-    if (use.Has(Aggregate::COUNT_ENTITIES)) AddEntities(selection, sets[use.set], cell.distinct);
+    if (use.Has(Aggregate::COUNT_ENTITIES)) {
+      cell.distinct.AddEntities(sets[use.set], selection.entities(), selection.block().band);
+    }
   }
   for (std::size_t index = 1; index < subset.inputs.size(); ++index) {
     const AggregatePlan::Input& input = subset.inputs[index];
     const Values read = SC_TRY(ReadValues(*input.arg, selection, input.nulls));
     for (auto [use, cell] : std::views::zip(input.uses, cells[index])) {
       Checkpoint();
-      AddValues(use, *input.arg, read, sets[use.set], cell);
+      AddValues(use, *input.arg, read, sets[use.set], selection.block().band, cell);
     }
   }
   return {};
 }
 
 void Aggregator::AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg,
-                           const Values& read, const Groups& all, Cells& cell) {
+                           const Values& read, const Groups& all, Band band, Cells& cell) {
   const ScratchFrame frame;
   const std::span<std::int64_t> values = read.values;
   const Groups blanks = all.At(read.blanks);
@@ -210,7 +198,7 @@ void Aggregator::AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg
     KeepBest(groups, values, Limits::min(), cell.highs, std::greater());
   }
   if (use.Has(Aggregate::COUNT_DISTINCT)) {
-    AddDistinctValues(groups, values, arg.is_double(), cell.distinct_values, cell.distinct);
+    AddDistinctValues(groups, values, arg.is_double(), band, cell.distinct_values, cell.distinct);
   }
   if (!use.Has(Aggregate::SUM)) return;
   blank_with(0);
@@ -221,15 +209,8 @@ void Aggregator::AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg
   }
 }
 
-void Aggregator::EndSlice(std::size_t entities) {
-  for (SubsetCells& cells : cells_) {
-    for (std::size_t input = 0; input < cells.size(); ++input) {
-      for (Cells& cell : cells[input]) {
-        Checkpoint();
-        cell.distinct.EndSlice(input == 0 ? entities : cell.distinct_values.values().size());
-      }
-    }
-  }
+void Aggregator::EndSlice() {
+  for (Cells& cell : cells_ | std::views::join | std::views::join) cell.distinct.EndBand();
 }
 
 States Aggregator::StatesOf(const AggregatePlan::Place& place, std::size_t groups) const {

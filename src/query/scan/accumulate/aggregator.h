@@ -60,7 +60,7 @@ class Aggregator {
 
   void Bind(Source& source);
   Status Add(Selection& selection, std::span<const Groups> sets);
-  void EndSlice(std::size_t entities);
+  void EndSlice();
 
   [[nodiscard]] std::vector<States> Finish(std::size_t set, std::size_t groups) const;
   [[nodiscard]] std::size_t memory_bytes() const;
@@ -84,7 +84,7 @@ class Aggregator {
   static Status AddSubset(const AggregatePlan::Subset& subset, Selection& selection,
                           std::span<const Groups> sets, SubsetCells& cells);
   static void AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg, const Values& read,
-                        const Groups& all, Cells& cell);
+                        const Groups& all, Band band, Cells& cell);
   [[nodiscard]] States StatesOf(const AggregatePlan::Place& place, std::size_t groups) const;
 
   const AggregatePlan& plan_;

@@ -1,58 +1,49 @@
-// Counts the distinct items in each group, one slice at a time. An entity is in only one slice,
-// so counts of entities add across slices.
+// Counts the distinct items in each group, a band of tiles at a time. An entity is in only one band
+// of one slice, so counts add across them.
 #pragma once
 
 #include <cstdint>
 #include <span>
 
 #include "base/work_vector.h"
-#include "query/scan/accumulate/entity_lists.h"
 #include "query/scan/group/grouper.h"
 
 namespace shellcube::query::scan {
 
-// As groups multiply, it moves from a byte for each group and item, to a bit, to a list of the
-// pairs that occur. Bytes are quickest, since setting one never waits for the last.
+// A band's pairs of a group and an item wait until it ends. As its groups multiply, they are then
+// marked with a byte for each possible pair, with a bit, or in a hash table.
 class DistinctCounts {
  public:
-  // If the items are a slice's entities, `starts` is its entity_starts().
-  void Add(const Groups& groups, const std::uint32_t* items,
-           std::span<const std::uint32_t> starts = {});
+  // The entities are of that band.
+  void AddEntities(const Groups& groups, const std::uint32_t* entities, Band band);
+  // The groups are of that band, and the items are any numbers.
+  void AddValues(const Groups& groups, const std::uint32_t* items, Band band);
 
-  // Counts what was added since the last call. Requires: every item was below `items`.
-  void EndSlice(std::size_t items);
+  // Counts what waits. Call it at the end of each slice.
+  void EndBand();
 
   [[nodiscard]] std::int64_t Of(std::size_t group) const {
     return group < counts_.size() ? counts_[group] : 0;
   }
   [[nodiscard]] std::size_t memory_bytes() const {
-    return 8 * (counts_.size() + bits_.size() + items_.capacity()) + 4 * first_group_.size() +
-           flags_.size() + lists_.memory_bytes();
+    return (8 * counts_.size()) + (4 * (groups_.size() + items_.size() + slots_.size())) +
+           marks_.size();
   }
 
  private:
-  enum class Form : std::uint8_t { kNothing, kFlags, kBits, kPairs };
-
-  [[nodiscard]] Form FormFor(std::size_t cells) const;
-  void MoveOnTo(Form form);
-  void AddPairs(const Groups& groups, const std::uint32_t* items,
-                std::span<const std::uint32_t> starts);
-  void CountPairs(std::size_t items);
-  void CountFirstPairs();
-  void CountSortedPairs(std::size_t items);
+  void Add(const Groups& groups, const std::uint32_t* items, Band band);
+  void CountFlags();
   void CountBits();
+  void CountHashed();
 
   WorkVector<std::int64_t> counts_;
-  Form form_ = Form::kNothing;
-  std::size_t stride_ = 0;  // Flags or bits for each group. They are all clear between slices.
-  WorkVector<std::uint8_t> flags_;
-  WorkVector<Word> bits_;
-  WorkVector<std::uint32_t> groups_;  // With `items_`, the pairs.
+  Band band_;
+  bool are_entities_ = false;
+  std::size_t pairs_ = 0;  // That wait. The arrays only grow.
+  WorkVector<std::uint32_t> groups_;
   WorkVector<std::uint32_t> items_;
-  EntityLists lists_;                      // Takes the pairs once they are more than the entities.
-  WorkVector<std::uint32_t> first_group_;  // Of each item. All kUnnumbered between uses.
-  std::size_t added_ = 0;
-  std::size_t added_before_ = 0;  // In the last slice, which this one will be like.
+  WorkVector<std::uint8_t> marks_;  // All 0 between bands.
+  WorkVector<std::uint32_t> slots_;
 };
 
 }  // namespace shellcube::query::scan

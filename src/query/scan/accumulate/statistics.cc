@@ -220,13 +220,13 @@ Status Statistics::Collect(const Input& input, Selection& selection, std::span<c
   const auto has_sieve = [](const Use& use) { return use.sieve.has_value(); };
   // Doubles that are stored as small integers can be counted as such, but bins and guides are of
   // doubles.
-  const RunColumn* column = selection.block().source.Find(*input.x);
+  SliceColumn* column = selection.block().source.Find(*input.x);
   const bool is_sample = plan_.cuboid().has_sample();
-  const bool as_stored = column != nullptr && column->measure && !is_sample &&
+  const bool as_stored = column != nullptr && column->is_measure && !is_sample &&
                          std::ranges::none_of(input.uses, has_sieve);
   const Nulls nulls =
       std::ranges::all_of(input.uses, has_sieve) ? Nulls::kKeptIfQuicker : Nulls::kDropped;
-  const Values read = as_stored ? selection.ReadMeasure(AsStored(*column->measure), nulls)
+  const Values read = as_stored ? selection.ReadMeasure(*column, nulls, true)
                                 : SC_TRY(ReadValues(*input.x, selection, nulls));
   if (read.values.empty()) return {};
   const Bins bins{.bits = plan_.cuboid().sample().bin_bits(), .of_doubles = input.x->is_double()};
@@ -244,7 +244,7 @@ Status Statistics::Collect(const Input& input, Selection& selection, std::span<c
       }
       rows = sieve->Add(rows.groups, rows.values, read.blanks);
     }
-    collector.Add(rows.groups, rows.values, as_stored ? column->measure->divisor : 0);
+    collector.Add(rows.groups, rows.values, as_stored ? column->divisor : 0);
   }
   return {};
 }

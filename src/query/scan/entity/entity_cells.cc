@@ -21,12 +21,9 @@ bool Counts(const Aggregate& aggregate) {
 }  // namespace
 
 Groups OwnersOf(Selection& selection) {
-  auto* owners = Take<std::uint32_t>(selection.size());
-  selection.ReadEntities(owners);
-  return {.ids = owners,
+  return {.ids = selection.entities(),
           .rows = selection.size(),
-          .count = selection.block().source.entities.size(),
-          .follow_segments = true};
+          .count = selection.block().source.entities.size()};
 }
 
 std::unexpected<Error> EntitySumOverflow() {
@@ -70,17 +67,9 @@ Status EntityCells::Add(Selection& selection, std::span<EntityCells> all) {
 }
 
 void EntityCells::CountRows(Selection& selection) {
-  const Selection::Segments& segments = selection.segments();
-  const std::uint32_t* owners = selection.segment_entities();
   std::int64_t* counts = column_.values.data();
-  if (segments.count == selection.size()) {
-    for (std::size_t i = 0, count = segments.count; i < count; ++i) ++counts[owners[i]];
-    return;
-  }
-  const ScratchFrame frame;
-  const std::span<const std::uint16_t> heads = ListBits(segments.heads, selection.size());
-  for (std::size_t i = 1; i < heads.size(); ++i) counts[owners[i - 1]] += heads[i] - heads[i - 1];
-  counts[owners[heads.size() - 1]] += static_cast<std::int64_t>(selection.size() - heads.back());
+  for (const std::uint32_t owner : std::span(selection.entities(), selection.size()))
+    ++counts[owner];
 }
 
 void EntityCells::AddValues(const Groups& owners, const std::int64_t* values) {

@@ -65,7 +65,7 @@ Status RunWithAggregator(const PassPlan& plan, std::span<const std::size_t> posi
   };
   SC_TRY(RunPass(plan, entities, cancelled,
                  {.bind = [&](Source& source) { aggregator.Bind(source); }, .take = take}, stats));
-  aggregator.EndSlice(entities.size());
+  aggregator.EndSlice();
   std::vector<States> states = aggregator.Finish(0, entities.size());
   for (const auto& [position, own] : std::views::zip(positions, states)) {
     entities.aggregates[position] = SC_TRY(ToValues(std::move(own)));

@@ -19,6 +19,7 @@ class ValueFilter {
   // It will test about `rows` values. `set` must outlive this.
   explicit ValueFilter(const pb::ValueSet& set, std::size_t rows = kManyRows);
 
+  [[nodiscard]] const pb::ValueSet& set() const { return *set_; }
   [[nodiscard]] bool has_null() const { return set_->has_null(); }
 
   // Bit i becomes whether values[i] is in the set. Bits past the last are arbitrary.

@@ -9,7 +9,7 @@
 namespace shellcube::query::scan {
 namespace {
 
-constexpr std::uint32_t kMostTabulatedBits = 13;
+constexpr std::int64_t kMostTabulated = 1 << 13;
 
 }  // namespace
 
@@ -18,9 +18,9 @@ Status FormulaKey::Read(Selection& selection, ValueNumbering& numbering, std::ui
   const Formula formula = FormulaFor(*expr_, selection);
   rows_read_ += selection.size();
   if (formula.leaves().size() == 1) {
-    const RunColumn* column = source.Find(*formula.leaves()[0]);
-    if (column != nullptr && column->measure) {
-      return ReadFromMeasure(formula, *column->measure, selection, numbering, out);
+    SliceColumn* column = source.Find(*formula.leaves()[0]);
+    if (column != nullptr && column->is_measure) {
+      return ReadFromMeasure(formula, *column, selection, numbering, out);
     }
   }
   Number(SC_TRY(EvaluateVector(formula, selection)), selection.size(), numbering, out);
@@ -28,16 +28,14 @@ Status FormulaKey::Read(Selection& selection, ValueNumbering& numbering, std::ui
 }
 
 // The rows where the measure is NULL all have one key, so only the others are worked on.
-Status FormulaKey::ReadFromMeasure(const Formula& formula, const fragment::MeasureView& measure,
+Status FormulaKey::ReadFromMeasure(const Formula& formula, SliceColumn& measure,
                                    Selection& selection, ValueNumbering& numbering,
                                    std::uint32_t* out) {
   const bool is_tabulated = Tabulate(formula, measure);
-  const Values read =
-      selection.ReadMeasure(is_tabulated ? AsStored(measure) : measure, Nulls::kDropped);
+  const Values read = selection.ReadMeasure(measure, Nulls::kDropped, is_tabulated);
   const std::size_t rows = read.values.size();
   auto* numbers = read.dropped == 0 ? out : Take<std::uint32_t>(rows);
   if (is_tabulated) {
-    // A failing disk can turn stored values to zeros, which are still within the table.
     std::ranges::transform(read.values, numbers,
                            [base = table_.base](std::int64_t value) { return value - base; });
     Translate(table_.numbers, {numbers, rows},
@@ -56,19 +54,19 @@ Status FormulaKey::ReadFromMeasure(const Formula& formula, const fragment::Measu
   return {};
 }
 
-bool FormulaKey::Tabulate(const Formula& formula, const fragment::MeasureView& measure) {
-  const fragment::Packing& packing = measure.values.packing;
-  if (packing.width > kMostTabulatedBits || !std::in_range<std::int32_t>(packing.base))
-    return false;
-  const std::int64_t stored = std::int64_t{1} << packing.width;
-  if (measure.divisor == table_.divisor && packing.base >= table_.base &&
-      packing.base + stored <= table_.base + std::ssize(table_.numbers)) {
+bool FormulaKey::Tabulate(const Formula& formula, const SliceColumn& measure) {
+  if (!measure.stored_bounds) return false;
+  const auto [low, high] = *measure.stored_bounds;
+  if (!std::in_range<std::int32_t>(low) || high >= low + kMostTabulated) return false;
+  const std::int64_t stored = high + 1 - low;
+  if (measure.divisor == table_.divisor && low >= table_.base &&
+      high < table_.base + std::ssize(table_.numbers)) {
     return true;
   }
   if (!may_tabulate_ || std::cmp_less(rows_read_, 2 * stored)) return false;
 
-  // Other runs begin a little lower or higher.
-  const std::int64_t base = std::max(packing.base - (stored / 4), std::min(packing.base, 0L));
+  // Other slices begin a little lower or higher.
+  const std::int64_t base = std::max(low - (stored / 4), std::min(low, 0L));
   const auto size = static_cast<std::size_t>(stored + (stored / 2));
   const ScratchFrame frame;
   auto* inputs = Take<std::int64_t>(size);

@@ -29,10 +29,10 @@ class FormulaKey {
     WorkVector<std::uint32_t> numbers;
   };
 
-  Status ReadFromMeasure(const Formula& formula, const fragment::MeasureView& measure,
-                         Selection& selection, ValueNumbering& numbering, std::uint32_t* out);
+  Status ReadFromMeasure(const Formula& formula, SliceColumn& measure, Selection& selection,
+                         ValueNumbering& numbering, std::uint32_t* out);
   // Returns whether `table_` has every value that the measure can store.
-  bool Tabulate(const Formula& formula, const fragment::MeasureView& measure);
+  bool Tabulate(const Formula& formula, const SliceColumn& measure);
   // Requires: `out` came from Take.
   Status Number(const Formula& formula, Vector leaf, std::size_t rows, ValueNumbering& numbering,
                 std::uint32_t* out);

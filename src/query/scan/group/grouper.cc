@@ -64,12 +64,11 @@ Result<std::span<const Groups>> Grouper::Read(Selection& selection) {
   for (std::size_t index = 0; index < sets_.size(); ++index) {
     Checkpoint();
     Set& set = sets_[index];
-    Groups& groups = groups_[index] = {.rows = selection.size(), .follow_segments = true};
+    Groups& groups = groups_[index] = {.rows = selection.size()};
     absl::InlinedVector<Digits, 8> digits;
     for (const std::size_t key : set.keys) {
       digits.push_back(digits_[key]);
       groups.ids = digits_[key].numbers;
-      groups.follow_segments = groups.follow_segments && keys_[key].follows_segments();
     }
     if (set.tuples) {
       auto* ids = Take<std::uint32_t>(selection.size());
@@ -77,7 +76,7 @@ Result<std::span<const Groups>> Grouper::Read(Selection& selection) {
       groups.ids = ids;
     }
     groups.count = GroupCount(index);
-    if (groups.count == 1) groups = {.rows = groups.rows, .count = 1, .follow_segments = true};
+    if (groups.count == 1) groups = {.rows = groups.rows, .count = 1};
   }
   return groups_;
 }

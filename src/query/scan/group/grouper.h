@@ -17,8 +17,7 @@ namespace shellcube::query::scan {
 struct Groups {
   const std::uint32_t* ids = nullptr;  // One for each row. Null means that all are in group 0.
   std::size_t rows = 0;
-  std::size_t count = 0;         // More than any id.
-  bool follow_segments = false;  // Whether all the rows of a segment are surely in one group.
+  std::size_t count = 0;  // More than any id.
 
   // The rows whose bit is set, or clear if `invert`. Null bits are all set.
   [[nodiscard]] Groups Where(const Word* bits, std::size_t kept, bool invert = false) const;

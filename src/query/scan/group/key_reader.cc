@@ -32,10 +32,8 @@ Result<const std::uint32_t*> KeyReader::Read(Selection& selection) {
   if (is_of_level_) {
     level_.Read(selection, numbering_, numbers);
   } else if (is_of_entity_) {
-    selection.ReadEntities(numbers, [this](std::span<std::uint32_t> entities) {
-      Translate(of_entity_, entities,
-                [this](std::uint32_t entity) { return numbering_.Number(entity_values_[entity]); });
-    });
+    Translate(of_entity_, {.low = selection.entities()}, {numbers, selection.size()},
+              [this](std::uint32_t entity) { return numbering_.Number(entity_values_[entity]); });
   } else {
     SC_TRY(formula_.Read(selection, numbering_, numbers));
   }

@@ -22,7 +22,6 @@ class KeyReader {
   void Bind(Source& source);
   Result<const std::uint32_t*> Read(Selection& selection);
 
-  [[nodiscard]] bool follows_segments() const { return is_of_entity_ || level_.follows_segments(); }
   // More than any number so far.
   [[nodiscard]] std::size_t count() const { return numbering_.values().size(); }
   [[nodiscard]] Column ValuesOf(std::span<const std::uint32_t> numbers) const;

@@ -19,32 +19,16 @@ class LevelKey {
   bool Bind(Source& source);
   void Read(Selection& selection, ValueNumbering& numbering, std::uint32_t* out);
 
-  [[nodiscard]] bool follows_segments() const {
-    return level_ != nullptr && level_->storage == pb::RunDimension::EVERY_SEGMENT;
-  }
-
  private:
-  void BeginRun(std::size_t first_rows, ValueNumbering& numbering);
-  // Numbers the run's codes in one pass, if that is quicker than learning them as about `rows` rows
-  // have them.
-  void RecallLabels(std::size_t rows, ValueNumbering& numbering);
-  [[gnu::noinline]] std::uint32_t Learn(Value label, ValueNumbering& numbering);
+  [[gnu::noinline]] std::uint32_t Learn(std::uint32_t code, ValueNumbering& numbering) const;
 
   const pb::Expr& expr_;
   const pb::Expr* leaf_ = &expr_;  // What is left under any look-ups.
-  WorkVector<std::uint32_t> of_label_;
-  std::size_t labels_learnt_ = 0;
-
-  // Of the present run.
-  const fragment::LevelView* level_ = nullptr;
-  // A code's last `spare_bits_` never change the key. Without them, chosen rows' codes are within
-  // `codes_`, and so their last few bits tell them apart. `digits_` reads just those.
-  std::uint32_t spare_bits_ = 0;
-  fragment::CodeRange chosen_codes_;
-  fragment::CodeRange codes_;
-  fragment::LevelView digits_;
+  SliceColumn* level_ = nullptr;
+  // The numbers hold for every slice that has this codebook.
+  const fragment::LevelCodebook* codebook_ = nullptr;
   WorkVector<std::uint32_t> of_code_;
-  std::size_t rows_read_ = 0;
+  std::size_t same_codes_ = 0;  // So many first codes are their own numbers.
 };
 
 }  // namespace shellcube::query::scan

@@ -1,0 +1,47 @@
+// The words of a source that have rows which pass a filter, and their cutting into blocks.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/error.h"
+#include "query/scan/filter/condition.h"
+
+namespace shellcube::query::scan {
+
+class ChosenWords {
+ public:
+  // Returns whether it wants more.
+  using Take = absl::FunctionRef<Result<bool>(Selection&)>;
+
+  // There is room for all the words of `pieces`. The first two must outlive this.
+  ChosenWords(Source& source, const std::atomic<bool>& cancelled,
+              std::span<const std::uint32_t> pieces);
+
+  // Adds the piece's rows that are facts and pass, and returns how many.
+  Result<std::size_t> Add(std::uint32_t piece, const Filter& filter);
+
+  // Hands on all that were added, and forgets them. With `in_bands`, a few tiles' rows come
+  // together, from all pieces. Returns whether `take` wants more.
+  Result<bool> HandOn(bool in_bands, Take take);
+
+ private:
+  // Lists at most kBlockWords more from `row` on, and returns the row after them.
+  std::size_t ListRows(std::uint32_t piece, std::size_t row, std::size_t& tile);
+  Status Check() const;
+
+  Source& source_;
+  const std::atomic<bool>& cancelled_;
+  std::shared_ptr<std::uint32_t[]> numbers_;  // NOLINT(*-avoid-c-arrays)
+  std::shared_ptr<std::uint32_t[]> tiles_;    // NOLINT(*-avoid-c-arrays)
+  std::shared_ptr<Word[]> masks_;             // NOLINT(*-avoid-c-arrays)
+  std::size_t size_ = 0;
+  std::size_t rows_ = 0;
+  std::vector<Strip> strips_;  // One for each piece that has a word.
+};
+
+}  // namespace shellcube::query::scan

@@ -1,0 +1,484 @@
+#include "query/scan/word_kernels.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <type_traits>
+
+#include "fragment/unpacked.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "query/scan/word_kernels.cc"
+#include <hwy/foreach_target.h>
+// foreach_target.h must come first.
+#include <hwy/highway.h>
+
+#include "fragment/mask-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace shellcube::query::scan::HWY_NAMESPACE {
+namespace hn = hwy::HWY_NAMESPACE;
+using fragment::kTileEntities;
+using fragment::HWY_NAMESPACE::Lanes;
+using fragment::HWY_NAMESPACE::LoadWidened;
+using fragment::HWY_NAMESPACE::StoreChosen;
+using fragment::HWY_NAMESPACE::WordFromMask;
+
+// Whether it can compress bytes, and look them up across two registers.
+constexpr bool kPermutesBytes = HWY_TARGET <= HWY_AVX3_DL;
+
+constexpr Lanes<std::uint8_t> kBytes;
+constexpr Lanes<std::uint16_t> kHalves;
+constexpr Lanes<std::uint32_t> kNumbers;
+constexpr Lanes<std::int64_t> kValues;
+using Bytes = hn::Vec<Lanes<std::uint8_t>>;
+
+// Calls use(i, elements) for each word. A list has gaps, so the processor can't foresee its lines.
+template <class T, class Use>
+HWY_INLINE void ForEachWord(const ArrayWords& array, Use use) {
+  constexpr std::size_t kAhead = std::max<std::size_t>(32 / sizeof(T), 8);
+  const auto at = [data = static_cast<const T*>(array.data), words = array.words,
+                   first = array.first_word](std::size_t i) {
+    return data + (64UZ * (words[i] - first));
+  };
+  const auto fetch = [at](std::size_t i) {
+    for (std::size_t line = 0; line < sizeof(T); ++line) {
+      __builtin_prefetch(at(i) + (64 / sizeof(T) * line));
+    }
+  };
+  const std::size_t size = array.size;
+  for (std::size_t i = 0; i < std::min(size, kAhead); ++i) fetch(i);
+  for (std::size_t i = 0; i < size; ++i) {
+    fetch(std::min(i + kAhead, size - 1));
+    use(i, at(i));
+  }
+}
+
+template <class Use>
+HWY_INLINE auto ByNarrowWidth(std::size_t width, Use use) {
+  if (width == 1) return use(std::uint8_t());
+  return width == 2 ? use(std::uint16_t()) : use(std::uint32_t());
+}
+
+// The rows of a word for whose vector of elements `test` gives a set lane.
+template <class T, class Test>
+HWY_INLINE Word RowsWhere(const T* elements, Test test) {
+  const Lanes<T> d;
+  Word rows = 0;
+#pragma GCC unroll 16
+  for (std::size_t lane = 0; lane < 64; lane += hn::MaxLanes(d)) {
+    rows |= WordFromMask(d, test(hn::LoadU(d, elements + lane))) << lane;
+  }
+  return rows;
+}
+
+template <class T>
+HWY_NOINLINE void MatchRangesOf(const ArrayWords& array, std::span<const ElementRange> ranges,
+                                Word flip, Word* HWY_RESTRICT masks) {
+  const auto within = [](const T* elements, ElementRange range) HWY_ATTR {
+    const Lanes<T> d;
+    return RowsWhere(elements, [&](auto some) HWY_ATTR {
+      return hn::Le(hn::Sub(some, hn::Set(d, static_cast<T>(range.low))),
+                    hn::Set(d, static_cast<T>(range.span)));
+    });
+  };
+  if (ranges.size() == 1) {
+    return ForEachWord<T>(array, [=, only = ranges[0]](std::size_t i, const T* elements)
+                                     HWY_ATTR { masks[i] &= within(elements, only) ^ flip; });
+  }
+  ForEachWord<T>(array, [=](std::size_t i, const T* elements) HWY_ATTR {
+    Word rows = 0;
+    for (const ElementRange range : ranges) rows |= within(elements, range);
+    masks[i] &= rows ^ flip;
+  });
+}
+
+void MatchRanges(const ArrayWords& array, std::span<const ElementRange> ranges, bool invert,
+                 Word* masks) {
+  const Word flip = invert ? ~Word{0} : 0;
+  if (array.width == 8) return MatchRangesOf<std::uint64_t>(array, ranges, flip, masks);
+  ByNarrowWidth(array.width,
+                [&]<class T>(T) HWY_ATTR { MatchRangesOf<T>(array, ranges, flip, masks); });
+}
+
+// For each byte, the bit that its last three bits number.
+HWY_INLINE Bytes BitOf(Bytes bytes) {
+  const auto bits = hn::BitCast(kBytes, hn::Set(Lanes<std::uint64_t>(), 0x8040201008040201));
+  return hn::TableLookupBytes(bits, hn::And(bytes, hn::Set(kBytes, 7)));
+}
+
+// The rows whose byte has its bit set among the 256 of `set`.
+HWY_INLINE Word RowsInSet(const std::uint8_t* elements, const Word* set) {
+  const auto* table = reinterpret_cast<const std::uint8_t*>(set);
+  const Bytes low = hn::LoadDup128(kBytes, table);
+  const Bytes high = hn::LoadDup128(kBytes, table + 16);
+  return RowsWhere(elements, [&](Bytes some) HWY_ATTR {
+    const Bytes at = hn::And(hn::ShiftRight<3>(some), hn::Set(kBytes, 15));
+    const hn::RebindToSigned<decltype(kBytes)> d;
+    const auto byte =
+        hn::IfNegativeThenElse(hn::BitCast(d, some), hn::BitCast(d, hn::TableLookupBytes(high, at)),
+                               hn::BitCast(d, hn::TableLookupBytes(low, at)));
+    return hn::TestBit(hn::BitCast(kBytes, byte), BitOf(some));
+  });
+}
+
+void MatchEntities(const ArrayWords& array, const Word* entities, Word* HWY_RESTRICT masks) {
+  ForEachWord<std::uint8_t>(
+      array, [=, tiles = array.tiles](std::size_t i, const std::uint8_t* places) HWY_ATTR {
+        masks[i] &= RowsInSet(places, entities + (kTileEntities / 64 * tiles[i]));
+      });
+}
+
+// A page's bits fill two registers.
+HWY_INLINE Word RowsInPages(const std::uint16_t* elements, const CodeBits& codes) {
+  const auto first = hn::LoadU(kHalves, elements);
+  const auto second = hn::LoadU(kHalves, elements + hn::Lanes(kHalves));
+  const auto bytes_after = [&](int shift) HWY_ATTR {
+    return hn::ConcatEven(kBytes, hn::BitCast(kBytes, hn::ShiftRightSame(second, shift)),
+                          hn::BitCast(kBytes, hn::ShiftRightSame(first, shift)));
+  };
+  const auto at = hn::IndicesFromVec(kBytes, hn::And(bytes_after(3), hn::Set(kBytes, 127)));
+  const Bytes pages = bytes_after(10);
+  Bytes found = hn::Zero(kBytes);
+  for (const std::uint32_t page : codes.pages) {
+    const auto* table =
+        reinterpret_cast<const std::uint8_t*>(codes.bits + (CodeBits::kPageWords * page));
+    found = hn::IfThenElse(hn::Eq(pages, hn::Set(kBytes, page)),
+                           hn::TwoTablesLookupLanes(kBytes, hn::LoadU(kBytes, table),
+                                                    hn::LoadU(kBytes, table + 64), at),
+                           found);
+  }
+  return WordFromMask(kBytes, hn::TestBit(found, BitOf(bytes_after(0))));
+}
+
+template <class T>
+HWY_INLINE Word RowsInBits(const T* elements, Word wanted, const Word* bits) {
+  constexpr int kFewRows = 12;  // More are quicker gathered.
+  Word rows = 0;
+  if (std::popcount(wanted) <= kFewRows) {
+    for (; wanted != 0; wanted &= wanted - 1) {
+      const int row = std::countr_zero(wanted);
+      rows |= Word{fragment::TestBit(bits, elements[row])} << row;
+    }
+    return rows;
+  }
+  const hn::RebindToSigned<decltype(kNumbers)> d;
+  for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(kNumbers)) {
+    const auto codes = LoadWidened(kNumbers, elements + lane);
+    const auto found = hn::GatherIndex(kNumbers, reinterpret_cast<const std::uint32_t*>(bits),
+                                       hn::BitCast(d, hn::ShiftRight<5>(codes)));
+    const auto on_top = hn::Shl(found, hn::AndNot(codes, hn::Set(kNumbers, 31)));
+    rows |= WordFromMask(d, hn::IsNegative(hn::BitCast(d, on_top))) << lane;
+  }
+  return rows;
+}
+
+void MatchCodes(const ArrayWords& array, const CodeBits& set, bool invert,
+                Word* HWY_RESTRICT masks) {
+  const Word flip = invert ? ~Word{0} : 0;
+  const CodeBits codes = set;
+  ByNarrowWidth(array.width, [&]<class T>(T) HWY_ATTR {
+    ForEachWord<T>(array, [=](std::size_t i, const T* elements) HWY_ATTR {
+      if constexpr (sizeof(T) == 1) {
+        masks[i] &= RowsInSet(elements, codes.bits) ^ flip;
+      } else if constexpr (sizeof(T) == 2 && kPermutesBytes) {
+        masks[i] &= RowsInPages(elements, codes) ^ flip;
+      } else {
+        masks[i] &= RowsInBits(elements, masks[i], codes.bits) ^ flip;
+      }
+    });
+  });
+}
+
+// Writes a word's chosen elements as `Out`, and returns where they end.
+template <class Out, class T>
+HWY_INLINE Out* ChooseWord(const T* elements, Word mask, Out* out) {
+  const Lanes<Out> d;
+  if (!kPermutesBytes && mask == ~Word{0}) {
+    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
+      hn::StoreU(LoadWidened(d, elements + lane), d, out + lane);
+    }
+    return out + 64;
+  }
+#pragma GCC unroll 16
+  for (std::size_t lane = 0; lane < 64; lane += hn::MaxLanes(d)) {
+    out += StoreChosen(d, LoadWidened(d, elements + lane), mask >> lane, out);
+  }
+  return out;
+}
+
+template <class T>
+HWY_INLINE void Widen(const T* narrow, std::size_t n, std::uint32_t* out) {
+  for (std::size_t i = 0; i < n; i += hn::Lanes(kNumbers)) {
+    hn::StoreU(LoadWidened(kNumbers, narrow + i), kNumbers, out + i);
+  }
+}
+
+// Where narrow elements can be compressed, only the chosen ones are widened.
+template <class T>
+using Chosen = std::conditional_t<kPermutesBytes, T, std::uint32_t>;
+
+// `choose` is given each word's number, its elements and where to write. It returns the new end.
+template <class Element, class Narrow, class ChooseOne>
+HWY_INLINE std::size_t ChooseAll(const ArrayWords& array, std::uint32_t* out, ChooseOne choose) {
+  if constexpr (sizeof(Narrow) == sizeof(*out)) {
+    std::uint32_t* end = out;
+    ForEachWord<Element>(array, [&](std::size_t i, const Element* elements)
+                                    HWY_ATTR { end = choose(i, elements, end); });
+    return end - out;
+  } else {
+    constexpr std::size_t kRoom = 2048;
+    HWY_ALIGN std::array<Narrow, kRoom + 128> narrow;  // NOLINT(*-member-init)
+    Narrow* end = narrow.data();
+    std::size_t count = 0;
+    const auto widen = [&]() HWY_ATTR {
+      Widen(narrow.data(), end - narrow.data(), out + count);
+      count += std::exchange(end, narrow.data()) - narrow.data();
+    };
+    ForEachWord<Element>(array, [&](std::size_t i, const Element* elements) HWY_ATTR {
+      end = choose(i, elements, end);
+      if (end >= &narrow[kRoom]) widen();
+    });
+    widen();
+    return count;
+  }
+}
+
+std::size_t ChooseNumbers(const ArrayWords& array, const Word* masks, std::uint32_t* out) {
+  return ByNarrowWidth(array.width, [&]<class T>(T) HWY_ATTR {
+    return ChooseAll<T, Chosen<T>>(array, out,
+                                   [masks](std::size_t i, const T* elements, auto* to)
+                                       HWY_ATTR { return ChooseWord(elements, masks[i], to); });
+  });
+}
+
+std::size_t ChooseValues(const ArrayWords& array, const Word* masks, std::int64_t* out) {
+  std::int64_t* end = out;
+  ForEachWord<std::int64_t>(array, [&](std::size_t i, const std::int64_t* elements)
+                                       HWY_ATTR { end = ChooseWord(elements, masks[i], end); });
+  return end - out;
+}
+
+template <class Out>
+HWY_INLINE std::size_t ChooseEntitiesAs(const ArrayWords& array, const Word* masks,
+                                        std::uint32_t* out) {
+  return ChooseAll<std::uint8_t, Out>(
+      array, out,
+      [masks, tiles = array.tiles](std::size_t i, const std::uint8_t* places, Out* to) HWY_ATTR {
+        const Lanes<Out> d;
+        const auto first = hn::Set(d, kTileEntities * tiles[i]);
+        const Word mask = masks[i];
+#pragma GCC unroll 16
+        for (std::size_t lane = 0; lane < 64; lane += hn::MaxLanes(d)) {
+          to += StoreChosen(d, hn::Or(first, LoadWidened(d, places + lane)), mask >> lane, to);
+        }
+        return to;
+      });
+}
+
+std::size_t ChooseEntities(const ArrayWords& array, const Word* masks, std::uint32_t* out) {
+  const bool are_narrow = array.tiles[array.size - 1] < (1 << 16) / kTileEntities;
+  return are_narrow ? ChooseEntitiesAs<Chosen<std::uint16_t>>(array, masks, out)
+                    : ChooseEntitiesAs<std::uint32_t>(array, masks, out);
+}
+
+// Looks places up among a tile's elements. Requires: vectors of 64 bytes.
+template <class T, class V>
+HWY_INLINE V OfPlaces(const T* tile, V places) {
+  const Lanes<T> d;
+  constexpr std::size_t kPair = 2 * hn::MaxLanes(d);
+  const auto at = hn::IndicesFromVec(d, hn::And(places, hn::Set(d, kPair - 1)));
+  const auto in_pair = [&](std::size_t first) HWY_ATTR {
+    return hn::TwoTablesLookupLanes(d, hn::LoadU(d, tile + first),
+                                    hn::LoadU(d, tile + first + (kPair / 2)), at);
+  };
+  V found = in_pair(0);
+  for (std::size_t first = kPair; first < kTileEntities; first += kPair) {
+    found = hn::IfThenElse(hn::Lt(places, hn::Set(d, first)), found, in_pair(first));
+  }
+  return found;
+}
+
+std::size_t ChooseByEntity(const ArrayWords& array, const Word* masks, const void* by_entity,
+                           std::size_t width, std::uint32_t* out) {
+  const auto choose = [&]<class T>(T) HWY_ATTR -> std::size_t {
+    if constexpr (kPermutesBytes && sizeof(T) != 0) {
+      return ChooseAll<std::uint8_t, T>(
+          array, out,
+          [=, tiles = array.tiles](std::size_t i, const std::uint8_t* places, T* to) HWY_ATTR {
+            const Lanes<T> d;
+            const T* tile = static_cast<const T*>(by_entity) + (kTileEntities * tiles[i]);
+            const Word mask = masks[i];
+            for (std::size_t lane = 0; lane < 64; lane += hn::MaxLanes(d)) {
+              to += StoreChosen(d, OfPlaces(tile, LoadWidened(d, places + lane)), mask >> lane, to);
+            }
+            return to;
+          });
+    }
+    return 0;
+  };
+  return width == 1 ? choose(std::uint8_t()) : choose(std::uint16_t());
+}
+
+bool CanChooseByEntity(std::size_t width) { return kPermutesBytes && width <= 2; }
+
+std::size_t FewRowsAWord() { return kPermutesBytes ? 3 : 10; }
+
+void Scale(const std::uint32_t* elements, std::size_t n, std::int64_t base, std::int64_t step,
+           std::int64_t* out) {
+  const Lanes<std::uint64_t> d;
+  const auto scale = [&](auto times_step) HWY_ATTR {
+    for (std::size_t i = 0; i < n; i += hn::Lanes(d)) {
+      const auto value = hn::Add(times_step(LoadWidened(d, elements + i)), hn::Set(d, base));
+      hn::StoreU(hn::BitCast(kValues, value), kValues, out + i);
+    }
+  };
+  if (step == 1) return scale([](auto some) HWY_ATTR { return some; });
+  scale([&](auto some) HWY_ATTR { return hn::Mul(some, hn::Set(d, step)); });
+}
+
+template <class T>
+HWY_INLINE void FlagOthers(const T* HWY_RESTRICT elements, std::size_t n, T null,
+                           std::uint8_t* HWY_RESTRICT flags) {
+  for (std::size_t i = 0; i < n; i += 64) {
+    for (std::size_t k = 0; k < 64; ++k) flags[i + k] = elements[i + k] != null ? 1 : 0;
+  }
+}
+
+void FlagNumbers(const std::uint32_t* elements, std::size_t n, std::uint8_t* flags) {
+  FlagOthers(elements, n, 0U, flags);
+}
+
+void FlagValues(const std::int64_t* elements, std::size_t n, std::int64_t null,
+                std::uint8_t* flags) {
+  FlagOthers(elements, n, null, flags);
+}
+
+std::size_t DropEmptyWords(std::uint32_t* words, std::uint32_t* tiles, Word* masks,
+                           std::size_t size) {
+  std::size_t kept = 0;
+  std::size_t i = 0;
+  if constexpr (HWY_TARGET <= HWY_AVX3) {
+    const Lanes<Word> d;
+    const hn::Rebind<std::uint32_t, decltype(d)> narrow;
+    for (; i + hn::Lanes(d) <= size; i += hn::Lanes(d)) {
+      const auto some = hn::LoadU(d, masks + i);
+      const Word used = WordFromMask(d, hn::Ne(some, hn::Zero(d)));
+      StoreChosen(narrow, hn::LoadU(narrow, words + i), used, words + kept);
+      StoreChosen(narrow, hn::LoadU(narrow, tiles + i), used, tiles + kept);
+      kept += StoreChosen(d, some, used, masks + kept);
+    }
+  }
+  for (; i < size; ++i) {
+    const Word mask = masks[i];
+    words[kept] = words[i];
+    tiles[kept] = tiles[i];
+    masks[kept] = mask;
+    kept += mask != 0 ? 1 : 0;
+  }
+  return kept;
+}
+
+}  // namespace shellcube::query::scan::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace shellcube::query::scan {
+namespace {
+
+HWY_EXPORT(MatchRanges);
+HWY_EXPORT(MatchCodes);
+HWY_EXPORT(MatchEntities);
+HWY_EXPORT(ChooseNumbers);
+HWY_EXPORT(ChooseValues);
+HWY_EXPORT(ChooseEntities);
+HWY_EXPORT(ChooseByEntity);
+HWY_EXPORT(CanChooseByEntity);
+HWY_EXPORT(FewRowsAWord);
+HWY_EXPORT(Scale);
+HWY_EXPORT(FlagNumbers);
+HWY_EXPORT(FlagValues);
+HWY_EXPORT(DropEmptyWords);
+
+// A loop that only loads keeps the most misses in flight, and beats the processors' gathers.
+template <class T, class Out>
+void PickAs(const void* data, std::span<const std::uint32_t> rows, std::uint32_t first_row,
+            Out* __restrict out) {
+  const auto* elements = static_cast<const T*>(data);
+#pragma GCC unroll 8
+  for (std::size_t i = 0; i < rows.size(); ++i) {
+    Out element = elements[rows[i] - first_row];
+    asm("" : "+r"(element));  // Keeps the compiler from making a gather of it.
+    out[i] = element;
+  }
+}
+
+}  // namespace
+
+void MatchRanges(const ArrayWords& array, std::span<const ElementRange> ranges, bool invert,
+                 Word* masks) {
+  HWY_DYNAMIC_DISPATCH(MatchRanges)(array, ranges, invert, masks);
+}
+
+void MatchCodes(const ArrayWords& array, const CodeBits& codes, bool invert, Word* masks) {
+  HWY_DYNAMIC_DISPATCH(MatchCodes)(array, codes, invert, masks);
+}
+
+void MatchEntities(const ArrayWords& array, const Word* entities, Word* masks) {
+  HWY_DYNAMIC_DISPATCH(MatchEntities)(array, entities, masks);
+}
+
+std::size_t Choose(const ArrayWords& array, const Word* masks, std::uint32_t* out) {
+  return HWY_DYNAMIC_DISPATCH(ChooseNumbers)(array, masks, out);
+}
+
+std::size_t Choose(const ArrayWords& array, const Word* masks, std::int64_t* out) {
+  return HWY_DYNAMIC_DISPATCH(ChooseValues)(array, masks, out);
+}
+
+std::size_t ChooseEntities(const ArrayWords& places, const Word* masks, std::uint32_t* out) {
+  return HWY_DYNAMIC_DISPATCH(ChooseEntities)(places, masks, out);
+}
+
+std::size_t ChooseByEntity(const ArrayWords& places, const Word* masks, const void* by_entity,
+                           std::size_t width, std::uint32_t* out) {
+  return HWY_DYNAMIC_DISPATCH(ChooseByEntity)(places, masks, by_entity, width, out);
+}
+
+bool CanChooseByEntity(std::size_t width) { return HWY_DYNAMIC_DISPATCH(CanChooseByEntity)(width); }
+
+std::size_t FewRowsAWord() { return HWY_DYNAMIC_DISPATCH(FewRowsAWord)(); }
+
+void Pick(const void* data, std::size_t width, std::span<const std::uint32_t> rows,
+          std::uint32_t first_row, std::uint32_t* out) {
+  if (width == 1) return PickAs<std::uint8_t>(data, rows, first_row, out);
+  if (width == 2) return PickAs<std::uint16_t>(data, rows, first_row, out);
+  PickAs<std::uint32_t>(data, rows, first_row, out);
+}
+
+void Pick(const void* data, std::span<const std::uint32_t> rows, std::uint32_t first_row,
+          std::int64_t* out) {
+  PickAs<std::int64_t>(data, rows, first_row, out);
+}
+
+void Scale(const std::uint32_t* elements, std::size_t n, std::int64_t base, std::int64_t step,
+           std::int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(Scale)(elements, n, base, step, out);
+}
+
+void FlagPresent(const std::uint32_t* elements, std::size_t n, std::uint8_t* flags) {
+  HWY_DYNAMIC_DISPATCH(FlagNumbers)(elements, n, flags);
+}
+
+void FlagPresent(const std::int64_t* elements, std::size_t n, std::int64_t null,
+                 std::uint8_t* flags) {
+  HWY_DYNAMIC_DISPATCH(FlagValues)(elements, n, null, flags);
+}
+
+std::size_t DropEmptyWords(std::uint32_t* words, std::uint32_t* tiles, Word* masks,
+                           std::size_t size) {
+  return HWY_DYNAMIC_DISPATCH(DropEmptyWords)(words, tiles, masks, size);
+}
+
+}  // namespace shellcube::query::scan
+#endif

@@ -1,0 +1,78 @@
+// Kernels that go through a list of words of 64 rows in one unpacked array. Each word has a mask.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "fragment/bits.h"
+
+namespace shellcube::query::scan {
+
+using fragment::Word;
+
+// Some words of one array. A word may be listed once for each tile that it has rows of.
+struct ArrayWords {
+  const void* data = nullptr;
+  std::size_t width = 1;         // Of an element, in bytes.
+  std::uint32_t first_word = 0;  // The one at `data`.
+  const std::uint32_t* words = nullptr;
+  const std::uint32_t* tiles = nullptr;
+  std::size_t size = 0;
+};
+
+// The elements from `low` to `low + span`, which may wrap.
+struct ElementRange {
+  std::uint64_t low = 0;
+  std::uint64_t span = 0;
+};
+
+// A set of codes, in pages of 1,024 bits.
+struct CodeBits {
+  static constexpr std::size_t kPageWords = 16;
+
+  const Word* bits = nullptr;            // Whole pages, for every code that a row has.
+  std::span<const std::uint32_t> pages;  // Those that have a bit.
+};
+
+// Each of these clears the bits of the rows that are outside the set, or with `invert` inside it.
+void MatchRanges(const ArrayWords& array, std::span<const ElementRange> ranges, bool invert,
+                 Word* masks);
+void MatchCodes(const ArrayWords& array, const CodeBits& codes, bool invert, Word* masks);
+// The array has entities' places, and `entities` a bit for each entity of whole tiles.
+void MatchEntities(const ArrayWords& array, const Word* entities, Word* masks);
+
+// Each writes the elements of the masks' rows, and up to 64 more. They return how many.
+// Requires: the array is 8 bytes wide for the second, and narrower for the first.
+std::size_t Choose(const ArrayWords& array, const Word* masks, std::uint32_t* out);
+std::size_t Choose(const ArrayWords& array, const Word* masks, std::int64_t* out);
+// The same from an array of places, giving each row's entity.
+std::size_t ChooseEntities(const ArrayWords& places, const Word* masks, std::uint32_t* out);
+// The same, giving its entity's element of `by_entity`. Requires: CanChooseByEntity(width).
+std::size_t ChooseByEntity(const ArrayWords& places, const Word* masks, const void* by_entity,
+                           std::size_t width, std::uint32_t* out);
+// Whether this processor can keep a tile's elements in its registers.
+bool CanChooseByEntity(std::size_t width);
+
+// With fewer chosen rows in each word than this, taking them one at a time is quicker.
+std::size_t FewRowsAWord();
+
+// out[i] = data[rows[i] - first_row].
+void Pick(const void* data, std::size_t width, std::span<const std::uint32_t> rows,
+          std::uint32_t first_row, std::uint32_t* out);
+void Pick(const void* data, std::span<const std::uint32_t> rows, std::uint32_t first_row,
+          std::int64_t* out);
+
+// out[i] = base + step * elements[i], and up to 64 more.
+void Scale(const std::uint32_t* elements, std::size_t n, std::int64_t base, std::int64_t step,
+           std::int64_t* out);
+// flags[i] becomes whether elements[i] differs from `null`, and so for up to 64 more.
+void FlagPresent(const std::uint32_t* elements, std::size_t n, std::uint8_t* flags);
+void FlagPresent(const std::int64_t* elements, std::size_t n, std::int64_t null,
+                 std::uint8_t* flags);
+
+// Drops the words whose masks are 0, and returns how many remain.
+std::size_t DropEmptyWords(std::uint32_t* words, std::uint32_t* tiles, Word* masks,
+                           std::size_t size);
+
+}  // namespace shellcube::query::scan
