@@ -70,6 +70,7 @@ Status Run(std::span<char*> arguments) {
   std::map<std::string, Cost> costs;
   std::vector<std::shared_ptr<const fragment::Run>> runs;
   double bytes = 0;
+  double section_bytes = 0;
   double fragments = 0;
   for (const char* path : arguments.subspan(1)) {
     const auto given = SC_TRY(MapRun(path));
@@ -82,6 +83,9 @@ Status Run(std::span<char*> arguments) {
         Timed(costs["build"], rows, [&] { return SortAndBuildRun(schema, layout, facts, 1); });
     bytes += static_cast<double>(file.size());
     runs.push_back(SC_TRY(fragment::Run::Open(Bytes::Own(std::move(file)))));
+    for (const std::uint64_t size : runs.back()->directory().section_bytes()) {
+      section_bytes += static_cast<double>(size);
+    }
     fragments += static_cast<double>(runs.back()->fragments().size());
     SC_TRY(Timed(costs["decode"], rows, [&] { return runs.back()->Decode(); }));
   }
@@ -89,7 +93,8 @@ Status Run(std::span<char*> arguments) {
     for (const auto& run : runs) SC_TRY(TimeColumns(*run, costs));
   }
   const double rows = costs["build"].rows;
-  std::println("{:.1f} bytes a fact, {:.0f} facts a fragment", bytes / rows, rows / fragments);
+  std::println("{:.1f} bytes a fact, {:.1f} of them in sections; {:.0f} facts a fragment",
+               bytes / rows, section_bytes / rows, rows / fragments);
   for (const auto& [name, cost] : costs) {
     std::println("{:32} {:8.3f} ns a row, {:3.0f} times", name, cost.ns / cost.rows,
                  cost.rows / rows);
