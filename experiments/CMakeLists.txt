@@ -17,6 +17,7 @@ experiment(merge_replies query_path/merge_replies.cc sc_query)
 experiment(scan_replay scan_replay/scan_replay.cc sc_query)
 experiment(node_replay scan_replay/node_replay.cc sc_query)
 experiment(sets_replay scan_replay/sets_replay.cc sc_query)
+experiment(wide_tops scan_replay/wide_tops.cc sc_query sc_workload)
 experiment(steps steps.cc sc_query)
 
 add_library(few_groups OBJECT scan_replay/few_groups.cc)

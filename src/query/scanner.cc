@@ -17,6 +17,7 @@
 #include "query/scan/group/grouper.h"
 #include "query/scan/group/many_groups.h"
 #include "query/scan/group/slots.h"
+#include "query/scan/group_sample.h"
 #include "query/scan/pass.h"
 #include "query/scan/sample.h"
 #include "query/scan/slice_range.h"
@@ -50,8 +51,9 @@ class Scanner::Impl {
         statistics_(plan_->statistics, grouper_),
         may_outgrow_(plan_->many_groups && key_values.empty()) {
     if (cuboid_.has_row_limit()) listed_.keys.resize(cuboid_.keys_size());
-    if (plan_->slots) slots_.emplace(*plan_->slots);
-    if (plan_->census) census_.emplace(*plan_->census);
+    if (plan_->census) census_.emplace(*plan_->census, *plan_->slots);
+    if (plan_->slots && !census_) screened_.emplace(plan_->slots->Hasher());
+    if (cuboid_.sample().most_groups() != 0) sample_.emplace(cuboid_);
     if (key_values.empty() || !plan_->many_groups) return;
     if (const auto widths = plan_->many_groups->WidthsFor(key_values)) {
       many_ = std::make_unique<scan::ManyGroups>(*plan_->many_groups, *widths, memory_limit_bytes);
@@ -76,7 +78,8 @@ class Scanner::Impl {
   Result<bool> Scan(const scan::Entities& entities, const std::atomic<bool>& cancelled,
                     ScanStats& stats) {
     const auto bind = [this](scan::Source& source) {
-      if (slots_) slots_->Bind(source);
+      if (screened_) screened_->Bind(source);
+      if (sample_) return sample_->Bind(source);
       if (census_) return census_->Bind(source);
       if (many_) return many_->Bind(source);
       grouper_.Bind(source);
@@ -84,7 +87,7 @@ class Scanner::Impl {
       statistics_.Bind(source);
     };
     const auto take = [this](Selection& selection) -> Result<bool> {
-      SC_TRY(slots_ ? Screen(selection) : Take(selection));
+      SC_TRY(screened_ ? Screen(selection) : Take(selection));
       if (memory_bytes() > memory_limit_bytes_) {
         return scan::OutOfMemory(memory_limit_bytes_);
       }
@@ -101,6 +104,7 @@ class Scanner::Impl {
 
   [[nodiscard]] std::size_t memory_bytes() const {
     if (census_) return census_->memory_bytes();
+    if (sample_) return sample_->memory_bytes();
     if (many_) return many_->memory_bytes();
     return grouper_.memory_bytes() + aggregator_.memory_bytes() + statistics_.memory_bytes() +
            9 * listed_.rows * listed_.keys.size();
@@ -108,6 +112,7 @@ class Scanner::Impl {
 
   Partial Finish() {
     if (census_) return census_->Finish();
+    if (sample_) return sample_->Finish();
     Partial partial;
     if (many_) return {.tables = scan::ManyGroups::Finish(std::array{many_.get()})};
     if (cuboid_.has_row_limit()) {
@@ -118,35 +123,22 @@ class Scanner::Impl {
       const std::size_t groups = grouper_.GroupCount(set);
       GroupTable& table = partial.tables.emplace_back(groups);
       table.aggregates = statistics_.Finish(set, groups, aggregator_.Finish(set, groups));
-      if (set == 0 && cuboid_.sample().most_groups() != 0) {
-        KeepLargest(table);
-      } else {
-        table.keys = grouper_.Keys(set);
-      }
+      table.keys = grouper_.Keys(set);
     }
     return partial;
   }
 
  private:
   Status Screen(Selection& selection) {
-    if (census_) return census_->Add(selection, *slots_);
-    Selection wanted(selection.block(), SC_TRY(slots_->Wanted(selection)));
+    const Word* marks = plan_->slots->Mark(SC_TRY(screened_->Read(selection)));
+    Selection wanted(selection.block(), selection.MaskWhere(marks));
     return wanted.size() == 0 ? Status() : Take(wanted);
   }
 
   Status Take(Selection& selection) {
+    if (census_) return census_->Add(selection);
+    if (sample_) return sample_->Add(selection);
     return cuboid_.has_row_limit() ? List(selection) : Group(selection);
-  }
-
-  // Most of a sample's groups have one row, and their keys are never looked up.
-  void KeepLargest(GroupTable& table) const {
-    const WorkVector<std::int64_t>& counts = table.aggregates[0].column.values;
-    const std::size_t repeated = std::ranges::count_if(counts, [](auto rows) { return rows > 1; });
-    const WorkVector<std::uint32_t> largest =
-        RowsWithMost(counts, std::min<std::size_t>(repeated, cuboid_.sample().most_groups()));
-    table.rows = largest.size();
-    table.keys = grouper_.Keys(0, largest);
-    for (States& states : table.aggregates) states = Gather(states, largest);
   }
 
   Status Group(Selection& selection) {
@@ -193,7 +185,8 @@ class Scanner::Impl {
   scan::Statistics statistics_;
   GroupTable listed_;
   std::size_t rows_to_skip_ = cuboid_.slices().skipped_rows();
-  std::optional<scan::SlotReader> slots_;
+  std::optional<scan::RowHashes> screened_;  // If a screen is a filter.
+  std::optional<scan::GroupSample> sample_;
   std::optional<scan::Census> census_;
   std::unique_ptr<scan::ManyGroups> many_;  // It does the work of the three above.
   bool may_outgrow_;

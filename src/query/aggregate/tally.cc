@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstring>
 #include <limits>
+#include <numeric>
 #include <string>
 #include <utility>
 
@@ -78,6 +79,32 @@ void ListCells(const Tally& tally, std::int64_t* integers, std::int64_t* counts)
   }
 }
 
+// Writes a bit for each cell, and one less than each used cell. It may write a step more.
+void PeelCells(std::span<const std::uint8_t> cells, char* bits, std::uint8_t* rest) {
+  for (std::size_t step = 0; step < cells.size(); step += 64) {
+    const Word used = CellsWith(&cells[step], 255);
+    std::memcpy(bits + (step / 8), &used, sizeof used);
+    for (std::size_t lane = 0; lane < 64; lane += kCellLanes) {
+      const auto some = hn::LoadU(kCells, &cells[step + lane]);
+      rest += hn::CompressStore(hn::Sub(some, hn::Set(kCells, 1)), hn::Ne(some, hn::Zero(kCells)),
+                                kCells, rest);
+    }
+  }
+}
+
+// The inverse. It may read a step more.
+void UnpeelCells(std::string_view bits, const std::uint8_t* rest, std::uint8_t* cells) {
+  for (std::size_t at = 0; at < bits.size(); at += sizeof(Word)) {
+    const Word used = fragment::LoadWord(&bits[at]);
+    for (std::size_t lane = 0; lane < 64; lane += kCellLanes, cells += kCellLanes) {
+      const auto mask = MaskFromWord(kCells, used >> lane);
+      const auto some = hn::Add(hn::LoadU(kCells, rest), hn::Set(kCells, 1));
+      hn::StoreU(hn::Expand(some, mask), kCells, cells);
+      rest += hn::CountTrue(kCells, mask);
+    }
+  }
+}
+
 // Returns how many words it wrote. Requires: there is room for 8 for each width.
 std::size_t PackPlanes(const std::uint8_t* cells, std::span<char> widths, char* planes) {
   std::size_t words = 0;
@@ -124,8 +151,127 @@ HWY_EXPORT(AddCells);
 HWY_EXPORT(CountUsed);
 HWY_EXPORT(SumCells);
 HWY_EXPORT(ListCells);
+HWY_EXPORT(PeelCells);
+HWY_EXPORT(UnpeelCells);
 HWY_EXPORT(PackPlanes);
 HWY_EXPORT(UnpackPlanes);
+
+enum Form : std::uint8_t { kPlanes, kList, kPeeled };
+
+// A listed cell takes about ten bits, and small counts take two or three bits of planes.
+constexpr double kMostShareOfAList = 0.1;
+constexpr double kMostShareToPeel = 0.7;
+constexpr std::size_t kFewestCellsToSave = 4096;
+constexpr std::size_t kMostListedSteps = 1 << 17;  // It bounds what a few bytes can ask for.
+
+std::size_t StepsOf(const Tally& tally) { return tally.bytes.size() / Tally::kStepBytes; }
+
+// Whether all the cells' integers fit 64 bits, and begin on a step.
+bool HasRoom(const Tally& tally, std::size_t steps) {
+  const std::int64_t step = Tally::kStepBytes * tally.cells_in_a_byte();
+  return tally.first % step == 0 &&
+         (steps * step) - 1 <= tally.PlaceOf(std::numeric_limits<std::int64_t>::max());
+}
+
+void PackList(const Tally& tally, std::size_t used, Packer& out) {
+  WorkVector<std::int64_t> integers(used);
+  WorkVector<std::int64_t> counts(used);
+  tally.List(integers, counts);
+  for (std::int64_t& integer : integers) integer -= tally.first;
+  std::adjacent_difference(integers.begin(), integers.end(), integers.begin());
+  out.Number(StepsOf(tally));
+  out.Signed(tally.first);
+  out.Number(used);
+  out.Ints(integers);
+  out.Ints(counts);
+}
+
+Tally UnpackList(Unpacker& in) {
+  const std::size_t steps = in.Number();
+  Tally tally{.first = in.Signed()};
+  const std::size_t used = in.Number();
+  const WorkVector<std::int64_t> gaps = in.Ints(used);
+  const WorkVector<std::int64_t> counts = in.Ints(used);
+  if (!in.Require(steps <= kMostListedSteps && HasRoom(tally, steps))) return {};
+  tally.bytes.resize(Tally::kStepBytes * steps);
+  std::uint8_t* cells = tally.bytes.data();
+  for (std::uint64_t i = 0, place = 0, end = tally.bytes.size(); i < used; ++i) {
+    place += gaps[i];
+    if (place >= end) {
+      in.Require(false);
+      return {};
+    }
+    cells[place] = counts[i];
+  }
+  return tally;
+}
+
+void PackPeeled(const Tally& tally, std::size_t used, Packer& out) {
+  Tally rest;
+  rest.bytes.resize(used + (2 * Tally::kStepBytes));
+  std::string bits(tally.cells() / 8, 0);
+  HWY_DYNAMIC_DISPATCH(PeelCells)(tally.bytes, bits.data(), rest.bytes.data());
+  rest.bytes.resize(used);
+  rest.bytes.resize(Tally::kStepBytes * fragment::WordsFor(used));
+  out.Signed(tally.first);
+  out.Text(bits);
+  PackTally(rest, out);
+}
+
+Tally UnpackUpTo(std::size_t most_bits, Unpacker& in);
+
+Tally UnpackPeeled(std::size_t most_bits, Unpacker& in) {
+  Tally tally{.first = in.Signed()};
+  const std::string_view bits = in.Text();
+  std::size_t used = 0;
+  for (std::size_t at = 0; at + sizeof(fragment::Word) <= bits.size(); at += sizeof(fragment::Word))
+    used += std::popcount(fragment::LoadWord(&bits[at]));
+  const std::size_t cells = 8 * bits.size();
+  if (!in.Require(cells != 0 && cells % 64 == 0 && cells <= most_bits &&
+                  HasRoom(tally, cells / 64)))
+    return {};
+  Tally rest = UnpackUpTo(cells * 3 / 4, in);
+  if (!in.Require(rest.bytes.size() >= used)) return {};
+  rest.bytes.resize(used + Tally::kStepBytes);
+  tally.bytes.resize(cells);
+  HWY_DYNAMIC_DISPATCH(UnpeelCells)(bits, rest.bytes.data(), tally.bytes.data());
+  return tally;
+}
+
+void PackAsPlanes(const Tally& tally, Packer& out) {
+  std::string widths(StepsOf(tally), 0);
+  std::string planes;
+  planes.resize_and_overwrite(tally.bytes.size(), [&](char* room, std::size_t) {
+    return 8 * HWY_DYNAMIC_DISPATCH(PackPlanes)(tally.bytes.data(), widths, room);
+  });
+  out.Text(widths);
+  if (tally.empty()) return;
+  out.Number(tally.of_bits ? 1 : 0);
+  out.Signed(tally.first);
+  out.Text(planes);
+}
+
+Tally UnpackAsPlanes(Unpacker& in) {
+  const std::string_view widths = in.Text();
+  if (widths.empty()) return {};
+  Tally tally{.of_bits = in.Number() != 0, .first = in.Signed()};
+  const std::string_view planes = in.Text();
+  const std::size_t size = Tally::kStepBytes * widths.size();
+  std::size_t words = 0;
+  for (const unsigned char width : widths) words += width <= 8 ? width : planes.size() + 1;
+  if (!in.Require(planes.size() == 8 * words && HasRoom(tally, widths.size()))) return {};
+  tally.bytes.resize(size);
+  HWY_DYNAMIC_DISPATCH(UnpackPlanes)(widths, planes.data(), tally.bytes.data());
+  return tally;
+}
+
+// Each bitmap is shorter than the last, which bounds the depth.
+Tally UnpackUpTo(std::size_t most_bits, Unpacker& in) {
+  const std::uint64_t form = in.Number();
+  if (form == kList) return UnpackList(in);
+  if (form == kPeeled) return UnpackPeeled(most_bits, in);
+  return in.Require(form == kPlanes) ? UnpackAsPlanes(in) : Tally();
+}
 
 }  // namespace
 
@@ -177,36 +323,19 @@ void Tally::List(std::span<std::int64_t> integers, std::span<std::int64_t> count
 }
 
 void PackTally(const Tally& tally, Packer& out) {
-  std::string widths(tally.bytes.size() / Tally::kStepBytes, 0);
-  std::string planes;
-  planes.resize_and_overwrite(tally.bytes.size(), [&](char* room, std::size_t) {
-    return 8 * HWY_DYNAMIC_DISPATCH(PackPlanes)(tally.bytes.data(), widths, room);
-  });
-  out.Text(widths);
-  if (tally.empty()) return;
-  out.Number(tally.of_bits ? 1 : 0);
-  out.Signed(tally.first);
-  out.Text(planes);
+  const bool may_save = !tally.of_bits && tally.cells() >= kFewestCellsToSave;
+  const std::size_t used = may_save ? tally.Used() : tally.cells();
+  const double share =
+      may_save ? static_cast<double>(used) / static_cast<double>(tally.cells()) : 1;
+  const bool is_listed = share <= kMostShareOfAList && StepsOf(tally) <= kMostListedSteps;
+  const Form form = is_listed ? kList : share <= kMostShareToPeel ? kPeeled : kPlanes;
+  out.Number(form);
+  if (form == kList) return PackList(tally, used, out);
+  if (form == kPeeled) return PackPeeled(tally, used, out);
+  PackAsPlanes(tally, out);
 }
 
-Tally UnpackTally(Unpacker& in) {
-  const std::string_view widths = in.Text();
-  if (widths.empty()) return {};
-  Tally tally{.of_bits = in.Number() != 0, .first = in.Signed()};
-  const std::string_view planes = in.Text();
-  const std::size_t size = Tally::kStepBytes * widths.size();
-  std::size_t words = 0;
-  for (const unsigned char width : widths) words += width <= 8 ? width : planes.size() + 1;
-  if (!in.Require(planes.size() == 8 * words &&
-                  tally.first % (Tally::kStepBytes * tally.cells_in_a_byte()) == 0 &&
-                  (size * tally.cells_in_a_byte()) - 1 <=
-                      tally.PlaceOf(std::numeric_limits<std::int64_t>::max()))) {
-    return {};
-  }
-  tally.bytes.resize(size);
-  HWY_DYNAMIC_DISPATCH(UnpackPlanes)(widths, planes.data(), tally.bytes.data());
-  return tally;
-}
+Tally UnpackTally(Unpacker& in) { return UnpackUpTo(std::numeric_limits<std::size_t>::max(), in); }
 
 }  // namespace shellcube::query
 #endif

@@ -48,7 +48,8 @@ struct Tally {
   WorkVector<std::uint8_t> bytes;  // Whole steps.
 };
 
-// Each step takes as many bit planes as the greatest of its bytes needs.
+// Each step takes as many bit planes as the greatest of its bytes needs. But where few cells are
+// used they are listed, and where many are empty a bitmap says which, before a tally of the others.
 void PackTally(const Tally& tally, Packer& out);
 // If `in` fails, the tally is unusable.
 Tally UnpackTally(Unpacker& in);

@@ -256,6 +256,20 @@ void ValueBag::AddEach(Values more, std::int64_t times) {
   MoveInto(*this, std::move(more), std::move(repeats));
 }
 
+void ValueBag::TakeFromEach(std::int64_t times) {
+  Separate();
+  const auto most = static_cast<std::uint8_t>(std::min(times, Tally::kCarry - 1));
+  for (std::uint8_t& cell : tally.bytes) cell = std::max(cell, most) - most;
+  std::size_t kept = 0;
+  for (const auto [value, count] : std::views::zip(values, counts)) {
+    if (count <= times) continue;
+    values[kept] = value;
+    counts[kept++] = count - times;
+  }
+  values.resize(kept);
+  counts.resize(kept);
+}
+
 void ValueBag::Divide(double by) {
   DivideAll(loose, by);
   DivideAll(values, by);

@@ -30,6 +30,8 @@ struct ValueBag {
   void Add(const ValueBag& other);
   // Adds each of `more`, which may be in any order and repeat, so many times.
   void AddEach(WorkVector<std::int64_t> more, std::int64_t times);
+  // Leaves each value so many times fewer, or not at all. Requires: it has no gaps, nor bits.
+  void TakeFromEach(std::int64_t times);
   // Takes each value v to mean EncodeDouble(v / divisor). Requires: it has no gaps or divisor yet.
   void Divide(double by);
 

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <ranges>
+#include <utility>
 
+#include "query/cuboid/building.h"
 #include "query/merge/grouping.h"
 
 namespace shellcube::query {
@@ -30,6 +33,49 @@ WorkVector<std::uint32_t> SpareDigits(std::span<const ScreenKey> keys,
   }
 }
 
+// The keys' positions, from the highest digit of a packed code to the lowest.
+std::vector<int> PackedOrder(const pb::Screen& screen) {
+  std::vector<int> order(screen.keys_size());
+  std::ranges::iota(order, 0);
+  std::ranges::stable_sort(order, std::greater(),
+                           [&](int position) { return screen.keys(position).listed_size(); });
+  return order;
+}
+
+void PackCodes(std::span<const std::uint64_t> codes, pb::Screen& screen) {
+  screen.mutable_candidates()->resize(static_cast<int>(codes.size()), 0);
+  std::adjacent_difference(codes.begin(), codes.end(), screen.mutable_candidates()->begin());
+}
+
+WorkVector<std::uint64_t> UnpackCodes(const pb::Screen& screen) {
+  WorkVector<std::uint64_t> codes(screen.candidates_size());
+  std::inclusive_scan(screen.candidates().begin(), screen.candidates().end(), codes.begin());
+  return codes;
+}
+
+// Calls `use` with each key's position, and every candidate's digit for it.
+template <class Use>
+void ForEachDigit(const pb::Screen& screen, Use use) {
+  WorkVector<std::uint64_t> codes = UnpackCodes(screen);
+  WorkVector<std::uint32_t> digits(codes.size());
+  for (const int position : PackedOrder(screen) | std::views::reverse) {
+    const std::uint64_t radix = screen.keys(position).listed_size();
+    for (auto [code, digit] : std::views::zip(codes, digits)) {
+      digit = code % radix;
+      code /= radix;
+    }
+    use(position, digits);
+  }
+}
+
+// Whether a census's third set is as a floor needs.
+bool CountsFloor(const pb::Cuboid& census) {
+  const auto& own = census.sets(kRestSet).aggregates();
+  return own.size() == kFloorAt + 1 && std::ranges::all_of(own | std::views::drop(1), [&](int at) {
+           return census.aggregates(at).function() == pb::Aggregate::COUNT;
+         });
+}
+
 }  // namespace
 
 pb::Screen MakeScreen(std::span<const ScreenKey> keys, std::span<const Column> candidates,
@@ -51,7 +97,6 @@ pb::Screen MakeScreen(std::span<const ScreenKey> keys, std::span<const Column> c
 
   pb::Screen screen;
   screen.set_bucket_bits(bucket_bits);
-  screen.mutable_candidates()->resize(static_cast<int>(count), 0);
   const WorkVector<std::uint32_t> spare = SpareDigits(keys, listed);
   for (std::size_t position = 0; position < keys.size(); ++position) {
     pb::Screen::Key& key = *screen.add_keys();
@@ -61,36 +106,115 @@ pb::Screen MakeScreen(std::span<const ScreenKey> keys, std::span<const Column> c
       if (!candidates[position][row]) key.set_null_at(key.listed_size());
       key.add_listed(candidates[position].values[row]);
     }
-    const std::uint64_t radix = listed[position].groups() + key.spare();
-    for (auto [code, digit] : std::views::zip(*screen.mutable_candidates(), listed[position].ids)) {
-      code = (code * radix) + digit;
+  }
+  WorkVector<std::uint64_t> codes(count);
+  for (const int position : PackedOrder(screen)) {
+    for (auto [code, digit] : std::views::zip(codes, listed[position].ids)) {
+      code = (code * listed[position].groups()) + digit;
     }
   }
-  for (std::uint64_t& code : *screen.mutable_candidates()) code *= kHashFactor;
+  // Sorted codes have short steps. But the first are the commonest, and nodes should meet them
+  // first.
+  constexpr std::size_t kFirstTier = 512;
+  for (std::size_t first = 0, end = kFirstTier; first < count;
+       first = std::exchange(end, 8 * end)) {
+    std::ranges::sort(std::span(codes).first(std::min(end, count)).subspan(first));
+  }
+  PackCodes(codes, screen);
   return screen;
 }
 
-pb::Screen MakeLooseScreen(std::span<const ScreenKey> keys, std::span<const Column> candidates,
-                           std::uint32_t dropped_bits) {
+std::vector<Column> CandidateKeys(const pb::Screen& screen) {
+  std::vector<Column> columns(screen.keys_size());
+  ForEachDigit(screen, [&](int position, std::span<const std::uint32_t> digits) {
+    const pb::Screen::Key& key = screen.keys(position);
+    Column listed{.values = {key.listed().begin(), key.listed().end()}};
+    listed.resize(key.listed_size());
+    if (key.has_null_at()) listed.nulls[key.null_at()] = 1;
+    columns[position] = Gather(listed, digits);
+  });
+  return columns;
+}
+
+pb::Screen MakeLooseScreen(std::span<const ScreenKey> keys, std::uint32_t dropped_bits) {
   constexpr double kDigitsForAValue = 16;  // Few values then share one, and few keys need a word.
   pb::Screen screen;
   screen.set_bucket_bits(1);
   screen.set_dropped_bits(dropped_bits);
-  WorkVector<std::uint64_t> codes(candidates.empty() ? 0 : candidates[0].size());
-  for (std::size_t position = 0; position < keys.size(); ++position) {
+  for (const auto& [expr, values] : keys) {
     pb::Screen::Key& key = *screen.add_keys();
-    *key.mutable_expr() = *keys[position].expr;
+    *key.mutable_expr() = *expr;
     // An even radix would push bits of the earlier digits out of the code.
-    const double digits = std::min(kDigitsForAValue * keys[position].values, kMostSpare);
-    key.set_spare(static_cast<std::uint32_t>(digits) | 1U);
-    for (std::size_t row = 0; row < codes.size(); ++row) {
-      codes[row] = (codes[row] * key.spare()) + SpareDigit(candidates[position][row], key.spare());
-    }
-  }
-  for (const std::uint64_t code : codes) {
-    screen.add_candidates((code * kHashFactor) >> dropped_bits << dropped_bits);
+    key.set_spare(static_cast<std::uint32_t>(std::min(kDigitsForAValue * values, kMostSpare)) | 1U);
   }
   return screen;
+}
+
+WorkVector<std::int64_t> LooseHashes(const pb::Screen& screen, std::span<const Column> groups) {
+  WorkVector<std::int64_t> hashes(groups.empty() ? 0 : groups[0].size());
+  for (std::size_t row = 0; row < hashes.size(); ++row) {
+    std::uint64_t code = 0;
+    for (const auto& [key, values] : std::views::zip(screen.keys(), groups)) {
+      code = (code * key.spare()) + SpareDigit(values[row], key.spare());
+    }
+    hashes[row] = static_cast<std::int64_t>((code * kHashFactor) >> screen.dropped_bits());
+  }
+  return hashes;
+}
+
+pb::Screen WithLooseCandidates(pb::Screen screen, WorkVector<std::int64_t> hashes) {
+  std::ranges::sort(hashes);
+  PackCodes(WorkVector<std::uint64_t>(hashes.begin(), std::ranges::unique(hashes).begin()), screen);
+  return screen;
+}
+
+WorkVector<std::uint64_t> CandidateHashes(const pb::Screen& screen) {
+  if (screen.dropped_bits() != 0) {
+    WorkVector<std::uint64_t> hashes = UnpackCodes(screen);
+    for (std::uint64_t& hash : hashes) hash <<= screen.dropped_bits();
+    return hashes;
+  }
+  const WorkVector<std::uint64_t> radices = RadicesOf(screen);
+  WorkVector<std::uint64_t> weights(radices.size());
+  std::exclusive_scan(radices.rbegin(), radices.rend(), weights.rbegin(), kHashFactor,
+                      std::multiplies());
+  WorkVector<std::uint64_t> hashes(screen.candidates_size());
+  ForEachDigit(screen, [&](int position, std::span<const std::uint32_t> digits) {
+    for (auto [hash, digit] : std::views::zip(hashes, digits)) hash += weights[position] * digit;
+  });
+  return hashes;
+}
+
+pb::Screen Wanting(const pb::Screen& census, WorkVector<std::int64_t> slots) {
+  std::ranges::sort(slots);
+  const WorkVector<std::uint64_t> codes = UnpackCodes(census);
+  const WorkVector<std::uint64_t> hashes = CandidateHashes(census);
+  const std::int64_t before = std::ssize(codes);
+  WorkVector<std::uint64_t> kept;
+  WorkVector<std::int64_t> wanted;
+  for (std::int64_t slot = 0; slot < before; ++slot) {
+    const auto bucket = static_cast<std::int64_t>(hashes[slot] >> (64 - census.bucket_bits()));
+    const bool is_wanted = std::ranges::binary_search(slots, slot);
+    if (is_wanted) wanted.push_back(std::ssize(kept));
+    if (is_wanted || std::ranges::binary_search(slots, before + bucket))
+      kept.push_back(codes[slot]);
+  }
+  for (const std::int64_t slot : slots) {
+    if (slot >= before) wanted.push_back(slot - before + std::ssize(kept));
+  }
+  pb::Screen screen = census;
+  screen.clear_rows_for_a_floor();
+  PackCodes(kept, screen);
+  *screen.mutable_wanted() = SetOf(std::move(wanted));
+  return screen;
+}
+
+pb::ValueSet FirstSlots(std::int64_t count) {
+  pb::ValueSet slots;
+  if (count == 0) return slots;
+  slots.add_bounds(0);
+  slots.add_bounds(count - 1);
+  return slots;
 }
 
 WorkVector<std::uint64_t> RadicesOf(const pb::Screen& screen) {
@@ -113,7 +237,9 @@ bool HasSoundScreen(const pb::Cuboid& cuboid) {
   std::uint64_t codes = 1;
   for (const auto& [key, radix] : std::views::zip(screen.keys(), RadicesOf(screen))) {
     if (key.spare() == 0 || radix >= 1U << 31) return false;
-    if (__builtin_mul_overflow(codes, radix, &codes) && screen.dropped_bits() == 0) return false;
+    if (screen.dropped_bits() != 0) continue;
+    if (__builtin_mul_overflow(codes, radix, &codes)) return false;
+    if (key.listed().empty() && !screen.candidates().empty()) return false;
   }
   if (screen.bucket_bits() == 0 || screen.bucket_bits() > kMostBucketBits ||
       screen.dropped_bits() > 64 - kStretchBits) {
@@ -122,6 +248,7 @@ bool HasSoundScreen(const pb::Cuboid& cuboid) {
   if (screen.has_repeats() && (screen.has_wanted() || cuboid.aggregates_size() != 1)) return false;
   const auto& wanted = screen.wanted().bounds();
   if (screen.has_wanted()) {
+    if (HasFloor(cuboid)) return false;
     return wanted.empty() || (wanted[0] >= 0 && *wanted.rbegin() < SlotsOf(screen));
   }
 
@@ -131,6 +258,7 @@ bool HasSoundScreen(const pb::Cuboid& cuboid) {
        !cuboid.sets(kBucketsSet).aggregates().empty())) {
     return false;
   }
+  if (HasFloor(cuboid) && !CountsFloor(cuboid)) return false;
   const std::uint32_t* tally = cuboid.sets(kRestSet).aggregates().data();
   return std::ranges::all_of(cuboid.sets(), [&](const pb::GroupingSet& set) {
     return set.keys().empty() && std::ranges::all_of(set.aggregates(), [&](const auto& index) {

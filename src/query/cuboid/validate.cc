@@ -259,9 +259,12 @@ Status CheckOutputs(const pb::Cuboid& cuboid) {
                  "an order that it can't follow"));
   }
   if (cuboid.sample().most_groups() == 0) return {};
-  return Check(
-      !cuboid.sets().empty() && !cuboid.sets(0).aggregates().empty() && !cuboid.has_screen(),
-      "a sample with no count of its groups' rows");
+  const auto is_count = [](auto& aggregate) { return aggregate.function() == Aggregate::COUNT; };
+  return Check(cuboid.sets_size() == 2 && !cuboid.sets(0).keys().empty() &&
+                   cuboid.sets(0).aggregates_size() == 2 && cuboid.sets(1).keys().empty() &&
+                   cuboid.sets(1).aggregates_size() == 1 && !cuboid.has_screen() &&
+                   !cuboid.has_row_limit() && std::ranges::all_of(cuboid.aggregates(), is_count),
+               "a sample with no count of its groups' rows");
 }
 
 // Gives a number above the ids of the columns that the cuboid's rows have.

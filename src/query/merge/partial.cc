@@ -40,6 +40,17 @@ void CompactSet(const pb::Cuboid& cuboid, int set, GroupTable& table, std::size_
   }
 }
 
+// What the floor gains, each bucket loses.
+void RaiseFloor(const pb::Screen& screen, GroupTable& rest) {
+  if (rest.rows == 0) return;
+  const auto rows = static_cast<std::uint64_t>(rest.aggregates[kAllRowsAt].column.values[0]);
+  std::int64_t& floor = rest.aggregates[kFloorAt].column.values[0];
+  const std::int64_t gain = static_cast<std::int64_t>(rows / screen.rows_for_a_floor()) - floor;
+  if (gain <= 0) return;
+  floor += gain;
+  rest.aggregates[0].bags[0].TakeFromEach(gain);
+}
+
 std::size_t RowsWithoutKeys(const pb::Cuboid& cuboid, std::size_t set) {
   if (!IsCensus(cuboid) || set == kRestSet) return 1;
   const pb::Screen& screen = cuboid.screen();
@@ -86,6 +97,7 @@ class Merger {
     for (int index = 0; !cuboid_.has_row_limit() && index < cuboid_.sets_size(); ++index) {
       CompactSet(cuboid_, index, merged.tables.emplace_back(FinishSet(index, threads)), threads);
     }
+    if (HasFloor(cuboid_)) RaiseFloor(cuboid_.screen(), merged.tables[kRestSet]);
     return merged;
   }
 

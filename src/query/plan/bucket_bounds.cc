@@ -110,6 +110,10 @@ void BucketBounds::Ask(pb::Cuboid& census) {
   census.add_sets();
   census.add_sets();
   AddAggregate(WithFunction({}, Aggregate::BUCKET_ROWS), census, kRestSet);
+  for (int at = kAllRowsAt; HasFloor(census) && at <= kFloorAt; ++at) {
+    census.mutable_sets(kRestSet)->add_aggregates(census.aggregates_size());
+    census.add_aggregates()->set_function(Aggregate::COUNT);
+  }
   for (Question& question : questions_) {
     const auto& [total, is_upper, favours_small_groups] = question.bound;
     if (CountsRows(total)) continue;
@@ -130,8 +134,9 @@ void BucketBounds::Ask(pb::Cuboid& census) {
   }
 }
 
-bool BucketBounds::Read(Partial& counted) {
+bool BucketBounds::Read(const pb::Cuboid& census, Partial& counted) {
   std::vector<States>& rest = counted.tables[kRestSet].aggregates;
+  floor_ = HasFloor(census) ? rest[kFloorAt].column.values[0] : 0;
   if (std::ranges::any_of(rest | std::views::drop(1),
                           [](const States& least) { return least.column.values[0] < 0; })) {
     has_negatives_ = true;
@@ -169,19 +174,18 @@ double BucketBounds::BestScore(const Question& question, std::size_t bucket,
 Suspects BucketBounds::Find(double bar, std::size_t most, std::int64_t first_slot) const {
   Suspects found;
   // Millions of buckets are only ever counted, and most are passed over by their bytes.
-  auto least = static_cast<std::int64_t>(std::min<double>(least_rows(), Tally::kCarry));
   const bool is_by_rows = on_top_ && CountsRows(on_top_->total);
-  if (is_by_rows) {
-    least = std::max(least, static_cast<std::int64_t>(std::clamp<double>(bar, 0, Tally::kCarry)));
-    if (const std::int64_t cut = RowsReachedBy(most, rows_.tally); cut > least) {
-      least = cut;
-      found.unlisted = cut - 1;
-    }
+  const double above_floor = std::max(least_rows(), is_by_rows ? bar : 0) - floor_;
+  if (above_floor <= 0) found.unlisted = floor_;
+  auto least = static_cast<std::int64_t>(std::clamp<double>(above_floor, 1, Tally::kCarry));
+  if (const std::int64_t cut = is_by_rows ? RowsReachedBy(most, rows_.tally) : 0; cut > least) {
+    least = cut;
+    found.unlisted = floor_ + cut - 1;
   }
   const auto consider = [&](std::int64_t bucket, std::int64_t rows) {
     double score = 0;
     for (const Question& question : questions_) {
-      score = BestScore(question, bucket, rows);
+      score = BestScore(question, bucket, floor_ + rows);
       if (score < question.least) return;
     }
     if (!on_top_ || !is_by_rows || score >= bar) {
@@ -205,7 +209,9 @@ Suspects BucketBounds::Find(double bar, std::size_t most, std::int64_t first_slo
     found.listed.resize(most);
   }
   if (is_by_rows) {
-    found.typical = static_cast<double>(rows_.total()) / static_cast<double>(counts.size());
+    // A large group has already used up some of the floor on most nodes.
+    found.typical = (static_cast<double>(floor_) / 2) +
+                    (static_cast<double>(rows_.total()) / static_cast<double>(counts.size()));
   } else if (on_top_) {
     found.typical = found.NthScore(found.listed.size() / 2);
   }

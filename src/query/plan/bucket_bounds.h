@@ -44,7 +44,8 @@ class BucketBounds {
   // Gives a census its second and third sets.
   void Ask(pb::Cuboid& census);
   // Returns false if a sum turns out to have negative values. Then Ask, and scan, again.
-  bool Read(Partial& counted);
+  bool Read(const pb::Cuboid& census, Partial& counted);
+  [[nodiscard]] std::int64_t floor() const { return floor_; }
 
   // Those that score at least `bar`, listing about `most`. Their slots begin at `first_slot`.
   [[nodiscard]] Suspects Find(double bar, std::size_t most, std::int64_t first_slot) const;
@@ -72,7 +73,8 @@ class BucketBounds {
   std::optional<Bound> on_top_;
   bool has_negatives_ = false;
   GroupTable totals_;
-  ValueBag rows_;
+  ValueBag rows_;  // Those above the floor.
+  std::int64_t floor_ = 0;
 };
 
 }  // namespace shellcube::query

@@ -78,8 +78,7 @@ void AddScreen(Lowered& lowered, const ShareKeys& keys, const Solver& solver) {
   if (lowered.cuboid.has_screen()) return;
   pb::Screen& screen = *lowered.cuboid.mutable_screen() =
       MakeScreen(ScreenKeysOf(lowered, keys, solver.table), {}, kPassBucketBits);
-  screen.mutable_wanted()->add_bounds(0);
-  screen.mutable_wanted()->add_bounds(SlotsOf(screen) - 1);
+  *screen.mutable_wanted() = FirstSlots(SlotsOf(screen));
 }
 
 // An exchange can take seconds to show that the answer is too large, and a few groups show it too.

@@ -18,7 +18,7 @@ namespace {
 constexpr double kMostHashesOfOneMerger = 1e6;
 // Up to these, grouping rows is no dearer than another two scans.
 constexpr double kRowsScannedForAGroupedRow = 200;
-// Every node is sent eight bytes for each hash that is grouped.
+// Every node is sent about five bytes for each hash that is grouped.
 constexpr std::uint64_t kMostListed = 1 << 19;
 constexpr std::uint64_t kListedForAGroup = 8;
 constexpr std::uint64_t kSpareListed = 1024;
@@ -63,12 +63,9 @@ class Hashing {
   Hashing(const Solver& solver, std::span<const ScreenKey> keys, std::span<const Column> candidates,
           double rows)
       : solver_(solver),
-        screen_(MakeLooseScreen(keys, candidates, DroppedBits(rows))),
-        rows_(rows) {
-    for (const std::uint64_t hash : std::exchange(*screen_.mutable_candidates(), {})) {
-      candidates_.push_back(static_cast<std::int64_t>(hash >> screen_.dropped_bits()));
-    }
-  }
+        screen_(MakeLooseScreen(keys, DroppedBits(rows))),
+        candidates_(LooseHashes(screen_, candidates)),
+        rows_(rows) {}
 
   Result<std::optional<Answer>> Solve(const Lowered& lowered) {
     const pb::Cuboid& request = lowered.request;
@@ -97,22 +94,12 @@ class Hashing {
   }
 
  private:
-  pb::Screen ScreenOf(WorkVector<std::int64_t> hashes) const {
-    std::ranges::sort(hashes);
-    hashes.erase(std::ranges::unique(hashes).begin(), hashes.end());
-    pb::Screen screen = screen_;
-    for (const std::int64_t hash : hashes) {
-      screen.add_candidates(static_cast<std::uint64_t>(hash) << screen.dropped_bits());
-    }
-    return screen;
-  }
-
   // It takes passes, if the hashes don't fit.
   Result<Repeats> Exchange(const Lowered& lowered, double rows, std::uint64_t most_listed) {
     const Nodes& nodes = solver_.nodes;
     bool in_shares = nodes.shares && rows > kMostHashesOfOneMerger;
     pb::Cuboid census = SameRows(lowered, nullptr);
-    *census.mutable_screen() = ScreenOf(candidates_);
+    *census.mutable_screen() = WithLooseCandidates(screen_, candidates_);
     census.add_sets();
     census.add_sets();
     AddAggregate(WithFunction({}, pb::Aggregate::BUCKET_ROWS), census, kRestSet);
@@ -154,9 +141,9 @@ class Hashing {
     for (const Repeats::Hash& hash : repeats.listed) hashes.push_back(hash.value);
     if (hashes.empty()) return Finish(lowered, Merge(lowered.cuboid, {}));
     Lowered narrowed = lowered;
-    pb::Screen& screen = *narrowed.cuboid.mutable_screen() = ScreenOf(std::move(hashes));
-    screen.mutable_wanted()->add_bounds(0);
-    screen.mutable_wanted()->add_bounds(screen.candidates_size() - 1);
+    pb::Screen& screen = *narrowed.cuboid.mutable_screen() =
+        WithLooseCandidates(screen_, std::move(hashes));
+    *screen.mutable_wanted() = FirstSlots(screen.candidates_size());
     solver_.steps.push_back(std::format("{} hashes again", screen.candidates_size()));
     return SolveExactly(narrowed, solver_);
   }

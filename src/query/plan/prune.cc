@@ -22,22 +22,28 @@ constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 // Under Zipf's law the nth group has about 1 / 8n of the rows, and 32 of them tell it from noise.
 constexpr double kSampledRowsForAGroup = 256;
-// Grouping a sampled row costs about five of a census, so a larger sample than one in 2^this
+// Grouping a sampled row costs about four of a census, so a larger sample than one in 2^this
 // costs more than the scan that it might save.
 constexpr int kFewestHalvings = 4;
-// With fewer of the last group's rows than these in the sample, some group of the answer is seldom
-// a candidate, which costs a second scan. A sample of one in 2^7 costs a tenth of that.
-constexpr double kRowsOfASureCandidate = 24;
+// With fewer of the last group's rows than these in the sample, some group of the answer is often
+// no candidate, which costs a second scan. A sample of one in 2^7 costs a tenth of that.
+constexpr double kRowsOfASureCandidate = 96;
 constexpr int kFewestHalvingsToBeSure = 7;
 // A smaller sample may see no two rows of groups that stand well above the buckets' noise.
 constexpr double kMostScaleOfAFlatSample = 64;
 // With these, a group that isn't a candidate is well below the answer's last, and it takes several
 // in one bucket to reach that.
-constexpr std::size_t kCandidatesForAGroup = 6;
-constexpr std::size_t kSpareCandidates = 1500;
-constexpr std::size_t kMostCandidates = 100'000;  // Every node is sent eight bytes for each.
+constexpr std::size_t kCandidatesForAGroup = 4;
+constexpr std::size_t kSpareCandidates = 2000;
+constexpr std::size_t kMostCandidates = 100'000;  // Every node is sent four bytes for each.
 // An ordinary bucket should have this much less than the answer's last group.
 constexpr double kMarginOverNoise = 16;
+// More buckets than these miss the second-level cache, and a lesser margin then saves more than
+// its suspects cost.
+constexpr double kCachedBuckets = 1 << 18;
+constexpr double kLeastMarginOverNoise = 8;
+// Of the last group's rows. A higher floor empties more buckets, but must stay below the truth.
+constexpr double kFloorShare = 0.4;
 constexpr double kBucketsForAGroup = 32;
 // Grouping more rows than these takes an exchange, which costs more than one of all the hashes.
 constexpr double kMostRefinedRows = 8e6;
@@ -53,6 +59,26 @@ struct Sampled {
   double rows = 0;
   std::vector<Column> keys;         // With the most rows first.
   WorkVector<std::int64_t> counts;  // Of those groups, or a little less.
+  // For each, twice its rows in the half that has fewer, with the most first. One entity's rows are
+  // all in the sample or none, so only these are sure to grow with the table.
+  WorkVector<std::int64_t> shared;
+
+  // Rows in both halves count double.
+  void KeepLargest(const GroupTable& groups, std::size_t most) {
+    const std::int64_t* even = groups.aggregates[0].column.values.data();
+    const std::int64_t* odd = groups.aggregates[1].column.values.data();
+    WorkVector<std::int64_t> scores(groups.rows);
+    for (std::size_t row = 0; row < groups.rows; ++row) {
+      scores[row] = even[row] + odd[row] + (2 * std::min(even[row], odd[row]));
+    }
+    const WorkVector<std::uint32_t> largest = RowsWithMost(scores, most);
+    for (const Column& key : groups.keys) keys.push_back(Gather(key, largest));
+    for (const std::uint32_t row : largest) {
+      counts.push_back(even[row] + odd[row]);
+      shared.push_back(2 * std::min(even[row], odd[row]));
+    }
+    std::ranges::sort(shared, std::greater());
+  }
 
   [[nodiscard]] double RowsAfter(std::size_t groups) const {
     const auto first = std::span(counts).first(std::min(groups, counts.size()));
@@ -64,9 +90,17 @@ struct Sampled {
   [[nodiscard]] double RowsOfNth(std::size_t n) const {
     constexpr std::int64_t kTelling = 6;
     const std::size_t telling =
-        std::ranges::upper_bound(counts, kTelling, std::greater()) - counts.begin();
-    if (n <= telling) return scale * static_cast<double>(counts[n - 1]);
+        std::ranges::upper_bound(shared, kTelling, std::greater()) - shared.begin();
+    if (n <= telling) return scale * static_cast<double>(shared[n - 1]);
     return scale * kTelling * static_cast<double>(telling) / static_cast<double>(n);
+  }
+
+  // About the most that it can have: larger groups would more often have rows in both halves.
+  [[nodiscard]] double MostRowsOfNth(std::size_t n) const {
+    double pairs = 0;
+    for (const std::int64_t rows : shared | std::views::drop(n / 2)) pairs += 0.25 * rows * rows;
+    const double seen = std::ranges::count_if(shared | std::views::take(n / 2), std::identity());
+    return 2 * scale * std::sqrt((pairs + seen) / static_cast<double>(n));
   }
 };
 
@@ -108,22 +142,24 @@ class Pruning {
       return is_flat || solver_.is_forced ? WithoutBuckets(sampled) : GroupAll();
     }
     if (!solver_.is_forced && is_flat && sampled.scale <= kMostScaleOfAFlatSample &&
-        IsBelowNoise(bar)) {
+        IsBelowNoise(bounds_.on_top() ? sampled.MostRowsOfNth(limit_) : 0)) {
       return WithoutBuckets(sampled);
     }
+    all_rows_ = sampled.scale * sampled.rows;
     screen_.set_bucket_bits(BucketBits(bar));
+    SetFloor(bar);
     Partial counted = SC_TRY(TakeCensus(TotalsCandidates()));
-    const Answer of_candidates = SC_TRY(Finish(
-        lowered_, TotalsCandidates() ? WithKeys(std::move(counted.tables[kCandidatesSet]), sampled)
-                                     : Merge(lowered_.cuboid, {})));
+    const Answer of_candidates = SC_TRY(
+        Finish(lowered_, TotalsCandidates() ? WithKeys(std::move(counted.tables[kCandidatesSet]))
+                                            : Merge(lowered_.cuboid, {})));
     best_ = of_candidates;
     Suspects suspects = bounds_.Find(Bar(), MostSuspects(), screen_.candidates_size());
-    while (!SC_TRY(Refine(suspects))) {
-      least_bar_ = Bar();
-      best_ = of_candidates;
-      if (!HasFinerBuckets()) return WithoutBuckets(sampled);
-      suspects = SC_TRY(CountAgain());
-    }
+    if (SC_TRY(Refine(suspects))) return std::move(best_);
+    least_bar_ = Bar();
+    best_ = of_candidates;
+    if (!MayCountAgain()) return WithoutBuckets(sampled);
+    suspects = SC_TRY(CountAgain());
+    if (!SC_TRY(Refine(suspects))) return WithoutBuckets(sampled);
     return std::move(best_);
   }
 
@@ -151,9 +187,12 @@ class Pruning {
       *cuboid.add_keys() = *key.expr;
     }
     cuboid.add_sets();
-    for (const int set : {0, 1}) AddAggregate(WithFunction({}, Aggregate::COUNT), cuboid, set);
+    for (const int set : {0, 0, 1}) {
+      cuboid.mutable_sets(set)->add_aggregates(cuboid.aggregates_size());
+      cuboid.add_aggregates()->set_function(Aggregate::COUNT);
+    }
     pb::Sample& sample = *cuboid.mutable_sample();
-    sample.set_most_groups(2 * wanted);
+    sample.set_most_groups(wanted + (wanted / 2));
     // Different statements take different slices, and so spread over the nodes.
     sample.set_seed(std::hash<std::string>()(cuboid.SerializeAsString()));
 
@@ -178,10 +217,7 @@ class Pruning {
       }
       const GroupTable& groups = partial.tables[0];
       if (groups.rows == 0) return sampled;
-      const WorkVector<std::int64_t>& counts = groups.aggregates[0].column.values;
-      const WorkVector<std::uint32_t> largest = RowsWithMost(counts, wanted);
-      for (const Column& key : groups.keys) sampled.keys.push_back(Gather(key, largest));
-      sampled.counts = Gather(counts, largest);
+      sampled.KeepLargest(groups, wanted);
       const int surer = HalvingsToBeSure(sampled, halvings);
       if (surer == std::exchange(halvings, surer)) return sampled;
     }
@@ -189,25 +225,34 @@ class Pruning {
 
   // A slice names only the groups that repeat within it, so more slices help only if some do.
   [[nodiscard]] int HalvingsToBeSure(const Sampled& sampled, int halvings) const {
-    if (!bounds_.on_top() || sampled.counts.size() < limit_) return halvings;
-    const double rows = sampled.RowsOfNth(limit_) / sampled.scale;
-    if (rows < 1 || rows >= kRowsOfASureCandidate) return halvings;
+    if (!bounds_.on_top() || sampled.counts.empty()) return halvings;
+    const double rows = std::max(sampled.RowsOfNth(limit_) / sampled.scale, 1.0);
+    if (rows >= kRowsOfASureCandidate) return halvings;
     const int enough = halvings - 1 - std::ilogb(kRowsOfASureCandidate / rows);
     return std::min(halvings, std::max(enough, kFewestHalvingsToBeSure));
   }
 
-  [[nodiscard]] std::size_t MostSuspects() const { return (32 * limit_) + 4096; }
+  [[nodiscard]] std::size_t MostSuspects() const { return (32 * limit_) + 16384; }
 
   // For a last group of about `bar` rows.
   [[nodiscard]] std::uint32_t BucketBits(double bar) const {
+    const auto for_margin = [&](double margin) {
+      return rest_ * std::min(1.0, margin / std::max(bar, bounds_.least_rows()));
+    };
     const double for_noise =
-        rest_ * std::min(1.0, kMarginOverNoise / std::max(bar, bounds_.least_rows()));
+        std::clamp(kCachedBuckets, for_margin(kLeastMarginOverNoise), for_margin(kMarginOverNoise));
     const std::size_t large_groups = limit_ + (screen_.candidates().size() / 4);
     const double buckets =
         std::max(for_noise, kBucketsForAGroup * static_cast<double>(large_groups));
-    return std::min<std::uint32_t>(std::ilogb(buckets) + 1, bounds_.need_only_rows()
-                                                                ? kMostBucketBits
-                                                                : kMostTotalledBucketBits);
+    return std::min<std::uint32_t>(std::lround(std::log2(buckets)), bounds_.need_only_rows()
+                                                                        ? kMostBucketBits
+                                                                        : kMostTotalledBucketBits);
+  }
+
+  void SetFloor(double bar) {
+    const double floor = kFloorShare * std::max(bar, bounds_.least_rows());
+    const bool has_floor = bounds_.need_only_rows() && floor >= 1;
+    screen_.set_rows_for_a_floor(has_floor ? std::llround(std::ceil(all_rows_ / floor)) : 0);
   }
 
   [[nodiscard]] double RowsInABucket() const {
@@ -221,9 +266,10 @@ class Pruning {
                             kRowsByChance + std::ldexp(rest_, -static_cast<int>(kMostBucketBits));
   }
 
-  [[nodiscard]] bool HasFinerBuckets() const {
-    return bounds_.need_only_rows() && screen_.bucket_bits() < kMostBucketBits &&
-           !IsBelowNoise(least_bar_);
+  // With finer buckets, or a lower floor.
+  [[nodiscard]] bool MayCountAgain() const {
+    return bounds_.need_only_rows() && !IsBelowNoise(least_bar_) &&
+           (screen_.bucket_bits() < kMostBucketBits || bounds_.floor() != 0);
   }
 
   Result<Partial> TakeCensus(bool totals_candidates) {
@@ -239,22 +285,26 @@ class Pruning {
       bounds_.Ask(census);
       Partial counted = SC_TRY(solver_.nodes.scan(census));
       if (counted.tables[kRestSet].rows == 0) return counted;  // The table has no slices.
-      if (bounds_.Read(counted)) return counted;
+      if (HasFloor(census)) {
+        const States& all = counted.tables[kRestSet].aggregates[kAllRowsAt];
+        all_rows_ = static_cast<double>(all.column.values[0]);
+      }
+      if (bounds_.Read(census, counted)) return counted;
     }
   }
 
-  // With at least sixteen times the buckets, if there can be so many.
+  // With at least sixteen times the buckets, if there can be so many, and a floor that is sure.
   Result<Suspects> CountAgain() {
     screen_.set_bucket_bits(
         std::min(std::max(BucketBits(least_bar_), screen_.bucket_bits() + 4), kMostBucketBits));
+    SetFloor(least_bar_);
     SC_TRY(TakeCensus(false));
     return bounds_.Find(Bar(), MostSuspects(), screen_.candidates_size());
   }
 
   // Every candidate has rows, since it came from a sample of the same facts.
-  static Partial WithKeys(GroupTable candidates, const Sampled& sampled) {
-    for (const Column& key : sampled.keys)
-      Append(candidates.keys.emplace_back(), key, 0, candidates.rows);
+  [[nodiscard]] Partial WithKeys(GroupTable candidates) const {
+    candidates.keys = CandidateKeys(screen_);
     Partial partial;
     partial.tables.push_back(std::move(candidates));
     return partial;
@@ -279,11 +329,10 @@ class Pruning {
     return std::min(bar, kCaution * (suspects.NthScore(limit_) - suspects.typical));
   }
 
-  Status Group(pb::ValueSet slots) {
-    solver_.steps.push_back(std::format("{} slots again", SizeOf(slots)));
+  Status Group(WorkVector<std::int64_t> slots) {
+    solver_.steps.push_back(std::format("{} slots again", slots.size()));
     Lowered narrowed = lowered_;
-    *narrowed.cuboid.mutable_screen() = screen_;
-    *narrowed.cuboid.mutable_screen()->mutable_wanted() = std::move(slots);
+    *narrowed.cuboid.mutable_screen() = Wanting(screen_, std::move(slots));
     std::vector<Answer> both;
     both.push_back(SC_TRY(SolveExactly(narrowed, solver_)));
     both.push_back(std::move(best_));
@@ -313,7 +362,7 @@ class Pruning {
         return bucket.score >= least;
       });
       grouped += slots.size();
-      if (!slots.empty()) SC_TRY(Group(SetOf(std::exchange(slots, {}))));
+      if (!slots.empty()) SC_TRY(Group(std::exchange(slots, {})));
       const double bar = Bar();
       std::erase_if(suspects.listed, [bar](const auto& bucket) { return bucket.score < bar; });
       if (suspects.listed.empty()) return !suspects.unlisted || *suspects.unlisted < bar;
@@ -353,6 +402,7 @@ class Pruning {
   BucketBounds bounds_;
   const std::size_t limit_;
   pb::Screen screen_;
+  double all_rows_ = 0;            // An estimate, until a census has counted them.
   double rest_ = 0;                // An estimate of the rows that aren't a candidate's.
   Answer best_;                    // Of the groups that have been made with the present buckets.
   double least_bar_ = -kInfinity;  // That earlier buckets reached.

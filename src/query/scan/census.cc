@@ -2,20 +2,31 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
+#include <ranges>
 
 #include "query/cuboid/screen.h"
 
 namespace shellcube::query::scan {
 namespace {
 
+constexpr std::uint8_t kRow = 2;
+constexpr std::int64_t kCarriedRows = Tally::kCarry / kRow;
+
 pb::Cuboid SetsOf(const pb::Cuboid& census, int first, int last) {
   pb::Cuboid cuboid;
   *cuboid.mutable_aggregates() = census.aggregates();
   for (int set = first; set <= last; ++set) {
     const auto& all = census.sets(set).aggregates();
-    cuboid.add_sets()->mutable_aggregates()->Add(all.begin() + (set == kRestSet ? 1 : 0),
-                                                 all.end());
+    const int own = set != kRestSet ? 0 : HasFloor(census) ? all.size() : 1;
+    cuboid.add_sets()->mutable_aggregates()->Add(all.begin() + own, all.end());
   }
+  return cuboid;
+}
+
+pb::Cuboid CountingRows(pb::Cuboid cuboid) {
+  cuboid.mutable_sets(0)->add_aggregates(cuboid.aggregates_size());
+  cuboid.add_aggregates()->set_function(pb::Aggregate::COUNT);
   return cuboid;
 }
 
@@ -25,68 +36,115 @@ CensusPlan::CensusPlan(const pb::Cuboid& census)
     : screen(census.screen()),
       candidates(screen.candidates_size()),
       buckets(1U << screen.bucket_bits()),
-      candidates_cuboid(SetsOf(census, kCandidatesSet, kCandidatesSet)),
+      candidates_cuboid(CountingRows(SetsOf(census, kCandidatesSet, kCandidatesSet))),
       rest_cuboid(SetsOf(census, kBucketsSet, kRestSet)) {}
 
-Census::Census(const CensusPlan& plan)
-    : plan_(plan), candidates_(plan.of_candidates), rest_(plan.of_rest) {
-  if (!plan.screen.has_repeats()) rows_.tally.Cover(0, plan.buckets - 1);
+Census::Census(const CensusPlan& plan, const SlotPlan& slots)
+    : plan_(plan),
+      slots_(slots),
+      hashes_(slots.Hasher()),
+      candidates_(plan.of_candidates),
+      rest_(plan.of_rest) {
+  if (plan.screen.has_repeats()) return;
+  rows_.tally.Cover(0, plan.buckets - 1);
+  const std::uint32_t shift = 64 - plan.screen.bucket_bits();
+  for (const std::uint64_t hash : slots.candidates()) rows_.tally.bytes[hash >> shift] = 1;
 }
 
 void Census::Bind(Source& source) {
+  hashes_.Bind(source);
   candidates_.Bind(source);
   rest_.Bind(source);
 }
 
-Status Census::ListHashes(Selection& selection, SlotReader& reader) {
-  const pb::Screen::Repeats& repeats = plan_.screen.repeats();
-  auto* const listed = Take<std::int64_t>(selection.size());
+void Census::ListHashes(std::span<const std::uint64_t> hashes) {
+  const Word* of_candidates = slots_.Mark(hashes);
+  const std::uint32_t first = plan_.screen.repeats().first();
+  const std::uint32_t stretches = plan_.screen.repeats().end() - first;
+  const std::uint32_t dropped_bits = plan_.screen.dropped_bits();
+  auto* const listed = Take<std::int64_t>(hashes.size());
   std::int64_t* end = listed;
-  const auto list = [&end, first = repeats.first(), stretches = repeats.end() - repeats.first(),
-                     candidates = plan_.candidates, dropped_bits = plan_.screen.dropped_bits()](
-                        std::span<const std::uint64_t> hashes, const std::uint32_t* slot) {
-    std::int64_t* at = end;
-    for (const std::uint64_t hash : hashes) {
-      *at = static_cast<std::int64_t>(hash >> dropped_bits);
-      const auto stretch = static_cast<std::uint32_t>(hash >> (64 - kStretchBits));
-      at += (*slot++ >= candidates ? 1 : 0) & (stretch - first < stretches ? 1 : 0);
-    }
-    end = at;
-  };
-  SC_TRY(reader.Read(selection, list));
+  for (std::size_t row = 0; row < hashes.size(); ++row) {
+    const std::uint64_t hash = hashes[row];
+    *end = static_cast<std::int64_t>(hash >> dropped_bits);
+    const auto stretch = static_cast<std::uint32_t>(hash >> (64 - kStretchBits));
+    end += (fragment::TestBit(of_candidates, row) ? 0 : 1) & (stretch - first < stretches ? 1 : 0);
+  }
   rows_.loose.insert(rows_.loose.end(), listed, end);
-  return {};
 }
 
-Status Census::Add(Selection& selection, SlotReader& reader) {
-  if (plan_.screen.has_repeats()) return ListHashes(selection, reader);
-  const std::uint32_t* slots = SC_TRY(reader.Read(selection));
-  const std::size_t rows = selection.size();
-  const Groups all{.ids = slots, .rows = rows, .count = plan_.candidates};
-  Word* marks = Take<Word>(fragment::WordsFor(rows));
-  if (!plan_.of_candidates.subsets.empty()) {
-    MarkNumbers(slots, rows, 0, plan_.candidates, marks);
-    Selection chosen(selection.block(), selection.MaskWhere(marks));
-    if (chosen.size() != 0)
-      SC_TRY(candidates_.Add(chosen, std::array{all.Where(marks, chosen.size())}));
+Flagged Census::CountAll(std::span<const std::uint64_t> hashes) {
+  const std::size_t rows = hashes.size();
+  auto* seen = Take<std::uint8_t>(rows);
+  std::uint8_t* cells = rows_.tally.bytes.data();
+  const std::uint32_t shift = 64 - plan_.screen.bucket_bits();
+  const std::uint64_t* in = hashes.data();
+#pragma GCC unroll 8
+  for (std::size_t row = 0; row < rows; ++row) {
+    __builtin_prefetch(cells + (in[row + kRowsAhead] >> shift), 1);
+    std::uint8_t& cell = cells[in[row] >> shift];
+    const std::uint8_t before = cell;
+    cell = before + kRow;
+    seen[row] = before;
   }
+  auto* flags = Take<std::uint8_t>(rows);
+  std::transform(seen, seen + rows, flags, [](auto cell) { return cell >= Tally::kCarry - kRow; });
+  for (const std::uint64_t hash : Flagged::Of(flags, hashes).hashes) {
+    carried_.push_back(static_cast<std::int64_t>(hash >> shift));
+  }
+  std::transform(seen, seen + rows, flags, [](auto cell) { return cell % kRow; });
+  return Flagged::Of(flags, hashes);
+}
 
-  const std::uint32_t first = plan_.candidates;
-  MarkNumbers(slots, rows, first, plan_.buckets, marks);
-  auto* buckets = Take<std::uint32_t>(rows);
-  const std::size_t others = fragment::Keep(slots, rows, marks, false, buckets);
-  for (std::uint32_t& slot : std::span(buckets, others)) slot -= first;
-  std::uint8_t* counts = rows_.tally.bytes.data();
-#pragma GCC unroll 4
-  for (const std::uint32_t bucket : std::span(buckets, others)) {
-    if (++counts[bucket] == 0) [[unlikely]] {
-      carried_.push_back(bucket);
-    }
+void Census::LeaveOutCandidates(std::span<const std::int64_t> counts) {
+  const std::uint32_t shift = 64 - plan_.screen.bucket_bits();
+  for (const auto [hash, count] : std::views::zip(slots_.candidates(), counts)) {
+    const auto bucket = static_cast<std::int64_t>(hash >> shift);
+    std::uint8_t& cell = rows_.tally.bytes[bucket];
+    const std::int64_t borrowed = (count - cell + kCarriedRows - 1) / kCarriedRows * kCarriedRows;
+    cell += borrowed - count;
+    if (borrowed == 0) continue;
+    rows_.counts[std::ranges::lower_bound(rows_.values, bucket) - rows_.values.begin()] -= borrowed;
   }
-  if (others == 0 || plan_.of_rest.subsets.empty()) return {};
-  Selection rest(selection.block(), selection.MaskWhere(marks));
-  return rest_.Add(rest, std::array{Groups{.ids = buckets, .rows = others, .count = plan_.buckets},
-                                    Groups{.rows = others, .count = 1, .follow_segments = true}});
+  rows_.TakeFromEach(0);
+}
+
+Status Census::Add(Selection& selection) {
+  const std::span<const std::uint64_t> hashes = SC_TRY(hashes_.Read(selection));
+  all_rows_ += std::ssize(hashes);
+  if (plan_.screen.has_repeats()) {
+    ListHashes(hashes);
+    return {};
+  }
+  const Flagged near = CountAll(hashes);
+  const std::uint32_t* slots = slots_.SlotsOf(near.hashes);
+  const Groups all{.ids = slots, .rows = near.rows.size(), .count = plan_.candidates};
+  Word* found = Take<Word>(fragment::WordsFor(hashes.size()));
+  MarkNumbers(slots, all.rows, 0, plan_.candidates, found);
+  Word* of_candidates = Take<Word>(fragment::WordsFor(hashes.size()));
+  fragment::Deposit(found, 0, near.bits, fragment::WordsFor(hashes.size()), of_candidates);
+  Selection chosen(selection.block(), selection.MaskWhere(of_candidates));
+  if (chosen.size() != 0) {
+    SC_TRY(candidates_.Add(chosen, std::array{all.Where(found, chosen.size())}));
+  }
+  return plan_.of_rest.subsets.empty() ? Status() : TotalBuckets(selection, hashes, of_candidates);
+}
+
+Status Census::TotalBuckets(Selection& selection, std::span<const std::uint64_t> hashes,
+                            const Word* of_candidates) {
+  Word* others = Take<Word>(fragment::WordsFor(hashes.size()));
+  std::transform(of_candidates, of_candidates + fragment::WordsFor(hashes.size()), others,
+                 std::bit_not());
+  Selection rest(selection.block(), selection.MaskWhere(others));
+  if (rest.size() == 0) return {};
+  auto* buckets = Take<std::uint32_t>(hashes.size());
+  std::ranges::transform(hashes, buckets, [shift = 64 - plan_.screen.bucket_bits()](auto hash) {
+    return hash >> shift;
+  });
+  const Groups all{.ids = buckets, .rows = hashes.size(), .count = plan_.buckets};
+  return rest_.Add(rest,
+                   std::array{all.Where(others, rest.size()),
+                              Groups{.rows = rest.size(), .count = 1, .follow_segments = true}});
 }
 
 void Census::EndSlice(std::size_t entities) {
@@ -95,19 +153,29 @@ void Census::EndSlice(std::size_t entities) {
 }
 
 Partial Census::Finish() {
-  const auto table_of = [](const Aggregator& totals, const AggregatePlan& plan, std::size_t slots) {
-    const std::size_t rows = plan.sets[0].empty() ? 0 : slots;
-    return GroupTable{.rows = rows, .aggregates = totals.Finish(0, rows)};
+  std::vector<States> of_candidates = candidates_.Finish(0, plan_.candidates);
+  if (!plan_.screen.has_repeats()) {
+    for (std::uint8_t& cell : rows_.tally.bytes) cell /= kRow;
+    rows_.AddEach(std::move(carried_), kCarriedRows);
+    LeaveOutCandidates(of_candidates.back().column.values);
+  }
+  of_candidates.pop_back();
+  const auto table_of = [](std::vector<States> totals, std::size_t slots) {
+    return GroupTable{.rows = totals.empty() ? 0 : slots, .aggregates = std::move(totals)};
   };
   Partial partial;
-  partial.tables.push_back(table_of(candidates_, plan_.of_candidates, plan_.candidates));
-  partial.tables.push_back(table_of(rest_, plan_.of_rest, plan_.buckets));
+  partial.tables.push_back(table_of(std::move(of_candidates), plan_.candidates));
+  partial.tables.push_back(table_of(rest_.Finish(0, plan_.buckets), plan_.buckets));
   GroupTable& rest =
       partial.tables.emplace_back(GroupTable{.rows = 1, .aggregates = rest_.Finish(1, 1)});
-  rows_.AddEach(std::move(carried_), Tally::kCarry);
   States& tally = *rest.aggregates.emplace(rest.aggregates.begin());
   tally.column.push_back(0);
   tally.bags.push_back(std::move(rows_));
+  if (plan_.screen.rows_for_a_floor() != 0) {
+    rest.aggregates.resize(kFloorAt + 1);
+    rest.aggregates[kAllRowsAt].column.push_back(all_rows_);
+    rest.aggregates[kFloorAt].column.push_back(0);
+  }
   return partial;
 }
 

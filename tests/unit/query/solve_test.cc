@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "query/cuboid/split.h"
 #include "query/merge/top.h"
 #include "query/plan/solver.h"
@@ -226,13 +228,100 @@ TEST(Solve, ExchangesHashesWhenTooManyBucketsCouldHoldTheAnswer) {
   EXPECT_TRUE(facts.steps.at(facts.steps.size() - 2).ends_with("hashes again"));
 }
 
+// The sample makes the last group seem far larger than it is.
+TEST(Solve, CountsOnceMoreIfTheFloorHidesTheLastGroup) {
+  std::size_t counted_again = 0;
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Facts facts(seed);
+    const Lowered lowered = Lower(facts.CommonestFive()).value();
+    const ScanAll boastful = [&](const pb::Cuboid& cuboid) -> Result<Partial> {
+      Partial partial = SC_TRY(facts.scan(cuboid));
+      for (States& half : partial.tables[0].aggregates) {
+        if (cuboid.has_sample()) std::ranges::fill(half.column.values, 3000);
+      }
+      return partial;
+    };
+    const auto actual = Solve(lowered, {}, {.scan = boastful}, pb::STRATEGY_PRUNE, facts.steps);
+    ASSERT_TRUE(actual.transform(testing::CanonicalOf) == facts.Plainly(lowered).value()) << seed;
+    const auto censuses = std::ranges::count_if(
+        facts.steps, [](const std::string& step) { return step.starts_with("census"); });
+    ASSERT_LE(censuses, 2) << seed;
+    counted_again += censuses - 1;
+  }
+  EXPECT_GT(counted_again, 3);
+}
+
+TEST(Census, AFloorBoundsEveryBucketAndEmptiesMost) {
+  Facts facts(1);
+  const std::array keys{ScreenKey{.expr = &facts.random->measures[0], .values = 1000},
+                        ScreenKey{.expr = &facts.random->leaves[0], .values = 1000}};
+  const auto rest_with = [&](std::uint32_t bucket_bits, std::uint64_t rows_for_a_floor) {
+    pb::Cuboid census;
+    *census.mutable_screen() = MakeScreen(keys, {}, bucket_bits);
+    census.mutable_screen()->set_rows_for_a_floor(rows_for_a_floor);
+    for (int set = 0; set <= kRestSet; ++set) census.add_sets();
+    for (int at = 0; at <= (HasFloor(census) ? kFloorAt : 0); ++at) {
+      census.add_aggregates()->set_function(at == 0 ? Aggregate::BUCKET_ROWS : Aggregate::COUNT);
+      census.mutable_sets(kRestSet)->add_aggregates(at);
+    }
+    std::vector<States> rest = facts.scan(census).value().tables[kRestSet].aggregates;
+    rest[0].bags[0].Sort();
+    return rest;
+  };
+  for (const auto [bucket_bits, floor] : {std::pair{13, 2}, {8, 20}, {3, 375}}) {
+    const ValueBag whole = rest_with(bucket_bits, 0)[0].bags[0];
+    const std::vector<States> floored = rest_with(bucket_bits, 3000 / floor);
+    EXPECT_EQ(whole.total(), 3000);
+    EXPECT_EQ(floored[kAllRowsAt].column.values[0], 3000);
+    EXPECT_EQ(floored[kFloorAt].column.values[0], floor);
+    ValueBag above;
+    for (const auto [bucket, rows] : std::views::zip(whole.values, whole.counts)) {
+      if (rows <= floor) continue;
+      above.values.push_back(bucket);
+      above.counts.push_back(rows - floor);
+    }
+    EXPECT_EQ(floored[0].bags[0].values, above.values);
+    EXPECT_EQ(floored[0].bags[0].counts, above.counts);
+    EXPECT_LT(above.values.size(), whole.values.size());
+  }
+}
+
+TEST(Census, PacksATallyInFewBytesAndRefusesOneThatIsCutShort) {
+  std::mt19937_64 random(1);
+  for (const auto [mean, most_bits] :
+       {std::pair{0.0, 0.01}, {0.01, 0.2}, {0.5, 1.7}, {40.0, 7.2}}) {
+    Tally tally;
+    tally.Cover(-64, 100'000);
+    std::poisson_distribution<int> rows(mean + 1e-9);
+    for (std::uint8_t& cell : tally.bytes) cell = rows(random);
+    tally.bytes.back() = 255;
+    Packer out;
+    PackTally(tally, out);
+    const std::string packed = std::move(out).Finish();
+    EXPECT_LT(8.0 * packed.size(), most_bits * tally.cells()) << mean;
+    Unpacker in(packed);
+    const Tally unpacked = UnpackTally(in);
+    EXPECT_TRUE(in.finished() && unpacked.first == -64 && unpacked.bytes == tally.bytes) << mean;
+    for (int i = 0; i < 200; ++i) {
+      std::string damaged = packed.substr(0, random() % packed.size());
+      Unpacker cut(damaged);
+      UnpackTally(cut);
+      EXPECT_FALSE(cut.ok());
+      damaged = packed;
+      damaged[random() % std::min<std::size_t>(packed.size(), 1 << (i % 16))] = random();
+      Unpacker changed(damaged);
+      EXPECT_EQ(UnpackTally(changed).bytes.size() % Tally::kStepBytes, 0);
+    }
+  }
+}
+
 TEST(Solve, SamplesALargeTableAgainIfItsLastGroupHasFewRowsInTheSample) {
   Facts facts(1);
   const Lowered lowered = Lower(facts.CommonestFive()).value();
   pb::Layout layout;
   layout.set_planned_rows(1'500'000'000);
   for (const auto& [rows, expected] :
-       {std::pair<int, std::vector<int>>{100, {12}}, {8, {12, 10}}, {6, {12, 9}}}) {
+       {std::pair<int, std::vector<int>>{100, {12}}, {32, {12, 10}}, {20, {12, 9}}, {2, {12, 7}}}) {
     std::vector<int> halvings;
     const ScanAll scan = [&](pb::Cuboid cuboid) -> Result<Partial> {
       if (!cuboid.has_sample()) return facts.scan(cuboid);
@@ -240,7 +329,9 @@ TEST(Solve, SamplesALargeTableAgainIfItsLastGroupHasFewRowsInTheSample) {
       cuboid.mutable_sample()->set_halvings(0);
       Partial partial = SC_TRY(facts.scan(cuboid));
       const int more = 12 - halvings.back();
-      std::ranges::fill(partial.tables[0].aggregates[0].column.values, rows << more);
+      for (States& half : partial.tables[0].aggregates) {
+        std::ranges::fill(half.column.values, (rows / 2) << more);
+      }
       partial.tables[1].aggregates[0].column.values[0] = 366'000 << more;
       return partial;
     };

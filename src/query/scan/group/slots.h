@@ -1,49 +1,41 @@
-// Finds each row's slot in a pb::Screen.
+// Finds rows' slots in a pb::Screen.
 #pragma once
 
 #include <cstdint>
-#include <vector>
+#include <span>
 
 #include "base/error.h"
 #include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
-#include "query/scan/group/key_reader.h"
 #include "query/scan/group/key_table.h"
-#include "query/scan/group/mixed_radix.h"
+#include "query/scan/group/row_hashes.h"
 
 namespace shellcube::query::scan {
 
-// Immutable, and shared by all threads.
-struct SlotPlan {
+// Immutable, and shared by all threads. What its functions give lives in scratch memory.
+class SlotPlan {
+ public:
   // `screen` has passed Validate, and must outlive this.
   explicit SlotPlan(const pb::Screen& screen);
 
-  const pb::Screen& screen;
-  MixedRadix radix;
-  KeyTable candidates;
-  // If the screen is a filter, the wanted slots' bits. With few among very many, slots share a bit.
-  WorkVector<Word> wanted;
-};
-
-class SlotReader {
- public:
-  // It is shown the hashes and slots of a few rows at a time.
-  using UseHashes = absl::FunctionRef<void(std::span<const std::uint64_t>, const std::uint32_t*)>;
-
-  // `plan` must outlive this.
-  explicit SlotReader(const SlotPlan& plan);
-
-  void Bind(Source& source);
-  // These give scratch memory: a slot for each chosen row, and the block's rows that are wanted.
-  Result<const std::uint32_t*> Read(Selection& selection, UseHashes use = Ignore);
-  Result<const Word*> Wanted(Selection& selection);
+  [[nodiscard]] std::span<const std::uint64_t> candidates() const { return hashes_; }
+  [[nodiscard]] RowHashes Hasher() const;
+  // Requires: the hashes came from Take.
+  [[nodiscard]] std::uint32_t* SlotsOf(std::span<const std::uint64_t> hashes) const;
+  // A bit for each hash, which is set if its slot is wanted, or for a census of repeats, if it is a
+  // candidate's. Requires: the screen is one of those.
+  [[nodiscard]] const Word* Mark(std::span<const std::uint64_t> hashes) const;
 
  private:
-  static void Ignore(std::span<const std::uint64_t> /*hashes*/, const std::uint32_t* /*slots*/) {}
+  void Want(const pb::ValueSet& slots);
 
-  const SlotPlan& plan_;
-  std::vector<KeyReader> keys_;
-  std::vector<Digits> digits_;
+  const pb::Screen& screen_;
+  WorkVector<std::uint64_t> hashes_;
+  KeyTable table_;
+  WorkVector<Word> wanted_;  // By slot.
+  // By a hash's top bits, whether it may have a wanted slot.
+  WorkVector<std::uint8_t> likely_;
+  int likely_shift_ = 0;
 };
 
 }  // namespace shellcube::query::scan
