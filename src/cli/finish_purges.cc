@@ -27,7 +27,7 @@ std::string MarksOf(const pb::State& state) {
 std::vector<TableId> Unpurged(const Tables& tables, const pb::Table& table) {
   std::vector<TableId> unpurged;
   for (const pb::Table& one : tables) {
-    if (cluster::ShareOrigin(one, table) && cluster::AwaitsPurge(tables, one))
+    if ((one.id() == table.id() || one.origin() == table.id()) && cluster::AwaitsPurge(one))
       unpurged.push_back(TableId{one.id()});
   }
   return unpurged;
@@ -42,7 +42,7 @@ Status FinishPurges(cluster::Cluster& cluster, std::vector<TableId> tables) {
     pb::State state = SC_TRY(cluster.Latest())->state;
     std::erase_if(tables, [&](TableId id) {
       const pb::Table* table = cluster::FindTable(state, id);
-      return table == nullptr || !cluster::AwaitsPurge(state.tables(), *table);
+      return table == nullptr || !cluster::AwaitsPurge(*table);
     });
     if (tables.empty()) return {};
     if (std::exchange(marks, MarksOf(state)) != MarksOf(state)) deadline = Clock::now() + kPatience;
@@ -52,9 +52,8 @@ Status FinishPurges(cluster::Cluster& cluster, std::vector<TableId> tables) {
     }
     bool has_worked = false;
     outcome = {};
-    // Tables that share runs take turns.
     for (const pb::Table& table : state.tables()) {
-      if (!table.has_erasing()) continue;
+      if (!cluster::AwaitsPurge(table)) continue;
       const Result<bool> round =
           rounds.Run(cluster, {.purpose = "purge of " + table.schema().name(),
                                .table = TableId{table.id()},

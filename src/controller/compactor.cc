@@ -55,12 +55,12 @@ class TableRound {
       : cluster_(cluster), office_(office), view_(view), liveness_(liveness), stop_(stop) {}
 
   Result<bool> Run(const pb::Table& seen, cluster::PurgeRounds& purge) {
-    if (!seen.has_erasing()) return Compact(seen);
+    if (!cluster::AwaitsPurge(seen)) return Compact(seen);
     if (!SC_TRY(purge.Run(cluster_, OptionsFor("purge", seen, pb::TABLE_LOCK_REWRITE))))
       return false;
     office_.Observe(SC_TRY(cluster_.Latest()));
     // A stream of withdrawals mustn't put merging off. But it would only spread a marked batch.
-    if (seen.erasing().rows().batches().empty() && cluster::HasCubes(seen)) SC_TRY(Compact(seen));
+    if (seen.erasing().slices().empty() && cluster::HasCubes(seen)) SC_TRY(Compact(seen));
     return true;
   }
 

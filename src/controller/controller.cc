@@ -209,11 +209,10 @@ class Controller::Impl {
     const auto has_purged = [&](const pb::Node& node) {
       return liveness[node.id()].HasPurged(state.erasure_version());
     };
-    const auto awaits_purge = std::bind_front(cluster::AwaitsPurge, std::cref(state.tables()));
     health.set_purged(view.snapshot->root.version() > 0 &&
                       view.purged_version >= state.erasure_version() && waits.empty() &&
                       std::ranges::all_of(state.nodes(), has_purged) &&
-                      std::ranges::none_of(state.tables(), awaits_purge));
+                      std::ranges::none_of(state.tables(), cluster::AwaitsPurge));
   }
 
   pb::Health FreshReport() {

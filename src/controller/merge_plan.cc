@@ -121,6 +121,11 @@ std::vector<cluster::Merge> PlanCompaction(const pb::Table& table, const Livenes
 }
 
 std::uint32_t WantedSlices(const pb::State& state, const pb::Table& table) {
+  // With no entity, a split would part rows from their keys.
+  if (!table.schema().has_entity() &&
+      std::ranges::any_of(table.erasing().rows().marks(), &pb::Mark::has_keys)) {
+    return 1;
+  }
   std::uint64_t rows = 0;
   for (const pb::Table* member : cluster::FamilyOf(state, table)) {
     rows = std::max(rows, cluster::RowsOf(*member));

@@ -3,8 +3,10 @@
 #include <span>
 
 #include "base/parallel.h"
+#include "fragment/members.h"
 #include "fragment/numbers.h"
 #include "fragment/run.h"
+#include "fragment/run_columns.h"
 
 namespace shellcube::fragment {
 namespace {
@@ -60,7 +62,47 @@ Column DecodeMeasure(const MeasureView& measure, std::size_t rows) {
   return column;
 }
 
+Column DecodeEntities(const SegmentsView& segments, std::size_t rows) {
+  const Column ids = segments.ids.ToColumn();
+  const Column places = segments.entities.ToColumn();
+  Column column;
+  column.resize(rows);
+  ForEachOwner(segments.starts.words, rows, [&](std::size_t row, std::size_t owner, bool) {
+    column.values[row] = ids.values[places.values[owner]];
+  });
+  return column;
+}
+
+Column Nulls(std::size_t rows) {
+  Column column;
+  column.resize(rows);
+  std::ranges::fill(column.nulls, 1);
+  return column;
+}
+
 }  // namespace
+
+Result<Column> ColumnOf(const Run& run, ColumnId id) {
+  if (id == kEntityColumn) {
+    const auto segments = SC_TRY(run.Segments());
+    return segments ? DecodeEntities(*segments, run.rows()) : Nulls(run.rows());
+  }
+  if (const auto measure = SC_TRY(run.Measure(id))) return DecodeMeasure(*measure, run.rows());
+  const auto level = SC_TRY(run.Level(id));
+  if (!level) return Nulls(run.rows());
+  Column column;
+  TakeRows(level->labels.ToColumn(), DecodeMembers(*level, run.rows()), column);
+  return column;
+}
+
+Result<std::optional<Column>> ValuesOf(const Run& run, ColumnId id) {
+  if (id == kEntityColumn && run.directory().has_entities()) {
+    return SC_TRY(run.Unpack(run.directory().entities()));
+  }
+  if (run.MeasureOf(id) != nullptr) return std::nullopt;
+  const auto level = SC_TRY(run.Members(id));
+  return level ? level->labels.ToColumn() : Nulls(1);
+}
 
 std::vector<std::uint32_t> DecodeCodes(const LevelView& level, std::size_t rows) {
   std::vector<std::uint32_t> stored((64 * level.planes.stride) + kWriteAhead);

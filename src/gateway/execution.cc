@@ -5,9 +5,7 @@
 
 #include "base/random_id.h"
 #include "base/work.h"
-#include "cluster/erasure/marks.h"
 #include "cluster/runtime/metrics.h"
-#include "gateway/erased_rows.h"
 #include "gateway/slice_ranges.h"
 #include "query/merge/finish.h"
 #include "query/relation/estimates.h"
@@ -39,14 +37,6 @@ std::string DescribeParcel(const pb::State& state, const pb::Parcel& parcel) {
   const std::string first = cluster::Describe(state, parcel.shards(0).key());
   if (parcel.shards_size() == 1) return first;
   return std::format("{} (with {} more on the same nodes)", first, parcel.shards_size() - 1);
-}
-
-// Runs have marked rows, which cubes don't. Steps leave them out already: see PrepareSteps.
-std::string EncodeForRuns(const pb::Table& table, const pb::Cuboid& cuboid) {
-  if (!cluster::HasMarks(table) || !cuboid.steps().empty()) return cuboid.SerializeAsString();
-  pb::Cuboid of_facts = cuboid;
-  LeaveOutErased(table, of_facts);
-  return of_facts.SerializeAsString();
 }
 
 }  // namespace
@@ -165,9 +155,9 @@ Result<std::vector<query::Answer>> Execution::ScanInShares(const pb::Cuboid& req
 
 cluster::Errand Execution::ErrandFor(const pb::Cuboid& cuboid) const {
   // Messages that follow each other are read as one.
-  cluster::Errand errand{.cuboid = Bytes::Own(EncodeForRuns(*table_->table, cuboid) +
-                                              confinement_.SerializeAsString()),
-                         .patience = kFirstPatience};
+  cluster::Errand errand{
+      .cuboid = Bytes::Own(cuboid.SerializeAsString() + confinement_.SerializeAsString()),
+      .patience = kFirstPatience};
   for (const auto& source : query::relation::SourcesOf(cuboid)) {
     if (source.supplied.empty()) continue;
     pb::Supplier& supplier = *errand.request.mutable_supplier();

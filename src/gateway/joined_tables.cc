@@ -3,9 +3,7 @@
 #include <format>
 #include <set>
 
-#include "cluster/erasure/marks.h"
 #include "cluster/placement/families.h"
-#include "gateway/erased_rows.h"
 
 namespace shellcube::gateway {
 
@@ -23,7 +21,6 @@ Result<const TableView*> PrepareSteps(const View& view, const TableView& own, pb
       return Fail(code::kNotFound,
                   std::format("a joined table does not exist at epoch {}", view.state().epoch()));
     }
-    if (cluster::HasMarks(*table->table)) LeaveOutErased(*table->table, scan);
     if (table == &own) continue;
     if (!cluster::IsSlicedById(own.table->schema()) ||
         !cluster::IsSlicedById(table->table->schema())) {

@@ -5,7 +5,7 @@
 
 #include "base/work.h"
 #include "cluster/catalog/policies.h"
-#include "gateway/erased_rows.h"
+#include "gateway/hidden_rows.h"
 #include "query/cuboid/answer.h"
 #include "query/cuboid/building.h"
 #include "schema/schema.h"

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "cluster/erasure/marks.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/gather/joint_slices.h"
 #include "cluster/placement/heirs.h"
@@ -32,10 +33,16 @@ Source MakeSource(const pb::State& state, std::vector<cluster::PlacedParcel> par
   return source;
 }
 
-TableView MakeTableView(const pb::State& state, const pb::Table& table,
+TableView MakeTableView(const pb::State& state, const pb::Table& stored,
                         std::size_t tree_from_nodes) {
-  TableView view{
-      .table = &table, .layout = table.layout(), .router = std::make_unique<cube::Router>(table)};
+  std::unique_ptr<const pb::Table> marked;
+  if (cluster::HasMarks(stored))
+    marked = std::make_unique<pb::Table>(cluster::WithMarksInSlices(stored));
+  const pb::Table& table = marked ? *marked : stored;
+  TableView view{.table = &table,
+                 .marked = std::move(marked),
+                 .layout = table.layout(),
+                 .router = std::make_unique<cube::Router>(table)};
   view.layout.clear_learned();
   view.assembler = std::make_unique<cube::Assembler>(*view.router);
   std::vector<const pb::Shard*> slices;
@@ -171,6 +178,7 @@ Result<ViewPtr> View::OfRelease(const std::string& name) const {
     view->tables_.at(table.origin() != 0 ? table.origin() : table.id()).dictionary =
         tables_.at(table.id()).dictionary;
   }
+  view->Announce(this);
   return releases_[name] = view;
 }
 

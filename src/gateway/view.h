@@ -34,7 +34,8 @@ std::optional<Source> FewOfSample(const pb::State& state, const Source& source,
                                   const pb::Sample& sample);
 
 struct TableView {
-  const pb::Table* table = nullptr;
+  const pb::Table* table = nullptr;         // Its slices have their marks.
+  std::unique_ptr<const pb::Table> marked;  // Owns that, unless it is the state's own.
   pb::Layout layout;  // For backends, which have no use for thousands of learned cuboids.
   DictionaryImagePtr dictionary;
   Source slices;

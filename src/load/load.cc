@@ -8,6 +8,7 @@
 #include "cluster/transfer/relay.h"
 #include "load/commit/follower.h"
 #include "load/commit/part.h"
+#include "load/commit/replacement.h"
 #include "load/commit/stored.h"
 #include "load/commit/writer.h"
 #include "load/erasure/erase.h"
@@ -49,11 +50,12 @@ Result<Loaded> UnlessRepeat(const Session& session, const LoadRequest& request,
   const cluster::RelayedReads relayed(session.cluster.network(),
                                       RelaysOf(request.part, session.config));
   const pb::Table table = SC_TRY(session.FindTable(request.table));
+  std::vector<std::uint32_t> key = SC_TRY(KeyColumns(table.schema(), request.replace_by));
   std::vector<std::filesystem::path> files =
       SC_TRY(ListFiles(request.paths, &table.schema(), progress.notes));
   const std::jthread watch =
       cluster::WatchQueries(session.cluster.network(), SC_TRY(session.Reach())->state.nodes());
-  Part part(session, request, progress, TableId{table.id()},
+  Part part(session, request, progress, TableId{table.id()}, std::move(key),
             SC_TRY(HashedFiles::Hash(std::move(files))));
   if (FindBatch(table, request.batch) != nullptr) {
     const auto batch =
@@ -71,9 +73,8 @@ Result<pb::Batch> Rehearse(Part& part) {
   const cluster::SnapshotPtr latest = SC_TRY(part.session.cluster.Latest());
   pb::Table table = *SC_TRY(TableIn(latest->state, part.table));
   if (!part.request.replace.empty()) {
-    const std::uint32_t number = SC_TRY(NumberToReplace(table, part.request.replace));
-    std::ranges::find(*table.mutable_batch_log(), number, &pb::Batch::number)
-        ->set_retracted_epoch(latest->state.epoch() + 1);
+    NoteRetracted(table, SC_TRY(NumberToReplace(table, part.request.replace)),
+                  Epoch{latest->state.epoch() + 1});
   }
   cluster::Files files(part.session.cluster.network(), latest->state.nodes());
   SC_TRY(part.CheckNew(table, files));
@@ -85,6 +86,9 @@ Result<pb::Batch> Rehearse(Part& part) {
   pb::Batch batch;
   batch.set_name(part.request.batch);
   batch.set_rows(part.progress.rows);
+  if (part.request.replace.empty()) return batch;
+  batch.set_replaced_rows(
+      SC_TRY(RehearseRetraction(part.session, part.table, {.batch = part.request.replace})).rows);
   return batch;
 }
 
@@ -98,7 +102,8 @@ Result<Loaded> Load(const Session& session, const LoadRequest& request, LoadProg
 
 Result<Loaded> DryRun(const Session& session, const LoadRequest& request, LoadProgress& progress) {
   return UnlessRepeat(session, request, progress, [](Part& part, const pb::Table&) {
-    return part.session.Persist<pb::Batch>([&] { return Rehearse(part); });
+    return part.session.Persist<pb::Batch>(
+        [&] { return part.key.empty() ? Rehearse(part) : TryOutBatch(part); });
   });
 }
 

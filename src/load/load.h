@@ -22,7 +22,9 @@ inline constexpr std::uint16_t kWriterPorts = 10;
 struct LoadRequest {
   std::string table;
   std::string batch;
-  std::string replace;                       // A batch that leaves in the same epoch, or empty.
+  std::string replace;  // A batch that leaves in the same epoch, or empty.
+  // Or else earlier facts leave that equal one of its rows in the entity and these columns.
+  std::vector<std::string> replace_by;
   std::vector<std::filesystem::path> paths;  // Files or folders.
   ReadOptions read;
   bool skip_withdrawn = false;
@@ -49,8 +51,8 @@ struct Loaded {
 // batch is wholly there or wholly absent, and the same request finishes the job.
 Result<Loaded> Load(const Session& session, const LoadRequest& request, LoadProgress& progress);
 
-// Reads and checks all that Load would, and writes nothing. The batch has no epoch unless it is
-// a repeat.
+// Reads and checks all that Load would, and commits nothing. The batch has no epoch unless it
+// is a repeat. Only for `replace_by` does it write files, which clean-up deletes.
 Result<Loaded> DryRun(const Session& session, const LoadRequest& request, LoadProgress& progress);
 
 }  // namespace shellcube::load

@@ -18,12 +18,16 @@ namespace cells {
 class Store;
 }  // namespace cells
 
+// A bit for each row of a run, set if the row is no fact. It has whole words, and ends in zeros.
+using RemovedRows = std::shared_ptr<const std::vector<fragment::Word>>;
+
 // Opening numbers the entities across the runs, so keep it for as long as the runs stay the same.
 // Thread-safety: any number of threads may scan one at once.
 class Slice {
  public:
   struct Part {
     std::shared_ptr<const fragment::Run> run;  // Null if the rows were computed.
+    RemovedRows removed;                       // Null if it has none.
     fragment::RankedBits segment_starts;       // Has no words in a table with no entity.
     // The number of each segment's entity, in halves, padded to a multiple of 64. Few slices need
     // the high halves, and the others have none.
@@ -33,12 +37,19 @@ class Slice {
     [[nodiscard]] std::uint32_t EntityOf(std::size_t segment) const {
       return low_halves[segment] | (high_halves.empty() ? 0U : high_halves[segment] << 16U);
     }
+    // Two parts with the same owner here have the same facts.
+    [[nodiscard]] std::weak_ptr<const void> identity() const {
+      return removed ? std::weak_ptr<const void>(removed) : run;
+    }
   };
 
   // The runs are oldest first. Versions of a slice that share a `cell_store` keep up its cells.
+  // `removed` is empty, or has one for each run, which may be null. The slice then has neither
+  // those rows nor the entities that have no others, whose segments get any number.
   static Result<std::shared_ptr<const Slice>> Open(
       std::vector<std::shared_ptr<const fragment::Run>> runs, SliceId id = SliceId{1},
-      std::shared_ptr<cells::Store> cell_store = nullptr);
+      std::shared_ptr<cells::Store> cell_store = nullptr,
+      std::span<const RemovedRows> removed = {});
 
   // Rows that steps have computed, as one fragment of measures whose ids begin at kFirstUserColumn.
   // `starts` is as entity_starts. Requires: each entity has a row, and they are at most 2^16.

@@ -22,12 +22,6 @@ namespace {
 // A guess at the directory's size. It only decides what is read ahead.
 constexpr std::size_t kDirectoryBytes = 64 << 10;
 
-// Of enough of a file's end to cover any format's trailer.
-std::uint64_t SealOf(std::string_view bytes) {
-  constexpr std::size_t kSealBytes = 256;
-  return Checksum(bytes.substr(bytes.size() - std::min(bytes.size(), kSealBytes)));
-}
-
 void Advise(const OpenFile& file, int advice) {
   const std::string_view bytes = file.mapping->view();
   madvise(const_cast<char*>(bytes.data()), bytes.size(), advice);
@@ -104,9 +98,10 @@ class Store::Impl {
     });
   }
 
-  Status Identify(const Digest& digest, const OpenFile& file) {
+  Status Identify(const pb::File& named, const OpenFile& file) {
+    const Digest digest = DigestOf(named);
     const std::uint64_t seal = SealOf(file.mapping->view());
-    if (HasSeal(digest, seal)) return {};
+    if (seal == named.seal() || HasSeal(digest, seal)) return {};
     Advise(file, MADV_NORMAL);
     if (DigestOf(file.mapping->view()) != digest || !file.intact()) return Damaged(digest);
     NoteSeal(digest, seal);
@@ -235,19 +230,20 @@ Result<OpenFile> Store::Open(const Digest& digest) {
   return file;
 }
 
-Result<OpenFile> Store::OpenIdentified(const Digest& digest) {
-  OpenFile file = SC_TRY(Open(digest));
-  SC_TRY(impl_->Identify(digest, file));
+Result<OpenFile> Store::OpenIdentified(const pb::File& named) {
+  OpenFile file = SC_TRY(Open(DigestOf(named)));
+  SC_TRY(impl_->Identify(named, file));
   return file;
 }
 
-Status Store::Skim(const Digest& digest, const std::function<Status(Bytes)>& read) {
+Status Store::Skim(const pb::File& named, const std::function<Status(Bytes)>& read) {
+  const Digest digest = DigestOf(named);
   return impl_->OnHolder(digest, [&](std::size_t number) {
     Disk* disk = impl_->disks[number].get();
     return disk->tether().Await([=, impl = impl_.get()]() -> Status {
       const OpenFile file{.mapping = SC_TRY(disk->Map(digest)), .disk = number};
       Advise(file, MADV_RANDOM);
-      SC_TRY(impl->Identify(digest, file));
+      SC_TRY(impl->Identify(named, file));
       SC_TRY(read(file.bytes()));
       return file.intact() ? Status() : Damaged(digest);
     });

@@ -44,9 +44,9 @@ class Store {
   Result<OpenFile> Open(const Digest& digest);
 
   // Open, for a file that ends with the checksum of a directory of its sections' checksums. It
-  // makes sure that this directory is the named file's, which the first time takes reading it all.
-  // After code::kCorrupt, call ReportCorrupt.
-  Result<OpenFile> OpenIdentified(const Digest& digest);
+  // makes sure that this directory is the named file's, by its seal. With no seal, that takes
+  // reading it all the first time. After code::kCorrupt, call ReportCorrupt.
+  Result<OpenFile> OpenIdentified(const pb::File& named);
 
   // Open, and verify every byte. A damaged file is set aside, and is code::kCorrupt.
   Result<OpenFile> OpenVerified(const Digest& digest);
@@ -54,7 +54,7 @@ class Store {
 
   // Gives `read` a file as OpenIdentified does, but the disk reads only the pages that it touches.
   // It fails unless the file stayed intact. Requires: `read` owns what it uses, as for a Tether.
-  Status Skim(const Digest& digest, const std::function<Status(Bytes)>& read);
+  Status Skim(const pb::File& named, const std::function<Status(Bytes)>& read);
 
   // A copy of up to `bytes`, which is not verified.
   Result<Bytes> ReadPart(const Digest& digest, std::uint64_t offset, std::uint64_t bytes);

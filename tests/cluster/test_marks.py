@@ -3,6 +3,7 @@
 import contextlib
 import random
 from collections import Counter, defaultdict
+from operator import itemgetter
 
 import pytest
 from test_lost_disks import CONTROLLERS
@@ -39,7 +40,14 @@ class Visits:
     def facts(self, batches):
         return [row for rows in batches.values() for row in rows if row[0] not in self.withdrawn]
 
-    def load(self, count, replaced=None):
+    def remove(self, goes):
+        """Returns how many facts went. The releases keep their own lists."""
+        before = len(self.facts(self.batches))
+        for name, rows in self.batches.items():
+            self.batches[name] = [row for row in rows if not goes(row)]
+        return before - len(self.facts(self.batches))
+
+    def load(self, count, replaced=None, by=()):
         name, draw = f"batch-{len(self.names):03}", self.chance.randrange
         self.names.append(name)
         people = self.chance.choices(sorted(set(PEOPLE) - self.withdrawn), k=count)
@@ -50,7 +58,13 @@ class Visits:
         ]
         path = self.cluster.folder / "facts.csv"
         path.write_text("\n".join(",".join(map(str, row)) for row in [[*COLUMNS, "cost"], *rows]))
-        self.run("load", "--batch", name, *(["--replace", replaced] if replaced else []), path)
+        options = ["--replace", replaced] if replaced else []
+        options += ["--replace-by", ",".join(by)] if by else []
+        told = self.run("load", "--batch", name, *options, path)
+        if by:
+            key_of = itemgetter(0, *map(COLUMNS.index, by))
+            keys = set(map(key_of, rows))
+            assert f"of {self.remove(lambda row: key_of(row) in keys):,} earlier row" in told
         self.batches.pop(replaced, None)
         self.batches[name] = rows
         return name
@@ -65,6 +79,18 @@ class Visits:
     def retract(self, name):
         lost = len(self.facts({name: self.batches.pop(name)}))
         assert f"removing {lost:,} row" in self.run("retract", "--batch", name)
+
+    def retract_where(self):
+        site, drug = f"s{self.chance.randrange(9)}", f"d{self.chance.randrange(12)}"
+        lost = self.remove(lambda row: row[1] == site and row[2] <= drug)
+        told = self.run("retract", "--where", f"site = '{site}' AND drug <= '{drug}'")
+        assert (f"removing {lost:,} row" if lost else "no fact matches") in told
+
+    def back_up_and_restore(self, folder):
+        self.cluster.run("backup", "--to", folder, "--keep", 1)
+        assert not self.traces(folder.glob("files/*"))
+        self.run("drop")
+        self.cluster.run("restore", "--from", folder)
 
     def release(self, name):
         self.cluster.run("release create", name)
@@ -146,6 +172,9 @@ def test_cubes_serve_beside_marks_that_overlap(make_cluster):
     assert visits.runs() == runs
     visits.load(500, replaced=smaller)
     check("site", "drug")
+    visits.load(500, by=["site", "drug"])
+    visits.retract_where()
+    check("site", "drug")
     assert visits.traces(visits.on_nodes()) >= visits.withdrawn
 
     cluster.start(*CONTROLLERS)
@@ -153,14 +182,18 @@ def test_cubes_serve_beside_marks_that_overlap(make_cluster):
     check("site", "drug")
 
 
-def test_a_new_layout_leaves_marked_rows_out(make_cluster):
+@pytest.mark.parametrize("kept", [False, True])
+def test_a_new_layout_leaves_marked_rows_out(make_cluster, kept):
     cluster = make_cluster(nodes=3, disks=1)
     visits = Visits(cluster, 2)
     visits.load(200)
     retracted = visits.load(200)
     cluster.kill(*CONTROLLERS)
     visits.withdraw(100)
+    if kept:
+        visits.release("before")
     visits.retract(retracted)
+    visits.load(100, by=["person"])
     for rows in (60_000, 100):
         visits.load(rows)
         wait_until(lambda: visits.is_from_a_cube("site"))
@@ -182,28 +215,37 @@ def test_a_backup_after_a_removal_has_no_trace_of_it(make_cluster, tmp_path):
 
 
 @pytest.mark.parametrize("seed", [1, 2])
-def test_random_changes_beside_purges_and_kills(make_cluster, seed):
+def test_random_changes_beside_purges_and_kills(make_cluster, tmp_path, seed):
     cluster = make_cluster(nodes=4, disks=1)
     visits = Visits(cluster, seed)
     chance = visits.chance
     visits.load(20_000)
-    for step in range(30):
+    for step in range(36):
         size = chance.choice([50, 600, 6000])
         batch = chance.choice([*visits.batches][1:] or [visits.load(size)])
-        match chance.randrange(9):
+        match chance.randrange(14):
+            case _ if step == 24:
+                visits.back_up_and_restore(tmp_path / "backup")
             case 0 | 1 | 2:
                 visits.withdraw(chance.choice([1, 5, 40]))
             case 3:
                 visits.retract(batch)
             case 4:
                 visits.load(size, replaced=batch)
-            case 5 if len(visits.releases) < 2:
+            case 5 | 6 if len(visits.releases) < 2:
                 visits.release(f"r{step}")
-            case 5:
+            case 5 | 6:
                 visits.drop_release(chance.choice([*visits.releases]))
-            case 6:
+            case 7:
                 cluster.restart(f"node-{chance.randrange(4)}", chance.choice(CONTROLLERS))
+            case 8 | 9:
+                visits.retract_where()
+            case 10 | 11:
+                visits.load(size, by=chance.choice([["site"], ["drug", "site"]]))
             case _:
                 visits.load(size)
         visits.check()
+    visits.check_purge()
+    for name in [*visits.releases]:
+        visits.drop_release(name)
     visits.check_purge()

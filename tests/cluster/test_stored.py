@@ -9,6 +9,7 @@ import duckdb
 import psycopg
 import pytest
 
+from backed_up import contents
 from harness import ROOT, wait_until
 
 ARCHIVES = sorted((ROOT / "tests/stored").glob("*.tar.xz"))
@@ -92,17 +93,37 @@ def sole_use():
         yield
 
 
-@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
-def test_a_stored_cluster_opens(archive, sole_use, make_cluster):
-    cluster = make_cluster(start=False)
-    top = cluster.folder.parent
+def unpack(archive, cluster, host=None):
+    """Starts the stored cluster, or with a host, a copy of it there."""
     with tarfile.open(archive) as files:
-        files.extractall(top, filter="data")
+        files.extractall(cluster.folder.parent, filter="data")
+    settings = cluster.folder / "cluster.toml"
+    own = tomllib.loads(settings.read_text())["member"][0]["host"]
+    settings.write_text(settings.read_text().replace(own, host or own))
     cluster.run("renew")
     (cluster.folder / "credentials/password").write_text("new")
-    members = tomllib.loads((cluster.folder / "cluster.toml").read_text())["member"]
-    cluster.run("start", "--host", members[0]["host"])
+    if host:
+        cluster.run("reset-catalog")
+    cluster.run("start", "--host", host or own)
     cluster.wait_until_healthy()
+    return cluster
+
+
+def test_a_copy_leaves_an_earlier_releases_backups_alone(sole_use, make_cluster):
+    copy = unpack(ROOT / "tests/stored/0.3.1.tar.xz", make_cluster(start=False), "127.83.1.2")
+    folder = copy.folder.parent / "backup"
+    saved = contents(folder)
+    copy.run("drop", "--table", "visits")
+    for _ in range(2):
+        assert "another copy" in copy.refusal("backup", "--to", folder, "--keep", 1)
+        copy.run("node add", "--name", "node-0", "node-1", "node-2")
+    assert contents(folder) == saved
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_a_stored_cluster_opens(archive, sole_use, make_cluster):
+    cluster = unpack(archive, make_cluster(start=False))
+    top = cluster.folder.parent
     assert cluster.status()["epoch"] == (8 if has_trial(top) else 5)
     check_answers(cluster, top, ["history", "night"])
 
@@ -122,3 +143,4 @@ def test_a_stored_cluster_opens(archive, sole_use, make_cluster):
     restored = make_cluster(nodes=4)
     restored.run("restore", "--from", top / "backup")
     check_answers(restored, top, ["history", "night"])
+    cluster.run("backup", "--to", top / "backup", "--keep", 1)

@@ -36,6 +36,30 @@ std::unexpected<Error> GoneBack(const pb::Backup& last, std::uint64_t epoch) {
       "Keep that folder for what the cluster has lost, and use a new one.");
 }
 
+// Only its addresses tell a cluster from a copy of its disks. Releases up to 0.3.1 recorded none in
+// a backup, so the cluster must then still have a node where it had one under those.
+Status CheckIsNoCopy(const cluster::Config& config, const pb::State& state,
+                     const pb::Backup& last) {
+  const auto wrote_it = [&](const cluster::Member& anchor) {
+    return std::ranges::contains(last.anchors(), anchor.Address());
+  };
+  const auto has_stayed = [&](const cluster::Member& member) {
+    const pb::Node* node = cluster::FindNode(state, NodeId{member.id});
+    return node != nullptr && !node->is_newly_addressed() && node->address() == member.Address();
+  };
+  if (last.anchors().empty() ? std::ranges::any_of(config.WithRole(net::Role::kNode), has_stayed)
+                             : std::ranges::any_of(config.Anchors(), wrote_it)) {
+    return {};
+  }
+  return Fail(
+      code::kInvalid,
+      last.anchors().empty()
+          ? "the folder may hold the backups of another copy of this cluster, since every "
+            "node has moved after an earlier release wrote them"
+          : "the folder holds the backups of another copy of this cluster, at " + last.anchors(0),
+      "Use a new folder.");
+}
+
 // A restore takes the folder's last backup for the last word on withdrawals and grants, so each
 // must come of the one before. Gives that one, if there is any.
 Result<std::optional<pb::Backup>> ReadLast(const BackupFolder& folder,
@@ -51,15 +75,7 @@ Result<std::optional<pb::Backup>> ReadLast(const BackupFolder& folder,
   if (last->cluster() != config.id) {
     return Fail(code::kInvalid, "the folder holds another cluster's backups", "Use a new folder.");
   }
-  const auto wrote_it = [&](const cluster::Member& anchor) {
-    return std::ranges::contains(last->anchors(), anchor.Address());
-  };
-  if (!last->anchors().empty() && std::ranges::none_of(config.Anchors(), wrote_it)) {
-    return Fail(code::kInvalid,
-                std::format("the folder holds the backups of another copy of this cluster, at {}",
-                            last->anchors(0)),
-                "Use a new folder.");
-  }
+  SC_TRY(CheckIsNoCopy(config, state, *last));
   if (last->epoch() > state.epoch() || (last->has_lineage() && !Descends(state, *last))) {
     return GoneBack(*last, state.epoch());
   }

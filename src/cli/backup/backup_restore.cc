@@ -172,7 +172,8 @@ void AddRecords(const pb::Backup& backup, const Sequel& sequel, pb::State& state
     };
     const auto is_known = [&](const auto& own) { return load::Supersedes(own, record); };
     if (record.dropped_epoch() == 0) {
-      if (record.withdrawn().empty() && record.retracted().empty()) continue;
+      if (record.withdrawn().empty() && record.retracted().empty() && record.retractions().empty())
+        continue;
       if (std::ranges::any_of(cluster::LiveTables(backup), is_back)) continue;
       record.set_dropped_epoch(state.epoch() + 1);
     }
@@ -194,6 +195,7 @@ Status StoreFiles(const BackupFolder& folder, cluster::Files& files, std::uint64
     const auto [shard, file] = all[index];
     const pb::File stored = SC_TRY(files.Put(change, *shard, SC_TRY(folder.Read(*file))));
     *file->mutable_holders() = stored.holders();
+    file->set_seal(stored.seal());
     return {};
   });
 }
@@ -202,14 +204,15 @@ Status StoreFiles(const BackupFolder& folder, cluster::Files& files, std::uint64
 Result<bool> EraseAgain(const Removals& removals, TableId id, cluster::Files& files,
                         std::uint64_t change, pb::State& state) {
   const Epoch epoch{state.epoch() + 1};
-  const auto erase = [&](const std::set<std::int64_t>& keys, load::Leaving leaving,
-                         const std::set<std::uint32_t>& batches) {
-    return load::EraseInAdvance(files, change, epoch, keys | std::ranges::to<std::vector>(),
-                                leaving, batches | std::ranges::to<std::vector>(), id, state);
+  const auto erase = [&](const load::DueErasures& due) {
+    return load::EraseInAdvance(files, change, epoch, due, id, state);
   };
-  bool has_erased = SC_TRY(erase(removals.from_every_table, load::Leaving::kEveryTable, {}));
-  has_erased |=
-      SC_TRY(erase(removals.from_this_table, load::Leaving::kThisTable, removals.retracted));
+  bool has_erased =
+      SC_TRY(erase({.keys = removals.from_every_table | std::ranges::to<std::vector>()}));
+  has_erased |= SC_TRY(erase({.keys = removals.from_this_table | std::ranges::to<std::vector>(),
+                              .leaving = load::Leaving::kThisTable,
+                              .batches = removals.retracted | std::ranges::to<std::vector>(),
+                              .retractions = removals.retractions}));
   // Their names stay taken, so that repeating the loads since the backup can't bring them back.
   pb::Table& table = *cluster::FindTable(state, id);
   for (const pb::Batch& unseen : removals.unseen | std::views::values) {
@@ -299,6 +302,10 @@ void ReportRemovals(const pb::Backup& backup, const LaterErasures& erasures) {
     for (const pb::Batch& batch : saved.batch_log()) {
       if (!removals.retracted.contains(batch.number())) continue;
       std::println("retracted batch {} of {}, as was done after the backup", batch.name(), name);
+    }
+    for (const pb::Retraction& retraction : removals.retractions) {
+      std::println("retracted the facts of {} where {}, as was done after the backup", name,
+                   retraction.condition());
     }
   }
 }

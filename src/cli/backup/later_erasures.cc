@@ -62,6 +62,12 @@ void TakeRetracted(const Record& record, std::span<const pb::Batch> known, const
       removals.retracted.insert(batch->number());
     }
   }
+  for (const pb::Retraction& retraction : record.retractions()) {
+    if (!std::ranges::contains(saved.retractions(), retraction.id(), &pb::Retraction::id) &&
+        !std::ranges::contains(removals.retractions, retraction.id(), &pb::Retraction::id)) {
+      removals.retractions.push_back(retraction);
+    }
+  }
 }
 
 // One past the last record of that table, or 0.

@@ -25,6 +25,7 @@ struct Removals {
   std::set<std::int64_t> doubtful;
   std::set<std::uint32_t> retracted;        // Batches' numbers.
   std::map<std::string, pb::Batch> unseen;  // Loaded later and retracted, by their names.
+  std::vector<pb::Retraction> retractions;  // Of conditions.
 
   // With the doubtful.
   [[nodiscard]] std::set<std::int64_t> Withdrawn() const;

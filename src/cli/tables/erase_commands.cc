@@ -20,7 +20,8 @@ namespace {
 struct Options {
   std::string table;
   bool only = false;
-  std::string batch;
+  load::Retractee retractee;
+  bool dry_run = false;
   std::vector<std::string> ids;
   std::vector<std::filesystem::path> files;
   load::ReadOptions read;  // Of those.
@@ -162,12 +163,22 @@ Status Withdraw(const load::Session& session, const Options& options) {
 
 Status Retract(const load::Session& session, const Options& options) {
   const TableId table{SC_TRY(session.FindTable(options.table)).id()};
-  const load::Erased erased = SC_TRY(load::Retract(session, table, options.batch));
-  Report(erased, "retracted batch " + options.batch, "the batch was already retracted");
+  const load::Retractee& what = options.retractee;
+  const load::Erased erased =
+      SC_TRY((options.dry_run ? load::RehearseRetraction : load::Retract)(session, table, what));
+  const std::string whose = what.batch.empty() ? "the matching facts" : "batch " + what.batch;
+  if (options.dry_run) {
+    std::println("retracting {} would remove {}; nothing was changed", whose,
+                 Counted(erased.rows, "row"));
+  } else {
+    Report(erased, "retracted " + whose,
+           what.batch.empty() ? "no fact matches, so 0 rows were removed"
+                              : "the batch was already retracted");
+  }
   if (!erased.keepers.empty()) {
     std::println(stderr, "note: these releases keep its facts, until `shellcube release drop`: {}",
                  absl::StrJoin(erased.keepers, ", "));
-  } else if (!erased.is_repeat) {
+  } else if (!erased.is_repeat && !options.dry_run) {
     TellOfPurge();
   }
   return {};
@@ -190,10 +201,16 @@ const Command kWithdraw(
     });
 
 const Command kRetract(
-    "retract", "Removes one batch's facts for good", [](CLI::App& app) -> ClusterAction {
+    "retract", "Removes a batch, or the facts that match a condition, for good",
+    [](CLI::App& app) -> ClusterAction {
       auto options = std::make_shared<Options>();
       AddTableOption(app, options->table);
-      app.add_option("--batch", options->batch, "The batch's name")->type_name("NAME")->required();
+      CLI::App* what = app.add_option_group("What to remove")->require_option(1);
+      what->add_option("--batch", options->retractee.batch, "The batch's name")->type_name("NAME");
+      what->add_option("--where", options->retractee.condition,
+                       "Comparisons, IN lists and NULL tests of levels, joined by AND")
+          ->type_name("CONDITION");
+      app.add_flag("--dry-run", options->dry_run, "Count the facts, and change nothing");
       return WithSession(app,
                          [options](const auto& session) { return Retract(session, *options); });
     });

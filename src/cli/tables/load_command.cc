@@ -7,6 +7,7 @@
 #include "cli/progress_bar.h"
 #include "cli/tables/load_options.h"
 #include "cli/tables/table_session.h"
+#include "cluster/erasure/marks.h"
 #include "load/load.h"
 
 namespace shellcube::cli {
@@ -54,6 +55,12 @@ Status RunLoad(const load::Session& session, const Options& options) {
   for (const std::string& note : progress.notes.Sorted()) std::println(stderr, "note: {}", note);
   std::string rows = Counted(batch.rows(), "row");
   if (!options.request.replace.empty()) rows += ", in place of " + options.request.replace;
+  if (!options.request.replace_by.empty()) {
+    rows += ", in place of " + Counted(batch.replaced_rows(), "earlier row");
+  } else if (!options.request.replace.empty() && !is_repeat) {
+    std::println(stderr, "note: {} of {} {}", Counted(batch.replaced_rows(), "row"),
+                 options.request.replace, options.dry_run ? "would be removed" : "removed");
+  }
   if (is_repeat) {
     std::println("epoch {}: batch {} was already loaded, with {}", batch.epoch(), batch.name(),
                  rows);
@@ -69,7 +76,7 @@ Status RunLoad(const load::Session& session, const Options& options) {
 Status LoadOrPurgeFirst(const load::Session& session, const Options& options) {
   const auto unpurged = [&]() -> Result<bool> {
     const pb::Table table = SC_TRY(session.FindTable(options.request.table));
-    return table.has_erasing();
+    return cluster::AwaitsPurge(table);
   };
   // Asked first, since the purge may end while the files are being read.
   const bool may_purge = !options.dry_run && options.request.parts == 1 && SC_TRY(unpurged());
@@ -91,6 +98,13 @@ const Command kLoad(
           ->required();
       app.add_option("--replace", request.replace, "Retract this batch in the same epoch")
           ->type_name("NAME");
+      app.add_option("--replace-by", request.replace_by,
+                     "In the same epoch, remove each earlier fact that equals one of the batch's "
+                     "rows in the entity and these columns")
+          ->type_name("COLUMN[,COLUMN]")
+          ->delimiter(',')
+          ->allow_extra_args(false)
+          ->excludes("--replace");
       app.add_option("FILE", request.paths, "Files, or folders of them")->required();
       app.add_option_function<std::string>(
              "--part", [&request](const std::string& text) { ParsePart(text, request); },

@@ -75,20 +75,9 @@ std::vector<pb::Shard> NewFiles(const pb::State& parent, const pb::State& state)
   for (const pb::Shard& shard : ShardsOf(parent)) {
     for (const pb::File& file : shard.files()) old_files.insert(Identify(shard, file));
   }
-  // A table that is frozen in this commit has its origin's files, on the same nodes.
-  absl::flat_hash_map<std::uint32_t, std::uint32_t> origins;
-  for (const pb::Table& table : state.tables()) {
-    if (table.origin() != 0 && table.id() > parent.last_table_id()) {
-      origins[table.id()] = table.origin();
-    }
-  }
   std::vector<pb::Shard> added;
   const auto is_old = [&](const pb::Shard& shard) {
-    ShardId id = IdOf(shard.key());
-    if (const auto origin = origins.find(shard.key().table()); origin != origins.end()) {
-      std::get<0>(id) = origin->second;
-    }
-    return [&, id](const pb::File& file) { return old_files.contains({id, DigestOf(file)}); };
+    return [&](const pb::File& file) { return old_files.contains(Identify(shard, file)); };
   };
   for (const pb::Shard& shard : ShardsOf(state)) {
     if (std::ranges::all_of(shard.files(), is_old(shard))) continue;

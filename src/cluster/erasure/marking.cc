@@ -7,10 +7,13 @@
 #include <set>
 
 #include "cluster/erasure/marks.h"
+#include "cluster/erasure/releases.h"
+#include "cluster/placement/placement.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/relayout.h"
 #include "cluster/transfer/room.h"
 #include "cube/learned.h"
+#include "schema/schema.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -25,11 +28,37 @@ bool HasRoomForCubes(net::Network& network, const Nodes& nodes, const pb::Table&
   });
 }
 
-// `holding` are the slices that may have the rows.
+std::vector<pb::Shard> SlicesHolding(const pb::Table& table, const pb::RowDrop& rows) {
+  const SliceIds slices = SlicesThatMayHold(table, rows);
+  std::vector<pb::Shard> holding;
+  std::ranges::copy_if(table.shards(), std::back_inserter(holding), [&](const pb::Shard& shard) {
+    return IsFilledSlice(shard) && slices.contains(shard.key().id());
+  });
+  return holding;
+}
+
+// Requires: the table has its cubes, and lacks the marking.
+void MarkRuns(const Marking& marking, const pb::RowDrop& rows, pb::Table& table) {
+  const std::uint64_t before = RowsOf(table);
+  AppendFiles(table, marking.key_runs);
+  Mark(table, rows, marking.facts + RowsOf(table) - before);
+}
+
+// The rows that it leaves out are marked already.
+void NarrowTo(const pb::Mark& tally, pb::Mark& mark) {
+  *mark.mutable_slices() = tally.slices();
+  mark.set_facts(tally.facts());
+  if (tally.facts() == 0) return;
+  mark.set_first_batch(tally.first_batch());
+  mark.set_last_batch(tally.last_batch());
+}
+
 Result<std::vector<pb::Shard>> CubesWithout(net::Network& network, const Change& change,
-                                            const pb::Table& table, const Marking& marking,
-                                            const std::vector<pb::Shard>& holding) {
+                                            const pb::Table& table, const Marking& marking) {
   const Nodes& nodes = change.base()->state.nodes();
+  pb::Table marked = table;
+  MarkRuns(marking, marking.rows, marked);
+  const std::vector<pb::Shard> holding = SlicesHolding(marked, marking.rows);
   const auto subtract = [&](std::set<std::uint32_t> fragments) -> Result<std::vector<pb::Shard>> {
     const CuboidWork work{.fragments = std::move(fragments),
                           .slices = holding,
@@ -44,9 +73,7 @@ Result<std::vector<pb::Shard>> CubesWithout(net::Network& network, const Change&
       if (left || left.error().Is(code::kDiskFull)) return left;
       spdlog::info("can't subtract from the cubes: {}", left.error().cause);
     }
-    pb::Table marked = table;
-    Mark(marked, marking.rows, marking.facts);
-    return Rebuild(network, change.id(), nodes, std::move(marked));
+    return Rebuild(network, change.id(), nodes, marked);
   };
   std::vector<pb::Shard> cubes = SC_TRY(groups());
   std::ranges::move(SC_TRY(subtract(cube::LearnedFragments(table.layout()))),
@@ -56,37 +83,69 @@ Result<std::vector<pb::Shard>> CubesWithout(net::Network& network, const Change&
 
 }  // namespace
 
-void Marking::ApplyTo(pb::Table& table) const {
-  if (!cubes) return MarkAndGiveUpCubes(table, rows);
-  Mark(table, rows, facts);
+void Marking::ApplyTo(pb::State& state, TableId id, Epoch epoch) const {
+  pb::RowDrop dated = rows;
+  for (pb::Mark& mark : *dated.mutable_marks()) {
+    mark.set_epoch(std::to_underlying(epoch));
+    mark.set_kept_through(LastBatchReleased(state, id, epoch));
+  }
+  pb::Table& table = *FindTable(state, id);
+  if (!cubes) {
+    AppendFiles(table, key_runs);
+    return MarkAndGiveUpCubes(table, dated);
+  }
+  MarkRuns(*this, dated, table);
   ReplaceFiles(table, *cubes);
   if (facts > 0) cube::ForgetExtremes(*table.mutable_layout());
 }
 
-Result<Marking> PrepareMarking(net::Network& network, const Change& change, const pb::Table& table,
-                               const pb::RowDrop& rows) {
+Result<Marking> FindFacts(net::Network& network, const Change& change, const pb::Table& table,
+                          const pb::RowDrop& rows) {
   if (IsEmpty(rows) || !table.has_layout()) return Marking();
-  const Nodes& nodes = change.base()->state.nodes();
-  const SliceIds slices = SlicesThatMayHold(table, rows);
-  std::vector<pb::Shard> holding;
-  std::ranges::copy_if(table.shards(), std::back_inserter(holding), [&](const pb::Shard& shard) {
-    return IsFilledSlice(shard) && slices.contains(shard.key().id());
-  });
-  Marking marking{.rows = rows,
-                  .facts = SC_TRY(CountFacts(network, change.id(), nodes, table, holding, rows))};
-  // Even with no facts, there may be rows behind another mark, or a text id in the dictionary.
+  const pb::Mark tally = SC_TRY(CountFacts(network, change.id(), change.base()->state.nodes(),
+                                           table, SlicesHolding(table, rows), rows));
+  Marking marking{.rows = rows, .facts = tally.facts()};
+  for (pb::Mark& mark : *marking.rows.mutable_marks()) NarrowTo(tally, mark);
+  if (marking.facts != 0) return marking;
+  // An entity may still have rows behind another mark, or a text id in the dictionary. A batch's
+  // mark also tells that its rows were kept in place: see thaw.h.
   const bool has_labels =
       !rows.entities().empty() && table.schema().entity().type() == pb::TYPE_TEXT;
-  if (marking.facts == 0 && !HasMarks(table) && !has_labels) return Marking();
+  const bool has_tests = !rows.marks().empty() && !rows.marks(0).tests().empty();
+  return has_labels || (HasMarks(table) && !has_tests) ? marking : Marking();
+}
 
-  if (!HasCubes(table)) return marking;
+Result<Marking> FindReplacedFacts(net::Network& network, const Change& change,
+                                  const pb::Table& table, std::span<const pb::Shard> batch_runs,
+                                  std::span<const std::uint32_t> columns) {
+  pb::Mark mark;
+  pb::Mark::Keys& keys = *mark.mutable_keys();
+  keys.set_batch(static_cast<std::int32_t>(table.batches()));
+  for (const std::uint32_t id : columns) {
+    keys.add_columns(id);
+    const auto column = schema::FindColumn(table.schema(), ColumnId{id});
+    if (column && column->type() == pb::TYPE_DOUBLE) keys.add_doubles(id);
+  }
+  Replaced replaced = SC_TRY(
+      FindReplaced(network, change.id(), change.base()->state.nodes(), table, batch_runs, keys));
+  if (replaced.tally.facts() == 0) return Marking();
+  NarrowTo(replaced.tally, mark);
+  keys.set_batch(-keys.batch());
+  Marking marking{.facts = mark.facts(), .key_runs = std::move(replaced.key_runs)};
+  *marking.rows.add_marks() = std::move(mark);
+  return marking;
+}
+
+Status AdjustCubes(net::Network& network, const Change& change, const pb::Table& table,
+                   Marking& marking) {
+  if (IsEmpty(marking.rows) || !HasCubes(table)) return {};
   if (marking.facts == 0) {
     marking.cubes.emplace();
-  } else if (HasRoomForCubes(network, nodes, table)) {
-    auto cubes = CubesWithout(network, change, table, marking, holding);
+  } else if (HasRoomForCubes(network, change.base()->state.nodes(), table)) {
+    auto cubes = CubesWithout(network, change, table, marking);
     if (cubes || !cubes.error().Is(code::kDiskFull)) marking.cubes = SC_TRY(std::move(cubes));
   }
-  return marking;
+  return {};
 }
 
 }  // namespace shellcube::cluster

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "cluster/catalog/change.h"
@@ -11,17 +12,29 @@
 namespace shellcube::cluster {
 
 struct Marking {
-  pb::RowDrop rows;         // Empty if no file can have anything of them.
+  pb::RowDrop rows;         // Entities, or one mark. Empty if no file can have anything of them.
   std::uint64_t facts = 0;  // That the table loses.
+  std::vector<pb::Shard> key_runs;  // New files of its slices.
   // The cube fragments that change, each with all its files. Nothing, if the cubes are given up.
   std::optional<std::vector<pb::Shard>> cubes;
 
-  void ApplyTo(pb::Table& table) const;
+  // Requires: the state has that table, and is about to be committed as `epoch`.
+  void ApplyTo(pb::State& state, TableId id, Epoch epoch) const;
 };
 
-// Counts the facts among `rows`, and writes the cubes without them if there is room.
+// Finds the table's facts among `rows`, which are entities or one mark. It writes nothing.
+Result<Marking> FindFacts(net::Network& network, const Change& change, const pb::Table& table,
+                          const pb::RowDrop& rows);
+
+// Finds the earlier facts that equal a row of the table's last batch in those columns, and stores
+// their keys. `batch_runs` are that batch's.
+Result<Marking> FindReplacedFacts(net::Network& network, const Change& change,
+                                  const pb::Table& table, std::span<const pb::Shard> batch_runs,
+                                  std::span<const std::uint32_t> columns);
+
+// Writes the cubes without those facts, if there is room.
 // Requires: `change` has the table's TABLE_LOCK_REWRITE.
-Result<Marking> PrepareMarking(net::Network& network, const Change& change, const pb::Table& table,
-                               const pb::RowDrop& rows);
+Status AdjustCubes(net::Network& network, const Change& change, const pb::Table& table,
+                   Marking& marking);
 
 }  // namespace shellcube::cluster

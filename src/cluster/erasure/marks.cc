@@ -1,6 +1,7 @@
 #include "cluster/erasure/marks.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <ranges>
 #include <vector>
@@ -38,9 +39,10 @@ std::map<std::uint32_t, std::vector<std::int64_t>> EntitiesBySlice(const pb::Tab
   return entities;
 }
 
-SliceIds SlicesOfMarkedBatches(const pb::Table& table) {
-  if (table.erasing().rows().batches().empty()) return {};
-  const SliceIds listed(table.erasing().slices().begin(), table.erasing().slices().end());
+// The filled slices that are listed, or were split from one that is.
+SliceIds SlicesUnder(const pb::Table& table, const auto& ancestors) {
+  if (ancestors.empty()) return {};
+  const SliceIds listed(ancestors.begin(), ancestors.end());
   SliceIds slices;
   for (const std::uint32_t slice : FilledSlices(table)) {
     for (std::uint32_t ancestor = slice; ancestor > 0; ancestor /= 2) {
@@ -50,23 +52,115 @@ SliceIds SlicesOfMarkedBatches(const pb::Table& table) {
   return slices;
 }
 
-pb::PendingErasure& AddMarks(pb::Table& table, const pb::RowDrop& rows) {
-  pb::PendingErasure& erasing = *table.mutable_erasing();
-  erasing.mutable_rows()->MergeFrom(rows);
-  std::ranges::sort(*erasing.mutable_rows()->mutable_entities());  // As each scan needs them.
-  if (!rows.batches().empty()) {
-    const SliceIds slices = FilledSlices(table);
-    erasing.mutable_slices()->Assign(slices.begin(), slices.end());
+// Puts a slice in the place of its two halves, so that a mark of every slice lists one.
+void JoinSiblings(google::protobuf::RepeatedField<std::uint32_t>& slices) {
+  SliceIds left(slices.begin(), slices.end());
+  slices.Clear();
+  while (!left.empty()) {
+    const std::uint32_t last = left.extract(std::prev(left.end())).value();
+    if (last > kRootSlice && left.erase(last ^ 1) != 0) {
+      left.insert(last / 2);
+    } else {
+      slices.Add(last);
+    }
   }
+}
+
+void AwaitPurgeOf(const auto& slices, pb::PendingErasure& erasing) {
+  erasing.mutable_slices()->Add(slices.begin(), slices.end());
+  JoinSiblings(*erasing.mutable_slices());
   erasing.set_is_dictionary_purged(false);
+}
+
+// Only what a node needs, so that nothing else makes it open a slice again.
+pb::Mark Bare(pb::Mark mark) {
+  mark.clear_epoch();
+  mark.clear_kept_through();
+  mark.clear_slices();
+  mark.clear_facts();
+  return mark;
+}
+
+bool KeepsRows(const pb::Mark& mark) {
+  return mark.first_batch() > 0 && std::cmp_less_equal(mark.first_batch(), mark.kept_through());
+}
+
+// The last of its batches whose rows stay, or one before its first.
+std::int32_t LastKept(const pb::RowDrop& all, const pb::Mark& mark) {
+  if (KeepsRows(mark)) {
+    return std::min(mark.last_batch(), static_cast<std::int32_t>(mark.kept_through()));
+  }
+  const bool holds_keys = std::ranges::any_of(all.marks(), [&](const pb::Mark& other) {
+    return other.has_keys() && other.keys().batch() == mark.first_batch() && KeepsRows(other);
+  });
+  return holds_keys ? mark.last_batch() : mark.first_batch() - 1;
+}
+
+pb::PendingErasure& AddMarks(pb::Table& table, const pb::RowDrop& rows) {
+  if (!table.has_erasing()) table.mutable_erasing()->set_is_dictionary_purged(true);
+  pb::PendingErasure& erasing = *table.mutable_erasing();
+  pb::RowDrop& all = *erasing.mutable_rows();
+  all.mutable_entities()->MergeFrom(rows.entities());
+  std::ranges::sort(*all.mutable_entities());
+  if (!rows.entities().empty()) erasing.set_is_dictionary_purged(false);
+  all.mutable_batches()->MergeFrom(rows.batches());
+  if (!rows.batches().empty()) AwaitPurgeOf(std::array{kRootSlice}, erasing);
+  for (const pb::Mark& mark : rows.marks()) {
+    pb::Mark& added = *all.add_marks() = mark;
+    JoinSiblings(*added.mutable_slices());
+    if (LastKept(all, added) < added.last_batch()) AwaitPurgeOf(added.slices(), erasing);
+    if (!mark.has_keys()) continue;
+    pb::Mark& of_keys = *all.add_marks() = MarkOfBatches(mark.keys().batch(), mark.keys().batch());
+    *of_keys.mutable_slices() = added.slices();
+  }
   return erasing;
 }
 
 }  // namespace
 
+pb::Mark MarkOfBatches(std::int64_t first, std::int64_t last) {
+  pb::Mark mark;
+  mark.set_first_batch(static_cast<std::int32_t>(first));
+  mark.set_last_batch(static_cast<std::int32_t>(last));
+  mark.add_slices(kRootSlice);
+  return mark;
+}
+
+void AddTally(const pb::Mark& more, pb::Mark& sum) {
+  if (more.facts() == 0) return;
+  if (sum.facts() == 0 || more.first_batch() < sum.first_batch())
+    sum.set_first_batch(more.first_batch());
+  if (sum.facts() == 0 || more.last_batch() > sum.last_batch())
+    sum.set_last_batch(more.last_batch());
+  sum.set_facts(sum.facts() + more.facts());
+  sum.mutable_slices()->MergeFrom(more.slices());
+}
+
+pb::Table WithMarksInSlices(pb::Table table) {
+  const pb::RowDrop& all = table.erasing().rows();
+  auto entities = EntitiesBySlice(table, all);
+  std::map<std::uint32_t, std::vector<const pb::Mark*>> listed;
+  for (const pb::Mark& mark : all.marks()) {
+    for (const std::uint32_t slice : mark.slices()) listed[slice].push_back(&mark);
+  }
+  for (pb::Shard& shard : *table.mutable_shards() | std::views::filter(IsFilledSlice)) {
+    pb::RowDrop own;
+    const std::vector<std::int64_t>& ids = entities[shard.key().id()];
+    own.mutable_entities()->Assign(ids.begin(), ids.end());
+    *own.mutable_batches() = all.batches();
+    for (std::uint32_t ancestor = shard.key().id(); ancestor > 0; ancestor /= 2) {
+      for (const pb::Mark* mark : listed[ancestor]) *own.add_marks() = Bare(*mark);
+    }
+    if (!IsEmpty(own)) *shard.mutable_marks() = std::move(own);
+  }
+  return table;
+}
+
 SliceIds SlicesThatMayHold(const pb::Table& table, const pb::RowDrop& rows) {
   if (!rows.batches().empty()) return FilledSlices(table);
-  return EntitiesBySlice(table, rows) | std::views::keys | std::ranges::to<SliceIds>();
+  SliceIds slices = EntitiesBySlice(table, rows) | std::views::keys | std::ranges::to<SliceIds>();
+  for (const pb::Mark& mark : rows.marks()) slices.merge(SlicesUnder(table, mark.slices()));
+  return slices;
 }
 
 SliceIds SlicesOfMarkedEntities(const pb::Table& table) {
@@ -74,16 +168,34 @@ SliceIds SlicesOfMarkedEntities(const pb::Table& table) {
          std::ranges::to<SliceIds>();
 }
 
-SliceIds MarkedSlices(const pb::Table& table) {
-  SliceIds slices = SlicesOfMarkedBatches(table);
+SliceIds SlicesToPurge(const pb::Table& table) {
+  SliceIds slices = SlicesUnder(table, table.erasing().slices());
   slices.merge(SlicesOfMarkedEntities(table));
   return slices;
 }
 
-void Mark(pb::Table& table, const pb::RowDrop& rows, std::uint64_t facts) {
+pb::RowDrop RowsToPurge(const pb::Table& table) {
+  const pb::RowDrop& all = table.erasing().rows();
+  pb::RowDrop rows;
+  *rows.mutable_entities() = all.entities();
+  *rows.mutable_batches() = all.batches();
+  for (const pb::Mark& mark : all.marks()) {
+    const std::int32_t last_kept = LastKept(all, mark);
+    if (last_kept == mark.last_batch()) continue;
+    (*rows.add_marks() = Bare(mark)).set_first_batch(last_kept + 1);
+  }
+  return rows;
+}
+
+bool HasKeptRows(const pb::Table& table) {
+  return std::ranges::any_of(table.erasing().rows().marks(), KeepsRows);
+}
+
+void Mark(pb::Table& table, const pb::RowDrop& rows, std::uint64_t marked_rows) {
   SC_CHECK(HasCubes(table));
+  if (IsEmpty(rows)) return;
   pb::PendingErasure& erasing = AddMarks(table, rows);
-  erasing.set_marked_rows(erasing.marked_rows() + facts);
+  erasing.set_marked_rows(erasing.marked_rows() + marked_rows);
 }
 
 void MarkAndGiveUpCubes(pb::Table& table, const pb::RowDrop& rows) {
@@ -95,15 +207,31 @@ void MarkAndGiveUpCubes(pb::Table& table, const pb::RowDrop& rows) {
   }
 }
 
+bool KeepLess(pb::Table& table, pb::Mark& mark, std::uint32_t kept_through) {
+  const std::int32_t before = LastKept(table.erasing().rows(), mark);
+  mark.set_kept_through(std::min(kept_through, mark.kept_through()));
+  if (LastKept(table.erasing().rows(), mark) == before) return false;
+  AwaitPurgeOf(mark.slices(), *table.mutable_erasing());
+  return true;
+}
+
 void NotePurged(pb::Table& table, const SliceIds& slices, std::uint64_t rows) {
   const auto entities = EntitiesBySlice(table, table.erasing().rows());
-  SliceIds of_batches = SlicesOfMarkedBatches(table);
-  std::erase_if(of_batches, [&](std::uint32_t slice) { return slices.contains(slice); });
+  SliceIds pending = SlicesUnder(table, table.erasing().slices());
+  std::erase_if(pending, [&](std::uint32_t slice) { return slices.contains(slice); });
 
   pb::PendingErasure& erasing = *table.mutable_erasing();
-  erasing.mutable_slices()->Assign(of_batches.begin(), of_batches.end());
-  if (of_batches.empty()) erasing.mutable_rows()->clear_batches();
-  auto& left = *erasing.mutable_rows()->mutable_entities();
+  pb::RowDrop& all = *erasing.mutable_rows();
+  erasing.mutable_slices()->Assign(pending.begin(), pending.end());
+  JoinSiblings(*erasing.mutable_slices());
+  if (pending.empty()) {
+    all.clear_batches();
+    for (pb::Mark& mark : *all.mutable_marks()) mark.set_last_batch(LastKept(all, mark));
+    google::protobuf::erase_if(*all.mutable_marks(), [](const pb::Mark& mark) {
+      return mark.last_batch() < mark.first_batch();
+    });
+  }
+  auto& left = *all.mutable_entities();
   left.Clear();
   for (const auto& [slice, its] : entities) {
     if (!slices.contains(slice)) left.Add(its.begin(), its.end());
@@ -113,28 +241,10 @@ void NotePurged(pb::Table& table, const SliceIds& slices, std::uint64_t rows) {
   if (!slices.empty()) erasing.set_is_dictionary_purged(false);
 }
 
-bool ShareOrigin(const pb::Table& a, const pb::Table& b) {
-  const auto origin = [](const pb::Table& one) {
-    return one.origin() != 0 ? one.origin() : one.id();
-  };
-  return origin(a) == origin(b);
-}
-
-bool AreMarkedBatchesKept(const Tables& tables, const pb::Table& table) {
-  const auto& marked = table.erasing().rows().batches();
-  std::set<std::uint32_t> unkept(marked.begin(), marked.end());
-  for (const pb::Table& other : tables) {
-    if (other.id() == table.id() || !ShareOrigin(other, table)) continue;
-    for (const pb::Batch& batch : other.batch_log()) {
-      if (batch.retracted_epoch() == 0) unkept.erase(batch.number());
-    }
-  }
-  return !marked.empty() && unkept.empty();
-}
-
-bool AwaitsPurge(const Tables& tables, const pb::Table& table) {
-  return table.has_erasing() &&
-         !(table.erasing().is_dictionary_purged() && AreMarkedBatchesKept(tables, table));
+bool AwaitsPurge(const pb::Table& table) {
+  const pb::PendingErasure& erasing = table.erasing();
+  return table.has_erasing() && (!erasing.rows().entities().empty() || !erasing.slices().empty() ||
+                                 !erasing.is_dictionary_purged() || !HasCubes(table));
 }
 
 }  // namespace shellcube::cluster

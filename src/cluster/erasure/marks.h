@@ -1,7 +1,14 @@
-// Marks say which rows of a table's runs are facts no more: those of some entities, and those of
-// some batches. They are conditions and not positions, so they outlast merges and splits. No I/O.
+// Marks say which rows of a table's runs are facts no more. They are conditions and not positions,
+// so they outlast merges and splits. No I/O.
 //
-// cluster/erasure/marking.h adds them, and cluster/erasure/purge.h works them off.
+// A marked entity is gone for every reader. A pb::Mark has an epoch, and earlier releases don't
+// have it, so the rows that they see are *kept*. The purge removes the others, and the mark stands
+// for as long as it has kept rows. See journal/mark-then-purge.md.
+//
+// A mark with keys finds them in *key rows*, which lie in the same slices under a negative batch
+// number. A second mark hides those, and they stay for as long as the first does.
+//
+// marking.h adds marks, and purge.h works them off.
 #pragma once
 
 #include <cstdint>
@@ -14,8 +21,11 @@ namespace shellcube::cluster {
 using SliceIds = std::set<std::uint32_t>;
 using Tables = google::protobuf::RepeatedPtrField<pb::Table>;
 
+// Every slice has been split from it.
+inline constexpr std::uint32_t kRootSlice = 1;
+
 inline bool IsEmpty(const pb::RowDrop& rows) {
-  return rows.entities().empty() && rows.batches().empty();
+  return rows.entities().empty() && rows.batches().empty() && rows.marks().empty();
 }
 
 inline bool HasMarks(const pb::Table& table) { return !IsEmpty(table.erasing().rows()); }
@@ -25,8 +35,8 @@ inline bool HasCubes(const pb::Table& table) {
   return !table.has_erasing() || table.erasing().has_marked_rows();
 }
 
-// Of two versions of a table. A frozen copy is marked under its origin's lock, so a change that has
-// the copy's own lock must still ask this as it commits.
+// Of two versions of a table. Dropping a release takes no lock, so a change that has one must still
+// ask this as it commits.
 inline bool HaveSameMarks(const pb::Table& a, const pb::Table& b) {
   return a.erasing().SerializeAsString() == b.erasing().SerializeAsString();
 }
@@ -35,30 +45,40 @@ inline bool IsFilledSlice(const pb::Shard& shard) {
   return shard.key().kind() == pb::SHARD_KIND_SLICE && !shard.files().empty();
 }
 
+// Of those batches, in every slice.
+pb::Mark MarkOfBatches(std::int64_t first, std::int64_t last);
+
+// Takes in what a survey has found in other runs: see pb::BuildResponse::dropped.
+void AddTally(const pb::Mark& more, pb::Mark& sum);
+
+// The same table, with each slice's own marks set, for parcels.
+pb::Table WithMarksInSlices(pb::Table table);
+
 SliceIds SlicesThatMayHold(const pb::Table& table, const pb::RowDrop& rows);
 
 // The slices that may still hold a marked entity.
 SliceIds SlicesOfMarkedEntities(const pb::Table& table);
-// Those, and the ones that may still hold a marked batch.
-SliceIds MarkedSlices(const pb::Table& table);
+// Those, and the others that may hold marked rows which aren't kept.
+SliceIds SlicesToPurge(const pb::Table& table);
+// Those rows.
+pb::RowDrop RowsToPurge(const pb::Table& table);
+bool HasKeptRows(const pb::Table& table);
 
-// Requires: `facts` of the table's facts are among `rows`, and this commit takes them from its
-// cubes.
-void Mark(pb::Table& table, const pb::RowDrop& rows, std::uint64_t facts);
+// Requires: the runs have so many more marked rows for it, and this commit takes any facts among
+// them from the cubes. Each pb::Mark has its epoch, slices and `kept_through`.
+void Mark(pb::Table& table, const pb::RowDrop& rows, std::uint64_t marked_rows);
 // Needs no file to be written. The purge builds the cubes again.
 void MarkAndGiveUpCubes(pb::Table& table, const pb::RowDrop& rows);
 
-// Records that `slices` have lost all their marked rows, which were so many. Marks that no other
+// Lowers the mark's `kept_through`, and says whether that leaves rows to purge.
+// Requires: the mark is one of the table's.
+bool KeepLess(pb::Table& table, pb::Mark& mark, std::uint32_t kept_through);
+
+// Records that `slices` have lost all their RowsToPurge, which were so many. Marks that no other
 // slice needs are taken off.
 void NotePurged(pb::Table& table, const SliceIds& slices, std::uint64_t rows);
 
-// Whether they are the same table, or frozen copies of it.
-bool ShareOrigin(const pb::Table& a, const pb::Table& b);
-
-// Whether it has marked batches, and others of its origin have every one of those as facts.
-bool AreMarkedBatchesKept(const Tables& tables, const pb::Table& table);
-
-// Whether its files may hold anything that must leave the disks. A batch that is kept need not.
-bool AwaitsPurge(const Tables& tables, const pb::Table& table);
+// Whether its files may hold anything that must leave the disks, or its cubes are to be built.
+bool AwaitsPurge(const pb::Table& table);
 
 }  // namespace shellcube::cluster

@@ -4,11 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <map>
 #include <ranges>
 #include <set>
 
-#include "base/file_digest.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/deltas.h"
@@ -24,122 +22,20 @@ constexpr std::uint32_t kMostPieces = 8;
 // The next removal waits for a round, so that is kept short.
 constexpr std::size_t kSlicesPerNode = 4;
 
-// The runs of the table's relatives. None, unless they keep every batch that it has marked.
-std::set<Digest> RunsOfKeepers(const pb::State& state, const pb::Table& table) {
-  if (!AreMarkedBatchesKept(state.tables(), table)) return {};
-  std::set<Digest> runs;
-  for (const pb::Table& relative : state.tables()) {
-    if (relative.id() == table.id() || !ShareOrigin(relative, table)) continue;
-    for (const pb::Shard& shard : relative.shards() | std::views::filter(IsFilledSlice)) {
-      for (const pb::File& file : shard.files()) runs.insert(DigestOf(file));
-    }
-  }
-  return runs;
-}
-
-// Erasing a batch that a relative keeps frees nothing, and takes room for good. These pending
-// slices wait until there is room for all of them. One that may hold a withdrawn entity never
-// waits.
-SliceIds SlicesThatWait(const pb::State& state, const pb::Table& table, Room room) {
-  const std::set<Digest> kept_runs = RunsOfKeepers(state, table);
-  if (kept_runs.empty()) return {};
-  const SliceIds urgent = SlicesOfMarkedEntities(table);
-  const SliceIds pending = MarkedSlices(table);
-  std::multimap<std::uint64_t, const pb::Shard*> sharing;  // By the bytes that they share.
-  std::uint64_t unshared_before = 0;
-  std::uint64_t unshared_after = 0;
-  std::size_t done = 0;
-  for (const pb::Shard& shard : table.shards() | std::views::filter(IsFilledSlice)) {
-    if (urgent.contains(shard.key().id())) continue;
-    std::uint64_t shared = 0;
-    std::uint64_t unshared = 0;
-    for (const pb::File& file : shard.files()) {
-      (kept_runs.contains(DigestOf(file)) ? shared : unshared) += file.bytes();
-    }
-    if (!pending.contains(shard.key().id())) {
-      ++done;
-      unshared_after += unshared;
-    } else if (shared > 0) {
-      sharing.emplace(shared, &shard);
-      unshared_before += unshared;
-    }
-  }
-  if (sharing.empty()) return {};
-
-  // A batch in runs of its own costs nothing, and a merged one up to a copy of the slice. Only the
-  // slices that are done tell which, so the smallest goes ahead if there are none.
-  std::uint64_t growth = sharing.rbegin()->first;
-  if (done > 0) {
-    growth = unshared_after / done;
-    growth -= std::min<std::uint64_t>(growth, unshared_before / sharing.size());
-  }
-  SliceIds waiting;
-  bool all_fit = true;
-  for (const auto& [shared, slice] : sharing) {
-    pb::Shard added;
-    *added.mutable_homes() = slice->homes();
-    added.add_files()->set_bytes(std::min(shared, growth));
-    all_fit &= room.Take(added, kMostPieces);
-    waiting.insert(slice->key().id());
-  }
-  if (all_fit) return {};
-  if (done == 0) waiting.erase(sharing.begin()->second->key().id());
-  return waiting;
-}
-
-struct Candidate {
-  const pb::Shard* slice = nullptr;
-  std::size_t sharers = 1;  // The tables that must rewrite it before its old runs are freed.
-};
-
-// The pending slices that the table should rewrite next. It and its frozen copies share runs, so
-// they all finish the slices that one of them has begun before any begins others.
-std::vector<Candidate> NextSlices(const pb::State& state, const pb::Table& table,
-                                  const Room& room) {
-  std::vector<const pb::Shard*> slices;
-  std::map<Digest, std::set<std::uint32_t>> users;
-  for (const pb::Table& relative : state.tables()) {
-    if (!ShareOrigin(relative, table)) continue;
-    SliceIds pending = MarkedSlices(relative);
-    for (const std::uint32_t slice : SlicesThatWait(state, relative, room)) pending.erase(slice);
-    for (const pb::Shard& shard : relative.shards() | std::views::filter(IsFilledSlice)) {
-      if (!pending.contains(shard.key().id())) continue;
-      slices.push_back(&shard);
-      for (const pb::File& file : shard.files()) users[DigestOf(file)].insert(relative.id());
-    }
-  }
-  std::map<std::size_t, std::vector<Candidate>> by_sharers;
-  for (const pb::Shard* slice : slices) {
-    Candidate candidate{.slice = slice};
-    for (const pb::File& file : slice->files()) {
-      candidate.sharers = std::max(candidate.sharers, users[DigestOf(file)].size());
-    }
-    std::vector<Candidate>& alike = by_sharers[candidate.sharers];
-    if (slice->key().table() == table.id()) alike.push_back(candidate);
-  }
-  return by_sharers.empty() ? std::vector<Candidate>() : by_sharers.begin()->second;
-}
-
-// Up to `most` of them, which fit for every sharer if their runs are cut into so many pieces.
-std::vector<pb::Shard> Choose(std::span<const Candidate> candidates, Room& room, std::size_t most,
-                              std::uint32_t pieces) {
+// Up to `most` of them, which fit if their runs are cut into so many pieces.
+std::vector<pb::Shard> Choose(std::span<const pb::Shard* const> candidates, Room& room,
+                              std::size_t most, std::uint32_t pieces) {
   std::vector<pb::Shard> chosen;
-  for (const auto& [slice, sharers] : candidates) {
-    if (chosen.size() == most) break;
-    if (!room.Take(*slice, pieces)) continue;
-    bool fits_all = true;
-    for (std::size_t other = 1; other < sharers; ++other) fits_all &= room.Take(*slice, pieces);
-    // The others may come to the very same file, which then takes no more room.
-    if (fits_all || chosen.empty()) chosen.push_back(*slice);
-    if (!fits_all) break;
+  for (const pb::Shard* slice : candidates) {
+    if (chosen.size() < most && room.Take(*slice, pieces)) chosen.push_back(*slice);
   }
   return chosen;
 }
 
 enum class Step : std::uint8_t { kNone, kSlices, kDictionary, kCubes };
 
-Step NextStep(const pb::State& state, const pb::Table& table, const Room& room) {
-  if (MarkedSlices(table) != SlicesThatWait(state, table, room)) return Step::kSlices;
+Step NextStep(const pb::Table& table) {
+  if (!SlicesToPurge(table).empty()) return Step::kSlices;
   if (!table.erasing().is_dictionary_purged()) return Step::kDictionary;
   return HasCubes(table) ? Step::kNone : Step::kCubes;
 }
@@ -153,7 +49,7 @@ pb::TableLock LockFor(Step step) {
 // Null unless it has a pending erasure.
 const pb::Table* TableToPurge(const pb::State& state, TableId id) {
   const auto table = std::ranges::find(state.tables(), std::to_underlying(id), &pb::Table::id);
-  return table == state.tables().end() || !table->has_erasing() ? nullptr : &*table;
+  return table == state.tables().end() || !AwaitsPurge(*table) ? nullptr : &*table;
 }
 
 Status CommitRound(Change& change, const pb::Table& base,
@@ -211,7 +107,8 @@ Status RestoreCubes(net::Network& network, Change& change, const pb::Table& tabl
   unmarked.clear_erasing();
   const std::vector<pb::Shard> shards(table.shards().begin(), table.shards().end());
   const std::uint64_t marked_rows =
-      SC_TRY(CountFacts(network, change.id(), nodes, unmarked, shards, table.erasing().rows()));
+      SC_TRY(CountFacts(network, change.id(), nodes, unmarked, shards, table.erasing().rows()))
+          .facts();
   const std::vector<pb::Shard> cubes = SC_TRY(Rebuild(network, change.id(), nodes, table));
   return CommitRound(change, table, [&](pb::Table& latest) {
     ReplaceFiles(latest, cubes);
@@ -227,9 +124,7 @@ Result<bool> PurgeRounds::Run(Cluster& cluster, ChangeOptions options) {
   const pb::Table* table = TableToPurge(seen->state, options.table);
   if (table == nullptr) return false;
   const bool is_due = labels_due_.erase(options.table) > 0;
-  const Step step =
-      is_due ? Step::kDictionary
-             : NextStep(seen->state, *table, Room::Measure(network, seen->state.nodes()));
+  const Step step = is_due ? Step::kDictionary : NextStep(*table);
   if (step == Step::kNone) return false;
   seen.reset();
 
@@ -238,10 +133,9 @@ Result<bool> PurgeRounds::Run(Cluster& cluster, ChangeOptions options) {
   const pb::State& base = change->base()->state;
   table = TableToPurge(base, options.table);
   if (table == nullptr) return false;
-  Room room = Room::Measure(network, base.nodes());
-  const bool is_next = NextStep(base, *table, room) == step;
+  const bool is_next = NextStep(*table) == step;
   if (!is_next && step != Step::kDictionary) return false;
-  if (step == Step::kSlices) return RewriteSlices(network, *change, *table, room);
+  if (step == Step::kSlices) return RewriteSlices(network, *change, *table);
   SC_TRY(step == Step::kDictionary ? PurgeLabels(network, *change, *table, is_next)
                                    : RestoreCubes(network, *change, *table));
   last_round_ = Clock::now();
@@ -250,14 +144,17 @@ Result<bool> PurgeRounds::Run(Cluster& cluster, ChangeOptions options) {
 }
 
 Result<bool> PurgeRounds::RewriteSlices(net::Network& network, Change& change,
-                                        const pb::Table& table, Room& room) {
+                                        const pb::Table& table) {
   const pb::State& base = change.base()->state;
-  std::vector<Candidate> candidates = NextSlices(base, table, room);
-  if (candidates.empty()) return false;
+  Room room = Room::Measure(network, base.nodes());
+  const SliceIds pending = SlicesToPurge(table);
+  std::vector<const pb::Shard*> candidates;
+  for (const pb::Shard& slice : table.shards() | std::views::filter(IsFilledSlice)) {
+    if (pending.contains(slice.key().id())) candidates.push_back(&slice);
+  }
   const SliceIds urgent = SlicesOfMarkedEntities(table);
   const auto is_urgent = [&](const pb::Shard& slice) { return urgent.contains(slice.key().id()); };
-  std::ranges::stable_partition(candidates,
-                                [&](const Candidate& one) { return is_urgent(*one.slice); });
+  std::ranges::stable_partition(candidates, [&](const pb::Shard* one) { return is_urgent(*one); });
   const std::size_t most = std::min(most_slices_, kSlicesPerNode * base.nodes_size());
   std::uint32_t pieces = 1;
   std::vector<pb::Shard> chosen = Choose(candidates, room, most, pieces);
@@ -273,7 +170,7 @@ Result<bool> PurgeRounds::RewriteSlices(net::Network& network, Change& change,
                 "End old transactions, free some space, or add nodes.");
   }
   const auto rewritten =
-      DropRows(network, change.id(), base.nodes(), table, chosen, table.erasing().rows(), pieces);
+      DropRows(network, change.id(), base.nodes(), table, chosen, RowsToPurge(table), pieces);
   if (!rewritten) {
     if (rewritten.error().Is(code::kDiskFull)) most_slices_ = (chosen.size() + 1) / 2;
     return std::unexpected(rewritten.error());
@@ -281,7 +178,7 @@ Result<bool> PurgeRounds::RewriteSlices(net::Network& network, Change& change,
   SC_TRY(CommitRound(change, table,
                      [&](pb::Table& latest) { RecordRewritten(chosen, *rewritten, latest); }));
   spdlog::info("purged {} slices of {}; {} are left", chosen.size(), table.schema().name(),
-               MarkedSlices(table).size() - chosen.size());
+               pending.size() - chosen.size());
   last_round_ = Clock::now();
   if (chosen.size() == most_slices_) ++most_slices_;
   if (!urgent.empty() && std::ranges::count_if(chosen, is_urgent) == std::ssize(urgent)) {

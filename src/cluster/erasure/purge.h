@@ -16,8 +16,6 @@ namespace shellcube::cluster {
 // Within this time, clean-up has deleted what no version needs, and the nodes report the room.
 inline constexpr std::chrono::seconds kCleanUpTime{12};
 
-class Room;
-
 // Thread-safety: one thread at a time.
 class PurgeRounds {
  public:
@@ -29,8 +27,7 @@ class PurgeRounds {
   using Clock = std::chrono::steady_clock;
   static constexpr std::size_t kAnyNumber = std::numeric_limits<std::size_t>::max();
 
-  Result<bool> RewriteSlices(net::Network& network, Change& change, const pb::Table& table,
-                             Room& room);
+  Result<bool> RewriteSlices(net::Network& network, Change& change, const pb::Table& table);
 
   Clock::time_point last_round_ = Clock::now();
   // Halved whenever a disk had less room than it reported, as under a quota. It then grows by one a

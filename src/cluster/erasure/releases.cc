@@ -1,12 +1,15 @@
 #include "cluster/erasure/releases.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
 #include <format>
+#include <limits>
+#include <ranges>
 #include <utility>
 
 #include "base/file_digest.h"
@@ -43,7 +46,8 @@ Status CheckIsWhole(const pb::State& state, std::uint64_t epoch) {
   std::uint64_t plain_loads = 0;
   for (const pb::Table& table : LiveTables(state)) {
     plain_loads += std::ranges::count_if(table.batch_log(), [&](const pb::Batch& batch) {
-      return batch.epoch() > epoch && batch.replaces().empty() && batch.retracted_epoch() == 0;
+      return batch.epoch() > epoch && batch.replaces().empty() && batch.replaced_rows() == 0 &&
+             batch.retracted_epoch() == 0;
     });
   }
   if (plain_loads == state.epoch() - epoch) return {};
@@ -84,19 +88,46 @@ bool Trim(pb::Table& frozen, std::uint64_t epoch) {
   return !later.empty();
 }
 
-// Nothing is loaded into it, and its queries are not learned from.
-pb::Table FrozenCopy(const pb::Table& table, std::uint32_t id, std::uint64_t epoch) {
-  pb::Table frozen = table;
-  frozen.set_id(id);
-  frozen.set_origin(table.id());
-  frozen.mutable_schema()->set_name(std::format("{}@{}", table.schema().name(), epoch));
-  ForgetLearned(frozen);
-  for (pb::Shard& shard : *frozen.mutable_shards()) {
-    shard.mutable_key()->set_table(id);
-    const pb::ShardKind kind = shard.key().kind();
-    if (kind == pb::SHARD_KIND_WITHDRAWN || kind == pb::SHARD_KIND_SOURCES) shard.clear_files();
+// Calls `use` with what each release has of the table, or of a frozen copy of it.
+void ForEachPart(const pb::State& state, TableId id,
+                 absl::FunctionRef<void(const pb::Release&, std::uint32_t last_batch)> use) {
+  for (const pb::Table& table : state.tables()) {
+    if (TableId{table.id()} != id && TableId{table.origin()} != id) continue;
+    for (const pb::Release& release : state.releases()) {
+      if (const auto* part = PartOf(table, release.name())) use(release, part->last_batch());
+    }
   }
-  return frozen;
+}
+
+// Whether the release has facts that the mark took from the present, or may have.
+bool IsKeptFor(const pb::Mark& mark, const pb::Release& release, std::uint32_t last_batch) {
+  return mark.epoch() > release.epoch() && std::cmp_less_equal(mark.first_batch(), last_batch);
+}
+
+void ShowAsReleased(const pb::Release& release, pb::Table& table) {
+  const std::uint32_t last = PartOf(table, release.name())->last_batch();
+  const auto is_later = [&](const pb::Mark& mark) { return mark.epoch() > release.epoch(); };
+  const bool differs = !BatchesAfter(table, last).empty() ||
+                       std::ranges::any_of(table.erasing().rows().marks(), is_later);
+  if (!differs) return;
+  table.mutable_erasing()->clear_marked_rows();  // The cubes are the present's.
+  auto& marks = *table.mutable_erasing()->mutable_rows()->mutable_marks();
+  erase_if(marks, is_later);
+  if (last < table.batches())
+    *marks.Add() = MarkOfBatches(last + 1, std::numeric_limits<std::int32_t>::max());
+}
+
+// In all its copies. 0 if it has none.
+double BytesOfARow(const pb::Table& table) {
+  double bytes = 0;
+  double rows = 0;
+  for (const pb::Shard& slice : table.shards() | std::views::filter(IsFilledSlice)) {
+    for (const pb::File& run : slice.files()) {
+      bytes += static_cast<double>(run.bytes() * run.holders_size());
+      rows += static_cast<double>(run.rows());
+    }
+  }
+  return bytes / std::max(rows, 1.0);
 }
 
 using Copies = absl::flat_hash_set<std::pair<Digest, std::uint32_t>>;  // Of a file, on a node.
@@ -176,31 +207,30 @@ bool DropRelease(pb::State& state, std::string_view name) {
   }
   erase_if(*state.mutable_tables(),
            [](const pb::Table& table) { return table.origin() != 0 && table.releases().empty(); });
+  for (pb::Table& table : *state.mutable_tables()) {
+    if (!HasMarks(table)) continue;
+    for (pb::Mark& mark : *table.mutable_erasing()->mutable_rows()->mutable_marks()) {
+      has_erased |=
+          KeepLess(table, mark, LastBatchReleased(state, TableId{table.id()}, Epoch{mark.epoch()}));
+    }
+  }
   return has_erased;
 }
 
-std::vector<std::string> KeepForReleases(pb::State& state, TableId id,
-                                         std::span<const std::uint32_t> batches) {
-  if (batches.empty()) return {};
-  pb::Table& table = *FindTable(state, id);
-  const auto keeps = [first = std::ranges::min(batches)](const pb::ReleasedBatches& part) {
-    return part.last_batch() >= first;
-  };
-  if (std::ranges::any_of(table.releases(), keeps)) {
-    state.set_last_table_id(state.last_table_id() + 1);
-    pb::Table frozen = FrozenCopy(table, state.last_table_id(), state.epoch());
-    erase_if(*table.mutable_releases(), keeps);
-    erase_if(*frozen.mutable_releases(), std::not_fn(keeps));
-    Trim(frozen, state.epoch() + 1);
-    *state.add_tables() = std::move(frozen);
-  }
-  std::vector<std::string> keepers;
-  for (const pb::Table& frozen : state.tables()) {
-    for (const pb::ReleasedBatches& part : frozen.releases()) {
-      if (TableId{frozen.origin()} == id && keeps(part)) keepers.push_back(part.release());
-    }
-  }
-  return keepers;
+std::uint32_t LastBatchReleased(const pb::State& state, TableId id, Epoch epoch) {
+  std::uint32_t last = 0;
+  ForEachPart(state, id, [&](const pb::Release& release, std::uint32_t last_batch) {
+    if (Epoch{release.epoch()} < epoch) last = std::max(last, last_batch);
+  });
+  return last;
+}
+
+std::vector<std::string> ReleasesWith(const pb::State& state, TableId id, std::uint32_t batch) {
+  std::vector<std::string> names;
+  ForEachPart(state, id, [&](const pb::Release& release, std::uint32_t last_batch) {
+    if (last_batch >= batch) names.push_back(release.name());
+  });
+  return names;
 }
 
 void NoteLoss(pb::State& state, const pb::Table& table, Epoch epoch) {
@@ -226,10 +256,7 @@ Result<pb::State> AsReleased(const pb::State& state, std::string_view name) {
   erase_if(*released.mutable_tables(),
            [&](const pb::Table& table) { return PartOf(table, name) == nullptr; });
   for (pb::Table& table : *released.mutable_tables()) {
-    for (const std::uint32_t later : BatchesAfter(table, PartOf(table, name)->last_batch())) {
-      table.mutable_erasing()->mutable_rows()->add_batches(later);
-      table.mutable_erasing()->clear_marked_rows();  // The cubes have that batch.
-    }
+    ShowAsReleased(release, table);
     if (table.origin() == 0) continue;
     *table.mutable_schema() = OriginOf(state, table).schema();
     table.set_id(table.origin());
@@ -242,6 +269,19 @@ std::vector<pb::ReleaseReport> ReportReleases(const pb::State& state) {
   std::vector<pb::ReleaseReport> reports;
   for (const pb::Release& release : state.releases()) {
     *reports.emplace_back().mutable_release() = release;
+  }
+  for (const pb::Table& table : state.tables()) {
+    if (!HasKeptRows(table)) continue;
+    const double row_bytes = BytesOfARow(table);
+    for (pb::ReleaseReport& report : reports) {
+      const pb::ReleasedBatches* part = PartOf(table, report.release().name());
+      double rows = 0;
+      for (const pb::Mark& mark : table.erasing().rows().marks()) {
+        if (part != nullptr && IsKeptFor(mark, report.release(), part->last_batch()))
+          rows += static_cast<double>(mark.facts());
+      }
+      report.set_kept_bytes(report.kept_bytes() + static_cast<std::uint64_t>(rows * row_bytes));
+    }
   }
   for (const pb::Table& frozen : state.tables()) {
     if (frozen.origin() == 0) continue;

@@ -1,14 +1,11 @@
 // Named releases: epochs that can still be read after later loads. No I/O.
 //
 // Every fact carries its batch's number, so a release is only each table's last batch at that
-// epoch, and costs nothing while tables grow. Before a batch that a release has is retracted or
-// replaced, the table is *frozen*: a copy that shares its files goes into the state, and the
-// release moves there. The controller looks after a frozen copy as after any table. See
-// journal/releases.md.
+// epoch, and the marks that it had by then. It reads the same runs as the present, in which the
+// purge keeps the rows that it sees. See journal/releases.md.
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -33,9 +30,11 @@ bool IsSameRelease(const pb::Release& a, const pb::Release& b);
 // Also gives up the facts that only it had, and says whether there were any.
 bool DropRelease(pb::State& state, std::string_view name);
 
-// Call it just before these batches leave the table. Returns the releases that keep any of them.
-std::vector<std::string> KeepForReleases(pb::State& state, TableId id,
-                                         std::span<const std::uint32_t> batches);
+// The last batch of the table that any release from before `epoch` has, or 0.
+std::uint32_t LastBatchReleased(const pb::State& state, TableId id, Epoch epoch);
+
+// The releases that have that batch of the table.
+std::vector<std::string> ReleasesWith(const pb::State& state, TableId id, std::uint32_t batch);
 
 // Records that the releases which read `table` lose facts at `epoch`.
 void NoteLoss(pb::State& state, const pb::Table& table, Epoch epoch);
@@ -43,7 +42,8 @@ void NoteLoss(pb::State& state, const pb::Table& table, Epoch epoch);
 void NoteDrop(pb::State& state, const pb::Table& table, Epoch epoch);
 
 // The state as a statement under the release reads it. It has the release's epoch and tables, each
-// under the id and schema that it has now. Later batches are marked as a pending erasure.
+// under the id and schema that it has now. It has the marks of that time, and one of the
+// later batches.
 // A frozen copy's shards keep their own keys.
 Result<pb::State> AsReleased(const pb::State& state, std::string_view name);
 

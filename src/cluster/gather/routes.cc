@@ -27,6 +27,7 @@ Holders HoldersOf(const pb::State& state, const pb::Shard& shard) {
 void AddShard(const pb::Shard& shard, PlacedParcel& placed) {
   pb::Shard& added = *placed.parcel.add_shards();
   *added.mutable_key() = shard.key();
+  if (shard.has_marks()) *added.mutable_marks() = shard.marks();
   for (const pb::File& file : shard.files()) {
     pb::File& named = *added.add_files();
     named = file;
@@ -133,6 +134,9 @@ Digest DigestOf(const pb::Parcel& parcel) {
     for (const pb::File& file : shard.files()) {
       words.insert(words.end(), {file.hash_high(), file.hash_low()});
     }
+    if (!shard.has_marks()) continue;
+    const Digest marks = shellcube::DigestOf(shard.marks().SerializeAsString());
+    words.insert(words.end(), {marks.high, marks.low});
   }
   return shellcube::DigestOf({reinterpret_cast<const char*>(words.data()), words.size() * 8});
 }

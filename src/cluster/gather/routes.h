@@ -13,7 +13,7 @@
 
 namespace shellcube::cluster {
 
-// Of the shards' keys and files, and not of where they are.
+// Of the shards' keys, files and marks, and not of where they are.
 Digest DigestOf(const pb::Parcel& parcel);
 
 struct PlacedParcel {

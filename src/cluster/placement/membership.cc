@@ -84,7 +84,10 @@ Status AddNodes(Cluster& cluster, std::span<const Member> members, bool may_move
                     std::format("another node has the name or the id of {}", node.name()),
                     "Use the cluster's latest cluster.toml.");
       }
-      *(known != nullptr ? known : state.add_nodes()) = node;
+      const bool is_newly_addressed =
+          known == nullptr || known->is_newly_addressed() || known->address() != node.address();
+      (*(known != nullptr ? known : state.add_nodes()) = node)
+          .set_is_newly_addressed(is_newly_addressed);
     }
     ArrangeRing(state, std::vector(state.ring().begin(), state.ring().end()));  // For new labels.
     return Effect::kNewLayout;

@@ -364,14 +364,37 @@ Result<std::vector<pb::Shard>> DropRows(net::Network& network, std::uint64_t cha
   return SC_TRY(RunOnSlices(network, change, nodes, table, slices, request, pieces)).shards;
 }
 
-Result<std::uint64_t> CountFacts(net::Network& network, std::uint64_t change, const Nodes& nodes,
-                                 const pb::Table& table, std::span<const pb::Shard> slices,
-                                 const pb::RowDrop& rows) {
+Result<pb::Mark> CountFacts(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                            const pb::Table& table, std::span<const pb::Shard> slices,
+                            const pb::RowDrop& rows) {
   pb::BuildRequest request;
   request.set_survey(pb::BuildRequest::SURVEY_DROPPED_ROWS);
   *request.mutable_drop() = rows;
   *request.mutable_marked() = table.erasing().rows();
-  return SC_TRY(RunOnSlices(network, change, nodes, table, slices, request)).dropped_rows;
+  return SC_TRY(RunOnSlices(network, change, nodes, table, slices, request)).dropped;
+}
+
+Result<Replaced> FindReplaced(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                              const pb::Table& table, std::span<const pb::Shard> batch_runs,
+                              const pb::Mark::Keys& keys) {
+  pb::BuildRequest request;
+  request.set_survey(pb::BuildRequest::SURVEY_REPLACED_ROWS);
+  pb::Mark& earlier = *request.mutable_drop()->add_marks() = MarkOfBatches(1, keys.batch() - 1);
+  *earlier.mutable_keys() = keys;
+  *request.mutable_marked() = table.erasing().rows();
+  const bool has_entity = table.schema().has_entity();
+  SliceIds loaded;
+  for (const pb::Shard& slice : batch_runs | std::views::filter(IsFilledSlice)) {
+    loaded.insert(slice.key().id());
+    if (!has_entity) request.mutable_key_runs()->MergeFrom(slice.files());
+  }
+  std::vector<pb::Shard> slices;
+  std::ranges::copy_if(table.shards(), std::back_inserter(slices), [&](const pb::Shard& shard) {
+    return IsFilledSlice(shard) && (!has_entity || loaded.contains(shard.key().id()));
+  });
+  BuildOutcome found = SC_TRY(RunOnSlices(network, change, nodes, table, slices, request));
+  std::erase_if(found.shards, std::not_fn(IsFilledSlice));
+  return Replaced{.tally = std::move(found.dropped), .key_runs = std::move(found.shards)};
 }
 
 Result<fragment::UsedValues> FindUsedValues(net::Network& network, std::uint64_t change,

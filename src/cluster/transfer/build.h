@@ -91,10 +91,22 @@ Result<std::vector<pb::Shard>> DropRows(net::Network& network, std::uint64_t cha
                                         std::span<const pb::Shard> slices, const pb::RowDrop& drop,
                                         std::uint32_t pieces = 1);
 
-// How many of the slices' rows are among `rows`, and not marked. It writes nothing.
-Result<std::uint64_t> CountFacts(net::Network& network, std::uint64_t change, const Nodes& nodes,
-                                 const pb::Table& table, std::span<const pb::Shard> slices,
-                                 const pb::RowDrop& rows);
+// How many of the slices' rows are among `rows` and not marked, and the batches and slices that
+// have those. It writes nothing.
+Result<pb::Mark> CountFacts(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                            const pb::Table& table, std::span<const pb::Shard> slices,
+                            const pb::RowDrop& rows);
+
+struct Replaced {
+  pb::Mark tally;                   // As from CountFacts.
+  std::vector<pb::Shard> key_runs;  // The slices that have such facts, with only their new runs.
+};
+
+// The earlier facts that have the key of a row of the batch that `keys` names.
+// Requires: the table has that batch as its last, in `batch_runs`.
+Result<Replaced> FindReplaced(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                              const pb::Table& table, std::span<const pb::Shard> batch_runs,
+                              const pb::Mark::Keys& keys);
 
 // The values that the table's runs use, marked rows included. It reads only their lists of members.
 Result<fragment::UsedValues> FindUsedValues(net::Network& network, std::uint64_t change,

@@ -106,7 +106,7 @@ class TaskRunner {
     }
     for (const pb::LearnedCuboid& size : response.cuboids()) outcome_.sizes[size.id()] = size;
     outcome_.used.Add(response.used());
-    outcome_.dropped_rows += response.dropped().facts();
+    AddTally(response.dropped(), outcome_.dropped);
     if (districts_ != nullptr && response.has_cube_feed()) {
       outcome_.cube_feeds[districts_->Of(node)].push_back(response.cube_feed());
     }

@@ -16,7 +16,7 @@ namespace shellcube::cluster {
 struct BuildOutcome {
   std::vector<pb::Shard> shards;  // One for each target of each task, in order.
   std::map<std::size_t, std::vector<pb::FeedReceipt>> cube_feeds;  // By district.
-  std::uint64_t dropped_rows = 0;
+  pb::Mark dropped;
   fragment::UsedValues used;
   std::map<std::uint32_t, pb::LearnedCuboid> sizes;
 };

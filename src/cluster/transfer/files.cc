@@ -185,6 +185,7 @@ Result<pb::File> Files::Put(std::uint64_t change, const pb::Shard& shard, const 
   }
   pb::File file = FileNamed(DigestOf(bytes.view), bytes.view.size());
   file.set_rows(rows);
+  file.set_seal(SealOf(bytes.view));
   pb::PutFileRequest request;
   request.set_change(change);
   *request.mutable_shard() = shard.key();

@@ -91,7 +91,9 @@ Status Relayout(Cluster& cluster, ChangeOptions options, const LayoutChooser& ch
   *planned.mutable_layout()->mutable_learned() = old->layout().learned();
   planned.mutable_layout()->set_last_cuboid_id(old->layout().last_cuboid_id());
   PlaceCubeFragments(base, planned);
+  // That would lose marked rows. The runs then take the new layout only as they are merged.
   const bool rewrite_all =
+      !HasKeptRows(*old) &&
       !std::ranges::equal(old->layout().fragment_by(), planned.layout().fragment_by());
   const std::vector<pb::Shard> rebuilt =
       SC_TRY(Rebuild(cluster.network(), change->id(), base.nodes(), planned, rewrite_all));
@@ -102,7 +104,7 @@ Status Relayout(Cluster& cluster, ChangeOptions options, const LayoutChooser& ch
     PlaceCubeFragments(state, *table);
     ReplaceFiles(*table, rebuilt);
     if (rewrite_all && HasMarks(*old)) {
-      NotePurged(*table, MarkedSlices(*old), old->erasing().marked_rows());
+      NotePurged(*table, SlicesToPurge(*old), old->erasing().marked_rows());
     }
     return Effect::kNewLayout;
   }));

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/transfer/peers.h"
 #include "proto/build.pb.h"
 
@@ -22,9 +23,7 @@ inline pb::Shard ShardFor(const pb::BuildTarget& target) {
   return shard;
 }
 
-inline bool DropsRows(const pb::BuildRequest& request) {
-  return !request.drop().entities().empty() || !request.drop().batches().empty();
-}
+inline bool DropsRows(const pb::BuildRequest& request) { return !IsEmpty(request.drop()); }
 
 // The room that a chunk takes in a request's attachment.
 constexpr std::uint64_t PaddedSize(std::uint64_t bytes) { return (bytes + 7) / 8 * 8; }

@@ -106,6 +106,12 @@ Result<pb::Batch> Part::Recognise(const pb::Batch& batch) const {
                             batch.name(), batch.epoch(), request.replace),
                 "Remove the old batch with `shellcube retract`.");
   }
+  if (!key.empty() && !std::ranges::equal(key, batch.replace_by())) {
+    return Fail(code::kDuplicate,
+                std::format("batch '{}' was already loaded at epoch {}, without that --replace-by",
+                            batch.name(), batch.epoch()),
+                "Load the files under another name, with --again and --replace-by.");
+  }
   if (batch.retracted_epoch() != 0) {
     return Fail(
         code::kDuplicate,

@@ -14,17 +14,19 @@ namespace shellcube::load {
 class Part {
  public:
   Part(const Session& session, const LoadRequest& request, LoadProgress& progress, TableId table,
-       HashedFiles files)
+       std::vector<std::uint32_t> key, HashedFiles files)
       : session(session),
         request(request),
         progress(progress),
         table(table),
+        key(std::move(key)),
         files_(std::move(files)) {}
 
   const Session& session;
   const LoadRequest& request;
   LoadProgress& progress;
   const TableId table;
+  const std::vector<std::uint32_t> key;  // See KeyColumns.
 
   [[nodiscard]] const std::vector<std::filesystem::path>& paths() const { return files_.paths(); }
 

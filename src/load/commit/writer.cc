@@ -14,6 +14,7 @@
 #include "cube/layout.h"
 #include "load/commit/coming_dictionary.h"
 #include "load/commit/part_server.h"
+#include "load/commit/replacement.h"
 #include "load/commit/stored.h"
 #include "load/erasure/erase.h"
 
@@ -63,9 +64,15 @@ class Attempt {
         files_(network_, change.base()->state.nodes()),
         table_(std::move(table)) {}
 
-  Result<pb::Batch> Run(bool is_retry) {
+  enum class Kind : std::uint8_t { kFirst, kRetry, kTrial };
+
+  Result<pb::Batch> Run(Kind kind) {
+    is_trial_ = kind == Kind::kTrial;
     const pb::State& state = change_.base()->state;
-    if (!part_.request.replace.empty()) SC_TRY(LeaveOutReplaced());
+    if (!part_.request.replace.empty()) {
+      replaced_ = SC_TRY(NumberToReplace(table_, part_.request.replace));
+      NoteRetracted(table_, replaced_, Epoch{state.epoch() + 1});  // So its files may come again.
+    }
     LoadedFiles loaded = SC_TRY(part_.CheckNew(table_, files_));
     expected_rows_ = EstimatedRows(part_, *SC_TRY(part_.Open(table_.schema())));
     if (!table_.has_layout()) {
@@ -76,7 +83,7 @@ class Attempt {
     labels_ = std::make_shared<LabelBook>(table_.schema(),
                                           SC_TRY(FetchDeltas(files_, assignment_.dictionary())));
     // A builder that answers may still be unable to build, so a retry gives each slice a reserve.
-    const std::size_t parts = std::max(part_.request.parts, is_retry ? 2U : 1U);
+    const std::size_t parts = std::max(part_.request.parts, kind == Kind::kRetry ? 2U : 1U);
     *assignment_.mutable_plan() =
         SC_TRY(cluster::PlanBuild(network_, change_.id(), state.nodes(), table_, parts));
     cluster::ShareChunks(*assignment_.mutable_plan(), expected_rows_, part_.request.parts);
@@ -89,15 +96,6 @@ class Attempt {
   }
 
  private:
-  // From here on, the batch is loaded into the table as the retraction will leave it.
-  Status LeaveOutReplaced() {
-    retraction_ = SC_TRY(PrepareToReplace(part_.session, change_, table_, part_.request.replace));
-    pb::State state = change_.base()->state;
-    SC_TRY(retraction_(state));
-    table_ = *SC_TRY(TableIn(state, part_.table));
-    return {};
-  }
-
   Result<pb::Shard> StoreNewLabels() {
     return StoreDeltas(files_, change_.id(), assignment_.dictionary(),
                        std::bind_front(&LabelBook::WriteAdditions, labels_));
@@ -183,6 +181,7 @@ class Attempt {
     }
     batch.set_name(part_.request.batch);
     batch.set_replaces(part_.request.replace);
+    batch.mutable_replace_by()->Assign(part_.key.begin(), part_.key.end());
     batch.set_number(assignment_.batch_number());
     batch.set_fingerprint(Fingerprint(digests));
     SC_TRY(loaded.CheckUnlisted(SumIn(batch.fingerprint())));
@@ -196,38 +195,61 @@ class Attempt {
     }
     spdlog::info("building after {:.2f} s", stopwatch_);
     std::vector additions = {SC_TRY(StoreNewLabels())};
-    AnnounceDictionary(part_.session, assignment_.dictionary(), additions.front());
+    if (!is_trial_) AnnounceDictionary(part_.session, assignment_.dictionary(), additions.front());
     auto list = std::async(std::launch::async, [&] { return loaded.Store(files_, change_.id()); });
     std::ranges::move(SC_TRY(cluster::Build(network_, assignment_.plan(), receipts)),
                       std::back_inserter(additions));
     additions.push_back(SC_TRY(list.get()));
     spdlog::info("built after {:.2f} s", stopwatch_);
+    const cluster::Marking marking = SC_TRY(MarkReplaced(batch, additions));
+    batch.set_replaced_rows(marking.facts);
+    if (is_trial_) return batch;
     part_.progress.stage = Stage::kCommitting;
-    return Commit(std::move(batch), additions);
+    return Commit(std::move(batch), additions, marking);
   }
 
-  Result<pb::Batch> Commit(pb::Batch batch, std::span<const pb::Shard> additions) {
+  // Only now that the files are known to be good, and in the table as the batch will leave it.
+  Result<cluster::Marking> MarkReplaced(pb::Batch batch, std::span<const pb::Shard> additions) {
+    if (replaced_ == 0 && (part_.key.empty() || table_.batches() == 0)) return cluster::Marking();
+    pb::State state = change_.base()->state;
+    const pb::Table& loaded = *SC_TRY(AddBatch(batch, additions, state));
+    cluster::Marking marking =
+        SC_TRY(FindReplaced(network_, change_, loaded, additions, replaced_));
+    if (!is_trial_) SC_TRY(cluster::AdjustCubes(network_, change_, loaded, marking));
+    return marking;
+  }
+
+  Result<pb::Table*> AddBatch(pb::Batch& batch, std::span<const pb::Shard> additions,
+                              pb::State& state) const {
+    pb::Table& table = *SC_TRY(TableIn(state, part_.table));
+    // The lock rules this out. Label numbers and the batch's number would be wrong if it didn't.
+    if (table.batches() != table_.batches()) {
+      return Fail(code::kConflict, "another batch was committed meanwhile");
+    }
+    if (!table.has_layout()) {
+      *table.mutable_layout() = table_.layout();
+      cluster::SliceEmptyTable(state, table, expected_rows_);
+      cluster::PlaceCubeFragments(state, table);
+    }
+    for (pb::Shard& shard : *table.mutable_shards()) {
+      if (shard.key().kind() == pb::SHARD_KIND_SOURCES) shard.clear_files();  // Replaced whole.
+    }
+    cluster::AppendFiles(table, additions);
+    batch.set_epoch(state.epoch() + 1);
+    batch.set_committed_unix_s(std::time(nullptr));
+    table.set_batches(batch.number());
+    *table.add_batch_log() = batch;
+    return &table;
+  }
+
+  Result<pb::Batch> Commit(pb::Batch batch, std::span<const pb::Shard> additions,
+                           const cluster::Marking& marking) {
     SC_TRY(change_.Commit([&](pb::State& state) -> Result<cluster::Effect> {
-      if (retraction_) SC_TRY(retraction_(state));
-      pb::Table& table = *SC_TRY(TableIn(state, part_.table));
-      // The lock rules this out. Label numbers and the batch's number would be wrong if it didn't.
-      if (table.batches() != table_.batches()) {
-        return Fail(code::kConflict, "another batch was committed meanwhile");
-      }
-      if (!table.has_layout()) {
-        *table.mutable_layout() = table_.layout();
-        cluster::SliceEmptyTable(state, table, expected_rows_);
-        cluster::PlaceCubeFragments(state, table);
-      }
-      for (pb::Shard& shard : *table.mutable_shards()) {
-        if (shard.key().kind() == pb::SHARD_KIND_SOURCES) shard.clear_files();  // Replaced whole.
-      }
-      cluster::AppendFiles(table, additions);
-      batch.set_epoch(state.epoch() + 1);
-      batch.set_committed_unix_s(std::time(nullptr));
-      table.set_batches(batch.number());
-      *table.add_batch_log() = batch;
-      return retraction_ ? cluster::Effect::kErasure : cluster::Effect::kNewEpoch;
+      pb::Table& table = *SC_TRY(AddBatch(batch, additions, state));
+      if (replaced_ == 0 && marking.facts == 0) return cluster::Effect::kNewEpoch;
+      marking.ApplyTo(state, part_.table, Epoch{batch.epoch()});
+      if (replaced_ != 0) NoteRetracted(table, replaced_, Epoch{batch.epoch()});
+      return cluster::Effect::kErasure;
     }));
     return batch;
   }
@@ -238,7 +260,8 @@ class Attempt {
   net::Network& network_;
   cluster::Files files_;
   pb::Table table_;
-  ReadyErasure retraction_;  // Of the batch that this one replaces, if any.
+  std::uint32_t replaced_ = 0;  // The number of the batch that this one replaces, if any.
+  bool is_trial_ = false;
   spdlog::stopwatch stopwatch_;
   std::uint64_t expected_rows_ = 0;
   pb::Assignment assignment_;
@@ -248,9 +271,10 @@ class Attempt {
 
 Result<pb::Batch> TryBatch(Part& part, PartServer* server, bool is_retry) {
   const Session& session = part.session;
-  cluster::ChangeOptions options = session.Options(
-      std::format("load of batch {}", part.request.batch), part.table,
-      part.request.replace.empty() ? pb::TABLE_LOCK_APPEND : pb::TABLE_LOCK_REWRITE);
+  cluster::ChangeOptions options =
+      session.Options(std::format("load of batch {}", part.request.batch), part.table,
+                      part.request.replace.empty() && part.key.empty() ? pb::TABLE_LOCK_APPEND
+                                                                       : pb::TABLE_LOCK_REWRITE);
   // More parts keep the writer busier, and make the loss of its change dearer.
   options.lifetime += std::chrono::seconds(std::min(part.request.parts / 20, 50U));
   const auto change = SC_TRY(cluster::Change::Begin(session.cluster, std::move(options)));
@@ -259,7 +283,8 @@ Result<pb::Batch> TryBatch(Part& part, PartServer* server, bool is_retry) {
     SC_TRY(session.cluster.Publish(change->base()->root));
     return part.Recognise(*committed);
   }
-  return Attempt(part, server, *change, table).Run(is_retry);
+  return Attempt(part, server, *change, table)
+      .Run(is_retry ? Attempt::Kind::kRetry : Attempt::Kind::kFirst);
 }
 
 }  // namespace
@@ -273,6 +298,14 @@ Result<pb::Batch> WriteBatch(Part& part, const pb::Table& table) {
   }
   int tries = 0;
   return part.session.Persist<pb::Batch>([&] { return TryBatch(part, server.get(), tries++ > 0); });
+}
+
+Result<pb::Batch> TryOutBatch(Part& part) {
+  const auto change = SC_TRY(cluster::Change::Begin(
+      part.session.cluster, part.session.Options("trial of batch " + part.request.batch, part.table,
+                                                 pb::TABLE_LOCK_NONE)));
+  const pb::Table& table = *SC_TRY(TableIn(change->base()->state, part.table));
+  return Attempt(part, nullptr, *change, table).Run(Attempt::Kind::kTrial);
 }
 
 pb::Assignment AssignmentFor(const pb::Table& table) {

@@ -8,6 +8,10 @@ namespace shellcube::load {
 // Starts again in a new change after each passing failure. `table` is a recent version of it.
 Result<pb::Batch> WriteBatch(Part& part, const pb::Table& table);
 
+// Builds this part as a batch of its own, to count the facts that it replaces. It takes no lock,
+// and commits nothing.
+Result<pb::Batch> TryOutBatch(Part& part);
+
 // For the table's next batch. Its plan has only the schema.
 pb::Assignment AssignmentFor(const pb::Table& table);
 

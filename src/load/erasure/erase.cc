@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <format>
+#include <functional>
 #include <map>
 
+#include "base/random_id.h"
 #include "cluster/catalog/shared.h"
 #include "cluster/erasure/marking.h"
 #include "cluster/erasure/marks.h"
@@ -11,6 +13,7 @@
 #include "cluster/placement/placement.h"
 #include "load/commit/stored.h"
 #include "load/erasure/identity.h"
+#include "load/erasure/mark_of_condition.h"
 #include "load/facts_reader.h"
 #include "schema/labels.h"
 #include "schema/schema.h"
@@ -26,9 +29,13 @@ struct Erasure {
   Leaving leaving = Leaving::kEveryTable;
   // The same entities in each frozen copy of the table, which may number text ids otherwise.
   std::map<TableId, pb::RowDrop> frozen_drops;
+  std::uint32_t batch = 0;    // That is retracted.
+  pb::Retraction retraction;  // Of a condition. Unless it is from a restore, it has no epoch yet.
   Erased outcome;
 
-  [[nodiscard]] bool IsDone() const { return barred.empty() && drop.batches().empty(); }
+  [[nodiscard]] bool IsDone(const cluster::Marking& marking) const {
+    return barred.empty() && batch == 0 && marking.facts == 0;
+  }
 };
 
 using Planner = std::function<Result<Erasure>(const pb::State&, const pb::Table&, cluster::Files&,
@@ -90,25 +97,44 @@ Result<Erasure> PlanWithdrawal(std::span<const std::int64_t> keys, Leaving leavi
   return erasure;
 }
 
-// Requires: the erasure is of entities or of batches, not both.
+Erasure OfBatch(std::uint32_t number) {
+  Erasure erasure{.batch = number};
+  *erasure.drop.add_marks() = cluster::MarkOfBatches(number, number);
+  return erasure;
+}
+
+Result<Erasure> OfCondition(cluster::Files& files, const pb::Table& table,
+                            const pb::Retraction& retraction, std::uint32_t last_batch) {
+  Erasure erasure{.retraction = retraction};
+  if (last_batch == 0) return erasure;
+  *erasure.drop.add_marks() = SC_TRY(
+      MarkOfCondition(files, table, SC_TRY(ParseCondition(retraction.condition())), last_batch));
+  return erasure;
+}
+
+std::vector<std::string> KeepersOf(const cluster::Marking& marking, const pb::State& state,
+                                   TableId id) {
+  if (marking.rows.marks().empty()) return {};
+  return cluster::ReleasesWith(state, id, marking.rows.marks(0).first_batch());
+}
+
 Result<Erased> Apply(const Erasure& erasure, const cluster::Marking& marking, Epoch epoch,
                      TableId id, pb::State& state) {
-  SC_TRY(TableIn(state, id));
+  pb::Table& table = *SC_TRY(TableIn(state, id));
   Erased erased = erasure.outcome;
   erased.epoch = epoch;
-  erased.keepers = cluster::KeepForReleases(state, id, erasure.drop.batches());
-  pb::Table& table = *cluster::FindTable(state, id);
-  marking.ApplyTo(table);
+  erased.keepers = KeepersOf(marking, state, id);
+  marking.ApplyTo(state, id, epoch);
   erased.rows = marking.facts;
   erased.has_cubes = cluster::HasCubes(table);
   cluster::AppendFiles(table, erasure.additions);
-  for (pb::Batch& batch : *table.mutable_batch_log()) {
-    if (std::ranges::contains(erasure.drop.batches(), batch.number())) {
-      batch.set_retracted_epoch(std::to_underlying(epoch));
-    }
+  if (erasure.batch != 0) NoteRetracted(table, erasure.batch, epoch);
+  if (!erasure.retraction.condition().empty()) {
+    pb::Retraction& logged = *table.add_retractions() = erasure.retraction;
+    if (logged.epoch() == 0) logged.set_epoch(std::to_underlying(epoch));
   }
-  // A restore gives up the cubes, and counts nothing.
-  const bool may_lose_facts = marking.facts > 0 || !marking.cubes;
+  // A restore gives up the cubes, and counts nothing. Nobody counts the rows that are only kept.
+  const bool may_lose_facts = marking.facts > 0 || !marking.cubes || cluster::HasKeptRows(table);
   if (!marking.rows.entities().empty() && may_lose_facts) cluster::NoteLoss(state, table, epoch);
   for (const auto& [copy, drop] : erasure.frozen_drops) {
     pb::Table* frozen = cluster::FindTable(state, copy);
@@ -125,26 +151,16 @@ Status ApplyToShared(net::Network& network, const Erasure& erasure, TableId id, 
                                   erasure.listed, erasure.leaving == Leaving::kEveryTable);
 }
 
-Result<ReadyErasure> MakeReady(const Session& session, const cluster::Change& change,
-                               const pb::Table& locked, Erasure erasure) {
-  cluster::Marking marking =
-      SC_TRY(cluster::PrepareMarking(session.cluster.network(), change, locked, erasure.drop));
-  return [erasure = std::move(erasure), marking = std::move(marking), id = TableId{locked.id()},
-          &network = session.cluster.network()](pb::State& state) -> Result<Erased> {
-    Erased erased = SC_TRY(Apply(erasure, marking, Epoch{state.epoch() + 1}, id, state));
-    SC_TRY(ApplyToShared(network, erasure, id, state));
-    return erased;
-  };
-}
-
 Result<Erased> TryErase(const Session& session, const cluster::ChangeOptions& options,
                         const Planner& plan) {
   const auto change = SC_TRY(cluster::Change::Begin(session.cluster, options));
   const pb::State& base = change->base()->state;
   const pb::Table& locked = *SC_TRY(TableIn(base, options.table));
   cluster::Files files(session.cluster.network(), base.nodes());
-  Erasure erasure = SC_TRY(plan(base, locked, files, change->id()));
-  if (erasure.IsDone()) {
+  const Erasure erasure = SC_TRY(plan(base, locked, files, change->id()));
+  cluster::Marking marking =
+      SC_TRY(cluster::FindFacts(session.cluster.network(), *change, locked, erasure.drop));
+  if (erasure.IsDone(marking)) {
     if (erasure.additions.empty()) {
       SC_TRY(session.cluster.Publish(change->base()->root));
     } else {
@@ -157,10 +173,11 @@ Result<Erased> TryErase(const Session& session, const cluster::ChangeOptions& op
     return Erased{.epoch = Epoch{base.epoch()}, .is_repeat = true};
   }
 
-  const ReadyErasure ready = SC_TRY(MakeReady(session, *change, locked, std::move(erasure)));
+  SC_TRY(cluster::AdjustCubes(session.cluster.network(), *change, locked, marking));
   Erased erased;
   SC_TRY(change->Commit([&](pb::State& state) -> Result<cluster::Effect> {
-    erased = SC_TRY(ready(state));
+    erased = SC_TRY(Apply(erasure, marking, Epoch{state.epoch() + 1}, options.table, state));
+    SC_TRY(ApplyToShared(session.cluster.network(), erasure, options.table, state));
     return cluster::Effect::kErasure;
   }));
   return erased;
@@ -171,6 +188,19 @@ Result<const pb::Batch*> BatchNamed(const pb::Table& table, const std::string& n
   return Fail(code::kNotFound,
               std::format("table '{}' has no batch {}", table.schema().name(), Excerpt(name)),
               "The view shellcube.batches lists them.");
+}
+
+Result<Erasure> PlanRetraction(const Retractee& what, const pb::Table& table,
+                               cluster::Files& files) {
+  if (what.batch.empty()) {
+    SC_TRY(CheckCondition(table.schema(), SC_TRY(ParseCondition(what.condition))));
+    pb::Retraction retraction;
+    retraction.set_condition(what.condition);
+    retraction.set_id(RandomId());
+    return OfCondition(files, table, retraction, table.batches());
+  }
+  const pb::Batch& found = *SC_TRY(BatchNamed(table, what.batch));
+  return found.retracted_epoch() == 0 ? OfBatch(found.number()) : Erasure();
 }
 
 Result<Erased> Erase(const Session& session, std::string purpose, TableId table,
@@ -201,15 +231,28 @@ Result<Erased> Withdraw(const Session& session, TableId table, std::span<const s
   return Erase(session, "withdrawal", table, std::bind_front(PlanWithdrawal, keys, leaving));
 }
 
-Result<Erased> Retract(const Session& session, TableId table, const std::string& batch) {
-  const auto plan = [&](const pb::State&, const pb::Table& locked, cluster::Files&,
-                        std::uint64_t) -> Result<Erasure> {
-    const pb::Batch& found = *SC_TRY(BatchNamed(locked, batch));
-    Erasure erasure;
-    if (found.retracted_epoch() == 0) erasure.drop.add_batches(found.number());
-    return erasure;
-  };
-  return Erase(session, "retraction of batch " + batch, table, plan);
+Result<Erased> Retract(const Session& session, TableId table, const Retractee& what) {
+  const auto plan = [&](const pb::State&, const pb::Table& locked, cluster::Files& files,
+                        std::uint64_t) { return PlanRetraction(what, locked, files); };
+  return Erase(session, what.batch.empty() ? "retraction" : "retraction of batch " + what.batch,
+               table, plan);
+}
+
+Result<Erased> RehearseRetraction(const Session& session, TableId id, const Retractee& what) {
+  return session.Persist<Erased>([&]() -> Result<Erased> {
+    const auto change = SC_TRY(cluster::Change::Begin(
+        session.cluster, session.Options("trial of a retraction", id, pb::TABLE_LOCK_NONE)));
+    const pb::State& base = change->base()->state;
+    const pb::Table& table = *SC_TRY(TableIn(base, id));
+    cluster::Files files(session.cluster.network(), base.nodes());
+    const Erasure erasure = SC_TRY(PlanRetraction(what, table, files));
+    const cluster::Marking marking =
+        SC_TRY(cluster::FindFacts(session.cluster.network(), *change, table, erasure.drop));
+    return Erased{.epoch = Epoch{base.epoch()},
+                  .rows = marking.facts,
+                  .keepers = KeepersOf(marking, base, id),
+                  .is_repeat = erasure.IsDone(marking)};
+  });
 }
 
 Result<std::uint32_t> NumberToReplace(const pb::Table& table, const std::string& batch) {
@@ -227,24 +270,28 @@ Result<std::uint32_t> NumberToReplace(const pb::Table& table, const std::string&
               "Load the new files without --replace.");
 }
 
-Result<ReadyErasure> PrepareToReplace(const Session& session, const cluster::Change& change,
-                                      const pb::Table& locked, const std::string& batch) {
-  Erasure erasure;
-  erasure.drop.add_batches(SC_TRY(NumberToReplace(locked, batch)));
-  return MakeReady(session, change, locked, std::move(erasure));
+void NoteRetracted(pb::Table& table, std::uint32_t batch, Epoch epoch) {
+  std::ranges::find(*table.mutable_batch_log(), batch, &pb::Batch::number)
+      ->set_retracted_epoch(std::to_underlying(epoch));
 }
 
 Result<bool> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch epoch,
-                            std::span<const std::int64_t> keys, Leaving leaving,
-                            std::span<const std::uint32_t> batches, TableId table,
-                            pb::State& state) {
-  const Erasure withdrawal =
-      SC_TRY(PlanWithdrawal(keys, leaving, state, *SC_TRY(TableIn(state, table)), files, change));
-  SC_TRY(Apply(withdrawal, {.rows = withdrawal.drop}, epoch, table, state));
-  Erasure retraction;
-  retraction.drop.mutable_batches()->Assign(batches.begin(), batches.end());
-  SC_TRY(Apply(retraction, {.rows = retraction.drop}, epoch, table, state));
-  return !withdrawal.IsDone() || !retraction.IsDone();
+                            const DueErasures& due, TableId id, pb::State& state) {
+  const pb::Table& table = *SC_TRY(TableIn(state, id));
+  std::vector erasures = {
+      SC_TRY(PlanWithdrawal(due.keys, due.leaving, state, table, files, change))};
+  std::ranges::transform(due.batches, std::back_inserter(erasures), OfBatch);
+  for (const pb::Retraction& retraction : due.retractions) {
+    std::uint32_t last_batch = 0;
+    for (const pb::Batch& batch : table.batch_log()) {
+      if (batch.epoch() < retraction.epoch()) last_batch = batch.number();
+    }
+    erasures.push_back(SC_TRY(OfCondition(files, table, retraction, last_batch)));
+  }
+  for (const Erasure& erasure : erasures) {
+    SC_TRY(Apply(erasure, {.rows = erasure.drop}, epoch, id, state));
+  }
+  return erasures.size() > 1 || !erasures.front().barred.empty();
 }
 
 Result<std::vector<std::int64_t>> WithdrawnElsewhere(const Session& session, TableId table) {
@@ -286,6 +333,7 @@ pb::ErasureRecord RecordOf(const pb::Table& table, const pb::DictionaryDelta& wi
   for (const pb::Batch& batch : table.batch_log()) {
     if (batch.retracted_epoch() != 0) *record.add_retracted() = batch;
   }
+  *record.mutable_retractions() = table.retractions();
   return record;
 }
 

@@ -3,12 +3,12 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "cluster/catalog/shared_ids.h"
+#include "cluster/erasure/marking.h"
 #include "cluster/transfer/deltas.h"
 #include "load/erasure/withdrawn_lists.h"
 #include "load/session.h"
@@ -20,13 +20,10 @@ struct Erased {
   std::uint64_t rows = 0;
   std::uint64_t entities = 0;           // Newly withdrawn.
   std::vector<std::int64_t> strangers;  // Of their keys, those of text ids that no fact has.
-  std::vector<std::string> keepers;     // The releases that still have a retracted batch.
+  std::vector<std::string> keepers;     // The releases that still have some of the retracted facts.
   bool has_cubes = true;                // Otherwise queries do without them until the purge.
   bool is_repeat = false;
 };
-
-// Edits a state, inside a commit that is an Effect::kErasure.
-using ReadyErasure = std::function<Result<Erased>(pb::State&)>;
 
 using cluster::IsSameEntity;
 
@@ -39,22 +36,35 @@ Result<std::int64_t> KeyOf(const pb::ColumnSchema& entity, std::string_view id);
 Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::int64_t> keys,
                         Leaving leaving = Leaving::kEveryTable);
 
-// The batch's name stays taken, and releases keep its facts.
-Result<Erased> Retract(const Session& session, TableId table, const std::string& batch);
+// What a retraction takes: a batch, or else the facts that pass a condition. See condition.h.
+struct Retractee {
+  std::string batch;
+  std::string condition;
+};
+
+// Releases keep the facts, and a batch's name stays taken.
+Result<Erased> Retract(const Session& session, TableId table, const Retractee& what);
+// What that would do now. It changes nothing.
+Result<Erased> RehearseRetraction(const Session& session, TableId table, const Retractee& what);
 
 // Fails unless the table still holds that batch.
 Result<std::uint32_t> NumberToReplace(const pb::Table& table, const std::string& batch);
 
-// A retraction for a load to commit with its own batch. Requires: `change` has TABLE_LOCK_REWRITE.
-Result<ReadyErasure> PrepareToReplace(const Session& session, const cluster::Change& change,
-                                      const pb::Table& locked, const std::string& batch);
+// Requires: the table has that batch.
+void NoteRetracted(pb::Table& table, std::uint32_t batch, Epoch epoch);
+
+// What must leave a table before anybody sees it.
+struct DueErasures {
+  std::vector<std::int64_t> keys;
+  Leaving leaving = Leaving::kEveryTable;
+  std::vector<std::uint32_t> batches;
+  std::vector<pb::Retraction> retractions;  // Each is of the batches from before its epoch.
+};
 
 // Withdraws and retracts from a table of a state that is not committed yet, and will be at `epoch`.
 // Says whether anything had to go. Requires: its files are stored, and it has these batches.
 Result<bool> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch epoch,
-                            std::span<const std::int64_t> keys, Leaving leaving,
-                            std::span<const std::uint32_t> batches, TableId table,
-                            pb::State& state);
+                            const DueErasures& due, TableId table, pb::State& state);
 
 // The keys of those who are withdrawn from other tables about the same people, dropped ones too,
 // but not from this one.

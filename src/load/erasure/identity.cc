@@ -62,7 +62,11 @@ bool HasRemovals(const pb::ErasureRecord& later, const pb::ErasureRecord& earlie
   const auto is_retracted = [&](const pb::Batch& batch) {
     return std::ranges::any_of(later.retracted(), std::bind_front(IsSameCommit, std::cref(batch)));
   };
+  const auto is_logged = [&](const pb::Retraction& retraction) {
+    return std::ranges::contains(later.retractions(), retraction.id(), &pb::Retraction::id);
+  };
   return std::ranges::all_of(earlier.withdrawn(), is_withdrawn) &&
+         std::ranges::all_of(earlier.retractions(), is_logged) &&
          std::ranges::all_of(earlier.retracted(), is_retracted);
 }
 

@@ -68,7 +68,7 @@ class BuildJob {
       *found = SC_TRY(open_and_read(std::move(bytes)));
       return {};
     };
-    if (resources_.store.Skim(DigestOf(file), keep)) return std::move(*found);
+    if (resources_.store.Skim(file, keep)) return std::move(*found);
     return open_and_read(SC_TRY(Fetch(file)));
   }
 

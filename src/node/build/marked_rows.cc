@@ -1,71 +1,67 @@
 #include "node/build/marked_rows.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <iterator>
+#include <mutex>
 #include <ranges>
 
 #include "fragment/run.h"
 
 namespace shellcube::node {
-namespace {
 
-using Values = absl::flat_hash_set<std::int64_t>;
+struct MarkedRows::Keyed {
+  std::vector<const pb::File*> runs;
+  std::once_flag once;
+  Result<MarksPtr> marks;
 
-Result<RowNumbers> RowsOfEntities(const fragment::Run& run, const Values& entities) {
-  RowNumbers rows;
-  if (entities.empty()) return rows;
-  const auto is_marked = [&](std::int64_t id) { return entities.contains(id); };
-  const Column ids = SC_TRY(run.Unpack(run.directory().entities()));
-  if (std::ranges::none_of(ids.values, is_marked)) return rows;
-  const auto segments = SC_TRY(run.Segments());
-  if (!segments) return Fail(code::kCorrupt, "a run has no entities");
-  for (std::uint32_t row = 0; row < run.rows(); ++row) {
-    if (is_marked(ids.values[segments->entities[segments->starts.OwnerOf(row)]])) {
-      rows.push_back(row);
+  [[nodiscard]] Result<MarksPtr> Gather(BuildJob& job, const MarksPtr& bare) const {
+    const auto keyed = std::make_shared<fragment::Marks>(*bare);
+    const auto find = [bare](const fragment::Run& run) { return bare->KeysIn(run); };
+    for (const pb::File* run : runs) {
+      keyed->AddKeys(SC_TRY(job.Skim<std::vector<fragment::Keys>>(*run, find)));
     }
+    return keyed;
   }
-  return rows;
-}
-
-Result<RowNumbers> RowsOfBatches(const fragment::Run& run, const Values& batches) {
-  RowNumbers rows;
-  if (batches.empty()) return rows;
-  const auto column = SC_TRY(run.Measure(kBatchColumn));
-  if (!column) return Fail(code::kCorrupt, "a run has no batches");
-  const Column numbers = column->values.ToColumn();
-  if (numbers.size() != run.rows()) return Fail(code::kCorrupt, "a run's row has no batch");
-  for (std::uint32_t row = 0; row < numbers.size(); ++row) {
-    if (batches.contains(numbers.values[row])) rows.push_back(row);
-  }
-  return rows;
-}
-
-}  // namespace
-
-struct MarkedRows::Marks {
-  Values entities;
-  Values batches;
 };
 
 MarkedRows::MarkedRows(BuildJob& job, const pb::RowDrop& marks)
-    : job_(job),
-      marks_(std::make_shared<Marks>(Values(marks.entities().begin(), marks.entities().end()),
-                                     Values(marks.batches().begin(), marks.batches().end()))) {}
+    : job_(job), marks_(std::make_shared<fragment::Marks>(marks)) {
+  if (!marks_->has_keys()) return;
+  const auto is_of_a_load = [](const pb::Mark& mark) { return mark.keys().batch() > 0; };
+  const auto common = std::make_shared<Keyed>();
+  if (std::ranges::any_of(marks.marks(), is_of_a_load)) {
+    for (const pb::File& run : job.request().key_runs()) common->runs.push_back(&run);
+  }
+  for (const pb::BuildTask& task : job.request().tasks()) {
+    const auto own = std::make_shared<Keyed>();
+    for (const pb::File& run : task.inputs()) {
+      own->runs.push_back(&run);
+      keyed_[&run] = common->runs.empty() ? own : common;
+    }
+  }
+}
 
-bool MarkedRows::empty() const { return marks_->entities.empty() && marks_->batches.empty(); }
+bool MarkedRows::empty() const { return marks_->empty(); }
 
 Result<RowNumbers> MarkedRows::In(const pb::File& run) const {
   if (empty()) return RowNumbers();
-  const auto find = [marks = marks_](const fragment::Run& opened) -> Result<RowNumbers> {
-    const RowNumbers of_entities = SC_TRY(RowsOfEntities(opened, marks->entities));
-    const RowNumbers of_batches = SC_TRY(RowsOfBatches(opened, marks->batches));
-    RowNumbers rows;
-    std::ranges::set_union(of_entities, of_batches, std::back_inserter(rows));
-    return rows;
-  };
-  return job_.Skim<RowNumbers>(run, find);
+  MarksPtr marks = marks_;
+  if (!keyed_.empty()) {
+    Keyed& keyed = *keyed_.at(&run);
+    std::call_once(keyed.once, [&] { keyed.marks = keyed.Gather(job_, marks_); });
+    marks = SC_TRY(auto(keyed.marks));
+  }
+  return job_.Skim<RowNumbers>(run,
+                               [marks](const fragment::Run& opened) { return marks->In(opened); });
+}
+
+Result<RowNumbers> DroppedFacts::In(const pb::File& run) const {
+  const RowNumbers dropped = SC_TRY(drop_.In(run));
+  RowNumbers facts;
+  if (dropped.empty()) return facts;
+  const RowNumbers marked = SC_TRY(marked_.In(run));
+  std::ranges::set_difference(dropped, marked, std::back_inserter(facts));
+  return facts;
 }
 
 RowNumbers OtherRows(const pb::File& run, const RowNumbers& rows) {

@@ -1,19 +1,21 @@
-// Finds the rows of some entities and batches in stored runs, and decodes chosen rows.
+// Finds the marked rows of a build's inputs, and decodes chosen rows.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "fragment/facts.h"
+#include "fragment/marks.h"
 #include "node/build/build_job.h"
 
 namespace shellcube::node {
 
-using RowNumbers = std::vector<std::uint32_t>;  // Of one run, ascending.
+using fragment::RowNumbers;
 
 // Thread-safety: any thread.
 class MarkedRows {
@@ -23,14 +25,30 @@ class MarkedRows {
 
   [[nodiscard]] bool empty() const;
 
-  // It reads only the run's entities, or its column of batches. With no marks it reads nothing.
+  // With no marks it reads nothing. Requires: `run` is an input in the job's request, not a copy.
   [[nodiscard]] Result<RowNumbers> In(const pb::File& run) const;
 
  private:
-  struct Marks;
+  using MarksPtr = std::shared_ptr<const fragment::Marks>;
+  // Marks, with the keys that some runs have.
+  struct Keyed;
 
   BuildJob& job_;
-  std::shared_ptr<const Marks> marks_;
+  MarksPtr marks_;
+  std::map<const pb::File*, std::shared_ptr<Keyed>> keyed_;  // Empty unless the marks have keys.
+};
+
+// The request's dropped rows, less those that are no facts anyway.
+class DroppedFacts {
+ public:
+  explicit DroppedFacts(BuildJob& job)
+      : drop_(job, job.request().drop()), marked_(job, job.request().marked()) {}
+
+  [[nodiscard]] Result<RowNumbers> In(const pb::File& run) const;
+
+ private:
+  MarkedRows drop_;
+  MarkedRows marked_;
 };
 
 // The rows of a run that aren't among `rows`.

@@ -1,8 +1,6 @@
 // Reads stored runs without writing any. It feeds their facts to new learned cuboids, feeds dropped
 // facts to the cubes that are to lose them, or only surveys the runs.
 #include <algorithm>
-#include <atomic>
-#include <iterator>
 #include <mutex>
 
 #include "base/parallel.h"
@@ -11,32 +9,13 @@
 #include "fragment/used_values.h"
 #include "node/build/cube_feed.h"
 #include "node/build/cuboid_feed.h"
+#include "node/build/dropped_facts.h"
 #include "node/build/marked_rows.h"
 
 namespace shellcube::node {
 namespace {
 
 using Feed = absl::FunctionRef<Status(fragment::Facts)>;
-
-// The request's dropped rows, less those that are no facts anyway.
-class DroppedFacts {
- public:
-  explicit DroppedFacts(BuildJob& job)
-      : drop_(job, job.request().drop()), marked_(job, job.request().marked()) {}
-
-  [[nodiscard]] Result<RowNumbers> In(const pb::File& run) const {
-    const RowNumbers dropped = SC_TRY(drop_.In(run));
-    RowNumbers facts;
-    if (dropped.empty()) return facts;
-    const RowNumbers marked = SC_TRY(marked_.In(run));
-    std::ranges::set_difference(dropped, marked, std::back_inserter(facts));
-    return facts;
-  }
-
- private:
-  MarkedRows drop_;
-  MarkedRows marked_;
-};
 
 Status FeedRows(BuildJob& job, const pb::File& file, const RowNumbers& rows, Feed feed) {
   if (rows.empty()) return {};
@@ -93,16 +72,6 @@ Result<pb::FeedReceipt> FeedLearned(BuildJob& job) {
   return stager.Finish();
 }
 
-Result<std::uint64_t> CountDropped(BuildJob& job) {
-  const DroppedFacts dropped(job);
-  std::atomic<std::uint64_t> facts = 0;
-  SC_TRY(ForEachInput(job, [&](const pb::File& file) -> Status {
-    facts += SC_TRY(dropped.In(file)).size();
-    return {};
-  }));
-  return facts.load();
-}
-
 Result<pb::DictionaryDelta> ListUsedValues(BuildJob& job) {
   const auto schema = std::make_shared<pb::TableSchema>(job.request().plan().schema());
   const auto list = [schema](const fragment::Run& run) -> Result<pb::DictionaryDelta> {
@@ -131,8 +100,9 @@ Result<pb::BuildResponse> ScanSlices(BuildJob& job) {
   }
   const bool is_of_groups = std::ranges::any_of(
       request.plan().cubes(), [](const auto& target) { return !cube::IsLearned(target.key()); });
-  if (request.survey() == pb::BuildRequest::SURVEY_DROPPED_ROWS) {
-    response.mutable_dropped()->set_facts(SC_TRY(CountDropped(job)));
+  if (request.survey() == pb::BuildRequest::SURVEY_DROPPED_ROWS ||
+      request.survey() == pb::BuildRequest::SURVEY_REPLACED_ROWS) {
+    SC_TRY(SurveyDropped(job, response));
   } else if (request.survey() == pb::BuildRequest::SURVEY_USED_VALUES) {
     *response.mutable_used() = SC_TRY(ListUsedValues(job));
   } else {

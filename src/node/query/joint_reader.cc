@@ -69,16 +69,18 @@ Result<JointReader::SlicePtr> JointReader::Borrow(const JointSlice& joint, int m
     return Fail(code::kOverloaded, "a node lacks the memory to borrow a slice", "Try again later.");
   }
   cluster::Files lenders(network_, joint.description.lenders());
-  std::vector<std::shared_ptr<const fragment::Run>> runs;
+  MarkedRuns lent{.marks = shard.marks()};
   for (const pb::File& file : shard.files()) {
     Result<Bytes> bytes = lenders.Get(file);
     // kUnavailable would say that it is this node that can't be reached.
     if (!bytes) return Fail(code::kNotFound, bytes.error().cause, bytes.error().remedy);
     borrowed.Increment(static_cast<double>(file.bytes()));
-    runs.push_back(SC_TRY(fragment::Run::Open(*std::move(bytes))));
+    lent.runs.push_back(SC_TRY(fragment::Run::Open(*std::move(bytes))));
   }
+  SC_TRY(lent.FindRemoved());
   loan = {.shard = joint.shards[member],
-          .slice = SC_TRY(query::Slice::Open(std::move(runs), SliceId{shard.key().id()}))};
+          .slice = SC_TRY(
+              query::Slice::Open(lent.runs, SliceId{shard.key().id()}, nullptr, lent.removed))};
   return loan.slice;
 }
 

@@ -45,12 +45,12 @@ std::uint64_t MostOpenFiles() {
   return std::min(limit.rlim_cur, kMostMappings) / 2;
 }
 
-CachedShard::CachedShard(store::Store& store, pb::ShardKey key, std::vector<Digest> files,
-                         std::shared_ptr<LastOpened> last, OpenRoom room)
+CachedShard::CachedShard(store::Store& store, pb::Shard shard, std::shared_ptr<LastOpened> last,
+                         OpenRoom room)
     : store_(store),
-      key_(std::move(key)),
-      is_cube_(key_.kind() == pb::SHARD_KIND_CUBE),
-      files_(std::move(files)),
+      shard_(std::move(shard)),
+      is_cube_(key().kind() == pb::SHARD_KIND_CUBE),
+      files_(FilesOf(shard_)),
       last_(std::move(last)),
       room_(std::move(room)) {}
 
@@ -66,12 +66,13 @@ Result<ShardReading> CachedShard::Open() {
   room_->files -= std::ssize(files_);
   open->charge = {nullptr,
                   [room = room_, files = std::ssize(files_)](void*) { room->files += files; }};
-  if (const Status mapped = MapFiles(*open); !mapped) {
+  const std::shared_ptr<const OpenShard> last = last_->shard.load().lock();
+  if (const Status mapped = MapFiles(*open, last.get()); !mapped) {
     lock.unlock();
     if (mapped.error().Is(code::kCorrupt)) store_.ReportCorrupt(files_[open->files.size()]);
     return std::unexpected(mapped.error());
   }
-  const Status read = Read(*open);
+  const Status read = Read(*open, last.get());
   if (read) {
     const bool has_bytes = is_cube_ || (room_->bytes >= 0 && !MemoryShares::IsShort(0));
     if (has_bytes && room_->files >= 0) open_.store(open);
@@ -84,15 +85,14 @@ Result<ShardReading> CachedShard::Open() {
 }
 
 // Leaves a null run or cube for each file that has yet to be read.
-Status CachedShard::MapFiles(OpenShard& open) const {
-  const std::shared_ptr<const OpenShard> last = last_->shard.load().lock();
+Status CachedShard::MapFiles(OpenShard& open, const OpenShard* last) const {
   open.digests = files_;
   open.runs.resize(is_cube_ ? 0 : files_.size());
   open.cubes.resize(is_cube_ ? files_.size() : 0);
   for (std::size_t i = 0; i < files_.size(); ++i) {
     const std::size_t at =
-        last ? std::ranges::find(last->digests, files_[i]) - last->digests.begin() : 0;
-    if (last && at < last->files.size() && last->files[at].intact()) {
+        last != nullptr ? std::ranges::find(last->digests, files_[i]) - last->digests.begin() : 0;
+    if (last != nullptr && at < last->files.size() && last->files[at].intact()) {
       open.files.push_back(last->files[at]);
       if (is_cube_) {
         open.cubes[i] = last->cubes[at];
@@ -100,14 +100,14 @@ Status CachedShard::MapFiles(OpenShard& open) const {
         open.runs[i] = last->runs[at];
       }
     } else {
-      open.files.push_back(SC_TRY(store_.OpenIdentified(files_[i])));
+      open.files.push_back(SC_TRY(store_.OpenIdentified(shard_.files(static_cast<int>(i)))));
     }
     open.sparse.emplace_back(open.files[i].mapping->view());
   }
   return {};
 }
 
-Status CachedShard::Read(OpenShard& open) const {
+Status CachedShard::Read(OpenShard& open, const OpenShard* last) const {
   for (std::size_t i = 0; i < files_.size(); ++i) {
     const Bytes bytes = open.files[i].bytes();
     if (is_cube_ && !open.cubes[i]) {
@@ -117,8 +117,11 @@ Status CachedShard::Read(OpenShard& open) const {
     }
   }
   if (is_cube_) return {};
-  open.slice =
-      Charged(SC_TRY(query::Slice::Open(open.runs, SliceId{key().id()}, last_->cells)), room_);
+  open.marks = shard_.marks();
+  SC_TRY(open.FindRemoved(last));
+  open.slice = Charged(
+      SC_TRY(query::Slice::Open(open.runs, SliceId{key().id()}, last_->cells, open.removed)),
+      room_);
   return {};
 }
 
@@ -174,7 +177,7 @@ void ParcelCache::Add(const pb::Parcel& parcel, std::uint64_t version) {
     History& history = histories_[key];
     history.newest_version = std::max(history.newest_version, entry.version);
     if (!is_new) continue;
-    entry.shards.push_back(ShardOf(shard.key(), FilesOf(shard)));
+    entry.shards.push_back(ShardOf(shard));
     entry.keys.push_back(key);
   }
 }
@@ -196,8 +199,7 @@ void ParcelCache::AddJoints(const pb::Parcel& parcel, std::uint64_t version) {
   for (const auto& [single, description] : std::views::zip(singles, parcel.joints())) {
     const auto joint = std::make_shared<JointSlice>(description);
     for (const pb::Shard& shard : description.shards()) {
-      joint->shards.push_back(shard.files().empty() ? nullptr
-                                                    : ShardOf(shard.key(), FilesOf(shard)));
+      joint->shards.push_back(shard.files().empty() ? nullptr : ShardOf(shard));
     }
     keep(single, {joint});
     all.push_back(joint);
@@ -205,12 +207,12 @@ void ParcelCache::AddJoints(const pb::Parcel& parcel, std::uint64_t version) {
   keep(parcel, std::move(all));
 }
 
-std::shared_ptr<CachedShard> ParcelCache::ShardOf(const pb::ShardKey& key,
-                                                  std::vector<Digest> files) {
-  std::weak_ptr<CachedShard>& known = shards_[{KeyOf(key), files}];
+std::shared_ptr<CachedShard> ParcelCache::ShardOf(const pb::Shard& shard) {
+  const Key key = KeyOf(shard.key());
+  std::weak_ptr<CachedShard>& known =
+      shards_[{key, FilesOf(shard), shard.marks().SerializeAsString()}];
   if (auto same = known.lock()) return same;
-  auto made = std::make_shared<CachedShard>(store_, key, std::move(files),
-                                            histories_[KeyOf(key)].last, room_);
+  auto made = std::make_shared<CachedShard>(store_, shard, histories_[key].last, room_);
   known = made;
   return made;
 }
@@ -234,7 +236,11 @@ void ParcelCache::Warm(const pb::ShardKey& slice, const Digest& run) {
   std::vector<Digest> files = last ? last->digests : std::vector<Digest>();
   if (std::ranges::contains(files, run)) return;
   files.push_back(run);
-  const std::shared_ptr<CachedShard> shard = ShardOf(slice, files);
+  pb::Shard next;
+  *next.mutable_key() = slice;
+  for (const Digest& file : files) *next.add_files() = FileNamed(file, 0);
+  if (last) *next.mutable_marks() = last->marks;
+  const std::shared_ptr<CachedShard> shard = ShardOf(next);
   const auto model = ModelFor(slice);
   lock.unlock();
 
@@ -263,7 +269,7 @@ void ParcelCache::OnDrop(const Digest& file) {
   {
     const std::scoped_lock lock(mutex_);
     for (const auto& [name, weak] : shards_) {
-      if (!std::ranges::contains(name.second, file)) continue;
+      if (!std::ranges::contains(std::get<1>(name), file)) continue;
       if (auto shard = weak.lock()) users.push_back(std::move(shard));
     }
   }

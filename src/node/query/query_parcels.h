@@ -15,6 +15,7 @@
 #include "base/memory_account.h"
 #include "base/paging.h"
 #include "cube/file.h"
+#include "node/query/removed_rows.h"
 #include "proto/query.pb.h"
 #include "query/cells/store.h"
 #include "query/slice.h"
@@ -32,10 +33,10 @@ using OpenRoom = std::shared_ptr<Room>;
 // Each has a descriptor and a mapping. It leaves as many again for connections and builds.
 std::uint64_t MostOpenFiles();
 
-struct OpenShard {
-  std::vector<Digest> digests;  // This and the next three are in the order of the shard's files.
+// It has runs if it is a slice.
+struct OpenShard : MarkedRuns {
+  std::vector<Digest> digests;  // These and the runs are in the order of the shard's files.
   std::vector<store::OpenFile> files;
-  std::vector<std::shared_ptr<const fragment::Run>> runs;    // Of a slice.
   std::vector<std::shared_ptr<const cube::CubeFile>> cubes;  // Of a cube fragment.
   std::list<SparselyRead> sparse;
   std::shared_ptr<const query::Slice> slice;
@@ -51,11 +52,11 @@ struct LastOpened {
 
 using ShardReading = std::shared_ptr<const OpenShard>;
 
-// One exact list of files, opened on first use. Thread-safety: any thread.
+// One exact list of files and marks, opened on first use. Thread-safety: any thread.
 class CachedShard {
  public:
-  CachedShard(store::Store& store, pb::ShardKey key, std::vector<Digest> files,
-              std::shared_ptr<LastOpened> last, OpenRoom room);
+  CachedShard(store::Store& store, pb::Shard shard, std::shared_ptr<LastOpened> last,
+              OpenRoom room);
 
   // Fails unless every file is here. Touches the disk. It stays open only if there is room.
   Result<ShardReading> Open();
@@ -75,14 +76,14 @@ class CachedShard {
   // Whether it is open, and the next list of the shard's files would take over from it.
   [[nodiscard]] bool IsLastOpened() const;
   [[nodiscard]] const std::vector<Digest>& files() const { return files_; }
-  [[nodiscard]] const pb::ShardKey& key() const { return key_; }
+  [[nodiscard]] const pb::ShardKey& key() const { return shard_.key(); }
 
  private:
-  Status MapFiles(OpenShard& open) const;
-  Status Read(OpenShard& open) const;
+  Status MapFiles(OpenShard& open, const OpenShard* last) const;
+  Status Read(OpenShard& open, const OpenShard* last) const;
 
   store::Store& store_;
-  const pb::ShardKey key_;
+  const pb::Shard shard_;
   const bool is_cube_;
   const std::vector<Digest> files_;
   const std::shared_ptr<LastOpened> last_;
@@ -158,7 +159,7 @@ class ParcelCache {
   void SweepReplaced(Clock::time_point now);
 
   // These require that the mutex is held.
-  std::shared_ptr<CachedShard> ShardOf(const pb::ShardKey& key, std::vector<Digest> files);
+  std::shared_ptr<CachedShard> ShardOf(const pb::Shard& shard);
   // The largest run of a slice that queries have named: this one if possible, or one of its table.
   std::shared_ptr<const fragment::Run> ModelFor(const pb::ShardKey& slice) const;
   void Add(const pb::Parcel& parcel, std::uint64_t version);
@@ -170,7 +171,8 @@ class ParcelCache {
   std::mutex mutex_;
   absl::flat_hash_map<Digest, Entry> parcels_;
   // Two shards may have the same files, as a slice has that is the only child of a split.
-  absl::flat_hash_map<std::pair<Key, std::vector<Digest>>, std::weak_ptr<CachedShard>> shards_;
+  using Name = std::tuple<Key, std::vector<Digest>, std::string>;  // With its files and marks.
+  absl::flat_hash_map<Name, std::weak_ptr<CachedShard>> shards_;
   absl::flat_hash_map<Key, History> histories_;
 };
 

@@ -17,12 +17,13 @@ std::size_t BytesOf(const Axis& axis) {
 }  // namespace
 
 bool Cells::has_lost_runs() const {
-  return std::ranges::any_of(runs, &std::weak_ptr<const fragment::Run>::expired);
+  return std::ranges::any_of(runs, &std::weak_ptr<const void>::expired);
 }
 
 Cells::Fit Cells::FitTo(const Slice& slice) const {
   const auto is_same = [](const auto& run, const Slice::Part& part) {
-    return !run.owner_before(part.run) && !part.run.owner_before(run);
+    const std::weak_ptr<const void> other = part.identity();
+    return !run.owner_before(other) && !other.owner_before(run);
   };
   const auto [run, part] = std::ranges::mismatch(runs, slice.parts(), is_same);
   if (run == runs.end()) return part == slice.parts().end() ? Fit::kSame : Fit::kEarlier;

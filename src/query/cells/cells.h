@@ -57,7 +57,7 @@ struct Cells {
   };
 
   Shape shape;
-  std::vector<std::weak_ptr<const fragment::Run>> runs;
+  std::vector<std::weak_ptr<const void>> runs;  // See Slice::Part::identity.
   std::size_t entities = 0;
 
   std::vector<Axis> axes;                 // The longest is first, and the cells are in its order.

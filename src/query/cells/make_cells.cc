@@ -24,6 +24,17 @@ void Append(Numbers more, Numbers& all) {
   all.insert(all.end(), more.begin(), more.end());
 }
 
+// `entries` ends with one for each row of the part.
+void DropRemoved(const Slice::Part& part, Numbers& entries) {
+  const std::size_t first = entries.size() - part.run->rows();
+  std::size_t end = first;
+  for (std::size_t row = 0; row < part.run->rows(); ++row) {
+    entries[end] = entries[first + row];
+    end += fragment::TestBit(part.removed->data(), row) ? 0 : 1;
+  }
+  entries.resize(end);
+}
+
 // The member of each entry, while cells are being made.
 class DraftAxis {
  public:
@@ -160,6 +171,10 @@ class Maker {
                      of_rows.data());
     of_rows.resize(part.run->rows());
     Append(std::move(of_rows), entities_);
+    if (!part.removed) return {};
+    DropRemoved(part, entities_);
+    for (DraftAxis& axis : axes_) DropRemoved(part, axis.members);
+    if (detail_) DropRemoved(part, detail_->members);
     return {};
   }
 
@@ -350,7 +365,7 @@ Result<std::shared_ptr<const Cells>> MakeCells(const Shape& shape, const Slice& 
   }
   const std::shared_ptr<Cells> cells = std::move(maker).Finish(slice.entities().size());
   if (!cells) return nullptr;
-  for (const Slice::Part& part : slice.parts()) cells->runs.emplace_back(part.run);
+  for (const Slice::Part& part : slice.parts()) cells->runs.push_back(part.identity());
   return cells;
 }
 

@@ -127,6 +127,12 @@ class SourceScan {
     BeginBlock(block);
     const ScratchFrame frame;
     Word* mask = MaskOf(block, begin, end);
+    if (source_.part != nullptr && source_.part->removed) {
+      const Word* removed = source_.part->removed->data() + block.first_word;
+      std::transform(mask, mask + block.words, removed, mask,
+                     [](Word a, Word b) { return a & ~b; });
+      if (!fragment::HasBits(mask, block.words)) return true;
+    }
     SC_TRY(filter_.Apply(block, mask));
     Selection selection(block, mask);
     source_.stats.rows_scanned += end - begin;

@@ -113,14 +113,16 @@ class BuildTest : public ::testing::TestWithParam<int> {
     net::Network& network = *cluster_.admin;
     const cluster::Nodes& nodes = cluster_.nodes;
     const std::vector<pb::Shard> shards(table_.shards().begin(), table_.shards().end());
-    const auto facts = cluster::CountFacts(network, kChange, nodes, table_, shards, rows);
+    const auto facts =
+        cluster::CountFacts(network, kChange, nodes, table_, shards, rows).value().facts();
     pb::Table marked = table_;
-    cluster::Mark(marked, rows, facts.value());
-    EXPECT_EQ(cluster::CountFacts(network, kChange, nodes, marked, shards, rows).value(), 0);
+    cluster::Mark(marked, rows, facts);
+    EXPECT_EQ(cluster::CountFacts(network, kChange, nodes, marked, shards, rows).value().facts(),
+              0);
     cluster::ReplaceFiles(table_, cluster::Rebuild(network, kChange, nodes, marked).value());
     cluster::ReplaceFiles(table_,
                           cluster::DropRows(network, kChange, nodes, marked, shards, rows).value());
-    return facts.value();
+    return facts;
   }
 
   void ExpectTableHoldsExpectedFacts() {

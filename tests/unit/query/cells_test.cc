@@ -10,6 +10,7 @@
 #include "query/cells/store.h"
 #include "query/cuboid/building.h"
 #include "query/random_cuboid.h"
+#include "query/removed_rows.h"
 #include "query/scanned.h"
 
 namespace shellcube::query {
@@ -51,17 +52,29 @@ class History {
     const std::string run = BuildRun(schema, lacks_dimension ? pb::Layout() : table_.layout, facts);
     runs_.push_back(fragment::Run::Open(Bytes::Own(run)).value());
     rows_.push_back(testing::RowsOf(fragment::Concatenate(table_.schema, {&facts, 1})));
+    removed_.emplace_back();
   }
 
+  // Or only some of its rows, by marks.
   void DropBatch() {
     if (runs_.size() < 2) return;
     const auto batch = static_cast<std::ptrdiff_t>(table_.Below(runs_.size()));
+    if (batch != 0 || runs_.size() % 2 == 0) {
+      std::vector<testing::Row> left;
+      const RemovedRows removed = testing::RemoveSome(table_, *runs_[batch], left);
+      if (!left.empty()) {
+        removed_[batch] = removed;
+        rows_[batch] = std::move(left);
+        return;
+      }
+    }
+    removed_.erase(removed_.begin() + batch);
     runs_.erase(runs_.begin() + batch);
     rows_.erase(rows_.begin() + batch);
   }
 
   [[nodiscard]] std::shared_ptr<const Slice> Open() const {
-    return Slice::Open(runs_, SliceId{1}, store_).value();
+    return Slice::Open(runs_, SliceId{1}, store_, removed_).value();
   }
   [[nodiscard]] auto rows() const { return rows_ | std::views::join; }
 
@@ -71,6 +84,7 @@ class History {
   std::int64_t first_entity_;
   std::shared_ptr<Store> store_ = std::make_shared<Store>();
   std::vector<RunPtr> runs_;
+  std::vector<RemovedRows> removed_;
   std::vector<std::vector<testing::Row>> rows_;
 };
 

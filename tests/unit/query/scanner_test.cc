@@ -10,6 +10,7 @@
 #include "query/merge/finish.h"
 #include "query/naive.h"
 #include "query/random_cuboid.h"
+#include "query/removed_rows.h"
 
 namespace shellcube::query {
 namespace {
@@ -24,20 +25,25 @@ struct Sample {
   std::vector<testing::Row> rows;
 };
 
-Sample MakeSample(RandomTable& table, std::size_t most_rows) {
+Sample MakeSample(RandomTable& table, std::size_t most_rows, bool has_marks = false) {
   Sample sample;
   const std::size_t entities = 1 + table.Below(std::size_t{1} << table.Below(14));
   for (std::int64_t slice = 0; slice < 3; ++slice) {
     std::vector<std::shared_ptr<const fragment::Run>> runs;
+    std::vector<RemovedRows> removed;
     for (std::size_t count = 1 + table.Below(3); count > 0; --count) {
       const std::size_t rows = 1 + table.Below(slice == 0 ? most_rows / count : 300);
       const auto made = table.Make(rows, entities, slice << 20);
       const auto facts = fragment::Concatenate(table.schema, {&made, 1});
       runs.push_back(
           fragment::Run::Open(Bytes::Own(BuildRun(table.schema, table.layout, facts))).value());
-      std::ranges::move(testing::RowsOf(facts), std::back_inserter(sample.rows));
+      if (has_marks) {
+        removed.push_back(testing::RemoveSome(table, *runs.back(), sample.rows));
+      } else {
+        std::ranges::move(testing::RowsOf(facts), std::back_inserter(sample.rows));
+      }
     }
-    sample.slices.push_back(Slice::Open(runs).value());
+    sample.slices.push_back(Slice::Open(runs, SliceId{1}, nullptr, removed).value());
   }
   return sample;
 }
@@ -117,7 +123,7 @@ TEST_P(ScannerTest, EqualsRowByRowEvaluation) {
   int compared = 0;
   for (std::uint64_t seed = first; seed < first + 6; ++seed) {
     RandomTable table(seed);
-    const Sample sample = MakeSample(table, seed % 3 == 0 ? 40000 : 1500);
+    const Sample sample = MakeSample(table, seed % 3 == 0 ? 40000 : 1500, seed % 4 == 1);
     for (std::uint64_t query = 0; query < 24; ++query) {
       const pb::Cuboid request = RandomRequest(Mix(seed) + query, table, sample);
       // The scanner tests cheap conditions first, so it may avoid an error, but never adds one.

@@ -1,4 +1,4 @@
-#include "gateway/erased_rows.h"
+#include "gateway/hidden_rows.h"
 
 #include <array>
 
@@ -9,20 +9,6 @@ namespace {
 
 using pb::Expr;
 
-Expr IsRemaining(const pb::RowDrop& erased) {
-  Expr all = query::Node(Expr::AND, false);
-  const auto exclude = [&](ColumnId id, const auto& values) {
-    if (values.empty()) return;
-    Expr column = query::Node(Expr::COLUMN, false);
-    column.set_value(std::to_underlying(id));
-    const Expr is_erased = query::IsAmong(column, {values.begin(), values.end()});
-    *all.add_args() = query::Node(Expr::NOT, false, {&is_erased});
-  };
-  exclude(kEntityColumn, erased.entities());
-  exclude(kBatchColumn, erased.batches());
-  return all;
-}
-
 // `condition` goes first, so that the rest can't fail on a row that it rejects.
 template <class Filtered>
 void Guard(Filtered& filtered, const Expr& condition) {
@@ -32,17 +18,6 @@ void Guard(Filtered& filtered, const Expr& condition) {
 }
 
 }  // namespace
-
-void LeaveOutErased(const pb::Table& table, pb::Step::Scan& scan) {
-  Guard(scan, IsRemaining(table.erasing().rows()));
-}
-
-void LeaveOutErased(const pb::Table& table, pb::Cuboid& cuboid) {
-  const pb::RowDrop& marks = table.erasing().rows();
-  if (marks.batches().empty()) return KeepOnlyEntities(IsRemaining(marks), cuboid);
-  KeepOnly(IsRemaining(marks), cuboid);
-  cuboid.set_use_cells(false);  // They don't tell batches apart.
-}
 
 void KeepOnly(const Expr& is_remaining, pb::Step::Scan& scan) { Guard(scan, is_remaining); }
 

@@ -1,0 +1,128 @@
+#include "node/build/dropped_facts.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <ranges>
+
+#include "base/parallel.h"
+#include "cluster/erasure/marks.h"
+#include "fragment/members.h"
+#include "fragment/periods.h"
+#include "fragment/run_builder.h"
+#include "fragment/run_columns.h"
+#include "node/build/marked_rows.h"
+#include "schema/schema.h"
+
+namespace shellcube::node {
+namespace {
+
+struct Found {
+  pb::Mark tally;
+  fragment::Keys keys;
+};
+
+Result<Found> Describe(const RowNumbers& rows, const pb::Mark::Keys& keys,
+                       const fragment::Run& run) {
+  Column batches;
+  fragment::TakeRows(SC_TRY(fragment::ColumnOf(run, kBatchColumn)), rows, batches);
+  Found found{.keys = SC_TRY(fragment::KeysOf(run, keys, rows))};
+  found.tally.set_facts(rows.size());
+  found.tally.set_first_batch(static_cast<std::int32_t>(std::ranges::min(batches.values)));
+  found.tally.set_last_batch(static_cast<std::int32_t>(std::ranges::max(batches.values)));
+  return found;
+}
+
+// They have only the keys' columns, and the negative of the batch that brought the keys.
+Result<fragment::Facts> KeyRows(const pb::TableSchema& schema, const pb::Mark::Keys& keys,
+                                const fragment::Keys& values) {
+  fragment::Facts facts{.rows = values.front().size()};
+  std::map<int, fragment::DimensionFacts> dimensions;
+  for (const auto& [id, column] : std::views::zip(keys.columns(), values)) {
+    const auto known = schema::FindColumn(schema, ColumnId{id});
+    if (!known) return Fail(code::kProtocol, "a mark's key is no column of its table");
+    if (known->role == schema::Role::kEntity) {
+      facts.entities.assign(column.values.begin(), column.values.end());
+    } else if (known->role == schema::Role::kMeasure) {
+      facts.measures.emplace_back(known->id(), known->type() == pb::TYPE_DOUBLE, column);
+    } else {
+      dimensions[known->dimension].levels.push_back(known->id());
+      dimensions[known->dimension].paths.push_back(column);
+    }
+  }
+  for (fragment::DimensionFacts& dimension : dimensions | std::views::values) {
+    dimension.members.resize(facts.rows);
+    std::ranges::iota(dimension.members, 0);
+    facts.dimensions.push_back(std::move(dimension));
+  }
+  Column& batches = facts.measures.emplace_back(kBatchColumn).column;
+  batches.resize(facts.rows);
+  std::ranges::fill(batches.values, -keys.batch());
+  return facts;
+}
+
+Status StoreKeyRows(BuildJob& job, const pb::BuildTask& task, const fragment::Facts& all,
+                    pb::Shard& shard) {
+  const pb::BuildPlan& plan = job.request().plan();
+  const auto most_rows = fragment::MostRunRows(plan.schema(), job.gate().most_bytes());
+  for (const auto some : std::views::iota(0U, static_cast<std::uint32_t>(all.rows)) |
+                             std::views::chunk(static_cast<std::int64_t>(most_rows))) {
+    const BuildGate::Pass pass =
+        job.gate().Enter(some.size() * fragment::BuildBytesPerRow(plan.schema()));
+    const fragment::Facts part = fragment::Take(all, std::ranges::to<RowNumbers>(some));
+    std::string run = fragment::BuildRun(plan.schema(), plan.layout(),
+                                         fragment::Concatenate(plan.schema(), {&part, 1}));
+    pb::File& file = *shard.add_files();
+    file = SC_TRY(job.Store(task.targets(0), std::move(run), part.rows).get());
+    file.set_period(fragment::kKeysPeriod);
+  }
+  return {};
+}
+
+Result<pb::Mark> SurveySlice(BuildJob& job, const DroppedFacts& dropped, const pb::Mark::Keys& keys,
+                             const pb::BuildTask& task, pb::Shard& shard) {
+  pb::Mark tally;
+  fragment::KeySet seen;
+  fragment::Keys distinct(keys.columns_size());
+  for (const pb::File& file : task.inputs()) {
+    SC_TRY(job.Continue());
+    RowNumbers rows = SC_TRY(dropped.In(file));
+    if (rows.empty()) continue;
+    const Found found =
+        SC_TRY(job.Skim<Found>(file, std::bind_front(Describe, std::move(rows), keys)));
+    cluster::AddTally(found.tally, tally);
+    for (const std::uint32_t row : seen.Add(found.keys)) {
+      for (auto [all, more] : std::views::zip(distinct, found.keys)) all.push_back(more[row]);
+    }
+  }
+  if (tally.facts() == 0) return tally;
+  tally.add_slices(shard.key().id());
+  if (!seen.empty()) {
+    const pb::TableSchema& schema = job.request().plan().schema();
+    SC_TRY(StoreKeyRows(job, task, SC_TRY(KeyRows(schema, keys, distinct)), shard));
+  }
+  return tally;
+}
+
+}  // namespace
+
+Status SurveyDropped(BuildJob& job, pb::BuildResponse& response) {
+  const pb::BuildRequest& request = job.request();
+  pb::Mark::Keys keys;
+  if (request.survey() == pb::BuildRequest::SURVEY_REPLACED_ROWS) {
+    if (request.drop().marks_size() != 1) return Fail(code::kProtocol, "a survey lacks its mark");
+    keys = request.drop().marks(0).keys();
+  }
+  const DroppedFacts dropped(job);
+  std::vector<pb::Mark> tallies(request.tasks_size());
+  SC_TRY(ParallelFor(tallies.size(), job.threads(), [&](std::size_t index) -> Status {
+    const auto task = static_cast<int>(index);
+    tallies[index] = SC_TRY(
+        SurveySlice(job, dropped, keys, request.tasks(task), *response.mutable_shards(task)));
+    return {};
+  }));
+  for (const pb::Mark& tally : tallies) cluster::AddTally(tally, *response.mutable_dropped());
+  return {};
+}
+
+}  // namespace shellcube::node
