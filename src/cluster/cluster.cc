@@ -10,9 +10,8 @@
 #include <vector>
 
 #include "cluster/catalog/bootstrap.h"
-#include "cluster/catalog/etcd.h"
 #include "cluster/catalog/records.h"
-#include "cluster/catalog/site_catalog.h"
+#include "cluster/catalog/owned_catalog.h"
 #include "cluster/snapshots.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/bystanders.h"
@@ -69,7 +68,7 @@ class ReaderQueue : public std::enable_shared_from_this<ReaderQueue> {
     asked_ = std::exchange(waiting_, {});
     lock.unlock();
     witnesses_->Start(
-        Inquiry::Kind::kRead, kWitnessPatience,
+        Inquiry::Kind::kQuery, kWitnessPatience,
         [self = shared_from_this()](const Result<RootPtr>& root) { self->OnRead(root); });
   }
 
@@ -106,13 +105,6 @@ Result<pb::Root> RootOfCatalog(Catalog& catalog) {
   const StoredRoot stored = SC_TRY(ReadRoot(catalog));
   if (stored.root.version() == 0) return NoFirstVersion();
   return stored.root;
-}
-
-std::shared_ptr<Catalog> CatalogOf(const Config& config, const net::Credentials& credentials) {
-  if (config.WithRole(net::Role::kCatalog).empty()) {
-    return std::make_shared<SiteCatalog>(config, credentials);
-  }
-  return std::make_shared<Etcd>(config.CatalogUrls(), credentials, KeyPrefixOf(config));
 }
 
 // The controllers' reports, as they come.
@@ -159,7 +151,7 @@ class Cluster::Impl {
 };
 
 Cluster::Cluster(const Config& config, net::Network& network, std::string gateway)
-    : Cluster(config, network, CatalogOf(config, network.credentials()), std::move(gateway)) {}
+    : Cluster(config, network, std::make_shared<OwnedCatalog>(config, network.credentials()), std::move(gateway)) {}
 
 Cluster::Cluster(const Config& config, net::Network& network, std::shared_ptr<Catalog> catalog,
                  std::string gateway)

@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/version.h"
+#include "net/anchors.h"
 #include "net/protocol.h"
 
 namespace shellcube::net {
@@ -26,16 +27,16 @@ std::string TakeOpenSslError() {
 
 using Protocols = std::vector<unsigned char>;
 
-// A list for ALPN, in which each name follows its length. The protocol comes once with each anchor,
-// and last by itself, which tells another copy of the cluster from another release.
+// A list for ALPN, in which each name follows its length. The protocol comes once with each name of
+// the anchors, and last by itself, which tells another copy of the cluster from another release.
 Protocols ListProtocols(const Credentials& credentials) {
   Protocols list;
   const auto add = [&](std::string_view name) {
     list.push_back(name.size());
     list.insert(list.end(), name.begin(), name.end());
   };
-  for (const std::string& anchor : credentials.anchors) {
-    add(std::format("{} {:016x}", kProtocol, Checksum(anchor)));
+  for (const std::string& name : NamesOfAnchors(credentials.anchors)) {
+    add(std::format("{} {:016x}", kProtocol, Checksum(name)));
   }
   add(kProtocol);
   return list;

@@ -94,3 +94,27 @@ def test_a_copy_gets_the_keys_in_a_sites_etcd_only_by_a_reset_after_a_stop(make_
         original.run("start", "--host", here)
         assert original.query(TOTALS) == totals(2)
         assert "another copy of this cluster" in original.refusal("drop", "--table", "visits")
+
+
+def test_a_copy_that_keeps_a_catalog_address_or_its_catalogs_data_is_refused(make_cluster):
+    original, there = fill(make_cluster(nodes=3, disks=1)), own_address(35)
+
+    def readdress(text):
+        entries = text.split("[[member]]")
+        kept = next(entry for entry in entries if "'catalog'" in entry)
+        moved = (one if one is kept else one.replace("127.0.0.1", there) for one in entries)
+        return "[[member]]".join(moved)
+
+    copy = copy_of(original, make_cluster, readdress)
+    copy.run("renew")
+    assert "run 'shellcube reset-catalog'" in copy.refusal("start", "--name", "catalog-1")
+    assert "panic" not in copy.log("catalog-1")
+    copy.run("reset-catalog")
+
+    original.up()
+    assert "another copy of this cluster" in copy.refusal("drop", "--table", "visits")
+    assert "another copy of this cluster" in copy.refusal("start", "--host", there)
+    assert not copy.status()["epoch"]
+    load_small(original, "second")
+    original.wait_until_healthy()
+    assert original.query(TOTALS) == totals(2)

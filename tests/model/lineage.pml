@@ -2,7 +2,8 @@
  *
  * It checks that at most one of two such rivals is ever published, while one of three witnesses
  * restarts with an old disk. A publisher stands for a rival's writer and for every reader that
- * writes it back. -DWITHOUT_X removes guard X.
+ * writes it back. It also checks that a query takes their parent only if neither was published when
+ * it began. -DWITHOUT_X removes guard X.
  *
  * A ballot is one number here: odd for the first rival, even for the second, and 0 for their parent.
  * An endorsement is the ballot in which it was given.
@@ -95,4 +96,23 @@ active proctype Restart() {
   :: atomic { pick(n, 6 & ~heard); heard = heard | bit(n); merge(n); disturb(n); n = 0 }
   od;
   atomic { ballot[0] = b; endorsed[0] = e; caught_up = 7 }
+}
+
+active proctype Query() {
+  byte heard, n;
+  atomic { published != 0 }
+  do
+#ifdef WITHOUT_READ_QUORUM
+  :: heard != 0 -> assert(false)
+#else
+  :: majority(heard) -> assert(false)
+#endif
+  :: atomic {
+       pick(n, ~heard & caught_up);
+       if
+       :: endorsed[n] != 0 -> break
+       :: else -> heard = heard | bit(n); n = 0
+       fi
+     }
+  od
 }

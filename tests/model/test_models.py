@@ -67,6 +67,7 @@ def test_the_protocol_keeps_its_promises(tmp_path, setup):
         "lineage WITHOUT_IDS",
         "lineage WITHOUT_ENDORSEMENT",
         "lineage WITHOUT_PROMISES",
+        "lineage WITHOUT_READ_QUORUM",
         "lineage WITHOUT_RECOVERING_PROMISES",
         "clean_up WITHOUT_STAGING_CHECK",
         "clean_up WITHOUT_PARENT_CHECK",

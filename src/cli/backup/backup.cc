@@ -19,6 +19,7 @@
 #include "cluster/catalog/users.h"
 #include "cluster/cluster.h"
 #include "cluster/transfer/files.h"
+#include "net/anchors.h"
 
 namespace shellcube::cli {
 namespace {
@@ -40,15 +41,14 @@ std::unexpected<Error> GoneBack(const pb::Backup& last, std::uint64_t epoch) {
 // a backup, so the cluster must then still have a node where it had one under those.
 Status CheckIsNoCopy(const cluster::Config& config, const pb::State& state,
                      const pb::Backup& last) {
-  const auto wrote_it = [&](const cluster::Member& anchor) {
-    return std::ranges::contains(last.anchors(), anchor.Address());
-  };
+  const std::vector<std::string> anchors(last.anchors().begin(), last.anchors().end());
   const auto has_stayed = [&](const cluster::Member& member) {
     const pb::Node* node = cluster::FindNode(state, NodeId{member.id});
     return node != nullptr && !node->is_newly_addressed() && node->address() == member.Address();
   };
-  if (last.anchors().empty() ? std::ranges::any_of(config.WithRole(net::Role::kNode), has_stayed)
-                             : std::ranges::any_of(config.Anchors(), wrote_it)) {
+  if (last.anchors().empty()
+          ? std::ranges::any_of(config.WithRole(net::Role::kNode), has_stayed)
+          : net::AreOneCluster(anchors, config.CredentialsFor(net::Role::kAdmin).anchors)) {
     return {};
   }
   return Fail(

@@ -15,6 +15,7 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <span>
 #include <thread>
 
 #include "base/file.h"
@@ -59,6 +60,9 @@ fs::path LogOf(const Member& member) { return DataOf(member) / "member" / "wal";
 // Where a log with a removed id stays, as proof of that, until the member has a new one.
 fs::path OldLogOf(const Member& member) { return DataOf(member) / "old-wal"; }
 
+// The peer URL under which the member's data was written. Absent up to 0.3.1.
+fs::path UrlRecordOf(const Member& member) { return DataOf(member) / "peer-url"; }
+
 // Kept apart from the member's disk. It says that an empty disk is a loss, not a first start.
 fs::path StartedMarkOf(const Config& config, const Member& member) {
   return config.LockOf(member).replace_extension("started");
@@ -78,6 +82,19 @@ std::vector<Seat> SeatsIn(const json& reply) {
                      .learner = member.value("isLearner", false)});
   }
   return seats;
+}
+
+// One member may be between two seats, and another may have moved.
+Status CheckSeatsAreOurs(const Config& config, const Member& other, std::span<const Seat> seats) {
+  const std::vector<Member> all = config.WithRole(net::Role::kCatalog);
+  const auto seated = std::ranges::count_if(all, [&](const Member& member) {
+    return std::ranges::contains(seats, PeerUrl(member), &Seat::peer_url);
+  });
+  if (2 * seated > std::ssize(all)) return {};
+  return Fail(code::kDenied,
+              std::format("{} at {} belongs to another copy of this cluster", other.name,
+                          other.Address()),
+              "Give every catalog member a new address in this copy's cluster.toml.");
 }
 
 struct Others {
@@ -103,9 +120,22 @@ Others AskOthers(const Config& config, const Member& self,
   return others;
 }
 
+// A copy of the cluster may still name one of the original's members. Their seats tell.
+Status CheckNoStranger(const Config& config, const Member& self) {
+  const std::vector<Member> all = config.WithRole(net::Role::kCatalog);
+  return ParallelFor(all.size(), all.size(), [&](std::size_t index) -> Status {
+    if (all[index] == self) return {};
+    const auto list =
+        Call(config, all[index], "cluster/member/list", json::object(), kPatience / 4);
+    if (!list) return {};
+    return CheckSeatsAreOurs(config, all[index], SeatsIn(*list));
+  });
+}
+
 // Gives up the member's seat and data, and takes a learner's seat. Returns all the seats.
 Result<std::vector<Seat>> Rejoin(const Config& config, const Member& self, const Member& leader) {
   const std::vector<Seat> seats = SeatsIn(SC_TRY(Call(config, leader, "cluster/member/list")));
+  SC_TRY(CheckSeatsAreOurs(config, leader, seats));
   const auto own = std::ranges::find(seats, PeerUrl(self), &Seat::peer_url);
   if (own != seats.end()) {
     // With two seats empty, two machines would be a quorum, and losing both would lose commits.
@@ -179,6 +209,16 @@ Entrance Afresh(Entrance::Way way, const std::vector<Member>& all, const std::ve
   return entrance;
 }
 
+// etcd goes by the addresses in its data, so it would call the original's members in their name.
+Status CheckDataIsOwn(const Member& self) {
+  const auto written_as = SC_TRY(ReadIfPresent(UrlRecordOf(self)));
+  if (!written_as || *written_as == PeerUrl(self) || !fs::exists(LogOf(self))) return {};
+  return Fail(code::kDenied,
+              std::format("its data is that of the catalog member at {}", *written_as),
+              "If this is a copy of a cluster, or it has moved, run 'shellcube reset-catalog' on "
+              "each catalog member's host. Otherwise put that address back in cluster.toml.");
+}
+
 Result<Entrance> Enter(const Config& config, const Member& self, bool await_election) {
   const std::vector<Member> all = config.WithRole(net::Role::kCatalog);
   Entrance entrance;
@@ -195,6 +235,7 @@ Result<Entrance> Enter(const Config& config, const Member& self, bool await_elec
     std::ignore = Call(config, *leader, "lease/revoke", {{"ID", lease}});
     return Afresh(Entrance::Way::kAsLearner, all, SC_TRY(seats));
   }
+  SC_TRY(CheckDataIsOwn(self));
   // The others can't give it a new seat without its vote, so it takes the one that it last had.
   if (const auto seats = SeatsIfTurnedAway(config, self)) {
     if (!std::ranges::contains(*seats, PeerUrl(self), &Seat::peer_url)) {
@@ -416,13 +457,19 @@ Status RunCatalogMember(const Config& config, const Member& self) {
   fcntl(lock.get(), F_SETFD, 0);
   SC_TRY(CheckAddressIsFree(config, self));
   SC_TRY(MakeFolder(self.folder));
+  SC_TRY(CheckNoStranger(config, self));
   std::string last_problem;
   Result<Entrance> entrance;
   const auto election_deadline = std::chrono::steady_clock::now() + 10s;
   while (!(entrance = Enter(config, self, std::chrono::steady_clock::now() < election_deadline))) {
+    if (entrance.error().Is(code::kDenied)) return std::unexpected(entrance.error());
     const std::string problem = entrance.error().Text();
     if (problem != std::exchange(last_problem, problem)) spdlog::warn("waiting: {}", problem);
     std::this_thread::sleep_for(200ms);
+  }
+  if (ReadFile(UrlRecordOf(self)) != PeerUrl(self)) {
+    SC_TRY(MakeFolder(DataOf(self)));
+    SC_TRY(ReplaceFile(UrlRecordOf(self), PeerUrl(self)));
   }
   if (entrance->way == Entrance::Way::kFounding) AwaitPredecessor(config, self);
   WatchInBackground(config, self, entrance->way);

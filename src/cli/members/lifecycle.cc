@@ -16,7 +16,7 @@
 #include "cli/members/shape_options.h"
 #include "cli/releases.h"
 #include "cluster/catalog/bootstrap.h"
-#include "cluster/catalog/site_catalog.h"
+#include "cluster/catalog/owned_catalog.h"
 #include "cluster/runtime/process.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/bystanders.h"
@@ -40,7 +40,7 @@ Result<Config> LoadOrMake(const fs::path& folder, const ClusterShape& shape) {
 Status ResetCatalog(const Config& config) {
   const Members members = config.WithRole(net::Role::kCatalog);
   if (members.empty()) {
-    return cluster::SiteCatalog(config, config.CredentialsFor(net::Role::kAdmin)).EvictOtherCopy();
+    return cluster::OwnedCatalog(config, config.CredentialsFor(net::Role::kAdmin)).EvictOtherCopy();
   }
   for (const Member& member : members) {
     if (!CheckMember(config, member)) continue;

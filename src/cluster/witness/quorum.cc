@@ -22,6 +22,21 @@ pb::Fork ForkOf(const pb::Root& a, const pb::Root& b) {
   return fork;
 }
 
+pb::Root AsPublished(pb::Root root) {
+  root.set_published(true);
+  root.clear_ballot();
+  root.clear_endorsed();
+  return root;
+}
+
+bool IsUnendorsed(const pb::Root& root) { return !root.published() && root.endorsed() == 0; }
+
+// Never of a root without an id, which 0.2.0 published with no endorsement.
+bool IsChild(const pb::Root& child, const pb::Root& parent) {
+  return IdOf(child) != 0 && parent.version() > 0 && child.version() == parent.version() + 1 &&
+         Includes(child, parent);
+}
+
 }  // namespace
 
 std::vector<std::uint32_t> WitnessesOf(const pb::Root& root) {
@@ -54,7 +69,9 @@ void WitnessMemory::OnRead(pb::Root stored, bool is_whole, bool has_past) {
 }
 
 void WitnessMemory::OnSynced(const pb::Root& root) {
-  if (Outranks(root, root_)) root_ = root;
+  if (!Outranks(root, root_)) return;
+  if (IsChild(root, root_)) parent_ = AsPublished(root_);
+  root_ = root;
 }
 
 pb::WitnessReply WitnessMemory::Answer(const pb::WitnessRequest& request) {
@@ -75,6 +92,7 @@ pb::WitnessReply WitnessMemory::Answer(const pb::WitnessRequest& request) {
       !IsVersion(root_, request.known_version(), request.known_id())) {
     *reply.mutable_root() = root_;
   }
+  if (IsUnendorsed(root_) && IsChild(root_, parent_)) *reply.mutable_parent() = parent_;
   reply.set_caught_up(caught_up_);
   reply.set_unread(!caught_up_ && !is_whole_);
   reply.set_has_past(has_past_ || root_.version() > 0);
@@ -93,12 +111,7 @@ void Hearsay::Learn(const pb::Root& root) {
   NoteFork(fork, {}, *highest);
 }
 
-void Hearsay::LearnPublished(pb::Root root) {
-  root.set_published(true);
-  root.clear_ballot();
-  root.clear_endorsed();
-  Learn(root);
-}
+void Hearsay::LearnPublished(pb::Root root) { Learn(AsPublished(std::move(root))); }
 
 void Hearsay::Dispute() { NoteFork(fork, ForkOf(*highest, {}), *highest); }
 
@@ -157,6 +170,7 @@ Inquiry::Roll Inquiry::CallRoll() const {
 }
 
 Inquiry::Step Inquiry::OnReply(int round, std::uint32_t node, const pb::WitnessReply& reply) {
+  if (reply.has_parent()) hearsay_.Learn(reply.parent());
   if (reply.has_root()) hearsay_.Learn(reply.root());
   const bool has_root = IsVersion(*root_, reply.version(), reply.id());
   if (has_root && reply.version() > hearsay_.published->version()) {
@@ -231,6 +245,13 @@ bool Inquiry::IsHeld(bool undisturbed) const {
   });
 }
 
+// A published version is endorsed on a member of every read quorum, and `highest` has merged all
+// that was heard. Requires: such a quorum has answered.
+bool Inquiry::MayTakeParent() const {
+  return kind_ == Kind::kQuery && IsUnendorsed(*hearsay_.highest) &&
+         IsChild(*hearsay_.highest, *hearsay_.published);
+}
+
 Inquiry::Step Inquiry::Decide() {
   if ((hearsay_.fork.version() > 0) != request_.has_fork()) return NewRound();
   if (request_.has_fork()) return Step::kWait;
@@ -259,7 +280,7 @@ Inquiry::Step Inquiry::Decide() {
       if (!HasReadDisks(/*at_one_moment=*/true)) return NewRound();
     }
     rests_on_disks_ = !HasReadCaughtUp();
-    needed_version_ = hearsay_.highest->version();
+    needed_version_ = (MayTakeParent() ? hearsay_.published : hearsay_.highest)->version();
     const std::uint64_t last = LastPublished(*root_);
     reminds_ = IsForgotten(last);
     // Nothing shows that a root so far ahead of theirs descends from it.

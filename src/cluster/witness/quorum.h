@@ -63,6 +63,7 @@ class WitnessMemory {
 
  private:
   pb::Root root_;
+  pb::Root parent_;  // Of `root_`, if it has held that since it started.
   bool caught_up_ = false;
   bool is_whole_ = true;
   bool has_past_ = false;
@@ -95,6 +96,9 @@ class Inquiry {
  public:
   enum class Kind : std::uint8_t {
     kRead,     // Ends with `published` no older than anything published before it began.
+    // The same, but it may pass over a version that can't have been published yet. So it needs no
+    // write quorum, and says nothing of what has been committed.
+    kQuery,
     kPublish,  // Ends with `published` no older than `highest` was when it began.
     // The recoveries end with `highest` no older than anything published before they began, and
     // spoil any publication that counts on what the recovering node acknowledged before it started.
@@ -118,7 +122,7 @@ class Inquiry {
   // A recovery names the witness and its boot number.
   Inquiry(Hearsay& hearsay, Kind kind, std::string recovering = {}, std::uint64_t boot = 0);
 
-  [[nodiscard]] bool is_recovery() const { return kind_ != Kind::kRead && kind_ != Kind::kPublish; }
+  [[nodiscard]] bool is_recovery() const { return kind_ > Kind::kPublish; }
   // Whether it ended without a read quorum that had caught up, on the word of disks.
   [[nodiscard]] bool rests_on_disks() const { return rests_on_disks_; }
   [[nodiscard]] int round() const { return round_; }
@@ -150,6 +154,7 @@ class Inquiry {
   [[nodiscard]] bool HasReadDisks(bool at_one_moment) const;
   [[nodiscard]] bool IsForgotten(std::uint64_t version) const;
   [[nodiscard]] bool IsHeld(bool undisturbed) const;
+  [[nodiscard]] bool MayTakeParent() const;
 
   Hearsay& hearsay_;
   Kind kind_;

@@ -117,5 +117,51 @@ INSTANTIATE_TEST_SUITE_P(VersionsSince, Fork,
                          testing::Values(std::pair(1, 1), std::pair(1, 400), std::pair(400, 1),
                                          std::pair(kLineageLength + 1, 1), std::pair(2000, 1)));
 
+// Seven witnesses, of which four have synced a commit when the other three are lost.
+class LostQuorum : public testing::Test {
+ protected:
+  LostQuorum() {
+    for (std::uint32_t node = 0; node < 7; ++node) parent_.add_witnesses(node);
+    parent_ = After(parent_, 2, 1);
+    child_ = After(parent_, 1, 10);
+    child_.clear_published();
+    witnesses_.assign(4, WitnessMemory(parent_, 1));
+    for (WitnessMemory& witness : witnesses_) {
+      witness.OnCaughtUp();
+      witness.OnSynced(child_);
+    }
+  }
+
+  // As in Rollback, for a process that knows only of the commit.
+  std::uint64_t Read(Inquiry::Kind kind) {
+    Hearsay hearsay;
+    hearsay.Learn(child_);
+    Inquiry inquiry(hearsay, kind);
+    for (std::uint32_t visit = 0; visit < 30; ++visit) {
+      const pb::WitnessReply reply = witnesses_[visit % 4].Answer(inquiry.request());
+      if (inquiry.OnReply(inquiry.round(), visit % 4, reply) == Inquiry::Step::kDone) {
+        return hearsay.published->version();
+      }
+    }
+    return 0;
+  }
+
+  pb::Root parent_;
+  pb::Root child_;
+  std::vector<WitnessMemory> witnesses_;
+};
+
+TEST_F(LostQuorum, AQueryReadsTheParentWhereAWriterWaits) {
+  EXPECT_EQ(Read(Inquiry::Kind::kQuery), parent_.version());
+  EXPECT_EQ(Read(Inquiry::Kind::kRead), 0);
+}
+
+TEST_F(LostQuorum, NobodyPassesOverAVersionThatMayHaveBeenPublished) {
+  pb::Root endorsed = child_;
+  endorsed.set_endorsed(1);
+  witnesses_[2].OnSynced(endorsed);
+  EXPECT_EQ(Read(Inquiry::Kind::kQuery), 0);
+}
+
 }  // namespace
 }  // namespace shellcube::cluster

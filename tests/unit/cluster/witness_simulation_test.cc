@@ -243,7 +243,8 @@ class WitnessWorld : public simulation::World {
       }
       const std::uint64_t floor = seen_;
       bool done = false;
-      co_yield elements_of(Inquire(hearsay, Inquiry::Kind::kRead, done));
+      const auto kind = OneIn(4) ? Inquiry::Kind::kRead : Inquiry::Kind::kQuery;
+      co_yield elements_of(Inquire(hearsay, kind, done));
       if (!done) continue;
       EXPECT_GE(hearsay->published->version(), floor) << "a read went back, at " << now();
       See(*hearsay->published);

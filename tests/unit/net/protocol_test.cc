@@ -65,16 +65,18 @@ TEST_F(ProtocolTest, AServerThatChoosesNoneIsRefused) {
   ExpectBothRefuse();
 }
 
-TEST_F(ProtocolTest, BothEndsNeedAnAnchorInCommon) {
+TEST_F(ProtocolTest, BothEndsNeedAllAnchorsButOneInCommon) {
   const auto with = [&](const std::string& name, std::vector<std::string> anchors) {
     Credentials credentials = authority_.Issue(name, "node");
     credentials.anchors = std::move(anchors);
     return *TlsContext(credentials).Current();
   };
-  server_ = with("server", {"a:1", "b:1"});
-  client_ = with("changed", {"c:1", "b:1"});
+  server_ = with("server", {"a:1", "b:1", "c:1"});
+  client_ = with("changed", {"d:1", "c:1", "b:1"});
   for (const Status& outcome : Shake()) EXPECT_TRUE(outcome);
-  client_ = with("copy", {"a:2", "b:2"});
+  client_ = with("grown", {"a:1", "b:1", "c:1", "d:1"});
+  for (const Status& outcome : Shake()) EXPECT_TRUE(outcome);
+  client_ = with("copy", {"a:1", "b:2", "c:2"});
   for (const Status& outcome : Shake()) {
     ASSERT_FALSE(outcome);
     EXPECT_FALSE(IsOtherProtocol(outcome.error()));

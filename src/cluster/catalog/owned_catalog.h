@@ -1,5 +1,5 @@
-// The catalog in a site's own etcd. A copy of the cluster's folders names the same etcd and the
-// same keys, so one key says whose they are, by the controllers' addresses.
+// The catalog, for one copy of the cluster. Another copy has the same certificates and keys, and
+// may name the same etcd. So one key says whose they are, by Config::Anchors.
 #pragma once
 
 #include <atomic>
@@ -12,9 +12,9 @@
 
 namespace shellcube::cluster {
 
-class SiteCatalog final : public Catalog {
+class OwnedCatalog final : public Catalog {
  public:
-  SiteCatalog(const Config& config, const net::Credentials& credentials);
+  OwnedCatalog(const Config& config, const net::Credentials& credentials);
 
   // code::kDenied, with nothing read or written, if the keys are another copy's.
   Result<Outcome> Apply(const Transaction& transaction) override;
@@ -32,7 +32,8 @@ class SiteCatalog final : public Catalog {
   [[nodiscard]] bool IsOurs(const Entry& owner) const;
 
   Etcd etcd_;
-  std::vector<std::string> controllers_;
+  const bool is_sites_;
+  std::vector<std::string> anchors_;
   std::atomic<std::uint64_t> claimed_at_ = 0;
 };
 

@@ -1,13 +1,13 @@
-#include "cluster/catalog/site_catalog.h"
+#include "cluster/catalog/owned_catalog.h"
 
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
-#include <algorithm>
 #include <format>
 
 #include "cluster/catalog/bootstrap.h"
 #include "cluster/catalog/records.h"
+#include "net/anchors.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -17,41 +17,42 @@ constexpr std::string_view kSeparator = ", ";
 
 }  // namespace
 
-SiteCatalog::SiteCatalog(const Config& config, const net::Credentials& credentials)
-    : etcd_(config.CatalogUrls(), config.ForCatalog(credentials), KeyPrefixOf(config)) {
-  for (const Member& controller : config.Anchors()) controllers_.push_back(controller.Address());
-}
+OwnedCatalog::OwnedCatalog(const Config& config, const net::Credentials& credentials)
+    : etcd_(config.CatalogUrls(), config.ForCatalog(credentials), KeyPrefixOf(config)),
+      is_sites_(config.WithRole(net::Role::kCatalog).empty()),
+      anchors_(config.CredentialsFor(net::Role::kAdmin).anchors) {}
 
-bool SiteCatalog::IsOurs(const Entry& owner) const {
+bool OwnedCatalog::IsOurs(const Entry& owner) const {
   const std::vector<std::string> theirs = absl::StrSplit(owner.value, kSeparator);
-  return std::ranges::find_first_of(theirs, controllers_) != theirs.end();
+  return net::AreOneCluster(theirs, anchors_);
 }
 
-Result<std::uint64_t> SiteCatalog::Claim() {
-  const Transaction::Put own{kOwnerKey, absl::StrJoin(controllers_, kSeparator)};
+Result<std::uint64_t> OwnedCatalog::Claim() {
+  const Transaction::Put own{kOwnerKey, absl::StrJoin(anchors_, kSeparator)};
   std::optional<Entry> owner = SC_TRY(etcd_.Get(kOwnerKey));
   if (!owner) {
+    Transaction claim{.guards = {{kOwnerKey}}, .puts = {own}};
     // An earlier release's controller leads without having claimed the keys.
-    SC_TRY(etcd_.Apply({.guards = {{kOwnerKey}, {kLeaderKey}}, .puts = {own}}));
+    if (is_sites_) claim.guards.push_back({kLeaderKey});
+    SC_TRY(etcd_.Apply(claim));
     owner = SC_TRY(etcd_.Get(kOwnerKey));
   }
   if (!owner) return Fail(code::kUnavailable, "a controller of an earlier release still leads");
   if (!IsOurs(*owner)) {
     return Fail(code::kDenied,
-                std::format("the keys in etcd belong to another copy of this cluster, whose "
-                            "controllers are at {}",
+                std::format("the keys in etcd belong to another copy of this cluster, at {}",
                             owner->value),
-                "Give this copy an etcd of its own. If the cluster has moved for good, run "
-                "'shellcube reset-catalog'.");
+                std::format("Give this copy {} of its own. If the cluster has moved for good, run "
+                "'shellcube reset-catalog'.", is_sites_ ? "an etcd" : "catalog addresses"));
   }
-  if (owner->value != own.value) {  // Controllers may be replaced one after another.
+  if (owner->value != own.value) {  // Members may be replaced one after another.
     SC_TRY(
         etcd_.Apply({.guards = {{.key = kOwnerKey, .revision = owner->modified}}, .puts = {own}}));
   }
   return claimed_at_ = owner->created;
 }
 
-Result<Outcome> SiteCatalog::Apply(const Transaction& transaction) {
+Result<Outcome> OwnedCatalog::Apply(const Transaction& transaction) {
   Transaction guarded = transaction;
   std::uint64_t& claim =
       guarded.guards.emplace_back(kOwnerKey, Transaction::Guard::kCreated, claimed_at_).revision;
@@ -64,7 +65,7 @@ Result<Outcome> SiteCatalog::Apply(const Transaction& transaction) {
   }
 }
 
-Status SiteCatalog::EvictOtherCopy() {
+Status OwnedCatalog::EvictOtherCopy() {
   const std::optional<Entry> owner = SC_TRY(etcd_.Get(kOwnerKey));
   if (!owner || IsOurs(*owner)) return {};
   const Transaction eviction{
