@@ -145,6 +145,7 @@ Duty Compactor(cluster::Cluster& cluster, Office& office, Survey& survey) {
                                              const std::stop_token& stop) mutable -> Result<bool> {
     const auto began = Clock::now();
     const Liveness liveness = survey.liveness();
+    if (IsRepairing(view.snapshot->state, liveness)) return false;
     bool worked = false;
     bool is_full = false;
     for (const pb::Table& table : view.snapshot->state.tables()) {

@@ -176,8 +176,9 @@ class Controller::Impl {
   void SendHeartbeats(const std::stop_token& stop) {
     for (auto last = Clock::now(); !stop.stop_requested();
          cluster::Sleep(stop, kHeartbeatInterval)) {
-      const cluster::SnapshotPtr snapshot = office_.view().snapshot;
-      survey_.Refresh(*snapshot);
+      const View view = office_.view();
+      const cluster::SnapshotPtr& snapshot = view.snapshot;
+      survey_.Refresh(*snapshot, /*gives_verdicts=*/view.term.has_value());
       const auto before = std::exchange(last, Clock::now());
       if (snapshot->root.version() > 0) {
         survey_.OnTime(snapshot->state, std::chrono::duration_cast<Millis>(last - before));

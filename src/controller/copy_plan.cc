@@ -66,7 +66,7 @@ std::optional<std::uint32_t> StandIn(const pb::State& state, const pb::Shard& sh
   for (int step = 0; step < ring.size(); ++step) {
     const std::uint32_t node = ring[static_cast<int>((start + step) % ring.size())];
     if (node == home || std::ranges::contains(others, node) ||
-        !(liveness[node].CanStore() || ServesAll(node, shard, liveness))) {
+        !(liveness[node].TakesCopies() || ServesAll(node, shard, liveness))) {
       continue;
     }
     std::tuple<std::uint64_t, bool, bool> rank(0, liveness[node].faltering <= Millis(), true);
@@ -80,18 +80,22 @@ std::optional<std::uint32_t> StandIn(const pb::State& state, const pb::Shard& sh
   return best;
 }
 
-// The live nodes that should hold the whole shard. A home that is full, or has left the ring, has a
-// stand-in. One that is only silent has none: it will soon either answer or leave. Nor has one
+// The live nodes that should hold the whole shard. A home that is full or slow, or has left the
+// ring, has a stand-in. One that is only silent has none: it will soon either answer or leave. Nor has one
 // whose rack is restarting, unless the shard would be left with one copy.
 Nodes Targets(const pb::State& state, const pb::Shard& shard, const Liveness& liveness) {
   Nodes targets;
   const auto replace = [&](std::uint32_t home) {
-    if (const auto node = StandIn(state, shard, home, targets, liveness)) targets.push_back(*node);
+    if (const auto node = StandIn(state, shard, home, targets, liveness)) {
+      targets.push_back(*node);
+    } else if (liveness[home].CanStore()) {
+      targets.push_back(home);
+    }
   };
   std::size_t in_grace = 0;
   for (const std::uint32_t home : shard.homes()) {
     const Sighting& seen = liveness[home];
-    if (seen.CanStore() || (seen.alive && ServesAll(home, shard, liveness))) {
+    if (seen.TakesCopies() || (seen.alive && ServesAll(home, shard, liveness))) {
       targets.push_back(home);
     } else if (seen.alive ||
                (seen.restarting <= Millis() && !std::ranges::contains(state.ring(), home))) {
@@ -177,7 +181,7 @@ void OrderSources(std::vector<Copy>& plan, const pb::State& state, const Livenes
   for (const Copy& copy : plan) burdens[copy.to] += copy.file.bytes();
   for (Copy& copy : plan) {
     std::ranges::stable_sort(*copy.file.mutable_holders(), {},
-                             [&](std::uint32_t node) { return burdens[node]; });
+                             [&](std::uint32_t node) { return std::pair(liveness[node].slowness.any(), burdens[node]); });
     burdens[copy.file.holders(0)] += copy.file.bytes();
   }
 }
@@ -271,12 +275,24 @@ bool IsRepairingForAwaited(const pb::State& state, const Liveness& liveness) {
   });
 }
 
+bool IsRepairing(const pb::State& state, const Liveness& liveness) {
+  const auto is_hopeful = [&](const Copy& copy) {
+    return copy.is_repair && liveness[copy.to].faltering <= Millis();
+  };
+  return std::ranges::any_of(cluster::ShardsOf(state), [&](const pb::Shard& shard) {
+    return std::ranges::any_of(CopiesFor(state, shard, liveness), is_hopeful);
+  });
+}
+
 std::vector<Copy> HoldBackForRescues(std::vector<Copy>& plan) {
+  absl::flat_hash_set<cluster::ShardId> repaired;
   absl::flat_hash_set<std::uint32_t> rescuers;
   for (const Copy& copy : plan) {
     if (copy.is_rescue) rescuers.insert({copy.to, copy.file.holders(0)});
+    if (copy.is_repair) repaired.insert(cluster::IdOf(copy.shard));
   }
   const auto rest = std::ranges::stable_partition(plan, [&](const Copy& copy) {
+    if (!repaired.empty() && !repaired.contains(cluster::IdOf(copy.shard))) return false;
     return copy.is_rescue ||
            (!rescuers.contains(copy.to) && !rescuers.contains(copy.file.holders(0)));
   });

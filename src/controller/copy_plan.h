@@ -34,7 +34,11 @@ std::vector<Copy> PlanRefills(const pb::State& state, const Liveness& liveness);
 // Whether repair has copies left to make of a shard that awaits a home.
 bool IsRepairingForAwaited(const pb::State& state, const Liveness& liveness);
 
-// Takes from `plan` the copies that would slow a rescue, by sharing a node with it.
+// Whether repair has copies left that are likely to succeed. Other upkeep then starts nothing.
+bool IsRepairing(const pb::State& state, const Liveness& liveness);
+
+// Takes from `plan` the copies that would slow a rescue, by sharing a node with it, and those that
+// are no repair if any is.
 std::vector<Copy> HoldBackForRescues(std::vector<Copy>& plan);
 
 // Copies that are made one after another. Lanes run at once.

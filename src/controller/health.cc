@@ -25,6 +25,11 @@ void ReportNodes(const cluster::Snapshot& snapshot, const Liveness& liveness, pb
     *report.mutable_node() = node;
     *report.mutable_status() = seen.status;
     report.set_silent_ms(seen.silent.count());
+    if (seen.alive) {
+      report.set_has_slow_cpu(seen.slowness.of_cpu());
+      report.set_has_slow_link(seen.slowness.of_link());
+      for (const std::string& disk : seen.slowness.disks()) report.add_slow_disks(disk);
+    }
     report.set_witness(std::ranges::contains(snapshot.state.witnesses(), node.id()));
     report.set_in_ring(std::ranges::contains(snapshot.state.ring(), node.id()));
     for (const auto& [file, bytes] : holdings[node.id()]) {

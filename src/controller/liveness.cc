@@ -74,12 +74,13 @@ const Sighting& Liveness::operator[](std::uint32_t node) const {
   return found == nodes_.end() ? kUnseen : found->second;
 }
 
-void Liveness::OnHeartbeat(std::uint32_t node, const std::optional<pb::NodeStatus>& status) {
+void Liveness::OnHeartbeat(std::uint32_t node, const std::optional<pb::NodeStatus>& status, std::chrono::microseconds round_trip) {
   Sighting& sighting = nodes_[node];
   sighting.alive = status.has_value();
   if (!status) return;
   Reincarnate(sighting, status->incarnation());
   sighting.status = *status;
+  sighting.round_trip = round_trip;
   sighting.silent = sighting.restarting = {};
   if (sighting.HasDisk()) sighting.spent_grace = {};
 }
@@ -119,6 +120,12 @@ void Liveness::OnTime(const pb::State& state, Millis elapsed) {
     if (!sighting.alive || !sighting.HasDisk()) sighting.spent_grace += charge;
   }
   absl::erase_if(nodes_, [&](const auto& entry) { return !members.contains(entry.first); });
+
+  std::vector<Slowness::Sample> round;
+  for (auto& [node, sighting] : nodes_) {
+    if (sighting.alive) round.emplace_back(sighting.slowness, sighting.status, sighting.round_trip);
+  }
+  Slowness::Judge(round);
 }
 
 std::vector<Digest> Liveness::Unverified(

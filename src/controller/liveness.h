@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "controller/slowness.h"
 #include "proto/node.pb.h"
 
 namespace shellcube::controller {
@@ -33,6 +34,8 @@ struct Sighting {
   Millis restarting{};  // For how much longer its silence is put down to its rack's restart.
 
   Millis until_audit{};
+  std::chrono::microseconds round_trip{};  // Of the last heartbeat.
+  Slowness slowness;
 
   // Of the files that it should hold. One that is in neither set hasn't been asked about.
   absl::flat_hash_set<Digest> present;
@@ -43,6 +46,7 @@ struct Sighting {
   [[nodiscard]] bool HasPurged(std::uint64_t erasure) const;
   [[nodiscard]] bool IsLost() const { return spent_grace >= kGrace; }
   [[nodiscard]] bool CanStore() const { return alive && HasDisk() && refusing <= Millis(); }
+  [[nodiscard]] bool TakesCopies() const { return CanStore() && !slowness.any(); }
   // False only if it is known not to.
   [[nodiscard]] bool MayServe(const Digest& file) const { return alive && !missing.contains(file); }
 };
@@ -57,10 +61,11 @@ class Liveness {
   // A node that has never been asked is silent, and not lost.
   const Sighting& operator[](std::uint32_t node) const;
 
-  void OnHeartbeat(std::uint32_t node, const std::optional<pb::NodeStatus>& status);
+  void OnHeartbeat(std::uint32_t node, const std::optional<pb::NodeStatus>& status,
+                   std::chrono::microseconds round_trip = {});
   // `refused` means that its disks are full or failing.
   void OnFailedCopy(std::uint32_t node, bool refused);
-  // Counts `elapsed` against the silent nodes, and forgets those that have left.
+  // Counts `elapsed` against the silent nodes, finds the slow, and forgets those that have left.
   void OnTime(const pb::State& state, Millis elapsed);
 
   // Those of `expected` that must be asked about. It forgets the node's other files.

@@ -107,7 +107,8 @@ class Round {
     std::unique_lock lock(mutex_);
     const auto receiver = receivers_.insert(copy.to);
     lock.unlock();
-    Status copied = files_.Copy(change_, copy.shard, copy.file, NodeId{copy.to});
+    Status copied = (files_.*(copy.is_rescue ? &cluster::Files::Rescue : &cluster::Files::Copy))(
+        change_, copy.shard, copy.file, NodeId{copy.to});
     lock.lock();
     receivers_.erase(receiver);
     if (!copied || is_late_) return copied;

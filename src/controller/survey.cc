@@ -15,11 +15,17 @@ constexpr Millis kHeartbeatTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
-void Survey::Refresh(const cluster::Snapshot& snapshot) {
+void Survey::Refresh(const cluster::Snapshot& snapshot, bool gives_verdicts) {
+  const auto began = std::chrono::steady_clock::now();
   // Each answer counts as it comes, so a silent node doesn't make the others' news stale.
   cluster::AskEach<pb::NodeStatus>(
       network_, snapshot.state.nodes(), kHeartbeatTimeout,
-      [](const pb::Node&) { return pb::NodeStatusRequest(); },
+      [&](const pb::Node& node) {
+        pb::NodeStatusRequest request;
+        const std::lock_guard lock(mutex_);
+        if (gives_verdicts) request.set_is_slow(liveness_[node.id()].slowness.any());
+        return request;
+      },
       [&](std::size_t i, const Result<pb::NodeStatus>& status) {
         const pb::Node& node = snapshot.state.nodes(static_cast<int>(i));
         const bool answered = status && status->name() == node.name();
@@ -27,7 +33,8 @@ void Survey::Refresh(const cluster::Snapshot& snapshot) {
         if (!status && liveness_[node.id()].alive) {
           spdlog::warn("{} is silent: {}", node.name(), status.error().cause);
         }
-        liveness_.OnHeartbeat(node.id(), answered ? std::optional(*status) : std::nullopt);
+        liveness_.OnHeartbeat(node.id(), answered ? std::optional(*status) : std::nullopt,
+            std::chrono::duration_cast<std::chrono::microseconds>(std::chrono::steady_clock::now() - began));
       });
   Audit(snapshot);
 }

@@ -17,7 +17,8 @@ class Survey {
   explicit Survey(net::Network& network) : network_(network) {}
 
   // Asks every node for its status, then asks about the files not yet seen in its incarnation.
-  void Refresh(const cluster::Snapshot& snapshot);
+  // With `gives_verdicts` it tells each whether it is slow, for those who plan builds.
+  void Refresh(const cluster::Snapshot& snapshot, bool gives_verdicts = false);
   // Only the second half.
   void Audit(const cluster::Snapshot& snapshot);
 

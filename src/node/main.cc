@@ -10,6 +10,7 @@
 #include "cluster/runtime/daemon.h"
 #include "cluster/runtime/metrics.h"
 #include "cluster/witness/witness.h"
+#include "node/cpu_trial.h"
 #include "node/query/query_service.h"
 #include "node/storage/storage_metrics.h"
 #include "node/storage/storage_service.h"
@@ -40,13 +41,16 @@ Status Serve(cluster::Daemon& daemon) {
                      store::LocalFileSystem(), daemon.config().folder / "run");
   std::optional<cluster::Witness> witness;
   QueryService queries(*network, store, threads, daemon.memory_bytes());
+  std::optional<CpuTrial> trial;
   StorageService storage(*network, store,
                          {.name = self.name,
                           .threads = static_cast<std::size_t>(threads),
                           .memory_bytes = daemon.memory_bytes() / 2,
                           .caught_up = [&witness] { return witness->caught_up(); },
                           .has_queries = [&queries] { return queries.backlog() > 0; },
+                          .cpu_trial = [&trial] { return trial->last(); },
                           .on_clean = std::bind_front(&QueryService::ForgetErased, &queries)});
+  trial.emplace([&storage] { return storage.is_staging(); });
   const auto neighbours = std::ranges::count(daemon.config().WithRole(net::Role::kNode), self.host,
                                              &cluster::Member::host);
   const std::jthread upkeep =
@@ -59,6 +63,7 @@ Status Serve(cluster::Daemon& daemon) {
   const absl::Cleanup stop = [&] {
     network->Stop();
     witness.reset();
+    trial.reset();
   };
 
   metrics::BeforeScrape([&storage] { SetStorageMetrics(storage.Describe()); });

@@ -40,8 +40,15 @@ class Workers {
   // message, of Bytes for an attachment or of a net::Reply for both, or a Status.
   template <class Request, class Work>
   void Serve(net::Network& network, std::vector<net::Role> allowed, Work work) {
-    network.Handle<Request>(
-        std::move(allowed), [this, work](Request request, std::shared_ptr<net::Call> call) {
+    network.Handle<Request>(std::move(allowed),
+                            [this, work](Request request, std::shared_ptr<net::Call> call) {
+                              Answer(std::move(request), std::move(call), work);
+                            });
+  }
+
+  // The same, for one request.
+  template <class Request, class Work>
+  void Answer(Request request, std::shared_ptr<net::Call> call, Work work) {
           if (attached_bytes_ >= max_attached_bytes_) {
             return call->Fail(Fail(code::kOverloaded, "too much is waiting for its disks").error());
           }
@@ -63,7 +70,6 @@ class Workers {
               call->Respond(*outcome);
             }
           });
-        });
   }
 
  private:

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <chrono>
 #include <format>
 #include <map>
 #include <ranges>
@@ -18,6 +19,10 @@ constexpr std::string_view kMark = "owner-";
 // releases, which would take a witness's record for an empty disk, away from this one's files.
 constexpr std::string_view kFormatMark = "owner-is-a-later-release-so-keep-this-disk-3";
 constexpr std::string_view kTemporary = ".partial";
+// Below what the controller calls slow.
+constexpr std::uint64_t kDoubtfulWriteUs = 250'000;
+// Enough to show a disk that is short of bandwidth, and not only of operations.
+constexpr std::size_t kTrialBytes = 256 << 10;
 
 std::atomic<std::uint64_t> all_writes = 0;
 // One count for all disks, since a link may give two the same folder while they are in use.
@@ -250,7 +255,7 @@ Status Disk::Write(const FileName& name, std::string_view bytes) {
 Status Disk::WriteOnce(const FileName& name, std::string_view bytes) {
   const auto temporary = folder_ / std::format("{}{}", ++all_temporaries, kTemporary);
   SC_TRY(Observe(CheckMarks()));
-  Status status = file_system_.Write(temporary, bytes);
+  Status status = WriteTimed(temporary, bytes);
   if (status) status = Exclusively([&] { return Install(temporary, name); });
   if (status) status = file_system_.SyncFolder(folder_);
   if (status) status = CheckMarks();
@@ -258,6 +263,25 @@ Status Disk::WriteOnce(const FileName& name, std::string_view bytes) {
   // The next round of a rewrite is planned from this figure, well before the next check.
   if (const auto space = file_system_.Measure(folder_)) free_bytes_ = space->free_bytes;
   return Observe(std::move(status));
+}
+
+Status Disk::WriteTimed(const std::filesystem::path& path, std::string_view bytes) {
+  const auto began = std::chrono::steady_clock::now();
+  Status status = file_system_.Write(path, bytes);
+  const std::uint64_t took_us =
+      (std::chrono::steady_clock::now() - began) / std::chrono::microseconds(1);
+  ++writes_;
+  writing_us_ += took_us;
+  last_write_us_ = took_us / (1 + (bytes.size() >> 20));
+  return status;
+}
+
+// A disk that is thought slow gets no files, so nothing else would show that it has recovered.
+void Disk::RetryIfSlow() {
+  if (last_write_us_ < kDoubtfulWriteUs || !healthy()) return;
+  const auto temporary = folder_ / std::format("{}{}", ++all_temporaries, kTemporary);
+  std::ignore = WriteTimed(temporary, std::string(kTrialBytes, 'x'));
+  std::ignore = file_system_.Remove(temporary);
 }
 
 std::uint64_t Disk::Writes() { return all_writes; }
@@ -452,6 +476,9 @@ pb::DiskStatus Disk::Describe() const {
   status.set_bytes_read(bytes_read_);
   status.set_free_bytes(free_bytes_);
   status.set_device(device_);
+  status.set_writes(writes_);
+  status.set_writing_us(writing_us_);
+  status.set_last_write_us(last_write_us_);
   status.set_purged_version(purged_version_);
   const std::scoped_lock lock(mutex_);
   for (const auto& [digest, name] : files_) status.set_bytes(status.bytes() + name.bytes);

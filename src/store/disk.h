@@ -47,6 +47,8 @@ class Disk {
 
   // A state or a list of the withdrawn may use the reserve.
   Status Write(const FileName& name, std::string_view bytes);
+  // Writes and deletes a small file, only to time that, if the last write was slow.
+  void RetryIfSlow();
   void ReleaseReserve() { reserve_.Release(); }
   Status Retag(const Digest& digest, std::uint64_t change);
   // Deletes the file, durably. False if it has another name by now, as when it was retagged.
@@ -86,6 +88,7 @@ class Disk {
   Status Claim();
   Status Reconcile();
   Status WriteOnce(const FileName& name, std::string_view bytes);
+  Status WriteTimed(const std::filesystem::path& path, std::string_view bytes);
   [[nodiscard]] Status CheckRoom(std::uint64_t bytes) const;
   Status Install(const std::filesystem::path& temporary, const FileName& name);
   Status RaiseTag(FileName name, std::uint64_t change);
@@ -108,6 +111,9 @@ class Disk {
   std::atomic<std::uint64_t> device_ = 0;
   std::atomic<std::uint64_t> bytes_read_ = 0;
   std::atomic<std::uint64_t> free_bytes_ = 0;
+  std::atomic<std::uint64_t> writes_ = 0;  // These three are as in pb::DiskStatus.
+  std::atomic<std::uint64_t> writing_us_ = 0;
+  std::atomic<std::uint64_t> last_write_us_ = 0;
   std::atomic<std::uint64_t> purged_version_ = 0;  // 0 again once it is found to have other files.
 
   std::mutex names_mutex_;  // Held while names in the folder change or are read. Taken first.

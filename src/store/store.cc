@@ -411,7 +411,11 @@ void Store::CheckDisks() {
   for (const auto& disk : impl_->disks) disk->Check();
 }
 
-void Store::CheckDisk(std::size_t disk) { impl_->disks[disk]->Check(); }
+void Store::CheckDisk(std::size_t disk) {
+  impl_->disks[disk]->Check();
+  impl_->disks[disk]->RetryIfSlow();
+}
+
 bool Store::ConfirmDisk(std::size_t disk) { return impl_->disks[disk]->Confirm(); }
 void Store::ReleaseReserve(std::size_t disk) { impl_->disks[disk]->ReleaseReserve(); }
 void Store::GiveUpDisk(std::size_t disk) { impl_->disks[disk]->GiveUp(); }

@@ -91,9 +91,13 @@ void ReportNodes(const std::vector<NodeView>& nodes, bool epoch_is_known,
   std::map<std::string, std::vector<std::string>> by_state;
   std::vector<std::string> failed;
   std::vector<std::string> full;
+  std::vector<std::string> slow;
   for (const NodeView& node : nodes) {
     by_state[node.state].push_back(node.name);
     if (node.state == "down") continue;
+    if (const auto parts = node.SlowParts(); !parts.empty()) {
+      slow.push_back(std::format("{} ({})", node.name, absl::StrJoin(parts, ", ")));
+    }
     for (const pb::DiskStatus& disk : node.health.status().disks()) {
       const auto room = static_cast<double>(disk.bytes() + disk.free_bytes());
       if (!disk.failure().empty()) {
@@ -105,12 +109,22 @@ void ReportNodes(const std::vector<NodeView>& nodes, bool epoch_is_known,
   }
   Report(problems, by_state["down"], "node", "down", kStartRemedy);
   Report(problems, failed, "disk", "out of use", "Replace or mount each, then restart its node.");
+  Report(problems, slow, "node", "far slower than the rest",
+         "Mend or remove each. It gets no builds or copies until it recovers.");
   Report(problems, full, "disk", "over 90% full", "Add nodes with 'shellcube node add'.");
   Report(problems, by_state["catching_up"], "node", "catching up",
          epoch_is_known ? "That needs no action." : "They wait for the epoch too.");
 }
 
 }  // namespace
+
+std::vector<std::string> NodeView::SlowParts() const {
+  std::vector<std::string> parts;
+  if (health.has_slow_cpu()) parts.emplace_back("cpu");
+  if (health.has_slow_link()) parts.emplace_back("link");
+  for (const std::string& disk : health.slow_disks()) parts.push_back("disk " + disk);
+  return parts;
+}
 
 std::string StateOf(const Status& health) {
   if (health) return "up";

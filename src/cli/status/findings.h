@@ -46,6 +46,8 @@ struct NodeView {
   std::optional<pid_t> pid;
   pb::NodeHealth health;
 
+  // Each is "cpu", "link", or "disk" and its path.
+  [[nodiscard]] std::vector<std::string> SlowParts() const;
   [[nodiscard]] std::uint64_t Bytes() const {
     std::uint64_t total = 0;
     for (const pb::DiskStatus& disk : health.status().disks()) total += disk.bytes();

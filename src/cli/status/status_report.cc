@@ -80,6 +80,7 @@ std::string NodeTable(const std::vector<NodeView>& nodes) {
     std::vector<std::string_view> notes;
     if (node.health.witness()) notes.emplace_back("witness");
     if (node.health.node().draining()) notes.emplace_back("draining");
+    if (!node.SlowParts().empty()) notes.emplace_back("slow");
     table += std::format(kRow, node.name, node.state, node.address,
                          node.health.status().disks_size(), heard ? Size(node.Bytes()) : "-",
                          heard ? std::to_string(node.health.status().rows_scanned()) : "-",
@@ -101,6 +102,7 @@ Json NodeJson(const NodeView& node) {
                {"witness", node.health.witness()},
                {"in_ring", node.health.in_ring()},
                {"draining", node.health.node().draining()},
+               {"slow", node.SlowParts()},
                {"files", node.health.files()},
                {"missing_files", node.health.missing_files()},
                {"damaged_files", node.health.status().damaged_files()},

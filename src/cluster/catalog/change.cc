@@ -41,6 +41,8 @@ constexpr std::size_t kCopyThreads = 64;
 constexpr auto kLockPollInterval = 100ms;
 // Losing a race to commit needn't mean asking every holder again, unless it took long.
 constexpr auto kConfirmationLife = 3s;
+// The longest that upkeep lets others commit first, since one of them may be stuck.
+constexpr auto kLongestYield = 20s;
 // Ten seconds become ten minutes, in which a night's load fits.
 constexpr int kMostDoublings = 6;
 
@@ -95,7 +97,10 @@ class Change::Impl {
 
   Result<SnapshotPtr> Commit(const Mutation& mutation) {
     SnapshotPtr committed;
-    while (!committed) committed = SC_TRY(Patiently([&] { return TryCommit(mutation); }));
+    turn_ = {.yields_until = Clock::now() + kLongestYield};
+    for (; !committed; turn_.has_lost = true) {
+      committed = SC_TRY(Patiently([&] { return TryCommit(mutation); }));
+    }
     // The controller acknowledges nothing, and announces every version anyway.
     const bool announce = !options_.fence;
     SC_TRY(Patiently([&] { return cluster_.Publish(committed->root, announce); }));
@@ -122,6 +127,13 @@ class Change::Impl {
   struct Proposal {
     Snapshot snapshot;
     Transaction transaction;
+  };
+
+  // Of one call of Commit.
+  struct Turn {
+    Clock::time_point yields_until;
+    bool has_lost = false;
+    bool has_claimed = false;
   };
 
   // While it stays the same, the change can't have ended and been brought back. The term alone
@@ -234,16 +246,40 @@ class Change::Impl {
   }
 
   // The catalog's root, once it is published: no version commits before its parent is, so a change
-  // of witnesses always reaches the old ones. Nothing, if the witnesses have a later version.
+  // of witnesses always reaches the old ones. Nothing, if the witnesses have a later version, or
+  // it is another change's turn.
   Result<std::optional<StoredRoot>> ReadPublishedRoot() {
     const Transaction read{.guards = fences_, .read_prefixes = {kRootKey, kChangesPrefix}};
     const Outcome outcome = SC_TRY(cluster_.catalog().Apply(read));
     if (!outcome.applied) return Ended();
-    SC_TRY(FindOwn(SC_TRY(ChangesIn(outcome.reads[1]))));
+    const std::vector<OpenChange> changes = SC_TRY(ChangesIn(outcome.reads[1]));
+    const OpenChange own = SC_TRY(FindOwn(changes));
     StoredRoot stored = SC_TRY(RootIn(outcome));
     if (options_.moves_files && TenureIn(stored.term) != first_tenure_) return Ended();
+    if (!TakeTurn(own, changes, stored)) return std::nullopt;
     if (!SC_TRY(Reconcile(cluster_, stored, kWitnessPatience))) return std::nullopt;
     return stored;
+  }
+
+  // Commits race, and upkeep makes one after another, so a slower writer would lose every time.
+  // Commands go before repair, and that before the rest. False means that this one must wait.
+  bool TakeTurn(OpenChange own, std::span<const OpenChange> changes,
+                        const StoredRoot& stored) {
+    const std::uint32_t rank = !options_.fence ? 2 : options_.moves_files ? 1 : 0;
+    if (rank > 0 && turn_.has_lost && !turn_.has_claimed) {
+      own.record.set_claimed_rank(rank);
+      const std::string key = KeyUnder(kChangesPrefix, own.lease);
+      // The root's guard keeps a late copy of this from undoing the commit's own record.
+      const Result<Outcome> claim = cluster_.catalog().Apply(
+          {.guards = {{key, Transaction::Guard::kCreated, own.revision},
+                      {.key = kRootKey, .revision = stored.revision}},
+           .puts = {{key, own.record.SerializeAsString(), own.lease}}});
+      turn_.has_claimed = claim && claim->applied;
+    }
+    const auto outranks = [&](const OpenChange& one) { return one.record.claimed_rank() > rank; };
+    if (Clock::now() > turn_.yields_until || std::ranges::none_of(changes, outranks)) return true;
+    std::this_thread::sleep_for(kLockPollInterval);
+    return false;
   }
 
   // Gives the new files in `state` holders that have just been seen to have them.
@@ -345,6 +381,7 @@ class Change::Impl {
     std::ignore = ParallelFor(nodes.size(), kCopyThreads, [&](std::size_t i) -> Status {
       if (!statuses[i]) return {};
       for (const auto& [shard, file, is_vital] : wants.at(nodes[i].id())) {
+        if (!is_vital && statuses[i]->is_slow()) break;
         const auto copy = is_vital ? &Files::Copy : &Files::CopyQuickly;
         if (!(files.*copy)(id(), shard->key(), *file, NodeId{nodes[i].id()})) break;
         ++copied[i];
@@ -384,6 +421,7 @@ class Change::Impl {
   std::unique_ptr<Pulse> pulse_;
   SnapshotPtr base_;
 
+  Turn turn_;
   std::optional<Proposal> proposal_;
   std::vector<pb::Shard> confirmed_;
   Clock::time_point confirmed_until_;

@@ -7,10 +7,13 @@
 namespace shellcube::cluster {
 
 CubeDistricts::CubeDistricts(const pb::BuildPlan& plan, std::size_t least_nodes) {
-  const std::size_t nodes = plan.nodes_size();
-  const auto node_at = [&](std::size_t place) {
-    return plan.nodes(static_cast<int>(place % nodes)).id();
-  };
+  std::vector<std::uint32_t> quick;
+  for (const pb::Node& node : plan.nodes()) {
+    district_of_[node.id()] = 0;
+    if (!node.is_slow()) quick.push_back(node.id());
+  }
+  const std::size_t nodes = quick.size();
+  const auto node_at = [&](std::size_t place) { return quick[place % nodes]; };
   targets_.assign(std::max<std::size_t>(nodes / least_nodes, 1), plan.cubes());
   for (std::size_t district = 0; district < size(); ++district) {
     const std::size_t first = district * nodes / size();

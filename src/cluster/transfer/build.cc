@@ -38,7 +38,10 @@ pb::BuildTarget TargetFor(const pb::Shard& shard) {
 class BuilderChoice {
  public:
   explicit BuilderChoice(const Nodes& nodes) {
-    for (const pb::Node& node : nodes) nodes_.insert(node.id());
+    const bool are_all_slow = std::ranges::all_of(nodes, &pb::Node::is_slow);
+    for (const pb::Node& node : nodes) {
+      if (are_all_slow || !node.is_slow()) nodes_.insert(node.id());
+    }
   }
 
   void Assign(pb::BuildTarget& target, std::size_t count) {

@@ -1,7 +1,12 @@
 #include "cluster/transfer/build_tasks.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <chrono>
+#include <deque>
+#include <functional>
+#include <optional>
 #include <span>
 #include <utility>
 
@@ -12,10 +17,17 @@
 namespace shellcube::cluster {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 // Meant never to pass: a build takes as long as its work, and probes find a failed node.
 constexpr std::chrono::hours kBuildTimeout{12};
 // Well within the 3 s for which a node stays hurried.
 constexpr std::chrono::seconds kHurryEvery{1};
+// A request is late after this many times the median, and this much more. Builders of one load have
+// alike shares, and machines differ by about that much.
+constexpr int kTimesUsual = 2;
+constexpr std::chrono::seconds kLeastLateness{1};
+constexpr std::chrono::milliseconds kLookEvery{200};
 // A node is then half as slow again for queries, which is within what machines differ by.
 constexpr double kMostHurriedShare = 1.0 / 3;
 
@@ -46,37 +58,60 @@ class TaskRunner {
       outcome_.shards.resize(outcome_.shards.size() + task.targets_size());
     }
     SC_TRY(Dispatch(all, Fail(code::kUnavailable, "no node has all the staged data").error()));
-    for (auto next_hurry = std::chrono::steady_clock::now() + kHurryEvery; replies_.open() > 0;) {
-      if (const auto now = std::chrono::steady_clock::now(); now >= next_hurry) {
+    const std::size_t first_requests = sent_.size();
+    for (auto next_hurry = Clock::now() + kHurryEvery; open_ > 0;) {
+      if (const auto now = Clock::now(); now >= next_hurry) {
         Hurry();
         next_hurry = now + kHurryEvery;
       }
-      auto arrival = replies_.Next(kHurryEvery);
-      if (!arrival) continue;
-      const auto [node, tasks] = std::exchange(sent_[arrival->index], {});
-      SC_TRY(arrival->reply ? Record(node, tasks, arrival->reply->message)
-                            : Dispatch(tasks, AsPassing(arrival->reply.error())));
+      if (2 * times_.size() > first_requests) HedgeLate();
+      if (auto arrival = replies_.Next(kLookEvery)) {
+        SC_TRY(OnReply(arrival->index, std::move(arrival->reply)));
+      }
     }
     return std::move(outcome_);
   }
 
  private:
+  // A builder's pieces of cubes are one feed for all its tasks. So either a late request counts, or
+  // all the hedges that share out its tasks do.
+  struct Sent {
+    std::uint32_t node = 0;
+    std::vector<std::size_t> tasks;
+    Clock::time_point at = Clock::now();
+    bool is_open = true;
+    std::optional<std::size_t> hedge_of;  // Places in `sent_`.
+    std::vector<std::size_t> hedges;
+    bool was_hedged = false;
+    std::optional<pb::BuildResponse> response;  // Of a hedge, until the others have theirs.
+  };
+
   void Hurry() {
     pb::HurryRequest request;
     request.set_least_share(HurriedShare(peers_.nodes().size(), peers_.busy_nodes()));
     if (request.least_share() <= kLeastBackgroundShare) return;
-    for (const auto& [node, tasks] : sent_) {
-      if (tasks.empty()) continue;
-      peers_.Send<pb::Done>(node, request, {}, kBuildTimeout, [](const auto&) {});
+    for (const Sent& sent : sent_) {
+      if (sent.is_open) peers_.Send<pb::Done>(sent.node, request, {}, kBuildTimeout, [](const auto&) {});
     }
   }
 
+  [[nodiscard]] bool HasNextBuilder(std::size_t task) const {
+    return tries_[task] < tasks_[task].targets(0).builders_size();
+  }
+
   Status Dispatch(std::span<const std::size_t> tasks, const Error& why) {
+    if (!std::ranges::all_of(tasks, std::bind_front(&TaskRunner::HasNextBuilder, this))) {
+      return std::unexpected(why);
+    }
+    SendToNext(tasks);
+    for (const std::size_t task : tasks) ++tries_[task];
+    return {};
+  }
+
+  void SendToNext(std::span<const std::size_t> tasks, std::optional<std::size_t> hedge_of = {}) {
     std::map<std::uint32_t, std::vector<std::size_t>> by_node;
     for (const std::size_t task : tasks) {
-      const auto& builders = tasks_[task].targets(0).builders();
-      if (tries_[task] == builders.size()) return std::unexpected(why);
-      by_node[builders[tries_[task]++]].push_back(task);
+      by_node[tasks_[task].targets(0).builders(tries_[task])].push_back(task);
     }
     for (auto& [node, its_tasks] : by_node) {
       common_.clear_tasks();
@@ -85,7 +120,63 @@ class TaskRunner {
         *common_.mutable_plan()->mutable_cubes() = districts_->targets(districts_->Of(node));
       }
       replies_.Send(node, common_, {}, kBuildTimeout);
-      sent_.emplace_back(node, std::move(its_tasks));
+      if (hedge_of) sent_[*hedge_of].hedges.push_back(sent_.size());
+      sent_.push_back({.node = node, .tasks = std::move(its_tasks), .hedge_of = hedge_of});
+      ++open_;
+    }
+  }
+
+  // Only a load's own rows are worth a second builder's time and disk. Rewrites may be large, and
+  // fragments of cubes are too unlike for lateness to mean anything.
+  void HedgeLate() {
+    const auto may_hedge = [this](std::size_t task) {
+      return tasks_[task].staged_rows() > 0 &&
+             tasks_[task].targets(0).key().kind() == pb::SHARD_KIND_SLICE && HasNextBuilder(task);
+    };
+    const auto late = Clock::now() - (kTimesUsual * times_[times_.size() / 2]) - kLeastLateness;
+    for (std::size_t index = 0, end = sent_.size(); index < end; ++index) {
+      Sent& sent = sent_[index];
+      if (!sent.is_open || sent.hedge_of || sent.at > late || std::exchange(sent.was_hedged, true) ||
+          !std::ranges::all_of(sent.tasks, may_hedge)) {
+        continue;
+      }
+      spdlog::info("{} is late with its build, so others race it", peers_.Find(sent.node)->name());
+      SendToNext(sent.tasks, index);
+    }
+  }
+
+  void Close(std::size_t index) {
+    if (!std::exchange(sent_[index].is_open, false)) return;
+    --open_;
+    replies_.Cancel(index);
+  }
+
+  void DropHedges(Sent& late) {
+    for (const std::size_t hedge : std::exchange(late.hedges, {})) Close(hedge);
+  }
+
+  Status OnReply(std::size_t index, Result<net::Reply<pb::BuildResponse>> reply) {
+    Sent& sent = sent_[index];
+    if (!sent.is_open) return {};
+    Close(index);
+    if (!sent.hedge_of) {
+      if (!reply) return sent.hedges.empty() ? Dispatch(sent.tasks, AsPassing(reply.error())) : Status();
+      DropHedges(sent);
+      times_.push_back(Clock::now() - sent.at);
+      return Record(sent.node, sent.tasks, reply->message);
+    }
+    Sent& late = sent_[*sent.hedge_of];
+    if (!reply) {
+      DropHedges(late);
+      return late.is_open ? Status() : Dispatch(late.tasks, AsPassing(reply.error()));
+    }
+    sent.response = std::move(reply->message);
+    if (std::ranges::any_of(late.hedges, [this](std::size_t one) { return sent_[one].is_open; })) {
+      return {};
+    }
+    Close(*sent.hedge_of);
+    for (const std::size_t one : late.hedges) {
+      SC_TRY(Record(sent_[one].node, sent_[one].tasks, *sent_[one].response));
     }
     return {};
   }
@@ -120,8 +211,9 @@ class TaskRunner {
   Replies<pb::BuildResponse> replies_;
   std::vector<int> tries_;
   std::vector<std::size_t> first_shard_;
-  // The node and the tasks of each request, until it has ended.
-  std::vector<std::pair<std::uint32_t, std::vector<std::size_t>>> sent_;
+  std::deque<Sent> sent_;
+  std::size_t open_ = 0;
+  std::vector<Clock::duration> times_;  // Of the requests that have succeeded, as they did.
   BuildOutcome outcome_;
 };
 

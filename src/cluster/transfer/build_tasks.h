@@ -21,8 +21,9 @@ struct BuildOutcome {
   std::map<std::uint32_t, pb::LearnedCuboid> sizes;
 };
 
-// Gives each task to its first target's builders in turn, until one succeeds. Every request is
-// `common` with some tasks. With `districts`, each builder feeds the cubes of its own.
+// Gives each task to its first target's builders in turn, until one succeeds. Staged tasks that
+// take far longer than most race their next builders. Every request is `common` with some tasks.
+// With `districts`, each builder feeds the cubes of its own.
 Result<BuildOutcome> RunTasks(Peers& peers, pb::BuildRequest common,
                               std::vector<pb::BuildTask> tasks,
                               const CubeDistricts* districts = nullptr);

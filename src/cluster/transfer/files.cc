@@ -81,7 +81,7 @@ const pb::Node* NextHolder(const Peers& peers, const pb::Shard& shard,
     for (const std::uint32_t id : others) {
       if (const pb::Node* other = peers.Find(id)) nearness.Add(node, *other);
     }
-    return std::tuple(peers.Suspect(node.id()), slow.contains(node.id()),
+    return std::tuple(peers.Suspect(node.id()), node.is_slow() || slow.contains(node.id()),
                       !std::ranges::contains(shard.homes(), node.id()), node.draining(), nearness,
                       Mix(salt + node.id()));
   };
@@ -196,7 +196,7 @@ Result<pb::File> Files::Put(std::uint64_t change, const pb::Shard& shard, const 
     replies.Send(node, request, owned, TimeoutFor(file));
   };
   if (local_ && std::ranges::contains(shard.homes(), local_->first) &&
-      !Slow().contains(local_->first)) {
+      !Slow().contains(local_->first) && !peers_.IsSlow(local_->first)) {
     const Clock::time_point began = Clock::now();
     std::future<Status> written = local_->second(request, owned);
     file.add_holders(local_->first);
@@ -229,7 +229,7 @@ Result<Bytes> Files::Get(const pb::File& file) {
   std::vector<std::uint32_t> holders(file.holders().begin(), file.holders().end());
   std::ranges::shuffle(holders, std::minstd_rand(RandomId()));
   Laggards& laggards = Laggards::OfProcess();
-  std::ranges::stable_partition(holders, [&](std::uint32_t node) { return laggards.Has(node); });
+  std::ranges::stable_partition(holders, [&](std::uint32_t node) { return laggards.Has(node) || peers_.IsSlow(node); });
   std::ranges::stable_partition(holders, [&](std::uint32_t node) { return peers_.Suspect(node); });
   std::set<std::uint32_t> awaited;
   pb::GetFileRequest request;
@@ -259,11 +259,12 @@ Result<Bytes> Files::Get(const pb::File& file) {
 }
 
 // Unverified, and cut short if every holder fails.
-std::string Files::GetParts(const pb::File& file, const RestAfter& rest_after) {
+std::string Files::GetParts(const pb::File& file, const RestAfter& rest_after, bool is_rescue) {
   std::vector<std::uint32_t> holders(file.holders().rbegin(), file.holders().rend());
   pb::GetPartRequest request;
   *request.mutable_file() = file;
   request.set_bytes(kPartBytes);
+  request.set_is_rescue(is_rescue);
   std::string bytes;
   bytes.reserve(std::min(file.bytes(), net::kMaxAttachmentBytes));
   Replies<pb::FilePart> replies(peers_);
@@ -284,12 +285,12 @@ std::string Files::GetParts(const pb::File& file, const RestAfter& rest_after) {
   return bytes;
 }
 
-Result<Bytes> Files::GetGently(const pb::File& file, const RestAfter& rest_after) {
+Result<Bytes> Files::GetGently(const pb::File& file, const RestAfter& rest_after, bool is_rescue) {
   if (file.bytes() <= kPartBytes) {
     Rest(rest_after(file.bytes()));
     return Get(file);
   }
-  std::string bytes = GetParts(file, rest_after);
+  std::string bytes = GetParts(file, rest_after, is_rescue);
   if (DigestOf(bytes) == DigestOf(file)) return Bytes::Own(std::move(bytes));
   if (bytes.size() == file.bytes()) {
     // A holder verifies a file that it is asked for whole, so the damaged copy is set aside.
@@ -315,18 +316,28 @@ pb::CopyFileRequest Files::CopyRequest(std::uint64_t change, const pb::ShardKey&
 
 Status Files::Copy(std::uint64_t change, const pb::ShardKey& shard, const pb::File& file,
                    NodeId to) {
-  const std::uint32_t node = std::to_underlying(to);
+  return Transfer(CopyRequest(change, shard, file), std::to_underlying(to));
+}
+
+Status Files::Rescue(std::uint64_t change, const pb::ShardKey& shard, const pb::File& file,
+                     NodeId to) {
+  pb::CopyFileRequest request = CopyRequest(change, shard, file);
+  request.set_is_rescue(true);
+  return Transfer(request, std::to_underlying(to));
+}
+
+Status Files::Transfer(const pb::CopyFileRequest& copy, std::uint32_t node) {
+  const pb::File& file = copy.file();
   if (!IsRelayed(node)) {
-    const Status fetched =
-        Ask<pb::Done>(peers_, node, CopyRequest(change, shard, file), {}, 2 * TimeoutFor(file));
+    const Status fetched = Ask<pb::Done>(peers_, node, copy, {}, 2 * TimeoutFor(file));
     if (fetched || !fetched.error().Is(code::kUnavailable) ||
         !Ask<pb::NodeStatus>(peers_, node, pb::NodeStatusRequest(), {}, kProbeTimeout)) {
       return fetched;
     }
   }
   pb::PutFileRequest request;
-  request.set_change(change);
-  *request.mutable_shard() = shard;
+  request.set_change(copy.change());
+  *request.mutable_shard() = copy.shard();
   *request.mutable_file() = file;
   SC_TRY(Ask<pb::Done>(peers_, node, request, SC_TRY(Get(file)), TimeoutFor(file)));
   const std::scoped_lock lock(mutex_);

@@ -49,11 +49,14 @@ class Files {
   // it. After each part it rests for as long as the holder asks, or as `rest_after` says for that
   // many bytes if that is longer.
   using RestAfter = std::function<std::chrono::microseconds(std::size_t bytes)>;
-  Result<Bytes> GetGently(const pb::File& file, const RestAfter& rest_after);
+  Result<Bytes> GetGently(const pb::File& file, const RestAfter& rest_after, bool is_rescue = false);
 
   // Has `to` fetch the file from its holders and sync it, tagged with `change`. If it answers but
   // can't reach them, this file and its later ones pass through this process instead.
   Status Copy(std::uint64_t change, const pb::ShardKey& shard, const pb::File& file, NodeId to);
+
+  // As Copy, for a shard that has a last copy. Both ends give it more of their time.
+  Status Rescue(std::uint64_t change, const pb::ShardKey& shard, const pb::File& file, NodeId to);
 
   // As Copy, but it gives up on a node that is very slow, or can't reach the holders.
   Status CopyQuickly(std::uint64_t change, const pb::ShardKey& shard, const pb::File& file,
@@ -68,7 +71,8 @@ class Files {
 
  private:
   using Sender = std::function<void(Replies<pb::Done>&, std::uint32_t node)>;
-  std::string GetParts(const pb::File& file, const RestAfter& rest_after);
+  std::string GetParts(const pb::File& file, const RestAfter& rest_after, bool is_rescue);
+  Status Transfer(const pb::CopyFileRequest& copy, std::uint32_t node);
   Status Spread(const pb::Shard& shard, pb::File& file, const Sender& send,
                 const std::future<Status>* own = nullptr);
   [[nodiscard]] pb::CopyFileRequest CopyRequest(std::uint64_t change, const pb::ShardKey& shard,

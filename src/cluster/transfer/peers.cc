@@ -6,12 +6,14 @@
 
 #include "cluster/placement/reach.h"
 #include "cluster/transfer/files.h"
+#include "proto/build.pb.h"
 #include "proto/node.pb.h"
 
 namespace shellcube::cluster {
 namespace {
 
 using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
 
 // A probe goes out after this fraction of the time that it then has to be answered in.
 constexpr int kProbesPerSilence = 3;
@@ -20,6 +22,10 @@ constexpr int kProbesPerSilence = 3;
 std::chrono::milliseconds SilenceAmong(int nodes) {
   return std::min(3000ms + 30ms * nodes, 20000ms);
 }
+
+// Once two thirds of the nodes have answered, the rest get twice as long again, or this. A paused
+// node or a lost rack would otherwise add the whole silence to every build.
+constexpr auto kLeastGrace = 1500ms;
 
 // What a builder spills at a time.
 constexpr std::uint64_t kLeastRoomBytes = 32 << 20;
@@ -47,19 +53,32 @@ struct Peers::Watch : std::enable_shared_from_this<Watch> {
     }
     network.Send<pb::NodeStatus>(net::NodeAt(node.address(), node.id()), pb::NodeStatusRequest(),
                                  {}, silence, [self = shared_from_this()](const auto& reply) {
-                                   if (!reply) self->GiveUp();
+                                   if (!reply) self->GiveUp(/*is_silent=*/true);
+                                   if (reply && reply->message.is_slow() && !self->node.is_slow()) {
+                                     self->GiveUp(/*is_silent=*/false);
+                                   }
                                    self->Schedule();
                                  });
   }
 
-  void GiveUp() {
+  void GiveUp(bool is_silent) {
+    std::vector<std::function<void()>> abandoned;
     std::unique_lock lock(mutex);
-    const auto abandoned = std::exchange(open, {});
+    has_turned_slow = !is_silent;
+    absl::erase_if(open, [&](const auto& ticketed) {
+      const Request& request = ticketed.second;
+      if (!is_silent && !request.needs_speed) return false;
+      if (request.cancel) abandoned.push_back(request.cancel);
+      return true;
+    });
     lock.unlock();
-    for (const auto& [ticket, cancel] : abandoned) {
-      if (cancel) cancel();
-    }
+    for (const auto& cancel : abandoned) cancel();
   }
+
+  struct Request {
+    bool needs_speed = false;
+    std::function<void()> cancel;
+  };
 
   net::Network& network;
   const pb::Node node;
@@ -67,7 +86,8 @@ struct Peers::Watch : std::enable_shared_from_this<Watch> {
   std::atomic<bool> suspect = false;
 
   std::mutex mutex;
-  absl::flat_hash_map<std::uint64_t, std::function<void()>> open;
+  absl::flat_hash_map<std::uint64_t, Request> open;
+  bool has_turned_slow = false;
   std::uint64_t tickets = 0;
   bool probing = false;
 };
@@ -82,6 +102,11 @@ Peers::~Peers() = default;
 const pb::Node* Peers::Find(std::uint32_t node) const {
   const auto found = by_id_.find(node);
   return found == by_id_.end() ? nullptr : found->second;
+}
+
+bool Peers::IsSlow(std::uint32_t node) const {
+  const pb::Node* known = Find(node);
+  return known != nullptr && known->is_slow();
 }
 
 bool Peers::Suspect(std::uint32_t node) const {
@@ -111,17 +136,22 @@ Error Peers::Unknown(std::uint32_t node) {
   return Fail(code::kUnavailable, std::format("node {} is not available", node)).error();
 }
 
-std::uint64_t Peers::Open(const std::shared_ptr<Watch>& watch) {
+bool Peers::IsPartOfBuild(const google::protobuf::Message& request) {
+  return request.GetDescriptor() == pb::StageChunksRequest::descriptor() ||
+         request.GetDescriptor() == pb::BuildRequest::descriptor();
+}
+
+std::uint64_t Peers::Open(const std::shared_ptr<Watch>& watch, bool needs_speed) {
   const std::scoped_lock lock(watch->mutex);
   if (!std::exchange(watch->probing, true)) watch->Schedule();
-  watch->open[++watch->tickets];
+  watch->open[++watch->tickets].needs_speed = needs_speed;
   return watch->tickets;
 }
 
 void Peers::Attach(Watch& watch, std::uint64_t ticket, std::function<void()> cancel) {
   std::unique_lock lock(watch.mutex);
   if (const auto found = watch.open.find(ticket); found != watch.open.end()) {
-    found->second = std::move(cancel);
+    found->second.cancel = std::move(cancel);
     return;
   }
   lock.unlock();
@@ -131,9 +161,10 @@ void Peers::Attach(Watch& watch, std::uint64_t ticket, std::function<void()> can
 void Peers::Close(Watch& watch, std::uint64_t ticket, Error* error) {
   std::unique_lock lock(watch.mutex);
   const bool given_up = watch.open.erase(ticket) == 0;
+  const char* why = watch.has_turned_slow ? "it has become very slow" : "it stopped answering";
   lock.unlock();
   if (error != nullptr) {
-    if (given_up) *error = Fail(code::kUnavailable, "it stopped answering").error();
+    if (given_up) *error = Fail(code::kUnavailable, why).error();
     if (error->Is(code::kCancelled)) return;
     error->cause = std::format("{}: {}", watch.node.name(), error->cause);
   }
@@ -163,22 +194,35 @@ Nodes Peers::Answering() {
   for (const pb::Node& node : nodes_)
     replies.Send(node.id(), pb::NodeStatusRequest(), {}, silence_);
   std::set<std::uint32_t> chosen;
+  std::set<std::uint32_t> quick;
+  std::set<std::uint32_t> late;
+  for (const pb::Node& node : nodes_) late.insert(node.id());
   std::vector<std::uint32_t> full;
-  while (const auto arrival = replies.Next()) {
+  const Clock::time_point began = Clock::now();
+  Clock::time_point deadline = began + silence_ + 1s;
+  while (const auto arrival =
+             replies.Next(std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now()))) {
+    late.erase(arrival->node);
     if (!arrival->reply) continue;
     const auto& disks = arrival->reply->message.disks();
     if (std::ranges::none_of(disks, Works)) continue;
     chosen.insert(arrival->node);
+    if (!arrival->reply->message.is_slow()) quick.insert(arrival->node);
     if (std::ranges::none_of(disks, HasRoom)) full.push_back(arrival->node);
+    if (chosen.size() == std::max<std::size_t>(nodes_.size() * 2 / 3, kCopies)) {
+      deadline = std::min(deadline, Clock::now() + std::max<Clock::duration>(2 * (Clock::now() - began), kLeastGrace));
+    }
   }
-  for (const std::uint32_t node : CutOffAmong({chosen.begin(), chosen.end()})) chosen.erase(node);
+  for (const std::uint32_t node : CutOffAmong({quick.begin(), quick.end()})) chosen.erase(node);
   // A full node can still be read, and with three left out a build's input might have no holder.
   for (const std::uint32_t node : full) {
     if (chosen.size() > kCopies && nodes_.size() - chosen.size() < kCopies - 1) chosen.erase(node);
   }
+  if (chosen.size() < kCopies) late.clear();
   Nodes answering;
   for (const pb::Node& node : nodes_) {
-    if (chosen.contains(node.id())) *answering.Add() = node;
+    if (!chosen.contains(node.id()) && !late.contains(node.id())) continue;
+    (*answering.Add() = node).set_is_slow(!quick.contains(node.id()));
   }
   return answering;
 }

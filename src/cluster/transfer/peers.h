@@ -23,7 +23,7 @@ namespace shellcube::cluster {
 using Nodes = google::protobuf::RepeatedPtrField<pb::Node>;
 
 // While a request is open its node is probed, and a silent node fails all its requests with
-// code::kUnavailable. Errors name the node. Thread-safety: any thread.
+// code::kUnavailable. One that turns slow fails those that stage or build. Errors name the node. Thread-safety: any thread.
 class Peers {
  public:
   Peers(net::Network& network, Nodes nodes);
@@ -41,7 +41,7 @@ class Peers {
       done(std::unexpected(Unknown(node)));
       return [] {};
     }
-    const std::uint64_t ticket = Open(watch);
+    const std::uint64_t ticket = Open(watch, IsPartOfBuild(request));
     auto cancel = network_.Send<Response>(
         net::NodeAt(Find(node)->address(), node), request, std::move(attachment), timeout,
         [watch, ticket, done = std::move(done)](Result<net::Reply<Response>> reply) {
@@ -53,8 +53,13 @@ class Peers {
   }
 
   // The nodes to build on: those that answer a probe now and have a working disk. As far as three
-  // are left, it omits any that can't reach the others, and any whose disks are all full.
+  // are left, it omits any that can't reach the others, and any whose disks are all full. It marks
+  // `is_slow` those that the controller has found so, and doesn't wait for the last few: they are
+  // listed, and marked too.
   Nodes Answering();
+
+  // Whether it was given as slow.
+  [[nodiscard]] bool IsSlow(std::uint32_t node) const;
 
   // Whether its last request failed for want of an answer.
   [[nodiscard]] bool Suspect(std::uint32_t node) const;
@@ -70,7 +75,8 @@ class Peers {
   std::set<std::uint32_t> CutOffAmong(const std::vector<std::uint32_t>& nodes);
   std::shared_ptr<Watch> WatchOf(std::uint32_t node);
   static Error Unknown(std::uint32_t node);
-  static std::uint64_t Open(const std::shared_ptr<Watch>& watch);
+  static bool IsPartOfBuild(const google::protobuf::Message& request);
+  static std::uint64_t Open(const std::shared_ptr<Watch>& watch, bool needs_speed);
   static void Attach(Watch& watch, std::uint64_t ticket, std::function<void()> cancel);
   static void Close(Watch& watch, std::uint64_t ticket, Error* error);
 
@@ -109,6 +115,11 @@ class Replies {
                                 inbox->arrivals.push_back({node, index, std::move(reply)});
                                 inbox->arrived.notify_one();
                               });
+  }
+
+  // Its reply still arrives, as code::kCancelled unless it was on its way.
+  void Cancel(std::size_t index) {
+    if (const auto found = open_.find(index); found != open_.end()) found->second();
   }
 
   [[nodiscard]] std::size_t open() const { return open_.size(); }

@@ -145,7 +145,8 @@ class Attempt {
   [[nodiscard]] bool HasBetterPlan() const {
     const cluster::Nodes fit = cluster::Peers(network_, change_.base()->state.nodes()).Answering();
     return std::ranges::any_of(assignment_.plan().nodes(), [&](const pb::Node& node) {
-      return !std::ranges::contains(fit, node.id(), &pb::Node::id);
+      const auto now = std::ranges::find(fit, node.id(), &pb::Node::id);
+      return !node.is_slow() && (now == fit.end() || now->is_slow());
     });
   }
 

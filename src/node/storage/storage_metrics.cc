@@ -8,7 +8,7 @@ namespace {
 
 void Set(prometheus::Gauge& gauge, std::uint64_t value) { gauge.Set(static_cast<double>(value)); }
 
-void Set(prometheus::Counter& counter, std::uint64_t total) {
+void Set(prometheus::Counter& counter, auto total) {
   counter.Increment(static_cast<double>(total) - counter.Value());
 }
 
@@ -24,6 +24,9 @@ void SetStorageMetrics(const pb::NodeStatus& status) {
     Set(Gauge("disk_free_bytes", "Bytes still available", labels), disk.free_bytes());
     Set(Gauge("disk_files", "Stored files", labels), disk.files());
     Set(Counter("disk_read_bytes_total", "Bytes read by queries", labels), disk.bytes_read());
+    Set(Counter("disk_writes_total", "Files written and synced", labels), disk.writes());
+    Set(Counter("disk_write_seconds_total", "The time that those took", labels),
+        static_cast<double>(disk.writing_us()) / 1e6);
   }
   Set(Counter("rows_scanned_total", "Facts scanned by queries"), status.rows_scanned());
   Set(Counter("damaged_files_total", "Files set aside as damaged"), status.damaged_files());

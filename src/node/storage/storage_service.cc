@@ -10,6 +10,7 @@
 namespace shellcube::node {
 namespace {
 
+using namespace std::chrono_literals;
 using net::Role;
 
 // Enough to keep a few disks busy.
@@ -24,6 +25,7 @@ constexpr std::size_t kMaxSendingThreads = 4;
 // How often a build looks for queries. It costs only a timer.
 constexpr std::chrono::milliseconds kSampleInterval{20};
 constexpr std::chrono::seconds kHurryLasts{3};  // A director repeats it every one or two.
+constexpr std::chrono::seconds kVerdictLasts{10};  // The controller repeats it every one to three.
 
 std::vector<Role> Writers() { return {Role::kAdmin, Role::kController, Role::kNode}; }
 std::vector<Role> Readers() {
@@ -72,12 +74,18 @@ StorageService::StorageService(net::Network& network, store::Store& store, Stora
                  .threads = options_.threads},
       lists_("list", kReadThreads, Priority::kNormal),
       reads_("read", kReadThreads, Priority::kNormal),
+      commits_("commit", kReadThreads, Priority::kNormal),
       writes_("write", kWriteThreads, Priority::kBackground),
       stages_("stage", 1, Priority::kBackground, options_.memory_bytes / 8),
       copies_("copy", kCopyThreads, Priority::kBackground),
       builds_("build", kBuildsAtOnce, Priority::kNormal) {
   network_.Handle<pb::NodeStatusRequest>(
-      Readers(), [this](const auto& /*request*/, const auto& call) { call->Respond(Describe()); });
+      Readers(), [this](const pb::NodeStatusRequest& request, const auto& call) {
+        if (request.has_is_slow() && call->role() == Role::kController) {
+          slow_until_ = std::chrono::steady_clock::now() + (request.is_slow() ? kVerdictLasts : 0s);
+        }
+        call->Respond(Describe());
+      });
   network_.Handle<pb::ReachRequest>(Directors(), [this](const auto& request, const auto& call) {
     ReportReach(network_, request, call);
   });
@@ -94,6 +102,8 @@ pb::NodeStatus StorageService::Describe() const {
   status.set_threads(options_.threads);
   status.set_build_bytes(gate_.most_bytes());
   status.set_has_queries(options_.has_queries());
+  status.set_cpu_trial_us(options_.cpu_trial().count());
+  status.set_is_slow(std::chrono::steady_clock::now() < slow_until_.load());
   return status;
 }
 
@@ -106,13 +116,15 @@ void StorageService::ServeFiles() {
   lists_.Serve<pb::InventoryRequest>(network_, Committers(), [this](const auto& request, auto&) {
     return Result<pb::Inventory>(store_.List(request));
   });
-  writes_.Serve<pb::PutFileRequest>(
-      network_, Committers(), [this](const auto& request, auto& call) -> Status {
-        if (call.role() == Role::kGateway && request.shard().kind() != pb::SHARD_KIND_STATE) {
-          return Fail(code::kDenied, "the role gateway may not send a table's files");
-        }
-        return Put(request, call.attachment());
-      });
+  network_.Handle<pb::PutFileRequest>(Committers(), [this](auto request, auto call) {
+    const bool is_state = request.shard().kind() == pb::SHARD_KIND_STATE;
+    if (call->role() == Role::kGateway && !is_state) {
+      return call->Fail(Fail(code::kDenied, "the role gateway may not send a table's files").error());
+    }
+    (is_state ? commits_ : writes_)
+        .Answer(std::move(request), std::move(call),
+                [this](const auto& put, auto& sent) { return Put(put, sent.attachment()); });
+  });
   writes_.Serve<pb::CleanRequest>(network_, Directors(), [this](const auto& request, auto&) {
     options_.on_clean(request.erasure_version());
     pb::CleanResponse response = store_.Clean(request);
@@ -152,20 +164,20 @@ Status StorageService::Copy(const pb::CopyFileRequest& request) {
   if (store_.Retag(request.change(), digest)) return {};
   cluster::Files files(network_, request.sources());
   const Bytes bytes = SC_TRY(
-      files.GetGently(request.file(), std::bind_front(&StorageService::RestAfterPart, this)));
+      files.GetGently(request.file(), std::bind_front(&StorageService::RestAfterPart, this, request.is_rescue()), request.is_rescue()));
   return store_.Put(request.change(), request.shard(), digest, bytes);
 }
 
 Result<net::Reply<pb::FilePart>> StorageService::ReadPart(const pb::GetPartRequest& request) {
   net::Reply<pb::FilePart> part{.attachment = SC_TRY(store_.ReadPart(
                                     DigestOf(request.file()), request.offset(), request.bytes()))};
-  part.message.set_rest_us(RestAfterPart(part.attachment.view.size()).count());
+  part.message.set_rest_us(RestAfterPart(request.is_rescue(), part.attachment.view.size()).count());
   return part;
 }
 
-std::chrono::microseconds StorageService::RestAfterPart(std::size_t bytes) {
+std::chrono::microseconds StorageService::RestAfterPart(bool is_rescue, std::size_t bytes) {
   return std::chrono::ceil<std::chrono::microseconds>(
-      throttle_.Charge(bytes, options_.has_queries(), CopyThrottle::Clock::now()));
+      throttle_.Charge(bytes, options_.has_queries(), CopyThrottle::Clock::now(), is_rescue));
 }
 
 // It samples on a network thread, since a thread of low priority wakes when the node is idle.

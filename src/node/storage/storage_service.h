@@ -23,6 +23,7 @@ struct StorageOptions {
   std::uint64_t memory_bytes = 0;  // For staging and building.
   std::function<bool()> caught_up = [] { return true; };
   std::function<bool()> has_queries = [] { return false; };
+  std::function<std::chrono::microseconds()> cpu_trial = [] { return std::chrono::microseconds(); };
   // Told, with each order to clean, the last version that removed facts for good.
   std::function<void(std::uint64_t)> on_clean = [](std::uint64_t /*version*/) {};
 };
@@ -34,6 +35,7 @@ class StorageService {
 
   // Never waits for a disk. Thread-safety: any thread.
   [[nodiscard]] pb::NodeStatus Describe() const;
+  [[nodiscard]] bool is_staging() const { return staging_.bytes() > 0; }
 
  private:
   void ServeFiles();
@@ -41,7 +43,7 @@ class StorageService {
   Status Put(const pb::PutFileRequest& request, const Bytes& bytes);
   Status Copy(const pb::CopyFileRequest& request);
   Result<net::Reply<pb::FilePart>> ReadPart(const pb::GetPartRequest& request);
-  std::chrono::microseconds RestAfterPart(std::size_t bytes);
+  std::chrono::microseconds RestAfterPart(bool is_rescue, std::size_t bytes);
   // Keeps the process's background share in step with its queries, while `gauge` lasts.
   void FollowQueries(const std::weak_ptr<BusyGauge>& gauge);
   Result<pb::BuildResponse> Build(const pb::BuildRequest& request, const net::Call& call);
@@ -56,10 +58,12 @@ class StorageService {
   const BuildResources resources_;
   std::atomic<double> hurried_share_ = 0;
   std::atomic<std::chrono::steady_clock::time_point> hurried_until_;
+  std::atomic<std::chrono::steady_clock::time_point> slow_until_;
 
   // Work on one pool may wait for a pool above it, here or on another node, but never for its own.
   Workers lists_;  // These touch no disk, so one that hangs can't hide its own loss.
   Workers reads_;
+  Workers commits_;  // For states, so that no commit queues behind copies and builds.
   Workers writes_;
   Workers stages_;
   Workers copies_;

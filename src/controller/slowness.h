@@ -1,0 +1,50 @@
+// Tells a node, disk or link that is far slower than its peers. No I/O.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "proto/node.pb.h"
+
+namespace shellcube::controller {
+
+// The verdicts on one node. Thread-safety: one owner at a time.
+class Slowness {
+ public:
+  // What one heartbeat showed of a node that answered.
+  struct Sample {
+    Slowness& slowness;
+    const pb::NodeStatus& status;
+    std::chrono::microseconds round_trip;
+  };
+  // Call it once for each round of heartbeats. What slows most nodes alike is blamed on none.
+  static void Judge(std::span<const Sample> round);
+
+  [[nodiscard]] bool of_cpu() const { return cpu_.is_slow; }
+  [[nodiscard]] bool of_link() const { return link_.is_slow; }
+  [[nodiscard]] std::vector<std::string> disks() const;  // Their paths.
+  [[nodiscard]] bool any() const { return of_cpu() || of_link() || !disks().empty(); }
+
+ private:
+  struct Rule;
+  struct Record {
+    void Add(const Rule& rule, bool is_bad);
+
+    std::uint64_t bad_samples = 0;  // The latest in the lowest bit.
+    bool is_slow = false;
+  };
+  struct Disk {
+    Record record;
+    std::uint64_t writes = 0;
+  };
+
+  Record cpu_;
+  Record link_;
+  std::map<std::string, Disk> disks_;
+};
+
+}  // namespace shellcube::controller
