@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 #include <format>
+#include <optional>
 
 #include "cli/members/members.h"
 
@@ -24,10 +25,15 @@ Result<cluster::Member> PrepareSqlClient(const cluster::Config& config, const st
   }
   setenv("PGSSLMODE", "require", 0);
   setenv("PGGSSENCMODE", "disable", 0);
+  std::optional<cluster::Member> running;  // It can say why it doesn't serve.
   for (const cluster::Member& gateway : config.WithRole(net::Role::kGateway)) {
-    if (name.empty() ? CheckMember(config, gateway).has_value() : gateway.name == name)
-      return gateway;
+    if (gateway.name == name) return gateway;
+    if (!name.empty()) continue;
+    const Status health = CheckMember(config, gateway);
+    if (health) return gateway;
+    if (!running && !health.error().Is(code::kUnavailable)) running = gateway;
   }
+  if (running) return *running;
   return Fail(
       code::kUnavailable,
       name.empty() ? "no gateway is serving" : std::format("there is no gateway '{}'", name),

@@ -12,11 +12,11 @@
 #include "base/random_id.h"
 #include "cluster/catalog/upkeep.h"
 #include "cluster/erasure/marks.h"
-#include "cluster/runtime/metrics.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/witness_client.h"
 #include "controller/access_keeper.h"
 #include "controller/duty.h"
+#include "controller/gauges.h"
 #include "controller/health.h"
 #include "controller/learner.h"
 #include "controller/retired.h"
@@ -31,6 +31,7 @@ using net::Role;
 // With three controllers a node gets three small requests a second: see journal/controller.md.
 constexpr Millis kHeartbeatInterval = 1s;
 constexpr Millis kWitnessPatience = 1s;
+constexpr Millis kOutcomesInterval = 3s;
 // Planning from scratch takes a few ms at 1,000 nodes, so twice a second costs little.
 constexpr Millis kRestInterval = 500ms;
 
@@ -65,31 +66,6 @@ class SharedAnswer {
   std::jthread server_{[this](const std::stop_token& stop) { Serve(stop); }};
 };
 
-void Gauge(const std::string& name, const std::string& help, auto value,
-           const prometheus::Labels& labels = {}) {
-  metrics::Gauge(name, help, labels).Set(static_cast<double>(value));
-}
-
-void ExportMetrics(const pb::Health& health, const pb::State& state) {
-  Gauge("controller_leads", "1 if this controller is the elected one", health.leader());
-  Gauge("catalog_up", "1 if the catalog answers", health.catalog_up());
-  Gauge("epoch", "The latest epoch", health.epoch());
-  Gauge("under_replicated", "Shards that under three live nodes have whole",
-        health.under_replicated());
-  Gauge("misplaced_bytes", "Bytes still to be copied to their homes", health.misplaced_bytes());
-  Gauge("witnesses_down", "Witnesses that are down or catching up",
-        health.witnesses() - health.witnesses_up());
-  Gauge("nodes_down", "Nodes that don't answer",
-        std::ranges::count(health.nodes(), pb::NodeHealth::DOWN, &pb::NodeHealth::state));
-  Gauge("purge_pending", "1 while a disk may hold withdrawn facts", !health.purged());
-  metrics::ForgetGauge("last_batch_timestamp_seconds");  // A table may have been dropped.
-  for (const pb::Table& table : cluster::LiveTables(state)) {
-    if (table.batch_log().empty()) continue;
-    Gauge("last_batch_timestamp_seconds", "When the table's last batch committed",
-          table.batch_log().rbegin()->committed_unix_s(), {{"table", table.schema().name()}});
-  }
-}
-
 }  // namespace
 
 class Controller::Impl {
@@ -123,6 +99,11 @@ class Controller::Impl {
       const pb::State& state = view.snapshot->state;
       if (!gateways_.Waits(state, view.purged_version).empty()) gateways_.Ask(state);
       return false;
+    });
+    Repeat("reading the outcomes of commands", [this](const std::stop_token& stop) {
+      const Status read = ExportOutcomes(cluster_.catalog(), office_.view().snapshot->state);
+      cluster::Sleep(stop, kOutcomesInterval);
+      return read.transform([] { return true; });
     });
     threads_.emplace_back([this](const std::stop_token& stop) { SendHeartbeats(stop); });
     Lead("keeping the layout", Steward(cluster_, office_, survey_));
@@ -183,7 +164,7 @@ class Controller::Impl {
       if (snapshot->root.version() > 0) {
         survey_.OnTime(snapshot->state, std::chrono::duration_cast<Millis>(last - before));
       }
-      ExportMetrics(Report(), snapshot->state);
+      ExportHealth(Report(), snapshot->state);
     }
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "base/file_digest.h"
 #include "cluster/catalog/shared.h"
@@ -62,6 +63,25 @@ int WholeCopies(const pb::Shard& shard, const Liveness& liveness) {
       }));
 }
 
+void ReportSoleRacks(const cluster::Snapshot& snapshot, const Liveness& liveness,
+                     pb::Health& health) {
+  absl::flat_hash_map<std::uint32_t, std::string_view> racks;
+  for (const pb::Node& node : snapshot.state.nodes()) racks[node.id()] = node.rack();
+  std::set<std::string_view> sole;
+  const auto judge = [&](const auto& holders) {
+    std::set<std::string_view> live;
+    for (const std::uint32_t node : holders) {
+      if (liveness[node].alive) live.insert(racks[node]);
+    }
+    if (live.size() == 1 && !live.begin()->empty()) sole.merge(live);
+  };
+  judge(snapshot.root.state().holders());
+  for (const pb::Shard& shard : cluster::ShardsOf(snapshot.state)) {
+    if (!shard.files().empty()) judge(cluster::CompleteHolders(shard));
+  }
+  for (const std::string_view rack : sole) health.add_sole_racks(rack);
+}
+
 void ReportShard(const pb::State& state, const pb::Shard& shard, const Liveness& liveness,
                  pb::Health& health) {
   const std::uint64_t misplaced_before = health.misplaced_bytes();
@@ -90,6 +110,7 @@ pb::Health HealthOf(const cluster::Snapshot& snapshot, const Liveness& liveness)
   health.set_lineage(snapshot.state.lineage());
   health.set_witnesses(snapshot.state.witnesses_size());
   ReportNodes(snapshot, liveness, health);
+  ReportSoleRacks(snapshot, liveness, health);
   for (const auto& report : cluster::ReportReleases(snapshot.state))
     *health.add_releases() = report;
   for (const Error& aside : cluster::SetAsideShares(snapshot.state.access())) {

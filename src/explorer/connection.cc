@@ -19,6 +19,8 @@ constexpr std::size_t kMaxNotices = 8;
 constexpr int kRowsAtOnce = 1000;
 // An abandoned statement runs for up to this long.
 constexpr int kPollMs = 20;
+// A paused gateway's kernel keeps the connection alive, so a statement that waits checks on it.
+constexpr int kPollsBetweenChecks = 5000 / kPollMs;
 // Then the connection is closed instead.
 constexpr int kCancelWaitMs = 2000;
 // A gateway that takes longer to begin a transaction is paused, or cut off from the nodes.
@@ -117,23 +119,38 @@ Result<Connection> Connection::Open(const std::string& gateway, const Credential
       return Fail(kNotSignedIn, "a user's name and password are needed");
   }
   // Later settings win. The keep-alives notice a vanished machine in about ten seconds.
-  const std::string settings =
+  return Open(
       "dbname=shellcube sslmode=require connect_timeout=5 keepalives_idle=5 keepalives_interval=1 "
       "tcp_user_timeout=10000 application_name='shellcube explore' " +
       gateway +
       " require_auth=scram-sha-256,password gssencmode=disable sslcertmode=disable "
       "client_encoding=UTF8 " +
-      Setting("user", credentials.user) + Setting("password", credentials.password);
-  Connection opened(PQconnectdb(settings.c_str()));
+      Setting("user", credentials.user) + Setting("password", credentials.password));
+}
+
+Result<Connection> Connection::Open(std::string settings) {
+  Connection opened(std::move(settings));
   PGconn* connection = opened.connection_.get();
   if (PQstatus(connection) != CONNECTION_OK) {
-    if (PQconnectionUsedPassword(connection) == 0) return Lost(connection);
+    // libpq doesn't give the SQLSTATE of a refused connection.
+    const bool is_closed = Trimmed(PQerrorMessage(connection)).contains("gateway takes no connections");
+    if (is_closed || PQconnectionUsedPassword(connection) == 0) return Lost(connection);
     return Fail(kNotSignedIn, "the gateway refused the sign-in",
                 Trimmed(PQerrorMessage(connection)));
   }
   PQsetNoticeReceiver(connection, KeepNotice, opened.notices_.get());
   SC_TRY(opened.Promptly(kSetUp));
   return opened;
+}
+
+// A quick refusal, as from one that is full or draining, shows that it lives.
+Status Connection::CheckGateway() const {
+  const auto began = std::chrono::steady_clock::now();
+  const Result<std::string> epoch = Open(settings_).and_then([](Connection&& second) {
+    return second.Promptly("SELECT shellcube.epoch()");
+  });
+  if (epoch || std::chrono::steady_clock::now() - began < kPatience / 2) return {};
+  return Fail(code::kUnavailable, "the gateway has stopped answering", kTryAgain);
 }
 
 bool Connection::is_usable() const {
@@ -158,7 +175,7 @@ Result<std::string> Connection::Promptly(const std::string& sql,
   const Status done = Execute(sql, parameters, is_late, [&](const PGresult* rows) {
     value = PQgetvalue(rows, 0, 0);
     return Status();
-  });
+  }, /*may_be_long=*/false);
   if (!done && is_late()) return Fail(code::kUnavailable, "the gateway doesn't answer", kTryAgain);
   return done.transform([&] { return value; });
 }
@@ -181,7 +198,7 @@ Result<std::string> Connection::Transact(const Batch& batch, const IsAbandoned& 
 }
 
 Status Connection::Execute(const std::string& sql, const std::vector<const char*>& parameters,
-                           const IsAbandoned& is_abandoned, const OnRows& on_rows) {
+                           const IsAbandoned& is_abandoned, const OnRows& on_rows, bool may_be_long) {
   PGconn* connection = connection_.get();
   if (PQsendQueryParams(connection, sql.c_str(), static_cast<int>(parameters.size()), nullptr,
                         parameters.data(), nullptr, nullptr, 0) == 0) {
@@ -190,12 +207,17 @@ Status Connection::Execute(const std::string& sql, const std::vector<const char*
   PQsetChunkedRowsMode(connection, kRowsAtOnce);
   Status outcome;
   int polls_since_cancel = 0;
+  int silent_polls = 0;
   while (true) {
     while (PQisBusy(connection) != 0) {
       pollfd socket{.fd = PQsocket(connection), .events = POLLIN};
       const bool is_silent = poll(&socket, 1, kPollMs) == 0;
       if (PQconsumeInput(connection) == 0) return Lost(connection);
-      if (!is_silent || !is_abandoned()) continue;
+      if (!is_silent) continue;
+      if (!is_abandoned()) {
+        if (may_be_long && ++silent_polls % kPollsBetweenChecks == 0) SC_TRY(CheckGateway());
+        continue;
+      }
       if (polls_since_cancel++ == 0) Cancel();
       if (polls_since_cancel * kPollMs > kCancelWaitMs)
         return Fail(code::kCancelled, "the gateway didn't answer a cancellation");

@@ -53,16 +53,22 @@ class Connection {
  private:
   using OnRows = std::function<Status(const PGresult*)>;
 
-  explicit Connection(PGconn* connection) : connection_(connection, PQfinish) {}
+  explicit Connection(std::string settings)
+      : settings_(std::move(settings)), connection_(PQconnectdb(settings_.c_str()), PQfinish) {}
+
+  static Result<Connection> Open(std::string settings);
+  // Fails if the gateway is silent on a second connection too.
+  [[nodiscard]] Status CheckGateway() const;
 
   Result<std::string> Transact(const Batch& batch, const IsAbandoned& is_abandoned);
   // For a statement that reads no facts. Gives its first value, or soon takes the gateway for lost.
   Result<std::string> Promptly(const std::string& sql,
                                const std::vector<const char*>& parameters = {});
   Status Execute(const std::string& sql, const std::vector<const char*>& parameters,
-                 const IsAbandoned& is_abandoned, const OnRows& on_rows = {});
+                 const IsAbandoned& is_abandoned, const OnRows& on_rows = {}, bool may_be_long = true);
   void Cancel() const;
 
+  std::string settings_;
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
   std::unique_ptr<std::vector<std::string>> notices_ = std::make_unique<std::vector<std::string>>();
 };

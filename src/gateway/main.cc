@@ -9,6 +9,7 @@
 #include "gateway/backend_memory.h"
 #include "gateway/backend_server.h"
 #include "gateway/coordinator.h"
+#include "gateway/door.h"
 #include "gateway/postgres/postgres_server.h"
 
 namespace shellcube::gateway {
@@ -42,10 +43,13 @@ Status Serve(cluster::Daemon& daemon) {
   const auto backends =
       SC_TRY(BackendServer::Start(coordinator, std::string(cluster::kCoordinatorSocket)));
   const auto backend_memory = SC_TRY(BackendMemory::Start());
+  Door door(daemon, coordinator.views());
   const auto postgres =
       SC_TRY(Postgres::Start(daemon, cluster, coordinator.log(), coordinator.views()));
   coordinator.views().OnNewRights(postgres->Waker());
-  return daemon.WaitForStop([&] { return postgres->Health(); });
+  SC_TRY(daemon.WaitForStop([&] { return postgres->Health().and_then([&] { return door.Health(); }); }));
+  if (cluster::Daemon::MayLinger() && postgres->Health()) door.Drain();
+  return {};
 }
 
 }  // namespace

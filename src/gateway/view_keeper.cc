@@ -72,6 +72,11 @@ ViewPtr ViewKeeper::Current() const {
   return shared_->current;
 }
 
+Status ViewKeeper::LastLook() const {
+  const std::scoped_lock lock(shared_->mutex);
+  return shared_->last_look;
+}
+
 std::uint64_t ViewKeeper::OldestVersion() const {
   const std::scoped_lock lock(shared_->mutex);
   for (const auto& [version, view] : shared_->made) {
@@ -88,7 +93,10 @@ void ViewKeeper::OnNewRights(std::function<void()> tell) {
 void ViewKeeper::Keep(const std::stop_token& stop) {
   std::uint64_t failed_version = 0;
   while (!stop.stop_requested()) {
-    Acquire([](const auto&) {});
+    Acquire([shared = shared_](const Result<ViewPtr>& view) {
+      const std::scoped_lock noting(shared->mutex);
+      shared->last_look = view.transform([](const ViewPtr&) {});
+    });
     std::unique_lock lock(shared_->mutex);
     shared_->changed.wait_for(lock, stop, kLookEvery, [&] {
       return shared_->coming_dictionary ||

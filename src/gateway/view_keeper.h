@@ -32,6 +32,9 @@ class ViewKeeper {
   // The newest view made so far, or null.
   [[nodiscard]] ViewPtr Current() const;
 
+  // Whether a statement would have got a view, when it last looked.
+  [[nodiscard]] Status LastLook() const;
+
   // Of the views that anything still holds, with their dictionaries. 0 before the first is made.
   [[nodiscard]] std::uint64_t OldestVersion() const;
 
@@ -52,6 +55,7 @@ class ViewKeeper {
     std::mutex mutex;
     std::condition_variable_any changed;
     ViewPtr current;
+    Status last_look;
     std::vector<std::pair<std::uint64_t, std::weak_ptr<const View>>> made;  // By rising version.
     cluster::SnapshotPtr wanted;  // Newer than `current`, or null.
     std::vector<Waiting> waiting;

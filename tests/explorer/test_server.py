@@ -157,7 +157,6 @@ def test_a_seventeenth_sign_in_ends_the_oldest_session(address, cluster):
     assert [client.run("SELECT 1")[0] for client in clients] == [401] + [200] * 16
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only a new request checks its gateway")
 def test_a_request_starts_again_if_its_gateway_is_paused_under_it(client, cluster):
     with cluster.connect() as holder, ThreadPoolExecutor() as pool:
         holder.execute("SELECT pg_advisory_lock(1)")

@@ -16,6 +16,7 @@
 #include "cli/command.h"
 #include "cli/connection.h"
 #include "cli/finish_purges.h"
+#include "cluster/catalog/outcomes.h"
 #include "cluster/catalog/users.h"
 #include "cluster/cluster.h"
 #include "cluster/transfer/files.h"
@@ -207,7 +208,10 @@ const Command kBackup("backup",
                             ->check(CLI::PositiveNumber);
                         return [options](const cluster::Config& config) {
                           const auto copy = [&](auto& cluster) {
-                            return Backup(config, cluster, *options);
+                            const auto began = std::chrono::steady_clock::now();
+                            Status done = Backup(config, cluster, *options);
+                            cluster::RecordOutcome(cluster.catalog(), cluster::kBackupOutcome, done.has_value(), began);
+                            return done;
                           };
                           return WithCluster(config, copy, kFilesAtOnce / 2);
                         };

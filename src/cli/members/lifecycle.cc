@@ -13,6 +13,7 @@
 #include "cli/members/cluster_folder.h"
 #include "cli/members/members.h"
 #include "cli/members/new_cluster.h"
+#include "cli/members/racks.h"
 #include "cli/members/shape_options.h"
 #include "cli/releases.h"
 #include "cluster/catalog/bootstrap.h"
@@ -142,6 +143,9 @@ Status Init(const fs::path& folder, const fs::path& hosts, const ClusterShape& s
   if (!authority.empty()) SC_TRY(ReplaceFile(config.catalog_authority(), authority, 0644));
   std::println("Wrote {}, with {} nodes. Copy it to each host, and run 'shellcube start' there.",
                folder.string(), config.WithRole(net::Role::kNode).size());
+  for (const VitalRack& rack : VitalRacks(config, {}, [](const Member&) { return true; })) {
+    spdlog::warn("{}", rack.Text());
+  }
   return {};
 }
 

@@ -20,6 +20,7 @@
 #include "cli/members/catalog_member.h"
 #include "cli/members/postgres_parts.h"
 #include "cluster/runtime/control_group.h"
+#include "cluster/runtime/daemon.h"
 #include "cluster/runtime/health_endpoint.h"
 #include "cluster/runtime/process.h"
 #include "cluster/witness/witness.h"
@@ -192,17 +193,19 @@ Result<bool> Signal(const Config& config, const Members& members,
 struct Stage {
   std::vector<net::Role> roles;
   std::chrono::seconds patience;
+  int signal = SIGTERM;
 };
 
-Status End(const Config& config, const Members& members) {
+Status End(const Config& config, const Members& members, bool drains = false) {
+  const Stage first{{net::Role::kGateway, net::Role::kController},
+                    drains ? cluster::kDrainTime + 3s : 3s, drains ? SIGTERM : SIGINT};
   // etcd's leader would spend seconds looking for a successor among members that are stopping.
-  for (const Stage& stage : {Stage{{net::Role::kGateway, net::Role::kController}, 3s},
-                             Stage{{net::Role::kNode}, 3s}, Stage{{net::Role::kCatalog}, 1s}}) {
+  for (const Stage& stage : {first, Stage{{net::Role::kNode}, 3s}, Stage{{net::Role::kCatalog}, 1s}}) {
     Members chosen = members;
     std::erase_if(chosen,
                   [&](const Member& one) { return !std::ranges::contains(stage.roles, one.role); });
     const std::vector<PostgresPart> postgres = PostgresOf(chosen);
-    if (SC_TRY(Signal(config, chosen, postgres, SIGTERM, stage.patience))) continue;
+    if (SC_TRY(Signal(config, chosen, postgres, stage.signal, stage.patience))) continue;
     if (SC_TRY(Signal(config, chosen, postgres, SIGKILL, 30s))) continue;
     return Fail(code::kUnavailable, "a member does not end even when killed",
                 "It may be waiting for a failed disk. 'shellcube status' gives its process.");
@@ -258,7 +261,7 @@ Status StopMembers(const Config& config, const Members& members) {
 Status RestartMember(const Config& config, const Member& member) {
   const bool launch = !RunsUnderSystemd(config, member);
   if (launch) SC_TRY(CheckAccount(config, member));
-  SC_TRY(End(config, {member}));
+  SC_TRY(End(config, {member}, /*drains=*/member.role == net::Role::kGateway));
   return Await(config, {member}, kStartPatience, launch);
 }
 

@@ -9,6 +9,7 @@
 #include <map>
 #include <random>
 #include <set>
+#include <tuple>
 
 #include "base/file.h"
 #include "cli/members/hosts.h"
@@ -26,10 +27,23 @@ using net::Role;
 constexpr int kCatalogMembers = 5;
 constexpr int kControllers = 3;
 
+constexpr int kGatewaysAmongRacks = 2;
+
+// Each goes where fewest of its role are: by rack, then machine, then line.
 void AddIfUnnamed(std::vector<Host>& hosts, Role role, int count) {
   const auto has_role = [&](const Host& host) { return std::ranges::contains(host.roles, role); };
   if (std::ranges::any_of(hosts, has_role)) return;
-  for (int index = 0; index < count; ++index) hosts[index % hosts.size()].roles.push_back(role);
+  std::map<std::string, int> in_rack;
+  std::map<std::string, int> on_machine;
+  for (int index = 0; index < count; ++index) {
+    Host& host = *std::ranges::min_element(hosts, {}, [&](const Host& one) {
+      return std::tuple(in_rack[one.settings.rack], on_machine[one.settings.machine],
+                        std::ranges::count(one.roles, role));
+    });
+    host.roles.push_back(role);
+    ++in_rack[host.settings.rack];
+    ++on_machine[host.settings.machine];
+  }
 }
 
 // The new members have no ports yet.
@@ -42,10 +56,10 @@ void AddMembers(Config& config, const std::vector<Host>& hosts, const ClusterSha
       Member member = cluster::NewMember(config.folder, role, id, node ? shape.disks : 0);
       member.host = settings.host;
       member.listen_host = settings.listen_host;
+      member.rack = settings.rack;
       if (node) {
         if (!settings.disks.empty()) member.disks = settings.disks;
         member.machine = settings.machine;
-        member.rack = settings.rack;
         member.threads = settings.threads > 0 ? settings.threads : shape.threads;
         member.memory_bytes =
             settings.memory_bytes > 0 ? settings.memory_bytes : shape.memory_mib << 20;
@@ -176,7 +190,10 @@ Result<Config> PlanCluster(const fs::path& folder, std::string_view hosts,
   std::vector<Host> parsed = SC_TRY(ParseHosts(hosts));
   if (shape.external_catalog.empty()) AddIfUnnamed(parsed, Role::kCatalog, kCatalogMembers);
   AddIfUnnamed(parsed, Role::kController, kControllers);
-  AddIfUnnamed(parsed, Role::kGateway, shape.gateways);
+  const bool has_racks = std::ranges::any_of(parsed, [&](const Host& host) {
+    return host.settings.rack != parsed.front().settings.rack;
+  });
+  AddIfUnnamed(parsed, Role::kGateway, std::max(shape.gateways, has_racks ? kGatewaysAmongRacks : 1));
   AddMembers(config, parsed, shape);
   SC_TRY(CheckCounts(config));
   SC_TRY(AssignPorts(config, shape.first_port, shape.sql_port));

@@ -31,7 +31,8 @@ struct ClusterShape {
 Result<cluster::Config> PlanLocalCluster(const std::filesystem::path& folder,
                                          const ClusterShape& shape);
 
-// `hosts` is as cli/members/hosts.h reads it. Roles that no line names go to the first hosts.
+// `hosts` is as cli/members/hosts.h reads it. Roles that no line names go to the first hosts of
+// each rack in turn.
 Result<cluster::Config> PlanCluster(const std::filesystem::path& folder, std::string_view hosts,
                                     const ClusterShape& shape);
 

@@ -50,7 +50,9 @@ void ReportOutages(const Findings& findings, std::vector<Error>& problems) {
   if (const Status& epoch = findings.epoch; !epoch) {
     add("queries wait, since " + epoch.error().cause, epoch.error().remedy);
   }
-  if (InState(findings, Role::kGateway, "up").empty()) {
+  // Without the epoch, those that run can't serve.
+  if (InState(findings, Role::kGateway, "up").empty() &&
+      (findings.epoch || InState(findings, Role::kGateway, "catching_up").empty())) {
     add("no gateway is serving, so nobody can query", "Start one.");
   }
   if (!findings.health) return add(findings.health.error().cause, findings.health.error().remedy);
@@ -185,7 +187,12 @@ std::vector<Error> Problems(const Findings& findings) {
                                    {Role::kCatalog, "catalog member"},
                                    {Role::kController, "controller"}}) {
     Report(problems, InState(findings, role, "down"), noun, "down", kStartRemedy);
-    Report(problems, InState(findings, role, "catching_up"), noun, "not ready",
+    std::vector<std::string> unready = InState(findings, role, "catching_up");
+    for (std::string& name : unready) {
+      const std::string& why = findings.members.at(name).health.error().cause;
+      if (role == Role::kGateway) name += std::format(" ({})", why.substr(0, why.find_first_of(":\n")));
+    }
+    Report(problems, unready, noun, "not ready",
            "If that lasts, read each one's log on its host.");
   }
   for (const auto& [gateway, subjects] : findings.gateways.out_of_step) {

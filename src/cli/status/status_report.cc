@@ -6,6 +6,7 @@
 #include <format>
 #include <nlohmann/json.hpp>
 
+#include "cli/members/racks.h"
 #include "cli/quantities.h"
 #include "cluster/runtime/http.h"
 
@@ -141,13 +142,35 @@ Json HealthJson(const Result<pb::Health>& account) {
   return json;
 }
 
+std::vector<VitalRack> VitalRacksIn(const Findings& findings) {
+  return VitalRacks(findings.config, findings.health.value_or(pb::Health()), [&](const Member& one) {
+    return findings.members.at(one.name).health.has_value();
+  });
+}
+
+std::string UrlAt(const Findings& findings, const std::string& hosts, bool with_password) {
+  const std::string password =
+      with_password && findings.password ? ":" + cluster::EscapedForUrl(*findings.password) : "";
+  return std::format("postgresql://{}{}@{}/{}", cluster::kAdministrator, password, hosts,
+                     cluster::kDatabase);
+}
+
+// A client leaves a machine that has vanished after about five seconds, where libpq's defaults wait
+// for minutes.
+std::string UrlOfAll(const Findings& findings, bool with_password) {
+  std::vector<std::string> hosts;
+  for (const Member& gateway : findings.config.WithRole(Role::kGateway)) {
+    hosts.push_back(gateway.At(gateway.sql_port));
+  }
+  return UrlAt(findings, absl::StrJoin(hosts, ","), with_password) +
+         "?connect_timeout=5&tcp_user_timeout=5000&keepalives_idle=2&keepalives_interval=1" +
+         (hosts.size() > 1 ? "&load_balance_hosts=random" : "");
+}
+
 }  // namespace
 
 std::string Url(const Findings& findings, const Member& gateway, bool with_password) {
-  const std::string password =
-      with_password && findings.password ? ":" + cluster::EscapedForUrl(*findings.password) : "";
-  return std::format("postgresql://{}{}@{}/{}", cluster::kAdministrator, password,
-                     gateway.At(gateway.sql_port), cluster::kDatabase);
+  return UrlAt(findings, gateway.At(gateway.sql_port), with_password);
 }
 
 std::string StatusText(const Findings& findings, bool all_nodes) {
@@ -181,6 +204,8 @@ std::string StatusText(const Findings& findings, bool all_nodes) {
   line("Gateways", share_up(Role::kGateway));
   for (const Member& gateway : findings.config.WithRole(Role::kGateway))
     line("", Url(findings, gateway, false));
+  if (findings.config.WithRole(Role::kGateway).size() > 1) line("Any of them", UrlOfAll(findings, false));
+  for (const VitalRack& rack : VitalRacksIn(findings)) line("At risk", rack.Text());
   return text + (all_nodes || nodes.size() <= kNodesShown ? NodeTable(nodes)
                                                           : "\nAdd --nodes to list the nodes.\n");
 }
@@ -190,6 +215,11 @@ std::string StatusJson(const Findings& findings) {
   Json json = {{"healthy", problems.empty()}, {"problems", Json::array()}};
   for (const Error& problem : problems) json["problems"].push_back(problem.Text());
   json.update(HealthJson(findings.health));
+  json["url"] = UrlOfAll(findings, true);
+  json["vital_racks"] = Json::array();
+  for (const VitalRack& rack : VitalRacksIn(findings)) {
+    json["vital_racks"].push_back({{"name", rack.name}, {"stops", rack.stops}, {"has", rack.has}});
+  }
   json["holding_up_purge"] = Json::array();
   for (const auto& one : findings.gateways.holding_up_purge) json["holding_up_purge"] += one.Json();
   if (!findings.epoch) json["epoch"] = json["lineage"] = json["version"] = nullptr;

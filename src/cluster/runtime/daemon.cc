@@ -118,7 +118,13 @@ Status Daemon::WaitForStop(const std::function<Status()>& health) const {
   return {};
 }
 
-void Daemon::RequestStop() { kill(getpid(), SIGTERM); }
+void Daemon::RequestStop() { kill(getpid(), SIGINT); }
+
+// WaitForStop leaves its signal pending.
+bool Daemon::MayLinger() {
+  sigset_t pending;
+  return sigpending(&pending) == 0 && sigismember(&pending, SIGINT) == 0;
+}
 
 int RunDaemon(int argc, char** argv, net::Role role, const std::function<Status(Daemon&)>& serve) {
   std::string folder;

@@ -11,6 +11,9 @@
 
 namespace shellcube::cluster {
 
+// The longest that a gateway lets transactions go on after SIGTERM. systemd's unit allows 20 s.
+inline constexpr std::chrono::seconds kDrainTime{15};
+
 class Daemon {
  public:
   Daemon(Config config, Member self);
@@ -31,6 +34,9 @@ class Daemon {
 
   // Ends WaitForStop. Thread-safety: any thread.
   static void RequestStop();
+
+  // Whether it has had only SIGTERM, which lets it finish its clients' work first.
+  static bool MayLinger();
 
  private:
   Config config_;
