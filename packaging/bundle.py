@@ -85,7 +85,7 @@ def contents(build: Path) -> Files:
     for folder in ("share/extension", "share/explorer"):
         files |= tree(build / folder, folder)
     files |= tree(ROOT / "docs", "share/shellcube/docs")
-    for folder in ("systemd", "prometheus"):
+    for folder in ("systemd", "prometheus", "grafana"):
         files |= tree(ROOT / "packaging" / folder, f"share/shellcube/{folder}")
     for name in ("README.md", "CHANGELOG.md", "LICENSE"):
         files[f"share/shellcube/{name}"] = ROOT / name

@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -201,6 +202,24 @@ class Cluster:
     def resume(self, *names):
         for name in names:
             os.kill(self.pid(name), signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def starved(self, name):
+        """Meanwhile it runs for about a fiftieth of the time."""
+        pid, is_over = self.pid(name), threading.Event()
+
+        def starve():
+            while not is_over.wait(0.004):
+                os.kill(pid, signal.SIGSTOP)
+                is_over.wait(0.2)
+                os.kill(pid, signal.SIGCONT)
+
+        (starver := threading.Thread(target=starve)).start()
+        try:
+            yield
+        finally:
+            is_over.set()
+            starver.join()
 
     def restart(self, *names):
         self.kill(*names)

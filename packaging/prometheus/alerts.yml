@@ -34,6 +34,17 @@ groups:
         expr: min_over_time(shellcube_node_query_queue_parcels[10m]) > 500
         annotations:
           summary: "{{ $labels.instance }} never clears its queue. Add nodes."
+      - alert: ShellcubeSlowNode
+        expr: max by (node, part) (shellcube_slow_part) == 1
+        for: 5m
+        annotations:
+          summary: "{{ $labels.node }} has a slow {{ $labels.part }}, and gets no builds or copies."
+      - alert: ShellcubeSlowDisk
+        expr: >
+          rate(shellcube_disk_write_seconds_total[15m]) / rate(shellcube_disk_writes_total[15m]) > 5
+        for: 15m
+        annotations:
+          summary: "{{ $labels.disk }} on {{ $labels.instance }} takes over 5 s to write a file."
       - alert: ShellcubeDiskFailed
         expr: shellcube_disk_up == 0
         annotations:
@@ -51,6 +62,20 @@ groups:
         expr: time() - max by (table) (shellcube_last_batch_timestamp_seconds) > 30 * 3600
         annotations:
           summary: "{{ $labels.table }} has had no batch for 30 hours."
+      - alert: ShellcubeLoadFailed
+        expr: max by (table) (shellcube_last_load_failed) == 1
+        for: 15m
+        annotations:
+          summary: "The last load of {{ $labels.table }} failed. Run it again."
+      - alert: ShellcubeSlowLoad
+        expr: max by (table) (shellcube_last_load_seconds) > 3600
+        annotations:
+          summary: "The last load of {{ $labels.table }} took over an hour."
+      - alert: ShellcubeOldBackup
+        expr: time() - max(shellcube_last_backup_timestamp_seconds) > 30 * 3600
+        for: 1h
+        annotations:
+          summary: No backup has succeeded for 30 hours.
       - alert: ShellcubeSlowPurge
         expr: max(shellcube_purge_pending) == 1
         for: 6h

@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "cluster/catalog/bootstrap.h"
-#include "cluster/catalog/records.h"
 #include "cluster/catalog/owned_catalog.h"
+#include "cluster/catalog/records.h"
 #include "cluster/snapshots.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/bystanders.h"
@@ -151,7 +151,8 @@ class Cluster::Impl {
 };
 
 Cluster::Cluster(const Config& config, net::Network& network, std::string gateway)
-    : Cluster(config, network, std::make_shared<OwnedCatalog>(config, network.credentials()), std::move(gateway)) {}
+    : Cluster(config, network, std::make_shared<OwnedCatalog>(config, network.credentials()),
+              std::move(gateway)) {}
 
 Cluster::Cluster(const Config& config, net::Network& network, std::shared_ptr<Catalog> catalog,
                  std::string gateway)

@@ -81,8 +81,8 @@ std::optional<std::uint32_t> StandIn(const pb::State& state, const pb::Shard& sh
 }
 
 // The live nodes that should hold the whole shard. A home that is full or slow, or has left the
-// ring, has a stand-in. One that is only silent has none: it will soon either answer or leave. Nor has one
-// whose rack is restarting, unless the shard would be left with one copy.
+// ring, has a stand-in. One that is only silent has none: it will soon either answer or leave. Nor
+// has one whose rack is restarting, unless the shard would be left with one copy.
 Nodes Targets(const pb::State& state, const pb::Shard& shard, const Liveness& liveness) {
   Nodes targets;
   const auto replace = [&](std::uint32_t home) {
@@ -180,8 +180,9 @@ void OrderSources(std::vector<Copy>& plan, const pb::State& state, const Livenes
   }
   for (const Copy& copy : plan) burdens[copy.to] += copy.file.bytes();
   for (Copy& copy : plan) {
-    std::ranges::stable_sort(*copy.file.mutable_holders(), {},
-                             [&](std::uint32_t node) { return std::pair(liveness[node].slowness.any(), burdens[node]); });
+    std::ranges::stable_sort(*copy.file.mutable_holders(), {}, [&](std::uint32_t node) {
+      return std::pair(liveness[node].slowness.any(), burdens[node]);
+    });
     burdens[copy.file.holders(0)] += copy.file.bytes();
   }
 }

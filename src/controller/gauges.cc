@@ -55,7 +55,8 @@ void ExportHealth(const pb::Health& health, const pb::State& state) {
 Status ExportOutcomes(cluster::Catalog& catalog, const pb::State& state) {
   auto outcomes = SC_TRY(cluster::ReadOutcomes(catalog));
   const pb::OutcomeRecord backup = outcomes[std::string(cluster::kBackupOutcome)];
-  Gauge("last_backup_timestamp_seconds", "When a backup last succeeded, or 0", backup.succeeded_unix_s());
+  Gauge("last_backup_timestamp_seconds", "When a backup last succeeded, or 0",
+        backup.succeeded_unix_s());
   Gauge("last_backup_failed", "1 if one has failed since", backup.has_failed());
   for (const char* name : {"last_load_seconds", "last_load_failed", "load_failures"}) {
     metrics::ForgetGauge(name);
@@ -66,7 +67,8 @@ Status ExportOutcomes(cluster::Catalog& catalog, const pb::State& state) {
     Gauge("last_load_seconds", "How long the last load that succeeded took",
           static_cast<double>(load.took_ms()) / 1000, labels);
     Gauge("last_load_failed", "1 if one has failed since", load.has_failed(), labels);
-    Gauge("load_failures", "Loads that have failed, since the catalog was new", load.failures(), labels);
+    Gauge("load_failures", "Loads that have failed, since the catalog was new", load.failures(),
+          labels);
   }
   return {};
 }

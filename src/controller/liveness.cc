@@ -74,7 +74,8 @@ const Sighting& Liveness::operator[](std::uint32_t node) const {
   return found == nodes_.end() ? kUnseen : found->second;
 }
 
-void Liveness::OnHeartbeat(std::uint32_t node, const std::optional<pb::NodeStatus>& status, std::chrono::microseconds round_trip) {
+void Liveness::OnHeartbeat(std::uint32_t node, const std::optional<pb::NodeStatus>& status,
+                           std::chrono::microseconds round_trip) {
   Sighting& sighting = nodes_[node];
   sighting.alive = status.has_value();
   if (!status) return;

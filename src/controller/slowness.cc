@@ -63,7 +63,8 @@ void Slowness::Judge(std::span<const Sample> round) {
     slowness.link_.Add(kLink, !is_starved && std::cmp_greater(round_trip.count(), trip_limit));
     for (const pb::DiskStatus& disk : status.disks()) {
       Disk& known = slowness.disks_[disk.path()];
-      const bool is_bad = disk.failure().empty() && !is_starved && disk.last_write_us() > write_limit;
+      const bool is_bad =
+          disk.failure().empty() && !is_starved && disk.last_write_us() > write_limit;
       // One slow write is one sample, however long it stays the last.
       if (std::exchange(known.writes, disk.writes()) != disk.writes() || !is_bad) {
         known.record.Add(kDisk, is_bad);

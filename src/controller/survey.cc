@@ -34,7 +34,8 @@ void Survey::Refresh(const cluster::Snapshot& snapshot, bool gives_verdicts) {
           spdlog::warn("{} is silent: {}", node.name(), status.error().cause);
         }
         liveness_.OnHeartbeat(node.id(), answered ? std::optional(*status) : std::nullopt,
-            std::chrono::duration_cast<std::chrono::microseconds>(std::chrono::steady_clock::now() - began));
+                              std::chrono::duration_cast<std::chrono::microseconds>(
+                                  std::chrono::steady_clock::now() - began));
       });
   Audit(snapshot);
 }

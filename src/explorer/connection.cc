@@ -133,7 +133,8 @@ Result<Connection> Connection::Open(std::string settings) {
   PGconn* connection = opened.connection_.get();
   if (PQstatus(connection) != CONNECTION_OK) {
     // libpq doesn't give the SQLSTATE of a refused connection.
-    const bool is_closed = Trimmed(PQerrorMessage(connection)).contains("gateway takes no connections");
+    const bool is_closed =
+        Trimmed(PQerrorMessage(connection)).contains("gateway takes no connections");
     if (is_closed || PQconnectionUsedPassword(connection) == 0) return Lost(connection);
     return Fail(kNotSignedIn, "the gateway refused the sign-in",
                 Trimmed(PQerrorMessage(connection)));
@@ -146,9 +147,8 @@ Result<Connection> Connection::Open(std::string settings) {
 // A quick refusal, as from one that is full or draining, shows that it lives.
 Status Connection::CheckGateway() const {
   const auto began = std::chrono::steady_clock::now();
-  const Result<std::string> epoch = Open(settings_).and_then([](Connection&& second) {
-    return second.Promptly("SELECT shellcube.epoch()");
-  });
+  const Result<std::string> epoch = Open(settings_).and_then(
+      [](Connection&& second) { return second.Promptly("SELECT shellcube.epoch()"); });
   if (epoch || std::chrono::steady_clock::now() - began < kPatience / 2) return {};
   return Fail(code::kUnavailable, "the gateway has stopped answering", kTryAgain);
 }
@@ -172,10 +172,13 @@ Result<std::string> Connection::Promptly(const std::string& sql,
   const auto deadline = std::chrono::steady_clock::now() + kPatience;
   const auto is_late = [&] { return std::chrono::steady_clock::now() > deadline; };
   std::string value;
-  const Status done = Execute(sql, parameters, is_late, [&](const PGresult* rows) {
-    value = PQgetvalue(rows, 0, 0);
-    return Status();
-  }, /*may_be_long=*/false);
+  const Status done = Execute(
+      sql, parameters, is_late,
+      [&](const PGresult* rows) {
+        value = PQgetvalue(rows, 0, 0);
+        return Status();
+      },
+      /*may_be_long=*/false);
   if (!done && is_late()) return Fail(code::kUnavailable, "the gateway doesn't answer", kTryAgain);
   return done.transform([&] { return value; });
 }
@@ -198,7 +201,8 @@ Result<std::string> Connection::Transact(const Batch& batch, const IsAbandoned& 
 }
 
 Status Connection::Execute(const std::string& sql, const std::vector<const char*>& parameters,
-                           const IsAbandoned& is_abandoned, const OnRows& on_rows, bool may_be_long) {
+                           const IsAbandoned& is_abandoned, const OnRows& on_rows,
+                           bool may_be_long) {
   PGconn* connection = connection_.get();
   if (PQsendQueryParams(connection, sql.c_str(), static_cast<int>(parameters.size()), nullptr,
                         parameters.data(), nullptr, nullptr, 0) == 0) {

@@ -65,7 +65,8 @@ class Connection {
   Result<std::string> Promptly(const std::string& sql,
                                const std::vector<const char*>& parameters = {});
   Status Execute(const std::string& sql, const std::vector<const char*>& parameters,
-                 const IsAbandoned& is_abandoned, const OnRows& on_rows = {}, bool may_be_long = true);
+                 const IsAbandoned& is_abandoned, const OnRows& on_rows = {},
+                 bool may_be_long = true);
   void Cancel() const;
 
   std::string settings_;

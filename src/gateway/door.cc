@@ -61,8 +61,9 @@ void Door::Watch(const std::stop_token& stop, const ViewKeeper& views) {
       spdlog::info("it can answer again");
       unlink(kDoorSign);
     } else {
-      look = Fail(code::kUnavailable, "it can't reach the nodes that it needs: " + look.error().cause,
-                  "If other gateways can, check this one's network.");
+      look =
+          Fail(code::kUnavailable, "it can't reach the nodes that it needs: " + look.error().cause,
+               "If other gateways can, check this one's network.");
       spdlog::warn("{}", look.error().cause);
       if (has_peers) PutUpSign(look.error().cause);
     }

@@ -1,6 +1,8 @@
 // Sends clients to other gateways while this one can't answer, or is about to stop.
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+
 #include <mutex>
 #include <thread>
 
@@ -27,8 +29,8 @@ class Door {
   void Watch(const std::stop_token& stop, const ViewKeeper& views);
 
   const cluster::Daemon& daemon_;
-  mutable std::mutex mutex_;  // Guards `health_`.
-  Status health_;
+  mutable std::mutex mutex_;
+  Status health_ ABSL_GUARDED_BY(mutex_);
   std::jthread watcher_;
 };
 

@@ -47,7 +47,8 @@ Status Serve(cluster::Daemon& daemon) {
   const auto postgres =
       SC_TRY(Postgres::Start(daemon, cluster, coordinator.log(), coordinator.views()));
   coordinator.views().OnNewRights(postgres->Waker());
-  SC_TRY(daemon.WaitForStop([&] { return postgres->Health().and_then([&] { return door.Health(); }); }));
+  SC_TRY(daemon.WaitForStop(
+      [&] { return postgres->Health().and_then([&] { return door.Health(); }); }));
   if (cluster::Daemon::MayLinger() && postgres->Health()) door.Drain();
   return {};
 }

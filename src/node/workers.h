@@ -49,27 +49,27 @@ class Workers {
   // The same, for one request.
   template <class Request, class Work>
   void Answer(Request request, std::shared_ptr<net::Call> call, Work work) {
-          if (attached_bytes_ >= max_attached_bytes_) {
-            return call->Fail(Fail(code::kOverloaded, "too much is waiting for its disks").error());
-          }
-          attached_bytes_ += call->attachment().view.size();
-          Post([this, work, request = std::move(request), call = std::move(call)] {
-            attached_bytes_ -= call->attachment().view.size();
-            if (call->cancelled()) return;
-            auto outcome = work(request, *call);
-            using Value = decltype(outcome)::value_type;
-            if (!outcome) {
-              call->Fail(outcome.error());
-            } else if constexpr (std::is_void_v<Value>) {
-              call->Respond(pb::Done());
-            } else if constexpr (std::is_same_v<Value, Bytes>) {
-              call->Respond(pb::Done(), *std::move(outcome));
-            } else if constexpr (requires { outcome->attachment; }) {
-              call->Respond(outcome->message, std::move(outcome->attachment));
-            } else {
-              call->Respond(*outcome);
-            }
-          });
+    if (attached_bytes_ >= max_attached_bytes_) {
+      return call->Fail(Fail(code::kOverloaded, "too much is waiting for its disks").error());
+    }
+    attached_bytes_ += call->attachment().view.size();
+    Post([this, work, request = std::move(request), call = std::move(call)] {
+      attached_bytes_ -= call->attachment().view.size();
+      if (call->cancelled()) return;
+      auto outcome = work(request, *call);
+      using Value = decltype(outcome)::value_type;
+      if (!outcome) {
+        call->Fail(outcome.error());
+      } else if constexpr (std::is_void_v<Value>) {
+        call->Respond(pb::Done());
+      } else if constexpr (std::is_same_v<Value, Bytes>) {
+        call->Respond(pb::Done(), *std::move(outcome));
+      } else if constexpr (requires { outcome->attachment; }) {
+        call->Respond(outcome->message, std::move(outcome->attachment));
+      } else {
+        call->Respond(*outcome);
+      }
+    });
   }
 
  private:

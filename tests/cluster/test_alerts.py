@@ -1,21 +1,24 @@
-"""A real Prometheus scrapes a cluster, and each example alert fires."""
+"""A real Prometheus scrapes a cluster. Each example alert fires, and each panel has a series."""
 
 import json
 import re
 import shutil
 import subprocess
+import urllib.parse
 import urllib.request
 
+import psycopg
 import pytest
 
 from harness import ROOT, free_port, serving, wait_until
 from needs import needs
-from small_table import SCHEMA, TOTALS, fill
+from small_table import SCHEMA, TOTALS, fill, load_small
 
 pytestmark = needs(shutil.which("prometheus"), "Prometheus")
 
 EXAMPLES = ROOT / "packaging/prometheus"
 RULES = (EXAMPLES / "alerts.yml").read_text()
+BOARD = json.loads((ROOT / "packaging/grafana/shellcube.json").read_text())
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 # No short test reaches these bounds, so a copy of each alert gets one that any value passes.
@@ -25,6 +28,8 @@ BOUNDS = {
     "LongQueue": ("> 500", "> -1"),
     "DiskFilling": ("> 0.8", "> -1"),
     "LogDiskFilling": ("+ 1e8", "+ 1e18"),
+    "SlowDisk": ("> 5", "> -1"),
+    "SlowLoad": ("> 3600", "> 0"),
     "LateBatch": ("> 30 * 3600", "> -1"),
     "CertificateExpiring": ("< 30", "< 800"),
 }
@@ -42,7 +47,7 @@ def rules_with_copies():
 
 @pytest.fixture
 def watched(make_cluster, tmp_path):
-    """A cluster, and a function that gives the summaries of the alerts that are firing."""
+    """A cluster, and functions that give the summaries of the firing alerts, and a query's series."""
     cluster, port = fill(make_cluster(nodes=3)), free_port()
     settings = tmp_path / "prometheus.yml"
     settings.write_text((EXAMPLES / "prometheus.yml").read_text().replace("15s", "1s"))
@@ -60,13 +65,17 @@ def watched(make_cluster, tmp_path):
             summaries[name] = summaries.get(name, "") + alert["annotations"]["summary"]
         return summaries
 
+    def series(query):
+        url = f"http://127.0.0.1:{port}/api/v1/query?query={urllib.parse.quote(query)}"
+        return json.load(DIRECT.open(url))["data"]["result"]
+
     options = [f"--config.file={settings}", f"--storage.tsdb.path={tmp_path / 'series'}"]
     with serving(port, "prometheus", f"--web.listen-address=127.0.0.1:{port}", *options):
-        yield cluster, firing
+        yield cluster, firing, series
 
 
-def test_every_alert_fires(watched):
-    cluster, firing = watched
+def test_every_alert_fires_and_every_panel_shows_something(watched, tmp_path):
+    cluster, firing, series = watched
     fired = set()
 
     def expect(name, text="", meanwhile=lambda: None):
@@ -79,6 +88,11 @@ def test_every_alert_fires(watched):
         fired.add(re.sub("Copy|Shellcube", "", name))
 
     subprocess.run(["promtool", "check", "config", EXAMPLES / "prometheus.yml"], check=True)
+    expect("ShellcubeOldBackup")
+    cluster.run("backup", "--to", tmp_path / "backup")
+    cluster.refusal("load", "--table", "visits", "--batch", "again", cluster.folder / "first.csv")
+    expect("ShellcubeLoadFailed", "visits failed")
+    load_small(cluster, "second")
     cluster.create(SCHEMA.replace("visits", "trial"))
     cluster.load("trial", "first", cluster.folder / "first.csv")
     for name in BOUNDS:
@@ -87,6 +101,14 @@ def test_every_alert_fires(watched):
     # A busy machine may cause hedges and slow queries.
     quiet = {"ShellcubeManyHedges", "ShellcubeSlowQueries"}
     wait_until(lambda: all(name.startswith("Copy") for name in firing().keys() - quiet))
+
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        cluster.query("SELECT sum(cost / (cost - 1.25)) FROM visits")
+    with cluster.starved("node-2"):
+        expect("ShellcubeSlowNode", "node-2 has a slow cpu")
+        for target in (target for panel in BOARD["panels"] for target in panel["targets"]):
+            query = target["expr"].replace("$__rate_interval", "10m")
+            wait_until(lambda query=query: series(query), 10, what=query)
 
     with cluster.connect(autocommit=False) as connection:
         connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")

@@ -210,7 +210,8 @@ const Command kBackup("backup",
                           const auto copy = [&](auto& cluster) {
                             const auto began = std::chrono::steady_clock::now();
                             Status done = Backup(config, cluster, *options);
-                            cluster::RecordOutcome(cluster.catalog(), cluster::kBackupOutcome, done.has_value(), began);
+                            cluster::RecordOutcome(cluster.catalog(), cluster::kBackupOutcome,
+                                                   done.has_value(), began);
                             return done;
                           };
                           return WithCluster(config, copy, kFilesAtOnce / 2);

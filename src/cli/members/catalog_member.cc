@@ -91,10 +91,10 @@ Status CheckSeatsAreOurs(const Config& config, const Member& other, std::span<co
     return std::ranges::contains(seats, PeerUrl(member), &Seat::peer_url);
   });
   if (2 * seated > std::ssize(all)) return {};
-  return Fail(code::kDenied,
-              std::format("{} at {} belongs to another copy of this cluster", other.name,
-                          other.Address()),
-              "Give every catalog member a new address in this copy's cluster.toml.");
+  return Fail(
+      code::kDenied,
+      std::format("{} at {} belongs to another copy of this cluster", other.name, other.Address()),
+      "Give every catalog member a new address in this copy's cluster.toml.");
 }
 
 struct Others {

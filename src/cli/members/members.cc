@@ -198,9 +198,11 @@ struct Stage {
 
 Status End(const Config& config, const Members& members, bool drains = false) {
   const Stage first{{net::Role::kGateway, net::Role::kController},
-                    drains ? cluster::kDrainTime + 3s : 3s, drains ? SIGTERM : SIGINT};
+                    drains ? cluster::kDrainTime + 3s : 3s,
+                    drains ? SIGTERM : SIGINT};
   // etcd's leader would spend seconds looking for a successor among members that are stopping.
-  for (const Stage& stage : {first, Stage{{net::Role::kNode}, 3s}, Stage{{net::Role::kCatalog}, 1s}}) {
+  for (const Stage& stage :
+       {first, Stage{{net::Role::kNode}, 3s}, Stage{{net::Role::kCatalog}, 1s}}) {
     Members chosen = members;
     std::erase_if(chosen,
                   [&](const Member& one) { return !std::ranges::contains(stage.roles, one.role); });

@@ -190,10 +190,10 @@ Result<Config> PlanCluster(const fs::path& folder, std::string_view hosts,
   std::vector<Host> parsed = SC_TRY(ParseHosts(hosts));
   if (shape.external_catalog.empty()) AddIfUnnamed(parsed, Role::kCatalog, kCatalogMembers);
   AddIfUnnamed(parsed, Role::kController, kControllers);
-  const bool has_racks = std::ranges::any_of(parsed, [&](const Host& host) {
-    return host.settings.rack != parsed.front().settings.rack;
-  });
-  AddIfUnnamed(parsed, Role::kGateway, std::max(shape.gateways, has_racks ? kGatewaysAmongRacks : 1));
+  const bool has_racks = std::ranges::any_of(
+      parsed, [&](const Host& host) { return host.settings.rack != parsed.front().settings.rack; });
+  AddIfUnnamed(parsed, Role::kGateway,
+               std::max(shape.gateways, has_racks ? kGatewaysAmongRacks : 1));
   AddMembers(config, parsed, shape);
   SC_TRY(CheckCounts(config));
   SC_TRY(AssignPorts(config, shape.first_port, shape.sql_port));

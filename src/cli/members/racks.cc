@@ -40,7 +40,8 @@ std::string RackOf(const cluster::Config& config, const Member& member) {
 }  // namespace
 
 std::string VitalRack::Text() const {
-  return std::format("losing rack {} would stop {}: it has {}", name, stops, absl::StrJoin(has, ", "));
+  return std::format("losing rack {} would stop {}: it has {}", name, stops,
+                     absl::StrJoin(has, ", "));
 }
 
 std::vector<VitalRack> VitalRacks(const cluster::Config& config, const pb::Health& health,

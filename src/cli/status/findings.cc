@@ -190,10 +190,10 @@ std::vector<Error> Problems(const Findings& findings) {
     std::vector<std::string> unready = InState(findings, role, "catching_up");
     for (std::string& name : unready) {
       const std::string& why = findings.members.at(name).health.error().cause;
-      if (role == Role::kGateway) name += std::format(" ({})", why.substr(0, why.find_first_of(":\n")));
+      if (role == Role::kGateway)
+        name += std::format(" ({})", why.substr(0, why.find_first_of(":\n")));
     }
-    Report(problems, unready, noun, "not ready",
-           "If that lasts, read each one's log on its host.");
+    Report(problems, unready, noun, "not ready", "If that lasts, read each one's log on its host.");
   }
   for (const auto& [gateway, subjects] : findings.gateways.out_of_step) {
     Report(problems, subjects, "name", "out of step on " + gateway,

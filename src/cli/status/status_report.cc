@@ -143,9 +143,9 @@ Json HealthJson(const Result<pb::Health>& account) {
 }
 
 std::vector<VitalRack> VitalRacksIn(const Findings& findings) {
-  return VitalRacks(findings.config, findings.health.value_or(pb::Health()), [&](const Member& one) {
-    return findings.members.at(one.name).health.has_value();
-  });
+  return VitalRacks(
+      findings.config, findings.health.value_or(pb::Health()),
+      [&](const Member& one) { return findings.members.at(one.name).health.has_value(); });
 }
 
 std::string UrlAt(const Findings& findings, const std::string& hosts, bool with_password) {
@@ -204,7 +204,8 @@ std::string StatusText(const Findings& findings, bool all_nodes) {
   line("Gateways", share_up(Role::kGateway));
   for (const Member& gateway : findings.config.WithRole(Role::kGateway))
     line("", Url(findings, gateway, false));
-  if (findings.config.WithRole(Role::kGateway).size() > 1) line("Any of them", UrlOfAll(findings, false));
+  if (findings.config.WithRole(Role::kGateway).size() > 1)
+    line("Any of them", UrlOfAll(findings, false));
   for (const VitalRack& rack : VitalRacksIn(findings)) line("At risk", rack.Text());
   return text + (all_nodes || nodes.size() <= kNodesShown ? NodeTable(nodes)
                                                           : "\nAdd --nodes to list the nodes.\n");

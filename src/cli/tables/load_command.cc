@@ -7,6 +7,7 @@
 #include "cli/progress_bar.h"
 #include "cli/tables/load_options.h"
 #include "cli/tables/table_session.h"
+#include "cluster/catalog/outcomes.h"
 #include "cluster/erasure/marks.h"
 #include "load/load.h"
 
@@ -88,6 +89,18 @@ Status LoadOrPurgeFirst(const load::Session& session, const Options& options) {
   return RunLoad(session, options);
 }
 
+// Part 1 speaks for its batch.
+Status LoadAndRecord(const load::Session& session, const Options& options) {
+  const auto began = std::chrono::steady_clock::now();
+  Status loaded = LoadOrPurgeFirst(session, options);
+  if (!options.dry_run && options.request.part == 1) {
+    cluster::RecordOutcome(session.cluster.catalog(),
+                           cluster::LoadOutcome(load::FoldName(options.request.table)),
+                           loaded.has_value(), began);
+  }
+  return loaded;
+}
+
 const Command kLoad(
     "load", "Loads Parquet or CSV files as one batch", [](CLI::App& app) -> ClusterAction {
       auto options = std::make_shared<Options>();
@@ -120,7 +133,7 @@ const Command kLoad(
       app.add_flag("--again", request.again, "Count files that are already loaded once more");
       AddReadOptions(app, request.read);
       return WithSession(
-          app, [options](const auto& session) { return LoadOrPurgeFirst(session, *options); });
+          app, [options](const auto& session) { return LoadAndRecord(session, *options); });
     });
 
 }  // namespace

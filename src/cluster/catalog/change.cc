@@ -263,17 +263,16 @@ class Change::Impl {
 
   // Commits race, and upkeep makes one after another, so a slower writer would lose every time.
   // Commands go before repair, and that before the rest. False means that this one must wait.
-  bool TakeTurn(OpenChange own, std::span<const OpenChange> changes,
-                        const StoredRoot& stored) {
+  bool TakeTurn(OpenChange own, std::span<const OpenChange> changes, const StoredRoot& stored) {
     const std::uint32_t rank = !options_.fence ? 2 : options_.moves_files ? 1 : 0;
     if (rank > 0 && turn_.has_lost && !turn_.has_claimed) {
       own.record.set_claimed_rank(rank);
       const std::string key = KeyUnder(kChangesPrefix, own.lease);
       // The root's guard keeps a late copy of this from undoing the commit's own record.
-      const Result<Outcome> claim = cluster_.catalog().Apply(
-          {.guards = {{key, Transaction::Guard::kCreated, own.revision},
-                      {.key = kRootKey, .revision = stored.revision}},
-           .puts = {{key, own.record.SerializeAsString(), own.lease}}});
+      const Result<Outcome> claim =
+          cluster_.catalog().Apply({.guards = {{key, Transaction::Guard::kCreated, own.revision},
+                                               {.key = kRootKey, .revision = stored.revision}},
+                                    .puts = {{key, own.record.SerializeAsString(), own.lease}}});
       turn_.has_claimed = claim && claim->applied;
     }
     const auto outranks = [&](const OpenChange& one) { return one.record.claimed_rank() > rank; };

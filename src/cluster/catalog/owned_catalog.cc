@@ -39,11 +39,12 @@ Result<std::uint64_t> OwnedCatalog::Claim() {
   }
   if (!owner) return Fail(code::kUnavailable, "a controller of an earlier release still leads");
   if (!IsOurs(*owner)) {
-    return Fail(code::kDenied,
-                std::format("the keys in etcd belong to another copy of this cluster, at {}",
-                            owner->value),
-                std::format("Give this copy {} of its own. If the cluster has moved for good, run "
-                "'shellcube reset-catalog'.", is_sites_ ? "an etcd" : "catalog addresses"));
+    return Fail(
+        code::kDenied,
+        std::format("the keys in etcd belong to another copy of this cluster, at {}", owner->value),
+        std::format("Give this copy {} of its own. If the cluster has moved for good, run "
+                    "'shellcube reset-catalog'.",
+                    is_sites_ ? "an etcd" : "catalog addresses"));
   }
   if (owner->value != own.value) {  // Members may be replaced one after another.
     SC_TRY(

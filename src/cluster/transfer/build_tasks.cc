@@ -91,7 +91,8 @@ class TaskRunner {
     request.set_least_share(HurriedShare(peers_.nodes().size(), peers_.busy_nodes()));
     if (request.least_share() <= kLeastBackgroundShare) return;
     for (const Sent& sent : sent_) {
-      if (sent.is_open) peers_.Send<pb::Done>(sent.node, request, {}, kBuildTimeout, [](const auto&) {});
+      if (sent.is_open)
+        peers_.Send<pb::Done>(sent.node, request, {}, kBuildTimeout, [](const auto&) {});
     }
   }
 
@@ -136,8 +137,8 @@ class TaskRunner {
     const auto late = Clock::now() - (kTimesUsual * times_[times_.size() / 2]) - kLeastLateness;
     for (std::size_t index = 0, end = sent_.size(); index < end; ++index) {
       Sent& sent = sent_[index];
-      if (!sent.is_open || sent.hedge_of || sent.at > late || std::exchange(sent.was_hedged, true) ||
-          !std::ranges::all_of(sent.tasks, may_hedge)) {
+      if (!sent.is_open || sent.hedge_of || sent.at > late ||
+          std::exchange(sent.was_hedged, true) || !std::ranges::all_of(sent.tasks, may_hedge)) {
         continue;
       }
       spdlog::info("{} is late with its build, so others race it", peers_.Find(sent.node)->name());
@@ -160,7 +161,8 @@ class TaskRunner {
     if (!sent.is_open) return {};
     Close(index);
     if (!sent.hedge_of) {
-      if (!reply) return sent.hedges.empty() ? Dispatch(sent.tasks, AsPassing(reply.error())) : Status();
+      if (!reply)
+        return sent.hedges.empty() ? Dispatch(sent.tasks, AsPassing(reply.error())) : Status();
       DropHedges(sent);
       times_.push_back(Clock::now() - sent.at);
       return Record(sent.node, sent.tasks, reply->message);

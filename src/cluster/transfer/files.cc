@@ -229,7 +229,8 @@ Result<Bytes> Files::Get(const pb::File& file) {
   std::vector<std::uint32_t> holders(file.holders().begin(), file.holders().end());
   std::ranges::shuffle(holders, std::minstd_rand(RandomId()));
   Laggards& laggards = Laggards::OfProcess();
-  std::ranges::stable_partition(holders, [&](std::uint32_t node) { return laggards.Has(node) || peers_.IsSlow(node); });
+  std::ranges::stable_partition(
+      holders, [&](std::uint32_t node) { return laggards.Has(node) || peers_.IsSlow(node); });
   std::ranges::stable_partition(holders, [&](std::uint32_t node) { return peers_.Suspect(node); });
   std::set<std::uint32_t> awaited;
   pb::GetFileRequest request;

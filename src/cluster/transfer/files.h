@@ -49,7 +49,8 @@ class Files {
   // it. After each part it rests for as long as the holder asks, or as `rest_after` says for that
   // many bytes if that is longer.
   using RestAfter = std::function<std::chrono::microseconds(std::size_t bytes)>;
-  Result<Bytes> GetGently(const pb::File& file, const RestAfter& rest_after, bool is_rescue = false);
+  Result<Bytes> GetGently(const pb::File& file, const RestAfter& rest_after,
+                          bool is_rescue = false);
 
   // Has `to` fetch the file from its holders and sync it, tagged with `change`. If it answers but
   // can't reach them, this file and its later ones pass through this process instead.

@@ -210,7 +210,8 @@ Nodes Peers::Answering() {
     if (!arrival->reply->message.is_slow()) quick.insert(arrival->node);
     if (std::ranges::none_of(disks, HasRoom)) full.push_back(arrival->node);
     if (chosen.size() == std::max<std::size_t>(nodes_.size() * 2 / 3, kCopies)) {
-      deadline = std::min(deadline, Clock::now() + std::max<Clock::duration>(2 * (Clock::now() - began), kLeastGrace));
+      deadline = std::min(deadline, Clock::now() + std::max<Clock::duration>(
+                                                       2 * (Clock::now() - began), kLeastGrace));
     }
   }
   for (const std::uint32_t node : CutOffAmong({quick.begin(), quick.end()})) chosen.erase(node);

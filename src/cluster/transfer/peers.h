@@ -23,7 +23,8 @@ namespace shellcube::cluster {
 using Nodes = google::protobuf::RepeatedPtrField<pb::Node>;
 
 // While a request is open its node is probed, and a silent node fails all its requests with
-// code::kUnavailable. One that turns slow fails those that stage or build. Errors name the node. Thread-safety: any thread.
+// code::kUnavailable. One that turns slow fails those that stage or build. Errors name the node.
+// Thread-safety: any thread.
 class Peers {
  public:
   Peers(net::Network& network, Nodes nodes);

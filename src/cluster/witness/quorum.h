@@ -95,7 +95,7 @@ struct Hearsay {
 class Inquiry {
  public:
   enum class Kind : std::uint8_t {
-    kRead,     // Ends with `published` no older than anything published before it began.
+    kRead,  // Ends with `published` no older than anything published before it began.
     // The same, but it may pass over a version that can't have been published yet. So it needs no
     // write quorum, and says nothing of what has been committed.
     kQuery,

@@ -17,7 +17,8 @@ class CopyThrottle {
 
   // What copies get of a node that has queries.
   static constexpr double kShare = 1.0 / 12;
-  // What they get while they save last copies, whose holders must meanwhile scan them for every query.
+  // What they get while they save last copies, whose holders must meanwhile scan them for every
+  // query.
   static constexpr double kRescueShare = 1.0 / 4;
   // The budget of this long is saved up while copies fetch, store, or wait for their next round.
   static constexpr Clock::duration kMostSaved = std::chrono::milliseconds(250);
@@ -25,11 +26,12 @@ class CopyThrottle {
   explicit CopyThrottle(std::size_t cores) : cores_(cores) {}
 
   // How long the copy that has just moved `bytes` must wait before it moves more.
-  Clock::duration Charge(std::size_t bytes, bool has_queries, Clock::time_point now, bool is_rescue = false) {
+  Clock::duration Charge(std::size_t bytes, bool has_queries, Clock::time_point now,
+                         bool is_rescue = false) {
     if (!has_queries) return {};
     const std::scoped_lock lock(mutex_);
-    free_at_ =
-        std::max(free_at_, now - kMostSaved) + RestAfter(WorkOfMoving(bytes / cores_), is_rescue ? kRescueShare : kShare);
+    free_at_ = std::max(free_at_, now - kMostSaved) +
+               RestAfter(WorkOfMoving(bytes / cores_), is_rescue ? kRescueShare : kShare);
     return std::max(free_at_, now) - now;
   }
 

@@ -24,7 +24,7 @@ constexpr std::size_t kBuildsAtOnce = 4;
 constexpr std::size_t kMaxSendingThreads = 4;
 // How often a build looks for queries. It costs only a timer.
 constexpr std::chrono::milliseconds kSampleInterval{20};
-constexpr std::chrono::seconds kHurryLasts{3};  // A director repeats it every one or two.
+constexpr std::chrono::seconds kHurryLasts{3};     // A director repeats it every one or two.
 constexpr std::chrono::seconds kVerdictLasts{10};  // The controller repeats it every one to three.
 
 std::vector<Role> Writers() { return {Role::kAdmin, Role::kController, Role::kNode}; }
@@ -119,7 +119,8 @@ void StorageService::ServeFiles() {
   network_.Handle<pb::PutFileRequest>(Committers(), [this](auto request, auto call) {
     const bool is_state = request.shard().kind() == pb::SHARD_KIND_STATE;
     if (call->role() == Role::kGateway && !is_state) {
-      return call->Fail(Fail(code::kDenied, "the role gateway may not send a table's files").error());
+      return call->Fail(
+          Fail(code::kDenied, "the role gateway may not send a table's files").error());
     }
     (is_state ? commits_ : writes_)
         .Answer(std::move(request), std::move(call),
@@ -163,8 +164,9 @@ Status StorageService::Copy(const pb::CopyFileRequest& request) {
   const Digest digest = DigestOf(request.file());
   if (store_.Retag(request.change(), digest)) return {};
   cluster::Files files(network_, request.sources());
-  const Bytes bytes = SC_TRY(
-      files.GetGently(request.file(), std::bind_front(&StorageService::RestAfterPart, this, request.is_rescue()), request.is_rescue()));
+  const Bytes bytes = SC_TRY(files.GetGently(
+      request.file(), std::bind_front(&StorageService::RestAfterPart, this, request.is_rescue()),
+      request.is_rescue()));
   return store_.Put(request.change(), request.shard(), digest, bytes);
 }
 

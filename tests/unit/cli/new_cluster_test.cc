@@ -39,6 +39,15 @@ TEST(PlanCluster, GivesUnnamedRolesToTheFirstHosts) {
   EXPECT_THAT(Hosts(config, Role::kGateway), ElementsAre("a"));
 }
 
+TEST(PlanCluster, SpreadsUnnamedRolesOverTheRacks) {
+  const Config config =
+      PlanCluster("/cluster", "a rack=1\nb rack=1\nc rack=1\nd rack=2\ne rack=2\nf rack=3\n", {})
+          .value();
+  EXPECT_THAT(Hosts(config, Role::kCatalog), ElementsAre("a", "b", "d", "e", "f"));
+  EXPECT_THAT(Hosts(config, Role::kController), ElementsAre("a", "d", "f"));
+  EXPECT_THAT(Hosts(config, Role::kGateway), ElementsAre("a", "d"));
+}
+
 TEST(PlanLocalCluster, ClustersThatHaveYetToStartShareNoPort) {
   std::set<std::uint16_t> ports;
   for (int cluster = 0; cluster < 60; ++cluster) {

@@ -15,9 +15,10 @@ using testing::HasSubstr;
 using testing::Not;
 using testing::StartsWith;
 
-Findings Healthy(int nodes) {
+Findings Healthy(int nodes, int racks = 1) {
   std::string hosts;
-  for (int index = 0; index < nodes; ++index) hosts += std::format("h{}\n", index);
+  for (int index = 0; index < nodes; ++index)
+    hosts += std::format("h{} rack=r{}\n", index, index % racks);
   Findings findings{.config = PlanCluster("/cluster", hosts, {}).value(), .password = "secret"};
   findings.health->set_epoch(7);
   findings.health->set_catalog_up(true);
@@ -29,6 +30,8 @@ Findings Healthy(int nodes) {
     pb::NodeHealth& node = *findings.health->add_nodes();
     node.mutable_node()->set_id(member.id);
     node.mutable_node()->set_name(member.name);
+    node.mutable_node()->set_rack(member.rack);
+    node.set_witness(member.id < 5);
     node.set_state(pb::NodeHealth::UP);
   }
   return findings;
@@ -39,6 +42,21 @@ TEST(Status, ASmallClusterListsItsNodes) {
   EXPECT_THAT(text, StartsWith("Healthy.\n"));
   EXPECT_THAT(text, HasSubstr("node-4"));
   EXPECT_THAT(text, Not(HasSubstr("secret")));
+}
+
+TEST(Status, NamesEachRackWhoseLossWouldStopSomething) {
+  EXPECT_THAT(StatusText(Healthy(9, 1), false), Not(HasSubstr("rack")));
+  Findings findings = Healthy(9, 3);
+  EXPECT_THAT(StatusText(findings, false), Not(HasSubstr("rack")));
+  findings.members["gateway-0"].health = Fail(code::kUnavailable, "down");
+  findings.members["catalog-4"].health = Fail(code::kUnavailable, "down");
+  findings.health->add_sole_racks("r2");
+  const std::string text = StatusText(findings, false);
+  EXPECT_THAT(text, HasSubstr("rack r0 would stop loads: it has too many catalog members\n"));
+  EXPECT_THAT(text, HasSubstr("rack r1 would stop queries: it has every gateway\n"));
+  EXPECT_THAT(text, HasSubstr("rack r2 would stop queries: it has every copy of some facts\n"));
+  EXPECT_THAT(StatusText(Healthy(9, 2), false),
+              HasSubstr("rack r0 would stop queries: it has too many witnesses, too many catalog"));
 }
 
 TEST(Status, AThousandNodesFitOneScreenWithTheGravestProblemFirst) {

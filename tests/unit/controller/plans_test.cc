@@ -358,6 +358,20 @@ TEST(Repair, ANodeThatFailsToTakeALastCopyIsPassedOver) {
   EXPECT_NE(second.to, first.to);
 }
 
+TEST(Repair, OutranksMovesAndOtherUpkeepUnlessItsCopiesFail) {
+  Watched cluster(40);
+  cluster.Grow(4, 0);
+  EXPECT_FALSE(IsRepairing(cluster.state, cluster.liveness));
+  cluster.Pass(20s, 1);
+  EXPECT_TRUE(IsRepairing(cluster.state, cluster.liveness));
+  std::vector<Copy> plan = PlanCopies(cluster.state, cluster.liveness, 1 << 30);
+  EXPECT_FALSE(HoldBackForRescues(plan).empty());
+  EXPECT_TRUE(std::ranges::all_of(plan, &Copy::is_repair));
+  for (const pb::Node& node : cluster.state.nodes())
+    cluster.liveness.OnFailedCopy(node.id(), false);
+  EXPECT_FALSE(IsRepairing(cluster.state, cluster.liveness));
+}
+
 TEST(Growth, NewNodesCauseLittleMoreThanTheirShareToBeCopied) {
   struct Case {
     std::uint32_t before, added, per_machine;

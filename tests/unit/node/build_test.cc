@@ -188,6 +188,25 @@ TEST_P(BuildTest, AReserveTakesOverFromADeadBuilder) {
   ExpectTableHoldsExpectedFacts();
 }
 
+TEST_P(BuildTest, ReservesRaceABuilderThatAnswersButNeverEnds) {
+  pb::BuildPlan plan = Plan(2);
+  const pb::FeedReceipt receipt = FeedNewBatch(plan);
+  const std::uint32_t builder = plan.slices(0).builders(0);
+  std::vector<std::shared_ptr<net::Call>> held;
+  const auto stuck = cluster_.authority.Join("node");
+  stuck->Handle<pb::NodeStatusRequest>(
+      {net::Role::kAdmin}, [](const auto&, const auto& call) { call->Respond(pb::NodeStatus()); });
+  stuck->Handle<pb::BuildRequest>({net::Role::kAdmin},
+                                  [&](const auto&, const auto& call) { held.push_back(call); });
+  stuck->Listen("127.0.0.1:0").value();
+  plan.mutable_nodes(static_cast<int>(builder))
+      ->set_address(std::format("127.0.0.1:{}", stuck->port()));
+  Build(plan, {receipt}).value();
+  stuck->Stop();
+  EXPECT_EQ(held.size(), 1);
+  ExpectTableHoldsExpectedFacts();
+}
+
 TEST_P(BuildTest, SlicesThatShareChunksGetTheirOwnRowsFromAReserveToo) {
   google::protobuf::erase_if(*table_.mutable_shards(), [](const pb::Shard& shard) {
     return shard.key().kind() == pb::SHARD_KIND_SLICE;

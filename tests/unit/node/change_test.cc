@@ -98,6 +98,45 @@ TEST_F(ChangeTest, ALoadThatLosesItsRaceToAMoveCopiesItsFileAfterTheOthers) {
   }
 }
 
+TEST_F(ChangeTest, UpkeepLetsACommandCommitThatHasLostARace) {
+  const auto touch = [](pb::State&) { return Effect::kNewLayout; };
+  std::atomic<int> commits = 0;
+  const std::jthread upkeep([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      cluster::CommitChange(cluster_, {.fence = {{.key = "absent"}}}, touch).value();
+      ++commits;
+    }
+  });
+  int tries = 0;
+  const auto slowly = [&](pb::State& state) -> Result<Effect> {
+    if (++tries > 10) return Fail(code::kLimit, "it loses every race");
+    // Long enough for upkeep to get in first, unless that is waiting.
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(500);
+    for (const int before = commits;
+         commits < before + 2 && (tries == 1 || std::chrono::steady_clock::now() < deadline);) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    return touch(state);
+  };
+  EXPECT_TRUE(cluster::CommitChange(cluster_, {}, slowly));
+  EXPECT_GT(tries, 1);
+}
+
+TEST_F(ChangeTest, QueriesGoOnIfTheWriteQuorumIsLostJustAfterACommit) {
+  const pb::Root parent = Load("first")->root;
+  pb::WitnessRequest request;
+  *request.mutable_root() = cluster::EmptyChild({.root = parent}, 7);
+  for (const pb::Node& node : nodes_.nodes) {
+    if (node.id() < 3) {
+      nodes_[node.id()].Kill();
+    } else {
+      nodes_.admin->Ask<pb::WitnessReply>(node.address(), request, {}, std::chrono::minutes(1))
+          .value();
+    }
+  }
+  EXPECT_EQ(cluster_.Published().value()->root.version(), parent.version());
+}
+
 TEST_F(ChangeTest, ACommitThatTheCatalogLostBeforeItsPublicationIsNotAcknowledged) {
   const pb::Root lost = cluster::EmptyChild({.root = Load("first")->root}, 7);
   catalog_->RestartFrom(catalog_->Copy());
