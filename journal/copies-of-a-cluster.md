@@ -18,7 +18,22 @@ A refused connection makes the directory try `cluster.toml`'s address, so the co
 whose files only its own nodes have. So a key names the owner, and guards every transaction. A prefix for each copy would need no command, but would leave a moved cluster's rights behind in the old keys.
 `reset-catalog` takes the keys over, unless one of the owner's controllers leads. An original that returns afterwards answers queries, and refuses changes.
 
-**Cost.** Replacing every catalog address at once now means restarting every member with the new file. A copy that keeps one of the original's catalog addresses is still taken for the original.
+**Cost.** Replacing every catalog address at once now means restarting every member with the new file.
+
+## A copy that keeps a catalog address
+
+With one address in common the handshake passed. And etcd has no such handshake: the copy's commands committed to the original's catalog through that member, and its
+catalog members could ask that one for a seat.
+
+| Option | Verdict |
+|---|---|
+| The whole list must be equal | Simplest. But a site's controllers could no longer be added or replaced without a stop |
+| A majority in common | Lists of different lengths share no subset of one size, and a copy that keeps three of five still passes |
+| All but one in common | Chosen. ALPN offers the list, and the list less each address. What still passes can't be told from moving one member |
+
+The owner's key now guards the cluster's own catalog too, which costs each process one more read. A catalog member refuses to start if another has none of its peers' seats.
+It also records its peer URL beside its data, since etcd goes by the addresses in there and would call the original's members in their name, and then panic. Data of 0.3.1 gets that
+record at its first start.
 
 ## Founding
 

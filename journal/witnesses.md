@@ -239,12 +239,17 @@ The controller's empty version after an election did the same, with no command a
 | Go by the controller's liveness | Seconds old, and commands work without a controller |
 | Refuse at the start of a change | A load may run for an hour after that. Used only for the controller, which would otherwise write its files again at each try |
 | Ask the witnesses just before the notice | Chosen. They are also asked before the state is stored, or each try would leave one on the disks |
-| Let a reader take the parent of a version that no member of a read quorum holds endorsed | Not built. See below |
+| Let a reader take the parent of a version that no member of a read quorum holds endorsed | Added later. See below |
 
 Each commit gains two round trips without a sync, which end at the first write quorum. That was not timed. A witness whose disks have all failed still answers reads from memory, so it now says that it can't sync.
 
-A quorum that is lost between that question and the publication still stops queries. The last option would close the first half of that window, since a published version is endorsed on a member of every
-read quorum. It needs witnesses to keep the parent's root, and must exempt 0.2.0's roots, which were published without an endorsement.
+A quorum that was lost between that question and the publication still stopped queries. A published version is endorsed on a member of every read quorum, so a statement that hears of no
+endorsement now takes the parent. Witnesses remember that in memory, for gateways that never knew it. Writers still publish what they hear of, or they would put the parent back in the catalog.
+Roots without an id are exempt, since 0.2.0 published them with no endorsement. Statements also no longer wait for the first sync of every commit. That was not timed.
+
+What is left is the endorsement's own sync. Take four of seven that hold it endorsed, and three that are silent. Either one of the three has it too, and it may have been acknowledged, or none has,
+and a gateway that is cut off with them is serving the parent. The four can't tell which. Serving the endorsed version instead would only move the wait to the first sync, which is the longer half, since it
+includes the catalog's commit and a writer that dies after it.
 
 ## What no design can do
 
@@ -253,6 +258,7 @@ read quorum. It needs witnesses to keep the parent's root, and must exempt 0.2.0
 | Five nodes must all return from a whole stop | Take a batch synced on A, B and C, with A and B put back and C silent. The four that answer are exactly as if the batch had never come and C had died. The same holds of the catalog's five members |
 | More than two lost disks may go unnoticed | If all three holders of five go back, or every node that is heard, no byte that is read differs from a cluster that never had the batch. Waiting for every node would only move the limit, and would let one dead node of 400 stop the rest |
 | Witnesses given up by `recover` must be stopped | Three that are cut off with a gateway look the same to it whether the rest are dead or have gone on. It must answer in the first case. Leases could tell them apart, but only by trusting clocks |
+| Queries wait if the write quorum is lost within one sync of a commit | [See above](#commits-that-cant-be-published). |
 | Disks must honour `fsync` | If none does, a power cut leaves every disk old |
 | Two lost nodes *since the cluster was last healthy* | Three copies can't survive a third loss before repair |
 | An exit status other than 0 leaves the outcome open | The answer to a commit can be lost after the commit. Repeating the command settles it |

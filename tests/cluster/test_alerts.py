@@ -47,7 +47,7 @@ def rules_with_copies():
 
 @pytest.fixture
 def watched(make_cluster, tmp_path):
-    """A cluster, and functions that give the summaries of the firing alerts, and a query's series."""
+    """A cluster, and functions for the firing alerts' summaries and for a query's series."""
     cluster, port = fill(make_cluster(nodes=3)), free_port()
     settings = tmp_path / "prometheus.yml"
     settings.write_text((EXAMPLES / "prometheus.yml").read_text().replace("15s", "1s"))

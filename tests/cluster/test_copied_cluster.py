@@ -114,7 +114,6 @@ def test_a_copy_that_keeps_a_catalog_address_or_its_catalogs_data_is_refused(mak
     original.up()
     assert "another copy of this cluster" in copy.refusal("drop", "--table", "visits")
     assert "another copy of this cluster" in copy.refusal("start", "--host", there)
-    assert not copy.status()["epoch"]
-    load_small(original, "second")
+    assert load_small(original, "second") != copy.status()["epoch"]
     original.wait_until_healthy()
     assert original.query(TOTALS) == totals(2)

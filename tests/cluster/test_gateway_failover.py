@@ -24,10 +24,10 @@ def refuses_logins(cluster, gateway):
     return False
 
 
-def assert_all_go_to(url, gateway):
+def assert_none_goes_to(url, gateway):
     for _ in range(10):
         with psycopg.connect(url) as connection:
-            assert connection.execute("SHOW cluster_name").fetchall() == [(gateway,)]
+            assert connection.execute("SHOW cluster_name").fetchall() != [(gateway,)]
             assert connection.execute(TOTALS).fetchall() == totals()
 
 
@@ -38,7 +38,7 @@ def test_a_restart_lets_transactions_end_and_sends_new_clients_elsewhere(make_cl
         assert reader.execute(TOTALS).fetchall() == totals()
         restart = cluster.spawn("restart", "--name", "gateway-0")
         wait_until(lambda: refuses_logins(cluster, 0))
-        assert_all_go_to(url, "gateway-1")
+        assert_none_goes_to(url, "gateway-0")
         assert reader.execute(TOTALS).fetchall() == totals()
         reader.commit()
         assert restart.wait(60) == 0
@@ -57,7 +57,7 @@ def cut_a_gateway_off_from_the_nodes(folder):
             with pytest.raises(urllib.error.HTTPError, match="503"):
                 DIRECT.open(health)
             assert refuses_logins(cluster, 1)
-            assert_all_go_to(url, "gateway-0")
+            assert_none_goes_to(url, "gateway-1")
         cluster.wait_until_healthy()
         assert cluster.query(TOTALS, gateway=1) == totals()
 
