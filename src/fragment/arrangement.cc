@@ -37,11 +37,10 @@ Arrangement Number(std::size_t rows, std::span<const std::int64_t> entities,
     arranged.numbers.push_back(found->second);
   }
   std::vector<std::uint32_t> by_arrival(listed.ids.size());
-  for (const std::uint32_t arrival : arranged.numbers) ++by_arrival[arrival];
   std::ranges::sort(listed.ids);
   listed.numbers = number ? number(listed.ids) : Numbering().Add(listed.ids);
   for (std::size_t i = 0; i < listed.ids.size(); ++i) {
-    listed.rows.push_back(std::exchange(by_arrival[arrivals[listed.ids[i]]], listed.numbers[i]));
+    by_arrival[arrivals[listed.ids[i]]] = listed.numbers[i];
   }
   LookUp(by_arrival.data(), arranged.numbers, arranged.numbers.data());
   arranged.tiles = (std::ranges::max(listed.numbers) / kTileEntities) + 1;

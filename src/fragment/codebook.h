@@ -4,7 +4,6 @@
 #pragma once
 
 #include <absl/base/thread_annotations.h>
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <cstdint>
@@ -32,20 +31,35 @@ class LevelCodebook {
  public:
   static constexpr std::size_t kMostCodes = 1 << 16;
 
+  ~LevelCodebook();
+
   // All so far. A later call's begin with these.
   [[nodiscard]] Labels labels() const;
   [[nodiscard]] std::optional<std::uint32_t> Find(std::int64_t label) const;
 
-  // Gives the code of each, unless there would then be over `most`, when it adds nothing. For the
-  // same labels, the outcome never changes.
-  [[nodiscard]] bool Add(const Column& labels, std::span<std::uint32_t> codes,
-                         std::size_t most = kMostCodes);
+  // Gives the code of each. If there would then be too many, for the level or for the process's
+  // memory, it adds nothing and returns false.
+  [[nodiscard]] bool Add(const Column& labels, std::span<std::uint32_t> codes);
+  // Codes that are shared with nothing, however many.
+  static Labels Own(const Column& labels, std::span<std::uint32_t> codes);
 
  private:
+  // A hash table of codes, whose labels are the keys.
+  struct Table {
+    std::shared_ptr<std::int64_t[]> labels;  // NOLINT(*-avoid-c-arrays)
+    std::uint32_t size = 1;
+    std::uint32_t room = 0;
+    WorkVector<std::uint32_t> slots;  // 0 where there is none.
+
+    [[nodiscard]] std::size_t SlotOf(std::int64_t label) const;
+    [[nodiscard]] std::size_t bytes() const { return (8UZ * room) + (4 * slots.size()); }
+    void Reserve(std::size_t codes);
+    // Requires: it has room for the labels that it lacks.
+    void Add(const Column& some, std::span<std::uint32_t> codes);
+  };
+
   mutable std::mutex mutex_;
-  absl::flat_hash_map<std::int64_t, std::uint32_t> codes_ ABSL_GUARDED_BY(mutex_);
-  std::shared_ptr<std::int64_t[]> labels_ ABSL_GUARDED_BY(mutex_);  // NOLINT(*-avoid-c-arrays)
-  std::size_t room_ ABSL_GUARDED_BY(mutex_) = 0;
+  Table table_ ABSL_GUARDED_BY(mutex_);
 };
 
 class Codebook {

@@ -18,7 +18,6 @@ inline constexpr std::size_t kMostEntities = 1 << 28;
 struct RunEntities {
   WorkVector<std::int64_t> ids;       // Ascending.
   WorkVector<std::uint32_t> numbers;  // Of each id. An old run has none.
-  WorkVector<std::uint32_t> rows;     // The same.
 };
 
 // Thread-safety: one owner.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 #include <mutex>
-#include <numeric>
 #include <ranges>
 
 #include "base/checked_copy.h"
@@ -15,32 +14,36 @@ namespace shellcube::fragment {
 
 // All that a scan needs of a level but its rows, as one item of the cache.
 struct Run::HeldLevel {
-  StoredColumn column;
   LevelView view;  // Without `stored`, which would point here.
+  StoredColumn column;
   WorkVector<std::uint32_t> members;
   WorkVector<std::uint32_t> zones;
 };
 
 struct Run::LevelSlots {
+  cache::Slot<HeldLevel> held;
+  KeptFragments kept;
+  double making_ns = 0;
+  std::size_t bytes = 0;      // About.
+  std::size_t own_bytes = 0;  // More, with codes of its own.
+  std::atomic<bool> is_shared = false;
+  std::once_flag first_use;  // Most levels of a wide table are never read.
   int dimension = 0;
   int depth = 0;
-  std::size_t bytes = 0;  // About.
-  double making_ns = 0;
-  cache::Slot<HeldLevel> held;
-  // Most levels of a wide table are never read.
-  std::once_flag first_use;
-  std::vector<cache::Slot<char>> fragments;
+
+  [[nodiscard]] std::size_t Bytes() const { return bytes + (is_shared ? 0 : own_bytes); }
 };
 
 struct Run::PlainColumn {
+  MeasureView view;  // Without `stored` and `arrays`.
+  KeptFragments kept;
   StoredColumn column;
-  MeasureView view;  // Without `stored`.
-  std::vector<cache::Slot<char>> fragments;
 
-  // The run outlives it, so it owns nothing, and copies count nothing.
+  // The run outlives it, so `stored` owns nothing.
   [[nodiscard]] MeasureView View() const {
     MeasureView whole = view;
     whole.stored = {std::shared_ptr<void>(), &column};
+    whole.arrays = kept.arrays();
     return whole;
   }
 };
@@ -94,9 +97,8 @@ Status Run::ReadColumns() {
       const std::size_t prefixes = 1UZ << level.bits();
       slots->dimension = static_cast<int>(index);
       slots->depth = static_cast<int>(depth);
-      slots->bytes =
-          sizeof(HeldLevel) + 256 + (4 * members) +
-          (members < LevelCodebook::kMostCodes ? 2 * prefixes : (4 * prefixes) + (8 * members));
+      slots->bytes = sizeof(HeldLevel) + 256 + (4 * members) + (2 * prefixes);
+      slots->own_bytes = (8 * members) + (members < LevelCodebook::kMostCodes ? 0 : 2 * prefixes);
       slots->making_ns =
           (3 * CopyingNs(members)) + (kNsAMember * static_cast<double>(members + (prefixes / 4)));
       levels_.try_emplace(ColumnId{level.column()}, &*slots++);
@@ -128,8 +130,8 @@ Status Run::ReadColumns() {
   }
   for (PlainColumn& plain : plain_) {
     plain.view.width = plain.column.width();
-    plain.fragments = std::vector<cache::Slot<char>>(fragments_.size());
-    plain.column.KeepIn(plain.fragments);
+    plain.kept.Resize(fragments_.size());
+    plain.column.KeepIn(plain.kept);
   }
   return {};
 }
@@ -156,20 +158,12 @@ Result<RunEntities> Run::Entities() const {
     return Damaged("its entities are out of order");
   }
   if (is_old()) return entities;
-  const auto read = [&](const pb::PackedSection& packed,
-                        std::uint64_t limit) -> Result<WorkVector<std::uint32_t>> {
-    const Column all = SC_TRY(Unpack(packed));
-    if (all.size() != entities.ids.size() ||
-        std::ranges::any_of(all.values, [&](std::uint64_t value) { return value >= limit; })) {
-      return Damaged("its list of entities is wrong");
-    }
-    return WorkVector<std::uint32_t>(all.values.begin(), all.values.end());
-  };
-  entities.numbers = SC_TRY(read(directory().entity_numbers(), of_entities_.rows));
-  entities.rows = SC_TRY(read(directory().entity_rows(), rows() + 1));
-  if (std::reduce(entities.rows.begin(), entities.rows.end(), 0UZ) != rows()) {
-    return Damaged("its entities don't have its rows");
+  const Column numbers = SC_TRY(Unpack(directory().entity_numbers()));
+  const auto is_too_high = [&](std::uint64_t number) { return number >= of_entities_.rows; };
+  if (numbers.size() != entities.ids.size() || std::ranges::any_of(numbers.values, is_too_high)) {
+    return Damaged("its entities' numbers are wrong");
   }
+  entities.numbers.assign(numbers.values.begin(), numbers.values.end());
   return entities;
 }
 
@@ -178,11 +172,14 @@ Result<std::optional<LevelView>> Run::Level(ColumnId column) const {
   const auto found = levels_.find(column);
   if (found == levels_.end()) return std::nullopt;
   LevelSlots& slots = *found->second;
-  auto held =
-      SC_TRY(slots.held.GetOrMake(slots.bytes, slots.making_ns, [&] { return HoldLevel(slots); }));
+  auto arrays = slots.kept.arrays();
+  __builtin_prefetch(arrays.get());
+  auto held = SC_TRY(
+      slots.held.GetOrMake(slots.Bytes(), slots.making_ns, [&] { return HoldLevel(slots); }));
   LevelView view = held->view;
   const StoredColumn* stored = &held->column;
   view.stored = {std::move(held), stored};
+  view.arrays = std::move(arrays);
   return view;
 }
 
@@ -206,26 +203,27 @@ Result<std::shared_ptr<const Run::HeldLevel>> Run::HoldLevel(LevelSlots& slots) 
   }
 
   held->members.resize(members.labels.size());
-  if (LevelCodebook& shared = codebook_->Of(ColumnId{level.column()});
-      shared.Add(members.labels, held->members)) {
+  LevelCodebook& shared = codebook_->Of(ColumnId{level.column()});
+  bool has_codes = false;
+  {
+    const Work::Outside outside;
+    // Fragments that are kept have those codes, so the first choice stands.
+    std::call_once(slots.first_use, [&] {
+      slots.kept.Resize(FragmentsOf(dimension).size());
+      has_codes = slots.is_shared = shared.Add(members.labels, held->members);
+    });
+  }
+  if (slots.is_shared) {
+    SC_CHECK(has_codes || shared.Add(members.labels, held->members));
     view.codebook = &shared;
     view.labels = shared.labels();
   } else {
-    Checkpoint(32 * members.labels.size());
-    LevelCodebook own;
-    SC_CHECK(own.Add(members.labels, held->members, SIZE_MAX));
-    view.labels = own.labels();
+    view.labels = LevelCodebook::Own(members.labels, held->members);
   }
   for (std::uint32_t& member : members.of_prefix) member = held->members[member];
   held->column = SC_TRY(StoredColumn::OfLevel(file_, FragmentsOf(dimension), dimension, slots.depth,
                                               members.of_prefix));
-  {
-    const Work::Outside shared;
-    std::call_once(slots.first_use, [&] {
-      slots.fragments = std::vector<cache::Slot<char>>(FragmentsOf(dimension).size());
-    });
-  }
-  held->column.KeepIn(slots.fragments);
+  held->column.KeepIn(slots.kept);
   view.width = held->column.width();
   view.dimension = slots.dimension;
   view.depth = slots.depth;
@@ -233,6 +231,42 @@ Result<std::shared_ptr<const Run::HeldLevel>> Run::HoldLevel(LevelSlots& slots) 
   view.members = held->members;
   view.zones = held->zones;
   return held;
+}
+
+std::size_t Run::LevelBytes(ColumnId column) const {
+  const auto found = levels_.find(column);
+  return found == levels_.end() ? 0 : found->second->Bytes();
+}
+
+Result<std::optional<MeasureView>> Run::LevelAsMeasure(ColumnId column) const {
+  const auto found = levels_.find(column);
+  if (found == levels_.end()) return std::nullopt;
+  const pb::RunDimension& dimension = directory().dimensions(found->second->dimension);
+  const pb::RunLevel& level = dimension.levels(found->second->depth);
+  MeasureView view = MeasureView::Of(SC_TRY(Unpack(level.labels())));
+  view.arrays = nullptr;
+  const auto prefixes = std::make_shared<StoredColumn>(SC_TRY(
+      StoredColumn::OfLevel(file_, FragmentsOf(dimension), dimension, found->second->depth, {})));
+  const auto label = [this, prefixes, &dimension, &level, null = view.null](
+                         std::size_t fragment, std::size_t block,
+                         std::span<std::int64_t> out) -> Status {
+    const Members members = SC_TRY(file_.MembersOf(level));
+    const bool is_by_entity = dimension.is_by_entity();
+    BlockReader reader = prefixes->Open(is_by_entity ? 0 : fragment);
+    const auto* codes = static_cast<const std::uint32_t*>(reader.Read(is_by_entity ? 0 : block));
+    BlockReader of_places = is_by_entity ? Places()->Open(fragment) : BlockReader();
+    const auto* places =
+        static_cast<const std::uint8_t*>(is_by_entity ? of_places.Read(block) : nullptr);
+    const std::span<const std::uint32_t> ends = fragments_[fragment].tile_ends;
+    for (std::size_t row = 0, tile = 0; row < out.size(); ++row) {
+      while (tile + 1 < ends.size() && ends[tile] <= (block * kBlockRows) + row) ++tile;
+      const std::uint32_t code = codes[is_by_entity ? (tile * kTileEntities) + places[row] : row];
+      out[row] = members.labels[members.of_prefix[code]].value_or(null);
+    }
+    return {};
+  };
+  view.stored = std::make_shared<StoredColumn>(StoredColumn::Derived(fragments_, label));
+  return view;
 }
 
 std::optional<MeasureView> Run::Measure(ColumnId column) const {
@@ -263,9 +297,8 @@ Status Run::Warm(const Run* like) const {
   SC_TRY(file_.VerifySections());
   for (const PlainColumn& plain : plain_) SC_TRY(plain.column.Verify());
   for (const pb::RunDimension& dimension : directory().dimensions()) {
-    const std::uint32_t any = 0;
     SC_TRY(SC_TRY(StoredColumn::OfLevel(file_, FragmentsOf(dimension), dimension,
-                                        dimension.levels_size() - 1, {&any, 1}))
+                                        dimension.levels_size() - 1, {}))
                .Verify());
   }
   if (like == nullptr) return {};

@@ -68,6 +68,14 @@ class Run {
   // A byte for each row: its entity's place in its tile.
   [[nodiscard]] std::optional<ColumnView> Places() const;
 
+  // The number of each row's entity. Requires: it has entities.
+  [[nodiscard]] Result<std::vector<std::uint32_t>> DecodeNumbers() const;
+
+  // About what a level's view holds, or 0 if it has no such level.
+  [[nodiscard]] std::size_t LevelBytes(ColumnId column) const;
+  // For a level that there is no room to view. Its labels are read again for each block.
+  [[nodiscard]] Result<std::optional<MeasureView>> LevelAsMeasure(ColumnId column) const;
+
   // Appends the parts of the file that Level would read, since the cache lacks them.
   void ListMissing(ColumnId column, std::vector<std::string_view>& ranges) const;
 
@@ -84,7 +92,6 @@ class Run {
   Status ReadFragments();
   Status ReadColumns();
   [[nodiscard]] std::span<const Fragment> FragmentsOf(const pb::RunDimension& dimension) const;
-  [[nodiscard]] Result<std::vector<std::uint32_t>> DecodeNumbers() const;  // Of rows' entities.
   [[nodiscard]] Result<std::shared_ptr<const HeldLevel>> HoldLevel(LevelSlots& slots) const;
 
   const RunFile file_;

@@ -3,9 +3,11 @@
 #include <span>
 
 #include "base/parallel.h"
+#include "fragment/members.h"
 #include "fragment/numbers.h"
 #include "fragment/old_run.h"
 #include "fragment/run.h"
+#include "fragment/run_columns.h"
 #include "fragment/run_format.h"
 #include "fragment/stored_column.h"
 
@@ -18,6 +20,10 @@ Status ReadAll(const StoredColumn& column, T* out) {
     column.ReadAll(out);
     return Status();
   });
+}
+
+Column Nulls(std::size_t rows) {
+  return {.values = WorkVector<std::int64_t>(rows), .nulls = WorkVector<std::uint8_t>(rows, 1)};
 }
 
 }  // namespace
@@ -119,6 +125,35 @@ Result<MeasureFacts> Run::DecodeMeasure(const pb::RunMeasure& measure) const {
     value = EncodeDouble(static_cast<double>(value) / divisor);
   }
   return facts;
+}
+
+Result<Column> ColumnOf(const Run& run, ColumnId id) {
+  if (const pb::RunMeasure* measure = run.MeasureOf(id))
+    return SC_TRY(run.DecodeMeasure(*measure)).column;
+  Column column;
+  if (const pb::RunDimension* dimension = run.DimensionOf(id)) {
+    const DimensionFacts facts = SC_TRY(run.DecodeDimension(*dimension));
+    TakeRows(facts.paths[std::ranges::find(facts.levels, id) - facts.levels.begin()], facts.members,
+             column);
+    return column;
+  }
+  if (id != kEntityColumn || !run.directory().has_entities()) return Nulls(run.rows());
+  const std::vector<std::int64_t> ids = SC_TRY(run.DecodeEntities());
+  column.values.assign(ids.begin(), ids.end());
+  column.nulls.resize(ids.size());
+  return column;
+}
+
+Result<std::optional<Column>> ValuesOf(const Run& run, ColumnId id) {
+  if (id == kEntityColumn && run.directory().has_entities()) {
+    return SC_TRY(run.Unpack(run.directory().entities()));
+  }
+  if (run.MeasureOf(id) != nullptr) return std::nullopt;
+  const pb::RunDimension* dimension = run.DimensionOf(id);
+  if (dimension == nullptr) return Nulls(1);
+  return SC_TRY(run.Unpack(
+      std::ranges::find(dimension->levels(), std::to_underlying(id), &pb::RunLevel::column)
+          ->labels()));
 }
 
 Result<Facts> Run::Decode(std::size_t threads, std::span<const std::uint32_t> some,

@@ -191,7 +191,6 @@ RunWriter::RunWriter(const Arrangement& rows, std::size_t expected_bytes) {
   if (rows.numbers.empty()) return;
   AddPacked(rows.entities.ids, *directory_.mutable_entities());
   AddPacked(rows.entities.numbers, *directory_.mutable_entity_numbers());
-  AddPacked(rows.entities.rows, *directory_.mutable_entity_rows());
   const Numbers<std::uint32_t> places(rows.numbers.size());
   std::ranges::transform(rows.numbers, places.span().begin(),
                          [](std::uint32_t number) { return number % kTileEntities; });

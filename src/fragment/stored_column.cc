@@ -34,6 +34,12 @@ std::shared_ptr<char> MakeArray(std::size_t bytes) {
   return {std::move(block), array};
 }
 
+std::shared_ptr<const char* const> OnlyArray(const std::shared_ptr<char>& array) {
+  const auto both =
+      std::make_shared<std::pair<const char*, std::shared_ptr<char>>>(array.get(), array);
+  return {both, &both->first};
+}
+
 // Calls `use` with a value of the unsigned type of that width.
 void ByWidth(std::size_t width, auto use) {
   if (width == 1) return use(std::uint8_t{});
@@ -70,6 +76,10 @@ Result<StoredColumn> StoredColumn::OfLevel(const RunFile& file, std::span<const 
     bits = level.bits();
   }
   column.common_ = dimension.common_code() >> (dimension.levels().rbegin()->bits() - bits);
+  if (elements.empty()) {
+    column.width_ = sizeof(std::uint32_t);
+    return column;
+  }
 
   const std::size_t width = column.width_ = WidthFor(std::ranges::max(elements));
   column.table_bytes_at_ = width == 1 ? 0 : width * elements.size();
@@ -99,7 +109,13 @@ Status StoredColumn::AddStream(const RunFile& file, const pb::RunStream& stream,
   return {};
 }
 
-std::size_t StoredColumn::memory_bytes() const { return sizeof *this + table_.size(); }
+StoredColumn StoredColumn::Derived(std::span<const Fragment> fragments, Derive derive) {
+  StoredColumn column;
+  column.fragments_ = fragments;
+  column.width_ = sizeof(std::int64_t);
+  column.derive_ = std::move(derive);
+  return column;
+}
 
 std::size_t StoredColumn::BlocksOf(std::size_t fragment) const {
   return (fragments_[fragment].rows + kBlockRows - 1) / kBlockRows;
@@ -174,6 +190,12 @@ Word StoredColumn::Unpack(std::size_t fragment, std::size_t block, Word words, v
                      .table = table_.empty() ? nullptr : table_.data(),
                      .table_bytes = table_.data() + table_bytes_at_,
                      .base = base_};
+  if (derive_) {
+    const Status derived =
+        derive_(fragment, block, {static_cast<std::int64_t*>(out), 64 * WordsFor(packed.rows)});
+    if (!derived) throw Work::Stopped(derived.error());
+    return ~Word{0};
+  }
   const auto check = [&](bool is_sound) {
     if (!is_sound) throw Work::Stopped(DamageAt(streams_[0], fragment));
   };
@@ -219,25 +241,27 @@ std::shared_ptr<const char> StoredColumn::UnpackWhole(std::size_t fragment) cons
   return array;
 }
 
+void StoredColumn::Credit(std::size_t fragment, double uses) const {
+  constexpr double kNsARow = 0.05;  // Against reading the unpacked array from memory.
+  std::size_t stored = 0;
+  for (const Stream& stream : streams_) stored += stream.Of(fragment).size();
+  const double saving_ns = CopyingNs(stored) + (kNsARow * fragments_[fragment].rows);
+  kept_->slot(fragment).Credit(cache::Worth(uses * saving_ns));
+}
+
 BlockReader StoredColumn::Open(std::size_t fragment) const {
   BlockReader reader;
   reader.width_ = width_;
   reader.column_ = this;
   reader.fragment_ = fragment;
-  if (!slots_.empty()) {
-    cache::Slot<char>& slot = slots_[fragment];
-    const std::size_t rows = fragments_[fragment].rows;
-    const std::size_t bytes = ArrayBytes(rows, width_);
-    std::size_t stored = 0;
-    for (const Stream& stream : streams_) stored += stream.Of(fragment).size();
-    // Against reading the unpacked array from memory.
-    constexpr double kNsARow = 0.05;
+  if (kept_ != nullptr) {
+    const cache::AnySlot& slot = kept_->slot(fragment);
+    const std::size_t bytes = ArrayBytes(fragments_[fragment].rows, width_);
     const bool is_first_use = slot.worth() == cache::Worth();
-    slot.Credit(cache::Worth(CopyingNs(stored) + (kNsARow * static_cast<double>(rows))));
-    reader.whole_ = slot.Get();
-    if (!reader.whole_ && !is_first_use && slot.MakeRoom(bytes)) {
+    Credit(fragment, 1);
+    if (!is_first_use && !slot.is_full() && slot.MakeRoom(bytes)) {
       const Work::Outside shared;
-      slot.Put(reader.whole_ = UnpackWhole(fragment), bytes);
+      kept_->Put(fragment, reader.whole_ = UnpackWhole(fragment), bytes);
     }
   }
   if (reader.whole_) return reader;
@@ -251,7 +275,7 @@ BlockReader StoredColumn::Open(std::size_t fragment) const {
 
 void StoredColumn::ListMissing(std::size_t fragment, std::vector<std::string_view>& ranges) const {
   if (is_by_entity_) fragment = 0;
-  if (!slots_.empty() && slots_[fragment].is_full()) return;
+  if (kept_ != nullptr && kept_->slot(fragment).is_full()) return;
   for (const Stream& stream : streams_) ranges.push_back(stream.Of(fragment));
 }
 
@@ -290,9 +314,13 @@ const void* BlockReader::Unpack(std::size_t block, Word words) {
 }
 
 BlockReader ColumnView::Open(std::size_t fragment) const {
-  if (stored) return stored->Open(fragment);
+  if (!arrays || arrays.get()[fragment] == nullptr) return stored->Open(fragment);
+  // Counting a use takes far longer than the rest of this, so only a random few count, for more.
+  constexpr std::uint64_t kUsesACount = 8;
+  static constinit thread_local std::uint64_t uses = 0;
+  if (Mix(++uses) % kUsesACount == 0 && stored) stored->Credit(fragment, kUsesACount);
   BlockReader reader;
-  reader.whole_ = computed;
+  reader.whole_ = {std::shared_ptr<void>(), arrays.get()[fragment]};
   reader.width_ = width;
   return reader;
 }
@@ -305,7 +333,7 @@ ColumnView ColumnView::OfBytes(std::span<const std::uint8_t> bytes) {
   const std::shared_ptr<char> array = MakeArray(ArrayBytes(bytes.size(), 1));
   std::fill(std::ranges::copy(bytes, array.get()).out, array.get() + ArrayBytes(bytes.size(), 1),
             0);
-  return {.computed = array};
+  return {.arrays = OnlyArray(array)};
 }
 
 MeasureView MeasureView::Of(const Column& values) {
@@ -325,7 +353,7 @@ MeasureView MeasureView::Of(const Column& values) {
     view.high = std::max(view.high, is_null ? INT64_MIN : values.values[row]);
   }
   std::fill(out + rows, out + (64 * WordsFor(rows)), rows == 0 ? 0 : out[0]);
-  view.computed = array;
+  view.arrays = OnlyArray(array);
   return view;
 }
 

@@ -4,12 +4,13 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string_view>
 #include <vector>
 
-#include "base/cache.h"
 #include "base/error.h"
+#include "fragment/kept_fragments.h"
 #include "fragment/run_file.h"
 #include "fragment/unpacked.h"
 
@@ -23,24 +24,28 @@ constexpr std::size_t WidthFor(std::uint64_t highest) {
 // It mustn't outlive what it is given. Thread-safety: any thread, once it is made.
 class StoredColumn {
  public:
-  using Slots = std::span<cache::Slot<char>>;
-
   // The elements are the stored numbers, plus `base` if they have 8 bytes.
   static Result<StoredColumn> Plain(const RunFile& file, std::span<const Fragment> fragments,
                                     const pb::RunStream& stream, unsigned bits,
                                     std::uint64_t common = 0, std::uint64_t base = 0);
-  // `elements` has one for each prefix of the level's length.
+  // `elements` has one for each prefix of the level's length. With none, the elements are the
+  // prefixes, in 4 bytes.
   static Result<StoredColumn> OfLevel(const RunFile& file, std::span<const Fragment> fragments,
                                       const pb::RunDimension& dimension, int depth,
                                       std::span<const std::uint32_t> elements);
 
-  // One for each fragment. Without them nothing is kept.
-  void KeepIn(Slots slots) { slots_ = slots; }
+  // Of 8 bytes, which `derive` writes for the whole words of a fragment's block.
+  using Derive = std::function<Status(std::size_t, std::size_t, std::span<std::int64_t>)>;
+  static StoredColumn Derived(std::span<const Fragment> fragments, Derive derive);
+
+  // Without it nothing is kept.
+  void KeepIn(KeptFragments& kept) { kept_ = &kept; }
+  // Counts so many uses of a fragment.
+  void Credit(std::size_t fragment, double uses) const;
 
   [[nodiscard]] std::size_t width() const { return width_; }
-  [[nodiscard]] std::size_t memory_bytes() const;
 
-  // These two throw as BlockReader::Read does.
+  // These two throw as BlockReader::Read does, and read the file whatever is kept.
   [[nodiscard]] BlockReader Open(std::size_t fragment) const;
   // Every row's element, from the first fragment to the last.
   template <class T>
@@ -79,13 +84,14 @@ class StoredColumn {
   const char* file_ = nullptr;
   std::span<const Fragment> fragments_;
   absl::InlinedVector<Stream, 4> streams_;  // The highest bits first.
-  Slots slots_;
+  KeptFragments* kept_ = nullptr;
   std::size_t width_ = 1;
   bool is_by_entity_ = false;
   std::uint64_t common_ = 0;
   std::uint64_t base_ = 0;
   WorkVector<std::uint8_t> table_;  // As a PackedBlock's, and then its `table_bytes`.
   std::size_t table_bytes_at_ = 0;
+  Derive derive_;
 };
 
 }  // namespace shellcube::fragment

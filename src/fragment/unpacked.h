@@ -69,7 +69,8 @@ class BlockReader {
 struct ColumnView {
   std::size_t width = 1;  // In bytes. It may differ from run to run.
   std::shared_ptr<const StoredColumn> stored;
-  std::shared_ptr<const char> computed;  // Without `stored`, the array of the only fragment.
+  // Each fragment's array if that was in memory when the view was made. Null if none was.
+  std::shared_ptr<const char* const> arrays;
 
   // It counts as a use for the cache, and may fill that. It throws as BlockReader::Read does.
   [[nodiscard]] BlockReader Open(std::size_t fragment) const;

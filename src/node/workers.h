@@ -40,30 +40,36 @@ class Workers {
   // message, of Bytes for an attachment or of a net::Reply for both, or a Status.
   template <class Request, class Work>
   void Serve(net::Network& network, std::vector<net::Role> allowed, Work work) {
-    network.Handle<Request>(
-        std::move(allowed), [this, work](Request request, std::shared_ptr<net::Call> call) {
-          if (attached_bytes_ >= max_attached_bytes_) {
-            return call->Fail(Fail(code::kOverloaded, "too much is waiting for its disks").error());
-          }
-          attached_bytes_ += call->attachment().view.size();
-          Post([this, work, request = std::move(request), call = std::move(call)] {
-            attached_bytes_ -= call->attachment().view.size();
-            if (call->cancelled()) return;
-            auto outcome = work(request, *call);
-            using Value = decltype(outcome)::value_type;
-            if (!outcome) {
-              call->Fail(outcome.error());
-            } else if constexpr (std::is_void_v<Value>) {
-              call->Respond(pb::Done());
-            } else if constexpr (std::is_same_v<Value, Bytes>) {
-              call->Respond(pb::Done(), *std::move(outcome));
-            } else if constexpr (requires { outcome->attachment; }) {
-              call->Respond(outcome->message, std::move(outcome->attachment));
-            } else {
-              call->Respond(*outcome);
-            }
-          });
-        });
+    network.Handle<Request>(std::move(allowed),
+                            [this, work](Request request, std::shared_ptr<net::Call> call) {
+                              Answer(std::move(request), std::move(call), work);
+                            });
+  }
+
+  // The same, for one request.
+  template <class Request, class Work>
+  void Answer(Request request, std::shared_ptr<net::Call> call, Work work) {
+    if (attached_bytes_ >= max_attached_bytes_) {
+      return call->Fail(Fail(code::kOverloaded, "too much is waiting for its disks").error());
+    }
+    attached_bytes_ += call->attachment().view.size();
+    Post([this, work, request = std::move(request), call = std::move(call)] {
+      attached_bytes_ -= call->attachment().view.size();
+      if (call->cancelled()) return;
+      auto outcome = work(request, *call);
+      using Value = decltype(outcome)::value_type;
+      if (!outcome) {
+        call->Fail(outcome.error());
+      } else if constexpr (std::is_void_v<Value>) {
+        call->Respond(pb::Done());
+      } else if constexpr (std::is_same_v<Value, Bytes>) {
+        call->Respond(pb::Done(), *std::move(outcome));
+      } else if constexpr (requires { outcome->attachment; }) {
+        call->Respond(outcome->message, std::move(outcome->attachment));
+      } else {
+        call->Respond(*outcome);
+      }
+    });
   }
 
  private:

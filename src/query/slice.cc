@@ -1,7 +1,7 @@
 #include "query/slice.h"
 
 #include <algorithm>
-#include <numeric>
+#include <ranges>
 
 #include "fragment/run_builder.h"
 #include "query/cells/store.h"
@@ -10,60 +10,86 @@ namespace shellcube::query {
 namespace {
 
 using fragment::kTileEntities;
-using Runs = std::vector<std::shared_ptr<const fragment::Run>>;
 
 std::size_t TilesFor(std::size_t numbers) { return (numbers + kTileEntities - 1) / kTileEntities; }
 
-// Returns each run's entities, once all are in today's format and agree.
-Result<std::vector<fragment::RunEntities>> Align(Runs& runs, fragment::Numbering& numbering,
-                                                 const Slice::Spill& spill) {
-  std::vector<fragment::RunEntities> entities;
-  for (const auto& run : runs) entities.push_back(SC_TRY(run->Entities()));
+struct Aligned {
+  std::vector<fragment::RunEntities> entities;  // Of each run.
+  fragment::Numbering numbering;
+  bool was_changed = false;
+};
+
+Result<Aligned> AlignRuns(Slice::Runs& runs, const Slice::Spill& spill) {
+  Aligned aligned;
+  for (const auto& run : runs) aligned.entities.push_back(SC_TRY(run->Entities()));
   std::vector<std::size_t> misfits;
-  numbering = fragment::Numbering::Of(entities, misfits);
+  aligned.numbering = fragment::Numbering::Of(aligned.entities, misfits);
+  const auto number = [&](auto ids) { return aligned.numbering.Add(ids); };
   for (std::size_t i = 0; i < runs.size(); ++i) {
     if (!runs[i]->is_old() && !std::ranges::contains(misfits, i)) continue;
-    std::string file = SC_TRY(Retile(*runs[i], [&](auto ids) { return numbering.Add(ids); }));
+    std::string file = SC_TRY(Retile(*runs[i], number));
     Bytes kept = spill ? SC_TRY(spill(std::move(file))) : Bytes::Own(std::move(file));
     runs[i] = SC_TRY(fragment::Run::Open(std::move(kept), runs[i]->codebook()));
-    entities[i] = SC_TRY(runs[i]->Entities());
+    aligned.entities[i] = SC_TRY(runs[i]->Entities());
+    aligned.was_changed = true;
   }
-  return entities;
+  return aligned;
 }
 
 }  // namespace
 
+Status Slice::Align(Runs& runs, const Spill& spill) {
+  SC_TRY(AlignRuns(runs, spill));
+  return {};
+}
+
 Result<std::shared_ptr<const Slice>> Slice::Open(Runs runs, SliceId id,
                                                  std::shared_ptr<cells::Store> cell_store,
-                                                 const Spill& spill) {
+                                                 std::span<const RemovedRows> removed) {
   auto slice = std::make_shared<Slice>();
   slice->id_ = id;
   slice->cell_store_ = cell_store ? std::move(cell_store) : std::make_shared<cells::Store>();
-  fragment::Numbering numbering;
-  const std::vector<fragment::RunEntities> listed = SC_TRY(Align(runs, numbering, spill));
-  slice->numbers_by_id_ = numbering.numbers();
-  for (const std::shared_ptr<const fragment::Run>& run : runs) {
-    slice->rows_ += run->rows();
-    slice->parts_.push_back({.run = run, .fragments = run->fragments(), .places = run->Places()});
-  }
-  const std::size_t count =
-      numbering.numbers().empty() ? 0 : std::ranges::max(numbering.numbers()) + 1;
+  const Aligned aligned = SC_TRY(AlignRuns(runs, {}));
+  SC_CHECK(!aligned.was_changed || removed.empty());
+  const auto& numbers = aligned.numbering.numbers();
+  const std::size_t count = numbers.empty() ? 0 : std::ranges::max(numbers) + 1;
   slice->entities_.values.resize(count);
   slice->entities_.nulls.resize(count, 1);
-  slice->entity_starts_.resize(count + 1);
   slice->used_numbers_.resize(TilesFor(count) * kTileEntities / 64);
-  for (const fragment::RunEntities& own : listed) {
-    for (std::size_t i = 0; i < own.ids.size(); ++i) {
-      const std::uint32_t number = own.numbers[i];
-      slice->entities_.values[number] = own.ids[i];
-      slice->entities_.nulls[number] = 0;
-      slice->entity_starts_[number + 1] += own.rows[i];
-      fragment::SetBit(slice->used_numbers_.data(), number);
+  for (const auto& [i, run] : std::views::enumerate(runs)) {
+    Part part{.run = run,
+              .removed = removed.empty() ? nullptr : removed[i],
+              .fragments = run->fragments()};
+    const std::size_t facts =
+        run->rows() -
+        (part.removed ? fragment::CountBits(part.removed->data(), part.removed->size()) : 0);
+    if (facts == 0) continue;
+    slice->rows_ += facts;
+    SC_TRY(slice->AddEntities(part, aligned.entities[i]));
+    slice->parts_.push_back(std::move(part));
+  }
+  slice->numbers_by_id_ = numbers;
+  std::erase_if(slice->numbers_by_id_,
+                [&](auto number) { return slice->entities_.nulls[number] != 0; });
+  return slice;
+}
+
+Status Slice::AddEntities(const Part& part, const fragment::RunEntities& listed) {
+  WorkVector<std::uint8_t> has_facts;
+  if (part.removed && !listed.ids.empty()) {
+    has_facts.resize(part.fragments[0].tile_ends.size() * kTileEntities);
+    const std::vector<std::uint32_t> numbers = SC_TRY(part.run->DecodeNumbers());
+    for (std::size_t row = 0; row < numbers.size(); ++row) {
+      if (!fragment::TestBit(part.removed->data(), row)) has_facts[numbers[row]] = 1;
     }
   }
-  std::partial_sum(slice->entity_starts_.begin(), slice->entity_starts_.end(),
-                   slice->entity_starts_.begin());
-  return slice;
+  for (const auto [id, number] : std::views::zip(listed.ids, listed.numbers)) {
+    if (!has_facts.empty() && has_facts[number] == 0) continue;
+    entities_.values[number] = id;
+    entities_.nulls[number] = 0;
+    fragment::SetBit(used_numbers_.data(), number);
+  }
+  return {};
 }
 
 std::unique_ptr<const Slice> Slice::OfComputed(SliceId id, Column entities,
@@ -85,9 +111,8 @@ std::unique_ptr<const Slice> Slice::OfComputed(SliceId id, Column entities,
   }
   slice->computed_fragment_ = {.rows = starts.back(), .tile_ends = slice->computed_tile_ends_};
   slice->parts_.push_back({.fragments = {&slice->computed_fragment_, 1},
-                           .places = fragment::ColumnView::OfBytes(places)});
+                           .computed_places = fragment::ColumnView::OfBytes(places)});
   slice->entities_ = std::move(entities);
-  slice->entity_starts_ = std::move(starts);
   slice->computed_ = std::move(measures);
   return slice;
 }
@@ -98,8 +123,10 @@ std::optional<fragment::MeasureView> Slice::Computed(ColumnId column) const {
 }
 
 std::size_t Slice::memory_bytes() const {
-  return (9 * entities_.size()) + (4 * entity_starts_.size()) + (8 * used_numbers_.size()) +
-         (4 * numbers_by_id_.size());
+  std::size_t bytes =
+      (9 * entities_.size()) + (8 * used_numbers_.size()) + (4 * numbers_by_id_.size());
+  for (const Part& part : parts_) bytes += part.removed ? 8 * part.removed->size() : 0;
+  return bytes;
 }
 
 }  // namespace shellcube::query

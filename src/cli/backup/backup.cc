@@ -16,9 +16,11 @@
 #include "cli/command.h"
 #include "cli/connection.h"
 #include "cli/finish_purges.h"
+#include "cluster/catalog/outcomes.h"
 #include "cluster/catalog/users.h"
 #include "cluster/cluster.h"
 #include "cluster/transfer/files.h"
+#include "net/anchors.h"
 
 namespace shellcube::cli {
 namespace {
@@ -36,6 +38,29 @@ std::unexpected<Error> GoneBack(const pb::Backup& last, std::uint64_t epoch) {
       "Keep that folder for what the cluster has lost, and use a new one.");
 }
 
+// Only its addresses tell a cluster from a copy of its disks. Releases up to 0.3.1 recorded none in
+// a backup, so the cluster must then still have a node where it had one under those.
+Status CheckIsNoCopy(const cluster::Config& config, const pb::State& state,
+                     const pb::Backup& last) {
+  const std::vector<std::string> anchors(last.anchors().begin(), last.anchors().end());
+  const auto has_stayed = [&](const cluster::Member& member) {
+    const pb::Node* node = cluster::FindNode(state, NodeId{member.id});
+    return node != nullptr && !node->is_newly_addressed() && node->address() == member.Address();
+  };
+  if (last.anchors().empty()
+          ? std::ranges::any_of(config.WithRole(net::Role::kNode), has_stayed)
+          : net::AreOneCluster(anchors, config.CredentialsFor(net::Role::kAdmin).anchors)) {
+    return {};
+  }
+  return Fail(
+      code::kInvalid,
+      last.anchors().empty()
+          ? "the folder may hold the backups of another copy of this cluster, since every "
+            "node has moved after an earlier release wrote them"
+          : "the folder holds the backups of another copy of this cluster, at " + last.anchors(0),
+      "Use a new folder.");
+}
+
 // A restore takes the folder's last backup for the last word on withdrawals and grants, so each
 // must come of the one before. Gives that one, if there is any.
 Result<std::optional<pb::Backup>> ReadLast(const BackupFolder& folder,
@@ -51,15 +76,7 @@ Result<std::optional<pb::Backup>> ReadLast(const BackupFolder& folder,
   if (last->cluster() != config.id) {
     return Fail(code::kInvalid, "the folder holds another cluster's backups", "Use a new folder.");
   }
-  const auto wrote_it = [&](const cluster::Member& anchor) {
-    return std::ranges::contains(last->anchors(), anchor.Address());
-  };
-  if (!last->anchors().empty() && std::ranges::none_of(config.Anchors(), wrote_it)) {
-    return Fail(code::kInvalid,
-                std::format("the folder holds the backups of another copy of this cluster, at {}",
-                            last->anchors(0)),
-                "Use a new folder.");
-  }
+  SC_TRY(CheckIsNoCopy(config, state, *last));
   if (last->epoch() > state.epoch() || (last->has_lineage() && !Descends(state, *last))) {
     return GoneBack(*last, state.epoch());
   }
@@ -191,7 +208,11 @@ const Command kBackup("backup",
                             ->check(CLI::PositiveNumber);
                         return [options](const cluster::Config& config) {
                           const auto copy = [&](auto& cluster) {
-                            return Backup(config, cluster, *options);
+                            const auto began = std::chrono::steady_clock::now();
+                            Status done = Backup(config, cluster, *options);
+                            cluster::RecordOutcome(cluster.catalog(), cluster::kBackupOutcome,
+                                                   done.has_value(), began);
+                            return done;
                           };
                           return WithCluster(config, copy, kFilesAtOnce / 2);
                         };

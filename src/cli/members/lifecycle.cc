@@ -13,10 +13,11 @@
 #include "cli/members/cluster_folder.h"
 #include "cli/members/members.h"
 #include "cli/members/new_cluster.h"
+#include "cli/members/racks.h"
 #include "cli/members/shape_options.h"
 #include "cli/releases.h"
 #include "cluster/catalog/bootstrap.h"
-#include "cluster/catalog/site_catalog.h"
+#include "cluster/catalog/owned_catalog.h"
 #include "cluster/runtime/process.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/bystanders.h"
@@ -40,7 +41,7 @@ Result<Config> LoadOrMake(const fs::path& folder, const ClusterShape& shape) {
 Status ResetCatalog(const Config& config) {
   const Members members = config.WithRole(net::Role::kCatalog);
   if (members.empty()) {
-    return cluster::SiteCatalog(config, config.CredentialsFor(net::Role::kAdmin)).EvictOtherCopy();
+    return cluster::OwnedCatalog(config, config.CredentialsFor(net::Role::kAdmin)).EvictOtherCopy();
   }
   for (const Member& member : members) {
     if (!CheckMember(config, member)) continue;
@@ -142,6 +143,9 @@ Status Init(const fs::path& folder, const fs::path& hosts, const ClusterShape& s
   if (!authority.empty()) SC_TRY(ReplaceFile(config.catalog_authority(), authority, 0644));
   std::println("Wrote {}, with {} nodes. Copy it to each host, and run 'shellcube start' there.",
                folder.string(), config.WithRole(net::Role::kNode).size());
+  for (const VitalRack& rack : VitalRacks(config, {}, [](const Member&) { return true; })) {
+    spdlog::warn("{}", rack.Text());
+  }
   return {};
 }
 

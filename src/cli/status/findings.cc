@@ -50,7 +50,9 @@ void ReportOutages(const Findings& findings, std::vector<Error>& problems) {
   if (const Status& epoch = findings.epoch; !epoch) {
     add("queries wait, since " + epoch.error().cause, epoch.error().remedy);
   }
-  if (InState(findings, Role::kGateway, "up").empty()) {
+  // Without the epoch, those that run can't serve.
+  if (InState(findings, Role::kGateway, "up").empty() &&
+      (findings.epoch || InState(findings, Role::kGateway, "catching_up").empty())) {
     add("no gateway is serving, so nobody can query", "Start one.");
   }
   if (!findings.health) return add(findings.health.error().cause, findings.health.error().remedy);
@@ -91,9 +93,13 @@ void ReportNodes(const std::vector<NodeView>& nodes, bool epoch_is_known,
   std::map<std::string, std::vector<std::string>> by_state;
   std::vector<std::string> failed;
   std::vector<std::string> full;
+  std::vector<std::string> slow;
   for (const NodeView& node : nodes) {
     by_state[node.state].push_back(node.name);
     if (node.state == "down") continue;
+    if (const auto parts = node.SlowParts(); !parts.empty()) {
+      slow.push_back(std::format("{} ({})", node.name, absl::StrJoin(parts, ", ")));
+    }
     for (const pb::DiskStatus& disk : node.health.status().disks()) {
       const auto room = static_cast<double>(disk.bytes() + disk.free_bytes());
       if (!disk.failure().empty()) {
@@ -105,12 +111,22 @@ void ReportNodes(const std::vector<NodeView>& nodes, bool epoch_is_known,
   }
   Report(problems, by_state["down"], "node", "down", kStartRemedy);
   Report(problems, failed, "disk", "out of use", "Replace or mount each, then restart its node.");
+  Report(problems, slow, "node", "far slower than the rest",
+         "Mend or remove each. It gets no builds or copies until it recovers.");
   Report(problems, full, "disk", "over 90% full", "Add nodes with 'shellcube node add'.");
   Report(problems, by_state["catching_up"], "node", "catching up",
          epoch_is_known ? "That needs no action." : "They wait for the epoch too.");
 }
 
 }  // namespace
+
+std::vector<std::string> NodeView::SlowParts() const {
+  std::vector<std::string> parts;
+  if (health.has_slow_cpu()) parts.emplace_back("cpu");
+  if (health.has_slow_link()) parts.emplace_back("link");
+  for (const std::string& disk : health.slow_disks()) parts.push_back("disk " + disk);
+  return parts;
+}
 
 std::string StateOf(const Status& health) {
   if (health) return "up";
@@ -171,8 +187,13 @@ std::vector<Error> Problems(const Findings& findings) {
                                    {Role::kCatalog, "catalog member"},
                                    {Role::kController, "controller"}}) {
     Report(problems, InState(findings, role, "down"), noun, "down", kStartRemedy);
-    Report(problems, InState(findings, role, "catching_up"), noun, "not ready",
-           "If that lasts, read each one's log on its host.");
+    std::vector<std::string> unready = InState(findings, role, "catching_up");
+    for (std::string& name : unready) {
+      const std::string& why = findings.members.at(name).health.error().cause;
+      if (role == Role::kGateway)
+        name += std::format(" ({})", why.substr(0, why.find_first_of(":\n")));
+    }
+    Report(problems, unready, noun, "not ready", "If that lasts, read each one's log on its host.");
   }
   for (const auto& [gateway, subjects] : findings.gateways.out_of_step) {
     Report(problems, subjects, "name", "out of step on " + gateway,

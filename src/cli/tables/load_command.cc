@@ -7,6 +7,8 @@
 #include "cli/progress_bar.h"
 #include "cli/tables/load_options.h"
 #include "cli/tables/table_session.h"
+#include "cluster/catalog/outcomes.h"
+#include "cluster/erasure/marks.h"
 #include "load/load.h"
 
 namespace shellcube::cli {
@@ -54,6 +56,12 @@ Status RunLoad(const load::Session& session, const Options& options) {
   for (const std::string& note : progress.notes.Sorted()) std::println(stderr, "note: {}", note);
   std::string rows = Counted(batch.rows(), "row");
   if (!options.request.replace.empty()) rows += ", in place of " + options.request.replace;
+  if (!options.request.replace_by.empty()) {
+    rows += ", in place of " + Counted(batch.replaced_rows(), "earlier row");
+  } else if (!options.request.replace.empty() && !is_repeat) {
+    std::println(stderr, "note: {} of {} {}", Counted(batch.replaced_rows(), "row"),
+                 options.request.replace, options.dry_run ? "would be removed" : "removed");
+  }
   if (is_repeat) {
     std::println("epoch {}: batch {} was already loaded, with {}", batch.epoch(), batch.name(),
                  rows);
@@ -69,7 +77,7 @@ Status RunLoad(const load::Session& session, const Options& options) {
 Status LoadOrPurgeFirst(const load::Session& session, const Options& options) {
   const auto unpurged = [&]() -> Result<bool> {
     const pb::Table table = SC_TRY(session.FindTable(options.request.table));
-    return table.has_erasing();
+    return cluster::AwaitsPurge(table);
   };
   // Asked first, since the purge may end while the files are being read.
   const bool may_purge = !options.dry_run && options.request.parts == 1 && SC_TRY(unpurged());
@@ -79,6 +87,18 @@ Status LoadOrPurgeFirst(const load::Session& session, const Options& options) {
   const TableId table{SC_TRY(session.FindTable(options.request.table)).id()};
   SC_TRY(FinishPurges(session.cluster, {table}));
   return RunLoad(session, options);
+}
+
+// Part 1 speaks for its batch.
+Status LoadAndRecord(const load::Session& session, const Options& options) {
+  const auto began = std::chrono::steady_clock::now();
+  Status loaded = LoadOrPurgeFirst(session, options);
+  if (!options.dry_run && options.request.part == 1) {
+    cluster::RecordOutcome(session.cluster.catalog(),
+                           cluster::LoadOutcome(load::FoldName(options.request.table)),
+                           loaded.has_value(), began);
+  }
+  return loaded;
 }
 
 const Command kLoad(
@@ -91,6 +111,13 @@ const Command kLoad(
           ->required();
       app.add_option("--replace", request.replace, "Retract this batch in the same epoch")
           ->type_name("NAME");
+      app.add_option("--replace-by", request.replace_by,
+                     "In the same epoch, remove each earlier fact that equals one of the batch's "
+                     "rows in the entity and these columns")
+          ->type_name("COLUMN[,COLUMN]")
+          ->delimiter(',')
+          ->allow_extra_args(false)
+          ->excludes("--replace");
       app.add_option("FILE", request.paths, "Files, or folders of them")->required();
       app.add_option_function<std::string>(
              "--part", [&request](const std::string& text) { ParsePart(text, request); },
@@ -106,7 +133,7 @@ const Command kLoad(
       app.add_flag("--again", request.again, "Count files that are already loaded once more");
       AddReadOptions(app, request.read);
       return WithSession(
-          app, [options](const auto& session) { return LoadOrPurgeFirst(session, *options); });
+          app, [options](const auto& session) { return LoadAndRecord(session, *options); });
     });
 
 }  // namespace

@@ -16,13 +16,14 @@ namespace shellcube::cluster {
 struct BuildOutcome {
   std::vector<pb::Shard> shards;  // One for each target of each task, in order.
   std::map<std::size_t, std::vector<pb::FeedReceipt>> cube_feeds;  // By district.
-  std::uint64_t dropped_rows = 0;
+  pb::Mark dropped;
   fragment::UsedValues used;
   std::map<std::uint32_t, pb::LearnedCuboid> sizes;
 };
 
-// Gives each task to its first target's builders in turn, until one succeeds. Every request is
-// `common` with some tasks. With `districts`, each builder feeds the cubes of its own.
+// Gives each task to its first target's builders in turn, until one succeeds. Staged tasks that
+// take far longer than most race their next builders. Every request is `common` with some tasks.
+// With `districts`, each builder feeds the cubes of its own.
 Result<BuildOutcome> RunTasks(Peers& peers, pb::BuildRequest common,
                               std::vector<pb::BuildTask> tasks,
                               const CubeDistricts* districts = nullptr);

@@ -14,15 +14,16 @@ fragment::NumberEntities SliceNumbers::For(int task, int target) {
     OfTarget& own = by_task_[task][target];
     const std::scoped_lock lock(own.mutex);
     const pb::BuildTask& asked = job_.request().tasks(task);
-    if (!own.numbering) own.numbering = Read(asked, asked.targets(target));
+    if (!own.numbering) own.numbering = Read(job_, asked, asked.targets(target));
     return own.numbering->Add(ids);
   };
 }
 
-fragment::Numbering SliceNumbers::Read(const pb::BuildTask& task, const pb::BuildTarget& target) {
+fragment::Numbering SliceNumbers::Read(BuildJob& job, const pb::BuildTask& task,
+                                       const pb::BuildTarget& target) {
   std::vector<fragment::RunEntities> runs;
   for (const pb::File& file : target.runs().empty() ? task.inputs() : target.runs()) {
-    auto entities = job_.Skim<fragment::RunEntities>(file, &fragment::Run::Entities);
+    auto entities = job.Skim<fragment::RunEntities>(file, &fragment::Run::Entities);
     if (entities) {
       runs.push_back(*std::move(entities));
     } else {
@@ -32,7 +33,7 @@ fragment::Numbering SliceNumbers::Read(const pb::BuildTask& task, const pb::Buil
   }
   std::vector<std::size_t> misfits;
   fragment::Numbering all = fragment::Numbering::Of(runs, misfits);
-  if (task.targets_size() == 1 || task.inputs().empty()) return all;
+  if (task.targets_size() == 1 || !target.runs().empty()) return all;
   return all.Only(
       [&](std::int64_t id) { return fragment::SliceHolds(SliceId{target.key().id()}, id); });
 }

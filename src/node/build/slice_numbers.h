@@ -20,14 +20,15 @@ class SliceNumbers {
 
   // For one of a task's targets. It mustn't outlive this.
   fragment::NumberEntities For(int task, int target);
+  // As it is before the build adds any.
+  static fragment::Numbering Read(BuildJob& job, const pb::BuildTask& task,
+                                  const pb::BuildTarget& target);
 
  private:
   struct OfTarget {
     std::mutex mutex;
     std::optional<fragment::Numbering> numbering ABSL_GUARDED_BY(mutex);
   };
-
-  fragment::Numbering Read(const pb::BuildTask& task, const pb::BuildTarget& target);
 
   BuildJob& job_;
   std::vector<std::vector<OfTarget>> by_task_;

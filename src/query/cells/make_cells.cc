@@ -348,7 +348,7 @@ Result<std::shared_ptr<const Cells>> MakeCells(const Shape& shape, const Slice& 
   SC_TRY(maker.AddFacts(slice, earlier != nullptr ? earlier->runs.size() : 0));
   const std::shared_ptr<Cells> cells = std::move(maker).Finish(slice);
   if (!cells) return nullptr;
-  for (const Slice::Part& part : slice.parts()) cells->runs.emplace_back(part.run);
+  for (const Slice::Part& part : slice.parts()) cells->runs.push_back(part.identity());
   return cells;
 }
 

@@ -74,7 +74,7 @@ Ids United(const Ids& all, const Ids& more) {
 using Listing = std::pair<Roster::Part, Ids>;
 
 Result<Listing> ListingOf(const Slice& slice) {
-  if (std::ranges::any_of(slice.parts(), [](const Slice::Part& part) { return !part.places; })) {
+  if (std::ranges::any_of(slice.parts(), [](const Slice::Part& part) { return !part.Places(); })) {
     return Fail(code::kProtocol, "a cuboid's steps read a table that has no entity");
   }
   const std::span numbers = slice.numbers_by_id();

@@ -26,6 +26,19 @@ const fragment::Fragment& FragmentOf(const Source& source, std::uint32_t piece) 
   return source.entities.slice.parts()[part].fragments[fragment];
 }
 
+// A fragment may begin anywhere in a word of its run's rows.
+void ClearRemoved(const Source& source, std::uint32_t piece, std::span<const std::uint32_t> numbers,
+                  Word* masks) {
+  const RemovedRows& removed = source.entities.slice.parts()[source.pieces()[piece].part].removed;
+  if (!removed) return;
+  const std::size_t first_row = FragmentOf(source, piece).first_row;
+  const std::span<const Word> words = std::span(*removed).subspan(first_row / 64);
+  for (const std::size_t number : numbers) {
+    const Word next = number + 1 < words.size() ? words[number + 1] : 0;
+    *masks++ &= ~((words[number] >> (first_row % 64)) | (next << 1 << (63 - (first_row % 64))));
+  }
+}
+
 }  // namespace
 
 ChosenWords::ChosenWords(Source& source, const std::atomic<bool>& cancelled,
@@ -102,6 +115,9 @@ Result<std::size_t> ChosenWords::Add(std::uint32_t piece, const Filter& filter) 
     SC_TRY(Check());
     const std::size_t first = size_;
     row = ListRows(piece, row, tile);
+    if (!source_.is_of_entities) {
+      ClearRemoved(source_, piece, {numbers_.get() + first, size_ - first}, masks_.get() + first);
+    }
     size_ = first + SC_TRY(filter.Narrow(piece, {numbers_.get() + first, size_ - first},
                                          tiles_.get() + first, masks_.get() + first));
   }

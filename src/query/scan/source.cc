@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/memory_account.h"
 #include "base/work.h"
 #include "query/scan/values.h"
 
@@ -57,14 +58,33 @@ SliceColumn& Source::Get(ColumnId id) {
   return column;
 }
 
+bool Source::MakeRoomFor(ColumnId level) const {
+  constexpr std::size_t kMemoryShare = 16;
+  // Few passes have so many, and asking each run takes time.
+  constexpr std::size_t kFewColumns = 8;
+  if (columns_.size() <= kFewColumns) return true;
+  std::size_t bytes = 0;
+  for (const Slice::Part& part : entities.slice.parts()) bytes += part.run->LevelBytes(level);
+  if (level_bytes_ + bytes > memory::Limit() / kMemoryShare) return false;
+  level_bytes_ += bytes;
+  return true;
+}
+
 const SliceColumn::InPart& Source::View(SliceColumn& column, std::size_t part) const {
   SliceColumn::InPart& own = column.parts[part];
   if (own.is_viewed) return own;
   if (const fragment::Run* run = entities.slice.parts()[part].run.get()) {
-    auto level = run->Level(column.id);
-    if (!level) throw Work::Stopped(std::move(level).error());
-    own.level = *std::move(level);
-    if (!own.level) own.measure = run->Measure(column.id);
+    const auto or_stop = [](auto view) {
+      if (!view) throw Work::Stopped(std::move(view).error());
+      return *std::move(view);
+    };
+    if (!column.is_deferred) column.is_deferred = !MakeRoomFor(column.id);
+    if (*column.is_deferred) {
+      own.measure = or_stop(run->LevelAsMeasure(column.id));
+    } else {
+      own.level = or_stop(run->Level(column.id));
+    }
+    if (!own.level && !own.measure) own.measure = run->Measure(column.id);
   } else {
     own.measure = entities.slice.Computed(column.id);
   }
@@ -121,7 +141,12 @@ void Source::Read(SliceColumn& column, const Block& block, const Strip& strip, c
                   UseWords use) {
   const Piece piece = pieces_[strip.piece];
   const auto& view = [&] -> const fragment::ColumnView& {
-    if (&column == &places_) return *entities.slice.parts()[piece.part].places;
+    if (&column == &places_) {
+      if (place_views_.empty()) place_views_.resize(is_excluded_.size());
+      std::optional<fragment::ColumnView>& own = place_views_[piece.part];
+      if (!own) own = entities.slice.parts()[piece.part].Places();
+      return *own;
+    }
     const SliceColumn::InPart& own = column.parts[piece.part];
     if (own.level) return *own.level;
     return *own.measure;

@@ -55,6 +55,8 @@ struct SliceColumn {
   };
 
   ColumnId id{};
+  // Whether a level is read as a measure, since the pass has no room for more levels' members.
+  std::optional<bool> is_deferred;
   std::vector<InPart> parts;
   std::vector<std::optional<fragment::BlockReader>> readers;  // By piece.
 
@@ -144,12 +146,15 @@ class Source {
 
  private:
   void SumUp(SliceColumn& column) const;
+  [[nodiscard]] bool MakeRoomFor(ColumnId level) const;
 
   std::vector<Piece> pieces_;
   absl::InlinedVector<bool, 16> is_excluded_;
   absl::node_hash_map<ColumnId, SliceColumn> columns_;
+  absl::InlinedVector<std::optional<fragment::ColumnView>, 4> place_views_;  // By part.
   SliceColumn places_;
   std::size_t buffers_ = 0;
+  mutable std::size_t level_bytes_ = 0;
   std::map<const pb::Expr*, std::optional<WorkVector<Word>>> passing_;
 };
 

@@ -113,14 +113,16 @@ class BuildTest : public ::testing::TestWithParam<int> {
     net::Network& network = *cluster_.admin;
     const cluster::Nodes& nodes = cluster_.nodes;
     const std::vector<pb::Shard> shards(table_.shards().begin(), table_.shards().end());
-    const auto facts = cluster::CountFacts(network, kChange, nodes, table_, shards, rows);
+    const auto facts =
+        cluster::CountFacts(network, kChange, nodes, table_, shards, rows).value().facts();
     pb::Table marked = table_;
-    cluster::Mark(marked, rows, facts.value());
-    EXPECT_EQ(cluster::CountFacts(network, kChange, nodes, marked, shards, rows).value(), 0);
+    cluster::Mark(marked, rows, facts);
+    EXPECT_EQ(cluster::CountFacts(network, kChange, nodes, marked, shards, rows).value().facts(),
+              0);
     cluster::ReplaceFiles(table_, cluster::Rebuild(network, kChange, nodes, marked).value());
     cluster::ReplaceFiles(table_,
                           cluster::DropRows(network, kChange, nodes, marked, shards, rows).value());
-    return facts.value();
+    return facts;
   }
 
   void ExpectTableHoldsExpectedFacts() {
@@ -190,6 +192,25 @@ TEST_P(BuildTest, AReserveTakesOverFromADeadBuilder) {
   const pb::FeedReceipt first = FeedNewBatch(plan);
   cluster_[plan.slices(0).builders(0)].Kill();
   Build(plan, {first, FeedNewBatch(plan)}).value();
+  ExpectTableHoldsExpectedFacts();
+}
+
+TEST_P(BuildTest, ReservesRaceABuilderThatAnswersButNeverEnds) {
+  pb::BuildPlan plan = Plan(2);
+  const pb::FeedReceipt receipt = FeedNewBatch(plan);
+  const std::uint32_t builder = plan.slices(0).builders(0);
+  std::vector<std::shared_ptr<net::Call>> held;
+  const auto stuck = cluster_.authority.Join("node");
+  stuck->Handle<pb::NodeStatusRequest>(
+      {net::Role::kAdmin}, [](const auto&, const auto& call) { call->Respond(pb::NodeStatus()); });
+  stuck->Handle<pb::BuildRequest>({net::Role::kAdmin},
+                                  [&](const auto&, const auto& call) { held.push_back(call); });
+  stuck->Listen("127.0.0.1:0").value();
+  plan.mutable_nodes(static_cast<int>(builder))
+      ->set_address(std::format("127.0.0.1:{}", stuck->port()));
+  Build(plan, {receipt}).value();
+  stuck->Stop();
+  EXPECT_EQ(held.size(), 1);
   ExpectTableHoldsExpectedFacts();
 }
 
