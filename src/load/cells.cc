@@ -13,6 +13,7 @@
 
 #include "load/timestamps.h"
 #include "schema/dictionary.h"
+#include "schema/schema.h"
 
 namespace shellcube::load {
 namespace {
@@ -136,6 +137,9 @@ Parsed<Value> Convert(std::string_view cell, const CellType& type, const pb::Col
       break;
     case CellType::kDate:
       if (column.type() == pb::TYPE_DATE) return CheckRange(NumberIn<std::int32_t>(cell), column);
+      break;
+    case CellType::kTimestamp:
+      if (schema::IsTimestamp(column.type())) return ConvertTimestamp(cell, type, column);
       break;
     default:
       break;

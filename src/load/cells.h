@@ -3,6 +3,7 @@
 
 #include <absl/time/time.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
 #include <memory>
@@ -46,6 +47,14 @@ struct Cells {
     std::uint32_t code = 0;
     Problem problem;
   };
+
+  // For the rows whose entry passes the test.
+  void MakeNull(const auto& test) {
+    std::vector<bool> is_null(entries.size());
+    for (std::size_t code = 1; code < is_null.size(); ++code) is_null[code] = test(entries[code]);
+    if (!std::ranges::contains(is_null, true)) return;
+    std::ranges::replace_if(codes, [&](std::uint32_t code) { return is_null[code]; }, kNull);
+  }
 
   std::vector<std::uint32_t> codes;              // Into `entries`, for each row.
   std::vector<std::string_view> entries = {{}};  // They may be unused or repeated.

@@ -6,8 +6,6 @@
 #include <algorithm>
 #include <format>
 
-#include "load/cells.h"
-
 namespace shellcube::load {
 namespace {
 
@@ -43,6 +41,25 @@ std::string MarkRemark(std::string_view mark, pb::Type type) {
       type == pb::TYPE_DOUBLE && absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(mark), "nan");
   if (type != pb::TYPE_TEXT && !is_nan) return std::format("{} is read as NULL.", Excerpt(mark));
   return std::format("{} is kept as a value. If it means NULL, pass it to --null.", Excerpt(mark));
+}
+
+void ApplyDeclaredNulls(const pb::ColumnSchema& column, const CellType& type, Cells& cells) {
+  if (column.nulls().empty() || type.kind == CellType::kOther) return;
+  const bool is_text = column.type() == pb::TYPE_TEXT;
+  std::vector<Value> values;
+  for (const std::string& null : column.nulls()) {
+    if (is_text || (IsNumber(column) && HasLeadingZero(null))) continue;
+    const Parsed<Value> value = ParseValue(null, column, {.decimal_mark = DecimalMark::kPoint});
+    if (value) values.push_back(*value);
+  }
+  const bool has_words = std::cmp_less(values.size(), column.nulls_size());
+  cells.MakeNull([&](std::string_view cell) {
+    const Parsed<Value> value = values.empty() ? Value() : Convert(cell, type, column);
+    if (value && *value && std::ranges::contains(values, *value)) return true;
+    if (value && !has_words) return false;
+    const std::string text = Render(cell, type);
+    return std::ranges::contains(column.nulls(), is_text ? text : absl::StripAsciiWhitespace(text));
+  });
 }
 
 }  // namespace shellcube::load

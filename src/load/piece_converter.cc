@@ -9,9 +9,11 @@
 #include <ranges>
 
 #include "base/parallel.h"
+#include "load/column_names.h"
 #include "load/members.h"
 #include "load/missing.h"
 #include "load/partition_folders.h"
+#include "load/timestamps.h"
 #include "schema/labels.h"
 #include "schema/schema.h"
 
@@ -21,6 +23,10 @@ namespace {
 constexpr Problem kBlankString{
     .what = "is a blank string, which in Parquet is not NULL",
     .remedy = "Correct the file or, if it means NULL, pass it to --null, as in --null ''."};
+
+constexpr Problem kInstantAsText{
+    .what = "is an instant, whose text depends on the time zone",
+    .remedy = "Declare a timestamptz measure, or give the level's zone under [zones] in the schema."};
 
 template <std::ranges::sized_range Positions>
 Column Gather(const Column& from, Positions&& positions) {
@@ -82,6 +88,7 @@ class PieceConverter {
     Cells cells = SC_TRY(piece_.Read(positions_[column.id()], repeats));
     for (const std::uint32_t row : skipped_) cells.codes[row] = Cells::kNull;
     SC_TRY(CheckFolder(column, cells));
+    ApplyDeclaredNulls(column, TypeOf(column), cells);
     return cells;
   }
 
@@ -172,7 +179,9 @@ class PieceConverter {
     }
     for (const auto& [code, problem] : cells.doubts) {
       const bool is_settled =
-          IsNullOrLabel(problem) && (column.type() != pb::TYPE_TEXT || rules_.keeps_marks);
+          IsInfiniteTime(cells.entries[code], TypeOf(column))
+              ? schema::IsTimestamp(column.type()) || rules_.keeps_marks
+              : IsNullOrLabel(problem) && (column.type() != pb::TYPE_TEXT || rules_.keeps_marks);
       if (values.nulls[code] == 0 && !is_settled) {
         return Refuse(column, cells, code, problem);
       }
@@ -222,13 +231,11 @@ class PieceConverter {
   Status NumberLabels(const pb::ColumnSchema& column, const Cells& cells,
                       std::span<const std::uint32_t> used, Column& values) {
     const CellType& type = TypeOf(column);
-    const bool is_text = type.kind == CellType::kText;
+    const bool has_zone = !column.zone().empty();
+    const bool is_text = type.kind == CellType::kText && !has_zone;
     const bool is_spelled = source_.columns[positions_[column.id()]].is_spelled;
-    if (type.kind == CellType::kTimestamp) {
-      notes_.Add(
-          std::format("In {}, timestamps are kept as text, with their time of day and any zone.",
-                      column.name()));
-    }
+    if (type.zone && !has_zone && !used.empty() && !rules_.keeps_marks)
+      return Refuse(column, cells, used.front(), kInstantAsText);
     std::vector<std::string> rendered(is_text ? 0 : used.size());
     std::vector<std::string_view> labels(used.size());
     for (std::size_t i = 0; i < used.size(); ++i) {
@@ -236,7 +243,11 @@ class PieceConverter {
       if (!rules_.keeps_marks && IsRoughFloat(labels[i], type)) {
         return Refuse(column, cells, used[i], kRoughFloat);
       }
-      if (!is_text) labels[i] = rendered[i] = Render(labels[i], type);
+      if (is_text) continue;
+      Parsed<std::string> label =
+          has_zone ? LabelInZone(labels[i], type, column) : Render(labels[i], type);
+      if (!label) return Refuse(column, cells, used[i], label.error());
+      labels[i] = rendered[i] = std::move(*label);
     }
 
     const LabelBook::Numbers known = labels_.Find(column.id(), labels);
@@ -380,6 +391,8 @@ Result<ColumnPositions> MatchColumns(const pb::TableSchema& schema, const Source
   absl::flat_hash_map<std::string_view, std::size_t> unmatched;
   for (std::size_t i = 0; i < source.columns.size(); ++i) {
     const std::string& name = source.columns[i].name;
+    const auto is_it = [&](const std::string& other) { return LooseName(other) == LooseName(name); };
+    if (std::ranges::any_of(schema.skipped(), is_it) && !schema::FindColumn(schema, name)) continue;
     if (!unmatched.emplace(name, i).second && !IsArtefact(name)) {
       return Fail(code::kBadData, std::format("{} has two columns named {}", file, Excerpt(name)),
                   "Remove or rename one.");
@@ -407,7 +420,7 @@ Result<ColumnPositions> MatchColumns(const pb::TableSchema& schema, const Source
         std::format("{} has column {}, which table {} doesn't{}{}", file, Excerpt(column.name),
                     schema.name(), lack.empty() ? "" : ", and ", lack),
         schema::Suggest(column.name, missing,
-                        "Remove it, or add it to the table with `shellcube alter`."));
+                        "Remove it, or use `shellcube alter` to add it to the table or to its skip list."));
   }
   if (missing.empty()) return positions;
   return Fail(code::kBadData, std::format("{} {}", file, lack),

@@ -17,6 +17,7 @@
 #include "load/missing.h"
 #include "load/parquet/parquet_source.h"
 #include "load/partition_folders.h"
+#include "load/timestamps.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -71,7 +72,7 @@ std::uint64_t EstimatedRows(const Sources& sources) {
 
 Status CheckDoubts(Piece& piece, const SourceColumn& column, const Cells& cells) {
   for (const auto& [code, problem] : cells.doubts) {
-    if (IsNullOrLabel(problem)) continue;
+    if (IsNullOrLabel(problem) || IsInfiniteTime(cells.entries[code], column.type)) continue;
     const auto use = std::ranges::find(cells.codes, code);
     if (use == cells.codes.end()) continue;
     return Fail(

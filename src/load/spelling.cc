@@ -14,6 +14,9 @@
 #include <optional>
 #include <vector>
 
+#include "load/timestamps.h"
+#include "schema/schema.h"
+
 namespace shellcube::load {
 namespace {
 
@@ -258,8 +261,25 @@ Parsed<std::array<std::string_view, 3>> ArrangeDate(const std::vector<std::strin
                                          : std::array{fields[2], fields[1], fields[0]};
 }
 
-Parsed<Value> ParseDate(std::string_view text, const pb::ColumnSchema& column,
-                        const Spelling& spelling) {
+// Whether it begins as 2026-01-31 does.
+bool IsYearFirst(std::string_view text) {
+  const auto are_digits = [&](auto... places) { return (absl::ascii_isdigit(text[places]) && ...); };
+  return text.size() >= 10 && text[4] == '-' && text[7] == '-' && are_digits(0, 1, 2, 3, 5, 6, 8, 9);
+}
+
+struct DayAndTime {
+  std::chrono::year_month_day date;
+  std::string_view time;
+};
+
+Parsed<DayAndTime> ReadDay(std::string_view text, const Spelling& spelling) {
+  // Times seldom repeat, so the form that most programs write is read with no search.
+  if (IsYearFirst(text) && text.size() > 13 && text[13] == ':' &&
+      (text[10] == ' ' || text[10] == 'T')) {
+    const auto pair = [&](std::size_t at) { return (10 * (text[at] - '0')) + text[at + 1] - '0'; };
+    return DayAndTime{.date = std::chrono::year((100 * pair(0)) + pair(2)) / pair(5) / pair(8),
+                      .time = text.substr(11)};
+  }
   const DateText parts = SplitDate(text);
   const auto fields = ArrangeDate(parts.fields, OrderFor(parts, spelling));
   if (!fields) return std::unexpected(fields.error());
@@ -267,14 +287,25 @@ Parsed<Value> ParseDate(std::string_view text, const pb::ColumnSchema& column,
   const auto month =
       MonthNamed((*fields)[1]).value_or(WholeText<std::uint8_t>((*fields)[1]).value_or(0));
   const auto day = WholeText<std::uint8_t>((*fields)[2]).value_or(0);
-  const auto date =
-      std::chrono::year(year.value_or(0)) / std::chrono::month(month) / std::chrono::day(day);
-  if (!year || !date.ok() || (*fields)[2].size() > 2 ||
-      ((*fields)[1].size() > 2 && !MonthNamed((*fields)[1]))) {
+  if (!year || (*fields)[2].size() > 2 || ((*fields)[1].size() > 2 && !MonthNamed((*fields)[1]))) {
     return std::unexpected(kNotDate);
   }
-  if (!IsMidnight(parts.time)) return std::unexpected(kHasTimeOfDay);
-  return CheckRange(std::chrono::sys_days(date).time_since_epoch().count(), column);
+  return DayAndTime{
+      .date = std::chrono::year(*year) / std::chrono::month(month) / std::chrono::day(day),
+      .time = parts.time};
+}
+
+Parsed<Value> ParseDated(std::string_view text, const pb::ColumnSchema& column,
+                         const Spelling& spelling) {
+  const bool is_date = column.type() == pb::TYPE_DATE;
+  if (const Value infinity = is_date ? Value() : InfinityNamed(text)) return infinity;
+  const Parsed<DayAndTime> read = ReadDay(text, spelling);
+  if (!read) return std::unexpected(read.error());
+  if (!read->date.ok()) return std::unexpected(kNotDate);
+  const std::int64_t day = std::chrono::sys_days(read->date).time_since_epoch().count();
+  if (!is_date) return TimeOnDay(day, read->time, column);
+  if (!IsMidnight(read->time)) return std::unexpected(kHasTimeOfDay);
+  return CheckRange(day, column);
 }
 
 }  // namespace
@@ -283,7 +314,7 @@ Parsed<Value> ParseValue(std::string_view text, const pb::ColumnSchema& column, 
   text = absl::StripAsciiWhitespace(text);
   if (text.empty()) return Value();
   if (column.type() == pb::TYPE_BOOLEAN) return ParseBoolean(text);
-  if (column.type() == pb::TYPE_DATE) return ParseDate(text, column, spelling);
+  if (schema::IsDated(column.type())) return ParseDated(text, column, spelling);
   if (column.type() == pb::TYPE_INTEGER || column.type() == pb::TYPE_BIGINT) {
     if (const auto integer = WholeText<std::int64_t>(text)) return CheckRange(*integer, column);
   }
@@ -352,6 +383,7 @@ ValueFormat FormatOf(std::string_view text, bool is_date, const Spelling& spelli
     return {.format = mark == DecimalMark::kComma ? "comma" : "point",
             .is_ambiguous = is_ambiguous};
   }
+  if (IsYearFirst(text)) return {};
   const DateText date = SplitDate(absl::StripAsciiWhitespace(text));
   if (StylesOf(date) == 0 ||
       WholeText<unsigned>(date.fields[0]) == WholeText<unsigned>(date.fields[1])) {

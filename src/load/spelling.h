@@ -51,7 +51,7 @@ inline constexpr Problem kMayBeRounded{
     .remedy = "Export the column with all its digits."};
 
 inline constexpr Problem kHasTimeOfDay{.what = "has a time of day",
-                                       .remedy = "Export only the date."};
+                                       .remedy = "Export only the date, or declare a timestamp measure."};
 
 template <class T>
 using Parsed = std::expected<T, Problem>;

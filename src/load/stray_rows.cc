@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <format>
 #include <ranges>
+#include <regex>
 
 #include "load/csv/csv_dialect.h"
 #include "load/csv/text_stream.h"
@@ -39,6 +40,15 @@ bool HasOnlyRuling(std::string_view value) {
 bool HasNoDigit(std::string_view value) { return std::ranges::none_of(value, absl::ascii_isdigit); }
 
 bool IsPhrase(std::string_view value) { return absl::StripAsciiWhitespace(value).contains(' '); }
+
+// What psql, sqlcmd, SQL*Plus, mysql and feeds put after the last row.
+bool IsEndMark(std::string_view value) {
+  constexpr std::size_t kLongest = 80;  // std::regex recurses on each character.
+  static const std::regex kMark(
+      R"(\W*(eof|end of (file|data|report)|[\d,.]+ (rows?|records?)(\(s\))?( (affected|selected|in set.*))?)\W*)",
+      std::regex::icase);
+  return value.size() <= kLongest && std::regex_match(value.begin(), value.end(), kMark);
+}
 
 class Search {
  public:
@@ -104,10 +114,16 @@ class Search {
              }).size() > 1;
     };
     const std::size_t headings = std::ranges::count_if(filled, is_heading);
+    // An id that is unlike the others proves nothing by itself.
+    const auto has_odd_id = [&](std::size_t id) {
+      const auto describes = [&](std::size_t column) {
+        return column != id && Describes(0, column) && !Describes(rows_.count - 1, column);
+      };
+      return (AreOnlyFirst(id, HasNoDigit) || AreOnlyFirst(id, IsPhrase)) &&
+             (NamesAPerson(FoldName(rows_.At(0, id))) || std::ranges::any_of(filled, describes));
+    };
     const bool is_odd = (headings >= 2 && 2 * headings >= filled.size()) ||
-                        std::ranges::any_of(rows_.id_columns, [&](std::size_t i) {
-                          return AreOnlyFirst(i, HasNoDigit) || AreOnlyFirst(i, IsPhrase);
-                        });
+                        std::ranges::any_of(rows_.id_columns, has_odd_id);
     if (!is_odd || filled.empty() || std::ranges::any_of(filled, recurs)) return std::nullopt;
     return Summary(0, filled.front(), "a second header");
   }
@@ -127,12 +143,15 @@ class Search {
     std::size_t row = rows_.count;
     std::vector<std::size_t> filled;
     while (row > 0 && filled.empty()) filled = FilledIn(--row);
-    if (filled.empty() || named_.size() < 2) return std::nullopt;
+    if (filled.empty()) return std::nullopt;
     const std::size_t column = filled.front();
     const std::string_view value = rows_.At(row, column);
     if (RowsWith(column, [&](std::string_view other) { return other == value; }).size() != 1) {
       return std::nullopt;
     }
+    if (filled.size() == 1 && column == named_.front() && IsEndMark(value))
+      return Summary(row, column, "a footer");
+    if (named_.size() < 2) return std::nullopt;
     const std::vector<std::string> words = WordsOf(FoldName(value.substr(0, value.find(':'))));
     const bool is_summary = std::ranges::contains(kSummaries, words.front()) ||
                             std::ranges::contains(kSummaries, words.back());
@@ -151,6 +170,14 @@ class Search {
     return std::ranges::any_of(named_, [&](std::size_t column) {
       return std::ranges::contains(options_.labels, rows_.At(row, column));
     });
+  }
+
+  // Whether the value is a question, or has a word of its column's name.
+  [[nodiscard]] bool Describes(std::size_t row, std::size_t column) const {
+    const std::string value = FoldName(rows_.At(row, column));
+    const std::vector<std::string> words = WordsOf(value);
+    return (value.size() > 3 && value.ends_with('?')) ||
+           std::ranges::find_first_of(words, WordsOf(rows_.columns[column].name)) != words.end();
   }
 
   // Whether only the first few ids are words, by that test.
@@ -210,11 +237,6 @@ std::optional<StrayRow> FindStrayRow(const TextRows& rows, const ReadOptions& op
   if (!stray && begins_file) stray = search.SecondHeader();
   if (!stray && ends_file) stray = search.Footer();
   return stray;
-}
-
-std::optional<StrayRow> FindFurtherHeader(const TextRows& rows, const ReadOptions& options) {
-  const Search search(rows, options);
-  return search.Header().or_else([&] { return search.SecondHeader(); });
 }
 
 bool MayHoldIds(const std::string& name, const pb::TableSchema* schema) {

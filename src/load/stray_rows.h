@@ -38,9 +38,6 @@ bool MayHoldIds(const std::string& name, const pb::TableSchema* schema);
 std::optional<StrayRow> FindStrayRow(const TextRows& rows, const ReadOptions& options,
                                      bool begins_file, bool ends_file);
 
-// The same, for only repeated and second headers. Requires: the rows begin the file.
-std::optional<StrayRow> FindFurtherHeader(const TextRows& rows, const ReadOptions& options);
-
 // Dashes or the like, and more of them than stand for a missing value.
 bool IsRuledLine(std::string_view value);
 

@@ -1,10 +1,12 @@
 #include "load/uncommitted_files.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 #include <format>
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "base/file.h"
 
@@ -18,7 +20,21 @@ using Names = absl::flat_hash_set<std::string>;
 constexpr std::string_view kWorkFolders[] = {"_temporary", "__magic", ".spark-staging-",
                                              ".hive-staging"};
 constexpr std::string_view kEndingsOfCopies[] = {
-    ".tmp", ".temp", ".part", ".partial", ".filepart", ".crdownload", "._COPYING_", ".bak", "~"};
+    ".tmp", ".temp", ".part", ".partial", ".filepart", ".crdownload", "._COPYING_", ".bak", ".old", ".orig", ".download", "~"};
+
+// The name of the file that a browser, a file manager or an office program would have copied or
+// locked under this name. Empty if there is none.
+std::string OriginalOf(const std::string& name) {
+  static const std::regex kSuffixed(
+      R"((.+?)(?: ?\(\d+\)|(?: - | |-)copy(?: ?\(?\d+\)?)?| \([^()]*copy[^()]*\))(\..+))",
+      std::regex::icase);
+  for (const std::string_view prefix : {"Copy of ", "~$"}) {
+    if (name.starts_with(prefix)) return name.substr(prefix.size());
+  }
+  std::smatch match;
+  const bool may_match = name.contains('(') || absl::StrContainsIgnoreCase(name, "copy");
+  return may_match && std::regex_match(name, match, kSuffixed) ? match.str(1) + match.str(2) : "";
+}
 
 // Of a name such as part-00000-tid-7001-0b5e7d1c-c000.parquet. Empty if there is none.
 std::string TransactionOf(const std::string& name) {
@@ -52,7 +68,8 @@ Names NamesOf(std::span<const fs::path> paths) {
 }  // namespace
 
 Status CheckFolderIsFinished(std::span<const fs::path> children) {
-  const bool has_succeeded = NamesOf(children).contains("_SUCCESS");
+  const Names present = NamesOf(children);
+  const bool has_succeeded = present.contains("_SUCCESS");
   for (const fs::path& child : children) {
     const std::string name = child.filename();
     const auto begins = [&](std::string_view start) { return name.starts_with(start); };
@@ -62,9 +79,14 @@ Status CheckFolderIsFinished(std::span<const fs::path> children) {
           std::format("{} shows that a job is still writing there, or has failed", child.string()),
           "Wait for the job to end or, if the other files are complete, remove that.");
     }
-    const auto ends = [&](std::string_view ending) { return name.ends_with(ending); };
-    if (!begins(".") && !begins("_") && !name.contains('=') &&
-        std::ranges::any_of(kEndingsOfCopies, ends)) {
+    const auto ends = [&](std::string_view ending) { return absl::EndsWithIgnoreCase(name, ending); };
+    if (begins(".") || begins("_") || name.contains('=')) continue;
+    if (const std::string original = OriginalOf(name); present.contains(original)) {
+      return Fail(code::kBadData,
+                  std::format("{} is named like a copy of {}", child.string(), original),
+                  "Remove one or, if both hold facts, name the files as arguments.");
+    }
+    if (std::ranges::any_of(kEndingsOfCopies, ends)) {
       return Fail(
           code::kBadData,
           std::format("{} is named like an unfinished file or a backup copy", child.string()),

@@ -59,11 +59,12 @@ Status CheckType(const ColumnRef& ref) {
       return refuse("entity", "integer, bigint or text");
     case Role::kLevel:
       if (type == pb::TYPE_TEXT || type == pb::TYPE_DATE || type == pb::TYPE_BOOLEAN) return {};
-      return refuse("level", "text, integer, bigint, date or boolean");
+      return refuse("level", IsTimestamp(type) ? "it as a measure, or a date as the level"
+                                               : "text, integer, bigint, date or boolean");
     case Role::kMeasure:
-      if (type == pb::TYPE_DOUBLE) return {};
+      if (type == pb::TYPE_DOUBLE || IsTimestamp(type)) return {};
       if (type != pb::TYPE_NUMERIC) {
-        return refuse("measure", "integer, bigint, numeric(p,s) or double precision");
+        return refuse("measure", "integer, bigint, numeric(p,s), double precision, timestamp or timestamptz");
       }
       if (const std::uint32_t precision = ref.column->precision();
           precision >= 1 && precision <= kMaxPrecision && ref.column->scale() <= precision) {
@@ -91,6 +92,11 @@ Status CheckColumns(const pb::TableSchema& schema) {
                   "Rename the column.");
     }
     SC_TRY(CheckType(ref));
+  }
+  for (const std::string& name : schema.skipped()) {
+    if (!names.contains(name)) continue;
+    return Fail(code::kDuplicate, std::format("column '{}' is both declared and skipped", name),
+                "Remove it from one of the two lists.");
   }
   return {};
 }
@@ -263,6 +269,10 @@ std::string SqlTypeName(const pb::ColumnSchema& column) {
       return std::format("numeric({},{})", column.precision(), column.scale());
     case pb::TYPE_DOUBLE:
       return "double precision";
+    case pb::TYPE_TIMESTAMP:
+      return "timestamp without time zone";
+    case pb::TYPE_TIMESTAMPTZ:
+      return "timestamp with time zone";
     default:
       return "unknown";
   }

@@ -59,6 +59,12 @@ std::vector<ColumnRef> Columns(const pb::TableSchema& schema);
 std::optional<ColumnRef> FindColumn(const pb::TableSchema& schema, std::string_view name);
 std::optional<ColumnRef> FindColumn(const pb::TableSchema& schema, ColumnId id);
 
+inline bool IsTimestamp(pb::Type type) {
+  return type == pb::TYPE_TIMESTAMP || type == pb::TYPE_TIMESTAMPTZ;
+}
+// Whether its values name a day.
+inline bool IsDated(pb::Type type) { return type == pb::TYPE_DATE || IsTimestamp(type); }
+
 // As PostgreSQL spells it: "text", "numeric(12,2)", "double precision".
 std::string SqlTypeName(const pb::ColumnSchema& column);
 

@@ -20,6 +20,8 @@ const std::map<std::string, pb::Type, std::less<>>& TypesByName() {
       {"int8", pb::TYPE_BIGINT},     {"date", pb::TYPE_DATE},
       {"boolean", pb::TYPE_BOOLEAN}, {"bool", pb::TYPE_BOOLEAN},
       {"float8", pb::TYPE_DOUBLE},   {"double precision", pb::TYPE_DOUBLE},
+      {"timestamp", pb::TYPE_TIMESTAMP}, {"timestamp without time zone", pb::TYPE_TIMESTAMP},
+      {"timestamptz", pb::TYPE_TIMESTAMPTZ}, {"timestamp with time zone", pb::TYPE_TIMESTAMPTZ},
   };
   return kTypes;
 }
@@ -34,7 +36,7 @@ Result<std::string> ReadName(const toml::node& node) {
 Result<pb::ColumnSchema> ReadColumn(const toml::node& node) {
   static const std::regex kNumeric(
       R"((.*\S)\s+(?:numeric|decimal)\s*\(\s*(\d{1,4})\s*(?:,\s*(\d{1,4})\s*)?\))");
-  static const std::regex kOther(R"((.*?\S)\s+(double\s+precision|\S+))");
+  static const std::regex kOther(R"((.*?\S)\s+(double\s+precision|timestamp\s+with(?:out)?\s+time\s+zone|\S+))");
   const std::string text = SC_TRY(ReadName(node));
   // std::regex recurses on each character.
   if (text.size() > 4 * kMaxNameBytes) {
@@ -53,7 +55,7 @@ Result<pb::ColumnSchema> ReadColumn(const toml::node& node) {
     const auto known = TypesByName().find(type);
     if (known == TypesByName().end()) {
       return FailAt(node, std::format("column '{}' has the unknown type '{}'", match.str(1), type),
-                    "Use text, integer, bigint, date, boolean, numeric(p,s) or double precision.");
+                    "Use text, integer, bigint, date, boolean, numeric(p,s), double precision, timestamp or timestamptz.");
     }
     column.set_type(known->second);
   } else {
@@ -92,23 +94,56 @@ Status ReadDimensions(const toml::node& node, pb::TableSchema& schema) {
 Status SetFormat(const toml::node& node, pb::ColumnSchema& column) {
   column.set_format(SC_TRY(ReadName(node)));
   const std::string& format = column.format();
-  const bool is_date = column.type() == pb::TYPE_DATE;
+  const bool is_date = IsDated(column.type());
   const bool is_number =
       !is_date && column.type() != pb::TYPE_TEXT && column.type() != pb::TYPE_BOOLEAN;
   if (is_date && (format == "dmy" || format == "mdy")) return {};
   if (is_number && (format == "point" || format == "comma")) return {};
   return FailAt(node, std::format("column '{}' can't have the format '{}'", column.name(), format),
-                "Give a date dmy or mdy, and a number point or comma.");
+                "Give a date or a time dmy or mdy, and a number point or comma.");
 }
 
-Status ReadFormats(const toml::node& node, pb::TableSchema& schema) {
+Status SetZone(const toml::node& node, pb::ColumnSchema& column) {
+  column.set_zone(SC_TRY(ReadText(node)));
+  if (column.type() == pb::TYPE_TIMESTAMPTZ || column.type() == pb::TYPE_TEXT) return {};
+  return FailAt(node, std::format("column '{}' can't have a time zone", column.name()),
+                "Declare it timestamptz.");
+}
+
+Result<std::string> ReadNull(const toml::node& node) {
+  if (const auto* integer = node.as_integer()) return std::to_string(integer->get());
+  if (const auto* real = node.as_floating_point()) return std::format("{}", real->get());
+  return ReadText(node);
+}
+
+Status SetNulls(const toml::node& node, pb::ColumnSchema& column) {
+  return ReadList(node, ReadNull, *column.mutable_nulls());
+}
+
+std::string QuoteIfAny(const std::string& text) { return text.empty() ? "" : Quote(text); }
+
+// A table that says one thing about how files write each of some columns.
+struct Section {
+  std::string_view heading;
+  Status (*set)(const toml::node&, pb::ColumnSchema&);
+  std::string (*print)(const pb::ColumnSchema&);  // Empty for a column that it doesn't list.
+};
+
+constexpr Section kSections[] = {
+    {"formats", SetFormat, [](const pb::ColumnSchema& of) { return QuoteIfAny(of.format()); }},
+    {"zones", SetZone, [](const pb::ColumnSchema& of) { return QuoteIfAny(of.zone()); }},
+    {"nulls", SetNulls,
+     [](const pb::ColumnSchema& of) { return of.nulls().empty() ? "" : List(of.nulls(), Quote); }}};
+
+Status ReadSection(const Section& section, const toml::node& node, pb::TableSchema& schema) {
   if (!node.is_table()) {
-    return FailAt(node, "formats must be a table", "List them under a [formats] heading.");
+    return FailAt(node, std::format("{} must be a table", section.heading),
+                  std::format("List them under a [{}] heading.", section.heading));
   }
-  for (const auto& [name, format] : *node.as_table()) {
+  for (const auto& [name, value] : *node.as_table()) {
     const std::optional<ColumnRef> ref = FindColumn(schema, absl::AsciiStrToLower(name.str()));
-    if (!ref) return FailAt(format, std::format("there is no column '{}'", name.str()), "");
-    SC_TRY(SetFormat(format, const_cast<pb::ColumnSchema&>(*ref->column)));
+    if (!ref) return FailAt(value, std::format("there is no column '{}'", name.str()), "");
+    SC_TRY(section.set(value, const_cast<pb::ColumnSchema&>(*ref->column)));
   }
   return {};
 }
@@ -118,7 +153,9 @@ Status ReadKey(std::string_view key, const toml::node& node, pb::TableSchema& sc
   if (key == "dimensions") return ReadDimensions(node, schema);
   if (key == "fragment_by") return ReadList(node, ReadName, *schema.mutable_fragment_by());
   if (key == "groups") return ReadList(node, ReadGroup, *schema.mutable_groups());
-  if (key == "formats" || key == "dictionary") return {};  // Read once the columns are.
+  if (key == "skip") return ReadList(node, ReadName, *schema.mutable_skipped());
+  // These are read once the columns are.
+  if (key == "dictionary" || std::ranges::contains(kSections, key, &Section::heading)) return {};
   if (key == "table") {
     schema.set_name(SC_TRY(ReadName(node)));
   } else if (key == "entity") {
@@ -126,7 +163,7 @@ Status ReadKey(std::string_view key, const toml::node& node, pb::TableSchema& sc
   } else {
     return FailAtKey(node, key,
                      {"table", "entity", "measures", "dimensions", "fragment_by", "groups",
-                      "formats", "dictionary"});
+                      "skip", "formats", "zones", "nulls", "dictionary"});
   }
   return {};
 }
@@ -146,7 +183,10 @@ Result<pb::TableSchema> ReadSchema(std::string_view text) {
                 "Begin the file with a line such as: table = \"visits\"");
   }
   SC_TRY(Validate(schema));
-  if (const toml::node* formats = root.get("formats")) SC_TRY(ReadFormats(*formats, schema));
+  for (const Section& section : kSections) {
+    if (const toml::node* node = root.get(section.heading))
+      SC_TRY(ReadSection(section, *node, schema));
+  }
   if (const toml::node* dictionary = root.get("dictionary"))
     *schema.mutable_data_dictionary() = SC_TRY(ReadDataDictionary(*dictionary, schema));
   AssignIds(schema);
@@ -154,7 +194,8 @@ Result<pb::TableSchema> ReadSchema(std::string_view text) {
 }
 
 std::string QuoteColumn(const pb::ColumnSchema& column) {
-  return Quote(column.name() + " " + SqlTypeName(column));
+  if (!IsTimestamp(column.type())) return Quote(column.name() + " " + SqlTypeName(column));
+  return Quote(column.name() + (column.type() == pb::TYPE_TIMESTAMP ? " timestamp" : " timestamptz"));
 }
 
 }  // namespace
@@ -177,16 +218,19 @@ std::string PrintSchema(const pb::TableSchema& schema) {
     const auto print = [](const auto& group) { return List(group.dimensions(), Quote); };
     text += std::format("groups = {}\n", List(schema.groups(), print));
   }
+  if (!schema.skipped().empty()) text += std::format("skip = {}\n", List(schema.skipped(), Quote));
   text += "\n[dimensions]\n";
   for (const pb::DimensionSchema& dimension : schema.dimensions()) {
     text += std::format("{} = {}\n", Key(dimension.name()), List(dimension.levels(), QuoteColumn));
   }
-  std::string formats;
-  for (const ColumnRef& ref : Columns(schema)) {
-    if (ref.column->format().empty()) continue;
-    formats += std::format("{} = {}\n", Key(ref.name()), Quote(ref.column->format()));
+  for (const Section& section : kSections) {
+    std::string lines;
+    for (const ColumnRef& ref : Columns(schema)) {
+      const std::string value = section.print(*ref.column);
+      if (!value.empty()) lines += std::format("{} = {}\n", Key(ref.name()), value);
+    }
+    if (!lines.empty()) text += std::format("\n[{}]\n{}", section.heading, lines);
   }
-  if (!formats.empty()) text += "\n[formats]\n" + formats;
   return text + PrintDataDictionary(schema.data_dictionary());
 }
 

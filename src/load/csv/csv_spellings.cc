@@ -6,6 +6,7 @@
 #include <set>
 
 #include "load/missing.h"
+#include "schema/schema.h"
 
 namespace shellcube::load {
 namespace {
@@ -57,8 +58,8 @@ struct Habits {
   }
 
   void Add(std::string_view field, pb::Type type) {
-    if (type == pb::TYPE_DATE || type == pb::TYPE_UNSPECIFIED) AddDate(field);
-    if (type == pb::TYPE_DATE) return;
+    if (schema::IsDated(type) || type == pb::TYPE_UNSPECIFIED) AddDate(field);
+    if (schema::IsDated(type)) return;
     const DecimalMark own = DecimalMarkOf(field);
     if (own != DecimalMark::kUnknown && Spells(pb::TYPE_DOUBLE, field, {.decimal_mark = own})) {
       mark.Add(own);
@@ -71,9 +72,10 @@ struct Habits {
     has_only_numbers =
         has_only_numbers &&
         Spells(pb::TYPE_DOUBLE, field, {.decimal_mark = std::max(own, DecimalMark::kPoint)});
-    has_only_dates = has_only_dates &&
-                     Spells(pb::TYPE_DATE, field,
-                            {.date_order = std::max(DateOrderOf(field), DateOrder::kDayFirst)});
+    if (!has_only_dates) return;
+    const Spelling dated{.date_order = std::max(DateOrderOf(field), DateOrder::kDayFirst)};
+    has_only_dates = Spells(pb::TYPE_DATE, field, dated) || Spells(pb::TYPE_TIMESTAMP, field, dated) ||
+                     Spells(pb::TYPE_TIMESTAMPTZ, field, dated);
   }
 };
 
@@ -169,7 +171,7 @@ void FindSpellings(const arrow::csv::BlockParser& rows, const ReadOptions& optio
     const pb::ColumnSchema& column = declaration(i);
     const Spelling declared = DeclaredSpelling(column);
     Spelling& spelling = dialect.columns[i].type.spelling = options.spelling;
-    if (spelling.decimal_mark == DecimalMark::kUnknown && column.type() != pb::TYPE_DATE) {
+    if (spelling.decimal_mark == DecimalMark::kUnknown && !schema::IsDated(column.type())) {
       file.SettleMark(columns[i], declared.decimal_mark, spelling);
     }
     if (spelling.date_order == DateOrder::kUnknown && !IsNumber(column)) {

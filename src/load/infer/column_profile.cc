@@ -12,6 +12,7 @@
 #include <limits>
 
 #include "load/missing.h"
+#include "load/timestamps.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -24,6 +25,10 @@ constexpr int kMostScale = 6;
 constexpr std::size_t kMostStrayWords = 4;
 // Between pieces, only so many numbers are compared. A column with more holds amounts.
 constexpr std::size_t kMostCodes = 20'000;
+// Surveys code up to this many kinds of non-answer as negative numbers. Beside smaller values than
+// the second figure, those are more likely the lower half of a scale.
+constexpr std::size_t kMostSentinels = 4;
+constexpr double kLeastRange = 4;
 constexpr std::string_view kDigits = "0123456789";
 
 pb::ColumnSchema Typed(pb::Type type) {
@@ -34,6 +39,7 @@ pb::ColumnSchema Typed(pb::Type type) {
 
 const pb::ColumnSchema kAsBoolean = Typed(pb::TYPE_BOOLEAN);
 const pb::ColumnSchema kAsDate = Typed(pb::TYPE_DATE);
+const pb::ColumnSchema kAsTimestamp = Typed(pb::TYPE_TIMESTAMP);
 const pb::ColumnSchema kAsBigint = Typed(pb::TYPE_BIGINT);
 const pb::ColumnSchema kAsDouble = Typed(pb::TYPE_DOUBLE);
 
@@ -102,7 +108,12 @@ void ColumnProfile::ObserveText(std::string_view text, Spelling spelling) {
     has_nulls_ = true;
     return;
   }
-  if (ObserveNumber(text, spelling)) return;
+  if (InfinityNamed(text)) {
+    seen_ |= kInfinite;
+    traits_ |= kFraction | kRespelled | kNoDate;
+    return;
+  }
+  if (ObserveTime(text, spelling) || ObserveNumber(text, spelling)) return;
   // A single letter is more often a code, such as F for female.
   if (text.size() > 1 && ParseValue(text, kAsBoolean, spelling)) {
     seen_ |= kBoolean;
@@ -120,7 +131,6 @@ bool ColumnProfile::ObserveDate(std::string_view text, Spelling spelling) {
   Parsed<Value> any = date;
   for (const DateOrder order : {DateOrder::kDayFirst, DateOrder::kMonthFirst}) {
     if (!any) any = ParseValue(text, kAsDate, {.date_order = order});
-    if (!any && time_.empty() && any.error().what == kHasTimeOfDay.what) time_ = text;
   }
   if (!any) return false;
   seen_ |= kDate;
@@ -129,14 +139,40 @@ bool ColumnProfile::ObserveDate(std::string_view text, Spelling spelling) {
   // Such as the version 2020.1.5.
   if (odd_date_.empty() && (!is_living || (text.find('.') == 4 && text.size() < 10)))
     odd_date_ = text;
-  if (!date) {
-    KeepFirst(doubt_, text, date.error());
-  } else if (const std::string_view format = FormatOf(text, true, spelling).format;
-             !format.empty()) {
+  ObserveOrder(text, spelling, date);
+  return true;
+}
+
+// Midnights are dates, until some other time is seen.
+bool ColumnProfile::ObserveTime(std::string_view text, Spelling spelling) {
+  if (!text.contains(':')) return false;
+  const auto read = [&](Spelling in) {
+    Parsed<Value> time = ParseValue(text, kAsTimestamp, in);
+    if (time || time.error().what != kHasZone.what) return time;
+    traits_ |= kZoned;
+    return Parsed<Value>();
+  };
+  const Parsed<Value> time = read(spelling);
+  const auto is_time = [](const Parsed<Value>& value) {
+    return value || value.error().what == kPastMicroseconds.what;
+  };
+  if (!is_time(time) && !is_time(read({.date_order = DateOrder::kDayFirst})) &&
+      !is_time(read({.date_order = DateOrder::kMonthFirst}))) {
+    return false;
+  }
+  if (!has_times() && ObserveDate(text, spelling)) return true;
+  seen_ |= kTime;
+  ObserveOrder(text, spelling, time);
+  return true;
+}
+
+void ColumnProfile::ObserveOrder(std::string_view text, Spelling spelling,
+                                 const Parsed<Value>& read) {
+  if (!read) return KeepFirst(doubt_, text, read.error());
+  if (const std::string_view format = FormatOf(text, true, spelling).format; !format.empty()) {
     formats_.insert(format);
     traits_ |= kNeedsFormat;
   }
-  return true;
 }
 
 bool ColumnProfile::ObserveNumber(std::string_view text, Spelling spelling) {
@@ -201,6 +237,8 @@ void ColumnProfile::ObserveValue(double value, Kind kind) {
   if (value < -0x1p31 || value >= 0x1p31) traits_ |= kWide;
   seen_ |= kind;
   if (!SpellsADate(value)) traits_ |= kNoDate;
+  if (value < 0 && negatives_.size() <= kMostSentinels) negatives_.insert(value);
+  largest_ = std::max(largest_, value);
 }
 
 void ColumnProfile::ObserveTyped(std::string_view cell, const SourceColumn& column) {
@@ -235,9 +273,11 @@ void ColumnProfile::ObserveTyped(std::string_view cell, const SourceColumn& colu
     }
     case CellType::kDate:
     case CellType::kTimestamp: {
-      const Parsed<Value> date = Convert(cell, type, kAsDate);
-      seen_ |= date ? kDate : kText;
-      if (!date && date.error().what == kHasTimeOfDay.what) time_ = Render(cell, type);
+      if (type.zone) traits_ |= kZoned;
+      const bool is_time = type.kind == CellType::kTimestamp;
+      if (is_time && has_times()) break;
+      const Kind otherwise = is_time ? kTime : kText;
+      seen_ |= Convert(cell, type, kAsDate) ? kDate : otherwise;
       break;
     }
     case CellType::kSigned:
@@ -286,12 +326,15 @@ void ColumnProfile::Merge(const ColumnProfile& other) {
       ObservePlaces(value, places);
     }
   }
+  if (negatives_.size() <= kMostSentinels)
+    negatives_.insert(other.negatives_.begin(), other.negatives_.end());
+  largest_ = std::max(largest_, other.largest_);
   formats_.insert(other.formats_.begin(), other.formats_.end());
   if (words_.size() <= kMostStrayWords) words_.insert(other.words_.begin(), other.words_.end());
   for (const auto remark :
        {&ColumnProfile::doubt_, &ColumnProfile::text_doubt_, &ColumnProfile::integer_doubt_,
         &ColumnProfile::mark_, &ColumnProfile::signed_, &ColumnProfile::twins_,
-        &ColumnProfile::time_, &ColumnProfile::odd_date_}) {
+        &ColumnProfile::odd_date_}) {
     if ((this->*remark).empty()) this->*remark = other.*remark;
   }
 }
@@ -299,7 +342,7 @@ void ColumnProfile::Merge(const ColumnProfile& other) {
 pb::ColumnSchema ColumnProfile::Type(Hint hint) const {
   pb::ColumnSchema column = BareType(hint);
   if (formats_.size() != 1 || (traits_ & kNeedsFormat) == 0 || !doubt_.empty()) return column;
-  if (IsNumber(column) || (column.type() == pb::TYPE_DATE && seen_ == kDate))
+  if (IsNumber(column) || schema::IsTimestamp(column.type()) || (column.type() == pb::TYPE_DATE && seen_ == kDate))
     column.set_format(*formats_.begin());
   return column;
 }
@@ -307,6 +350,11 @@ pb::ColumnSchema ColumnProfile::Type(Hint hint) const {
 pb::ColumnSchema ColumnProfile::BareType(Hint hint) const {
   if (seen_ == kBoolean && (traits_ & kSurelyBoolean) != 0) return kAsBoolean;
   if (seen_ == 0 || (seen_ & (kText | kBoolean)) != 0) return Typed(pb::TYPE_TEXT);
+  if (has_times()) {
+    if ((seen_ & ~(kDate | kTime | kInfinite)) != 0 || hint == Hint::kKey || hint == Hint::kCode)
+      return Typed(pb::TYPE_TEXT);
+    return Typed((traits_ & kZoned) != 0 ? pb::TYPE_TIMESTAMPTZ : pb::TYPE_TIMESTAMP);
+  }
   const bool are_codes = hint == Hint::kKey || hint == Hint::kCode ||
                          (hint != Hint::kDate && (traits_ & kLivingDate) == 0);
   if ((traits_ & kWrittenDate) != 0 && are_codes) return Typed(pb::TYPE_TEXT);
@@ -326,7 +374,7 @@ pb::ColumnSchema ColumnProfile::NumberType(Hint hint) const {
   if (seen_ == kInteger || (is_whole && !SaysNoRole(hint) && hint != Hint::kAmount)) {
     return Typed((traits_ & kWide) != 0 ? pb::TYPE_BIGINT : pb::TYPE_INTEGER);
   }
-  if ((seen_ & kDouble) != 0) return kAsDouble;
+  if ((seen_ & (kDouble | kInfinite)) != 0) return kAsDouble;
   pb::ColumnSchema numeric = Typed(pb::TYPE_NUMERIC);
   numeric.set_precision(kStoredDigits);
   numeric.set_scale(scale_);
@@ -343,6 +391,12 @@ pb::ColumnSchema ColumnProfile::NumberType(Hint hint) const {
   return needed_scale_ > room ? kAsDouble : numeric;
 }
 
+bool ColumnProfile::MayHaveSentinels(Hint hint) const {
+  const auto is_whole = [](double value) { return std::isfinite(value) && value == std::trunc(value); };
+  return !negatives_.empty() && negatives_.size() <= kMostSentinels && largest_ >= kLeastRange &&
+         hint != Hint::kKey && std::ranges::all_of(negatives_, is_whole);
+}
+
 std::set<std::string> ColumnProfile::StrayWords() const {
   if (IsPlainlyText() || (seen_ & ~(kText | kBoolean)) == 0) return {};
   return words_;
@@ -353,11 +407,10 @@ std::vector<std::string> ColumnProfile::Remarks(Hint hint) const {
   std::vector<std::string> remarks;
   if (type == pb::TYPE_TEXT) {
     remarks.push_back(text_doubt_);
-    if (!time_.empty()) {
-      remarks.push_back(
-          std::format("times such as {} are kept as text, and compare as text. For a date, export "
-                      "only the date.",
-                      Excerpt(time_)));
+    if (has_times() && StrayWords().empty()) {
+      remarks.emplace_back(
+          "the times are kept as text, and compare as text. To compute with them, declare a "
+          "timestamp measure.");
     } else if (seen_ == kDate) {
       remarks.emplace_back(
           "the values are taken for codes, and kept as text. If they are dates, change the type.");
@@ -375,7 +428,17 @@ std::vector<std::string> ColumnProfile::Remarks(Hint hint) const {
     }
   } else {
     remarks.push_back(doubt_);
-    if (!odd_date_.empty()) {
+    if (type == pb::TYPE_TIMESTAMPTZ) {
+      remarks.emplace_back(
+          "the times are instants. SQL shows them, and takes their days, in the session's time "
+          "zone, which is UTC until you SET timezone.");
+    }
+    if (MayHaveSentinels(hint)) {
+      remarks.push_back(std::format(
+          "nothing is negative but {}. List under [nulls] any that stands for a missing value.",
+          absl::StrJoin(negatives_, ", ")));
+    }
+    if (!odd_date_.empty() && type == pb::TYPE_DATE) {
       remarks.push_back(std::format("{} is taken for a date. If it is a code, make the type text.",
                                     Excerpt(odd_date_)));
     }

@@ -85,7 +85,8 @@ class Inference {
       hints_[i] = Hint::kAmount;
     }
     for (std::size_t i = 0; i < names_.size(); ++i) {
-      if (profiles_[i].has_only_dates() && NamesADate(names_[i])) hints_[i] = Hint::kDate;
+      const bool is_dated = profiles_[i].has_only_dates() || profiles_[i].has_times();
+      if (is_dated && NamesADate(names_[i])) hints_[i] = Hint::kDate;
     }
     for (const std::string& name : options_.levels) {
       const std::size_t i = SC_TRY(Find(name));
@@ -222,6 +223,12 @@ class Inference {
     return true;
   }
 
+  // No question groups by one of those. A table with a row for each entity has other ids of theirs.
+  [[nodiscard]] bool IsKeyOfRows(std::size_t i) const {
+    return hints_[i] == Hint::kKey && 100 * sample_[i].distinct >= 99 * sample_[i].codes.size() &&
+           (!entity_ || 10 * sample_[i].distinct > 11 * sample_[*entity_].distinct);
+  }
+
   // As a level, such a column would stop the table's loads once it reached the limit of values.
   void SetRowIdsAside() {
     for (std::size_t i = 0; i < names_.size(); ++i) {
@@ -233,12 +240,16 @@ class Inference {
         continue;
       }
       std::string_view advice = is_integer ? "If it may pass that, pass --measure."
-                                           : "If it may pass that, leave it out of the files.";
-      if (is_integer && !levels_.contains(i) && sample_[i].distinct >= kLeastRowIds &&
-          (entity_ || EstimatedRows(sources_) > kMostListedCodes)) {
+                                           : "If it may pass that, move it to the list `skip`.";
+      const bool is_too_dear = !levels_.contains(i) && sample_[i].distinct >= kLeastRowIds &&
+                               (entity_ || EstimatedRows(sources_) > kMostListedCodes);
+      if (is_too_dear && is_integer) {
         row_ids_.insert(i);
         measures_.insert(i);
         advice = "So it was made a measure. Overrule that with --level.";
+      } else if (is_too_dear && IsKeyOfRows(i)) {
+        result_.schema.add_skipped(names_[i]);
+        advice = "So it is skipped, and won't be loaded. Overrule that with --level.";
       }
       result_.notes.push_back(
           std::format("In {}, values grow with the facts, and a level holds at most {}. {}",
@@ -253,8 +264,14 @@ class Inference {
       const pb::Type type = Column(i).type();
       // One amount often follows from another, which would make them look like levels.
       const bool is_amount = IsInteger(Column(i)) && hints_[i] == Hint::kAmount;
-      if (type == pb::TYPE_NUMERIC || type == pb::TYPE_DOUBLE || is_amount) measures_.insert(i);
-      if (i == entity_ || measures_.contains(i)) continue;
+      if (type == pb::TYPE_NUMERIC || type == pb::TYPE_DOUBLE || is_amount ||
+          schema::IsTimestamp(type)) {
+        measures_.insert(i);
+      }
+      if (i == entity_ || measures_.contains(i) ||
+          std::ranges::contains(result_.schema.skipped(), names_[i])) {
+        continue;
+      }
       levels.push_back(i);
       columns.push_back(std::move(sample_[i]));
     }

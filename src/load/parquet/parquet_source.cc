@@ -15,6 +15,7 @@
 #include "load/parquet/writer_metadata.h"
 #include "load/stray_rows.h"
 #include "load/timestamps.h"
+#include "schema/schema.h"
 
 namespace shellcube::load {
 namespace {
@@ -91,7 +92,7 @@ SourceColumn Describe(const parquet::ColumnDescriptor& descriptor) {
 // The user's word comes first, and then the schema's. `column` may be null.
 Spelling SpellingOf(const pb::ColumnSchema* column, const ReadOptions& options) {
   if (column == nullptr || column->format().empty()) return options.SpellingOfPrograms();
-  const bool is_given = column->type() == pb::TYPE_DATE
+  const bool is_given = schema::IsDated(column->type())
                             ? options.spelling.date_order != DateOrder::kUnknown
                             : options.spelling.decimal_mark != DecimalMark::kUnknown;
   return is_given ? options.SpellingOfPrograms() : DeclaredSpelling(*column);
@@ -128,7 +129,7 @@ class ParquetPiece : public Piece {
 
   Result<std::size_t> Open() override {
     file_ = SC_TRY(FromArrow(arrow::io::ReadableFile::Open(source_.path), source_.path));
-    if (stretch_.first_in_file == 0) SC_TRY(CheckForHeaders());
+    SC_TRY(CheckForStrayRows());
     return stretch_.rows;
   }
 
@@ -164,8 +165,8 @@ class ParquetPiece : public Piece {
   }
 
  private:
-  // A header that was converted as a row has made every column text.
-  Status CheckForHeaders() {
+  // A header or a footer that was converted as a row has made every column text.
+  Status CheckForStrayRows() {
     const auto columns = std::span(source_.columns).first(metadata_->num_columns());
     const auto is_text = [](const SourceColumn& one) { return one.type.kind == CellType::kText; };
     if (!std::ranges::all_of(columns, is_text)) return {};
@@ -179,7 +180,8 @@ class ParquetPiece : public Piece {
         .entries_of = [&](std::size_t column) { return std::span(read_ahead_[column].entries); },
         .code_at = [&](std::size_t row,
                        std::size_t column) { return read_ahead_[column].codes[row]; }};
-    const auto stray = FindFurtherHeader(rows, reading_.options);
+    const auto stray = FindStrayRow(rows, reading_.options, stretch_.first_in_file == 0,
+                                    stretch_.first_in_file + stretch_.rows == source_.estimated_rows);
     if (!stray) return {};
     return Fail(code::kBadData, std::format("{}: {}", Locate(stray->row), stray->what),
                 stray->remedy);

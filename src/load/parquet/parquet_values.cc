@@ -25,15 +25,6 @@ void Doubt(Cells& cells, Problem problem, const auto& test) {
   }
 }
 
-void MakeNull(Cells& cells, const auto& test) {
-  std::vector<bool> is_null(cells.entries.size());
-  for (std::size_t code = 1; code < is_null.size(); ++code)
-    is_null[code] = test(cells.entries[code]);
-  if (!std::ranges::contains(is_null, true)) return;
-  std::ranges::replace_if(
-      cells.codes, [&](std::uint32_t code) { return is_null[code]; }, Cells::kNull);
-}
-
 // Dates and NaN have no one spelling.
 absl::flat_hash_set<std::string> SpellingsOfNulls(const CellType& type,
                                                   const ReadOptions& options) {
@@ -77,19 +68,16 @@ void ApplyOptions(Cells& cells, const CellType& type, const ReadOptions& options
   if (type.kind == CellType::kTimestamp) {
     std::vector<std::optional<absl::Time>> times = {absl::FromUnixNanos(kNotATime)};
     for (const std::string& null : nulls) times.push_back(ParseTimestamp(null, type));
-    MakeNull(cells, [&](std::string_view cell) {
+    cells.MakeNull([&](std::string_view cell) {
       return NumberIn<std::int64_t>(cell) == kNotATime ||
              std::ranges::contains(times, std::optional(TimeOf(cell, type)));
     });
   } else if (!nulls.empty() && type.kind != CellType::kOther) {
-    MakeNull(cells, [&](std::string_view cell) { return nulls.contains(Render(cell, type)); });
+    cells.MakeNull([&](std::string_view cell) { return nulls.contains(Render(cell, type)); });
   }
 }
 
 void DoubtEndsOfTime(Cells& cells, const CellType& type, const ReadOptions& options) {
-  constexpr Problem kEnd{
-      .what = "is at the end of its type's range, and could stand for a missing or infinite time",
-      .remedy = "Pass it to --null if it does, or to --label if it is a real value."};
   const auto is_end = [&](std::string_view cell) {
     if (type.kind == CellType::kDate) {
       return std::abs(DayOf(cell, type)) >= std::numeric_limits<std::int32_t>::max();
@@ -97,11 +85,10 @@ void DoubtEndsOfTime(Cells& cells, const CellType& type, const ReadOptions& opti
     // The ends of nanoseconds outlast a cast to a coarser unit.
     constexpr std::int64_t kMost = std::numeric_limits<std::int64_t>::max();
     const absl::Duration since = absl::AbsDuration(TimeOf(cell, type) - absl::UnixEpoch());
-    const auto ticks = NumberIn<std::int64_t>(cell);
-    return ticks == kMost || ticks == -kMost ||
+    return IsInfiniteTime(cell, type) ||
            absl::AbsDuration(since - absl::Nanoseconds(kMost)) < absl::Seconds(1);
   };
-  Doubt(cells, kEnd, [&](std::string_view cell) {
+  Doubt(cells, kEndOfTime, [&](std::string_view cell) {
     return is_end(cell) && !std::ranges::contains(options.labels, Render(cell, type));
   });
 }

@@ -6,6 +6,8 @@
 #include <format>
 #include <map>
 
+#include "schema/schema.h"
+
 namespace shellcube::load {
 namespace {
 
@@ -40,7 +42,7 @@ Status JudgeExamples(const pb::FormatExamples& part, const pb::FormatExamples& w
 
 void Formats::Read(const Source& source, const SourceColumn& read, const pb::ColumnSchema& column,
                    const Cells& cells, const Column& values) {
-  const bool is_date = column.type() == pb::TYPE_DATE;
+  const bool is_date = schema::IsDated(column.type());
   if (read.type.kind != CellType::kText || (!is_date && !IsNumber(column))) return;
   const Spelling& spelling = read.type.spelling;
   const bool is_known = is_date ? spelling.date_order != DateOrder::kUnknown

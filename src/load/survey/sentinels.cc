@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "load/name_hints.h"
+#include "load/timestamps.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -24,7 +25,7 @@ constexpr std::uint64_t kEnoughValues = 10;
 // Prices end in nines, and so do their refunds. So an amount has only the negative whole numbers.
 std::vector<std::string> SpellingsFor(const pb::ColumnSchema& column) {
   // The first and last days of databases, spreadsheets and pandas.
-  if (column.type() == pb::TYPE_DATE) {
+  if (schema::IsDated(column.type())) {
     return {"0001-01-01", "1677-09-21", "1753-01-01", "1800-01-01", "1899-12-30", "1899-12-31",
             "1900-01-01", "1960-01-01", "1970-01-01", "2099-12-31", "2262-04-11", "9999-12-31"};
   }
@@ -54,9 +55,11 @@ Value ValueOf(std::string_view text, const pb::ColumnSchema& column, Spelling sp
 }
 
 bool IsFarFrom(const pb::SentinelEvidence& seen, double number, const pb::ColumnSchema& column) {
-  const bool is_date = column.type() == pb::TYPE_DATE;
   if (seen.others() == 0) return true;
-  if (is_date) return number < seen.least() - kDateGap || number > seen.most() + kDateGap;
+  if (schema::IsDated(column.type())) {
+    const double gap = column.type() == pb::TYPE_DATE ? kDateGap : kDateGap * kMicrosInDay;
+    return number < seen.least() - gap || number > seen.most() + gap;
+  }
   return number < 0 ? seen.least() > number / kNegativeGap : seen.most() < number / kPositiveGap;
 }
 
@@ -73,7 +76,7 @@ Sentinels::Sentinels(const pb::TableSchema& schema, const ReadOptions& options) 
   const Spelling users = options.SpellingOfPrograms();
   for (const schema::ColumnRef& ref : schema::Columns(schema)) {
     const pb::ColumnSchema& column = *ref.column;
-    const bool is_date = column.type() == pb::TYPE_DATE;
+    const bool is_date = schema::IsDated(column.type());
     if (ref.role == schema::Role::kEntity || (!IsNumber(column) && !is_date)) continue;
     Watch& watch = watches_[column.id()];
     for (const std::string& spelling : SpellingsFor(column)) {

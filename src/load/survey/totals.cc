@@ -89,6 +89,7 @@ bool IsWordForTotal(std::string_view value) {
 void Totals::Read(const Source& source, const fragment::Facts& facts, Piece& piece) {
   std::map<std::size_t, pb::Tally::Row> examined;
   for (int measure = 0; is_wanted_ && measure < schema_.measures_size(); ++measure) {
+    if (!IsNumber(schema_.measures(measure))) continue;
     const AsDouble number(schema_.measures(measure));
     const Column& column = facts.measures[measure].column;
     pb::Tally own;
