@@ -48,6 +48,7 @@ bool SuitsArguments(Statistic statistic, const Aggref& call) {
     return IsDefaultOrder(*Nth<SortGroupClause>(call.aggorder, 0), type) &&
            (statistic != kPercentileCont || type == FLOAT8OID);
   }
+  if (AddsIntervals(call)) return call.aggdistinct == NIL;
   return type == INT2OID || type == INT4OID || type == INT8OID || type == NUMERICOID ||
          type == FLOAT8OID;
 }
@@ -89,6 +90,10 @@ std::optional<Statistic> StatisticOf(const Aggref& call) {
   const bool suits = statistic && (call.aggdistinct == NIL || statistic <= kAverage) &&
                      SuitsArguments(*statistic, call);
   return suits ? statistic : std::nullopt;
+}
+
+bool AddsIntervals(const Aggref& call) {
+  return call.aggfnoid == F_SUM_INTERVAL || call.aggfnoid == F_AVG_INTERVAL;
 }
 
 Node* ComparedArgument(const Aggref& call) {

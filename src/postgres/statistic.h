@@ -40,6 +40,8 @@ enum class Statistic : std::uint8_t {
 std::optional<Statistic> StatisticNamed(std::string_view name);
 // Nothing if the cluster can't compute this call.
 std::optional<Statistic> StatisticOf(const Aggref& call);
+// Whether it is the sum or the average of intervals, which only a request's own groups can take.
+bool AddsIntervals(const Aggref& call);
 // Whether the order of rows may change the result of a function that has a Statistic, beyond
 // rounding.
 bool HeedsOrder(const Aggref& call);

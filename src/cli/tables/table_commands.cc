@@ -11,6 +11,7 @@
 #include "cluster/catalog/users.h"
 #include "load/commit/tables.h"
 #include "load/erasure/erase.h"
+#include "load/timestamps.h"
 #include "schema/schema.h"
 
 namespace shellcube::cli {
@@ -23,7 +24,9 @@ auto OnSchema(const std::function<Status(const load::Session&, const pb::TableSc
     app.add_option("SCHEMA", *path, "A TOML file, such as `shellcube infer` writes")->required();
     return WithSession(app, [path, work](const load::Session& session) -> Status {
       const std::string text = SC_TRY(ReadFile(*path));
-      return work(session, SC_TRY(schema::ParseSchema(text, path->string())));
+      const pb::TableSchema schema = SC_TRY(schema::ParseSchema(text, path->string()));
+      SC_TRY(load::CheckZones(schema));
+      return work(session, schema);
     });
   };
 }

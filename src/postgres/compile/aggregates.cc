@@ -39,6 +39,7 @@ Output Aggregates::Compile(const Call& call) {
     if (call.statistic == kSum && !call.distinct() && !IsUnrounded(call.node))
       return SumWithZeros(call, *parts);
   }
+  if (AddsIntervals(call.node)) return IntervalTotal(call);
   switch (call.statistic) {
     case kCount:
       return Count(call);

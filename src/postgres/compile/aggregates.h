@@ -63,6 +63,9 @@ class Aggregates {
   // int4.
   const Reader* MostDecimals(const Operand& operand, Term filter);
 
+  // spans.cc
+  Output IntervalTotal(const Call& call);
+
   // moments.cc
   Output Spread(const Call& call);
   const Reader* ExactComoment(const Operand& operand, Term filter, int count);

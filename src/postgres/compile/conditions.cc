@@ -211,6 +211,12 @@ Term Compiler::Compare(Comparison comparison, Node* left, Node* right, Oid colla
     if (const auto other = day ? calendar.WholeDay(right) : std::nullopt)
       return CompareOperands(comparison, *day, *other, collation);
   }
+  if (const auto times = options_.cautious ? std::nullopt : Calendar(*this).Compared(left, right)) {
+    const auto [subject, other] = *times;
+    if (other->op() != pb::Expr::CONSTANT)
+      return CompareOperands(comparison, {subject, INT8OID}, {other, INT8OID}, collation);
+    return terms_.InSet(subject, Matching({}, comparison, Int64GetDatum(other->value()), INT8OID));
+  }
   if (comparable && IsQuotient(right) && !IsQuotient(left)) {
     return Compare(kMirrors[std::to_underlying(comparison)], right, left, collation);
   }

@@ -11,6 +11,7 @@ std::optional<Form> FixedForm(Oid type) {
   switch (ComparisonFamily(type)) {
     case INT8OID:
     case BOOLOID:
+    case TIMEOID:
     case TIMESTAMPOID:
     case TIMESTAMPTZOID:
       return Form::kInteger;
@@ -124,6 +125,18 @@ bool UnifyListed(Terms& terms, std::span<Operand> operands, Oid collation) {
   return true;
 }
 
+// A kSpan has no list, so it can join only others, and NULL.
+bool UnifySpans(std::span<Operand> operands) {
+  for (const Operand& operand : operands) {
+    if (operand.form != Form::kSpan && operand.term->op() != pb::Expr::NULL_VALUE) return false;
+  }
+  const bool may_be_infinite = std::ranges::any_of(operands, &Operand::may_be_infinite);
+  for (Operand& operand : operands) {
+    operand = {.term = operand.term, .type = INTERVALOID, .form = Form::kSpan, .may_be_infinite = may_be_infinite};
+  }
+  return true;
+}
+
 bool UnifyNumerics(Terms& terms, std::span<Operand> operands) {
   const int scale = std::ranges::max(operands, {}, &Operand::scale).scale;
   for (Operand& operand : operands) {
@@ -152,6 +165,7 @@ Oid ComparisonFamily(Oid type) {
     case DATEOID:
     case FLOAT8OID:
     case NUMERICOID:
+    case TIMEOID:
     case TIMESTAMPOID:
     case TIMESTAMPTZOID:
       return type;
@@ -173,6 +187,13 @@ Datum Decode(const Operand& operand, std::int64_t value) {
     case Form::kPackedNumeric: {
       const auto shown = static_cast<int>(value & (kScaleRoom - 1));
       return NumericOf((value - shown) / kScaleRoom / PowerOfTen(operand.scale - shown), shown);
+    }
+    case Form::kSpan: {
+      auto* span = New<Interval>(
+          Interval{.time = value % USECS_PER_DAY, .day = static_cast<int32>(value / USECS_PER_DAY)});
+      if (value == kLowest) INTERVAL_NOBEGIN(span);
+      if (value == kHighest) INTERVAL_NOEND(span);
+      return IntervalPGetDatum(span);
     }
     case Form::kLabel:
     case Form::kRank:
@@ -315,6 +336,7 @@ Value Find(const Operand& operand, Datum constant, Oid type) {
 
 bool Unify(Terms& terms, std::span<Operand> operands, Oid collation) {
   if (operands.front().type == NUMERICOID) return UnifyNumerics(terms, operands);
+  if (std::ranges::contains(operands, Form::kSpan, &Operand::form)) return UnifySpans(operands);
   return FixedForm(operands.front().type) || UnifyListed(terms, operands, collation);
 }
 

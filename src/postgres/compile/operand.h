@@ -17,6 +17,7 @@ enum class Form : std::uint8_t {
   kDouble,
   kNumeric,
   kPackedNumeric,
+  kSpan,  // A difference of two times, in microseconds. The ends of 64 bits are the infinities.
   kLabel,   // A number in `labels`.
   kRank,    // A place in the order of `labels`.
   kListed,  // A position in `listed`.
@@ -42,7 +43,7 @@ struct Operand {
   std::span<const std::int64_t> first_equal;  // For each of those. Empty if none are equal.
   Oid collation = InvalidOid;                 // Of that order.
   const Tabulation* source = nullptr;         // What `term` looks up, if that is known.
-  bool may_be_infinite = false;               // Of a date.
+  bool may_be_infinite = false;               // Of a date or a kSpan.
 };
 
 // Types compare directly if they have the same family. InvalidOid for one that the engine lacks.
@@ -99,7 +100,7 @@ Place Locate(const Operand& operand, Datum constant, Oid type);
 // The operand's value that equals `constant`, if any. The first, of several. Requires: as Locate.
 Value Find(const Operand& operand, Datum constant, Oid type);
 
-// Brings operands of one family to one form. Fails for numerics that can't share a scale.
+// Brings operands of one family to one form. Fails for numerics that can't share a scale, and for a kSpan beside a list.
 bool Unify(Terms& terms, std::span<Operand> operands, Oid collation);
 // The same, but the form needn't sort, so labels of one column stay as they are.
 bool Align(Terms& terms, std::span<Operand> operands, Oid collation);

@@ -151,7 +151,7 @@ std::optional<std::int64_t> Steps::StrideOf(const Step& step) {
       As<Const>(list_length(step.keys) == 3 ? Nth(step.keys, 2) : BigintConstant(1));
   if (given == nullptr || given->constisnull) return std::nullopt;
   if (IsSeriesOf(step, INT8OID)) return compiler_.ValueOf(AsNode(Shallow(given))).term->value();
-  if (given->consttype != INTERVALOID || !Calendar(compiler_).IsTime(Nth(step.keys, 0)))
+  if (given->consttype != INTERVALOID || !Calendar(compiler_).HasEvenDays(Nth(step.keys, 0)))
     return std::nullopt;
   const Interval& span = *DatumGetIntervalP(given->constvalue);
   const Int128 micros = (Int128{span.day} * USECS_PER_DAY) + span.time;

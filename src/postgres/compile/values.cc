@@ -21,6 +21,10 @@ Operand OperandFor(const pb::ColumnSchema& column) {
           .type = NUMERICOID, .form = Form::kNumeric, .scale = static_cast<int>(column.scale())};
     case pb::TYPE_DOUBLE:
       return {.type = FLOAT8OID, .form = Form::kDouble};
+    case pb::TYPE_TIMESTAMP:
+      return {.type = TIMESTAMPOID};
+    case pb::TYPE_TIMESTAMPTZ:
+      return {.type = TIMESTAMPTZOID};
     default:
       return {.type = INT8OID};
   }

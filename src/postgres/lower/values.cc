@@ -87,7 +87,7 @@ Node* Lowering::AggregateOver(const Aggref& call, const Rows& rows) {
   const std::optional<Statistic> statistic = StatisticOf(call);
   const bool is_additive = statistic == Statistic::kSum || statistic == Statistic::kAverage;
   if (!statistic || statistic > Statistic::kAverage || (is_additive && call.aggdistinct != NIL) ||
-      RiskySortKeys(call) != NIL || ReadsOtherFacts(like, rows.scan)) {
+      AddsIntervals(call) || RiskySortKeys(call) != NIL || ReadsOtherFacts(like, rows.scan)) {
     return Refuse(psprintf("%s for each entity", Describe(draft_, like)), like);
   }
   const auto add = [&](Aggref* each) { return Add({.call = each}); };

@@ -100,6 +100,13 @@ bool HasRightArguments(const Expr& expr) {
     case Expr::MD5:
     case Expr::HASH_TEXT:
       return are(1, false) && !expr.is_double() && (expr.value() == 0 || expr.value() == 8);
+    case Expr::SHIFT_ZONE:
+      return are(1, false) && !expr.is_double() && expr.value() >= 0 && !expr.map().from().empty();
+    case Expr::FLOOR_MODULO:
+      return are(1, false) && !expr.is_double() && expr.value() > 0;
+    case Expr::FIRST_DAY:
+      return are(1, false) && !expr.is_double() &&
+             (expr.value() == 1 || expr.value() == 3 || expr.value() == 12);
     case Expr::ABS:
       return are(1, expr.is_double());
     case Expr::TO_DOUBLE:

@@ -33,6 +33,10 @@ class Date {
   [[nodiscard]] Unsigned PlusMonths(Unsigned more) const {
     return std::min(StartOf(months_ + more) + day_, StartOf(months_ + more + 1) - 1) - kDaysBefore;
   }
+  // Likewise, the first day of its period of `months`, of which each year has a whole number.
+  [[nodiscard]] Unsigned FirstOfPeriod(Unsigned months) const {
+    return StartOf(months_ - ((months_ + 2) % months)) - kDaysBefore;
+  }
 
  private:
   // Years here begin in March, so that a leap day is the last. They count from one that starts a

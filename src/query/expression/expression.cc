@@ -75,6 +75,8 @@ bool CanFail(const Expr& expr) {
     case Expr::MONTH:
     case Expr::DAY:
     case Expr::ADD_MONTHS:
+    case Expr::FIRST_DAY:
+    case Expr::SHIFT_ZONE:
       return true;
     default:
       return std::ranges::any_of(expr.args(), CanFail);

@@ -338,7 +338,7 @@ Formula::Part Formula::Prepare(const Expr& expr, std::size_t rows, IsLeaf is_lea
   if (expr.op() == Expr::IN_SET) part.set.emplace(expr.set(), rows);
   if (expr.op() == Expr::LOOKUP) part.dense = Densely(expr.map(), rows);
   if (const auto& from = expr.map().from();
-      !part.dense && !from.empty() && std::cmp_less(from.size(), rows)) {
+      expr.op() == Expr::LOOKUP && !part.dense && !from.empty() && std::cmp_less(from.size(), rows)) {
     scan::ValueScreen& listed = part.listed.emplace(from.size());
     for (const std::int64_t value : from) listed.Add(value);
   }

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "query/expression/functions.h"
+#include "query/expression/times.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "query/expression/function_kernels.cc"
@@ -36,7 +37,8 @@ HWY_INLINE Word Halve(Input in, std::size_t first, int bits, std::uint32_t* out)
   return beyond;
 }
 
-void OfDates(Expr::Op op, Input a, Input b, std::size_t words, std::int64_t* out, Word* doubtful) {
+void OfDates(const Expr& expr, Input a, Input b, std::size_t words, std::int64_t* out, Word* doubtful) {
+  const Expr::Op op = expr.op();
   // Within 2,800 years of 1970, and 2,700 more, no result leaves PostgreSQL's range.
   constexpr int kDayBits = 20;
   constexpr int kMonthBits = 15;
@@ -54,6 +56,11 @@ void OfDates(Expr::Op op, Input a, Input b, std::size_t words, std::int64_t* out
     if (op == Expr::MONTH) each([](auto date, auto) { return date.month(); });
     if (op == Expr::DAY) each([](auto date, auto) { return date.day(); });
     if (op == Expr::ADD_MONTHS) each([&](auto date, auto i) { return date.PlusMonths(months[i]); });
+    if (op != Expr::FIRST_DAY) continue;
+    // A constant divisor lets the loop use vectors.
+    if (expr.value() == 1) each([](auto date, auto) { return date.FirstOfPeriod(1); });
+    if (expr.value() == 3) each([](auto date, auto) { return date.FirstOfPeriod(3); });
+    if (expr.value() == 12) each([](auto date, auto) { return date.FirstOfPeriod(12); });
   }
 }
 
@@ -140,8 +147,10 @@ HWY_EXPORT(Digests);
 
 void ApplyFunction(const pb::Expr& expr, Input a, Input b, std::size_t words, std::int64_t* out,
                    Word* doubtful) {
-  if (expr.op() <= pb::Expr::ADD_MONTHS) {
-    HWY_DYNAMIC_DISPATCH(OfDates)(expr.op(), a, b, words, out, doubtful);
+  if (expr.op() <= pb::Expr::ADD_MONTHS || expr.op() == pb::Expr::FIRST_DAY) {
+    HWY_DYNAMIC_DISPATCH(OfDates)(expr, a, b, words, out, doubtful);
+  } else if (IsOfTimes(expr.op())) {
+    ApplyToTimes(expr, a, words, out, doubtful);
   } else if (expr.op() == pb::Expr::MD5) {
     HWY_DYNAMIC_DISPATCH(Digests)(expr, a, words, out, doubtful);
   } else {

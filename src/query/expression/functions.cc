@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "fragment/packed.h"
+#include "query/expression/times.h"
 
 namespace shellcube::query {
 namespace {
@@ -68,7 +69,8 @@ std::optional<std::int64_t> AddMonths(std::int64_t days, std::int64_t months) {
 
 std::optional<std::int64_t> ApplyFunction(const Expr& expr, std::int64_t a, std::int64_t b) {
   if (expr.op() == Expr::HASH) return HashOfInteger(a);
-  if (expr.op() >= Expr::MD5) return HashOfDigits(expr, a);
+  if (expr.op() == Expr::MD5 || expr.op() == Expr::HASH_TEXT) return HashOfDigits(expr, a);
+  if (IsOfTimes(expr.op())) return ApplyToTime(expr, a);
   if (!IsDate(a)) return {};
   const Date<std::uint64_t> date(a);
   switch (expr.op()) {
@@ -78,6 +80,8 @@ std::optional<std::int64_t> ApplyFunction(const Expr& expr, std::int64_t a, std:
       return date.month();
     case Expr::DAY:
       return date.day();
+    case Expr::FIRST_DAY:
+      return static_cast<std::int64_t>(date.FirstOfPeriod(expr.value()));
     default:
       return AddMonths(a, b);
   }

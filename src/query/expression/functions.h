@@ -14,7 +14,8 @@ namespace shellcube::query {
 std::optional<std::int64_t> AddMonths(std::int64_t days, std::int64_t months);
 
 inline bool IsFunction(pb::Expr::Op op) {
-  return op >= pb::Expr::YEAR && op <= pb::Expr::HASH_TEXT;
+  return (op >= pb::Expr::YEAR && op <= pb::Expr::HASH_TEXT) ||
+         (op >= pb::Expr::SHIFT_ZONE && op <= pb::Expr::FIRST_DAY);
 }
 
 // Gives nothing for a date beyond PostgreSQL's range. Requires: IsFunction(expr.op()).
