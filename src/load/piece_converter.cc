@@ -26,7 +26,8 @@ constexpr Problem kBlankString{
 
 constexpr Problem kInstantAsText{
     .what = "is an instant, whose text depends on the time zone",
-    .remedy = "Declare a timestamptz measure, or give the level's zone under [zones] in the schema."};
+    .remedy =
+        "Declare a timestamptz measure, or give the level's zone under [zones] in the schema."};
 
 template <std::ranges::sized_range Positions>
 Column Gather(const Column& from, Positions&& positions) {
@@ -391,7 +392,9 @@ Result<ColumnPositions> MatchColumns(const pb::TableSchema& schema, const Source
   absl::flat_hash_map<std::string_view, std::size_t> unmatched;
   for (std::size_t i = 0; i < source.columns.size(); ++i) {
     const std::string& name = source.columns[i].name;
-    const auto is_it = [&](const std::string& other) { return LooseName(other) == LooseName(name); };
+    const auto is_it = [&](const std::string& other) {
+      return LooseName(other) == LooseName(name);
+    };
     if (std::ranges::any_of(schema.skipped(), is_it) && !schema::FindColumn(schema, name)) continue;
     if (!unmatched.emplace(name, i).second && !IsArtefact(name)) {
       return Fail(code::kBadData, std::format("{} has two columns named {}", file, Excerpt(name)),
@@ -419,8 +422,9 @@ Result<ColumnPositions> MatchColumns(const pb::TableSchema& schema, const Source
         code::kBadData,
         std::format("{} has column {}, which table {} doesn't{}{}", file, Excerpt(column.name),
                     schema.name(), lack.empty() ? "" : ", and ", lack),
-        schema::Suggest(column.name, missing,
-                        "Remove it, or use `shellcube alter` to add it to the table or to its skip list."));
+        schema::Suggest(
+            column.name, missing,
+            "Remove it, or use `shellcube alter` to add it to the table or to its skip list."));
   }
   if (missing.empty()) return positions;
   return Fail(code::kBadData, std::format("{} {}", file, lack),

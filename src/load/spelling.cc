@@ -263,8 +263,11 @@ Parsed<std::array<std::string_view, 3>> ArrangeDate(const std::vector<std::strin
 
 // Whether it begins as 2026-01-31 does.
 bool IsYearFirst(std::string_view text) {
-  const auto are_digits = [&](auto... places) { return (absl::ascii_isdigit(text[places]) && ...); };
-  return text.size() >= 10 && text[4] == '-' && text[7] == '-' && are_digits(0, 1, 2, 3, 5, 6, 8, 9);
+  const auto are_digits = [&](auto... places) {
+    return (absl::ascii_isdigit(text[places]) && ...);
+  };
+  return text.size() >= 10 && text[4] == '-' && text[7] == '-' &&
+         are_digits(0, 1, 2, 3, 5, 6, 8, 9);
 }
 
 struct DayAndTime {

@@ -50,8 +50,8 @@ inline constexpr Problem kMayBeRounded{
     .what = "may have been rounded by a spreadsheet or another program",
     .remedy = "Export the column with all its digits."};
 
-inline constexpr Problem kHasTimeOfDay{.what = "has a time of day",
-                                       .remedy = "Export only the date, or declare a timestamp measure."};
+inline constexpr Problem kHasTimeOfDay{
+    .what = "has a time of day", .remedy = "Export only the date, or declare a timestamp measure."};
 
 template <class T>
 using Parsed = std::expected<T, Problem>;

@@ -112,11 +112,11 @@ Parsed<absl::Time> InstantAt(absl::Time shown, const pb::ColumnSchema& column) {
   const absl::TimeZone::TimeInfo found = zone->At(absl::CivilSecond() + seconds);
   if (found.kind == absl::TimeZone::TimeInfo::UNIQUE)
     return found.pre + (shown - absl::FromUnixSeconds(seconds));
-  return std::unexpected(Problem{
-      .what = found.kind == absl::TimeZone::TimeInfo::SKIPPED
-                  ? "was skipped when the clocks of the column's zone went forward"
-                  : "came twice when the clocks of the column's zone went back",
-      .remedy = "Export the times with their offsets, or in UTC."});
+  return std::unexpected(
+      Problem{.what = found.kind == absl::TimeZone::TimeInfo::SKIPPED
+                          ? "was skipped when the clocks of the column's zone went forward"
+                          : "came twice when the clocks of the column's zone went back",
+              .remedy = "Export the times with their offsets, or in UTC."});
 }
 
 // `micros` count from 1970, in UTC if the time is an instant, and otherwise on its own clock.
@@ -183,8 +183,9 @@ Parsed<Value> ConvertTimestamp(std::string_view cell, const CellType& type,
 
 Parsed<Value> TimeOnDay(std::int64_t day, std::string_view clock, const pb::ColumnSchema& column) {
   return ParseClock(clock).and_then([&](const Clock& read) {
-    return Stored((day * kMicrosInDay) + read.micros - (read.offset_s.value_or(0) * kMicrosInSecond),
-                  read.offset_s.has_value(), column);
+    return Stored(
+        (day * kMicrosInDay) + read.micros - (read.offset_s.value_or(0) * kMicrosInSecond),
+        read.offset_s.has_value(), column);
   });
 }
 

@@ -20,7 +20,8 @@ using Names = absl::flat_hash_set<std::string>;
 constexpr std::string_view kWorkFolders[] = {"_temporary", "__magic", ".spark-staging-",
                                              ".hive-staging"};
 constexpr std::string_view kEndingsOfCopies[] = {
-    ".tmp", ".temp", ".part", ".partial", ".filepart", ".crdownload", "._COPYING_", ".bak", ".old", ".orig", ".download", "~"};
+    ".tmp",       ".temp", ".part", ".partial", ".filepart", ".crdownload",
+    "._COPYING_", ".bak",  ".old",  ".orig",    ".download", "~"};
 
 // The name of the file that a browser, a file manager or an office program would have copied or
 // locked under this name. Empty if there is none.
@@ -79,7 +80,9 @@ Status CheckFolderIsFinished(std::span<const fs::path> children) {
           std::format("{} shows that a job is still writing there, or has failed", child.string()),
           "Wait for the job to end or, if the other files are complete, remove that.");
     }
-    const auto ends = [&](std::string_view ending) { return absl::EndsWithIgnoreCase(name, ending); };
+    const auto ends = [&](std::string_view ending) {
+      return absl::EndsWithIgnoreCase(name, ending);
+    };
     if (begins(".") || begins("_") || name.contains('=')) continue;
     if (const std::string original = OriginalOf(name); present.contains(original)) {
       return Fail(code::kBadData,

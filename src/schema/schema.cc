@@ -64,7 +64,8 @@ Status CheckType(const ColumnRef& ref) {
     case Role::kMeasure:
       if (type == pb::TYPE_DOUBLE || IsTimestamp(type)) return {};
       if (type != pb::TYPE_NUMERIC) {
-        return refuse("measure", "integer, bigint, numeric(p,s), double precision, timestamp or timestamptz");
+        return refuse("measure",
+                      "integer, bigint, numeric(p,s), double precision, timestamp or timestamptz");
       }
       if (const std::uint32_t precision = ref.column->precision();
           precision >= 1 && precision <= kMaxPrecision && ref.column->scale() <= precision) {

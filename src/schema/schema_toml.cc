@@ -14,14 +14,22 @@ namespace {
 
 const std::map<std::string, pb::Type, std::less<>>& TypesByName() {
   static const std::map<std::string, pb::Type, std::less<>> kTypes = {
-      {"text", pb::TYPE_TEXT},       {"varchar", pb::TYPE_TEXT},
-      {"integer", pb::TYPE_INTEGER}, {"int", pb::TYPE_INTEGER},
-      {"int4", pb::TYPE_INTEGER},    {"bigint", pb::TYPE_BIGINT},
-      {"int8", pb::TYPE_BIGINT},     {"date", pb::TYPE_DATE},
-      {"boolean", pb::TYPE_BOOLEAN}, {"bool", pb::TYPE_BOOLEAN},
-      {"float8", pb::TYPE_DOUBLE},   {"double precision", pb::TYPE_DOUBLE},
-      {"timestamp", pb::TYPE_TIMESTAMP}, {"timestamp without time zone", pb::TYPE_TIMESTAMP},
-      {"timestamptz", pb::TYPE_TIMESTAMPTZ}, {"timestamp with time zone", pb::TYPE_TIMESTAMPTZ},
+      {"text", pb::TYPE_TEXT},
+      {"varchar", pb::TYPE_TEXT},
+      {"integer", pb::TYPE_INTEGER},
+      {"int", pb::TYPE_INTEGER},
+      {"int4", pb::TYPE_INTEGER},
+      {"bigint", pb::TYPE_BIGINT},
+      {"int8", pb::TYPE_BIGINT},
+      {"date", pb::TYPE_DATE},
+      {"boolean", pb::TYPE_BOOLEAN},
+      {"bool", pb::TYPE_BOOLEAN},
+      {"float8", pb::TYPE_DOUBLE},
+      {"double precision", pb::TYPE_DOUBLE},
+      {"timestamp", pb::TYPE_TIMESTAMP},
+      {"timestamp without time zone", pb::TYPE_TIMESTAMP},
+      {"timestamptz", pb::TYPE_TIMESTAMPTZ},
+      {"timestamp with time zone", pb::TYPE_TIMESTAMPTZ},
   };
   return kTypes;
 }
@@ -36,7 +44,8 @@ Result<std::string> ReadName(const toml::node& node) {
 Result<pb::ColumnSchema> ReadColumn(const toml::node& node) {
   static const std::regex kNumeric(
       R"((.*\S)\s+(?:numeric|decimal)\s*\(\s*(\d{1,4})\s*(?:,\s*(\d{1,4})\s*)?\))");
-  static const std::regex kOther(R"((.*?\S)\s+(double\s+precision|timestamp\s+with(?:out)?\s+time\s+zone|\S+))");
+  static const std::regex kOther(
+      R"((.*?\S)\s+(double\s+precision|timestamp\s+with(?:out)?\s+time\s+zone|\S+))");
   const std::string text = SC_TRY(ReadName(node));
   // std::regex recurses on each character.
   if (text.size() > 4 * kMaxNameBytes) {
@@ -55,7 +64,8 @@ Result<pb::ColumnSchema> ReadColumn(const toml::node& node) {
     const auto known = TypesByName().find(type);
     if (known == TypesByName().end()) {
       return FailAt(node, std::format("column '{}' has the unknown type '{}'", match.str(1), type),
-                    "Use text, integer, bigint, date, boolean, numeric(p,s), double precision, timestamp or timestamptz.");
+                    "Use text, integer, bigint, date, boolean, numeric(p,s), double precision, "
+                    "timestamp or timestamptz.");
     }
     column.set_type(known->second);
   } else {
@@ -162,8 +172,8 @@ Status ReadKey(std::string_view key, const toml::node& node, pb::TableSchema& sc
     *schema.mutable_entity() = SC_TRY(ReadColumn(node));
   } else {
     return FailAtKey(node, key,
-                     {"table", "entity", "measures", "dimensions", "fragment_by", "groups",
-                      "skip", "formats", "zones", "nulls", "dictionary"});
+                     {"table", "entity", "measures", "dimensions", "fragment_by", "groups", "skip",
+                      "formats", "zones", "nulls", "dictionary"});
   }
   return {};
 }
@@ -195,7 +205,8 @@ Result<pb::TableSchema> ReadSchema(std::string_view text) {
 
 std::string QuoteColumn(const pb::ColumnSchema& column) {
   if (!IsTimestamp(column.type())) return Quote(column.name() + " " + SqlTypeName(column));
-  return Quote(column.name() + (column.type() == pb::TYPE_TIMESTAMP ? " timestamp" : " timestamptz"));
+  return Quote(column.name() +
+               (column.type() == pb::TYPE_TIMESTAMP ? " timestamp" : " timestamptz"));
 }
 
 }  // namespace

@@ -21,10 +21,11 @@ _numbers = itertools.count()
 class Table:
     """Its first column is the entity, and each of the others is a dimension."""
 
-    def __init__(self, cluster, *columns):
+    def __init__(self, cluster, *columns, more=""):
         self.cluster, self.name = cluster, f"t{next(_numbers)}"
         lines = [f"table = '{self.name}'", f"entity = '{columns[0]}'", "[dimensions]"]
-        cluster.create("\n".join(lines + [f"d{i} = ['{c}']" for i, c in enumerate(columns[1:])]))
+        lines += [f"d{i} = ['{c}']" for i, c in enumerate(columns[1:])]
+        cluster.create("\n".join([*lines, more]))
 
     def load(self, *arguments):
         """Returns the batch's rows in order, and keeps what was said of them."""
@@ -38,7 +39,8 @@ class Table:
 
 @pytest.fixture
 def table(shared_cluster):
-    return lambda *columns: Table(shared_cluster, *(columns or ("id bigint", "city text")))
+    usual = "id bigint", "city text"
+    return lambda *columns, **more: Table(shared_cluster, *(columns or usual), **more)
 
 
 @pytest.fixture

@@ -29,7 +29,9 @@ def test_timestamps_as_text_keep_their_time(table, file, unit):
     texts = ["1969-12-31 23:59:59.5", "2026-02-01 00:00:00", "2026-02-01 08:30:00"]
     path = file(timed(pa.array(texts).cast(pa.timestamp(unit))))
     assert loaded(table, "text", path) == texts
-    assert "In v, times such as" in infer(path, "--entity", "id").stdout
+    assert (
+        "In v, the times are kept as text" in infer(path, "--entity", "id", "--level", "v").stdout
+    )
 
 
 @pytest.mark.parametrize("int96", [False, True])
@@ -42,7 +44,7 @@ def test_a_timestamp_has_the_day_of_its_own_zone(table, tmp_path, zone, int96):
 
     midnights = pd.DatetimeIndex(DAYS).tz_localize(zone)
     assert loaded(table, "date", write(midnights)) == DAYS
-    assert loaded(table, "text", write(midnights)) == list(map(str, midnights))
+    assert "[zones]" in table("id bigint", "v text").refusal(write(midnights))
     in_utc = pd.DatetimeIndex(DAYS).tz_localize("UTC").tz_convert(zone)
     assert "time of day" in table("id bigint", "v date").refusal(write(in_utc))
 
@@ -62,7 +64,7 @@ def test_a_zone_may_be_known_only_to_pandas(table, tmp_path):
         return tmp_path / "a"
 
     assert loaded(table, "date", write("Asia/Tokyo")) == DAYS
-    assert loaded(table, "text", write(None))[0] == "2026-01-30 15:00:00+00:00"
+    assert "2026-01-30 15:00:00+00:00" in table("id bigint", "v date").refusal(write(None))
     assert "unknown time zone" in table("id bigint", "v text").refusal(write("Asia/Nowhere"))
 
 
@@ -99,7 +101,7 @@ def test_a_date_that_may_be_a_placeholder_is_noted(table, file, day):
     ],
 )
 def test_a_folder_may_spell_a_timestamp_otherwise(table, file, folder, contents):
-    t = table("id bigint", "v text")
+    t = table("id bigint", "v text", more="[zones]\nv = 'Europe/Berlin'")
     assert "disagrees" in t.refusal(file(contents, f"v=2026-01-30%20{folder}/a"))
     assert len(t.load(file(contents, f"v=2026-01-31%20{folder}/a"))) == 1
 

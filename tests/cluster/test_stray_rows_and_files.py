@@ -2,6 +2,8 @@
 
 import json
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 import test_misread_files as misread
 from test_misread_files import infer_refusal
@@ -46,11 +48,32 @@ def test_a_ruled_line_is_refused_anywhere(table, file):
     assert "row 1" in t.refusal(file(converted))
 
 
-def test_a_first_fact_that_is_unlike_the_rest_can_be_loaded(table, file):
-    assert len(table(*COLUMNS).load(file(f"{HEADER}pilot,a,current\n{FACTS}"))) == 4
-    path = file(f"{HEADER}pilot,c,current\n{FACTS}")
+@pytest.mark.parametrize("row", ["other,a,current", "pilot,c,current", "test case,New York,"])
+def test_a_first_fact_that_is_unlike_the_rest_is_loaded(table, file, row):
+    assert len(table(*COLUMNS).load(file(f"{HEADER}{row}\n{FACTS}"))) == 4
+
+
+def test_a_first_fact_that_reads_as_a_header_can_be_loaded(table, file):
+    path = file(f"{HEADER}pilot,main site,current\n{FACTS}")
     assert "--label 'pilot'" in table(*COLUMNS).refusal(path)
     assert len(table(*COLUMNS).load(path, "--label", "pilot")) == 4
+
+
+@pytest.mark.parametrize("mark", ["(3 rows)", "EOF", "(3 rows affected)", "** End of file **"])
+def test_a_footer_is_refused(table, file, mark):
+    t = table(*COLUMNS)
+    assert "(line 5)" in t.refusal(file(f"{HEADER}{FACTS}{mark},,\n"))
+    converted = {"person_id": ["P1", mark], "site": ["a", None], "smoker": ["never", None]}
+    assert "row 2" in t.refusal(file(converted))
+    assert "footer" in infer_refusal(file(f"site\na\nb\n{mark}\n"))
+    assert len(t.load(file(f"{HEADER}{FACTS}{mark},a,never\n"))) == 4
+
+
+def test_a_header_is_refused_in_any_row_group(table, tmp_path):
+    rows = [line.split(",") for line in (FACTS + HEADER + FACTS).split()]
+    columns = dict(zip(HEADER.strip().split(","), zip(*rows, strict=True), strict=True))
+    pq.write_table(pa.table(columns), tmp_path / "a", row_group_size=2)
+    assert "row 4: the header is repeated" in table(*COLUMNS).refusal(tmp_path / "a")
 
 
 def test_a_header_may_have_spaces_for_underscores(table, file):
@@ -85,8 +108,20 @@ def test_only_what_databricks_committed_is_loaded(table, file, tmp_path, stray, 
     assert t.load(tmp_path) == [(1, "a")]
 
 
-@pytest.mark.parametrize("stray", ["_temporary/0/b.csv", "b.csv._COPYING_", "a.csv.bak", "a.csv~"])
+@pytest.mark.parametrize(
+    "stray",
+    [
+        *["_temporary/0/b.csv", "b.csv._COPYING_", "a.csv.bak", "a.csv~", "a.csv.TMP"],
+        *["a (1).csv", "a - Copy.csv", "a copy 2.csv", "Copy of a.csv"],
+    ],
+)
 def test_a_folder_that_is_not_finished_is_refused(table, file, tmp_path, stray):
     file("id,city\n1,a\n")
     file("id,city\n1,b\n", stray)
     assert stray.split("/")[0] in table().refusal(tmp_path)
+
+
+def test_a_file_is_a_copy_only_beside_its_original_and_unless_it_is_named(table, file, tmp_path):
+    copies = [file(f"id,city\n{n},a\n", f"a ({n}).csv") for n in (1, 2)]
+    assert len(table().load(tmp_path)) == 2
+    assert len(table().load(file("id,city\n0,a\n"), *copies)) == 3

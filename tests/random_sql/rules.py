@@ -10,6 +10,7 @@
 | {again} | the same as the rule's first hole |
 | {compare}, ... | one of WORDS |
 
+An "instant" is a timestamptz.
 Three types are not PostgreSQL's. "id" is a participant, "blind" is text in a case-blind collation,
 and "noise" is a random double, which is never shown or sorted. Other doubles stay exact in binary,
 so that the order of a sum can't matter.
@@ -39,6 +40,7 @@ FEATURES = {
     "aggregate_clauses": 0.4,
     "statistics": 0.25,
     "intervals": 0.15,
+    "times": 0.15,  # Measures that are timestamps.
     "collations": 0.12,
     "domains": 0.1,
     "infinities": 0.12,
@@ -62,10 +64,15 @@ MEETINGS = [
     ["subqueries", "infinities"],
     ["stars", "subqueries", "with"],
     ["across", "scales"],
+    ["times", "intervals"],
+    ["times", "studies", "windows"],
     ["errors", "with"],
     ["errors", "with", "joins"],
 ]
 SHARE_OF_MEETINGS = 0.15
+
+# Of sessions. The last two change at midnight, and by half an hour.
+ZONES = ["UTC"] * 5 + ["-05:30", "Europe/Berlin", "America/Sao_Paulo", "Australia/Lord_Howe"]
 
 SQL_TYPES = {
     "id": "bigint",
@@ -77,12 +84,14 @@ SQL_TYPES = {
     "date": "date",
     "bool": "boolean",
     "timestamp": "timestamp",
+    "instant": "timestamptz",
     "interval": "interval",
     "blind": "text",
     "noise": "float8",
 }
 TYPES_OF_FEATURE = _by_type(
     intervals="interval",
+    times="timestamp; instant; instant; interval",
     collations="blind",
     scales="numeric",
     infinities="date; int",
@@ -98,6 +107,11 @@ WORDS = _by_type(
     within="IN; IN; NOT IN",
     exists="EXISTS; EXISTS; NOT EXISTS",
     truth="IS TRUE; IS NOT TRUE; IS NOT FALSE; IS UNKNOWN",
+    unit="'minute'; 'hour'; 'day'; 'day'; 'week'; 'month'; 'quarter'; 'year'; 'decade'",
+    field="year; isoyear; quarter; month; week; day; doy; dow; hour; minute; second; epoch",
+    part="'year'; 'month'; 'day'; 'hour'; 'minute'",
+    lasting="day; hour; minute; second; epoch",
+    zone="'UTC'; 'EST'; 'Europe/Berlin'; 'America/Sao_Paulo'; 'CET'",
     null="IS NULL; IS NOT NULL; IS NOT NULL",
 )
 
@@ -111,6 +125,7 @@ LITERALS = _by_type(
     text="text 'A1'; text 'north'; text 'B1'; text 'c2'; text 'heart'; text '2'; text ''",
     date="date '2018-01-01'; date '2018-02-28'; date '2019-01-01'; date '2020-02-29'; NULL::date",
     timestamp="timestamp '2018-02-01 12:00'; timestamp '2019-01-01'",
+    instant="timestamptz '2018-10-28 01:00Z'; timestamptz '2018-11-04'; timestamptz 'infinity'",
     bool="true; true; false; NULL::boolean",
     interval="interval '1 mon'; interval '30 days'; interval '18 years'; interval '24 hours'",
     blind="(text 'NORTH' COLLATE blind); (text 'a1' COLLATE blind)",
@@ -156,6 +171,7 @@ EXPRESSIONS = {
             ({float} {compare} {int}); ({bigint} {compare} {numeric})
             ({date} {order} {timestamp}); (abs({date} - {date}) <= 31)""",
         timestamp="({date} + interval '1 month'); ({date} - interval '36 hours')",
+        instant="({timestamp})::timestamptz; ({date})::timestamptz; ({instant} + interval '1 day')",
     ),
     "subqueries": _by_type(
         any="({one:T})",
@@ -180,6 +196,23 @@ EXPRESSIONS = {
         text="({interval})::text",
         date="({date} + {interval})::date",
         bool="({interval} {compare} {interval})",
+    ),
+    "times": _by_type(
+        timestamp="""date_trunc({unit}, {timestamp}); ({timestamp} + {interval})
+            ({instant})::timestamp; ({instant} AT TIME ZONE {zone})
+            date_bin('15 minutes', {timestamp}, '2001-01-01 00:05')""",
+        instant="""date_trunc({unit}, {instant}); date_trunc({unit}, {instant}, {zone})
+            ({instant} + {interval}); ({instant} - {literal:interval})
+            ({timestamp} AT TIME ZONE {zone}); date_bin('2 days', {instant}, '2020-01-01')""",
+        interval="""({instant} - {instant}); ({instant} - {instant}); ({timestamp} - {timestamp})
+            ({instant} - {timestamp})""",
+        date="({instant})::date; ({timestamp})::date",
+        numeric="""extract({field} FROM {instant}); extract({field} FROM {timestamp})
+            extract({lasting} FROM {instant} - {instant})""",
+        float="date_part({part}, {instant}); date_part({part}, {timestamp} - {timestamp})",
+        bool="""({instant} {order} {date}); ({instant} {order} {timestamp}); isfinite({instant})
+            ({timestamp} {order} {literal:date}); ({timestamp} {order} {literal:instant})
+            ({instant} - {instant} {order} {interval}); (({instant})::time {order} '01:00')""",
     ),
     "collations": _by_type(
         blind="({text} COLLATE blind)",
@@ -274,6 +307,7 @@ AGGREGATES = {
             avg(abs({numeric} - {int} / 3.0)); sum(abs({numeric} / 7 - {numeric} / 3))
             sum({numeric} - {numeric}); avg({numeric} * {numeric}); stddev({numeric} + {numeric})"""
     ),
+    "times": _by_type(interval="sum({interval}); avg({interval})"),
     "volatile": _by_type(bigint="count(DISTINCT {noise})"),
 }
 ORDER_MATTERS = ("any_value", "string_agg")

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from psycopg import sql as quoting
 
-from . import lenient, tables
+from . import lenient, rules, tables
 from .judge import ILL_FORMED, TOO_LATE, TOO_SLOW, Judge, Verdict
 from .shrink import shrink
 from .statements import random_statement
@@ -75,6 +75,7 @@ def try_seed(judge, seed, options):
         .as_string()
         for name, values in options.settings.items()
     )
+    zone = judge.ours.zone = judge.ordinary.zone = chooser.choice(rules.ZONES)
     verdict = judge.verdict(statement, settings)
     judged = verdict.kind not in (ILL_FORMED.kind, TOO_SLOW.kind)
     where = placement(judge.ours.plan(statement.sql(), settings)) if judged else ""
@@ -87,7 +88,7 @@ def try_seed(judge, seed, options):
 
         statement = shrink(statement, still_differs)
         verdict = verdicts[statement]
-    return Trial(seed, verdict, where, settings, statement.sql())
+    return Trial(seed, verdict, where, f"SET timezone = '{zone}'; {settings}", statement.sql())
 
 
 _worker = {}

@@ -50,6 +50,7 @@ class Session:
 
     def __init__(self, url, timeout_s, ordinary):
         self._url = url
+        self.zone = "UTC"
         self._setup = SETTINGS.format(timeout_s=timeout_s) + ORDINARY * ordinary + tables.SESSION
         self._connect()
 
@@ -78,7 +79,8 @@ class Session:
     def _run(self, sql, before):
         writes = bool(WRITES.search(sql))
         changed = ["mine"] * writes + re.findall(r"INSERT INTO (\w+)", before)
-        script = f"DEALLOCATE ALL; BEGIN; {before}; {sql}; {'TABLE mine;' * writes} ROLLBACK"
+        start = f"DEALLOCATE ALL; BEGIN; SET LOCAL timezone = '{self.zone}'"
+        script = f"{start}; {before}; {sql}; {'TABLE mine;' * writes} ROLLBACK"
         try:
             try:
                 cursor = self._connection.execute(script)

@@ -51,6 +51,8 @@ class Sources(Expressions):
         del columns["lab" if self.uses("odd_floats", 0.7) else "odd"]
         if not self.uses("errors") and self.chance(0.7):
             del columns["big"]
+        if not self.uses("times"):
+            del columns["began"], columns["sent"], columns["read"]
         name = self.pick(tables.FACT_SOURCES) if self.chance(0.08) else "facts"
         if self.strays() and self.chance(0.1):
             name = "guarded"

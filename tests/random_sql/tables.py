@@ -12,7 +12,8 @@ SCHEMA = """
 table = "facts"
 entity = "pid bigint"
 measures = ["cost numeric(12,2)", "rate numeric(8,4)", "days integer", "lab double precision",
-            "odd double precision", "big bigint"]
+            "odd double precision", "big bigint", "began timestamp", "sent timestamptz",
+            "read timestamptz"]
 
 [dimensions]
 geography = ["region text", "clinic text"]
@@ -33,7 +34,8 @@ def _columns(text):
 # An "id" is a bigint that holds a participant.
 FACTS = _columns(
     "pid:id region:text clinic:text dx:text dose:text year:int seen:date born:date ended:date "
-    "age:int smoker:bool cost:numeric rate:numeric days:int lab:float odd:float big:bigint"
+    "age:int smoker:bool cost:numeric rate:numeric days:int lab:float odd:float big:bigint "
+    "began:timestamp sent:instant read:instant"
 )
 FACT_SOURCES = ["recent", "facts_from(date '2018-01-01')"]
 OWN = {
@@ -96,7 +98,8 @@ CREATE TEMPORARY VIEW guarded WITH (security_barrier) AS SELECT * FROM facts WHE
 FACTS_FROM = """
 CREATE FUNCTION types.facts_from(date) RETURNS TABLE (pid bigint, region text, clinic text, dx text,
   dose text, year integer, seen date, born date, ended date, age integer, smoker boolean,
-  cost numeric, rate numeric, days integer, lab float8, odd float8, big bigint) STABLE LANGUAGE sql
+  cost numeric, rate numeric, days integer, lab float8, odd float8, big bigint,
+  began timestamp, sent timestamptz, read timestamptz) STABLE LANGUAGE sql
   AS $$ SELECT * FROM facts WHERE seen >= $1 $$;
 """
 
@@ -107,6 +110,16 @@ DAYS = [
     for offset in (-1, 0, 1)
 ]
 BIRTHS = ["2000-01-01", "2000-01-01", "1999-12-31", "2000-02-01", "1980-02-29"]
+# In each of rules.ZONES, clocks change at one of these, or show it twice or never.
+CHANGES = [
+    datetime.datetime.fromisoformat(time)
+    for time in (
+        "2018-02-18T02 2018-03-25T01 2018-10-28T01 2018-11-04T03 2018-11-04T00 2018-03-31T15 "
+        "2018-10-07T02 2018-01-31T23 2019-01-01T00"
+    ).split()
+]
+MICROSECONDS = [0, 0, -1, 500_000, *(minutes * 60_000_000 for minutes in (-90, 30, 75, -1440))]
+FAR_TIMES = ["infinity", "-infinity", "1890-07-01 12:00:00.25", "9999-07-01 00:30:00"]
 
 
 def random_facts(seed, count):
@@ -115,6 +128,11 @@ def random_facts(seed, count):
     def pick(common, rare=()):
         draw = chooser.random()
         return None if draw < 0.1 else chooser.choice(rare if rare and draw < 0.14 else common)
+
+    def time(offset=""):
+        near = chooser.choice(CHANGES)
+        near += datetime.timedelta(microseconds=chooser.choice(MICROSECONDS))
+        return pick([f"{near}{offset}"], [far + offset * (":" in far) for far in FAR_TIMES])
 
     for _ in range(count):
         person = int(chooser.random() ** 1.5 * count / 3)
@@ -137,6 +155,9 @@ def random_facts(seed, count):
             pick([0.5, 1, 2.5, chooser.randrange(1, 4000) / 16], [0, -1.5]),
             pick(["0", "-0", "-0", "1.5", "-1.5"], ["NaN", "Infinity", "-Infinity"]),
             pick([1, 2, -7, 2**31, 2**40 + 1], [2**63 - 1, -(2**63)]),
+            time(),
+            time("+00"),
+            time("+00"),
         ]
 
 

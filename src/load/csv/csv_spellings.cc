@@ -74,7 +74,8 @@ struct Habits {
         Spells(pb::TYPE_DOUBLE, field, {.decimal_mark = std::max(own, DecimalMark::kPoint)});
     if (!has_only_dates) return;
     const Spelling dated{.date_order = std::max(DateOrderOf(field), DateOrder::kDayFirst)};
-    has_only_dates = Spells(pb::TYPE_DATE, field, dated) || Spells(pb::TYPE_TIMESTAMP, field, dated) ||
+    has_only_dates = Spells(pb::TYPE_DATE, field, dated) ||
+                     Spells(pb::TYPE_TIMESTAMP, field, dated) ||
                      Spells(pb::TYPE_TIMESTAMPTZ, field, dated);
   }
 };

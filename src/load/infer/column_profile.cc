@@ -342,7 +342,8 @@ void ColumnProfile::Merge(const ColumnProfile& other) {
 pb::ColumnSchema ColumnProfile::Type(Hint hint) const {
   pb::ColumnSchema column = BareType(hint);
   if (formats_.size() != 1 || (traits_ & kNeedsFormat) == 0 || !doubt_.empty()) return column;
-  if (IsNumber(column) || schema::IsTimestamp(column.type()) || (column.type() == pb::TYPE_DATE && seen_ == kDate))
+  if (IsNumber(column) || schema::IsTimestamp(column.type()) ||
+      (column.type() == pb::TYPE_DATE && seen_ == kDate))
     column.set_format(*formats_.begin());
   return column;
 }
@@ -392,7 +393,9 @@ pb::ColumnSchema ColumnProfile::NumberType(Hint hint) const {
 }
 
 bool ColumnProfile::MayHaveSentinels(Hint hint) const {
-  const auto is_whole = [](double value) { return std::isfinite(value) && value == std::trunc(value); };
+  const auto is_whole = [](double value) {
+    return std::isfinite(value) && value == std::trunc(value);
+  };
   return !negatives_.empty() && negatives_.size() <= kMostSentinels && largest_ >= kLeastRange &&
          hint != Hint::kKey && std::ranges::all_of(negatives_, is_whole);
 }

@@ -42,7 +42,7 @@ class ColumnProfile {
     kInteger = 1 << 3,
     kDecimal = 1 << 4,
     kDouble = 1 << 5,
-    kTime = 1 << 6,  // Of day, other than midnight.
+    kTime = 1 << 6,      // Of day, other than midnight.
     kInfinite = 1 << 7,  // A double or a time.
   };
   // What some of the values are like.
@@ -57,7 +57,7 @@ class ColumnProfile {
     kWrittenDate = 1 << 7,    // Text such as 2001-01-01, which may also be a code.
     kLivingDate = 1 << 8,     // One of those, of the years in which people live.
     kNeedsFormat = 1 << 9,    // 31/01/2026, 1,5 or 1,234.5: the next such value may be ambiguous.
-    kZoned = 1 << 10,  // A date or a time with a zone.
+    kZoned = 1 << 10,         // A date or a time with a zone.
   };
 
   void ObserveText(std::string_view text, Spelling spelling);
@@ -85,7 +85,7 @@ class ColumnProfile {
   absl::flat_hash_map<double, int> places_;  // How many decimals each number is written with.
   std::set<std::string> words_;              // The first few that are of no other type.
   std::set<std::string_view> formats_;       // In which values were read.
-  std::set<double> negatives_;  // The first few.
+  std::set<double> negatives_;               // The first few.
   double largest_ = 0;
   // An example of each.
   std::string doubt_;          // Why loading will need an option, as a number or a date,

@@ -180,8 +180,9 @@ class ParquetPiece : public Piece {
         .entries_of = [&](std::size_t column) { return std::span(read_ahead_[column].entries); },
         .code_at = [&](std::size_t row,
                        std::size_t column) { return read_ahead_[column].codes[row]; }};
-    const auto stray = FindStrayRow(rows, reading_.options, stretch_.first_in_file == 0,
-                                    stretch_.first_in_file + stretch_.rows == source_.estimated_rows);
+    const auto stray =
+        FindStrayRow(rows, reading_.options, stretch_.first_in_file == 0,
+                     stretch_.first_in_file + stretch_.rows == source_.estimated_rows);
     if (!stray) return {};
     return Fail(code::kBadData, std::format("{}: {}", Locate(stray->row), stray->what),
                 stray->remedy);

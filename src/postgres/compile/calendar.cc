@@ -17,9 +17,12 @@ constexpr int kLastYear = 294'276;  // Of a timestamp.
 constexpr std::int64_t kLowestDay = std::int64_t{DATEVAL_NOBEGIN} + kDaysBefore2000;
 constexpr std::int64_t kHighestDay = std::int64_t{DATEVAL_NOEND} + kDaysBefore2000;
 
-constexpr auto kClockUnits = std::to_array<std::pair<std::string_view, std::int64_t>>(
-    {{"hour", USECS_PER_HOUR}, {"minute", USECS_PER_MINUTE}, {"second", USECS_PER_SEC},
-     {"millisecond", 1000}, {"microsecond", 1}});
+constexpr auto kClockUnits =
+    std::to_array<std::pair<std::string_view, std::int64_t>>({{"hour", USECS_PER_HOUR},
+                                                              {"minute", USECS_PER_MINUTE},
+                                                              {"second", USECS_PER_SEC},
+                                                              {"millisecond", 1000},
+                                                              {"microsecond", 1}});
 constexpr auto kMonthsInUnits = std::to_array<std::pair<std::string_view, int>>(
     {{"day", 0}, {"week", 0}, {"month", 1}, {"quarter", 3}, {"year", MONTHS_PER_YEAR}});
 

@@ -61,10 +61,11 @@ Calendar::Field Calendar::FieldOfClock(std::string_view field, absl::FunctionRef
   const int scale = field == "second" ? kMicroDigits : kMicroDigits / 2;
   const Term whole =
       terms_.Times(by(Op::DIVIDE, all, USECS_PER_SEC), PowerOfTen(kMicroDigits - scale));
-  return {.term = all,
-          .scale = scale,
-          .real = terms_.Apply(Op::ADD, {terms_.ToDouble(whole, 0),
-                                         terms_.ToDouble(by(Op::MODULO, all, USECS_PER_SEC), scale)})};
+  return {
+      .term = all,
+      .scale = scale,
+      .real = terms_.Apply(Op::ADD, {terms_.ToDouble(whole, 0),
+                                     terms_.ToDouble(by(Op::MODULO, all, USECS_PER_SEC), scale)})};
 }
 
 Calendar::Field Calendar::FieldOfTime(std::string_view field, Node* time) {
@@ -79,10 +80,11 @@ Calendar::Field Calendar::FieldOfTime(std::string_view field, Node* time) {
   const Instant at = InstantOf(time);
   const Term micros = Plus(exprType(time) == TIMESTAMPOID ? Whole(at) : Utc(at, session_),
                            kDaysBefore2000 * USECS_PER_DAY);
-  return {.term = micros,
-          .scale = kMicroDigits,
-          .real = terms_.Apply(Op::DIVIDE, {terms_.ToDouble(micros, 0), terms_.Double(USECS_PER_SEC)}),
-          .grows = true};
+  return {
+      .term = micros,
+      .scale = kMicroDigits,
+      .real = terms_.Apply(Op::DIVIDE, {terms_.ToDouble(micros, 0), terms_.Double(USECS_PER_SEC)}),
+      .grows = true};
 }
 
 // Each month is given 32 days, so that the whole months between the two are a quotient.
@@ -120,11 +122,12 @@ Calendar::Field Calendar::FieldOfSpan(std::string_view field, Node* interval) {
     of_clock.grows = field == "hour";
     return of_clock;
   }
-  return {.term = &parts.days->args(0),
-          .scale = kMicroDigits,
-          .real = terms_.Apply(Op::ADD, {terms_.ToDouble(parts.micros, kMicroDigits),
-                                         terms_.ToDouble(terms_.Times(parts.days, SECS_PER_DAY), 0)}),
-          .grows = true};
+  return {
+      .term = &parts.days->args(0),
+      .scale = kMicroDigits,
+      .real = terms_.Apply(Op::ADD, {terms_.ToDouble(parts.micros, kMicroDigits),
+                                     terms_.ToDouble(terms_.Times(parts.days, SECS_PER_DAY), 0)}),
+      .grows = true};
 }
 
 std::optional<Operand> Calendar::Extracted(const List* args, Oid type) {
@@ -138,11 +141,11 @@ std::optional<Operand> Calendar::Extracted(const List* args, Oid type) {
   if (type == FLOAT8OID) {
     const Term real = field.real != nullptr ? field.real : terms_.ToDouble(field.term, 0);
     const double infinity = get_float8_infinity();
-    return Operand{.term = field.grows
-                               ? UnlessInfinite(real, EncodeDouble(-infinity), EncodeDouble(infinity))
-                               : UnlessInfinite(real, Value(), Value()),
-                   .type = type,
-                   .form = Form::kDouble};
+    return Operand{
+        .term = field.grows ? UnlessInfinite(real, EncodeDouble(-infinity), EncodeDouble(infinity))
+                            : UnlessInfinite(real, Value(), Value()),
+        .type = type,
+        .form = Form::kDouble};
   }
   if (field.grows && minds_infinities_ && source_ && of != INTERVALOID && field.scale == 0) {
     const Term year = terms_.CheckRange(field.term, kBeforeYears + 1, kPastYears - 1);

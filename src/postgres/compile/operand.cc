@@ -132,7 +132,10 @@ bool UnifySpans(std::span<Operand> operands) {
   }
   const bool may_be_infinite = std::ranges::any_of(operands, &Operand::may_be_infinite);
   for (Operand& operand : operands) {
-    operand = {.term = operand.term, .type = INTERVALOID, .form = Form::kSpan, .may_be_infinite = may_be_infinite};
+    operand = {.term = operand.term,
+               .type = INTERVALOID,
+               .form = Form::kSpan,
+               .may_be_infinite = may_be_infinite};
   }
   return true;
 }
@@ -189,8 +192,8 @@ Datum Decode(const Operand& operand, std::int64_t value) {
       return NumericOf((value - shown) / kScaleRoom / PowerOfTen(operand.scale - shown), shown);
     }
     case Form::kSpan: {
-      auto* span = New<Interval>(
-          Interval{.time = value % USECS_PER_DAY, .day = static_cast<int32>(value / USECS_PER_DAY)});
+      auto* span = New<Interval>(Interval{.time = value % USECS_PER_DAY,
+                                          .day = static_cast<int32>(value / USECS_PER_DAY)});
       if (value == kLowest) INTERVAL_NOBEGIN(span);
       if (value == kHighest) INTERVAL_NOEND(span);
       return IntervalPGetDatum(span);

@@ -17,7 +17,7 @@ enum class Form : std::uint8_t {
   kDouble,
   kNumeric,
   kPackedNumeric,
-  kSpan,  // A difference of two times, in microseconds. The ends of 64 bits are the infinities.
+  kSpan,    // A difference of two times, in microseconds. The ends of 64 bits are the infinities.
   kLabel,   // A number in `labels`.
   kRank,    // A place in the order of `labels`.
   kListed,  // A position in `listed`.
@@ -100,7 +100,8 @@ Place Locate(const Operand& operand, Datum constant, Oid type);
 // The operand's value that equals `constant`, if any. The first, of several. Requires: as Locate.
 Value Find(const Operand& operand, Datum constant, Oid type);
 
-// Brings operands of one family to one form. Fails for numerics that can't share a scale, and for a kSpan beside a list.
+// Brings operands of one family to one form. Fails for numerics that can't share a scale, and for a
+// kSpan beside a list.
 bool Unify(Terms& terms, std::span<Operand> operands, Oid collation);
 // The same, but the form needn't sort, so labels of one column stay as they are.
 bool Align(Terms& terms, std::span<Operand> operands, Oid collation);

@@ -118,23 +118,24 @@ Output Aggregates::IntervalTotal(const Call& call) {
   };
   const IntervalParts parts = PartsOf(terms_, interval);
   const std::array totals{total(parts.months), total(parts.days), total(parts.micros)};
-  return {.reader = NewReader([totals, infinities, count = AddInputCount(length, finite),
-                               is_sum = call.statistic == Statistic::kSum](const Row& row) -> SqlValue {
-            const bool has_lowest = infinities && row.IntegerAt(infinities->first) > 0;
-            const bool has_highest = infinities && row.IntegerAt(infinities->second) > 0;
-            if (has_lowest && has_highest) RaiseOutOfRange();
-            if (has_lowest || has_highest)
-              return Decode({.form = Form::kSpan}, has_lowest ? kLowest : kHighest);
-            if (row.IntegerAt(count) == 0) return std::nullopt;
-            std::array<Datum, 3> sums{};
-            std::ranges::transform(totals, sums.begin(), [&](const Reader* reader) {
-              return (reader != nullptr ? reader->Read(row) : SqlValue()).value_or(NumericOf(0));
-            });
-            if (!is_sum) return MeanOf(sums, row.IntegerAt(count));
-            const SqlValue sum = IntervalOf(sums);
-            if (!sum) RaiseOutOfRange();
-            return sum;
-          })};
+  return {
+      .reader = NewReader([totals, infinities, count = AddInputCount(length, finite),
+                           is_sum = call.statistic == Statistic::kSum](const Row& row) -> SqlValue {
+        const bool has_lowest = infinities && row.IntegerAt(infinities->first) > 0;
+        const bool has_highest = infinities && row.IntegerAt(infinities->second) > 0;
+        if (has_lowest && has_highest) RaiseOutOfRange();
+        if (has_lowest || has_highest)
+          return Decode({.form = Form::kSpan}, has_lowest ? kLowest : kHighest);
+        if (row.IntegerAt(count) == 0) return std::nullopt;
+        std::array<Datum, 3> sums{};
+        std::ranges::transform(totals, sums.begin(), [&](const Reader* reader) {
+          return (reader != nullptr ? reader->Read(row) : SqlValue()).value_or(NumericOf(0));
+        });
+        if (!is_sum) return MeanOf(sums, row.IntegerAt(count));
+        const SqlValue sum = IntervalOf(sums);
+        if (!sum) RaiseOutOfRange();
+        return sum;
+      })};
 }
 
 }  // namespace shellcube::postgres

@@ -18,7 +18,9 @@ constexpr int kEndOfUsualYears = 2040;
 constexpr int kEndOfFirstCycle = 2500;
 constexpr int kEndOfYears = 294'276;
 
-std::int64_t StartOf(int year) { return (date2j(year, 1, 1) - POSTGRES_EPOCH_JDATE) * USECS_PER_DAY; }
+std::int64_t StartOf(int year) {
+  return (date2j(year, 1, 1) - POSTGRES_EPOCH_JDATE) * USECS_PER_DAY;
+}
 
 pg_time_t SecondsOf(std::int64_t time) {
   return (time / USECS_PER_SEC) + (std::int64_t{kDaysBefore2000} * SECS_PER_DAY);
@@ -80,8 +82,8 @@ Term Zone::Shift(Term time, bool to_local) {
   return shift;
 }
 
-// PostgreSQL is asked at each time at which its answer can change. To convert a local time, it finds
-// the first change after the day before, and compares both readings with that.
+// PostgreSQL is asked at each time at which its answer can change. To convert a local time, it
+// finds the first change after the day before, and compares both readings with that.
 pb::ValueMap* Zone::Changes(bool to_local, google::protobuf::Arena* arena) const {
   const pg_time_t start = SecondsOf(StartOf(is_whole_ ? 1 : kFirstUsualYear)) - (3L * SECS_PER_DAY);
   const pg_time_t end =
@@ -90,9 +92,10 @@ pb::ValueMap* Zone::Changes(bool to_local, google::protobuf::Arena* arena) const
   long before = 0;
   long after = 0;
   int is_summer = 0;
-  for (pg_time_t now = start, next = 0; now < end && pg_next_dst_boundary(&now, &before, &is_summer,
-                                                          &next, &after, &is_summer, rules_) == 1 &&
-                                        next > now;
+  for (pg_time_t now = start, next = 0;
+       now < end &&
+       pg_next_dst_boundary(&now, &before, &is_summer, &next, &after, &is_summer, rules_) == 1 &&
+       next > now;
        now = next) {
     if (to_local) {
       times.push_back(next);

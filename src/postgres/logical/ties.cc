@@ -18,7 +18,7 @@ bool FollowsFromTotals(const Windowed& windowed) {
   const auto* total = As<Aggref>(windowed.call);
   if (total == nullptr)
     return std::ranges::contains(kByPlace, As<WindowFunc>(windowed.call)->winfnoid);
-  return StatisticOf(*total) && total->aggfnoid != F_ANY_VALUE &&
+  return StatisticOf(*total) && total->aggfnoid != F_ANY_VALUE && !AddsIntervals(*total) &&
          windowed.window->frame == WindowSpec::Frame::kWholePartition;
 }
 

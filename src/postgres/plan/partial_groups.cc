@@ -155,7 +155,8 @@ class PartialGroups {
     const bool is_additive = statistic == Statistic::kCount || statistic == Statistic::kSum ||
                              statistic == Statistic::kAverage;
     const bool ignores_repeats = IgnoresRepeats(call);
-    if (call.agglevelsup != 0 || (!ignores_repeats && !is_additive) || AddsIntervals(call)) failed_ = true;
+    if (call.agglevelsup != 0 || (!ignores_repeats && !is_additive) || AddsIntervals(call))
+      failed_ = true;
     if (failed_ || call.aggdistinct != NIL || !statistic) return AsNode(&call);
     failed_ = RiskySortKeys(call) != NIL;
     Node* argument = call.aggstar ? nullptr : ArgumentOf(call);

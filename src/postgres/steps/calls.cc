@@ -35,7 +35,8 @@ bool SuitsSteps(const Aggref& call, bool is_of_group) {
   if (RiskySortKeys(call) != NIL ||
       (!is_of_group && (call.aggkind == AGGKIND_ORDERED_SET || call.aggdistinct != NIL)))
     return false;
-  if (statistic == kSum || statistic == kAverage) return call.aggdistinct == NIL && !AddsIntervals(call);
+  if (statistic == kSum || statistic == kAverage)
+    return call.aggdistinct == NIL && !AddsIntervals(call);
   if (statistic == kPercentileCont || statistic == kPercentileDisc) {
     const Const* fraction = AsConstant(Nth(call.aggdirectargs, 0));
     return fraction != nullptr && fraction->consttype == FLOAT8OID &&

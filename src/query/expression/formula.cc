@@ -337,8 +337,8 @@ Formula::Part Formula::Prepare(const Expr& expr, std::size_t rows, IsLeaf is_lea
   if (expr.op() == Expr::CONSTANT) part.constant.fill(expr.value());
   if (expr.op() == Expr::IN_SET) part.set.emplace(expr.set(), rows);
   if (expr.op() == Expr::LOOKUP) part.dense = Densely(expr.map(), rows);
-  if (const auto& from = expr.map().from();
-      expr.op() == Expr::LOOKUP && !part.dense && !from.empty() && std::cmp_less(from.size(), rows)) {
+  if (const auto& from = expr.map().from(); expr.op() == Expr::LOOKUP && !part.dense &&
+                                            !from.empty() && std::cmp_less(from.size(), rows)) {
     scan::ValueScreen& listed = part.listed.emplace(from.size());
     for (const std::int64_t value : from) listed.Add(value);
   }

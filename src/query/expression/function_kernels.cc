@@ -37,7 +37,8 @@ HWY_INLINE Word Halve(Input in, std::size_t first, int bits, std::uint32_t* out)
   return beyond;
 }
 
-void OfDates(const Expr& expr, Input a, Input b, std::size_t words, std::int64_t* out, Word* doubtful) {
+void OfDates(const Expr& expr, Input a, Input b, std::size_t words, std::int64_t* out,
+             Word* doubtful) {
   const Expr::Op op = expr.op();
   // Within 2,800 years of 1970, and 2,700 more, no result leaves PostgreSQL's range.
   constexpr int kDayBits = 20;

@@ -87,6 +87,10 @@ export function isNumeric(column: Column): boolean {
   return /^(integer|bigint|numeric|double)/.test(column.type);
 }
 
+export function isTimestamp(column: Column): boolean {
+  return column.type.startsWith("timestamp");
+}
+
 function statisticsOf(column: Column): Measure[] {
   const { sql, unit, description } = column;
   const calls = {

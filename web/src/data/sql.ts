@@ -5,6 +5,7 @@ import {
   cohortsOf,
   familyOf,
   isNumeric,
+  isTimestamp,
   named,
   type Scope,
   type Table,
@@ -74,9 +75,11 @@ function conditionSql(table: Table, condition: Condition): string[] {
   if (condition.kind !== "range") {
     return [(condition.kind === "keep" ? isAmong : isNotAmong)(column, condition.members)];
   }
+  // A range of times is one of whole days, so that it includes all of its last.
+  const subject = isTimestamp(column) ? `${column.sql}::date` : column.sql;
   return Object.entries({ ">=": condition.from, "<=": condition.to })
     .filter(([, bound]) => bound)
-    .map(([sign, bound]) => `${column.sql} ${sign} ${literal(column, bound)}`);
+    .map(([sign, bound]) => `${subject} ${sign} ${literal(column, bound)}`);
 }
 
 export function conditionsSql(table: Table, conditions: Condition[]): string[] {

@@ -3,7 +3,7 @@ import { Check } from "lucide-react";
 import { type ReactNode, useState } from "react";
 import { Button, Dialog, DialogTrigger, ListBoxItem, Popover } from "react-aria-components";
 import { useAnswer } from "../data/api";
-import { type Column, isNumeric, type Table, useScope } from "../data/catalog";
+import { type Column, isNumeric, isTimestamp, type Table, useScope } from "../data/catalog";
 import { describe, formatCount, formatNumber, labelOf } from "../data/format";
 import { isBlank } from "../data/sql";
 import type { Condition, Member } from "../data/view";
@@ -87,7 +87,8 @@ function MemberPicker({ table, column, condition, onChange }: EditorProps<Listed
 }
 
 function RangeForm({ column, condition, onChange }: EditorProps<Range>): ReactNode {
-  const type = isNumeric(column) ? "number" : column.type === "date" ? "date" : "text";
+  const isDated = column.type === "date" || isTimestamp(column);
+  const type = isNumeric(column) ? "number" : isDated ? "date" : "text";
   return (
     <form
       className="fields"
