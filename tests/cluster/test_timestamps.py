@@ -209,7 +209,7 @@ def stays(shared_cluster):
         yield session
 
 
-UNITS = "microseconds second minute hour day week month quarter year".split()
+UNITS = ["microseconds", "second", "minute", "hour", "day", "week", "month", "quarter", "year"]
 FIELDS = "microseconds milliseconds second minute hour day dow isodow doy week month quarter"
 FIELDS = [*FIELDS.split(), "year", "isoyear", "decade", "century", "epoch"]
 SHIFTS = ["1 day", "-24 hours", "1 month", "-1 year 1 day 00:30", "0"]

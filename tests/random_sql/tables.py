@@ -113,10 +113,17 @@ BIRTHS = ["2000-01-01", "2000-01-01", "1999-12-31", "2000-02-01", "1980-02-29"]
 # In each of rules.ZONES, clocks change at one of these, or show it twice or never.
 CHANGES = [
     datetime.datetime.fromisoformat(time)
-    for time in (
-        "2018-02-18T02 2018-03-25T01 2018-10-28T01 2018-11-04T03 2018-11-04T00 2018-03-31T15 "
-        "2018-10-07T02 2018-01-31T23 2019-01-01T00"
-    ).split()
+    for time in [
+        "2018-02-18T02",
+        "2018-03-25T01",
+        "2018-10-28T01",
+        "2018-11-04T03",
+        "2018-11-04T00",
+        "2018-03-31T15",
+        "2018-10-07T02",
+        "2018-01-31T23",
+        "2019-01-01T00",
+    ]
 ]
 MICROSECONDS = [0, 0, -1, 500_000, *(minutes * 60_000_000 for minutes in (-90, 30, 75, -1440))]
 FAR_TIMES = ["infinity", "-infinity", "1890-07-01 12:00:00.25", "9999-07-01 00:30:00"]

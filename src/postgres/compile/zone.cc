@@ -104,7 +104,7 @@ pb::ValueMap* Zone::Changes(bool to_local, google::protobuf::Arena* arena) const
     }
   }
   std::ranges::sort(times);
-  auto& changes = NewMessage<pb::ValueMap>(arena);
+  auto& changes = *google::protobuf::Arena::Create<pb::ValueMap>(arena);
   for (const pg_time_t time : times) {
     const std::int64_t shift = ShiftAt(time, rules_, to_local) * USECS_PER_SEC;
     if (!changes.to().empty() && shift == *changes.to().rbegin()) continue;
