@@ -280,7 +280,7 @@ def test_expressions_take_no_list_of_the_times(stays):
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT kind, min(a), max(y), count(z), count(DISTINCT a), max(y - z) FROM stays GROUP BY 1",
+        "SELECT kind, min(a), max(y), count(DISTINCT a), max(y - z) FROM stays GROUP BY 1",
         "SELECT day, sum(y - z), avg(y - z), avg(a - b) FROM stays WHERE kind <> 'infinite' "
         "AND y - z < '9 years' AND abs(a::date - b::date) < 3000 GROUP BY ROLLUP (1)",
         "SELECT avg(y - z), sum(a - b) FILTER (WHERE a > b) FROM stays WHERE y > z",

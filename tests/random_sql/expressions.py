@@ -148,7 +148,7 @@ class Expressions(ABC):
             return self.aggregate(scope.ungrouped, kind)
         if own:
             return self.pick(own)
-        for feature in "", "intervals", "collations":
+        for feature in "", "times", "intervals", "collations":
             choices = rules.EXPRESSIONS[feature].get(kind, [])
             sources = {f"{{{column.kind}}}" for column in scope.columns}
             choices = [rule for rule in choices if any(source in rule for source in sources)]

@@ -208,11 +208,11 @@ EXPRESSIONS = {
             ({instant} - {timestamp})""",
         date="({instant})::date; ({timestamp})::date",
         numeric="""extract({field} FROM {instant}); extract({field} FROM {timestamp})
-            extract({lasting} FROM {instant} - {instant})""",
-        float="date_part({part}, {instant}); date_part({part}, {timestamp} - {timestamp})",
+            extract({lasting} FROM {interval})""",
+        float="date_part({part}, {instant}); date_part({part}, {interval})",
         bool="""({instant} {order} {date}); ({instant} {order} {timestamp}); isfinite({instant})
             ({timestamp} {order} {literal:date}); ({timestamp} {order} {literal:instant})
-            ({instant} - {instant} {order} {interval}); (({instant})::time {order} '01:00')""",
+            ({interval} {order} {literal:interval}); (({instant})::time {order} '01:00')""",
     ),
     "collations": _by_type(
         blind="({text} COLLATE blind)",
