@@ -47,6 +47,8 @@ PLANS = [
     "enable_nestloop enable_hashjoin",
     "enable_hashjoin enable_mergejoin enable_material enable_memoize",
 ]
+ENLARGE = """SELECT pg_restore_relation_stats('schemaname', 'pg_temp', 'relname', '{table}',
+  'reltuples', 1e7::real)"""
 REORDER = """
 WITH old AS (DELETE FROM {table} RETURNING ctid AS place, {table} AS whole)
 INSERT INTO {table} SELECT (whole).* FROM (
@@ -244,7 +246,14 @@ class Judge:
     def _can_raise(self, statement, error, fails):
         if not error.startswith(ERRORS_OF_DATA):
             return False
-        runs = self._runs(statement.sql())
+        sql = statement.sql()
+        # A look-up table that seems large is read first, even if no fact passes its own filter.
+        enlarged = (
+            self.ordinary.run(sql, ENLARGE.format(table=name))
+            for name in tables.LOADED
+            if re.search(rf"\b{name}\b", sql)
+        )
+        runs = itertools.chain(self._runs(sql), enlarged)
         if fails:
             lenient = statement.sql(lenient=True)
             others = (

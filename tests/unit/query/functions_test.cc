@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "fragment/every_target.h"
 #include "query/cuboid/building.h"
+#include "query/expression/times.h"
 
 namespace shellcube::query {
 namespace {
@@ -39,6 +40,49 @@ TEST_P(Functions, FollowTheGregorianCalendar) {
         moved.ok() ? sys_days(moved) : sys_days(moved.year() / moved.month() / last);
     ASSERT_EQ(Of(Expr::ADD_MONTHS, day, day % 51 - 25).value(), end.time_since_epoch().count());
   }
+}
+
+TEST_P(Functions, FindTheStartsOfPeriods) {
+  using namespace std::chrono;
+  for (int day = -2'000'000; day < 3'000'000; day += 997) {
+    const year_month_day date{sys_days(days(day))};
+    for (const unsigned size : {1, 3, 12}) {
+      const unsigned first = ((static_cast<unsigned>(date.month()) - 1) / size * size) + 1;
+      ASSERT_EQ(Of(Expr::FIRST_DAY, day, 0, size).value(),
+                sys_days(date.year() / month(first) / 1).time_since_epoch().count());
+    }
+  }
+  EXPECT_EQ(Of(Expr::FLOOR_MODULO, -1, 0, 7).value(), 6);
+  EXPECT_EQ(Of(Expr::FLOOR_MODULO, std::numeric_limits<std::int64_t>::min(), 0, 10).value(), 2);
+}
+
+TEST_P(Functions, ShiftTimesByTheLastChangeOfTheirZone) {
+  constexpr std::int64_t kEnd = kCalendarCycleMicros;
+  const std::vector<std::pair<std::int64_t, std::int64_t>> offsets = {
+      {-11, 1},
+      {-10, 1},
+      {4, 1},
+      {5, 2},
+      {6, 3},
+      {99, 3},
+      {100, 4},
+      {kEnd - 1, 4},
+      {kEnd, 1},
+      {(3 * kEnd) + 5, 2},
+      {std::numeric_limits<std::int64_t>::min(), 1}};
+  Expr time = Node(Expr::COLUMN, false);
+  Expr shift = Node(Expr::SHIFT_ZONE, false, {&time});
+  shift.set_value(kEnd);
+  for (const std::int64_t change : {-10, 5, 6, 100}) {
+    shift.mutable_map()->add_from(change);
+    shift.mutable_map()->add_to(shift.map().from_size());
+  }
+  Column times;
+  for (const auto& [at, offset] : offsets) times.push_back(at);
+  const Column shifted =
+      Evaluate(shift, times.size(), [&](const Expr&) -> const Column& { return times; }).value();
+  for (std::size_t row = 0; row < times.size(); ++row)
+    EXPECT_EQ(shifted[row], offsets[row].first + offsets[row].second);
 }
 
 TEST_P(Functions, RefuseDatesBeyondPostgres) {

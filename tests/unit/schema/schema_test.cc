@@ -57,7 +57,7 @@ groups = [["time", "größe \"x\""]]
 TEST(Schema, RefusalsNameCauseAndRemedy) {
   EXPECT_EQ(Refusal(Edited("measures", "mesures")),
             "visits.toml: line 3: unknown key 'mesures'. Did you mean 'measures'?");
-  EXPECT_THAT(Refusal(Edited("day date", "day timestamp")), HasSubstr("unknown type 'timestamp'"));
+  EXPECT_THAT(Refusal(Edited("day date", "day interval")), HasSubstr("unknown type 'interval'"));
   EXPECT_THAT(Refusal(Edited("day date", "day")), HasSubstr("line 5: column 'day' has no type"));
   EXPECT_THAT(Refusal(Edited("day date", "day float8")), HasSubstr("level 'day' can't be"));
   EXPECT_THAT(Refusal(Edited("clinic", "REGION")), HasSubstr("two columns are named 'region'"));
