@@ -34,3 +34,5 @@ SELECT sex, count(*) FROM visits WHERE pid IN
 SELECT sex, any_value(cost ORDER BY cost DESC), any_value(dx ORDER BY dx NULLS FIRST, day) FROM visits GROUP BY 1;
 SELECT regr_avgx(cost, age), regr_avgy(cost, age), regr_sxx(cost, age), regr_sxy(cost, age), regr_syy(cost,
   age) FROM visits;
+SELECT sum(minutes * interval '1 minute'), avg(make_interval(mins => minutes)) FROM visits;
+SELECT avg(age(date '2026-01-01', day)), avg(timestamp '2026-01-01' - day) FROM visits;

@@ -19,8 +19,6 @@ SELECT * FROM (SELECT cost, pid FROM visits ORDER BY 1 DESC NULLS LAST, 2) sorte
 SELECT DISTINCT ON (region) region, cost FROM visits ORDER BY region, cost DESC NULLS LAST;
 SELECT rank(50) WITHIN GROUP (ORDER BY age), percent_rank(50) WITHIN GROUP (ORDER BY age), cume_dist(50)
   WITHIN GROUP (ORDER BY age) FROM visits;
-SELECT sum(minutes * interval '1 minute'), avg(make_interval(mins => minutes)) FROM visits;
-SELECT avg(age(date '2026-01-01', day)), avg(timestamp '2026-01-01' - day) FROM visits;
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY timestamp '2026-01-01' - day) FROM visits;
 SELECT sum(lab::real), avg(lab::real) FROM visits;
 SELECT sum(cost::money) FROM visits;
