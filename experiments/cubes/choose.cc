@@ -11,6 +11,7 @@
 
 #include "base/file.h"
 #include "cluster/catalog/records.h"
+#include "cluster/placement/placement.h"
 #include "cube/chooser.h"
 #include "cube/demand.h"
 #include "cube/learned.h"
@@ -52,41 +53,44 @@ void Scale(pb::Table& table, double facts) {
 }
 
 // Prints the shares of the requests and of their scanning that each kind of answer spares.
-void Score(const pb::Table& table, const pb::Shapes& test) {
-  cube::Demand demand(table, test);
+void Score(const pb::Table& table, const pb::Shapes& test, const fragment::Facts& sample) {
+  cube::Demand demand(table, test, cube::Constancy(sample, table.layout()));
   const auto facts = static_cast<double>(cube::Router(table).facts());
   std::vector<double> left(demand.needs().size(), 1);
-  std::vector<double> left_by_cells = left;
-  const auto offer = [&](std::span<const std::uint32_t> levels, cube::StateSet states,
-                         std::uint64_t cells) {
+  const auto offer = [&](const cube::Outline& outline, cube::StateSet states, std::uint64_t cells) {
     const double share = cube::ReadShare(static_cast<double>(cells), facts);
-    for (const auto [need, residue] : demand.Matches(demand.CombinationOf(levels).value())) {
+    for (const auto [need, residue] : demand.Matches(outline)) {
       if ((demand.needs()[need].states & ~states).any()) continue;
       left[need] = std::min(left[need], residue + share);
-      if (residue == 0) left_by_cells[need] = std::min(left_by_cells[need], share);
     }
   };
   for (const auto& group : table.layout().groups()) {
-    offer(cube::ColumnsOf(cube::AxesOf(group)), ~cube::StateSet(), group.cells());
+    offer({demand.CombinationOf(cube::ColumnsOf(cube::AxesOf(group))).value()}, ~cube::StateSet(),
+          group.cells());
   }
   for (const auto& cuboid : table.layout().learned()) {
-    offer(cuboid.levels(), demand.StatesOf(cuboid.states()), cuboid.cells());
+    offer(demand.OutlineOf(cuboid).value(), demand.StatesOf(cuboid.states()), cuboid.cells());
   }
+  double saved = 0;
+  for (const auto& [need, share] : std::views::zip(demand.needs(), left)) {
+    if (!need.is_census) saved += need.requests * need.scan_ns * need.spared * (1 - share);
+  }
+  const cube::Router router(table);
   double requests = 0;
-  for (const pb::Shape& shape : test.shapes()) requests += shape.requests();
-  for (const auto& [name, shares] :
-       {std::pair("cells alone", &left_by_cells), {"assembled too", &left}}) {
-    double helped = 0;
-    double saved = 0;
-    for (const auto& [need, share] : std::views::zip(demand.needs(), *shares)) {
-      if (need.is_census || share == 1) continue;
-      helped += need.requests;
-      saved += need.requests * need.scan_ns * need.spared * (1 - share);
-    }
-    std::print("; {}: {:.1f}% helped, {:.1f}% saved", name, 100 * helped / requests,
-               100 * saved / demand.total_ns());
+  double whole = 0;
+  double whole_ns = 0;
+  double with_people = 0;
+  for (const pb::Shape& shape : test.shapes()) {
+    requests += shape.requests();
+    if (!shape.has_form() || !router.Plan(shape.form(), true, 1)) continue;
+    whole += shape.requests();
+    whole_ns += shape.scans() > 0 ? shape.requests() * shape.scan_ns() / shape.scans() : 0;
+    with_people += shape.form().counts_entities() ? shape.requests() : 0;
   }
-  std::println();
+  std::println(
+      "; wholly from cells {:.1f}% ({:.1f} with people), {:.1f}% of the scanning; saved {:.1f}%",
+      100 * whole / requests, 100 * with_people / requests, 100 * whole_ns / demand.total_ns(),
+      100 * saved / demand.total_ns());
 }
 
 int Main(int argc, char** argv) {
@@ -106,13 +110,21 @@ int Main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   pb::Table table = *cluster::DecodeState(ReadFile(state).value())->tables().rbegin();
+  cluster::ForgetLearned(table);
   Scale(table, facts);
   const fragment::Facts sample = SampleOf(table.schema(), runs);
   const std::clock_t began = std::clock();
   const cube::Choice choice =
       cube::ChooseCuboids(table, ReadShapes(train), sample, {.nodes = nodes});
   const double seconds = static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;
-  cube::AddCuboids(choice.added, 1, *table.mutable_layout());
+  for (const cube::NewCuboid& added : choice.added)
+    cube::AddCuboids({&added, 1}, 1, *table.mutable_layout());
+  for (const std::uint32_t fragment : cube::LearnedFragments(table.layout())) {
+    pb::Shard& shard = *table.add_shards();
+    shard.mutable_key()->set_kind(pb::SHARD_KIND_CUBE);
+    shard.mutable_key()->set_id(fragment);
+    shard.add_files()->set_rows(1);
+  }
   std::vector<std::uint64_t> cells;
   double bytes = 0;
   double build_ns = 0;
@@ -124,12 +136,23 @@ int Main(int argc, char** argv) {
     merge_ns += added.merge_ns;
   }
   std::ranges::sort(cells);
+  double people = 0;
+  double people_bytes = 0;
+  double people_ns = 0;
+  for (const cube::NewCuboid& added : choice.added) {
+    if (!added.cuboid.has_people()) continue;
+    ++people;
+    people_bytes += static_cast<double>(added.cuboid.bytes());
+    people_ns += added.build_ns;
+  }
+  std::print("{} of people, in {:.0f} MB and {:.0f} ns, among ", people, people_bytes / 1e6,
+             people_ns);
   std::print(
       "{} cuboids in {:.1f} s, cells {} to {} (median), {:.0f} MB, layout {} kB, build {:.0f} ns "
       "({:.0f} merging), expects {:.1f}%",
       cells.size(), seconds, cells.at(cells.size() - 1), cells.at(cells.size() / 2), bytes / 1e6,
       table.layout().ByteSizeLong() / 1000, build_ns, merge_ns, 100 * choice.saved_after);
-  Score(table, ReadShapes(test));
+  Score(table, ReadShapes(test), sample);
   return 0;
 }
 

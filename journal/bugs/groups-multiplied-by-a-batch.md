@@ -10,6 +10,7 @@
 **Fix.** A builder gives up a group that passes eight times its estimate in one run. The same node peaks at 81 MiB. A limit in the merge
 alone was tried first, and came too late, since the pieces were staged by then.
 
-**Cost.** That group's queries scan until the table has a new layout.
+**Cost.** That group's queries scanned until the table had a new layout, since nothing knew that it was gone. A file's record in the state now lists what it has given up.
+The router passes over those, and the chooser makes up for them.
 
 **Test.** `test_a_batch_that_multiplies_the_cells_of_groups_fills_no_memory_or_disk`.

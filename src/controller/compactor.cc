@@ -42,10 +42,11 @@ Result<std::vector<pb::Shard>> RunMerges(net::Network& network, const cluster::C
   return cluster::MergeFiles(network, change.id(), change.base()->state.nodes(), table, merges);
 }
 
-bool HoldsLock(const View& view, const pb::Table& table, pb::TableLock lock) {
-  return std::ranges::any_of(view.changes, [&](const cluster::OpenChange& change) {
-    return change.record.table() == table.id() && change.record.lock() == lock;
-  });
+// Such a build ends by taking the removed facts from its cells, for which it needs their rows. Its
+// change keeps them on the disks until then anyway.
+bool IsOvertakingCuboids(const View& view, const pb::Table& table) {
+  const cluster::OpenChange* build = view.Holder(table, pb::TABLE_LOCK_LEARN);
+  return build != nullptr && build->record.seen_version() < view.snapshot->state.erasure_version();
 }
 
 class TableRound {
@@ -56,6 +57,7 @@ class TableRound {
 
   Result<bool> Run(const pb::Table& seen, cluster::PurgeRounds& purge) {
     if (!cluster::AwaitsPurge(seen)) return Compact(seen);
+    if (IsOvertakingCuboids(view_, seen)) return false;
     if (!SC_TRY(purge.Run(cluster_, OptionsFor("purge", seen, pb::TABLE_LOCK_REWRITE))))
       return false;
     office_.Observe(SC_TRY(cluster_.Latest()));
@@ -66,9 +68,9 @@ class TableRound {
 
  private:
   Result<bool> Compact(const pb::Table& seen) {
-    if (HoldsLock(view_, seen, pb::TABLE_LOCK_REWRITE)) return false;
+    if (view_.Holder(seen, pb::TABLE_LOCK_REWRITE) != nullptr) return false;
     const bool split = !PlanSplits(view_.snapshot->state, seen, liveness_).empty();
-    const bool loading = HoldsLock(view_, seen, pb::TABLE_LOCK_APPEND);
+    const bool loading = view_.Holder(seen, pb::TABLE_LOCK_APPEND) != nullptr;
     if (!split && PlanCompaction(seen, liveness_, loading).empty())
       return loading ? false : Replan(seen);
 

@@ -115,6 +115,7 @@ class Controller::Impl {
            });
     Lead("compaction", Compactor(cluster_, office_, survey_));
     Lead("learning cuboids", Learner(cluster_, config, [this] { return Report(); }));
+    Lead("keeping cuboids up", CuboidKeeper(cluster_, office_, [this] { return Report(); }));
     Lead("clean-up", Cleaner(cluster_, config, survey_, pins_, gateways_));
     Lead("keeping the rights", AccessKeeper(cluster_));
   }

@@ -8,8 +8,10 @@
 #include "cluster/catalog/shared.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/holders.h"
+#include "cluster/transfer/relayout.h"
 #include "controller/copy_plan.h"
 #include "controller/merge_plan.h"
+#include "cube/kinds.h"
 
 namespace shellcube::controller {
 namespace {
@@ -122,6 +124,11 @@ pb::Health HealthOf(const cluster::Snapshot& snapshot, const Liveness& liveness)
     ReportCopies({}, LiveCopies(snapshot.root.state(), liveness), health);
   for (const pb::Table& table : snapshot.state.tables()) {
     const std::uint32_t wanted_slices = WantedSlices(snapshot.state, table);
+    for (const cube::Kind kind : cube::kKinds) {
+      if (!cube::LagOf(table.layout(), kind) || cluster::RowsOf(table) == 0) continue;
+      health.set_cuboids_behind(health.cuboids_behind() +
+                                std::ranges::count(table.layout().learned(), kind, cube::KindOf));
+    }
     for (const pb::Shard& shard : table.shards()) {
       ReportShard(snapshot.state, shard, liveness, health);
       if (!FilesToMerge(table.schema(), shard, liveness).empty()) {

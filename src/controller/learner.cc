@@ -2,11 +2,15 @@
 
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
+#include <spdlog/stopwatch.h>
 
 #include <cstdlib>
+#include <format>
 #include <map>
 
+#include "cluster/transfer/cuboid_rounds.h"
 #include "cluster/transfer/optimize.h"
+#include "cluster/waiting.h"
 
 namespace shellcube::controller {
 namespace {
@@ -18,7 +22,7 @@ using Clock = std::chrono::steady_clock;
 constexpr int kBetweenLooksS = 600;
 // A log that has changed by less would give the same choice.
 constexpr double kLeastNews = 0.1;
-// A round's commits wait for a night's load.
+// A round's commit waits for a load that replaces a batch.
 constexpr std::chrono::minutes kLockPatience{30};
 
 std::chrono::seconds BetweenLooks() {
@@ -26,6 +30,17 @@ std::chrono::seconds BetweenLooks() {
   int seconds = 0;
   return std::chrono::seconds(
       given != nullptr && absl::SimpleAtoi(given, &seconds) ? seconds : kBetweenLooksS);
+}
+
+cluster::ChangeOptions OptionsFor(const View& view, std::string_view work, const pb::Table& table,
+                                  const std::stop_token& stop) {
+  cluster::ChangeOptions options =
+      Office::OptionsFor(view, std::format("{} of {}", work, table.schema().name()));
+  options.table = TableId{table.id()};
+  options.lock = pb::TABLE_LOCK_LEARN;
+  options.lock_patience = kLockPatience;
+  options.stop = stop;
+  return options;
 }
 
 // What the last choice for a table was made from.
@@ -46,12 +61,11 @@ Status Learn(cluster::Cluster& cluster, const cluster::Config& config, const Vie
   };
   if (std::abs(requests - basis.requests) <= kLeastNews * requests &&
       table.layout().learned_size() == basis.cuboids &&
-      std::ranges::none_of(table.layout().learned(), &pb::LearnedCuboid::is_pending) &&
       std::ranges::none_of(shapes.lacking(), is_listed)) {
     return {};
   }
   const std::string& name = table.schema().name();
-  cluster::OptimizeOptions options{.change = Office::OptionsFor(view, "new cuboids of " + name),
+  cluster::OptimizeOptions options{.change = OptionsFor(view, "new cuboids", table, stop),
                                    .urgency = cluster::Urgency::kBackground,
                                    .needs_repair = needs_repair,
                                    .on_round = [&](const cluster::OptimizeProgress& so_far) {
@@ -59,17 +73,59 @@ Status Learn(cluster::Cluster& cluster, const cluster::Config& config, const Vie
                                          "built {} cuboids of {} and gave up {}; {} are left",
                                          so_far.built, name, so_far.given_up, so_far.left);
                                    }};
-  options.change.table = TableId{table.id()};
-  options.change.lock = pb::TABLE_LOCK_LEARN;
-  options.change.lock_patience = kLockPatience;
-  options.change.stop = stop;
   cluster::OptimizeProgress progress;
   const auto done = SC_TRY(cluster::Optimize(cluster, options, shapes, progress));
   basis = {.requests = requests, .cuboids = done.layout.learned_size()};
   return {};
 }
 
+Status KeepUp(cluster::Cluster& cluster, const View& view, const pb::Table& table, cube::Kind kind,
+              const std::stop_token& stop) {
+  const auto change =
+      SC_TRY(cluster::Change::Begin(cluster, OptionsFor(view, "cuboids", table, stop)));
+  const spdlog::stopwatch stopwatch;
+  const auto round =
+      SC_TRY(cluster::CatchUp(cluster.network(), *change, TableId{table.id()}, kind));
+  spdlog::info("{} cuboids of {} caught up in {:.2f} s, and {} were given up", round.built,
+               table.schema().name(), stopwatch, round.given_up);
+  return {};
+}
+
 }  // namespace
+
+Duty CuboidKeeper(cluster::Cluster& cluster, Office& office, std::function<pb::Health()> health) {
+  return [&cluster, &office, health = std::move(health)](
+             const View& view, const std::stop_token& stop) -> Result<bool> {
+    // Batches that come meanwhile then share a round, and a purge has its turn.
+    constexpr Millis kLongestRest = std::chrono::seconds(10);
+    const auto began = Clock::now();
+    bool has_tried = false;
+    bool has_failed = false;
+    for (const cube::Kind kind : cube::kKinds) {
+      for (const pb::Table& table : view.snapshot->state.tables()) {
+        if (!cube::LagOf(table.layout(), kind) ||
+            cluster::TableForCuboids(view.snapshot->state, TableId{table.id()}) == nullptr) {
+          continue;
+        }
+        if (kind == cube::Kind::kPeople && cluster::MustStartAgain(table, kind) &&
+            (view.Holder(table, pb::TABLE_LOCK_APPEND) != nullptr ||
+             cluster::NeedsRepair(health()))) {
+          continue;
+        }
+        has_tried = true;
+        if (const Status kept = KeepUp(cluster, view, table, kind, stop); !kept) {
+          spdlog::warn("the cuboids of {} lag: {}", table.schema().name(), kept.error().cause);
+          has_failed = true;
+        }
+      }
+    }
+    if (!has_tried) return false;
+    const auto worked = std::chrono::duration_cast<Millis>(Clock::now() - began);
+    cluster::Sleep(stop, has_failed ? kLongestRest : std::min(worked, kLongestRest));
+    office.Observe(SC_TRY(cluster.Latest()));
+    return false;
+  };
+}
 
 Duty Learner(cluster::Cluster& cluster, const cluster::Config& config,
              std::function<pb::Health()> health) {

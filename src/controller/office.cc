@@ -24,6 +24,13 @@ constexpr auto kChangePatience = 3s;
 
 }  // namespace
 
+const cluster::OpenChange* View::Holder(const pb::Table& table, pb::TableLock lock) const {
+  const auto first = std::ranges::find_if(changes, [&](const cluster::OpenChange& change) {
+    return change.record.table() == table.id() && change.record.lock() == lock;
+  });
+  return first == changes.end() ? nullptr : &*first;
+}
+
 Office::Office(cluster::Cluster& cluster, const cluster::Config& config, std::string name)
     : cluster_(cluster), name_(std::move(name)), config_(config) {
   cluster::Snapshot unknown;

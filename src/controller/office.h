@@ -23,6 +23,9 @@ struct View {
   std::vector<cluster::OpenChange> changes;
   std::uint64_t purged_version = 0;
   std::optional<cluster::Transaction::Guard> term;  // Holds for as long as this controller leads.
+
+  // The first change that has that lock on the table or waits for it, or null.
+  [[nodiscard]] const cluster::OpenChange* Holder(const pb::Table& table, pb::TableLock lock) const;
 };
 
 // Leading only saves work: two controllers that both think they lead do no harm, since every act is

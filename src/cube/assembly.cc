@@ -61,15 +61,6 @@ std::vector<const Expr*> LoneTests(const pb::Cuboid& cuboid, const pb::Form& for
   return tests;
 }
 
-// Either part changes which facts reach each expression, so none may be one that can fail.
-bool CanFail(const pb::Cuboid& cuboid) {
-  const auto fails = [](const Expr& expr) { return query::CanFail(expr); };
-  return fails(cuboid.filter()) || std::ranges::any_of(cuboid.keys(), fails) ||
-         std::ranges::any_of(cuboid.aggregates(), [&](const Aggregate& aggregate) {
-           return fails(aggregate.filter()) || std::ranges::any_of(aggregate.args(), fails);
-         });
-}
-
 bool HasExtremes(const pb::Cuboid& cuboid) {
   return std::ranges::any_of(cuboid.aggregates(), IsExtreme, query::KindOf);
 }
@@ -184,6 +175,7 @@ std::optional<double> Assembler::Excluded(const Expr& test, const AskCube& ask) 
 std::optional<pb::Form> Assembler::Describe(const pb::Cuboid& cuboid, const AskCube& ask) {
   const pb::TableSchema& schema = router_.table().schema();
   std::optional<pb::Form> form = FormOf(schema, cuboid);
+  // Either part changes which facts reach each expression, so none may be one that can fail.
   if (!form || CanFail(cuboid)) return form;
   double excluded = 0;
   for (const Expr* test : LoneTests(cuboid, *form)) {
@@ -213,10 +205,10 @@ std::optional<Assembly> Assembler::WithEdges(const pb::Cuboid& cuboid, const pb:
   const Expr& range = **place;
   for (const pb::ColumnSchema* parent :
        PathOf(router_.table().schema(), level) | std::views::drop(1)) {
-    pb::Form coarser = form;
-    std::ranges::replace(*coarser.mutable_levels(), level, parent->id());
-    const auto route = router_.Route(coarser, kMostReadShare);
-    if (!route || parent->type() == pb::TYPE_DOUBLE) continue;
+    const std::optional<pb::Form> coarser = WithWhole(form, level, parent->id());
+    const auto plan =
+        coarser ? router_.Plan(*coarser, NeedsTotals(cuboid), kMostReadShare) : std::nullopt;
+    if (!plan || parent->type() == pb::TYPE_DOUBLE) continue;
     const Census census = CensusOf(parent->id(), level, ask);
     if (!census) continue;
 
@@ -254,7 +246,7 @@ std::optional<Assembly> Assembler::WithEdges(const pb::Cuboid& cuboid, const pb:
     const Expr in_whole = is_in(whole);
     const Expr in_edges = is_in(edges);
     *place = &in_whole;
-    Assembly assembly{.route = *route, .of_cells = WithTests(cuboid, tests)};
+    Assembly assembly{.plan = *plan, .of_cells = WithTests(cuboid, tests)};
     *place = &range;
     tests.insert(tests.begin(), &in_edges);
     if (edges.facts > 0) assembly.of_facts = WithTests(cuboid, tests);
@@ -278,17 +270,20 @@ std::optional<Assembly> Assembler::LessExcluded(const pb::Cuboid& cuboid, const 
   const auto route = router_.Route(total, kMostReadShare);
   if (!route) return std::nullopt;
   others.insert(others.begin(), any_fails.args_size() == 1 ? &any_fails.args(0) : &any_fails);
-  return Assembly{
-      .route = *route, .of_cells = total, .of_facts = WithTests(total, others), .subtracts = true};
+  return Assembly{.plan = {.totals = route},
+                  .of_cells = total,
+                  .of_facts = WithTests(total, others),
+                  .subtracts = true};
 }
 
 std::optional<Assembly> Assembler::Plan(const pb::Cuboid& cuboid, const AskCube& ask) {
   const std::optional<pb::Form> form = Describe(cuboid, ask);
-  if (!form || form->counts_entities()) return std::nullopt;
+  if (!form) return std::nullopt;
   for (const std::uint32_t level : form->ranged()) {
     if (auto assembly = WithEdges(cuboid, *form, level, ask)) return assembly;
   }
-  return form->weak().empty() ? std::nullopt : LessExcluded(cuboid, *form);
+  if (form->weak().empty() || form->counts_entities()) return std::nullopt;
+  return LessExcluded(cuboid, *form);
 }
 
 }  // namespace shellcube::cube

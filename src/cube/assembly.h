@@ -8,20 +8,19 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
 
 #include "base/error.h"
-#include "cube/route.h"
+#include "cube/cell_plan.h"
 #include "proto/shapes.pb.h"
 #include "query/merge/partial.h"
 
 namespace shellcube::cube {
 
 struct Assembly {
-  CubeRoute route;
+  CellPlan plan;
   pb::Cuboid of_cells;
   std::optional<pb::Cuboid> of_facts;  // Absent if there are no such facts.
   bool subtracts = false;
@@ -36,8 +35,6 @@ std::optional<query::Partial> Combine(const pb::Cuboid& whole, const Assembly& a
 // needs to know. Thread-safety: any number of threads may use one at once.
 class Assembler {
  public:
-  using AskCube = std::function<Result<query::Partial>(const CubeRoute&, const pb::Cuboid&)>;
-
   // Requires: `router` outlives it.
   explicit Assembler(const Router& router) : router_(router) {}
 

@@ -23,7 +23,7 @@ constexpr double kWastedShare = 0.25;
 constexpr double kTellingRequests = 20'000;
 
 struct Candidate {
-  Combination levels;
+  Outline outline;
   CuboidCost cost;
   double cells = 0;
   const pb::LearnedCuboid* built = nullptr;
@@ -47,7 +47,8 @@ class Chooser {
         facts_(static_cast<double>(Router(table).facts())),
         sample_(facts, static_cast<std::uint64_t>(facts_)),
         model_(sample_),
-        demand_(table, shapes),
+        demand_(table, shapes, Constancy(facts, table.layout())),
+        given_up_(GivenUp(table)),
         without_learned_(demand_.needs().size(), 1) {
     for (const StateId state : demand_.states()) state_bytes_.push_back(model_.StateBytes(state));
     CountGroups();
@@ -99,37 +100,42 @@ class Chooser {
  private:
   // The layout's groups have every state, and their coarser cuboids.
   void CountGroups() {
-    for (const pb::CubeGroup& group : table_.layout().groups()) {
+    for (const auto [place, group] : std::views::enumerate(table_.layout().groups())) {
+      if (given_up_.contains(place)) continue;
       const auto levels = demand_.CombinationOf(ColumnsOf(AxesOf(group)));
       const double share = ReadShare(static_cast<double>(group.cells()), facts_);
-      for (const auto [need, residue] : demand_.Matches(levels.value_or(Combination()))) {
+      for (const auto [need, residue] : demand_.Matches({levels.value_or(Combination())})) {
         without_learned_[need] = std::min(without_learned_[need], residue + share);
       }
     }
   }
 
-  [[nodiscard]] Candidate Study(Combination levels) const {
-    const CuboidCost cost(model_, levels, facts_, options_.nodes);
-    return {.levels = std::move(levels), .cost = cost, .cells = cost.cells()};
+  [[nodiscard]] Candidate Study(Outline outline) const {
+    const auto levels = demand_.CombinationOf(demand_.LevelsOf(outline));
+    const CuboidCost cost(model_, levels.value_or(Combination()), facts_, options_.nodes);
+    return {.outline = std::move(outline), .cost = cost, .cells = cost.cells()};
   }
 
   void ListCandidates(const pb::Shapes& shapes) {
     const std::map<std::uint32_t, Growth> growths = GrowthOfFragments(table_);
-    for (const pb::LearnedCuboid& cuboid : ReadyCuboids(table_.layout())) {
-      const std::optional<Combination> levels = demand_.CombinationOf(cuboid.levels());
+    for (const pb::LearnedCuboid& cuboid : table_.layout().learned()) {
+      const std::optional<Outline> outline = demand_.OutlineOf(cuboid);
       const Growth growth = growths.at(cuboid.fragment());
-      if (!levels || growth.bytes == 0 || std::ranges::contains(shapes.lacking(), cuboid.id())) {
+      const bool awaits_files = LagOf(table_.layout(), KindOf(cuboid)).has_value();
+      if (!outline || (growth.bytes == 0 && !awaits_files) || given_up_.contains(cuboid.id()) ||
+          std::ranges::contains(shapes.lacking(), cuboid.id())) {
         lacking_.push_back(cuboid.id());
         continue;
       }
-      Candidate& candidate = candidates_.emplace_back(Study(*levels));
-      candidate.cells = static_cast<double>(cuboid.cells()) * growth.cells;
+      Candidate& candidate = candidates_.emplace_back(Study(*outline));
+      candidate.cells =
+          static_cast<double>(cuboid.cells()) * (growth.bytes == 0 ? 1 : growth.cells);
       candidate.built = &cuboid;
     }
-    for (Combination& levels : demand_.Candidates()) {
-      Candidate candidate = Study(std::move(levels));
+    for (Outline& outline : demand_.Candidates()) {
+      Candidate candidate = Study(std::move(outline));
       if (candidate.cost.IsFeasible() &&
-          !IsOversized(demand_.LevelsOf(candidate.levels), table_.layout())) {
+          !IsOversized(demand_.LevelsOf(candidate.outline), table_.layout())) {
         candidates_.push_back(std::move(candidate));
       }
     }
@@ -156,7 +162,7 @@ class Chooser {
     constexpr double kRounding = 1e-9;
     gains_.clear();
     const double share = ReadShare(candidate.cells, facts_);
-    for (const auto [need, residue] : demand_.Matches(candidate.levels)) {
+    for (const auto [need, residue] : demand_.Matches(candidate.outline)) {
       const double spared = left_[need] - residue - share;
       const Demand::Need& its = demand_.needs()[need];
       if (spared > kRounding) gains_.emplace_back(&its, spared * its.weight);
@@ -238,7 +244,7 @@ class Chooser {
   template <class Visit>
   void ForEachServed(const Offer& offer, Visit visit) {
     const double share = ReadShare(offer.candidate->cells, facts_);
-    for (const auto [need, residue] : demand_.Matches(offer.candidate->levels)) {
+    for (const auto [need, residue] : demand_.Matches(offer.candidate->outline)) {
       if ((demand_.needs()[need].states & ~offer.states).none()) visit(need, residue + share);
     }
   }
@@ -326,7 +332,8 @@ class Chooser {
     NewCuboid added{.build_ns = offer.cost.build_ns,
                     .merge_ns = offer.candidate->cost.MergeNs(BytesOf(offer.states))};
     pb::LearnedCuboid& cuboid = added.cuboid;
-    const std::vector<std::uint32_t> levels = demand_.LevelsOf(offer.candidate->levels);
+    const std::vector<std::uint32_t> levels = demand_.LevelsOf(offer.candidate->outline);
+    if (const auto& people = offer.candidate->outline.people) *cuboid.mutable_people() = *people;
     cuboid.mutable_levels()->Assign(levels.begin(), levels.end());
     for (std::size_t i = 0; i < state_bytes_.size(); ++i) {
       if (offer.states[i]) cuboid.add_states(CodeOf(demand_.states()[i]));
@@ -351,6 +358,7 @@ class Chooser {
   const Sample sample_;
   const CellModel model_;
   Demand demand_;
+  const std::set<std::uint32_t> given_up_;
   std::vector<double> state_bytes_;
   const Cost budget_ = BudgetOf(table_);
   std::vector<Candidate> candidates_;
@@ -377,6 +385,9 @@ Choice ChooseCuboids(const pb::Table& table, const pb::Shapes& shapes,
 
 void AddCuboids(std::span<const NewCuboid> added, std::size_t fragments, pb::Layout& layout,
                 std::size_t spread) {
+  if (added.empty()) return;
+  const std::uint32_t first =
+      added.front().cuboid.has_people() ? kFirstPeopleFragment : kFirstLearnedFragment;
   std::vector<const NewCuboid*> order;
   double merge_ns = 0;
   double bytes = 1;
@@ -388,7 +399,7 @@ void AddCuboids(std::span<const NewCuboid> added, std::size_t fragments, pb::Lay
   std::ranges::stable_sort(order, std::greater(), &NewCuboid::merge_ns);
   std::vector<double> burdens(fragments);
   for (const pb::LearnedCuboid& old : layout.learned()) {
-    const std::size_t place = old.fragment() - kFirstLearnedFragment;
+    const std::size_t place = old.fragment() - first;
     if (place < fragments) burdens[place] += static_cast<double>(old.bytes()) * merge_ns / bytes;
   }
   const auto burden_of = [&](std::size_t place) { return burdens[place]; };
@@ -399,7 +410,7 @@ void AddCuboids(std::span<const NewCuboid> added, std::size_t fragments, pb::Lay
     const std::size_t lightest = std::ranges::min(places, {}, burden_of);
     burdens[lightest] += one->merge_ns;
     pb::LearnedCuboid& cuboid = *layout.add_learned() = one->cuboid;
-    cuboid.set_fragment(kFirstLearnedFragment + lightest);
+    cuboid.set_fragment(first + lightest);
     cuboid.set_id(std::max(kFirstLearnedId, layout.last_cuboid_id() + 1));
     layout.set_last_cuboid_id(cuboid.id());
   }

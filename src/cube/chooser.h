@@ -43,7 +43,7 @@ Choice ChooseCuboids(const pb::Table& table, const pb::Shapes& shapes,
                      const fragment::Facts& sample, const ChoiceOptions& options);
 
 // Adds the cuboids, with new ids, each to the least burdened of that many fragments. Only the
-// `spread` that had least get any.
+// `spread` that had least get any. Requires: they are of one kind.
 void AddCuboids(std::span<const NewCuboid> added, std::size_t fragments, pb::Layout& layout,
                 std::size_t spread = std::numeric_limits<std::size_t>::max());
 

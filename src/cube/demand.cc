@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/bytes.h"
+#include "cube/needs.h"
 
 namespace shellcube::cube {
 namespace {
@@ -15,6 +16,8 @@ constexpr double kMostSubsets = 4096;
 
 // Of a scan that counts entities too, the share that goes to its other aggregates.
 constexpr double kShareOfMeasures = 0.7;
+// The same if cells could give that count, which then has the rest. Neither alone spares the scan.
+constexpr double kShareBesidePeople = 0.5;
 // Of a scan, what is left when it reads only the edges of a range, one level up and two levels up,
 // or only the facts that a weak test excludes.
 constexpr std::array kEdgeResidues = {0.3, 0.55};
@@ -32,6 +35,18 @@ std::uint64_t NameOf(const Combination& levels) {
   return name;
 }
 
+// Of what a cuboid counts.
+std::uint64_t NameOf(const std::optional<pb::People>& people, bool with_latest) {
+  if (!people) return 0;
+  std::uint64_t name = Mix(~std::uint64_t{with_latest ? people->latest() : 0});
+  for (const std::uint32_t level : people->apart()) name = Mix(name + level);
+  return name;
+}
+
+std::uint64_t NameOf(const Outline& cuboid) {
+  return NameOf(cuboid.levels) + NameOf(cuboid.people, true);
+}
+
 void Include(Combination& levels, Prefix more) {
   const auto at = std::ranges::lower_bound(levels, more.dimension, {}, &Prefix::dimension);
   if (at == levels.end() || at->dimension != more.dimension) {
@@ -46,10 +61,20 @@ Combination Union(Combination levels, const Combination& more) {
   return levels;
 }
 
-bool IsNarrow(const Combination& levels) {
+// Gives nothing if they have different latest levels. Requires: they count the same but for that.
+std::optional<Outline> Union(Outline cuboid, const Outline& more) {
+  cuboid.levels = Union(std::move(cuboid.levels), more.levels);
+  if (!cuboid.people || !more.people || more.people->latest() == 0) return cuboid;
+  if (cuboid.people->latest() == 0) cuboid.people = more.people;
+  if (cuboid.people->latest() != more.people->latest()) return std::nullopt;
+  return cuboid;
+}
+
+bool IsNarrow(const Outline& cuboid) {
   double subsets = 1;
-  for (const Prefix prefix : levels) subsets *= static_cast<double>(prefix.depth + 1);
-  return levels.size() <= kMostDimensions && subsets <= kMostSubsets;
+  for (const Prefix prefix : cuboid.levels) subsets *= static_cast<double>(prefix.depth + 1);
+  const std::size_t apart = cuboid.people ? cuboid.people->apart_size() : 0;
+  return cuboid.levels.size() + apart <= kMostDimensions && subsets <= kMostSubsets;
 }
 
 // A sum is stored with its count, which says when a withdrawal has left it NULL.
@@ -64,7 +89,8 @@ std::vector<std::uint32_t> StoredFor(const pb::Form& form) {
 
 }  // namespace
 
-Demand::Demand(const pb::Table& table, const pb::Shapes& shapes) : table_(table) {
+Demand::Demand(const pb::Table& table, const pb::Shapes& shapes, Constancy constancy)
+    : table_(table), constancy_(std::move(constancy)) {
   for (const pb::DimensionSchema& dimension : table.schema().dimensions()) {
     for (std::size_t depth = 0; const pb::ColumnSchema& level : dimension.levels()) {
       prefixes_[level.id()] = {.dimension = filtered_.size(), .depth = ++depth};
@@ -109,20 +135,74 @@ void Demand::ListStates(const pb::Shapes& shapes) {
 }
 
 // Until PriceUnscanned, a need's weight is only its expected requests times their share.
-void Demand::Add(const pb::Shape& shape) {
-  const pb::Form& form = shape.form();
-  const std::vector<std::uint32_t> codes = StoredFor(form);
-  const std::optional<Combination> levels = CombinationOf(form.levels());
-  const StateSet states = StatesOf(codes);
-  if (!levels || states.count() < codes.size() || shape.requests() <= 0) return;
-  const double share = form.counts_entities() ? kShareOfMeasures : 1;
+void Demand::AddNeed(const pb::Shape& shape, StateSet states, double share) {
   needs_.push_back(
       {.states = states,
        .requests = shape.requests(),
        .scan_ns = shape.scans() > 0 ? shape.scan_ns() / shape.scans() : 0,
        .spared = share,
        .weight = share * shape.requests() * (shape.requests() > 1 ? 1 : kWeightOfOne)});
-  AddMatch(form, *levels, 0);
+}
+
+bool Demand::FollowsFrom(std::uint32_t level, std::span<const std::uint32_t> apart) const {
+  return std::ranges::any_of(apart, std::bind_front(&Constancy::Follows, &constancy_, level));
+}
+
+std::optional<Outline> Demand::OutlineOf(const pb::PeopleForm& form) const {
+  Combination constant;
+  pb::People people;
+  std::vector<std::uint32_t> single(form.single().begin(), form.single().end());
+  std::erase_if(single, std::bind_front(&Constancy::IsConstant, &constancy_));
+  for (const std::uint32_t level : form.levels()) {
+    if (FollowsFrom(level, single)) continue;
+    if (constancy_.IsConstant(level)) {
+      Include(constant, prefixes_.at(level));
+    } else if (std::ranges::contains(single, level)) {
+      people.add_apart(level);
+    } else if (std::ranges::contains(form.since(), level) && people.latest() == 0) {
+      people.set_latest(level);
+    } else {
+      return std::nullopt;
+    }
+  }
+  return Outline{.levels = std::move(constant), .people = std::move(people)};
+}
+
+bool Demand::AddPeople(const pb::Shape& shape) {
+  const pb::Form& form = shape.form();
+  std::vector<std::pair<pb::Form, double>> ways = {{form, 0}};
+  for (const std::uint32_t level : form.ranged()) {
+    const Prefix prefix = prefixes_.at(level);
+    if (prefix.depth == 1) continue;
+    const auto& levels = table_.schema().dimensions(static_cast<int>(prefix.dimension)).levels();
+    if (auto whole = WithWhole(form, level, levels[static_cast<int>(prefix.depth) - 2].id()))
+      ways.emplace_back(*std::move(whole), kEdgeResidues[0]);
+  }
+  for (const auto& [way, residue] : ways) {
+    std::vector<Outline> cuboids;
+    for (const pb::PeopleForm& set : way.people()) {
+      if (std::optional<Outline> cuboid = OutlineOf(set)) cuboids.push_back(*std::move(cuboid));
+    }
+    if (cuboids.empty() || std::ssize(cuboids) < way.people_size()) continue;
+    for (const Outline& cuboid : cuboids) {
+      AddNeed(shape, {}, (1 - kShareBesidePeople) / way.people_size());
+      AddMatch(form, cuboid, residue);
+    }
+    return true;
+  }
+  return false;
+}
+
+void Demand::Add(const pb::Shape& shape) {
+  const pb::Form& form = shape.form();
+  const std::vector<std::uint32_t> codes = StoredFor(form);
+  const std::optional<Combination> levels = CombinationOf(form.levels());
+  const StateSet states = StatesOf(codes);
+  if (!levels || states.count() < codes.size() || shape.requests() <= 0) return;
+  const bool has_people = AddPeople(shape);
+  const double beside_entities = has_people ? kShareBesidePeople : kShareOfMeasures;
+  AddNeed(shape, states, form.counts_entities() ? beside_entities : 1);
+  AddMatch(form, {*levels}, 0);
   for (const std::uint32_t level : form.levels()) {
     const Prefix prefix = prefixes_.at(level);
     if (std::ranges::contains(form.grouped(), level)) continue;
@@ -130,7 +210,7 @@ void Demand::Add(const pb::Shape& shape) {
   }
 
   // A count of rows alone isn't worth a second scan.
-  if (form.counts_entities() && codes.empty()) return;
+  if (form.counts_entities() && !has_people && codes.empty()) return;
   const auto without = [&](std::span<const std::uint32_t> spared) {
     std::vector<std::uint32_t> rest(form.levels().begin(), form.levels().end());
     std::erase_if(rest, [&](std::uint32_t level) { return std::ranges::contains(spared, level); });
@@ -140,21 +220,23 @@ void Demand::Add(const pb::Shape& shape) {
     Prefix coarser = prefixes_.at(level);
     for (const double residue : kEdgeResidues) {
       if (--coarser.depth == 0) break;
-      AddMatch(form, Union(without({&level, 1}), {coarser}), residue);
+      AddMatch(form, {Union(without({&level, 1}), {coarser})}, residue);
     }
   }
-  if (!form.weak().empty()) AddMatch(form, without(form.weak()), kWeakResidue);
+  if (!form.weak().empty()) AddMatch(form, {without(form.weak())}, kWeakResidue);
 }
 
-void Demand::AddMatch(const pb::Form& form, const Combination& levels, double residue) {
-  if (!IsNarrow(levels)) return;
-  const std::uint64_t name = NameOf(levels);
+void Demand::AddMatch(const pb::Form& form, const Outline& cuboid, double residue) {
+  if (!IsNarrow(cuboid)) return;
+  const std::uint64_t name = NameOf(cuboid);
   Asked& asked = asked_[name];
-  asked.levels = levels;
+  asked.cuboid = cuboid;
   asked.weight += needs_.back().weight * (1 - residue);
   asked.matches.emplace_back(needs_.size() - 1, residue);
   const Combination grouped = CombinationOf(form.grouped()).value_or(Combination());
-  families_[NameOf(grouped) + std::hash<StateSet>()(needs_.back().states)].push_back(name);
+  families_[NameOf(grouped) + NameOf(cuboid.people, false) +
+            std::hash<StateSet>()(needs_.back().states)]
+      .push_back(name);
 }
 
 void Demand::AddCensuses(const pb::Shapes& shapes) {
@@ -165,14 +247,14 @@ void Demand::AddCensuses(const pb::Shapes& shapes) {
   for (const auto [level, count] : requests) {
     if (!prefixes_.contains(level)) continue;
     needs_.push_back({.requests = count, .weight = count, .is_census = true});
-    AddMatch({}, {prefixes_.at(level)}, 0);
+    AddMatch({}, {.levels = {prefixes_.at(level)}}, 0);
   }
 }
 
 // A form that a cuboid has always answered costs what that cuboid's others did.
 void Demand::PriceUnscanned(double usual_ns) {
   for (const pb::LearnedCuboid& cuboid : table_.layout().learned()) {
-    for (const Match match : Matches(CombinationOf(cuboid.levels()).value_or(Combination()))) {
+    for (const Match match : Matches(OutlineOf(cuboid).value_or(Outline()))) {
       if (needs_[match.need].scan_ns == 0) needs_[match.need].scan_ns = cuboid.scan_ns();
     }
   }
@@ -182,9 +264,11 @@ void Demand::PriceUnscanned(double usual_ns) {
   }
 }
 
-std::span<const Demand::Match> Demand::Matches(const Combination& cuboid) {
+std::span<const Demand::Match> Demand::Matches(const Outline& cuboid) {
   matches_.clear();
-  Collect(cuboid, 0);
+  Collect(cuboid.levels, NameOf(cuboid.people, true));
+  if (cuboid.people && cuboid.people->latest() != 0)
+    Collect(cuboid.levels, NameOf(cuboid.people, false));
   return matches_;
 }
 
@@ -207,39 +291,54 @@ void Demand::Collect(std::span<const Prefix> rest, std::uint64_t name) {
   }
 }
 
-std::vector<Combination> Demand::Candidates() const {
+Outline Demand::Widened(Outline cuboid, Prefix commonest) const {
+  const auto& levels = table_.schema().dimensions(static_cast<int>(commonest.dimension)).levels();
+  const std::uint32_t level = levels[static_cast<int>(commonest.depth) - 1].id();
+  if (!cuboid.people || constancy_.IsConstant(level)) {
+    Include(cuboid.levels, commonest);
+  } else if (cuboid.people->latest() == 0 && !std::ranges::contains(LevelsOf(cuboid), level)) {
+    cuboid.people->set_latest(level);
+  }
+  return cuboid;
+}
+
+std::vector<Outline> Demand::Candidates() const {
   // A page with four controls has 16 sets of filters, for each way of giving its period.
   constexpr std::size_t kJoined = 12;
   constexpr std::size_t kMostUnions = 100;
-  Combination commonest;  // The level that is filtered by most, which is usually the year.
+  std::optional<Prefix>
+      commonest;  // The level that is filtered by most, which is usually the year.
   for (double most = 0; const auto [dimension, depths] : std::views::enumerate(filtered_)) {
     const auto best = std::ranges::max_element(depths);
     if (*best <= most) continue;
     most = *best;
-    commonest = {
-        {static_cast<std::size_t>(dimension), static_cast<std::size_t>(best - depths.begin() + 1)}};
+    commonest = {.dimension = static_cast<std::size_t>(dimension),
+                 .depth = static_cast<std::size_t>(best - depths.begin() + 1)};
   }
 
-  std::map<std::uint64_t, Combination> all;
+  std::map<std::uint64_t, Outline> all;
   for (const auto& [name, asked] : asked_) {
-    all[name] = asked.levels;
-    const Combination wider = Union(asked.levels, commonest);
+    all[name] = asked.cuboid;
+    const Outline wider = commonest ? Widened(asked.cuboid, *commonest) : asked.cuboid;
     all[NameOf(wider)] = wider;
   }
   for (std::vector<std::uint64_t> names : families_ | std::views::values) {
     std::ranges::sort(names, std::greater(),
                       [&](std::uint64_t name) { return std::pair(asked_.at(name).weight, name); });
     names.erase(std::ranges::unique(names).begin(), names.end());
-    std::map<std::uint64_t, Combination> unions = {{0, {}}};
+    std::map<std::uint64_t, Outline> unions;
     for (const std::uint64_t name : names | std::views::take(kJoined)) {
       if (unions.size() > kMostUnions) break;
-      for (const Combination& old : std::map(unions) | std::views::values) {
-        Combination joined = Union(old, asked_.at(name).levels);
-        if (IsNarrow(joined)) unions[NameOf(joined)] = std::move(joined);
+      const Outline& next = asked_.at(name).cuboid;
+      for (const Outline& old : std::map(unions) | std::views::values) {
+        const std::optional<Outline> joined = Union(old, next);
+        if (joined && IsNarrow(*joined)) unions[NameOf(*joined)] = *joined;
       }
+      unions[name] = next;
     }
     all.merge(unions);
   }
+  all.try_emplace(0);  // The table's totals.
   return std::ranges::to<std::vector>(all | std::views::values | std::views::filter(IsNarrow));
 }
 
@@ -253,14 +352,40 @@ std::optional<Combination> Demand::CombinationOf(std::span<const std::uint32_t> 
   return combination;
 }
 
-std::vector<std::uint32_t> Demand::LevelsOf(Combination cuboid) const {
-  std::ranges::stable_sort(cuboid, std::greater(), [&](Prefix prefix) {
+std::optional<Outline> Demand::OutlineOf(const pb::LearnedCuboid& cuboid) const {
+  std::vector<std::uint32_t> levels(cuboid.levels().begin(), cuboid.levels().end());
+  const pb::People& people = cuboid.people();
+  std::erase_if(levels, [&](std::uint32_t level) {
+    return level == people.latest() || std::ranges::contains(people.apart(), level) ||
+           FollowsFrom(level, people.apart());
+  });
+  if (!CombinationOf(cuboid.levels())) return std::nullopt;
+  return Outline{.levels = CombinationOf(levels).value_or(Combination()),
+                 .people = cuboid.has_people() ? std::optional(people) : std::nullopt};
+}
+
+std::vector<std::uint32_t> Demand::LevelsOf(const Outline& cuboid) const {
+  const pb::People people = cuboid.people.value_or(pb::People());
+  Combination deepest = cuboid.levels;
+  for (const std::uint32_t level : people.apart()) Include(deepest, prefixes_.at(level));
+  if (people.latest() != 0) Include(deepest, prefixes_.at(people.latest()));
+  const auto has = [&](std::uint32_t level) {
+    const Prefix its = prefixes_.at(level);
+    const auto covers = [&](Prefix one) {
+      return one.dimension == its.dimension && one.depth >= its.depth;
+    };
+    return std::ranges::any_of(cuboid.levels, covers) || level == people.latest() ||
+           std::ranges::contains(people.apart(), level) || FollowsFrom(level, people.apart());
+  };
+  std::ranges::stable_sort(deepest, std::greater(), [&](Prefix prefix) {
     return std::ranges::fold_left(filtered_[prefix.dimension], 0.0, std::plus());
   });
   std::vector<std::uint32_t> levels;
-  for (const Prefix prefix : cuboid) {
+  for (const Prefix prefix : deepest) {
     const auto& all = table_.schema().dimensions(static_cast<int>(prefix.dimension)).levels();
-    for (const auto& level : all | std::views::take(prefix.depth)) levels.push_back(level.id());
+    for (const auto& level : all | std::views::take(prefix.depth)) {
+      if (has(level.id())) levels.push_back(level.id());
+    }
   }
   return levels;
 }

@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "cube/constancy.h"
 #include "cube/groups.h"
 #include "cube/state_id.h"
 #include "proto/shapes.pb.h"
@@ -19,11 +20,17 @@ namespace shellcube::cube {
 // Of the states that requests ask for most. A request for another one is left to scans.
 using StateSet = std::bitset<128>;
 
+// A cuboid, but for its states.
+struct Outline {
+  Combination levels;  // In one of people, only the constant dimensions.
+  std::optional<pb::People> people;
+};
+
 // Costs are in nanoseconds of CPU time for each of the table's facts. Each Combination ascends by
 // dimension. Thread-safety: one thread at a time.
 class Demand {
  public:
-  // The requests of one form.
+  // The requests of one form: their totals, or one set's counts of entities.
   struct Need {
     StateSet states;
     double requests = 0;
@@ -40,7 +47,7 @@ class Demand {
   };
 
   // Requires: `table` outlives it.
-  Demand(const pb::Table& table, const pb::Shapes& shapes);
+  Demand(const pb::Table& table, const pb::Shapes& shapes, Constancy constancy = {});
 
   [[nodiscard]] const std::vector<Need>& needs() const { return needs_; }
   [[nodiscard]] const std::vector<StateId>& states() const { return states_; }  // By their bits.
@@ -50,34 +57,43 @@ class Demand {
   [[nodiscard]] double Popularity(std::size_t state) const { return popularity_[state]; }
 
   // Each need once, valid until the next call.
-  std::span<const Match> Matches(const Combination& cuboid);
+  std::span<const Match> Matches(const Outline& cuboid);
 
-  // The combinations that were asked for, and likely unions of them.
-  [[nodiscard]] std::vector<Combination> Candidates() const;
+  // Those that were asked for, and likely unions of them.
+  [[nodiscard]] std::vector<Outline> Candidates() const;
 
   // Gives nothing if one of them is no level of the table.
   [[nodiscard]] std::optional<Combination> CombinationOf(
       std::span<const std::uint32_t> levels) const;
+  [[nodiscard]] std::optional<Outline> OutlineOf(const pb::LearnedCuboid& cuboid) const;
   // The dimensions that are filtered by most come first.
-  [[nodiscard]] std::vector<std::uint32_t> LevelsOf(Combination cuboid) const;
+  [[nodiscard]] std::vector<std::uint32_t> LevelsOf(const Outline& cuboid) const;
   // It ignores those that no request asks for.
   [[nodiscard]] StateSet StatesOf(std::span<const std::uint32_t> codes) const;
 
  private:
   struct Asked {
-    Combination levels;
+    Outline cuboid;
     double weight = 0;
     std::vector<Match> matches;
   };
 
   void ListStates(const pb::Shapes& shapes);
   void Add(const pb::Shape& shape);
-  void AddMatch(const pb::Form& form, const Combination& levels, double residue);
+  void AddNeed(const pb::Shape& shape, StateSet states, double share);
+  // Returns whether cuboids could give all of its counts of entities.
+  bool AddPeople(const pb::Shape& shape);
+  // The least that would do. Gives nothing if no cuboid's counts would add up to the form's.
+  [[nodiscard]] std::optional<Outline> OutlineOf(const pb::PeopleForm& form) const;
+  [[nodiscard]] bool FollowsFrom(std::uint32_t level, std::span<const std::uint32_t> apart) const;
+  void AddMatch(const pb::Form& form, const Outline& cuboid, double residue);
+  [[nodiscard]] Outline Widened(Outline cuboid, Prefix commonest) const;
   void AddCensuses(const pb::Shapes& shapes);
   void PriceUnscanned(double usual_ns);
   void Collect(std::span<const Prefix> rest, std::uint64_t name);
 
   const pb::Table& table_;
+  const Constancy constancy_;
   absl::flat_hash_map<std::uint32_t, Prefix> prefixes_;  // By the column of their last level.
   std::vector<StateId> states_;
   std::vector<double> popularity_;

@@ -284,6 +284,9 @@ void CubeWriter::GiveUp() {
 }
 
 Piece CubeWriter::Finish() && {
+  for (const pb::StoredGroup& group : directory_.groups()) {
+    if (group.cuboids().empty()) piece_.given_up.push_back(group.group());
+  }
   const std::string directory = directory_.SerializeAsString();
   const Footer footer{.directory_bytes = directory.size(), .checksum = Checksum(directory)};
   piece_.bytes += directory;

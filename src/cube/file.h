@@ -106,8 +106,9 @@ std::optional<int> SmallestCovering(const pb::StoredGroup& group,
                                     std::span<const std::uint32_t> keys);
 
 struct Piece {
-  std::string bytes;        // A cube file.
-  std::uint64_t cells = 0;  // For pb::File.rows.
+  std::string bytes;                    // A cube file.
+  std::uint64_t cells = 0;              // For pb::File.rows.
+  std::vector<std::uint32_t> given_up;  // Likewise.
 };
 
 class CubeWriter {

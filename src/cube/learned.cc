@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <ranges>
 
 #include "cube/sorted_merge.h"
 #include "cube/subtraction.h"
@@ -60,14 +61,6 @@ std::vector<StateId> StatesOf(const pb::LearnedCuboid& cuboid) {
   std::vector<StateId> states = {kRowCount};
   std::ranges::transform(cuboid.states(), std::back_inserter(states), StateOf);
   return states;
-}
-
-void AddParts(const pb::LearnedCuboid& cuboid, const GroupTable& table, CubeWriter& writer) {
-  if (table.rows <= 2 * kPartCells) return writer.AddCuboid(cuboid.levels(), table);
-  for (const auto rows : std::views::iota(0U, static_cast<std::uint32_t>(table.rows)) |
-                             std::views::chunk(kPartCells)) {
-    writer.AddCuboid(cuboid.levels(), Gather(table, rows | std::ranges::to<std::vector>()));
-  }
 }
 
 // Scans slices until their cells may fill half of what is reserved. Gives nothing if the scan needs
@@ -191,16 +184,18 @@ Status MergeCuboid(const pb::LearnedCuboid& cuboid, const Files& files, const Me
 
 }  // namespace
 
-std::set<std::uint32_t> LearnedFragments(const pb::Layout& layout) {
-  std::set<std::uint32_t> fragments;
-  for (const pb::LearnedCuboid& cuboid : layout.learned()) fragments.insert(cuboid.fragment());
-  return fragments;
+void AddParts(const pb::LearnedCuboid& cuboid, const GroupTable& table, CubeWriter& writer) {
+  if (table.rows <= 2 * kPartCells) return writer.AddCuboid(cuboid.levels(), table);
+  for (const auto rows : std::views::iota(0U, static_cast<std::uint32_t>(table.rows)) |
+                             std::views::chunk(kPartCells)) {
+    writer.AddCuboid(cuboid.levels(), Gather(table, rows | std::ranges::to<std::vector>()));
+  }
 }
 
 std::map<std::uint32_t, Growth> GrowthOfFragments(const pb::Table& table) {
   std::map<std::uint32_t, Growth> as_built;
   std::map<std::uint32_t, Growth> growths;
-  for (const pb::LearnedCuboid& cuboid : ReadyCuboids(table.layout())) {
+  for (const pb::LearnedCuboid& cuboid : table.layout().learned()) {
     as_built[cuboid.fragment()].cells += static_cast<double>(cuboid.cells());
     as_built[cuboid.fragment()].bytes += static_cast<double>(cuboid.bytes());
     growths[cuboid.fragment()];
@@ -257,12 +252,9 @@ Result<Piece> ScanPiece(const pb::TableSchema& schema, const pb::LearnedCuboid& 
   return MergeLearned(pieces, layout, {.is_last_step = false, .memory = options.memory});
 }
 
-void ForgetExtremes(pb::Layout& layout) {
-  for (pb::LearnedCuboid& cuboid : *layout.mutable_learned()) {
-    auto& states = *cuboid.mutable_states();
-    const auto is_extreme = [](std::uint32_t code) { return IsExtreme(StateOf(code).kind); };
-    states.erase(std::ranges::remove_if(states, is_extreme).begin(), states.end());
-  }
+void ForgetExtremes(pb::LearnedCuboid& cuboid) {
+  google::protobuf::erase_if(*cuboid.mutable_states(),
+                             [](std::uint32_t code) { return IsExtreme(StateOf(code).kind); });
 }
 
 Result<Piece> MergeLearned(std::span<const Bytes> files, const pb::Layout& layout,

@@ -6,15 +6,13 @@
 
 #include <atomic>
 #include <cstdint>
-#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
-#include <ranges>
-#include <set>
 #include <span>
 
 #include "cube/file.h"
+#include "cube/kinds.h"
 #include "cube/size_limits.h"
 #include "proto/layout.pb.h"
 #include "proto/state.pb.h"
@@ -22,28 +20,16 @@
 
 namespace shellcube::cube {
 
-// Both are far above the numbers of a layout's groups and of their fragments.
-inline constexpr std::uint32_t kFirstLearnedId = 1 << 16;
-inline constexpr std::uint32_t kFirstLearnedFragment = 1 << 10;
-
-inline bool IsLearned(const pb::ShardKey& key) {
-  return key.kind() == pb::SHARD_KIND_CUBE && key.id() >= kFirstLearnedFragment;
-}
-
-std::set<std::uint32_t> LearnedFragments(const pb::Layout& layout);
-
-// The cuboids that queries may read.
-inline auto ReadyCuboids(const pb::Layout& layout) {
-  return layout.learned() | std::views::filter(std::not_fn(&pb::LearnedCuboid::is_pending));
-}
-
-// A fragment's files, over what the layout says of its ready cuboids. Both are 0 if it has none.
+// A fragment's files, over what the layout says of its cuboids. Both are 0 if it has none.
 struct Growth {
   double cells = 0;  // Of its largest file.
   double bytes = 0;
 };
 std::map<std::uint32_t, Growth> GrowthOfFragments(const pb::Table& table);
 pb::LearnedCuboid Grown(pb::LearnedCuboid cuboid, Growth growth);
+
+// Writes the cells of the cuboid that `writer` has started.
+void AddParts(const pb::LearnedCuboid& cuboid, const query::GroupTable& table, CubeWriter& writer);
 
 using Slices = std::span<const std::shared_ptr<const query::Slice>>;
 
@@ -60,14 +46,14 @@ struct ScanOptions {
 std::uint64_t ScanBytes(const pb::LearnedCuboid& cuboid, Slices slices, std::uint64_t share_bytes);
 
 // A piece with the cuboid's cells in the first slices, which it takes off `slices`. That is all of
-// them, unless the piece would be large. It reads only the cuboid's columns. A piece with no cells
-// gives the cuboid up. Requires: there is a slice, and each has rows.
+// them, unless the piece would be large. It reads only the cuboid's columns. It may give the cuboid
+// up. Requires: there is a slice, and each has rows.
 Result<Piece> ScanPiece(const pb::TableSchema& schema, const pb::LearnedCuboid& cuboid,
                         Slices& slices, const ScanOptions& options,
                         const std::atomic<bool>& cancelled);
 
 // What the layout must say once such a piece has been merged in.
-void ForgetExtremes(pb::Layout& layout);
+void ForgetExtremes(pb::LearnedCuboid& cuboid);
 
 struct MergeOptions {
   bool is_last_step = true;                  // Then cells whose facts were all removed are gone.

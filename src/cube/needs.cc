@@ -1,9 +1,11 @@
 #include "cube/needs.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/ids.h"
 #include "cube/state_id.h"
+#include "query/expression/expression.h"
 
 namespace shellcube::cube {
 namespace {
@@ -30,7 +32,60 @@ void AddAscending(std::vector<std::uint32_t> ids,
   to.Add(ids.begin(), std::ranges::unique(ids).begin());
 }
 
+// Nothing unless the set counts entities.
+std::optional<pb::PeopleForm> PeopleFormOf(const pb::Cuboid& cuboid, const pb::GroupingSet& set) {
+  std::vector<std::uint32_t>
+      levels;  // At first, those that are used in any other way than `since`.
+  std::vector<std::uint32_t> single;
+  bool counts = false;
+  for (const std::uint32_t index : set.aggregates()) {
+    const pb::Aggregate& aggregate = cuboid.aggregates(static_cast<int>(index));
+    counts |= CountsEntities(aggregate);
+    if (CountsEntities(aggregate)) AddColumns(aggregate.filter(), levels);
+  }
+  if (!counts) return std::nullopt;
+  for (const std::uint32_t index : set.keys()) {
+    const pb::Expr& key = cuboid.keys(static_cast<int>(index));
+    AddColumns(key, levels);
+    if (key.op() == pb::Expr::COLUMN) AddColumns(key, single);
+  }
+  std::vector<std::uint32_t> since;
+  for (const pb::Expr* test : TestsOf(cuboid)) {
+    const auto& bounds = test->set().bounds();
+    const bool is_range = TestsColumn(*test) && bounds.size() == 2 && !test->set().has_null();
+    const bool is_open = is_range && bounds[1] == std::numeric_limits<std::int64_t>::max();
+    AddColumns(*test, is_open ? since : levels);
+    if ((is_range && bounds[0] == bounds[1]) || (TestsColumn(*test) && bounds.empty())) {
+      AddColumns(*test, single);
+    }
+  }
+  std::erase_if(since, [&](std::uint32_t level) { return std::ranges::contains(levels, level); });
+  levels.insert(levels.end(), since.begin(), since.end());
+  pb::PeopleForm form;
+  AddAscending(std::move(levels), *form.mutable_levels());
+  AddAscending(std::move(single), *form.mutable_single());
+  AddAscending(std::move(since), *form.mutable_since());
+  return form;
+}
+
 }  // namespace
+
+bool CountsEntities(const pb::Aggregate& aggregate) {
+  return aggregate.function() == pb::Aggregate::COUNT_ENTITIES;
+}
+
+bool NeedsTotals(const pb::Cuboid& cuboid) {
+  return cuboid.aggregates().empty() || !std::ranges::all_of(cuboid.aggregates(), CountsEntities) ||
+         std::ranges::contains(cuboid.sets(), 0, &pb::GroupingSet::aggregates_size);
+}
+
+bool CanFail(const pb::Cuboid& cuboid) {
+  const auto fails = [](const pb::Expr& expr) { return query::CanFail(expr); };
+  return fails(cuboid.filter()) || std::ranges::any_of(cuboid.keys(), fails) ||
+         std::ranges::any_of(cuboid.aggregates(), [&](const pb::Aggregate& aggregate) {
+           return fails(aggregate.filter()) || std::ranges::any_of(aggregate.args(), fails);
+         });
+}
 
 void AddColumns(const pb::Expr& expr, std::vector<std::uint32_t>& columns) {
   const auto column = static_cast<std::uint32_t>(expr.value());
@@ -90,7 +145,7 @@ std::optional<pb::Form> FormOf(const pb::TableSchema& schema, const pb::Cuboid& 
   for (const pb::Expr& key : cuboid.keys()) AddColumns(key, levels);
   for (const pb::Aggregate& aggregate : cuboid.aggregates()) {
     AddColumns(aggregate.filter(), levels);
-    if (aggregate.function() == pb::Aggregate::COUNT_ENTITIES) {
+    if (CountsEntities(aggregate)) {
       form.set_counts_entities(true);
     } else if (!RollsUp(aggregate)) {
       return std::nullopt;
@@ -109,6 +164,21 @@ std::optional<pb::Form> FormOf(const pb::TableSchema& schema, const pb::Cuboid& 
   }
   AddAscending(std::move(levels), *form.mutable_levels());
   AddAscending(std::move(states), *form.mutable_states());
+  // Such cells lack the labels of an entity's other facts, on which a scan might have failed.
+  if (!form.counts_entities() || CanFail(cuboid)) return form;
+  for (const pb::GroupingSet& set : cuboid.sets()) {
+    if (auto people = PeopleFormOf(cuboid, set)) *form.add_people() = *std::move(people);
+  }
+  return form;
+}
+
+std::optional<pb::Form> WithWhole(pb::Form form, std::uint32_t ranged, std::uint32_t parent) {
+  std::ranges::replace(*form.mutable_levels(), ranged, parent);
+  for (pb::PeopleForm& people : *form.mutable_people()) {
+    if (!std::ranges::contains(people.single(), parent)) return std::nullopt;
+    google::protobuf::erase(*people.mutable_levels(), ranged);
+    google::protobuf::erase(*people.mutable_since(), ranged);
+  }
   return form;
 }
 

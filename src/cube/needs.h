@@ -35,8 +35,18 @@ std::optional<std::uint32_t> StoredMeasure(const pb::Aggregate& aggregate,
 void AddKeyColumns(const pb::Cuboid& cuboid, const pb::GroupingSet& set,
                    const IsMeasure& is_measure, std::vector<std::uint32_t>& columns);
 
-// Gives nothing unless cells could answer all but its counts of entities. It leaves `ranged` and
-// `weak` empty.
+bool CountsEntities(const pb::Aggregate& aggregate);
+// Whether it asks for anything but counts of entities.
+bool NeedsTotals(const pb::Cuboid& cuboid);
+// Whether any of its expressions could fail on some row.
+bool CanFail(const pb::Cuboid& cuboid);
+
+// Gives nothing unless cells could answer it. It leaves `ranged` and `weak` empty. It has `people`
+// for each set that counts entities, in order, unless an expression can fail.
 std::optional<pb::Form> FormOf(const pb::TableSchema& schema, const pb::Cuboid& cuboid);
+
+// The same for the whole members of `parent` that are within the range of the `ranged` level. Gives
+// nothing if it counts entities, and a group could have both those and others.
+std::optional<pb::Form> WithWhole(pb::Form form, std::uint32_t ranged, std::uint32_t parent);
 
 }  // namespace shellcube::cube

@@ -146,7 +146,7 @@ Result<pb::DescribeReply> Coordinator::Describe(pb::DescribeRequest::Subject sub
 void Coordinator::DescribeCuboids(const pb::State& state, pb::DescribeReply& reply) {
   for (const pb::Table& table : state.tables()) {
     const auto growths = cube::GrowthOfFragments(table);
-    for (const pb::LearnedCuboid& cuboid : cube::ReadyCuboids(table.layout())) {
+    for (const pb::LearnedCuboid& cuboid : table.layout().learned()) {
       pb::DescribeReply::Cuboid& row = *reply.add_cuboids();
       row.set_table(table.id());
       *row.mutable_cuboid() = cube::Grown(cuboid, growths.at(cuboid.fragment()));

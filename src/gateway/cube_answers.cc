@@ -3,7 +3,9 @@
 #include <functional>
 
 #include "cluster/erasure/marks.h"
-#include "cube/learned.h"
+#include "cube/cell_plan.h"
+#include "cube/file.h"
+#include "cube/kinds.h"
 #include "gateway/execution.h"
 #include "query/cuboid/split.h"
 
@@ -28,7 +30,7 @@ Result<query::Partial> Execution::AskCube(const cube::CubeRoute& route, const pb
                          .cuboid = Bytes::Own(cuboid.SerializeAsString()),
                          .patience = kCubePatience};
   errand.request.set_cube_group(route.group);
-  errand.request.set_cube_facts(table_->router->facts());
+  errand.request.set_cube_facts(route.facts);
   Result<query::Partial> cells = Merge(cuboid, Gather(fragment, std::move(errand)));
   const bool is_lacking = !cells && cells.error().Is(cube::kLacking);
   if (route.group >= cube::kFirstLearnedId) {
@@ -37,36 +39,52 @@ Result<query::Partial> Execution::AskCube(const cube::CubeRoute& route, const pb
       if (is_lacking) log.AddLacking(route.group);
     });
   }
-  return is_lacking ? Fail(code::kUnavailable, cells.error().cause) : std::move(cells);
+  if (is_lacking) return Fail(code::kUnavailable, cells.error().cause);
+  if (!cells || route.first_lacked_batch == 0) return cells;
+  std::vector<query::Partial> parts;
+  parts.push_back(*std::move(cells));
+  parts.push_back(SC_TRY(Scan(cube::OfLackedBatches(route, cuboid))));
+  return query::Merge(cuboid, std::move(parts));
+}
+
+Result<query::Partial> Execution::ReadCells(const cube::CellPlan& plan, const pb::Cuboid& cuboid) {
+  return cube::ReadCells(plan, cuboid, std::bind_front(&Execution::AskCube, this));
 }
 
 // Gives nothing if no cube can help, or if the one that could doesn't answer.
 Result<std::optional<query::Partial>> Execution::FromCells(const pb::Cuboid& cuboid,
                                                            bool may_scan) {
   std::optional<cube::Assembly> assembly;
-  if (const auto route = table_->router->Route(cuboid)) {
-    assembly = {.route = *route, .of_cells = cuboid};
+  if (auto plan = table_->router->Plan(cuboid)) {
+    if (may_scan || !plan->lags()) assembly = {.plan = *std::move(plan), .of_cells = cuboid};
   } else if (may_scan) {
     assembly = table_->assembler->Plan(cuboid, std::bind_front(&Execution::AskCube, this));
   }
   if (!assembly) return std::nullopt;
-  Result<query::Partial> cells = AskCube(assembly->route, assembly->of_cells);
+  Result<query::Partial> cells = ReadCells(assembly->plan, assembly->of_cells);
   if (!cells && cells.error().Is(code::kUnavailable)) return std::nullopt;
   if (!cells) return std::unexpected(cells.error());
   query::Partial facts = assembly->of_facts ? SC_TRY(Scan(*assembly->of_facts)) : query::Partial();
   return cube::Combine(cuboid, *assembly, *std::move(cells), std::move(facts));
 }
 
-// Cells can't count entities, but without its other aggregates that count reads no measure, and
-// may read no fact at all. A count of rows alone isn't worth a second scan.
+// Without its other aggregates a count of entities reads no measure, and may read no fact at all.
+// Neither part is worth a second scan of its own, unless it spares the other one reading values.
 Result<query::Partial> Execution::ScanWhatCubesLack(const pb::Cuboid& cuboid) {
-  const auto split = query::SplitOffEntities(cuboid);
-  std::optional<query::Partial> others =
-      SC_TRY(FromCells(split ? split->others : cuboid, !split || ReadsValues(cuboid)));
-  if (!others) return Scan(cuboid);
+  std::optional<query::Partial> whole = SC_TRY(FromCells(cuboid, true));
+  if (const auto split = whole ? std::nullopt : query::SplitOffEntities(cuboid)) {
+    std::optional<query::Partial> people = SC_TRY(FromCells(split->entities, false));
+    std::optional<query::Partial> others =
+        SC_TRY(FromCells(split->others, people || ReadsValues(cuboid)));
+    if (people || others) {
+      if (!people) people = SC_TRY(Scan(split->entities));
+      if (!others) others = SC_TRY(Scan(split->others));
+      whole = query::Rejoin(cuboid, *std::move(people), *std::move(others));
+    }
+  }
+  if (!whole) return Scan(cuboid);
   reply_.set_cubes_helped(true);
-  if (!split) return *std::move(others);
-  return query::Rejoin(cuboid, SC_TRY(Scan(split->entities)), *std::move(others));
+  return *std::move(whole);
 }
 
 void Execution::LogShape(const pb::Cuboid& cuboid, const pb::WorkStats& before) {

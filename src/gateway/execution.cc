@@ -49,7 +49,8 @@ Result<Bytes> Execution::Run(pb::RunRequest request) {
     if (request.plan_only()) ListStarts(table_->slices, reply_);
   }
   const query::Lowered lowered = SC_TRY(query::Lower(std::move(*request.mutable_cuboid())));
-  const auto route = request.avoid_cubes() ? std::nullopt : table_->router->Route(lowered.cuboid);
+  auto route = request.avoid_cubes() ? std::nullopt : table_->router->Plan(lowered.cuboid);
+  if (route && route->lags()) route.reset();  // A scan is needed too, so a strategy must be chosen.
   reply_.set_path(route ? pb::QUERY_PATH_CUBE : pb::QUERY_PATH_ASSEMBLY);
   reply_.set_shards(route ? 1 : table_->slices.shards);
   const auto layout_of = [this](std::uint32_t id) -> const pb::Layout& {
@@ -72,7 +73,7 @@ Result<Bytes> Execution::Run(pb::RunRequest request) {
   const pb::WorkStats before = reply_.work();
   Result<query::Answer> answer = Fail(code::kUnavailable, {});
   if (route) {
-    answer = AskCube(*route, lowered.cuboid).and_then([&](query::Partial cells) {
+    answer = ReadCells(*route, lowered.cuboid).and_then([&](query::Partial cells) {
       return query::Finish(lowered, std::move(cells));
     });
   }

@@ -60,6 +60,7 @@ class Execution {
   Result<query::Answer> Assemble(const query::Lowered& lowered, const query::TableEstimates& table,
                                  const pb::RunRequest& request);
   Result<query::Partial> AskCube(const cube::CubeRoute& route, const pb::Cuboid& cuboid);
+  Result<query::Partial> ReadCells(const cube::CellPlan& plan, const pb::Cuboid& cuboid);
   Result<query::Partial> ScanWhatCubesLack(const pb::Cuboid& cuboid);
   Result<std::optional<query::Partial>> FromCells(const pb::Cuboid& cuboid, bool may_scan);
   void LogShape(const pb::Cuboid& cuboid, const pb::WorkStats& before);

@@ -175,6 +175,20 @@ def test_no_writer_waits_for_a_build(make_cluster):
         facts.check_every_cuboid_answers()
 
 
+def test_a_removal_during_every_round_loses_none_of_them(make_cluster):
+    facts = Facts(make_cluster(nodes=3, disks=1), seed=5)
+    asked = facts.new_questions()
+    optimize, removals = facts.start_optimize(), [facts.withdraw, facts.replace, facts.withdraw] * 2
+    while reaches(optimize, "scanning version"):
+        assert removals, "the rounds don't end"
+        with held(optimize):
+            removals.pop()()
+            facts.compare(asked[:4])
+    finish(optimize)
+    assert len(facts.cuboids()) > 8
+    facts.check_every_cuboid_answers()
+
+
 def test_finished_rounds_outlast_the_command(make_cluster):
     facts = Facts(make_cluster(nodes=3, disks=1), seed=2)
     asked = facts.new_questions()
@@ -263,9 +277,18 @@ def test_a_batch_that_multiplies_the_cells_of_groups_fills_no_memory_or_disk(sma
     assert sum(file.stat().st_size for file in cubes) < sum(file.stat().st_size for file in runs)
     small_nodes.run("withdraw", "--table", "t", 7)
     oracle.execute("DELETE FROM t WHERE id = 7")
-    for level in levels:
-        sql = question([level], ["count(*)", "sum(m0)"])
-        assert small_nodes.query(sql) == oracle.execute(sql).fetchall()
+    asked = [question([level], ["count(*)", "sum(m0)"]) for level in levels]
+    with small_nodes.connect(options="-c shellcube.result_cache=off") as session:
+
+        def scanned():
+            for sql in asked:
+                assert session.execute(sql).fetchall() == oracle.execute(sql).fetchall()
+            plans = (str(session.execute(f"EXPLAIN ANALYZE {sql}").fetchall()) for sql in asked)
+            return sum("Path: cube" not in plan for plan in plans)
+
+        assert scanned() and scanned()
+        small_nodes.run("optimize", "--table", "t")
+        wait_until(lambda: not scanned(), what="learned cuboids to take the groups' place")
 
 
 def test_none_is_built_until_repair_has_ended(make_cluster):

@@ -176,7 +176,7 @@ def test_lost_files_stop_neither_a_query_nor_a_withdrawal(make_cluster):
     check(cluster, "training")
     optimize(cluster)
     cluster.down()
-    lost = list(cluster.folder.glob("data/node-*/disk-0/files-v1/1-2-102[4-9]*"))
+    lost = list(cluster.folder.glob("data/node-*/disk-0/files-v1/1-2-????-*"))
     assert lost
     for path in lost:
         path.unlink()
@@ -187,38 +187,16 @@ def test_lost_files_stop_neither_a_query_nor_a_withdrawal(make_cluster):
     assert check(cluster, 2) > 50
 
 
-def test_a_batch_is_scanned_again_if_a_cuboids_builder_dies(make_cluster, monkeypatch):
-    cluster = filled(make_cluster(nodes=12, disks=1))
+def test_a_batch_reaches_them_while_one_of_their_holders_is_dead(make_cluster):
+    cluster = filled(make_cluster(nodes=5, disks=1))
     check(cluster, "training")
     optimize(cluster)
-    monkeypatch.setenv("SHELLCUBE_LOG_LEVEL", "info")
-
-    def holders(pattern):
-        paths = cluster.folder.glob(f"data/node-*/disk-0/files-v1/1-2-{pattern}-*")
-        return {path.parts[-4] for path in paths}
-
-    def start_part(batch, part):
-        path = write_batch(cluster, f"{batch}-{part}", 1)
-        return cluster.spawn(
-            "load", "--table", "visits", "--batch", batch, "--part", f"{part}/2", path
-        )
-
-    def is_scanned_again_without(node, batch):
-        writer = start_part(batch, 1)
-        assert any("waiting for part 2" in line for line in writer.stderr)
-        cluster.kill(node)
-        assert start_part(batch, 2).wait(120) == 0
-        log = writer.communicate(timeout=120)[1]
-        assert writer.returncode == 0
-        assert "trying again" not in log
-        assert check(cluster, batch) > 50
-        cluster.start(node)
-        cluster.wait_until_healthy()
-        return "scanning for learned cuboids again" in log
-
-    # The loss of a node that has other work in the batch is noticed in time.
-    nodes = sorted(holders("1???") - holders("?"), key=lambda name: int(name[5:])) * 3
-    assert any(is_scanned_again_without(node, f"night-{i}") for i, node in enumerate(nodes))
+    held = cluster.folder.glob("data/node-*/disk-0/files-v1/1-2-1???-*")
+    cluster.kill(min(path.parts[-4] for path in held))
+    load(cluster, "night", 3000)
+    assert check(cluster, 1) > 50
+    wait_until(lambda: cluster.status()["cuboids_behind"] == 0, what="the cuboids")
+    assert check(cluster, 2) > 50
 
 
 def test_the_controller_learns_by_itself(make_cluster, monkeypatch):

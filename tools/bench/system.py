@@ -21,7 +21,14 @@ from bench.dataset import Dataset, evict
 from bench.density import NODE_BYTES, REPLICAS
 from bench.peer_queue import Figures
 
-UPKEEP = ("shards_to_compact", "slices_to_split", "under_replicated", "misplaced_shards", "changes")
+UPKEEP = (
+    "shards_to_compact",
+    "cuboids_behind",
+    "slices_to_split",
+    "under_replicated",
+    "misplaced_shards",
+    "changes",
+)
 NEVER_S = 10**6
 
 

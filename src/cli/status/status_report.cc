@@ -30,6 +30,8 @@ std::string Activity(const pb::Health& health) {
     tasks.push_back("splitting " + Counted(health.slices_to_split(), "slice"));
   if (health.shards_to_compact() > 0)
     tasks.push_back("compacting " + Counted(health.shards_to_compact(), "shard"));
+  if (health.cuboids_behind() > 0)
+    tasks.push_back("adding batches to " + Counted(health.cuboids_behind(), "cuboid"));
   if (!health.doubt().empty()) return "unknown, until the epoch is confirmed";
   if (!health.purged()) tasks.emplace_back("purging removed facts from the disks");
   for (const std::string& gateway : health.purge_waits()) tasks.push_back("purging " + gateway);
@@ -130,6 +132,7 @@ Json HealthJson(const Result<pb::Health>& account) {
                {"misplaced_bytes", health.misplaced_bytes()},
                {"slices_to_split", health.slices_to_split()},
                {"shards_to_compact", health.shards_to_compact()},
+               {"cuboids_behind", health.cuboids_behind()},
                {"purged", health.purged()},
                {"releases", ReleasesJson(health)}};
   if (health.version() == 0) {

@@ -12,7 +12,6 @@
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/relayout.h"
 #include "cluster/transfer/room.h"
-#include "cube/learned.h"
 #include "schema/schema.h"
 
 namespace shellcube::cluster {
@@ -53,31 +52,32 @@ void NarrowTo(const pb::Mark& tally, pb::Mark& mark) {
   mark.set_last_batch(tally.last_batch());
 }
 
-Result<std::vector<pb::Shard>> CubesWithout(net::Network& network, const Change& change,
-                                            const pb::Table& table, const Marking& marking) {
+Result<Marking::Cubes> CubesWithout(net::Network& network, const Change& change,
+                                    const pb::Table& table, const Marking& marking) {
   const Nodes& nodes = change.base()->state.nodes();
   pb::Table marked = table;
   MarkRuns(marking, marking.rows, marked);
   const std::vector<pb::Shard> holding = SlicesHolding(marked, marking.rows);
-  const auto subtract = [&](std::set<std::uint32_t> fragments) -> Result<std::vector<pb::Shard>> {
-    const CuboidWork work{.fragments = std::move(fragments),
-                          .slices = holding,
-                          .drop = marking.rows,
-                          .facts = RowsOf(table) - marking.facts};
-    return SC_TRY(BuildCuboids(network, change.id(), nodes, table, work)).shards;
-  };
   const auto groups = [&]() -> Result<std::vector<pb::Shard>> {
     if (marking.facts <= RowsOf(table) / kRowsPerSubtracted) {
-      auto left = subtract(std::views::iota(0U, table.layout().cube_fragments()) |
-                           std::ranges::to<std::set>());
-      if (left || left.error().Is(code::kDiskFull)) return left;
+      const CuboidWork work{.fragments = std::views::iota(0U, table.layout().cube_fragments()) |
+                                         std::ranges::to<std::set>(),
+                            .slices = holding,
+                            .drop = marking.rows,
+                            .facts = RowsOf(table) - marking.facts};
+      auto left = BuildCuboids(network, change.id(), nodes, table, work);
+      if (left) return std::move(left->shards);
+      if (left.error().Is(code::kDiskFull)) return std::unexpected(left.error());
       spdlog::info("can't subtract from the cubes: {}", left.error().cause);
     }
     return Rebuild(network, change.id(), nodes, marked);
   };
-  std::vector<pb::Shard> cubes = SC_TRY(groups());
-  std::ranges::move(SC_TRY(subtract(cube::LearnedFragments(table.layout()))),
-                    std::back_inserter(cubes));
+  Marking::Cubes cubes{.groups = SC_TRY(groups())};
+  const Removal removal{.rows = marking.rows, .slices = holding, .facts = marking.facts};
+  for (const cube::Kind kind : cube::kKinds) {
+    cubes.learned.push_back(
+        SC_TRY(CuboidsWithout(network, change.id(), nodes, table, kind, removal)));
+  }
   return cubes;
 }
 
@@ -95,8 +95,8 @@ void Marking::ApplyTo(pb::State& state, TableId id, Epoch epoch) const {
     return MarkAndGiveUpCubes(table, dated);
   }
   MarkRuns(*this, dated, table);
-  ReplaceFiles(table, *cubes);
-  if (facts > 0) cube::ForgetExtremes(*table.mutable_layout());
+  ReplaceFiles(table, cubes->groups);
+  for (const CuboidSet& set : cubes->learned) set.ApplyTo(table);
 }
 
 Result<Marking> FindFacts(net::Network& network, const Change& change, const pb::Table& table,

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/catalog/change.h"
+#include "cluster/transfer/cuboid_upkeep.h"
 
 namespace shellcube::cluster {
 
@@ -15,8 +16,11 @@ struct Marking {
   pb::RowDrop rows;         // Entities, or one mark. Empty if no file can have anything of them.
   std::uint64_t facts = 0;  // That the table loses.
   std::vector<pb::Shard> key_runs;  // New files of its slices.
-  // The cube fragments that change, each with all its files. Nothing, if the cubes are given up.
-  std::optional<std::vector<pb::Shard>> cubes;
+  struct Cubes {
+    std::vector<pb::Shard> groups;  // The fragments that change, each with all its files.
+    std::vector<CuboidSet> learned;
+  };
+  std::optional<Cubes> cubes;  // Nothing, if they are given up.
 
   // Requires: the state has that table, and is about to be committed as `epoch`.
   void ApplyTo(pb::State& state, TableId id, Epoch epoch) const;

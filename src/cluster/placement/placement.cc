@@ -12,7 +12,7 @@
 #include "cluster/placement/families.h"
 #include "cluster/snapshot.h"
 #include "cluster/transfer/files.h"
-#include "cube/learned.h"
+#include "cube/kinds.h"
 #include "fragment/run_builder.h"
 
 namespace shellcube::cluster {
@@ -182,6 +182,7 @@ void PlaceCubeFragments(const pb::State& state, pb::Table& table) {
 
 void ForgetLearned(pb::Table& table) {
   table.mutable_layout()->clear_learned();
+  for (const cube::Kind kind : cube::kKinds) cube::SetLag(*table.mutable_layout(), kind, {});
   auto& shards = *table.mutable_shards();
   shards.erase(std::remove_if(shards.begin(), shards.end(),
                               [](const pb::Shard& shard) { return cube::IsLearned(shard.key()); }),

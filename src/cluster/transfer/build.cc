@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <format>
-#include <future>
 #include <map>
 #include <ranges>
 #include <set>
@@ -69,7 +68,8 @@ Targets TargetsOf(const pb::Table& table, pb::ShardKind kind, const Nodes& nodes
   Targets targets;
   BuilderChoice choice(nodes);
   for (const pb::Shard& shard : table.shards()) {
-    if (shard.key().kind() == kind) choice.Assign(*targets.Add() = TargetFor(shard), builders);
+    if (shard.key().kind() != kind || cube::IsLearned(shard.key())) continue;
+    choice.Assign(*targets.Add() = TargetFor(shard), builders);
   }
   return targets;
 }
@@ -209,31 +209,19 @@ void Unstage(Peers& peers, std::uint64_t change) {
 
 // Scans the work's slices for the plan's cubes.
 Result<BuildOutcome> ScanForCuboids(Peers& peers, const pb::BuildPlan& plan, const CuboidWork& work,
-                                    const pb::RowDrop& marked = {}, const Whole* whole = nullptr) {
+                                    const pb::RowDrop& marked, const Whole& whole) {
   pb::BuildRequest common;
   *common.mutable_plan() = plan;
+  *common.mutable_gained() = work.gained;
   *common.mutable_drop() = work.drop;
   *common.mutable_marked() = marked;
   common.set_first_new_cuboid(work.first_cuboid);
   const CubeDistricts districts(plan, work.district_nodes);
   BuildOutcome scanned =
       SC_TRY(RunTasks(peers, std::move(common), RewritesOf(work.slices, plan.nodes()), &districts));
-  return BuildCubes(peers, plan, districts, scanned, whole);
-}
-
-// The nodes that the writer, a feeder or a builder has given up.
-std::set<std::uint32_t> Doubtful(const Peers& peers, std::span<const pb::FeedReceipt> receipts,
-                                 const BuildOutcome& slices) {
-  std::set<std::uint32_t> nodes;
-  const auto add = [&](const pb::FeedReceipt& feed) {
-    nodes.insert(feed.missed().begin(), feed.missed().end());
-  };
-  std::ranges::for_each(receipts, add);
-  std::ranges::for_each(slices.cube_feeds | std::views::values | std::views::join, add);
-  for (const pb::Node& node : peers.nodes()) {
-    if (peers.Suspect(node.id())) nodes.insert(node.id());
-  }
-  return nodes;
+  BuildOutcome merged = SC_TRY(BuildCubes(peers, plan, districts, scanned, &whole));
+  merged.varying = std::move(scanned.varying);
+  return merged;
 }
 
 // Pieces of learned cuboids outweigh the facts, and can be made again from the runs. So the first
@@ -246,30 +234,6 @@ std::invoke_result_t<Build, int> WithMoreBuilders(const Build& build) {
     if (built || !built.error().Is(code::kUnavailable) || tries == kTries) return built;
     spdlog::info("scanning for learned cuboids again, since {}", built.error().cause);
   }
-}
-
-// The learned cuboids' deltas for a batch's new runs. The first try avoids the `doubtful`.
-Result<BuildOutcome> BuildLearnedDeltas(net::Network& network, const pb::BuildPlan& whole_plan,
-                                        const CuboidWork& work,
-                                        const std::set<std::uint32_t>& doubtful) {
-  if (whole_plan.layout().learned().empty() || work.slices.empty()) return BuildOutcome();
-  return WithMoreBuilders([&](int builders) -> Result<BuildOutcome> {
-    pb::BuildPlan plan = whole_plan;
-    plan.clear_slices();
-    google::protobuf::erase_if(*plan.mutable_nodes(),
-                               [&](const pb::Node& node) { return doubtful.contains(node.id()); });
-    if (builders > 1 || plan.nodes_size() < kCopies) {
-      *plan.mutable_nodes() = SC_TRY(NodesToBuildOn(network, whole_plan.nodes()));
-    }
-    plan.clear_cubes();
-    BuilderChoice choice(plan.nodes());
-    for (const pb::BuildTarget& cube : whole_plan.cubes()) {
-      if (!cube::IsLearned(cube.key())) continue;
-      choice.Assign(*plan.add_cubes() = TargetFor(ShardFor(cube)), builders);
-    }
-    Peers peers(network, plan.nodes());
-    return ScanForCuboids(peers, plan, work);
-  });
 }
 
 // One for each of the plan's cubes, with no file if none was built.
@@ -286,7 +250,6 @@ void AddFragments(const pb::BuildPlan& plan, std::span<const pb::Shard> built,
 
 Status CheckCubes(const pb::BuildPlan& plan) {
   std::multiset<std::uint32_t> wanted;
-  wanted.merge(cube::LearnedFragments(plan.layout()));
   for (std::uint32_t id = 0; id < plan.layout().cube_fragments(); ++id) wanted.insert(id);
   std::multiset<std::uint32_t> given;
   for (const pb::BuildTarget& cube : plan.cubes()) given.insert(cube.key().id());
@@ -305,6 +268,7 @@ Result<pb::BuildPlan> PlanBuild(net::Network& network, std::uint64_t change, con
 
 void SetLayout(pb::BuildPlan& plan, const pb::Table& table) {
   *plan.mutable_layout() = table.layout();
+  plan.mutable_layout()->clear_learned();
   // Pieces are small beside the facts, so they always have a reserve.
   *plan.mutable_cubes() = TargetsOf(table, pb::SHARD_KIND_CUBE, plan.nodes(), 2);
 }
@@ -313,23 +277,12 @@ Result<std::vector<pb::Shard>> Build(net::Network& network, const pb::BuildPlan&
                                      std::span<const pb::FeedReceipt> receipts,
                                      std::size_t district_nodes) {
   SC_TRY(CheckCubes(plan));
-  pb::BuildPlan of_groups = plan;
-  of_groups.mutable_layout()->clear_learned();
-  google::protobuf::erase_if(*of_groups.mutable_cubes(), [](const pb::BuildTarget& cube) {
-    return cube::IsLearned(cube.key());
-  });
-  const CubeDistricts districts(of_groups, district_nodes);
+  const CubeDistricts districts(plan, district_nodes);
   Peers peers(network, plan.nodes());
-  BuildOutcome outcome = SC_TRY(BuildStaged(peers, of_groups, plan.slices(), receipts, &districts));
+  BuildOutcome outcome = SC_TRY(BuildStaged(peers, plan, plan.slices(), receipts, &districts));
   std::erase_if(outcome.shards, [](const pb::Shard& slice) { return slice.files().empty(); });
-
-  auto learned =
-      std::async(std::launch::async, BuildLearnedDeltas, std::ref(network), std::cref(plan),
-                 CuboidWork{.slices = outcome.shards, .district_nodes = district_nodes},
-                 Doubtful(peers, receipts, outcome));
-  std::ranges::move(SC_TRY(BuildCubes(peers, of_groups, districts, outcome)).shards,
+  std::ranges::move(SC_TRY(BuildCubes(peers, plan, districts, outcome)).shards,
                     std::back_inserter(outcome.shards));
-  std::ranges::move(SC_TRY(learned.get()).shards, std::back_inserter(outcome.shards));
   Unstage(peers, plan.change());
   return std::move(outcome.shards);
 }
@@ -408,8 +361,8 @@ Result<fragment::UsedValues> FindUsedValues(net::Network& network, std::uint64_t
 }
 
 Result<std::vector<pb::Shard>> Rebuild(net::Network& network, std::uint64_t change,
-                                       const Nodes& nodes, pb::Table table, bool rewrite_all) {
-  ForgetLearned(table);
+                                       const Nodes& nodes, const pb::Table& table,
+                                       bool rewrite_all) {
   const pb::BuildPlan plan = SC_TRY(PlanBuild(network, change, nodes, table));
   SC_TRY(CheckCubes(plan));
   pb::BuildRequest common;
@@ -444,8 +397,8 @@ Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, c
     }
     Peers peers(network, plan.nodes());
     const absl::Cleanup unstage = [&] { Unstage(peers, change); };
-    BuildOutcome merged = SC_TRY(ScanForCuboids(peers, plan, work, table.erasing().rows(), &whole));
-    BuiltCuboids built{.sizes = std::move(merged.sizes)};
+    BuildOutcome merged = SC_TRY(ScanForCuboids(peers, plan, work, table.erasing().rows(), whole));
+    BuiltCuboids built{.sizes = std::move(merged.sizes), .varying = std::move(merged.varying)};
     AddFragments(plan, merged.shards, built.shards);
     return built;
   });

@@ -34,11 +34,11 @@ namespace shellcube::cluster {
 Result<pb::BuildPlan> PlanBuild(net::Network& network, std::uint64_t change, const Nodes& nodes,
                                 const pb::Table& table, std::size_t parts = 1);
 
-// Gives the plan `table`'s layout and cube fragments. Feeders need neither, so a table's first
-// load may choose them while it feeds.
+// Gives the plan `table`'s layout and its groups' fragments. Feeders need neither, so a table's
+// first load may choose them while it feeds.
 void SetLayout(pb::BuildPlan& plan, const pb::Table& table);
 
-// Fails unless the plan has each of its layout's fragments once. A cube that missed a batch would
+// Fails unless the plan has each of its groups' fragments once. A cube that missed a batch would
 // give wrong answers.
 Status CheckCubes(const pb::BuildPlan& plan);
 
@@ -117,16 +117,18 @@ Result<fragment::UsedValues> FindUsedValues(net::Network& network, std::uint64_t
 // Returns those shards, each with its whole list of files.
 // Requires: as PlanBuild. The cube fragments' files are ignored, and so are learned cuboids.
 Result<std::vector<pb::Shard>> Rebuild(net::Network& network, std::uint64_t change,
-                                       const Nodes& nodes, pb::Table table,
+                                       const Nodes& nodes, const pb::Table& table,
                                        bool rewrite_all = false);
 
 struct CuboidWork {
-  // Each is written anew. They are of learned cuboids, or with a drop they may be all the groups'.
+  // Each is written anew. They are of one kind of learned cuboid, or with a drop they may be all
+  // the groups'.
   std::set<std::uint32_t> fragments;
   std::vector<pb::Shard> slices;  // Their runs are scanned, for the cuboids from this id on.
   std::uint32_t first_cuboid = 0;
-  pb::RowDrop drop;         // Unless it is empty, only these rows are, and they are taken away.
-  std::uint64_t facts = 0;  // The table's, after that.
+  pb::RowDrop gained;  // Unless it is empty, only these rows are added.
+  pb::RowDrop drop;    // Unless it is empty, only these rows are read, and they are taken away.
+  std::uint64_t facts = 0;  // That the new files count.
   std::size_t district_nodes = kDistrictNodes;
   // Asked before it starts again without a node that has failed. An error ends the work.
   std::function<Status()> may_retry = [] { return Status(); };
@@ -135,8 +137,8 @@ struct CuboidWork {
 struct BuiltCuboids {
   std::vector<pb::Shard> shards;  // The fragments, each with its whole list of files.
   // The id, cells and bytes of each cuboid in them. One whose earlier files are lost is left out.
-  // One that was given up for its size has no cells.
   std::map<std::uint32_t, pb::LearnedCuboid> sizes;
+  std::set<std::uint32_t> varying;  // The levels for which cuboids of people were given up.
 };
 
 // Adds to the fragments' files, or takes from them, passing over marked rows. It keeps only the

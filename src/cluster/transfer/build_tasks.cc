@@ -198,6 +198,7 @@ class TaskRunner {
       return Fail(code::kProtocol, "a build's reply doesn't list the values in use");
     }
     for (const pb::LearnedCuboid& size : response.cuboids()) outcome_.sizes[size.id()] = size;
+    outcome_.varying.insert(response.varying().begin(), response.varying().end());
     outcome_.used.Add(response.used());
     AddTally(response.dropped(), outcome_.dropped);
     if (districts_ != nullptr && response.has_cube_feed()) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/error.h"
@@ -19,6 +20,7 @@ struct BuildOutcome {
   pb::Mark dropped;
   fragment::UsedValues used;
   std::map<std::uint32_t, pb::LearnedCuboid> sizes;
+  std::set<std::uint32_t> varying;
 };
 
 // Gives each task to its first target's builders in turn, until one succeeds. Staged tasks that

@@ -6,11 +6,11 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
-#include <tuple>
 
 #include "cluster/erasure/marks.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/build.h"
+#include "cluster/transfer/cuboid_upkeep.h"
 #include "cluster/transfer/relayout.h"
 #include "cluster/transfer/room.h"
 #include "cube/learned.h"
@@ -25,16 +25,17 @@ Result<const pb::Table*> TableIn(const pb::State& state, TableId id) {
   return Fail(code::kConflict, "facts were removed while the table's cuboids were being built");
 }
 
-// A load or an erasure keeps up just the cuboids that the table had when it began, so none may be
-// under way.
-Result<SnapshotPtr> CommitEdit(Change& change, TableId id,
-                               absl::FunctionRef<void(pb::Table&)> edit) {
-  return change.CommitLocked(pb::TABLE_LOCK_APPEND, [&](pb::State& state) -> Result<Effect> {
+// A removal writes again just the cuboids that the table had when it began, so none may be under
+// way.
+Result<SnapshotPtr> CommitEdit(
+    Change& change, TableId id,
+    absl::FunctionRef<Result<Effect>(const pb::State&, pb::Table&)> edit) {
+  return change.CommitLocked(pb::TABLE_LOCK_CUBOIDS, [&](pb::State& state) -> Result<Effect> {
     pb::Table* table = FindTable(state, id);
     if (table == nullptr || !HasCubes(*table)) return Effect::kNone;
-    edit(*table);
+    const Effect effect = SC_TRY(edit(state, *table));
     PlaceCubeFragments(state, *table);
-    return Effect::kNewLayout;
+    return effect;
   });
 }
 
@@ -42,22 +43,10 @@ Result<pb::Layout> LayoutIn(const SnapshotPtr& version, TableId id) {
   return SC_TRY(TableIn(version->state, id))->layout();
 }
 
-void ErasePending(pb::Table& table) {
-  erase_if(*table.mutable_layout()->mutable_learned(), std::mem_fn(&pb::LearnedCuboid::is_pending));
-}
-
-std::set<std::uint32_t> PendingFragments(const pb::Layout& layout) {
-  std::set<std::uint32_t> fragments;
-  for (const pb::LearnedCuboid& cuboid : layout.learned()) {
-    if (cuboid.is_pending()) fragments.insert(cuboid.fragment());
-  }
-  return fragments;
-}
-
 // Cuboids must never take the room that the next batch needs.
-Status CheckRoom(net::Network& network, const pb::State& state, const pb::Table& planned) {
+Status CheckRoom(net::Network& network, const pb::State& state, const pb::Table& planned,
+                 const std::set<std::uint32_t>& fragments) {
   constexpr std::uint64_t kTimesTheirBytes = 4;  // For pieces, old files, and some to spare.
-  const std::set<std::uint32_t> fragments = PendingFragments(planned.layout());
   std::map<std::uint32_t, std::uint64_t> bytes;
   for (const auto& cuboid : planned.layout().learned()) bytes[cuboid.fragment()] += cuboid.bytes();
   Room room = Room::Measure(network, state.nodes());
@@ -73,20 +62,6 @@ Status CheckRoom(net::Network& network, const pb::State& state, const pb::Table&
   return {};
 }
 
-// A file for each fragment, with only its pending cuboids.
-Result<BuiltCuboids> BuildPending(net::Network& network, const Change& change, const Nodes& nodes,
-                                  pb::Table table, const Round& round) {
-  const auto& learned = table.layout().learned();
-  const CuboidWork work{
-      .fragments = PendingFragments(table.layout()),
-      .slices = {table.shards().begin(), table.shards().end()},
-      .first_cuboid = std::ranges::find_if(learned, &pb::LearnedCuboid::is_pending)->id(),
-      .facts = RowsOf(table),
-      .may_retry = round.may_retry};
-  for (pb::Shard& shard : *table.mutable_shards()) shard.clear_files();
-  return BuildCuboids(network, change.id(), nodes, table, work);
-}
-
 // Facts come only in batches, so the count shows any removal.
 bool HasOnlyGained(const pb::Table& before, const pb::Table& after) {
   std::uint64_t rows = RowsOf(before);
@@ -96,29 +71,143 @@ bool HasOnlyGained(const pb::Table& before, const pb::Table& after) {
   return rows == RowsOf(after);
 }
 
-RoundOutcome RecordBuilt(const BuiltCuboids& built, pb::Table& table) {
-  RoundOutcome outcome;
-  pb::Layout& layout = *table.mutable_layout();
-  for (pb::LearnedCuboid& cuboid : *layout.mutable_learned()) {
-    const auto size = built.sizes.find(cuboid.id());
-    if (size == built.sizes.end()) continue;
-    if (size->second.cells() == 0) {
-      cube::NoteOversized(cuboid.levels(), layout);
-      ++outcome.given_up;
-    } else {
-      cuboid.MergeFrom(size->second);
-      cuboid.set_is_pending(false);
-      outcome.fragments.insert(cuboid.fragment());
-      ++outcome.built;
+// Builds a file for some fragments of one kind, and commits them.
+class RoundBuilder {
+ public:
+  // `planned` is the change's table, with the cuboids and the lag that the round will leave.
+  RoundBuilder(net::Network& network, Change& change, const pb::Table& base, pb::Table planned,
+               cube::Kind kind)
+      : network_(network),
+        change_(change),
+        base_(base),
+        planned_(std::move(planned)),
+        kind_(kind) {}
+
+  // Unless it `appends`, the files of that kind's fragments are those of `planned` and the new.
+  Result<RoundOutcome> Run(CuboidWork work, bool appends) {
+    const pb::State& state = change_.base()->state;
+    spdlog::info("scanning version {} for {} fragments of cuboids", state.version(),
+                 work.fragments.size());
+    if (work.facts > 0) {
+      work.slices.assign(base_.shards().begin(), base_.shards().end());
+      pb::Table bare = AsCounted(planned_, kind_);
+      for (pb::Shard& shard : *bare.mutable_shards()) shard.clear_files();
+      Record(work, SC_TRY(BuildCuboids(network_, change_.id(), state.nodes(), bare, work)));
     }
+    const TableId id{base_.id()};
+    const SnapshotPtr done =
+        SC_TRY(CommitEdit(change_, id, std::bind_front(&RoundBuilder::Commit, this, appends)));
+    if (outcome_.is_lost) outcome_ = {.is_lost = true};
+    outcome_.layout = SC_TRY(LayoutIn(done, id));
+    return outcome_;
   }
-  std::vector<pb::Shard> filled;
-  std::ranges::copy_if(built.shards, std::back_inserter(filled), [&](const pb::Shard& shard) {
-    return outcome.fragments.contains(shard.key().id());
-  });
-  AppendFiles(table, filled);
-  return outcome;
-}
+
+ private:
+  void Record(const CuboidWork& work, BuiltCuboids built) {
+    varying_ = std::move(built.varying);
+    std::set<std::uint32_t> given_up;
+    for (const pb::Shard& shard : built.shards) {
+      for (const auto& file : shard.files())
+        given_up.insert(file.given_up().begin(), file.given_up().end());
+    }
+    auto& learned = *planned_.mutable_layout()->mutable_learned();
+    for (pb::LearnedCuboid& cuboid : std::exchange(learned, {})) {
+      if (cuboid.id() >= work.first_cuboid && work.fragments.contains(cuboid.fragment())) {
+        if (given_up.contains(cuboid.id()) || !built.sizes.contains(cuboid.id())) {
+          ++outcome_.given_up;
+          if (given_up.contains(cuboid.id()) && !HasVaryingLevel(cuboid))
+            oversized_.push_back(std::move(cuboid));
+          continue;
+        }
+        if (IsEmpty(work.gained)) cuboid.MergeFrom(built.sizes.at(cuboid.id()));
+        cuboid.clear_is_pending();
+        outcome_.fragments.insert(cuboid.fragment());
+        ++outcome_.built;
+      }
+      learned.Add(std::move(cuboid));
+    }
+    std::ranges::copy_if(built.shards, std::back_inserter(additions_), [&](const pb::Shard& shard) {
+      return outcome_.fragments.contains(shard.key().id());
+    });
+    AppendFiles(planned_, additions_);
+    PlaceCubeFragments(change_.base()->state, planned_);
+  }
+
+  [[nodiscard]] bool HasVaryingLevel(const pb::LearnedCuboid& cuboid) const {
+    const pb::People& people = cuboid.people();
+    return cuboid.has_people() && std::ranges::any_of(cuboid.levels(), [&](std::uint32_t level) {
+             return varying_.contains(level) && level != people.latest() &&
+                    !std::ranges::contains(people.apart(), level);
+           });
+  }
+
+  Result<Effect> Commit(bool appends, const pb::State& state, pb::Table& latest) {
+    CuboidSet set = CuboidSet::Of(planned_, kind_);
+    if (!set.lag) set.lag = cube::LagFrom(base_.batches() + 1, RowsOf(base_));
+    outcome_.is_lost = !std::ranges::equal(latest.layout().learned(), base_.layout().learned(), {},
+                                           &pb::LearnedCuboid::id, &pb::LearnedCuboid::id);
+    if (outcome_.is_lost) return Effect::kNone;
+    if (!HasOnlyGained(base_, latest)) {
+      if (!subtracted_) subtracted_ = SC_TRY(WithoutRemoved(set, state.nodes(), latest));
+      outcome_.is_lost = !subtracted_;
+      if (!subtracted_) return Effect::kNone;
+      set = *subtracted_;
+    } else if (appends) {
+      AppendFiles(latest, additions_);  // Compaction may have merged the others.
+      set.fragments = CuboidSet::Of(latest, kind_).fragments;
+    }
+    if (set.lag && set.lag->first_batch() > latest.batches()) set.lag.reset();
+    set.ApplyTo(latest);
+    pb::Layout& layout = *latest.mutable_layout();
+    layout.set_last_cuboid_id(planned_.layout().last_cuboid_id());
+    cube::NoteEntities(layout, cube::EntitiesIn(planned_.layout()));
+    for (const pb::LearnedCuboid& cuboid : oversized_) cube::NoteOversized(cuboid.levels(), layout);
+    for (const std::uint32_t level : varying_) {
+      if (!std::ranges::contains(layout.varying(), level)) layout.add_varying(level);
+    }
+    return Effect::kNewLayout;
+  }
+
+  // The runs of `latest` still have the facts that it has marked since the round began, unless a
+  // purge has overtaken it. Then this gives nothing. Requires: `set` has a lag.
+  Result<std::optional<CuboidSet>> WithoutRemoved(const CuboidSet& set, const Nodes& nodes,
+                                                  const pb::Table& latest) const {
+    pb::RowDrop marks = latest.erasing().rows();
+    erase_if(*marks.mutable_marks(),
+             [&](const pb::Mark& mark) { return mark.epoch() <= change_.base()->state.epoch(); });
+    const SliceIds ids = SlicesThatMayHold(latest, marks);
+    std::vector<pb::Shard> slices;
+    std::vector<pb::Shard> holding;
+    for (const pb::Shard& shard : latest.shards() | std::views::filter(IsFilledSlice)) {
+      slices.push_back(shard);
+      if (ids.contains(shard.key().id())) holding.push_back(shard);
+    }
+    pb::Table unmarked = latest;
+    *unmarked.mutable_erasing()->mutable_rows() = base_.erasing().rows();
+    set.ApplyTo(unmarked);
+    CuboidSet left = SC_TRY(CuboidsWithout(network_, change_.id(), nodes, unmarked, kind_,
+                                           {.rows = marks, .slices = holding}));
+    if (!left.lag || left.lag->facts() == 0) return left;
+    const pb::RowDrop later = BatchesFrom(latest, left.lag->first_batch());
+    const std::uint64_t lacked =
+        IsEmpty(later)
+            ? 0
+            : SC_TRY(CountFacts(network_, change_.id(), nodes, latest, slices, later)).facts();
+    if (left.lag->facts() + lacked != RowsOf(latest)) return std::nullopt;
+    return left;
+  }
+
+  net::Network& network_;
+  Change& change_;
+  const pb::Table& base_;
+  pb::Table planned_;
+  const cube::Kind kind_;
+  std::vector<pb::Shard> additions_;
+  std::vector<pb::LearnedCuboid> oversized_;
+  std::set<std::uint32_t> varying_;
+  std::optional<CuboidSet> subtracted_;  // It holds for as long as the commit has its lock.
+  RoundOutcome outcome_;
+};
 
 // Puts each merged file in place of those that `before` had. Returns the fragments that compaction
 // has got to first.
@@ -157,39 +246,49 @@ const pb::Table* TableForCuboids(const pb::State& state, TableId id) {
 
 Result<RoundOutcome> BuildRound(net::Network& network, Change& change, TableId id,
                                 const Round& round) {
-  const auto declare = [&](pb::Table& table) {
-    ErasePending(table);
-    pb::Layout& layout = *table.mutable_layout();
-    const int ready = layout.learned_size();
-    cube::AddCuboids(round.cuboids, round.fragments, layout, round.spread);
-    for (auto& added : *layout.mutable_learned() | std::views::drop(ready))
-      added.set_is_pending(true);
-  };
-  const pb::State& base = change.base()->state;
-  pb::Table planned = *SC_TRY(TableIn(base, id));
-  declare(planned);
-  PlaceCubeFragments(base, planned);
-  SC_TRY(CheckRoom(network, base, planned));
-
-  const SnapshotPtr pinned = SC_TRY(CommitEdit(change, id, declare));
-  const pb::Table& declared = *SC_TRY(TableIn(pinned->state, id));
-  spdlog::info("scanning version {} for {} cuboids", pinned->state.version(), round.cuboids.size());
-  const auto built = BuildPending(network, change, pinned->state.nodes(), declared, round);
-  if (!built) {
-    std::ignore = DropPending(change, id);  // Or else the next choice does.
-    return std::unexpected(built.error());
+  const pb::State& state = change.base()->state;
+  const pb::Table& base = *SC_TRY(TableIn(state, id));
+  const cube::Kind kind = cube::KindOf(round.cuboids.front().cuboid);
+  CuboidWork work{.facts = FactsCounted(base, kind), .may_retry = round.may_retry};
+  if (work.facts == 0) return RoundOutcome{.layout = base.layout(), .is_lost = true};
+  pb::Table planned = base;
+  pb::Layout& layout = *planned.mutable_layout();
+  cube::SetLag(layout, kind, cube::LagOf(layout, kind));  // One that no cuboid has is cleared.
+  cube::AddCuboids(round.cuboids, round.fragments, layout, round.spread);
+  if (kind == cube::Kind::kPeople) cube::NoteEntities(layout, round.entities);
+  work.first_cuboid = layout.learned(base.layout().learned_size()).id();
+  for (auto& added : *layout.mutable_learned() | std::views::drop(base.layout().learned_size())) {
+    added.set_is_pending(true);
+    work.fragments.insert(added.fragment());
   }
-  RoundOutcome outcome;
-  const SnapshotPtr done = SC_TRY(CommitEdit(change, id, [&](pb::Table& table) {
-    outcome = HasOnlyGained(declared, table) ? RecordBuilt(*built, table) : RoundOutcome();
-    ErasePending(table);
-  }));
-  outcome.layout = SC_TRY(LayoutIn(done, id));
-  return outcome;
+  PlaceCubeFragments(state, planned);
+  SC_TRY(CheckRoom(network, state, planned, work.fragments));
+  return RoundBuilder(network, change, base, std::move(planned), kind).Run(std::move(work), true);
 }
 
-Result<pb::Layout> DropPending(Change& change, TableId id) {
-  return LayoutIn(SC_TRY(CommitEdit(change, id, ErasePending)), id);
+bool MustStartAgain(const pb::Table& table, cube::Kind kind) {
+  const std::uint64_t counted = FactsCounted(table, kind);
+  return counted == 0 || (kind == cube::Kind::kPeople && counted < RowsOf(table) &&
+                          TouchesMostPeople(table, RowsOf(table) - counted));
+}
+
+Result<RoundOutcome> CatchUp(net::Network& network, Change& change, TableId id, cube::Kind kind) {
+  const pb::Table& base = *SC_TRY(TableIn(change.base()->state, id));
+  CuboidSet set = CuboidSet::Of(base, kind);
+  if (!set.lag) return RoundOutcome{.layout = base.layout()};
+  CuboidWork work{.fragments = cube::LearnedFragments(base.layout(), kind)};
+  const bool starts_again = MustStartAgain(base, kind);
+  if (starts_again) {
+    set.Empty();
+  } else {
+    work.gained = BatchesFrom(base, set.lag->first_batch());
+  }
+  work.facts = RowsOf(base) - set.lag->facts();
+  set.lag.reset();
+  pb::Table planned = base;
+  set.ApplyTo(planned);
+  return RoundBuilder(network, change, base, std::move(planned), kind)
+      .Run(std::move(work), !starts_again);
 }
 
 Result<pb::Layout> DropAndMerge(net::Network& network, Change& change, TableId id,
@@ -211,18 +310,29 @@ Result<pb::Layout> DropAndMerge(net::Network& network, Change& change, TableId i
     }
   }
   if (!dropped.empty()) {
-    pinned = SC_TRY(CommitEdit(change, id, [&](pb::Table& table) {
+    pinned = SC_TRY(CommitEdit(change, id, [&](const pb::State&, pb::Table& table) {
       erase_if(*table.mutable_layout()->mutable_learned(), is_dropped);
+      return Effect::kNewLayout;
     }));
   }
   // A compaction that overtakes the second try began after the drop, and so does the same work.
   for (int tries = 0; tries < 2 && !left.empty(); ++tries) {
     const pb::Table& before = *SC_TRY(TableIn(pinned->state, id));
-    const BuiltCuboids merged =
-        SC_TRY(BuildCuboids(network, change.id(), pinned->state.nodes(), before,
-                            {.fragments = left, .facts = RowsOf(before)}));
-    pinned = SC_TRY(CommitEdit(
-        change, id, [&](pb::Table& table) { left = RecordMerged(before, merged, table); }));
+    BuiltCuboids merged;
+    for (const cube::Kind kind : cube::kKinds) {
+      CuboidWork work{.facts = FactsCounted(before, kind)};
+      if (work.facts == 0) continue;
+      std::ranges::set_intersection(left, cube::LearnedFragments(before.layout(), kind),
+                                    std::inserter(work.fragments, work.fragments.end()));
+      BuiltCuboids some =
+          SC_TRY(BuildCuboids(network, change.id(), pinned->state.nodes(), before, work));
+      std::ranges::move(some.shards, std::back_inserter(merged.shards));
+      merged.sizes.merge(some.sizes);
+    }
+    pinned = SC_TRY(CommitEdit(change, id, [&](const pb::State&, pb::Table& table) {
+      left = RecordMerged(before, merged, table);
+      return Effect::kNewLayout;
+    }));
   }
   return LayoutIn(pinned, id);
 }

@@ -1,4 +1,6 @@
-// The changes that add and drop learned cuboids. Other writers wait only for their commits.
+// The changes that add learned cuboids, give them the batches that they lack, and drop them. Each
+// works on the version that its change began with. Loads never wait for one. A removal waits only
+// for its commit, which first takes away any facts that were removed meanwhile.
 //
 // Each requires a change that holds TABLE_LOCK_LEARN, and returns the table's layout afterwards.
 // code::kConflict means that the table has been dropped or emptied, or has given up its cubes.
@@ -12,6 +14,7 @@
 
 #include "cluster/catalog/change.h"
 #include "cube/chooser.h"
+#include "cube/kinds.h"
 
 namespace shellcube::cluster {
 
@@ -19,26 +22,30 @@ namespace shellcube::cluster {
 const pb::Table* TableForCuboids(const pb::State& state, TableId id);
 
 struct Round {
-  std::span<const cube::NewCuboid> cuboids;
-  std::size_t fragments = 1;          // That all the table's learned cuboids share.
-  std::size_t spread = 1;             // The most of those that it adds to.
-  std::function<Status()> may_retry;  // As in CuboidWork.
+  std::span<const cube::NewCuboid> cuboids;  // Of one kind.
+  std::size_t fragments = 1;                 // That all the table's cuboids of that kind share.
+  std::size_t spread = 1;                    // The most of those that it adds to.
+  std::uint32_t entities = 0;                // An estimate of the table's.
+  std::function<Status()> may_retry;         // As in CuboidWork.
 };
 
 struct RoundOutcome {
   pb::Layout layout;
   std::set<std::uint32_t> fragments;  // That were given a file.
   std::size_t built = 0;
-  std::size_t given_up = 0;  // For their size. The layout remembers them.
+  std::size_t given_up = 0;  // The layout remembers why.
+  // It changed nothing, since a purge had overtaken a removal, or the cuboids had been emptied.
+  bool is_lost = false;
 };
 
-// Commits the cuboids as pending, so that every later batch adds to them. Then it scans the version
-// of that commit, and commits those cells too. It builds none if any fact was removed in between.
+// The new cuboids get the batches that the others of their kind have.
 Result<RoundOutcome> BuildRound(net::Network& network, Change& change, TableId id,
                                 const Round& round);
 
-// Drops what an unfinished round has left.
-Result<pb::Layout> DropPending(Change& change, TableId id);
+// Whether CatchUp would read all of the table's facts.
+bool MustStartAgain(const pb::Table& table, cube::Kind kind);
+// Gives those cuboids every batch.
+Result<RoundOutcome> CatchUp(net::Network& network, Change& change, TableId id, cube::Kind kind);
 
 // Drops those cuboids, and rewrites their fragments without them. It also merges the files of the
 // `grown` fragments. Any cuboid in either that has lost a file, or was given up, is dropped too.

@@ -4,9 +4,12 @@
 #include <spdlog/stopwatch.h>
 
 #include <algorithm>
+#include <cmath>
+#include <map>
 #include <mutex>
 
 #include "base/parallel.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/transfer/cuboid_rounds.h"
 #include "cluster/transfer/relayout.h"
@@ -27,7 +30,8 @@ constexpr double kLeastGain = 0.02;
 constexpr double kRoundBuildNs = 1000;
 // Shorter, so that the most useful cuboids serve soon.
 constexpr double kFirstRoundBuildNs = kRoundBuildNs / 4;
-// Each is half as long as the last, to fit between two removals.
+// A round of people first decodes their levels, in about half a microsecond a fact.
+constexpr double kTimesLongerForPeople = 3;
 constexpr int kMostLostRounds = 8;
 // A choice that counted on cuboids which were given up is made again.
 constexpr int kMostChoices = 3;
@@ -55,6 +59,15 @@ std::size_t FragmentsFor(const pb::State& state, std::uint64_t bytes, cube::Buil
   return std::min(std::max(wanted, kRoomToGrow * bytes / memory.most_footprint()), kMostFragments);
 }
 
+// The sample is from whole slices, and misses only entities with few facts.
+std::uint32_t EstimateEntities(const pb::Table& table, const fragment::Facts& sample) {
+  const auto slices = static_cast<double>(std::ranges::count_if(table.shards(), IsFilledSlice));
+  const double sampled = std::ceil(slices * kSampledRows / static_cast<double>(RowsOf(table)));
+  const auto seen = static_cast<double>(std::ranges::to<std::set>(sample.entities).size());
+  return static_cast<std::uint32_t>(std::min<double>(seen * std::max(slices / sampled, 1.0),
+                                                     std::numeric_limits<std::uint32_t>::max()));
+}
+
 struct Builders {
   cube::BuildMemory least_memory;
   std::size_t threads = 0;
@@ -71,6 +84,12 @@ Builders MeasureBuilders(net::Network& network, const pb::State& state) {
   return {.least_memory = cube::BuildMemory(bytes), .threads = threads};
 }
 
+// All the cuboids of one kind, once those that were chosen are built.
+struct Planned {
+  std::uint64_t bytes = 0;
+  std::size_t fragments = 1;
+};
+
 // Each round is a change of its own, since clean-up and purges wait for a change to end.
 class Optimizer {
  public:
@@ -81,12 +100,11 @@ class Optimizer {
   Result<Optimized> Run() {
     for (int choices = 1;; ++choices) {
       SC_TRY(Begin());
+      if (TableForCuboids(change_->base()->state, id_) == nullptr) return Optimized();
+      for (const cube::Kind kind : cube::kKinds) SC_TRY(GiveBatches(kind));
       const pb::Table* table = TableForCuboids(change_->base()->state, id_);
       if (table == nullptr) return Optimized();
       layout_ = table->layout();
-      if (std::ranges::any_of(layout_.learned(), &pb::LearnedCuboid::is_pending)) {
-        layout_ = SC_TRY(DropPending(*change_, id_));
-      }
       const cube::Choice choice = SC_TRY(Choose(*table));
       const std::size_t given_up = progress_.given_up;
       SC_TRY(Build(choice.added));
@@ -116,11 +134,18 @@ class Optimizer {
 
   // Has a change in which the last choice still holds.
   Status Resume() {
-    if (change_) return CheckRepaired();
-    SC_TRY(Begin());
+    SC_TRY(change_ ? CheckRepaired() : Begin());
     const pb::Table* table = TableForCuboids(change_->base()->state, id_);
     if (table != nullptr && table->layout().last_cuboid_id() == layout_.last_cuboid_id()) return {};
     return Fail(code::kConflict, "the table's cuboids have changed since they were chosen");
+  }
+
+  // Requires a change, and leaves one.
+  Status GiveBatches(cube::Kind kind) {
+    const pb::Table* table = TableForCuboids(change_->base()->state, id_);
+    if (table == nullptr || !cube::LagOf(table->layout(), kind)) return {};
+    SC_TRY(CatchUp(cluster_.network(), *change_, id_, kind));
+    return Begin();
   }
 
   Result<cube::Choice> Choose(const pb::Table& table) {
@@ -131,50 +156,66 @@ class Optimizer {
                                       .must_pay = options_.urgency == Urgency::kBackground,
                                       .memory = builders_.least_memory};
     Files files(cluster_.network(), state.nodes());
-    cube::Choice choice = cube::ChooseCuboids(
-        table, shapes_, SC_TRY(SampleRuns(table, files, kSampleRows, kSampledRows)), options);
+    const fragment::Facts sample = SC_TRY(SampleRuns(table, files, kSampleRows, kSampledRows));
+    entities_ = EstimateEntities(table, sample);
+    cube::Choice choice = cube::ChooseCuboids(table, shapes_, sample, options);
     spdlog::info("chose {} new cuboids of {} after {:.2f} s", choice.added.size(),
                  table.schema().name(), stopwatch);
     if (options.must_pay && choice.saved_after < choice.saved_before + kLeastGain &&
         !choice.drops_waste) {
       return cube::Choice{.saved_before = choice.saved_before, .saved_after = choice.saved_before};
     }
-    planned_bytes_ = BytesOf(choice.added);
-    for (const pb::LearnedCuboid& cuboid : layout_.learned()) planned_bytes_ += cuboid.bytes();
-    fragments_ = FragmentsFor(state, planned_bytes_, options.memory);
+    planned_.clear();
+    for (const cube::NewCuboid& one : choice.added)
+      planned_[cube::KindOf(one.cuboid)].bytes += one.cuboid.bytes();
+    for (const pb::LearnedCuboid& cuboid : layout_.learned())
+      planned_[cube::KindOf(cuboid)].bytes += cuboid.bytes();
+    for (auto& [kind, planned] : planned_)
+      planned.fragments = FragmentsFor(state, planned.bytes, options.memory);
     return choice;
   }
 
   // A fragment that several rounds add to is merged again, so each keeps to its share of them, as
   // long as every thread has one to merge.
   [[nodiscard]] Round RoundOf(std::span<const cube::NewCuboid> cuboids) const {
-    const std::size_t share = 1 + (fragments_ * BytesOf(cuboids) / planned_bytes_);
+    const Planned& planned = planned_.at(cube::KindOf(cuboids.front().cuboid));
+    const std::size_t share = 1 + (planned.fragments * BytesOf(cuboids) / planned.bytes);
     return {.cuboids = cuboids,
-            .fragments = fragments_,
+            .fragments = planned.fragments,
             .spread = std::max(share, builders_.threads),
+            .entities = entities_,
             .may_retry = [this] { return CheckRepaired(); }};
   }
 
   Status Build(std::vector<cube::NewCuboid> rest) {
     double round_ns = kFirstRoundBuildNs;
     for (int lost_rounds = 0; !rest.empty();) {
-      std::size_t count = 0;
-      double ns = 0;
-      while (count < rest.size() && ns < round_ns) ns += rest[count++].build_ns;
+      const cube::Kind kind = cube::KindOf(rest.front().cuboid);
+      double ns = round_ns * (kind == cube::Kind::kPeople ? kTimesLongerForPeople : 1);
+      std::vector<cube::NewCuboid> now;
+      std::vector<cube::NewCuboid> later;
+      for (const cube::NewCuboid& one : rest) {
+        const bool is_due = ns > 0 && cube::KindOf(one.cuboid) == kind;
+        (is_due ? now : later).push_back(one);
+        ns -= is_due ? one.build_ns : 0;
+      }
       SC_TRY(Resume());
-      RoundOutcome round = SC_TRY(
-          BuildRound(cluster_.network(), *change_, id_, RoundOf(std::span(rest).first(count))));
+      if (lost_rounds > 0) {
+        SC_TRY(GiveBatches(kind));
+        SC_TRY(Resume());
+      }
+      RoundOutcome round = SC_TRY(BuildRound(cluster_.network(), *change_, id_, RoundOf(now)));
       change_.reset();
       layout_ = std::move(round.layout);
-      if (round.built + round.given_up == 0) {
-        round_ns = ns / 2;
+      if (round.is_lost) {
+        spdlog::info("a round of {} cuboids was lost to a removal", now.size());
         if (++lost_rounds < kMostLostRounds) continue;
-        return Fail(code::kConflict, "facts keep being removed while cuboids are being built");
+        return Fail(code::kConflict, "facts keep being purged while cuboids are being built");
       }
       lost_rounds = 0;
       round_ns = std::min(2 * round_ns, kRoundBuildNs);
       grown_.merge(round.fragments);
-      rest.erase(rest.begin(), rest.begin() + static_cast<std::ptrdiff_t>(count));
+      rest = std::move(later);
       std::erase_if(rest, [&](const cube::NewCuboid& one) {
         return cube::IsOversized(one.cuboid.levels(), layout_);
       });
@@ -194,8 +235,8 @@ class Optimizer {
   std::unique_ptr<Change> change_;
   pb::Layout layout_;  // As this last saw it.
   Builders builders_;
-  std::uint64_t planned_bytes_ = 0;  // Of all the cuboids, once those that were chosen are built.
-  std::size_t fragments_ = 1;
+  std::uint32_t entities_ = 0;
+  std::map<cube::Kind, Planned> planned_;
   std::set<std::uint32_t> grown_;
 };
 

@@ -8,6 +8,7 @@
 #include "cluster/erasure/marks.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/build.h"
+#include "cube/kinds.h"
 #include "cube/layout.h"
 #include "fragment/run.h"
 
@@ -89,6 +90,9 @@ Status Relayout(Cluster& cluster, ChangeOptions options, const LayoutChooser& ch
   *planned.mutable_layout() = SC_TRY(choose(*old, files));
   // Learned cuboids hold the same facts under any layout.
   *planned.mutable_layout()->mutable_learned() = old->layout().learned();
+  for (const cube::Kind kind : cube::kKinds)
+    cube::SetLag(*planned.mutable_layout(), kind, cube::LagOf(old->layout(), kind));
+  cube::NoteEntities(*planned.mutable_layout(), cube::EntitiesIn(old->layout()));
   planned.mutable_layout()->set_last_cuboid_id(old->layout().last_cuboid_id());
   PlaceCubeFragments(base, planned);
   // That would lose marked rows. The runs then take the new layout only as they are merged.

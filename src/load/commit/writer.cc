@@ -11,6 +11,7 @@
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/relayout.h"
 #include "cluster/transfer/shared_chunks.h"
+#include "cube/kinds.h"
 #include "cube/layout.h"
 #include "load/commit/coming_dictionary.h"
 #include "load/commit/part_server.h"
@@ -235,6 +236,7 @@ class Attempt {
     for (pb::Shard& shard : *table.mutable_shards()) {
       if (shard.key().kind() == pb::SHARD_KIND_SOURCES) shard.clear_files();  // Replaced whole.
     }
+    cube::NoteBatch(*table.mutable_layout(), batch.number(), cluster::RowsOf(table));
     cluster::AppendFiles(table, additions);
     batch.set_epoch(state.epoch() + 1);
     batch.set_committed_unix_s(std::time(nullptr));

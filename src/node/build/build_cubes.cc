@@ -120,8 +120,9 @@ Result<pb::BuildResponse> BuildFragment(BuildJob& job, const pb::BuildTask& task
     for (const auto& size : SC_TRY(SizesIn({.view = delta->bytes}))) *built.add_cuboids() = size;
     if (built.cuboids().empty() || job.request().whole_facts() == 0) return built;
   }
-  *shard.add_files() =
+  pb::File& file = *shard.add_files() =
       SC_TRY(job.Store(task.targets(0), std::move(delta->bytes), delta->cells).get());
+  file.mutable_given_up()->Assign(delta->given_up.begin(), delta->given_up.end());
   return built;
 }
 

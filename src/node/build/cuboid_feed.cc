@@ -15,18 +15,22 @@ constexpr std::uint64_t kHeldShare = 2;
 
 }  // namespace
 
-CuboidFeed::CuboidFeed(BuildJob& job, cluster::Stager& stager) : job_(job), stager_(stager) {
-  const pb::BuildPlan& plan = job.request().plan();
+std::vector<WantedCuboid> WantedCuboids(const pb::BuildRequest& request) {
+  const pb::BuildPlan& plan = request.plan();
   absl::flat_hash_map<std::uint32_t, std::size_t> targets;
   for (const pb::BuildTarget& cube : plan.cubes()) targets.emplace(cube.key().id(), targets.size());
+  std::vector<WantedCuboid> wanted;
   for (const pb::LearnedCuboid& cuboid : plan.layout().learned()) {
-    if (cuboid.id() < job.request().first_new_cuboid() || !targets.contains(cuboid.fragment()))
-      continue;
-    wanted_.push_back({.cuboid = &cuboid, .target = targets[cuboid.fragment()]});
+    if (cuboid.id() < request.first_new_cuboid() || !targets.contains(cuboid.fragment())) continue;
+    wanted.push_back({.cuboid = &cuboid, .target = targets[cuboid.fragment()]});
   }
   // Builders start together, and mustn't all turn to the same fragment first.
-  std::ranges::shuffle(wanted_, std::minstd_rand(RandomId()));
+  std::ranges::shuffle(wanted, std::minstd_rand(RandomId()));
+  return wanted;
 }
+
+CuboidFeed::CuboidFeed(BuildJob& job, cluster::Stager& stager)
+    : job_(job), stager_(stager), wanted_(WantedCuboids(job.request())) {}
 
 Status CuboidFeed::Add(Bytes run) {
   const std::uint64_t bytes = run.view.size();
@@ -56,7 +60,7 @@ Status CuboidFeed::FlushFrom(std::uint64_t least_bytes) {
 }
 
 // It enters the gate for each piece, so other builds wait for no more than one.
-Status CuboidFeed::Send(Wanted& wanted, cube::Slices slices) {
+Status CuboidFeed::Send(WantedCuboid& wanted, cube::Slices slices) {
   BuildGate& gate = job_.gate();
   cube::ScanOptions options{
       .sign = cluster::DropsRows(job_.request()) ? cube::Sign::kRemove : cube::Sign::kAdd,
@@ -70,7 +74,7 @@ Status CuboidFeed::Send(Wanted& wanted, cube::Slices slices) {
     const cube::Piece piece = SC_TRY(cube::ScanPiece(job_.request().plan().schema(), *wanted.cuboid,
                                                      slices, options, job_.cancelled()));
     pass.reset();
-    wanted.is_given_up = piece.cells == 0;
+    wanted.is_given_up = !piece.given_up.empty();
     SC_TRY(stager_.Add(wanted.target, 1, piece.bytes));
   }
   return {};

@@ -1,4 +1,4 @@
-// Scans a builder's runs for the learned cuboids, and sends the pieces to their fragments'
+// Scans a builder's runs for the cuboids of totals, and sends the pieces to their fragments'
 // builders.
 #pragma once
 
@@ -15,6 +15,15 @@
 
 namespace shellcube::node {
 
+struct WantedCuboid {
+  const pb::LearnedCuboid* cuboid = nullptr;
+  std::size_t target = 0;  // Among the plan's cubes.
+  bool is_given_up = false;
+};
+
+// Those that the request scans for. They point into it.
+std::vector<WantedCuboid> WantedCuboids(const pb::BuildRequest& request);
+
 // Runs wait until they fill their share of memory, since each scan ends by sending every cell that
 // it met. In a build that drops rows, the runs are of those rows, and the pieces take them away.
 // Thread-safety: any thread.
@@ -29,20 +38,14 @@ class CuboidFeed {
   Status Flush();
 
  private:
-  struct Wanted {
-    const pb::LearnedCuboid* cuboid = nullptr;
-    std::size_t target = 0;
-    bool is_given_up = false;
-  };
-
   Status FlushFrom(std::uint64_t least_bytes);
-  Status Send(Wanted& wanted, cube::Slices slices);
+  Status Send(WantedCuboid& wanted, cube::Slices slices);
 
   BuildJob& job_;
   cluster::Stager& stager_;
   // Held during a flush, so that other threads don't pile up more meanwhile.
   std::mutex flushing_ ABSL_ACQUIRED_BEFORE(mutex_);
-  std::vector<Wanted> wanted_ ABSL_GUARDED_BY(flushing_);
+  std::vector<WantedCuboid> wanted_ ABSL_GUARDED_BY(flushing_);
   std::mutex mutex_;
   std::vector<std::shared_ptr<const query::Slice>> held_ ABSL_GUARDED_BY(mutex_);
   std::uint64_t held_bytes_ ABSL_GUARDED_BY(mutex_) = 0;

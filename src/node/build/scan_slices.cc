@@ -1,6 +1,7 @@
-// Reads stored runs without writing any. It feeds their facts to new learned cuboids, feeds dropped
+// Reads stored runs without writing any. It feeds their facts to learned cuboids, feeds dropped
 // facts to the cubes that are to lose them, or only surveys the runs.
 #include <algorithm>
+#include <iterator>
 #include <mutex>
 
 #include "base/parallel.h"
@@ -11,6 +12,7 @@
 #include "node/build/cuboid_feed.h"
 #include "node/build/dropped_facts.h"
 #include "node/build/marked_rows.h"
+#include "node/build/people_feed.h"
 
 namespace shellcube::node {
 namespace {
@@ -47,21 +49,30 @@ Result<pb::FeedReceipt> FeedGroups(BuildJob& job) {
   return feed.Finish();
 }
 
-Result<pb::FeedReceipt> FeedLearned(BuildJob& job) {
+Result<pb::FeedReceipt> FeedTotals(BuildJob& job) {
   const pb::BuildPlan& plan = job.request().plan();
   cluster::Stager stager(job.peers(), plan.change(), plan.cubes());
   CuboidFeed feed(job, stager);
   const MarkedRows marked(job, job.request().marked());
+  const MarkedRows gained(job, job.request().gained());
   const DroppedFacts dropped(job);
+  // Gives nothing if they are all of the run's.
+  const auto rows_to_feed = [&](const pb::File& file) -> Result<std::optional<RowNumbers>> {
+    if (cluster::DropsRows(job.request())) return dropped.In(file);
+    if (gained.empty() && marked.empty()) return std::nullopt;
+    RowNumbers rows = gained.empty() ? OtherRows(file, {}) : SC_TRY(gained.In(file));
+    if (rows.empty()) return rows;
+    const RowNumbers gone = SC_TRY(marked.In(file));
+    RowNumbers facts;
+    std::ranges::set_difference(rows, gone, std::back_inserter(facts));
+    return facts;
+  };
   const auto add = [&](fragment::Facts facts) {
     return feed.Add(Bytes::Own(fragment::BuildRun(plan.schema(), plan.layout(), std::move(facts))));
   };
   SC_TRY(ForEachInput(job, [&](const pb::File& file) -> Status {
-    if (cluster::DropsRows(job.request())) {
-      const RowNumbers rows = SC_TRY(dropped.In(file));
-      SC_TRY(FeedRows(job, file, rows, add));
-    } else if (const RowNumbers gone = SC_TRY(marked.In(file)); !gone.empty()) {
-      SC_TRY(FeedRows(job, file, OtherRows(file, gone), add));
+    if (const auto rows = SC_TRY(rows_to_feed(file)); rows && rows->size() < file.rows()) {
+      SC_TRY(FeedRows(job, file, *rows, add));
     } else {
       MakeRoom(file.bytes());
       SC_TRY(feed.Add(SC_TRY(job.Fetch(file))));
@@ -98,15 +109,21 @@ Result<pb::BuildResponse> ScanSlices(BuildJob& job) {
   for (const pb::BuildTask& task : request.tasks()) {
     for (const auto& target : task.targets()) *response.add_shards() = cluster::ShardFor(target);
   }
-  const bool is_of_groups = std::ranges::any_of(
-      request.plan().cubes(), [](const auto& target) { return !cube::IsLearned(target.key()); });
+  const auto is_of = [&](cube::Kind kind) {
+    return std::ranges::all_of(request.plan().cubes(),
+                               [&](const auto& cube) { return cube::IsOfKind(cube.key(), kind); });
+  };
   if (request.survey() == pb::BuildRequest::SURVEY_DROPPED_ROWS ||
       request.survey() == pb::BuildRequest::SURVEY_REPLACED_ROWS) {
     SC_TRY(SurveyDropped(job, response));
   } else if (request.survey() == pb::BuildRequest::SURVEY_USED_VALUES) {
     *response.mutable_used() = SC_TRY(ListUsedValues(job));
+  } else if (is_of(cube::Kind::kTotals)) {
+    *response.mutable_cube_feed() = SC_TRY(FeedTotals(job));
+  } else if (is_of(cube::Kind::kPeople)) {
+    response.MergeFrom(SC_TRY(FeedPeople(job)));
   } else {
-    *response.mutable_cube_feed() = SC_TRY(is_of_groups ? FeedGroups(job) : FeedLearned(job));
+    *response.mutable_cube_feed() = SC_TRY(FeedGroups(job));
   }
   return response;
 }

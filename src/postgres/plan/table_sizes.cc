@@ -63,14 +63,15 @@ double RowsOf(const FactTable& facts) {
   return std::max(static_cast<double>(facts.description().rows()), 1.0);
 }
 
-// Nothing counts the entities, so each fact is taken to have its own, as in a look-up table.
+// Few tables have an estimate of their entities, so each fact is taken to have its own, as in a
+// look-up table.
 double ValuesOf(const FactTable& facts, const schema::ColumnRef& column) {
   const auto& sampled = facts.description().layout().values();
   const auto id = static_cast<int>(column.column->id());
   double values = RowsOf(facts);
   if (column.role == schema::Role::kLevel) {
     values = static_cast<double>(facts.Members(column).values().size());
-  } else if (id < sampled.size() && sampled[id] != 0) {
+  } else if (column.role != schema::Role::kEntity && id < sampled.size() && sampled[id] != 0) {
     values = sampled[id];
   }
   return std::clamp(values, 1.0, RowsOf(facts));

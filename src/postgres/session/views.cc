@@ -153,15 +153,24 @@ void ListCuboids(const Listing& listing) {
       const auto is_readable = [&](std::uint32_t column) { return readable.contains(column); };
       const auto column_of = [](std::uint32_t state) { return cube::StateOf(state).column; };
       if (row.table() != table->description().id() ||
+          (cuboid.has_people() && !is_readable(std::to_underlying(kEntityColumn))) ||
           !std::ranges::all_of(cuboid.levels(), is_readable) ||
           !std::ranges::all_of(cuboid.states(), is_readable, column_of)) {
         continue;
       }
-      std::string& levels = *Own<std::string>();
-      for (const std::uint32_t level : cuboid.levels()) {
-        levels.append(levels.empty() ? "" : ", ").append(readable[level]);
-      }
+      const auto list = [&](const auto& ids) -> std::string& {
+        std::string& names = *Own<std::string>();
+        for (const std::uint32_t id : ids)
+          names.append(names.empty() ? "" : ", ").append(readable[id]);
+        return names;
+      };
+      const std::string& levels = list(cuboid.levels());
       std::string& aggregates = *Own<std::string>("count(*)");
+      if (const pb::People& people = cuboid.people(); cuboid.has_people()) {
+        aggregates = std::format("count(DISTINCT {})", readable[std::to_underlying(kEntityColumn)]);
+        if (!people.apart().empty()) aggregates.append(" per ").append(list(people.apart()));
+        if (people.latest() != 0) aggregates.append(" since ").append(readable[people.latest()]);
+      }
       for (const std::uint32_t state : cuboid.states()) {
         aggregates +=
             std::format(", {}({})", kFunctions.at(std::to_underlying(cube::StateOf(state).kind)),

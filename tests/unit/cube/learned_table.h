@@ -70,7 +70,7 @@ class LearnedTable {
     std::vector<std::shared_ptr<const cube::CubeFile>> opened;
     for (const Bytes& bytes : files) opened.push_back(SC_TRY(cube::CubeFile::Open(bytes)));
     return query::DecodePartial(
-        cuboid, query::Encode(SC_TRY(cube::Answer(opened, route.group, rows.size(), cuboid))));
+        cuboid, query::Encode(SC_TRY(cube::Answer(opened, route.group, route.facts, cuboid))));
   }
 
   [[nodiscard]] Slices AllSlices() const {
@@ -87,6 +87,21 @@ class LearnedTable {
   std::vector<Row> rows;
   std::vector<Bytes> files;                                    // Of the one fragment.
   std::uint64_t reserved_bytes = cube::BuildMemory().bytes();  // For each scan.
+
+ protected:
+  void Update() {
+    rows.clear();
+    for (const fragment::Facts& facts : batches)
+      std::ranges::copy(RowsOf(facts), std::back_inserter(rows));
+    table.clear_shards();
+    pb::Shard& slice = *table.add_shards();
+    slice.mutable_key()->set_kind(pb::SHARD_KIND_SLICE);
+    slice.add_files()->set_rows(rows.size());
+    pb::Shard& fragment = *table.add_shards();
+    fragment.mutable_key()->set_kind(pb::SHARD_KIND_CUBE);
+    fragment.mutable_key()->set_id(cube::kFirstLearnedFragment);
+    fragment.add_files()->set_rows(1);
+  }
 
  private:
   [[nodiscard]] std::vector<const pb::LearnedCuboid*> AllCuboids() const {
@@ -107,20 +122,6 @@ class LearnedTable {
     }
     return Bytes::Own(
         cube::MergeLearned(pieces, table.layout(), {.is_last_step = false}).value().bytes);
-  }
-
-  void Update() {
-    rows.clear();
-    for (const fragment::Facts& facts : batches)
-      std::ranges::copy(RowsOf(facts), std::back_inserter(rows));
-    table.clear_shards();
-    pb::Shard& slice = *table.add_shards();
-    slice.mutable_key()->set_kind(pb::SHARD_KIND_SLICE);
-    slice.add_files()->set_rows(rows.size());
-    pb::Shard& fragment = *table.add_shards();
-    fragment.mutable_key()->set_kind(pb::SHARD_KIND_CUBE);
-    fragment.mutable_key()->set_id(cube::kFirstLearnedFragment);
-    fragment.add_files()->set_rows(1);
   }
 
   std::int64_t loads_ = 0;

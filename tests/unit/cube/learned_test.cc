@@ -151,10 +151,10 @@ TEST(Assembler, CellsAndAFewFactsAnswerAsAllTheFactsDo) {
       const query::Lowered lowered = query::Lower(request).value();
       const std::optional<Assembly> assembly = assembler.Plan(lowered.cuboid, ask);
       if (!assembly) continue;
-      std::optional<query::Partial> whole =
-          Combine(lowered.cuboid, *assembly, ask(assembly->route, assembly->of_cells).value(),
-                  assembly->of_facts ? testing::ScanSlices(*assembly->of_facts, slices).value()
-                                     : query::Partial());
+      std::optional<query::Partial> whole = Combine(
+          lowered.cuboid, *assembly, ReadCells(assembly->plan, assembly->of_cells, ask).value(),
+          assembly->of_facts ? testing::ScanSlices(*assembly->of_facts, slices).value()
+                             : query::Partial());
       if (!whole) continue;
       const auto actual = Finished(lowered, *std::move(whole));
       const auto expected = testing::NaiveAnswer(request, learned.rows);

@@ -266,20 +266,28 @@ TEST_P(BuildTest, DistrictsBuildLearnedCuboidsAddToThemAndTakeAway) {
   }
   const auto build = [&] {
     work.slices.assign(table_.shards().begin(), table_.shards().end());
-    work.facts = expected_.back().rows;
+    const std::vector<fragment::Facts> kept =
+        work.gained.batches().empty() ? std::vector{expected_.back()} : expected_;
+    work.facts = 0;
+    for (const fragment::Facts& batch : kept) work.facts += batch.rows;
     const auto built =
         cluster::BuildCuboids(*cluster_.admin, kChange, cluster_.nodes, table_, work).value();
     cluster::ReplaceFiles(table_, built.shards);
     ASSERT_EQ(built.sizes.size(), added.size());
     for (const pb::LearnedCuboid& cuboid : table_.layout().learned()) {
       std::set<Value> labels;
-      for (const Row& row : testing::RowsOf(expected_.back()))
-        labels.insert(row.at(ColumnId{cuboid.levels(0)}));
+      for (const fragment::Facts& batch : kept) {
+        for (const Row& row : testing::RowsOf(batch))
+          labels.insert(row.at(ColumnId{cuboid.levels(0)}));
+      }
       EXPECT_EQ(built.sizes.at(cuboid.id()).cells(), labels.size());
     }
   };
   build();
   Load();
+  work.gained.add_batches(2);
+  build();
+  work.gained.Clear();
   work.drop.add_batches(1);
   build();
 }

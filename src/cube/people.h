@@ -1,0 +1,55 @@
+// Builds the cuboids whose cells count entities: see docs/cubes.md.
+//
+// An entity is in many cells of an ordinary cuboid, so its counts don't add up. Here it is counted
+// once for each combination of values of the `apart` levels that it has. A sum of cells is then a
+// count of distinct entities, provided that those levels have one value in it. Each entity adds to
+// the cells by itself, so a change of its facts is what it adds now, less what it added before.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "cube/visits.h"
+#include "proto/layout.pb.h"
+#include "proto/shapes.pb.h"
+
+namespace shellcube::cube {
+
+// Whether sums of the cuboid's cells are the form's counts. Requires: it has the form's levels.
+bool AddsUp(const pb::People& people, const pb::PeopleForm& form);
+
+// Thread-safety: any number of threads may use one at once.
+class PeopleCounter {
+ public:
+  // Requires: all have rows and the same levels, and no two of one sign share an entity.
+  explicit PeopleCounter(std::vector<Visits> all);
+
+  // What to reserve for Count, unless that is too much.
+  [[nodiscard]] std::uint64_t MostBytes(const pb::LearnedCuboid& cuboid) const;
+
+  // Sends pieces whose cells add up to the visits', or one that gives the cuboid up. It returns the
+  // level, if that is why: one that had several values where the cuboid expects one.
+  // Requires: the visits have the cuboid's levels.
+  Result<std::optional<std::uint32_t>> Count(const pb::LearnedCuboid& cuboid,
+                                             std::uint64_t reserved_bytes,
+                                             absl::FunctionRef<Status(Piece)> send) const;
+
+ private:
+  class Pass;
+
+  // One level in all the visits.
+  struct Labels {
+    std::vector<Value> all;                          // Ascending.
+    std::vector<std::vector<std::uint32_t>> places;  // In those, by visits and then by their code.
+  };
+
+  std::vector<Visits> visits_;
+  std::uint64_t rows_ = 0;
+  absl::flat_hash_map<std::uint32_t, Labels> labels_;  // By column id.
+};
+
+}  // namespace shellcube::cube
