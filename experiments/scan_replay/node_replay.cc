@@ -12,6 +12,7 @@
 #include <print>
 
 #include "base/cache.h"
+#include "base/huge_pages.h"
 #include "fragment/run_builder.h"
 #include "query/scanner.h"
 #include "recorded.h"
@@ -102,6 +103,7 @@ Status Run(const Options& options) {
   cache::SetLimit(rows * options.cache_bytes_a_fact);
   for (std::size_t next = 0, end = 0; std::cin >> next >> end; std::fflush(stdout)) {
     for (; next < end; ++next) SC_TRY(Replay(cuboids.at(next), slices, Mix(next) % kCopies));
+    if (getenv("HUGE")) { auto n = JoinPages(std::chrono::milliseconds(40)); if (end % 400 == 0) std::println(stderr, "huge {}", n); }
   }
   return {};
 }
