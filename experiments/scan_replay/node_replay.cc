@@ -9,7 +9,9 @@
 #include <fstream>
 #include <iostream>
 #include <map>
+#include <numeric>
 #include <print>
+#include <ranges>
 
 #include "base/cache.h"
 #include "base/huge_pages.h"
@@ -30,6 +32,8 @@ struct Options {
   std::string schema;
   std::filesystem::path rebuild_into;
   std::vector<std::string> fragment_by;
+  int cut = 1;
+  bool joins_pages = true;
 };
 
 using Slices = std::vector<std::shared_ptr<const query::Slice>>;
@@ -37,6 +41,23 @@ using Slices = std::vector<std::shared_ptr<const query::Slice>>;
 SliceId SliceOf(const std::filesystem::path& run) {
   const std::vector<std::string> parts = absl::StrSplit(run.filename().string(), '-');
   return static_cast<SliceId>(std::stoi(parts.at(2)));
+}
+
+// Equal parts, in the order of the first fragmentation dimension's finest level.
+std::vector<std::vector<std::uint32_t>> Cut(const Options& options, const pb::TableSchema& schema,
+                                            const fragment::Facts& facts) {
+  std::vector<std::uint32_t> rows(facts.rows);
+  std::ranges::iota(rows, 0U);
+  if (options.cut > 1) {
+    const auto& all = schema.dimensions();
+    const auto& first = facts.dimensions.at(
+        std::ranges::find(all, options.fragment_by.at(0), &pb::DimensionSchema::name) -
+        all.begin());
+    std::ranges::stable_sort(rows, {},
+                             [&](auto row) { return first.paths.back()[first.members[row]]; });
+  }
+  return rows | std::views::chunk((std::ssize(rows) + options.cut - 1) / options.cut) |
+         std::ranges::to<std::vector<std::vector<std::uint32_t>>>();
 }
 
 Status Rebuild(const Options& options) {
@@ -50,13 +71,17 @@ Status Rebuild(const Options& options) {
   for (const auto& path : options.runs) {
     const auto number = [&](auto ids) { return numberings[SliceOf(path)].Add(ids); };
     const fragment::Facts decoded = SC_TRY(SC_TRY(MapRun(path))->Decode());
-    fragment::Facts facts = fragment::Concatenate(schema, {&decoded, 1});
-    const std::clock_t start = std::clock();
-    const std::string file = SortAndBuildRun(schema, layout, facts, 1, number);
-    ticks += static_cast<double>(std::clock() - start);
-    rows += static_cast<double>(facts.rows);
-    bytes += static_cast<double>(file.size());
-    std::ofstream(options.rebuild_into / path.filename()) << file;
+    for (const auto& [index, some] : std::views::enumerate(Cut(options, schema, decoded))) {
+      const fragment::Facts part = fragment::Take(decoded, some);
+      fragment::Facts facts = fragment::Concatenate(schema, {&part, 1});
+      const std::clock_t start = std::clock();
+      const std::string file = SortAndBuildRun(schema, layout, facts, 1, number);
+      ticks += static_cast<double>(std::clock() - start);
+      rows += static_cast<double>(facts.rows);
+      bytes += static_cast<double>(file.size());
+      std::ofstream(options.rebuild_into / std::format("{}-{}", path.filename().string(), index))
+          << file;
+    }
   }
   std::println("{:.1f} bytes and {:.0f} ns a fact", bytes / rows,
                1e9 * ticks / CLOCKS_PER_SEC / rows);
@@ -101,9 +126,10 @@ Status Run(const Options& options) {
   std::size_t rows = 0;
   for (const auto& slice : slices) rows += slice->rows();
   cache::SetLimit(rows * options.cache_bytes_a_fact);
+  PageJoiner joiner;
   for (std::size_t next = 0, end = 0; std::cin >> next >> end; std::fflush(stdout)) {
     for (; next < end; ++next) SC_TRY(Replay(cuboids.at(next), slices, Mix(next) % kCopies));
-    if (getenv("HUGE")) { auto n = JoinPages(std::chrono::milliseconds(40)); if (end % 400 == 0) std::println(stderr, "huge {}", n); }
+    if (options.joins_pages) joiner.Join(std::chrono::milliseconds(200));
   }
   return {};
 }
@@ -119,6 +145,8 @@ int main(int argc, char** argv) {
   app.add_option("--rebuild-into", options.rebuild_into, "Only write the runs as this build would")
       ->needs(app.add_option("--schema", options.schema));
   app.add_option("--fragment-by", options.fragment_by)->delimiter(',')->allow_extra_args(false);
+  app.add_option("--cut", options.cut, "Rebuild each run as so many");
+  app.add_flag("!--small-pages", options.joins_pages, "Make no huge pages, unlike a node");
   app.add_option("runs", options.runs)->required();
   CLI11_PARSE(app, argc, argv);
   const shellcube::Status status = shellcube::Run(options);

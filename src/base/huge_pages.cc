@@ -6,7 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstdint>
+#include <cerrno>
 #include <fstream>
 #include <ranges>
 #include <string>
@@ -18,8 +18,7 @@ namespace {
 constexpr int kCollapse = 25;  // MADV_COLLAPSE, which the C library that we build with lacks.
 constexpr std::uintptr_t kHugeBytes = 2 << 20;
 constexpr std::uintptr_t kLeastHeapBytes = 32 << 20;  // More than a stack.
-// The allocator returns memory in these, and would never return one again that it knows to be gone.
-constexpr std::size_t kReturnedBytes = 64 << 10;
+constexpr double kLeastShare = 0.5;
 
 // Where each of the heap's huge pages would begin.
 std::vector<std::uintptr_t> HeapPages() {
@@ -44,30 +43,36 @@ std::vector<std::uintptr_t> HeapPages() {
   return pages;
 }
 
-bool IsNearlyResident(void* begin) {
-  const std::size_t page_bytes = getpagesize();
-  std::vector<unsigned char> pages(kHugeBytes / page_bytes);
-  if (mincore(begin, kHugeBytes, pages.data()) != 0) return false;
-  std::size_t resident = 0;
-  for (const auto some : pages | std::views::chunk(std::max(kReturnedBytes / page_bytes, 1UZ))) {
-    const auto count = std::ranges::count_if(some, [](auto page) { return (page & 1) != 0; });
-    if (count == 0) return false;
-    resident += count;
-  }
-  return 4 * resident >= 3 * pages.size();
+double ResidentShare(std::uintptr_t begin) {
+  std::vector<unsigned char> pages(kHugeBytes / getpagesize());
+  if (mincore(reinterpret_cast<void*>(begin), kHugeBytes, pages.data()) != 0) return 0;
+  const auto resident = std::ranges::count_if(pages, [](auto page) { return (page & 1) != 0; });
+  return static_cast<double>(resident) / static_cast<double>(pages.size());
 }
 
 }  // namespace
 
-std::size_t JoinPages(std::chrono::milliseconds time) {
+void PageJoiner::Join(std::chrono::milliseconds time) {
   const auto deadline = std::chrono::steady_clock::now() + time;
-  std::size_t joined = 0;
+  std::vector<std::uintptr_t> wanted;
   for (const std::uintptr_t page : HeapPages()) {
-    if (std::chrono::steady_clock::now() > deadline) break;
-    auto* begin = reinterpret_cast<void*>(page);
-    if (IsNearlyResident(begin) && madvise(begin, kHugeBytes, kCollapse) == 0) ++joined;
+    const double share = ResidentShare(page);
+    if (share < 1) joined_.erase(page);
+    if (share >= kLeastShare && !joined_.contains(page)) wanted.push_back(page);
   }
-  return joined;
+  // Each call waits for every processor, so neighbours share one.
+  constexpr std::uintptr_t kMostTogether = 16 * kHugeBytes;
+  const auto go_together = [](std::uintptr_t a, std::uintptr_t b) {
+    return a + kHugeBytes == b && b % kMostTogether != 0;
+  };
+  for (const auto some : wanted | std::views::chunk_by(go_together)) {
+    if (madvise(reinterpret_cast<void*>(some[0]), some.size() * kHugeBytes, kCollapse) == 0) {
+      joined_.insert(some.begin(), some.end());
+    } else if (errno != EAGAIN) {
+      return;
+    }
+    if (std::chrono::steady_clock::now() > deadline) return;
+  }
 }
 
 }  // namespace shellcube

@@ -2,14 +2,23 @@
 // processor's table of pages. See journal/one-store.md.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <chrono>
-#include <cstddef>
+#include <cstdint>
 
 namespace shellcube {
 
-// For about so long, turns into huge pages those parts of the heap that are nearly all in memory
-// anyway, and returns how many there are. Advising the whole heap would instead keep what is freed.
-// Before Linux 6.1, or with no huge page to spare, it changes nothing. Thread-safety: any thread.
-std::size_t JoinPages(std::chrono::milliseconds time);
+// Turns into huge pages those parts of the heap that are mostly in memory anyway. Advising the
+// whole heap would instead have the kernel bring back what is freed. Before Linux 6.1, or with no
+// huge page to spare, it changes nothing. Thread-safety: one owner.
+class PageJoiner {
+ public:
+  // Returns after about that long, and the next call goes on.
+  void Join(std::chrono::milliseconds time);
+
+ private:
+  absl::flat_hash_set<std::uintptr_t> joined_;
+};
 
 }  // namespace shellcube

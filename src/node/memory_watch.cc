@@ -21,6 +21,11 @@ constexpr std::clock_t kIdleCpuTime = CLOCKS_PER_SEC / 20;
 constexpr std::chrono::duration<double> kBusyHalfLife = std::chrono::minutes(10);
 constexpr std::chrono::duration<double> kIdleHalfLife = std::chrono::hours(4);
 
+// A smaller cache gains little from huge pages, and the node would no longer shrink when idle.
+constexpr std::size_t kLeastJoinedBytes = 128 << 20;
+// Of each two seconds.
+constexpr std::chrono::milliseconds kJoiningTime{100};
+
 std::uint64_t HeldBytes() { return ReadFigure("/proc/self/status", "RssAnon:").value_or(0) << 10; }
 
 // What programs have left for files, whether or not it holds any yet.
@@ -49,7 +54,11 @@ void MemoryWatch::Review(std::uint64_t stored_bytes) {
   cache::Age((now - std::exchange(reviewed_, now)) / (is_idle ? kIdleHalfLife : kBusyHalfLife));
   query::cells::Store::Review();
   // A busy process may need the memory again, but not as much as the files do.
-  if (is_idle || HeldBytes() > options_.limit_bytes / 8 * 7 || IsPaging()) ReturnFreedMemory();
+  if (is_idle || HeldBytes() > options_.limit_bytes / 8 * 7 || IsPaging()) {
+    ReturnFreedMemory();
+  } else if (cache::HeldBytes() > kLeastJoinedBytes && HeldBytes() < options_.limit_bytes / 4 * 3) {
+    pages_.Join(kJoiningTime);
+  }
 }
 
 }  // namespace shellcube::node

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <ctime>
 
+#include "base/huge_pages.h"
+
 namespace shellcube::node {
 
 // Whether the machine's nodes store more than it can cache, as of the last Review. It doesn't
@@ -27,6 +29,7 @@ class MemoryWatch {
  private:
   const Options options_;
   std::clock_t cpu_time_ = 0;
+  PageJoiner pages_;
   std::chrono::steady_clock::time_point reviewed_ = std::chrono::steady_clock::now();
 };
 
