@@ -167,7 +167,7 @@ HWY_INLINE void ListWord(Word word, std::uint16_t first, std::size_t count, bool
   if constexpr (HWY_TARGET <= HWY_AVX3_DL) {
     const Lanes<std::uint16_t> d;
     const Lanes<std::uint8_t> bytes;
-    const auto listed = hn::Compress(hn::Iota(bytes, 0), MaskFromWord(bytes, word));
+    const auto listed = Compressed(bytes, hn::Iota(bytes, 0), word);
     hn::StoreU(hn::Add(hn::PromoteLowerTo(d, listed), hn::Set(d, first)), d, out);
     if (!is_sparse || count > 32) {
       hn::StoreU(hn::Add(hn::PromoteUpperTo(d, listed), hn::Set(d, first)), d, out + 32);

@@ -2,23 +2,16 @@
 
 #include <algorithm>
 #include <array>
-#include <cstdint>
+#include <bit>
 
 namespace shellcube::fragment {
 namespace {
 
-constexpr std::uintptr_t kLineBytes = 64;
-
-struct Lines {
-  std::uintptr_t begin = 0;
-  std::uintptr_t end = 0;
-};
-
 struct Queue {
-  std::array<Lines, 256> stretches;
+  std::array<ChosenLines, 256> lists;
   std::size_t next = 0;
   std::size_t size = 0;
-  std::size_t lines = 0;  // Queued since the last FetchRest.
+  std::size_t lines = 0;  // At most so many were queued since the last FetchRest.
   std::size_t calls = 0;
   std::size_t calls_before = 0;
   std::size_t lines_a_call = 0;
@@ -26,49 +19,69 @@ struct Queue {
 
 constinit thread_local Queue queue;
 
-Lines LinesOf(const void* begin, std::size_t bytes) {
-  const auto at = reinterpret_cast<std::uintptr_t>(begin);
-  return {.begin = at / kLineBytes * kLineBytes,
-          .end = (at + bytes + kLineBytes - 1) / kLineBytes * kLineBytes};
+template <std::size_t kWidth>
+void Fetch(const ChosenLines& lines, std::size_t words) {
+  constexpr std::size_t kLineRows = 64 / kWidth;
+  constexpr int kIntoSecondLevel = 2;
+  for (std::size_t i = 0; i < words; ++i) {
+    const char* word = static_cast<const char*>(lines.data) + (64 * kWidth * lines.words[i]);
+    for (std::size_t line = 0; line < kWidth; ++line) {
+      const void* at = word + (64 * line);
+      if constexpr (kWidth > 1) {
+        asm("" : "+r"(at));  // Keeps the compiler from a branch, which would be mispredicted.
+        at = (lines.masks[i] >> (kLineRows * line)) << (64 - kLineRows) != 0 ? at : &lines;
+        asm("" : "+r"(at));
+      }
+      __builtin_prefetch(at, 0, kIntoSecondLevel);
+    }
+  }
 }
 
-void Fetch(Lines lines) {
-  for (std::uintptr_t at = lines.begin; at < lines.end; at += kLineBytes) {
-    __builtin_prefetch(reinterpret_cast<const void*>(at));  // NOLINT(*-no-int-to-ptr)
-  }
+void FetchFirst(const ChosenLines& lines, std::size_t words) {
+  if (lines.width == 1) return Fetch<1>(lines, words);
+  if (lines.width == 2) return Fetch<2>(lines, words);
+  lines.width == 4 ? Fetch<4>(lines, words) : Fetch<8>(lines, words);
 }
 
 }  // namespace
 
-void FetchNow(const void* begin, std::size_t bytes) { Fetch(LinesOf(begin, bytes)); }
+void FetchNow(const ChosenLines& lines) { FetchFirst(lines, lines.size); }
 
-void FetchLater(const void* begin, std::size_t bytes) {
-  const Lines lines = LinesOf(begin, bytes);
-  if (queue.size == queue.stretches.size()) return Fetch(lines);
-  queue.stretches[queue.size++] = lines;
-  queue.lines += (lines.end - lines.begin) / kLineBytes;
-  queue.lines_a_call = 0;
+void FetchLater(const ChosenLines& lines) {
+  Queue& own = queue;
+  if (own.size == own.lists.size()) return FetchNow(lines);
+  own.lists[own.size++] = lines;
+  own.lines += lines.width * lines.size;
+  own.lines_a_call = 0;
 }
 
 void FetchSome() {
-  ++queue.calls;
-  if (queue.lines_a_call == 0) queue.lines_a_call = queue.lines / (queue.calls_before + 1) + 1;
-  std::size_t bytes = kLineBytes * queue.lines_a_call;
-  while (bytes > 0 && queue.next < queue.size) {
-    Lines& lines = queue.stretches[queue.next];
-    const std::size_t some = std::min(bytes, lines.end - lines.begin);
-    Fetch({.begin = lines.begin, .end = lines.begin + some});
-    bytes -= some;
-    lines.begin += some;
-    queue.next += lines.begin == lines.end ? 1 : 0;
+  Queue& own = queue;
+  ++own.calls;
+  if (own.next == own.size) return;
+  if (own.lines_a_call == 0) own.lines_a_call = (own.lines / (own.calls_before + 1)) + 8;
+  for (std::size_t left = own.lines_a_call; left >= 8 && own.next < own.size;) {
+    ChosenLines& lines = own.lists[own.next];
+    const std::size_t words = std::min(left >> std::countr_zero(lines.width), lines.size);
+    FetchFirst(lines, words);
+    left -= words * lines.width;
+    lines.words += words;
+    lines.masks += words;
+    lines.size -= words;
+    own.next += lines.size == 0 ? 1 : 0;
   }
 }
 
 void FetchRest() {
-  for (; queue.next < queue.size; ++queue.next) Fetch(queue.stretches[queue.next]);
-  queue.next = queue.size = queue.lines = 0;
-  queue.calls_before = queue.calls;
-  queue.calls = 0;
+  Queue& own = queue;
+  for (; own.next < own.size; ++own.next) FetchNow(own.lists[own.next]);
+  own.calls_before = own.calls;
+  ForgetFetches();
+}
+
+void ForgetFetches() {
+  Queue& own = queue;
+  own.next = own.size = own.lines = own.calls = 0;
 }
 
 }  // namespace shellcube::fragment

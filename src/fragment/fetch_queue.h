@@ -4,19 +4,45 @@
 // have all arrived, whereas a trickle arrives while it computes.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <cstdint>
+
+#include "fragment/bits.h"
 
 namespace shellcube::fragment {
 
-// Queues the bytes for this thread. They are never read, so they needn't stay mapped.
-void FetchLater(const void* begin, std::size_t bytes);
+// The cache lines that have some rows of an array.
+struct ChosenLines {
+  const void* data = nullptr;  // It is never read, so it needn't stay mapped.
+  std::size_t width = 1;
+  const std::uint32_t* words = nullptr;  // Of 64 rows.
+  const Word* masks = nullptr;
+  std::size_t size = 0;
+};
 
-// Kernels call this about every quarter of a microsecond.
+void FetchNow(const ChosenLines& lines);
+
+// Queues them for this thread. Their lists must last until FetchRest or ForgetFetches.
+void FetchLater(const ChosenLines& lines);
+
+// Kernels call this about every tenth of a microsecond.
 void FetchSome();
 
 // Fetches all that is queued, and paces the calls that follow by those since it was last called.
 void FetchRest();
+void ForgetFetches();
 
-void FetchNow(const void* begin, std::size_t bytes);
+// Calls step(0) to step(count - 1), each of which takes about a cycle.
+template <class Step>
+[[gnu::always_inline]] inline void WhileFetching(std::size_t count, const Step step) {
+  constexpr std::size_t kSteps = 256;
+  for (std::size_t begin = 0; begin < count; begin += kSteps) {
+    FetchSome();
+    const std::size_t end = std::min(count, begin + kSteps);
+#pragma GCC unroll 8
+    for (std::size_t i = begin; i < end; ++i) step(i);
+  }
+}
 
 }  // namespace shellcube::fragment

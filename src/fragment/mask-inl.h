@@ -55,13 +55,30 @@ HWY_INLINE hn::Vec<D> Rearrange(D d, hn::Vec<D> lanes, const ByteTables::Table& 
   return hn::TableLookupLanes(lanes, hn::IndicesFromVec(d, order));
 }
 
+// The chosen lanes side by side, and then anything.
+template <class D>
+HWY_INLINE hn::Vec<D> Compressed(D d, hn::Vec<D> lanes, std::uint64_t word) {
+#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX3_DL
+  // Highway's form zeroes the other lanes, and on Zen that waits for the register's last value.
+  using T = hn::TFromD<D>;
+  if constexpr (hwy::IsInteger<T>() && hn::MaxLanes(d) * sizeof(T) == 64) {
+    const __m512i raw = lanes.raw;
+    if constexpr (sizeof(T) == 1) return {_mm512_mask_compress_epi8(raw, word, raw)};
+    if constexpr (sizeof(T) == 2) return {_mm512_mask_compress_epi16(raw, word, raw)};
+    if constexpr (sizeof(T) == 4) return {_mm512_mask_compress_epi32(raw, word, raw)};
+    if constexpr (sizeof(T) == 8) return {_mm512_mask_compress_epi64(raw, word, raw)};
+  }
+#endif
+  return hn::Compress(lanes, MaskFromWord(d, word));
+}
+
 // Stores the chosen lanes side by side, and then anything up to a whole vector. Returns how many.
 template <class D>
 HWY_INLINE std::size_t StoreChosen(D d, hn::Vec<D> lanes, std::uint64_t word, hn::TFromD<D>* out) {
   if constexpr (kUsesByteTables<D>) {
     hn::StoreU(Rearrange(d, lanes, kByteTables.set_bits, word), d, out);
   } else {
-    hn::StoreU(hn::Compress(lanes, MaskFromWord(d, word)), d, out);
+    hn::StoreU(Compressed(d, lanes, word), d, out);
   }
   return CountChosen(d, word);
 }

@@ -1,10 +1,13 @@
 #include "query/scan/chosen_words.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <bit>
 #include <numeric>
 
 #include "base/work.h"
+#include "fragment/fetch_queue.h"
 
 namespace shellcube::query::scan {
 namespace {
@@ -12,14 +15,10 @@ namespace {
 using fragment::kTileEntities;
 using fragment::WordsFor;
 
-size_t Env(const char* name, size_t d) {
-  const char* v = getenv(name);
-  return v ? atol(v) : d;
-}
-// A block's working arrays then stay near the first-level cache.
-const std::size_t kHandedRows = Env("BR", 2048);
-// What a band's distinct counts need stays there too, while each piece still gives a few lines.
-const std::size_t kBandRows = Env("BAND", 8192);
+// Fewer would keep a block's arrays in the first-level cache, but each block has its set-up.
+constexpr std::size_t kHandedRows = 4096;
+// A band's distinct counts then stay in the cache, while each piece still gives a few lines.
+constexpr std::size_t kBandRows = 16384;
 
 const fragment::Fragment& FragmentOf(const Source& source, std::uint32_t piece) {
   const auto [part, fragment] = source.pieces()[piece];
@@ -67,7 +66,7 @@ Status ChosenWords::Check() const {
   return {};
 }
 
-std::size_t ChosenWords::ListRows(std::uint32_t piece, std::size_t row, std::size_t& tile) {
+std::size_t ChosenWords::ListRows(std::uint32_t piece, std::size_t row) {
   std::uint32_t* __restrict numbers = numbers_.get();
   std::uint32_t* __restrict tiles = tiles_.get();
   Word* __restrict masks = masks_.get();
@@ -84,26 +83,8 @@ std::size_t ChosenWords::ListRows(std::uint32_t piece, std::size_t row, std::siz
     size_ = size;
     return row;
   }
-  const fragment::Fragment& fragment = FragmentOf(source_, piece);
-  while (row < fragment.rows && size < full) {
-    while (fragment.tile_ends[tile] <= row) ++tile;
-    const std::uint32_t first = row / 64;
-    const std::size_t end =
-        std::min<std::size_t>(fragment.tile_ends[tile], 64 * (first + full - size));
-    const std::size_t count = WordsFor(end) - first;
-    // Whole steps make for fewer different lengths of the loop.
-    constexpr std::uint32_t kStep = 8;
-    for (std::uint32_t i = 0; i < count; i += kStep) {
-      for (std::uint32_t k = 0; k < kStep; ++k) (numbers + size + i)[k] = first + i + k;
-      for (std::uint32_t k = 0; k < kStep; ++k) (tiles + size + i)[k] = tile;
-      for (std::uint32_t k = 0; k < kStep; ++k) (masks + size + i)[k] = ~Word{0};
-    }
-    masks[size] <<= row % 64;
-    size += count;
-    masks[size - 1] &= ~Word{0} >> (-end % 64);
-    row = end;
-  }
-  size_ = size;
+  size_ += ListWords(FragmentOf(source_, piece).tile_ends, row, kBlockWords, numbers + size,
+                     tiles + size, masks + size);
   return row;
 }
 
@@ -111,10 +92,10 @@ Result<std::size_t> ChosenWords::Add(std::uint32_t piece, const Filter& filter) 
   const std::size_t all =
       source_.is_of_entities ? source_.entities.size() : FragmentOf(source_, piece).rows;
   const std::size_t begin = size_;
-  for (std::size_t row = 0, tile = 0; row < all;) {
+  for (std::size_t row = 0; row < all;) {
     SC_TRY(Check());
     const std::size_t first = size_;
-    row = ListRows(piece, row, tile);
+    row = ListRows(piece, row);
     if (!source_.is_of_entities) {
       ClearRemoved(source_, piece, {numbers_.get() + first, size_ - first}, masks_.get() + first);
     }
@@ -129,59 +110,83 @@ Result<std::size_t> ChosenWords::Add(std::uint32_t piece, const Filter& filter) 
   return rows;
 }
 
+void ChosenWords::PutInBands(std::size_t band_tiles) {
+  const std::size_t room = size_ + fragment::kWriteAhead;
+  const auto numbers = std::exchange(numbers_, MakeWorkArray<std::uint32_t>(room));
+  const auto tiles = std::exchange(tiles_, MakeWorkArray<std::uint32_t>(room));
+  const auto masks = std::exchange(masks_, MakeWorkArray<Word>(room));
+  std::vector<Strip> left = std::exchange(strips_, {});
+  for (std::uint32_t size = 0, end_tile = band_tiles; size < size_; end_tile += band_tiles) {
+    for (Strip& rest : left) {
+      std::uint32_t count = 0;
+      while (rest.begin + count < rest.end && tiles[rest.begin + count] < end_tile) ++count;
+      if (count == 0) continue;
+      std::copy_n(&numbers[rest.begin], count, &numbers_[size]);
+      std::copy_n(&tiles[rest.begin], count, &tiles_[size]);
+      std::copy_n(&masks[rest.begin], count, &masks_[size]);
+      strips_.emplace_back(rest.piece, size, size + count);
+      rest.begin += count;
+      size += count;
+    }
+  }
+}
+
+std::vector<Block> ChosenWords::CutBlocks(std::size_t band_tiles,
+                                          std::vector<Strip>& strips) const {
+  // Each block adds at most one strip, and all but a band's last are full.
+  strips.reserve((2 * strips_.size()) + (rows_ / kHandedRows) + (size_ / kBlockWords) + 1);
+  std::vector<Block> blocks;
+  blocks.reserve(strips.capacity());
+  const Word* masks = masks_.get();
+  std::size_t rows = 0;
+  for (const auto [piece, begin, end] : strips_) {
+    const auto size = static_cast<std::uint32_t>(kTileEntities * band_tiles);
+    const Band band{.first = static_cast<std::uint32_t>(tiles_[begin] / band_tiles * size),
+                    .size = size};
+    for (std::size_t at = begin; at < end;) {
+      if (blocks.empty() || blocks.back().band != band || rows >= kHandedRows ||
+          blocks.back().words == kBlockWords) {
+        blocks.push_back({.source = source_,
+                          .strips = {strips.data() + strips.size(), 0},
+                          .numbers = &numbers_[at],
+                          .tiles = &tiles_[at],
+                          .band = band,
+                          .chosen = masks + at});
+        rows = 0;
+      }
+      Block& block = blocks.back();
+      const std::size_t first = at;
+      for (const std::size_t last = std::min<std::size_t>(end, at + kBlockWords - block.words);
+           at < last && rows < kHandedRows; ++at) {
+        rows += std::popcount(masks[at]);
+      }
+      strips.emplace_back(piece, block.words, block.words + at - first);
+      block.strips = {block.strips.data(), block.strips.size() + 1};
+      block.words += at - first;
+    }
+  }
+  for (std::size_t i = 1; i < blocks.size(); ++i) blocks[i - 1].next = &blocks[i];
+  return blocks;
+}
+
 Result<bool> ChosenWords::HandOn(bool in_bands, Take take) {
   if (rows_ == 0) return true;
   const std::size_t all_tiles = std::max<std::size_t>(source_.entities.slice.tiles(), 1);
   const std::size_t band_tiles =
-      in_bands ? std::clamp<std::size_t>(kBandRows * all_tiles / rows_, 1, all_tiles) : all_tiles;
-  std::vector<Strip> left = std::exchange(strips_, {});
-  size_ = rows_ = 0;
-
-  const ScratchFrame frame;
-  auto* __restrict numbers = scan::Take<std::uint32_t>(kBlockWords);
-  auto* __restrict tiles = scan::Take<std::uint32_t>(kBlockWords);
-  auto* __restrict masks = scan::Take<Word>(kBlockWords);
+      in_bands ? std::min(std::bit_floor((kBandRows * all_tiles / rows_) | 1), all_tiles)
+               : all_tiles;
+  if (band_tiles < all_tiles) PutInBands(band_tiles);
   std::vector<Strip> strips;
-  std::size_t words = 0;
-  std::size_t rows = 0;
-  for (std::size_t first_tile = 0; first_tile < all_tiles; first_tile += band_tiles) {
-    const std::size_t end_tile = std::min(first_tile + band_tiles, all_tiles);
-    const auto flush = [&] -> Result<bool> {
-      SC_TRY(Check());
-      const ScratchFrame own;
-      const Block block{
-          .source = source_,
-          .strips = strips,
-          .numbers = numbers,
-          .tiles = tiles,
-          .words = std::exchange(words, 0),
-          .band = {.first = static_cast<std::uint32_t>(kTileEntities * first_tile),
-                   .size = static_cast<std::uint32_t>(kTileEntities * (end_tile - first_tile))}};
-      Selection selection(block, masks);
-      const bool wants_more = SC_TRY(take(selection));
-      strips.clear();
-      rows = 0;
-      return wants_more;
-    };
-    for (Strip& rest : left) {
-      while (rest.begin < rest.end && tiles_[rest.begin] < end_tile) {
-        const std::size_t most = std::min<std::size_t>(rest.end - rest.begin, kBlockWords - words);
-        const std::uint32_t* own_tiles = &tiles_[rest.begin];
-        const Word* own_masks = &masks_[rest.begin];
-        std::size_t count = 0;
-        for (; count < most && own_tiles[count] < end_tile && rows < kHandedRows; ++count) {
-          rows += std::popcount(own_masks[count]);
-        }
-        std::copy_n(&numbers_[rest.begin], count, numbers + words);
-        std::copy_n(own_tiles, count, tiles + words);
-        std::copy_n(own_masks, count, masks + words);
-        strips.emplace_back(rest.piece, words, words + count);
-        words += count;
-        rest.begin += count;
-        if ((rows >= kHandedRows || words == kBlockWords) && !SC_TRY(flush())) return false;
-      }
-    }
-    if (words != 0 && !SC_TRY(flush())) return false;
+  const std::vector<Block> blocks = CutBlocks(band_tiles, strips);
+  strips_.clear();
+  size_ = rows_ = 0;
+  const absl::Cleanup forget = fragment::ForgetFetches;
+  for (const Block& block : blocks) {
+    SC_TRY(Check());
+    source_.BeginBlock(block);
+    const ScratchFrame frame;
+    Selection selection(block, block.chosen);
+    if (!SC_TRY(take(selection))) return false;
   }
   return true;
 }

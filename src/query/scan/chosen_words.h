@@ -26,12 +26,17 @@ class ChosenWords {
   Result<std::size_t> Add(std::uint32_t piece, const Filter& filter);
 
   // Hands on all that were added, and forgets them. With `in_bands`, a few tiles' rows come
-  // together, from all pieces. Returns whether `take` wants more.
+  // together, from all pieces, and nothing may be added afterwards. Returns whether `take` wants
+  // more.
   Result<bool> HandOn(bool in_bands, Take take);
 
  private:
   // Lists at most kBlockWords more from `row` on, and returns the row after them.
-  std::size_t ListRows(std::uint32_t piece, std::size_t row, std::size_t& tile);
+  std::size_t ListRows(std::uint32_t piece, std::size_t row);
+  // Sorts the words by band, and cuts the strips where bands end.
+  void PutInBands(std::size_t band_tiles);
+  // The blocks point into `strips`.
+  std::vector<Block> CutBlocks(std::size_t band_tiles, std::vector<Strip>& strips) const;
   Status Check() const;
 
   Source& source_;

@@ -107,16 +107,16 @@ void SetBits(const std::uint32_t* positions, std::size_t n, Word* bits) {
   for (std::size_t i = kWays * part; i < n; ++i) fragment::SetBit(bits, positions[i]);
 }
 
-void SetBitsFrom(const std::uint32_t* positions, std::size_t n, std::uint32_t first,
-                 std::uint8_t* bits) {
-  constexpr std::size_t kStep = 512;
+void SetBitsOfBytes(std::span<const std::uint32_t> positions, std::uint8_t* bits) {
+  constexpr std::size_t kStep = 256;
   std::array<std::uint32_t, kStep> bytes;  // NOLINT(*-member-init)
-  std::array<std::uint8_t, kStep> masks;   // NOLINT(*-member-init)
-  for (std::size_t done = 0; done < n; done += kStep) {
-    const std::size_t some = std::min(kStep, n - done);
-    const std::uint32_t* own = positions + done;
+  std::array<std::uint32_t, kStep> masks;  // NOLINT(*-member-init)
+  for (std::size_t done = 0; done < positions.size(); done += kStep) {
+    fragment::FetchSome();
+    const std::size_t some = std::min(kStep, positions.size() - done);
+    const std::uint32_t* own = &positions[done];
     for (std::size_t i = 0; i < some; ++i) {
-      bytes[i] = (own[i] - first) / 8;
+      bytes[i] = own[i] / 8;
       masks[i] = 1U << (own[i] % 8);
     }
 #pragma GCC unroll 8
@@ -149,14 +149,26 @@ void TakeBits(std::uint8_t* bits, std::size_t each, std::span<std::int64_t> coun
   }
 }
 
-void HashPairs(const std::uint32_t* a, const std::uint32_t* b, std::size_t n, std::uint64_t seed,
-               int bits, std::uint32_t* HWY_RESTRICT out) {
-  const auto of_a = static_cast<std::uint32_t>(Mix(2 * seed) | 1);
-  const auto of_b = static_cast<std::uint32_t>(Mix((2 * seed) + 1) | 1);
-  for (std::size_t i = 0; i < n; ++i) {
-    const std::uint32_t sum = (a[i] * of_a) + (b[i] * of_b);
-    out[i] = ((sum ^ (sum >> 15)) * 0x9e3779b1) >> (32 - bits);
+template <class Key>
+HWY_INLINE void HashKeys(std::span<const Key> keys, std::uint64_t seed, int bits,
+                         std::uint32_t* HWY_RESTRICT out) {
+  constexpr int kKeyBits = 8 * sizeof(Key);
+  const auto first = static_cast<Key>(Mix(2 * seed) | 1);
+  const auto second = static_cast<Key>(Mix((2 * seed) + 1) | 1);
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    const Key mixed = keys[i] * first;
+    out[i] = ((mixed ^ (mixed >> (kKeyBits / 2))) * second) >> (kKeyBits - bits);
   }
+}
+
+void HashNarrow(std::span<const std::uint32_t> keys, std::uint64_t seed, int bits,
+                std::uint32_t* out) {
+  HashKeys(keys, seed, bits, out);
+}
+
+void HashWide(std::span<const std::uint64_t> keys, std::uint64_t seed, int bits,
+              std::uint32_t* out) {
+  HashKeys(keys, seed, bits, out);
 }
 
 // In registers, entries take a byte each, and the greatest stands for kUnnumbered.
@@ -166,7 +178,7 @@ constexpr std::uint32_t kMissing = 255;
 constexpr std::size_t kMostEntries = HWY_TARGET <= HWY_AVX3_DL ? 1024 : 256;
 
 HWY_INLINE hn::Vec<Lanes<std::uint32_t>> IndexesAt(Indexes indexes, std::size_t i) {
-  const auto low = hn::LoadU(kNumbers, indexes.low + i);
+  const auto low = hn::Sub(hn::LoadU(kNumbers, indexes.low + i), hn::Set(kNumbers, indexes.first));
   if (indexes.high == nullptr) return low;
   return hn::MulAdd(hn::LoadU(kNumbers, indexes.high + i), hn::Set(kNumbers, indexes.stride), low);
 }
@@ -396,10 +408,11 @@ HWY_EXPORT(LookUpInRegisters);
 HWY_EXPORT(JoinIndexes);
 HWY_EXPORT(CountIds);
 HWY_EXPORT(SetBits);
-HWY_EXPORT(SetBitsFrom);
+HWY_EXPORT(SetBitsOfBytes);
 HWY_EXPORT(TakeFlags);
 HWY_EXPORT(TakeBits);
-HWY_EXPORT(HashPairs);
+HWY_EXPORT(HashNarrow);
+HWY_EXPORT(HashWide);
 HWY_EXPORT(BoundsOf);
 HWY_EXPORT(SumOf);
 HWY_EXPORT(DivideToDoubles);
@@ -435,9 +448,8 @@ void SetBits(const std::uint32_t* positions, std::size_t n, Word* bits) {
   HWY_DYNAMIC_DISPATCH(SetBits)(positions, n, bits);
 }
 
-void SetBitsFrom(const std::uint32_t* positions, std::size_t n, std::uint32_t first,
-                 std::uint8_t* bits) {
-  HWY_DYNAMIC_DISPATCH(SetBitsFrom)(positions, n, first, bits);
+void SetBitsOfBytes(std::span<const std::uint32_t> positions, std::uint8_t* bits) {
+  HWY_DYNAMIC_DISPATCH(SetBitsOfBytes)(positions, bits);
 }
 
 void TakeFlags(std::uint8_t* flags, std::size_t each, std::span<std::int64_t> counts) {
@@ -448,9 +460,14 @@ void TakeBits(std::uint8_t* bits, std::size_t each, std::span<std::int64_t> coun
   HWY_DYNAMIC_DISPATCH(TakeBits)(bits, each, counts);
 }
 
-void HashPairs(const std::uint32_t* a, const std::uint32_t* b, std::size_t n, std::uint64_t seed,
-               int bits, std::uint32_t* out) {
-  HWY_DYNAMIC_DISPATCH(HashPairs)(a, b, n, seed, bits, out);
+void HashEach(std::span<const std::uint32_t> keys, std::uint64_t seed, int bits,
+              std::uint32_t* out) {
+  HWY_DYNAMIC_DISPATCH(HashNarrow)(keys, seed, bits, out);
+}
+
+void HashEach(std::span<const std::uint64_t> keys, std::uint64_t seed, int bits,
+              std::uint32_t* out) {
+  HWY_DYNAMIC_DISPATCH(HashWide)(keys, seed, bits, out);
 }
 
 void JoinIndexes(Indexes indexes, std::size_t n, std::uint32_t* out) {

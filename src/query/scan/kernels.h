@@ -35,29 +35,34 @@ void CountIds(const std::uint32_t* ids, std::size_t n, std::int64_t step,
 
 void SetBits(const std::uint32_t* positions, std::size_t n, Word* bits);
 
-// Sets bit positions[i] - first.
-void SetBitsFrom(const std::uint32_t* positions, std::size_t n, std::uint32_t first,
-                 std::uint8_t* bits);
+// The same a byte at a time, which is quicker where positions are close together.
+void SetBitsOfBytes(std::span<const std::uint32_t> positions, std::uint8_t* bits);
 
 // Each count has `each` bytes, a multiple of 64 for flags and of 32 for bits. These add to it the
 // flags, which are 0 or 1, or the bits that are set there, and clear them.
 void TakeFlags(std::uint8_t* flags, std::size_t each, std::span<std::int64_t> counts);
 void TakeBits(std::uint8_t* bits, std::size_t each, std::span<std::int64_t> counts);
 
-// Writes a hash of each pair, of 1 to 32 `bits`. Each seed gives others.
-void HashPairs(const std::uint32_t* a, const std::uint32_t* b, std::size_t n, std::uint64_t seed,
-               int bits, std::uint32_t* out);
+// Writes a hash of each key, of 1 to 32 `bits`. Each seed gives others.
+void HashEach(std::span<const std::uint32_t> keys, std::uint64_t seed, int bits,
+              std::uint32_t* out);
+void HashEach(std::span<const std::uint64_t> keys, std::uint64_t seed, int bits,
+              std::uint32_t* out);
 
 inline constexpr std::uint32_t kUnnumbered = ~0U;
 
-// Index i is high[i] * stride + low[i]. A null `high` is zeros.
+// Index i is high[i] * stride + low[i] - first. A null `high` is zeros.
 struct Indexes {
   const std::uint32_t* low = nullptr;
   const std::uint32_t* high = nullptr;
   std::uint32_t stride = 0;
+  std::uint32_t first = 0;
 
   [[nodiscard]] Indexes From(std::size_t i) const {
-    return {.low = low + i, .high = high == nullptr ? nullptr : high + i, .stride = stride};
+    return {.low = low + i,
+            .high = high == nullptr ? nullptr : high + i,
+            .stride = stride,
+            .first = first};
   }
 };
 

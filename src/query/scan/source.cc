@@ -137,26 +137,59 @@ const void* Source::ByEntity(SliceColumn& column, std::size_t part) const {
   return own.by_entity->whole();
 }
 
-void Source::Read(SliceColumn& column, const Block& block, const Strip& strip, const Word* masks,
-                  UseWords use) {
-  const Piece piece = pieces_[strip.piece];
-  const auto& view = [&] -> const fragment::ColumnView& {
-    if (&column == &places_) {
-      if (place_views_.empty()) place_views_.resize(is_excluded_.size());
-      std::optional<fragment::ColumnView>& own = place_views_[piece.part];
-      if (!own) own = entities.slice.parts()[piece.part].Places();
-      return *own;
-    }
-    const SliceColumn::InPart& own = column.parts[piece.part];
-    if (own.level) return *own.level;
-    return *own.measure;
-  }();
+const fragment::ColumnView* Source::RowsOf(const SliceColumn& column, std::size_t part) {
+  if (&column == &places_) {
+    if (place_views_.empty()) place_views_.resize(is_excluded_.size());
+    std::optional<fragment::ColumnView>& own = place_views_[part];
+    if (!own) own = entities.slice.parts()[part].Places();
+    return &*own;
+  }
+  const SliceColumn::InPart& own = column.parts[part];
+  if (own.level) return own.level->is_by_entity ? nullptr : &*own.level;
+  return own.measure ? &*own.measure : nullptr;
+}
+
+fragment::BlockReader& Source::ReaderOf(SliceColumn& column, const fragment::ColumnView& view,
+                                        std::size_t piece) {
   if (column.readers.empty()) column.readers.resize(pieces_.size());
-  std::optional<fragment::BlockReader>& reader = column.readers[strip.piece];
+  std::optional<fragment::BlockReader>& reader = column.readers[piece];
   if (!reader) {
-    reader = view.Open(piece.fragment);
+    reader = view.Open(pieces_[piece].fragment);
     buffers_ += reader->whole() == nullptr ? 1 : 0;
   }
+  return *reader;
+}
+
+void Source::Fetch(SliceColumn& column, const Block& block,
+                   void (*fetch)(const fragment::ChosenLines&)) {
+  for (const Strip& strip : block.strips) {
+    const fragment::ColumnView* view = RowsOf(column, pieces_[strip.piece].part);
+    const void* data = view == nullptr ? nullptr : ReaderOf(column, *view, strip.piece).whole();
+    if (data == nullptr) continue;
+    fetch({.data = data,
+           .width = view->width,
+           .words = block.numbers + strip.begin,
+           .masks = block.chosen + strip.begin,
+           .size = strip.end - strip.begin});
+  }
+}
+
+void Source::BeginBlock(const Block& block) {
+  fragment::FetchRest();
+  if (block.next == nullptr) return;
+  for (SliceColumn* column : fetched_) Fetch(*column, *block.next, fragment::FetchLater);
+}
+
+void Source::Read(SliceColumn& column, const Block& block, const Strip& strip, const Word* masks,
+                  UseWords use) {
+  if (block.chosen != nullptr && !std::exchange(column.is_fetched, true)) {
+    fetched_.push_back(&column);
+    Fetch(column, block, fragment::FetchNow);
+    if (block.next != nullptr) Fetch(column, *block.next, fragment::FetchLater);
+  }
+  fragment::FetchSome();
+  const fragment::ColumnView& view = *RowsOf(column, pieces_[strip.piece].part);
+  fragment::BlockReader* reader = &ReaderOf(column, view, strip.piece);
   stats.bytes_read += 64 * view.width * (strip.end - strip.begin);
   const auto show = [&](const void* data, std::uint32_t first_word, std::size_t begin,
                         std::size_t end) {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/work_vector.h"
+#include "fragment/fetch_queue.h"
 #include "fragment/run.h"
 #include "proto/cuboid.pb.h"
 #include "query/scan/kernels.h"
@@ -38,6 +39,8 @@ struct Entities {
   }
 };
 
+struct Block;
+
 // One fragment of one of the slice's parts.
 struct Piece {
   std::uint32_t part = 0;
@@ -57,8 +60,10 @@ struct SliceColumn {
   ColumnId id{};
   // Whether a level is read as a measure, since the pass has no room for more levels' members.
   std::optional<bool> is_deferred;
-  std::vector<InPart> parts;
+  absl::InlinedVector<InPart, 1> parts;
   std::vector<std::optional<fragment::BlockReader>> readers;  // By piece.
+
+  bool is_fetched = false;  // Ahead of each block.
 
   // The rest is of the parts that may still be read, once Source::Find has given the column.
   bool is_summed_up = false;
@@ -104,6 +109,9 @@ struct Block {
   const std::uint32_t* tiles = nullptr;
   std::size_t words = 0;
   Band band;
+  // The one that will follow, if that is known, and its chosen rows.
+  const Block* next = nullptr;
+  const Word* chosen = nullptr;
 };
 
 // Its methods throw Work::Stopped at damage, as fragment::BlockReader::Read does.
@@ -137,6 +145,9 @@ class Source {
   // Requires: the strip's part has the column, with an element for each row.
   void Read(SliceColumn& column, const Block& block, const Strip& strip, const Word* masks,
             UseWords use);
+  // Has the lines that the last block's columns have of the next one fetched meanwhile. A first
+  // touch takes half a microsecond, and a strip is too short for the processor to foresee.
+  void BeginBlock(const Block& block);
   // Frees the readers' buffers if they are many. Call it between blocks.
   void Trim();
 
@@ -146,13 +157,22 @@ class Source {
 
  private:
   void SumUp(SliceColumn& column) const;
+<<<<<<< HEAD
   [[nodiscard]] bool MakeRoomFor(ColumnId level) const;
+=======
+  // Null unless the part has an element of the column for each row.
+  const fragment::ColumnView* RowsOf(const SliceColumn& column, std::size_t part);
+  fragment::BlockReader& ReaderOf(SliceColumn& column, const fragment::ColumnView& view,
+                                  std::size_t piece);
+  void Fetch(SliceColumn& column, const Block& block, void (*fetch)(const fragment::ChosenLines&));
+>>>>>>> 63224e94 (Fetch the next block's lines while this one is aggregated)
 
   std::vector<Piece> pieces_;
   absl::InlinedVector<bool, 16> is_excluded_;
   absl::node_hash_map<ColumnId, SliceColumn> columns_;
   absl::InlinedVector<std::optional<fragment::ColumnView>, 4> place_views_;  // By part.
   SliceColumn places_;
+  absl::InlinedVector<SliceColumn*, 16> fetched_;
   std::size_t buffers_ = 0;
   mutable std::size_t level_bytes_ = 0;
   std::map<const pb::Expr*, std::optional<WorkVector<Word>>> passing_;

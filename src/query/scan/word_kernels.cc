@@ -36,14 +36,14 @@ using Bytes = hn::Vec<Lanes<std::uint8_t>>;
 // Calls use(i, elements) for each word. A list has gaps, so the processor can't foresee its lines.
 template <class T, class Use>
 HWY_INLINE void ForEachWord(const ArrayWords& array, Use use) {
-  constexpr std::size_t kAhead = std::max<std::size_t>(32 / sizeof(T), 8);
+  constexpr std::size_t kAhead = 96 / sizeof(T);
   const auto at = [data = static_cast<const T*>(array.data), words = array.words,
                    first = array.first_word](std::size_t i) {
     return data + (64UZ * (words[i] - first));
   };
   const auto fetch = [at](std::size_t i) {
     for (std::size_t line = 0; line < sizeof(T); ++line) {
-      __builtin_prefetch(at(i) + (64 / sizeof(T) * line));
+      __builtin_prefetch(at(i) + (64 / sizeof(T) * line), 0, 2);
     }
   };
   const std::size_t size = array.size;
@@ -52,6 +52,16 @@ HWY_INLINE void ForEachWord(const ArrayWords& array, Use use) {
     fetch(std::min(i + kAhead, size - 1));
     use(i, at(i));
   }
+}
+
+// The same where the lines have been asked for.
+template <class T, class Use>
+HWY_INLINE void ForEachFetched(const ArrayWords& array, Use use) {
+  const auto* data = static_cast<const T*>(array.data);
+  const std::uint32_t* words = array.words;
+  const std::uint32_t first = array.first_word;
+  for (std::size_t i = 0, size = array.size; i < size; ++i)
+    use(i, data + (64UZ * (words[i] - first)));
 }
 
 template <class Use>
@@ -223,8 +233,8 @@ template <class Element, class Narrow, class ChooseOne>
 HWY_INLINE std::size_t ChooseAll(const ArrayWords& array, std::uint32_t* out, ChooseOne choose) {
   if constexpr (sizeof(Narrow) == sizeof(*out)) {
     std::uint32_t* end = out;
-    ForEachWord<Element>(array, [&](std::size_t i, const Element* elements)
-                                    HWY_ATTR { end = choose(i, elements, end); });
+    ForEachFetched<Element>(array, [&](std::size_t i, const Element* elements)
+                                       HWY_ATTR { end = choose(i, elements, end); });
     return end - out;
   } else {
     constexpr std::size_t kRoom = 2048;
@@ -235,7 +245,7 @@ HWY_INLINE std::size_t ChooseAll(const ArrayWords& array, std::uint32_t* out, Ch
       Widen(narrow.data(), end - narrow.data(), out + count);
       count += std::exchange(end, narrow.data()) - narrow.data();
     };
-    ForEachWord<Element>(array, [&](std::size_t i, const Element* elements) HWY_ATTR {
+    ForEachFetched<Element>(array, [&](std::size_t i, const Element* elements) HWY_ATTR {
       end = choose(i, elements, end);
       if (end >= &narrow[kRoom]) widen();
     });
@@ -254,8 +264,8 @@ std::size_t ChooseNumbers(const ArrayWords& array, const Word* masks, std::uint3
 
 std::size_t ChooseValues(const ArrayWords& array, const Word* masks, std::int64_t* out) {
   std::int64_t* end = out;
-  ForEachWord<std::int64_t>(array, [&](std::size_t i, const std::int64_t* elements)
-                                       HWY_ATTR { end = ChooseWord(elements, masks[i], end); });
+  ForEachFetched<std::int64_t>(array, [&](std::size_t i, const std::int64_t* elements)
+                                          HWY_ATTR { end = ChooseWord(elements, masks[i], end); });
   return end - out;
 }
 
@@ -354,10 +364,47 @@ void FlagValues(const std::int64_t* elements, std::size_t n, std::int64_t null,
   FlagOthers(elements, n, null, flags);
 }
 
+std::size_t ListWords(std::span<const std::uint32_t> tile_ends, std::size_t& next_row,
+                      std::size_t most, std::uint32_t* HWY_RESTRICT words,
+                      std::uint32_t* HWY_RESTRICT tiles, Word* HWY_RESTRICT masks) {
+  std::size_t row = next_row;
+  std::size_t size = 0;
+  for (std::size_t tile = row == 0 ? 0
+                                   : std::ranges::upper_bound(tile_ends, row) - tile_ends.begin();
+       tile < tile_ends.size() && size < most; ++tile) {
+    const std::size_t first = row / 64;
+    const std::size_t end = std::min<std::size_t>(tile_ends[tile], 64 * (first + most - size));
+    if (end == row) continue;
+    const std::size_t count = fragment::WordsFor(end) - first;
+    constexpr std::size_t kStep = 16;
+    for (std::size_t i = 0; i < count; i += kStep) {
+      for (std::size_t k = i; k < i + kStep; k += hn::MaxLanes(kNumbers)) {
+        hn::StoreU(hn::Iota(kNumbers, first + k), kNumbers, words + size + k);
+        hn::StoreU(hn::Set(kNumbers, tile), kNumbers, tiles + size + k);
+      }
+      const Lanes<Word> d;
+      for (std::size_t k = i; k < i + kStep; k += hn::MaxLanes(d)) {
+        hn::StoreU(hn::Set(d, ~Word{0}), d, masks + size + k);
+      }
+    }
+    const Word from_row = ~Word{0} << (row % 64);
+    masks[size] = from_row;
+    size += count;
+    masks[size - 1] = (count == 1 ? from_row : ~Word{0}) & (~Word{0} >> (-end % 64));
+    row = end;
+  }
+  next_row = row;
+  return size;
+}
+
 std::size_t DropEmptyWords(std::uint32_t* words, std::uint32_t* tiles, Word* masks,
                            std::size_t size) {
-  std::size_t kept = 0;
   std::size_t i = 0;
+  // After a weak condition there are few to drop, or none.
+  for (const Lanes<Word> d; i + hn::Lanes(d) <= size; i += hn::Lanes(d)) {
+    if (!hn::AllFalse(d, hn::Eq(hn::LoadU(d, masks + i), hn::Zero(d)))) break;
+  }
+  std::size_t kept = i;
   if constexpr (HWY_TARGET <= HWY_AVX3) {
     const Lanes<Word> d;
     const hn::Rebind<std::uint32_t, decltype(d)> narrow;
@@ -398,6 +445,7 @@ HWY_EXPORT(FewRowsAWord);
 HWY_EXPORT(Scale);
 HWY_EXPORT(FlagNumbers);
 HWY_EXPORT(FlagValues);
+HWY_EXPORT(ListWords);
 HWY_EXPORT(DropEmptyWords);
 
 // A loop that only loads keeps the most misses in flight, and beats the processors' gathers.
@@ -405,8 +453,9 @@ template <class T, class Out>
 void PickAs(const void* data, std::span<const std::uint32_t> rows, std::uint32_t first_row,
             Out* __restrict out) {
   const auto* elements = static_cast<const T*>(data);
+  const std::size_t count = rows.size();
 #pragma GCC unroll 8
-  for (std::size_t i = 0; i < rows.size(); ++i) {
+  for (std::size_t i = 0; i < count; ++i) {
     Out element = elements[rows[i] - first_row];
     asm("" : "+r"(element));  // Keeps the compiler from making a gather of it.
     out[i] = element;
@@ -473,6 +522,11 @@ void FlagPresent(const std::uint32_t* elements, std::size_t n, std::uint8_t* fla
 void FlagPresent(const std::int64_t* elements, std::size_t n, std::int64_t null,
                  std::uint8_t* flags) {
   HWY_DYNAMIC_DISPATCH(FlagValues)(elements, n, null, flags);
+}
+
+std::size_t ListWords(std::span<const std::uint32_t> tile_ends, std::size_t& row, std::size_t most,
+                      std::uint32_t* words, std::uint32_t* tiles, Word* masks) {
+  return HWY_DYNAMIC_DISPATCH(ListWords)(tile_ends, row, most, words, tiles, masks);
 }
 
 std::size_t DropEmptyWords(std::uint32_t* words, std::uint32_t* tiles, Word* masks,

@@ -71,6 +71,11 @@ void FlagPresent(const std::uint32_t* elements, std::size_t n, std::uint8_t* fla
 void FlagPresent(const std::int64_t* elements, std::size_t n, std::int64_t null,
                  std::uint8_t* flags);
 
+// Lists a fragment's words from `row` on, once for each tile that has rows in them, and up to 16
+// more. It moves `row` on, and returns how many there are: at most `most`.
+std::size_t ListWords(std::span<const std::uint32_t> tile_ends, std::size_t& row, std::size_t most,
+                      std::uint32_t* words, std::uint32_t* tiles, Word* masks);
+
 // Drops the words whose masks are 0, and returns how many remain.
 std::size_t DropEmptyWords(std::uint32_t* words, std::uint32_t* tiles, Word* masks,
                            std::size_t size);

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/work.h"
+#include "fragment/fetch_queue.h"
 #include "query/expression/expression.h"
 #include "query/scan/values.h"
 
@@ -48,12 +49,11 @@ void KeepBest(const Groups& groups, std::span<const std::int64_t> values, std::i
     return;
   }
   const std::uint32_t* ids = groups.ids;
-#pragma GCC unroll 4
-  for (std::size_t row = 0, rows = groups.rows; row < rows; ++row) {
+  fragment::WhileFetching(groups.rows, [=](std::size_t row) {
     if (better(values[row], cells[ids[row]])) [[unlikely]] {
       cells[ids[row]] = values[row];
     }
-  }
+  });
 }
 
 void AddDistinctValues(const Groups& groups, std::span<const std::int64_t> values, bool are_doubles,

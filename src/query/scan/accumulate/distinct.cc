@@ -5,112 +5,106 @@
 #include <span>
 
 #include "base/work.h"
+#include "fragment/fetch_queue.h"
 
 namespace shellcube::query::scan {
 namespace {
 
-size_t Env(const char* name, size_t d) {
-  const char* v = getenv(name);
-  return v ? atol(v) : d;
-}
 // Each band counts and clears all its flags or bits, so there may be only so many bytes of them for
 // each pair. They must also stay in the cache.
-const std::size_t kFlagBytesAPair = Env("FP", 8);
-const std::size_t kMostFlagBytes = Env("FM", 64 << 10);
-const std::size_t kBitBytesAPair = Env("BP", 32);
-const std::size_t kMostBitBytes = Env("BM", 512 << 10);
+constexpr std::size_t kFlagBytesAPair = 8;
+constexpr std::size_t kMostFlagBytes = 64 << 10;
+constexpr std::size_t kBitBytesAPair = 32;
+constexpr std::size_t kMostBitBytes = 512 << 10;
 // One pair in eight then loses its slot to another.
 constexpr std::size_t kSlotsAPair = 4;
 
+// Each pair writes its number in its slot. The last to do so counts, and its equals go. The others
+// try again with another hash, so no slot is ever cleared or searched from.
+template <class Pair>
+void CountHashed(std::span<Pair> all, int item_bits, WorkVector<std::uint32_t>& room,
+                 std::int64_t* counts) {
+  const std::size_t most_slots = std::bit_ceil(kSlotsAPair * all.size());
+  room.resize(std::max(room.size(), most_slots + all.size()));
+  std::uint32_t* slots = room.data();
+  std::uint32_t* at = slots + most_slots;
+  Pair* pairs = all.data();
+  for (std::size_t left = all.size(), round = 1; left != 0; ++round) {
+    Checkpoint();
+    HashEach(std::span<const Pair>(pairs, left), round,
+             std::countr_zero(std::bit_ceil(kSlotsAPair * left)), at);
+    fragment::WhileFetching(left, [=](std::size_t i) { slots[at[i]] = i; });
+    std::size_t losers = 0;
+#pragma GCC unroll 4
+    for (std::uint32_t i = 0; i < left; ++i) {
+      const std::uint32_t last = slots[at[i]];
+      const Pair pair = pairs[i];
+      counts[pair >> item_bits] += last == i ? 1 : 0;
+      at[losers] = i;
+      losers += pairs[last] != pair ? 1 : 0;
+    }
+    for (left = 0; left < losers; ++left) pairs[left] = pairs[at[left]];
+  }
+}
+
 }  // namespace
 
+void DistinctCounts::Begin(const Groups& groups, Band band) {
+  if (band != band_) EndBand();
+  band_ = band;
+  entity_bits_ = std::bit_width(band.size - 1);
+  if (counts_.size() < groups.count) counts_.resize(groups.count);
+}
+
 void DistinctCounts::AddEntities(const Groups& groups, const std::uint32_t* entities, Band band) {
-  are_entities_ = true;
-  Add(groups, entities, band);
+  Begin(groups, band);
+  if ((counts_.size() << entity_bits_) >= 1UZ << 32) {
+    for (const std::uint64_t pair : std::span(pairs_).first(std::exchange(waiting_, 0))) {
+      wide_pairs_.push_back((pair >> entity_bits_ << 32) + band.first +
+                            (pair % (1UZ << entity_bits_)));
+    }
+    return AddWide(groups, entities);
+  }
+  if (const std::size_t room = waiting_ + groups.rows + fragment::kWriteAhead;
+      pairs_.size() < room) {
+    pairs_.resize(room + (room / 2));
+  }
+  JoinIndexes(
+      {.low = entities, .high = groups.ids, .stride = 1U << entity_bits_, .first = band.first},
+      groups.rows, &pairs_[waiting_]);
+  waiting_ += groups.rows;
 }
 
 void DistinctCounts::AddValues(const Groups& groups, const std::uint32_t* items, Band band) {
-  Add(groups, items, band);
+  Begin(groups, band);
+  AddWide(groups, items);
 }
 
-void DistinctCounts::Add(const Groups& groups, const std::uint32_t* items, Band band) {
-  if (band != band_) EndBand();
-  band_ = band;
-  if (counts_.size() < groups.count) counts_.resize(groups.count);
-  if (const std::size_t room = pairs_ + groups.rows + fragment::kWriteAhead; items_.size() < room) {
-    groups_.resize(room + (room / 2));
-    items_.resize(groups_.size());
+void DistinctCounts::AddWide(const Groups& groups, const std::uint32_t* items) {
+  for (std::size_t row = 0; row < groups.rows; ++row) {
+    const std::uint64_t group = groups.ids == nullptr ? 0 : groups.ids[row];
+    wide_pairs_.push_back((group << 32) + items[row]);
   }
-  std::copy_n(items, groups.rows, &items_[pairs_]);
-  if (groups.ids != nullptr) {
-    std::copy_n(groups.ids, groups.rows, &groups_[pairs_]);
-  } else {
-    std::fill_n(&groups_[pairs_], groups.rows, 0);
-  }
-  pairs_ += groups.rows;
 }
 
 void DistinctCounts::EndBand() {
-  if (pairs_ == 0) return;
-  Checkpoint();
-  const std::size_t cells = counts_.size() * band_.size;
-  if (are_entities_ && cells <= std::min(kFlagBytesAPair * pairs_, kMostFlagBytes)) {
-    CountFlags();
-  } else if (are_entities_ && cells / 8 <= std::min(kBitBytesAPair * pairs_, kMostBitBytes)) {
-    CountBits();
+  if (!wide_pairs_.empty()) CountHashed(std::span(wide_pairs_), 32, slots_, counts_.data());
+  wide_pairs_.clear();
+  if (waiting_ == 0) return;
+  const std::span pairs(pairs_.data(), std::exchange(waiting_, 0));
+  const std::size_t cells = counts_.size() << entity_bits_;
+  if (cells <= std::min(kFlagBytesAPair * pairs.size(), kMostFlagBytes)) {
+    // Setting a byte never waits for the last.
+    marks_.resize(std::max(marks_.size(), cells));
+    fragment::WhileFetching(pairs.size(),
+                            [pairs, flags = marks_.data()](std::size_t i) { flags[pairs[i]] = 1; });
+    TakeFlags(marks_.data(), 1UZ << entity_bits_, counts_);
+  } else if (cells / 8 <= std::min(kBitBytesAPair * pairs.size(), kMostBitBytes)) {
+    marks_.resize(std::max(marks_.size(), cells / 8));
+    SetBitsOfBytes(pairs, marks_.data());
+    TakeBits(marks_.data(), (1UZ << entity_bits_) / 8, counts_);
   } else {
-    CountHashed();
-  }
-  pairs_ = 0;
-}
-
-// Setting a byte never waits for the last.
-void DistinctCounts::CountFlags() {
-  marks_.resize(std::max(marks_.size(), counts_.size() * band_.size));
-  std::uint32_t* cells = items_.data();
-  JoinIndexes({.low = cells, .high = groups_.data(), .stride = band_.size}, pairs_, cells);
-  std::uint8_t* flags = marks_.data();
-  const std::uint32_t first = band_.first;
-#pragma GCC unroll 8
-  for (const std::uint32_t cell : std::span(cells, pairs_)) flags[cell - first] = 1;
-  TakeFlags(flags, band_.size, counts_);
-}
-
-void DistinctCounts::CountBits() {
-  marks_.resize(std::max(marks_.size(), counts_.size() * band_.size / 8));
-  std::uint32_t* cells = items_.data();
-  JoinIndexes({.low = cells, .high = groups_.data(), .stride = band_.size}, pairs_, cells);
-  SetBitsFrom(cells, pairs_, band_.first, marks_.data());
-  TakeBits(marks_.data(), band_.size / 8, counts_);
-}
-
-// Each pair writes its number in its slot. The last to do so counts, and its equals go. The others
-// try again with another hash, so no slot is ever cleared or searched from.
-void DistinctCounts::CountHashed() {
-  slots_.resize(std::max(slots_.size(), std::bit_ceil(kSlotsAPair * pairs_)));
-  std::uint32_t* slots = slots_.data();
-  std::uint32_t* groups = groups_.data();
-  std::uint32_t* items = items_.data();
-  std::int64_t* counts = counts_.data();
-  WorkVector<std::uint32_t> places(pairs_ + fragment::kWriteAhead);
-  std::uint32_t* at = places.data();
-  for (std::size_t left = pairs_, round = 1; left != 0; ++round) {
-    Checkpoint();
-    HashPairs(groups, items, left, round, std::countr_zero(std::bit_ceil(kSlotsAPair * left)), at);
-#pragma GCC unroll 4
-    for (std::uint32_t pair = 0; pair < left; ++pair) slots[at[pair]] = pair;
-    std::size_t losers = 0;
-#pragma GCC unroll 4
-    for (std::uint32_t pair = 0; pair < left; ++pair) {
-      const std::uint32_t last = slots[at[pair]];
-      counts[groups[pair]] += last == pair ? 1 : 0;
-      at[losers] = pair;
-      losers += ((groups[last] ^ groups[pair]) | (items[last] ^ items[pair])) != 0 ? 1 : 0;
-    }
-    for (left = 0; left < losers; ++left) {
-      groups[left] = groups[at[left]];
-      items[left] = items[at[left]];
-    }
+    CountHashed(pairs, entity_bits_, slots_, counts_.data());
   }
 }
 

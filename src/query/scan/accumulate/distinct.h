@@ -26,23 +26,22 @@ class DistinctCounts {
     return group < counts_.size() ? counts_[group] : 0;
   }
   [[nodiscard]] std::size_t memory_bytes() const {
-    return (8 * counts_.size()) + (4 * (groups_.size() + items_.size() + slots_.size())) +
+    return (8 * (counts_.size() + wide_pairs_.size())) + (4 * (pairs_.size() + slots_.size())) +
            marks_.size();
   }
 
  private:
-  void Add(const Groups& groups, const std::uint32_t* items, Band band);
-  void CountFlags();
-  void CountBits();
-  void CountHashed();
+  void Begin(const Groups& groups, Band band);
+  void AddWide(const Groups& groups, const std::uint32_t* items);
 
   WorkVector<std::int64_t> counts_;
   Band band_;
-  bool are_entities_ = false;
-  std::size_t pairs_ = 0;  // That wait. The arrays only grow.
-  WorkVector<std::uint32_t> groups_;
-  WorkVector<std::uint32_t> items_;
-  WorkVector<std::uint8_t> marks_;  // All 0 between bands.
+  // A pair is its group, and then so many bits for its entity in the band. The array only grows.
+  int entity_bits_ = 0;
+  WorkVector<std::uint32_t> pairs_;
+  std::size_t waiting_ = 0;
+  WorkVector<std::uint64_t> wide_pairs_;  // In their place where that is too many bits.
+  WorkVector<std::uint8_t> marks_;        // All 0 between bands.
   WorkVector<std::uint32_t> slots_;
 };
 

@@ -54,8 +54,7 @@ void LanedCells::Scatter(const Groups& groups, ValueAt value_at) {
   const std::size_t rows = groups.rows;
   if (groups.count > kMostLanedGroups || (rows < kLeastLanedRows && laned_.empty())) {
     std::int64_t* cells = plain_.data();
-#pragma GCC unroll 4
-    for (std::size_t row = 0; row < rows; ++row) cells[ids[row]] += value_at(row);
+    fragment::WhileFetching(rows, [=](std::size_t row) { cells[ids[row]] += value_at(row); });
     return;
   }
   // Each lane is an array of its own, so that a row's cell needs no arithmetic to find.
@@ -63,7 +62,7 @@ void LanedCells::Scatter(const Groups& groups, ValueAt value_at) {
   std::int64_t* cells = laned_.data();
   std::size_t row = 0;
   for (; row + 2 * kLanes <= rows; row += 2 * kLanes) {
-    if (row % 512 == 0) fragment::FetchSome();
+    if (row % 256 == 0) fragment::FetchSome();
 #pragma GCC unroll 8
     for (std::size_t i = 0; i < 2 * kLanes; ++i) {
       (cells + i % kLanes * kLaneCells)[ids[row + i]] += value_at(row + i);

@@ -8,6 +8,7 @@
 
 #include "base/column.h"
 #include "base/work_vector.h"
+#include "fragment/fetch_queue.h"
 #include "proto/cuboid.pb.h"
 #include "query/merge/code_table.h"
 #include "query/scan/kernels.h"
@@ -26,14 +27,14 @@ void Translate(std::span<std::uint32_t> known, Indexes indexes, std::span<std::u
     done += quickly.value_or(0);
     const std::size_t end = quickly ? std::min(n, done + 64) : n;
     if (indexes.low != at) JoinIndexes(indexes.From(done), end - done, at + done);
-#pragma GCC unroll 4
-    for (; done < end; ++done) {
-      std::uint32_t& entry = table[at[done]];
+    fragment::WhileFetching(end - done, [table, some = at + done, &learn](std::size_t i) {
+      std::uint32_t entry = table[some[i]];
       if (entry == kUnnumbered) [[unlikely]] {
-        entry = learn(at[done]);
+        entry = table[some[i]] = learn(some[i]);
       }
-      at[done] = entry;
-    }
+      some[i] = entry;
+    });
+    done = end;
   }
 }
 
