@@ -9,7 +9,7 @@ import sys
 from collections import Counter, defaultdict
 
 TURN = 40  # Cuboids. A shared machine's speed drifts within seconds.
-PASSES = 3  # Its host also takes milliseconds at random, so the quickest of these counts.
+PASSES = int(os.environ.get("PASSES", 3))  # Its host also takes milliseconds at random, so the quickest of these counts.
 
 
 def start(command: str) -> subprocess.Popen[str]:

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/checked_copy.h"
+#include "fragment/kept_masks.h"
 #include "fragment/run_format.h"
 #include "fragment/simd.h"
 #include "fragment/stored_column.h"
@@ -49,7 +50,8 @@ struct Run::PlainColumn {
 };
 
 Run::Run(RunFile file, std::shared_ptr<Codebook> codebook)
-    : file_(std::move(file)), codebook_(std::move(codebook)) {}
+    : file_(std::move(file)), codebook_(std::move(codebook)),
+ masks_(!is_old() && rows() >= KeptMasks::kLeastRows ? std::make_unique<KeptMasks>() : nullptr) {}
 
 Run::~Run() = default;
 

@@ -20,6 +20,8 @@
 
 namespace shellcube::fragment {
 
+class KeptMasks;
+
 // Opening checks only the directory. All else is read from copies whose checksums were verified on
 // those copies, so the file may be mapped. A mismatch is a code::kCorrupt error. Reading may throw
 // as a WorkVector does.
@@ -76,6 +78,9 @@ class Run {
   // For a level that there is no room to view. Its labels are read again for each block.
   [[nodiscard]] Result<std::optional<MeasureView>> LevelAsMeasure(ColumnId column) const;
 
+  // Null if it has too few rows for them.
+  [[nodiscard]] KeptMasks* masks() const { return masks_.get(); }
+
   // Appends the parts of the file that Level would read, since the cache lacks them.
   void ListMissing(ColumnId column, std::vector<std::string_view>& ranges) const;
 
@@ -96,6 +101,7 @@ class Run {
 
   const RunFile file_;
   const std::shared_ptr<Codebook> codebook_;
+  const std::unique_ptr<KeptMasks> masks_;
   std::vector<Fragment> fragments_;
   Fragment of_entities_;  // It has a row for each number in the run's tiles.
   mutable std::vector<LevelSlots> level_slots_;

@@ -157,15 +157,12 @@ class Source {
 
  private:
   void SumUp(SliceColumn& column) const;
-<<<<<<< HEAD
   [[nodiscard]] bool MakeRoomFor(ColumnId level) const;
-=======
   // Null unless the part has an element of the column for each row.
   const fragment::ColumnView* RowsOf(const SliceColumn& column, std::size_t part);
   fragment::BlockReader& ReaderOf(SliceColumn& column, const fragment::ColumnView& view,
                                   std::size_t piece);
   void Fetch(SliceColumn& column, const Block& block, void (*fetch)(const fragment::ChosenLines&));
->>>>>>> 63224e94 (Fetch the next block's lines while this one is aggregated)
 
   std::vector<Piece> pieces_;
   absl::InlinedVector<bool, 16> is_excluded_;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "base/work.h"
+#include "query/expression/expression.h"
 #include "query/scan/filter/run_filter.h"
 #include "query/scan/values.h"
 
@@ -10,6 +12,13 @@ namespace shellcube::query::scan {
 namespace {
 
 using Kind = Condition::Kind;
+
+// A longer condition is a list that is seldom given twice.
+constexpr std::size_t kMostNameBytes = 512;
+
+bool ReadsAggregate(const pb::Expr& expr) {
+  return expr.op() == pb::Expr::ENTITY_AGGREGATE || std::ranges::any_of(expr.args(), ReadsAggregate);
+}
 
 Kind KindOf(const pb::Expr& expr) {
   if (IsOfEntity(expr)) return Kind::kOfEntity;
@@ -29,7 +38,7 @@ Kind KindOf(const pb::Expr& expr) {
 
 }  // namespace
 
-Condition::Condition(const pb::Expr* expr) : expr(expr) {
+Condition::Condition(const pb::Expr* expr, bool is_conjunct) : expr(expr) {
   if (expr == nullptr) return;
   Checkpoint();
   kind = KindOf(*expr);
@@ -38,7 +47,12 @@ Condition::Condition(const pb::Expr* expr) : expr(expr) {
     codes_ = std::make_shared<std::atomic<std::shared_ptr<const CodeSet>>>();
   }
   if (kind == Kind::kAnd || kind == Kind::kOr || kind == Kind::kNot) {
-    for (const pb::Expr& part : expr->args()) parts.emplace_back(&part);
+    for (const pb::Expr& part : expr->args()) parts.emplace_back(&part, is_conjunct && kind == Kind::kAnd);
+  }
+  if (is_conjunct && kind != Kind::kAnd && kind != Kind::kOfEntity && !CanFail(*expr) &&
+      !ReadsAggregate(*expr) && expr->ByteSizeLong() <= kMostNameBytes && !getenv("NOMASK")) {
+    name = expr->SerializeAsString();
+    hash = Checksum(name);
   }
 }
 

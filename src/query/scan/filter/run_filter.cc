@@ -26,6 +26,12 @@ Word* Copy(const Word* mask, std::size_t words) {
   return copy;
 }
 
+void MatchMask(const Word* __restrict passing, std::span<const std::uint32_t> numbers, Word* __restrict masks) {
+  const std::size_t count = numbers.size();
+#pragma GCC unroll 4
+  for (std::size_t i = 0; i < count; ++i) masks[i] &= passing[numbers[i]];
+}
+
 Verdict Opposite(Verdict verdict) { return static_cast<Verdict>(2 - std::to_underlying(verdict)); }
 
 // Calls use(block, mask) for so few words at a time that any of their rows can be a Selection.
@@ -67,7 +73,69 @@ RunFilter::RunFilter(const Condition& condition, Source& source, std::size_t par
     : condition_(&condition),
       verdicts_(source.is_of_entities ? 1 : source.entities.slice.parts()[part].fragments.size(),
                 Verdict::kSome) {
-  Checkpoint();
+  CheckpointNowAndThen();
+  const fragment::Run* run = source.is_of_entities ? nullptr : source.entities.slice.parts()[part].run.get();
+  if (condition.name.empty() || run == nullptr || run->masks() == nullptr) {
+    Bind(source, part);
+    return;
+  }
+  fragment::MaskSlot& slot = run->masks()->For(condition.hash);
+  std::shared_ptr<const fragment::KeptMask> mask = slot.Find(condition.name, condition.hash);
+  if (!mask) {
+    Bind(source, part);
+    std::size_t words = 0;
+    for (const auto& [verdict, fragment] : std::views::zip(verdicts_, run->fragments())) {
+      words += verdict == Verdict::kSome ? WordsFor(fragment.rows) : 0;
+    }
+    if (words != 0) mask = slot.MakeIfDue(condition.hash, words, [&] { return MakeMask(source, part); });
+  }
+  if (mask) BindMask(std::move(mask), run->fragments());
+  slot_ = &slot;
+}
+
+fragment::KeptMask RunFilter::MakeMask(Source& source, std::size_t part) const {
+  fragment::KeptMask made{.condition = condition_->name, .bytes_a_row = cost_};
+  const ScratchFrame frame;
+  auto* numbers = Take<std::uint32_t>(kBlockWords);
+  auto* tiles = Take<std::uint32_t>(kBlockWords);
+  Word* masks = Take<Word>(kBlockWords);
+  Strip strip{.piece = static_cast<std::uint32_t>(std::ranges::find(source.pieces(), part, &Piece::part) - source.pieces().begin())};
+  for (const auto& [verdict, fragment] : std::views::zip(verdicts_, source.entities.slice.parts()[part].fragments)) {
+    auto& own = made.fragments.emplace_back(verdict == Verdict::kAll ? fragment.rows : 0, made.words.size());
+    if (verdict == Verdict::kSome) made.words.resize(own.first_word + WordsFor(fragment.rows));
+    for (std::size_t row = 0; verdict == Verdict::kSome && row < fragment.rows;) {
+      Checkpoint();
+      strip.end = ListWords(fragment.tile_ends, row, kBlockWords, numbers, tiles, masks);
+      SC_CHECK(Apply({.source = source, .strips = {&strip, 1}, .numbers = numbers, .tiles = tiles, .words = strip.end}, masks));
+      own.rows += fragment::CountBits(masks, strip.end);
+      for (std::size_t i = 0; i < strip.end; ++i) made.words[own.first_word + numbers[i]] |= masks[i];
+    }
+    ++strip.piece;
+  }
+  return made;
+}
+
+void RunFilter::BindMask(std::shared_ptr<const fragment::KeptMask> mask, std::span<const fragment::Fragment> fragments) {
+  test_ = Test::kMask;
+  mask_ = std::move(mask);
+  double passing = 0;
+  double undecided = 1;
+  is_clustered_ = false;
+  for (auto [verdict, own, fragment] : std::views::zip(verdicts_, mask_->fragments, fragments)) {
+    verdict = own.rows == 0 ? Verdict::kNone : (own.rows == fragment.rows ? Verdict::kAll : Verdict::kSome);
+    is_clustered_ |= verdict == Verdict::kAll;
+    if (verdict != Verdict::kSome) continue;
+    __builtin_prefetch(&mask_->words[own.first_word]);
+    passing += own.rows;
+    undecided += fragment.rows;
+  }
+  cost_ = 1.0 / 8;
+  share_ = passing / undecided;
+  can_fail_ = false;
+}
+
+void RunFilter::Bind(Source& source, std::size_t part) {
+  const Condition& condition = *condition_;
   if (condition.kind == Kind::kColumnInSet) {
     BindColumn(source, part);
   } else if (condition.kind != Kind::kOfEntity && condition.kind != Kind::kAny) {
@@ -240,11 +308,17 @@ Status RunFilter::Apply(const Block& block, Word* mask) const {
   CheckpointNowAndThen();
   Source& source = block.source;
   const Strip& strip = block.strips[0];
-  const Verdict verdict = verdicts_[source.pieces()[strip.piece].fragment];
+  const std::size_t fragment = source.pieces()[strip.piece].fragment;
+  const Verdict verdict = verdicts_[fragment];
   if (verdict == Verdict::kNone) std::fill_n(mask, block.words, 0);
   if (verdict != Verdict::kSome) return {};
+  if (slot_ != nullptr) slot_->Note(condition_->hash, block.words, mask_ ? mask_->bytes_a_row : cost_);
   const ScratchFrame frame;
   switch (test_) {
+    case Test::kMask:
+      source.stats.bytes_read += sizeof(Word) * block.words;
+      MatchMask(&mask_->words[mask_->fragments[fragment].first_word], {block.numbers, block.words}, mask);
+      return {};
     case Test::kAll:
       for (const RunFilter& part : parts_) {
         if (!fragment::HasBits(mask, block.words)) break;
@@ -311,8 +385,7 @@ void RunFilter::ApplyValues(const Block& block, Word* mask) const {
 void RunFilter::ApplyEntities(const Block& block, Word* mask) const {
   Source& source = block.source;
   if (source.is_of_entities) {
-    for (std::size_t i = 0; i < block.words; ++i) mask[i] &= entities_[block.numbers[i]];
-    return;
+    return MatchMask(entities_.data(), {block.numbers, block.words}, mask);
   }
   source.Read(source.places(), block, block.strips[0], mask, [&](const ArrayWords& array, auto at) {
     MatchEntities(array, entities_.data(), mask + at);

@@ -1,4 +1,4 @@
-// A condition as one run answers it: from its zones, once for each entity, or row by row.
+// A condition as one run answers it: from its zones, from a mask that it keeps, once for each entity, or row by row.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "fragment/kept_masks.h"
 #include "query/scan/filter/condition.h"
 
 namespace shellcube::query::scan {
@@ -32,9 +33,12 @@ class RunFilter {
     kRanges,
     kValues,
     kEntities,
-    kFormula
+    kFormula, kMask
   };
 
+  void Bind(Source& source, std::size_t part);
+  void BindMask(std::shared_ptr<const fragment::KeptMask> mask, std::span<const fragment::Fragment> fragments);
+  fragment::KeptMask MakeMask(Source& source, std::size_t part) const;
   void BindParts(Source& source, std::size_t part);
   void BindColumn(Source& source, std::size_t part);
   void BindLevel(Source& source, std::size_t part, const fragment::LevelView& level);
@@ -58,6 +62,8 @@ class RunFilter {
   bool can_fail_ = false;
 
   std::vector<RunFilter> parts_;
+  fragment::MaskSlot* slot_ = nullptr;  // Null unless the run may keep its mask.
+  std::shared_ptr<const fragment::KeptMask> mask_;
   SliceColumn* column_ = nullptr;
   std::shared_ptr<const CodeSet> codes_;
   absl::InlinedVector<ElementRange, 2> ranges_;
