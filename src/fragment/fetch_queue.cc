@@ -22,7 +22,6 @@ constinit thread_local Queue queue;
 template <std::size_t kWidth>
 void Fetch(const ChosenLines& lines, std::size_t words) {
   constexpr std::size_t kLineRows = 64 / kWidth;
-  constexpr int kIntoSecondLevel = 2;
   for (std::size_t i = 0; i < words; ++i) {
     const char* word = static_cast<const char*>(lines.data) + (64 * kWidth * lines.words[i]);
     for (std::size_t line = 0; line < kWidth; ++line) {
@@ -32,7 +31,7 @@ void Fetch(const ChosenLines& lines, std::size_t words) {
         at = (lines.masks[i] >> (kLineRows * line)) << (64 - kLineRows) != 0 ? at : &lines;
         asm("" : "+r"(at));
       }
-      __builtin_prefetch(at, 0, kIntoSecondLevel);
+      __builtin_prefetch(at);
     }
   }
 }
