@@ -31,8 +31,9 @@ void MaskSlot::Note(std::uint64_t hash, std::size_t words, double bytes_a_row) {
 std::shared_ptr<const KeptMask> MaskSlot::MakeIfDue(std::uint64_t hash, std::size_t words,
                                                     absl::FunctionRef<KeptMask()> make) {
   const std::size_t bytes = sizeof(KeptMask) + (sizeof(Word) * words);
-  if (hash_.load(kRelaxed) != hash || words_.load(kRelaxed) < words * atof(getenv("DUE") ? getenv("DUE") : "1.2") || slot_.is_full() ||
-      !slot_.MakeRoom(bytes)) {
+  if (hash_.load(kRelaxed) != hash ||
+      words_.load(kRelaxed) < words * atof(getenv("DUE") ? getenv("DUE") : "1.2") ||
+      slot_.is_full() || !slot_.MakeRoom(bytes)) {
     return nullptr;
   }
   words_.store(0, kRelaxed);

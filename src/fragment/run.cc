@@ -50,8 +50,10 @@ struct Run::PlainColumn {
 };
 
 Run::Run(RunFile file, std::shared_ptr<Codebook> codebook)
-    : file_(std::move(file)), codebook_(std::move(codebook)),
- masks_(!is_old() && rows() >= KeptMasks::kLeastRows ? std::make_unique<KeptMasks>() : nullptr) {}
+    : file_(std::move(file)),
+      codebook_(std::move(codebook)),
+      masks_(!is_old() && rows() >= KeptMasks::kLeastRows ? std::make_unique<KeptMasks>()
+                                                          : nullptr) {}
 
 Run::~Run() = default;
 

@@ -59,7 +59,9 @@ WorkVector<Number> ListEntities(const Word* bits, std::size_t words) {
 
 bool SuitsCells(const Slice& slice) {
   return slice.entities().size() != 0 && slice.entities().size() <= kMostNumbers &&
-         std::ranges::none_of(slice.parts(), [](auto& part) { return part.run && !part.run->directory().has_entities(); });
+         std::ranges::none_of(slice.parts(), [](auto& part) {
+           return part.run && !part.run->directory().has_entities();
+         });
 }
 
 }  // namespace shellcube::query::cells

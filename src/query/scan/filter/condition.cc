@@ -17,7 +17,8 @@ using Kind = Condition::Kind;
 constexpr std::size_t kMostNameBytes = 512;
 
 bool ReadsAggregate(const pb::Expr& expr) {
-  return expr.op() == pb::Expr::ENTITY_AGGREGATE || std::ranges::any_of(expr.args(), ReadsAggregate);
+  return expr.op() == pb::Expr::ENTITY_AGGREGATE ||
+         std::ranges::any_of(expr.args(), ReadsAggregate);
 }
 
 Kind KindOf(const pb::Expr& expr) {
@@ -47,7 +48,8 @@ Condition::Condition(const pb::Expr* expr, bool is_conjunct) : expr(expr) {
     codes_ = std::make_shared<std::atomic<std::shared_ptr<const CodeSet>>>();
   }
   if (kind == Kind::kAnd || kind == Kind::kOr || kind == Kind::kNot) {
-    for (const pb::Expr& part : expr->args()) parts.emplace_back(&part, is_conjunct && kind == Kind::kAnd);
+    for (const pb::Expr& part : expr->args())
+      parts.emplace_back(&part, is_conjunct && kind == Kind::kAnd);
   }
   if (is_conjunct && kind != Kind::kAnd && kind != Kind::kOfEntity && !CanFail(*expr) &&
       !ReadsAggregate(*expr) && expr->ByteSizeLong() <= kMostNameBytes && !getenv("NOMASK")) {

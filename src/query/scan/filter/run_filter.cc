@@ -26,7 +26,8 @@ Word* Copy(const Word* mask, std::size_t words) {
   return copy;
 }
 
-void MatchMask(const Word* __restrict passing, std::span<const std::uint32_t> numbers, Word* __restrict masks) {
+void MatchMask(const Word* __restrict passing, std::span<const std::uint32_t> numbers,
+               Word* __restrict masks) {
   const std::size_t count = numbers.size();
 #pragma GCC unroll 4
   for (std::size_t i = 0; i < count; ++i) masks[i] &= passing[numbers[i]];
@@ -74,7 +75,8 @@ RunFilter::RunFilter(const Condition& condition, Source& source, std::size_t par
       verdicts_(source.is_of_entities ? 1 : source.entities.slice.parts()[part].fragments.size(),
                 Verdict::kSome) {
   CheckpointNowAndThen();
-  const fragment::Run* run = source.is_of_entities ? nullptr : source.entities.slice.parts()[part].run.get();
+  const fragment::Run* run =
+      source.is_of_entities ? nullptr : source.entities.slice.parts()[part].run.get();
   if (condition.name.empty() || run == nullptr || run->masks() == nullptr) {
     Bind(source, part);
     return;
@@ -87,7 +89,8 @@ RunFilter::RunFilter(const Condition& condition, Source& source, std::size_t par
     for (const auto& [verdict, fragment] : std::views::zip(verdicts_, run->fragments())) {
       words += verdict == Verdict::kSome ? WordsFor(fragment.rows) : 0;
     }
-    if (words != 0) mask = slot.MakeIfDue(condition.hash, words, [&] { return MakeMask(source, part); });
+    if (words != 0)
+      mask = slot.MakeIfDue(condition.hash, words, [&] { return MakeMask(source, part); });
   }
   if (mask) BindMask(std::move(mask), run->fragments());
   slot_ = &slot;
@@ -99,30 +102,42 @@ fragment::KeptMask RunFilter::MakeMask(Source& source, std::size_t part) const {
   auto* numbers = Take<std::uint32_t>(kBlockWords);
   auto* tiles = Take<std::uint32_t>(kBlockWords);
   Word* masks = Take<Word>(kBlockWords);
-  Strip strip{.piece = static_cast<std::uint32_t>(std::ranges::find(source.pieces(), part, &Piece::part) - source.pieces().begin())};
-  for (const auto& [verdict, fragment] : std::views::zip(verdicts_, source.entities.slice.parts()[part].fragments)) {
-    auto& own = made.fragments.emplace_back(verdict == Verdict::kAll ? fragment.rows : 0, made.words.size());
+  Strip strip{
+      .piece = static_cast<std::uint32_t>(std::ranges::find(source.pieces(), part, &Piece::part) -
+                                          source.pieces().begin())};
+  for (const auto& [verdict, fragment] :
+       std::views::zip(verdicts_, source.entities.slice.parts()[part].fragments)) {
+    auto& own = made.fragments.emplace_back(verdict == Verdict::kAll ? fragment.rows : 0,
+                                            made.words.size());
     if (verdict == Verdict::kSome) made.words.resize(own.first_word + WordsFor(fragment.rows));
     for (std::size_t row = 0; verdict == Verdict::kSome && row < fragment.rows;) {
       Checkpoint();
       strip.end = ListWords(fragment.tile_ends, row, kBlockWords, numbers, tiles, masks);
-      SC_CHECK(Apply({.source = source, .strips = {&strip, 1}, .numbers = numbers, .tiles = tiles, .words = strip.end}, masks));
+      SC_CHECK(Apply({.source = source,
+                      .strips = {&strip, 1},
+                      .numbers = numbers,
+                      .tiles = tiles,
+                      .words = strip.end},
+                     masks));
       own.rows += fragment::CountBits(masks, strip.end);
-      for (std::size_t i = 0; i < strip.end; ++i) made.words[own.first_word + numbers[i]] |= masks[i];
+      for (std::size_t i = 0; i < strip.end; ++i)
+        made.words[own.first_word + numbers[i]] |= masks[i];
     }
     ++strip.piece;
   }
   return made;
 }
 
-void RunFilter::BindMask(std::shared_ptr<const fragment::KeptMask> mask, std::span<const fragment::Fragment> fragments) {
+void RunFilter::BindMask(std::shared_ptr<const fragment::KeptMask> mask,
+                         std::span<const fragment::Fragment> fragments) {
   test_ = Test::kMask;
   mask_ = std::move(mask);
   double passing = 0;
   double undecided = 1;
   is_clustered_ = false;
   for (auto [verdict, own, fragment] : std::views::zip(verdicts_, mask_->fragments, fragments)) {
-    verdict = own.rows == 0 ? Verdict::kNone : (own.rows == fragment.rows ? Verdict::kAll : Verdict::kSome);
+    verdict = own.rows == 0 ? Verdict::kNone
+                            : (own.rows == fragment.rows ? Verdict::kAll : Verdict::kSome);
     is_clustered_ |= verdict == Verdict::kAll;
     if (verdict != Verdict::kSome) continue;
     __builtin_prefetch(&mask_->words[own.first_word]);
@@ -312,12 +327,14 @@ Status RunFilter::Apply(const Block& block, Word* mask) const {
   const Verdict verdict = verdicts_[fragment];
   if (verdict == Verdict::kNone) std::fill_n(mask, block.words, 0);
   if (verdict != Verdict::kSome) return {};
-  if (slot_ != nullptr) slot_->Note(condition_->hash, block.words, mask_ ? mask_->bytes_a_row : cost_);
+  if (slot_ != nullptr)
+    slot_->Note(condition_->hash, block.words, mask_ ? mask_->bytes_a_row : cost_);
   const ScratchFrame frame;
   switch (test_) {
     case Test::kMask:
       source.stats.bytes_read += sizeof(Word) * block.words;
-      MatchMask(&mask_->words[mask_->fragments[fragment].first_word], {block.numbers, block.words}, mask);
+      MatchMask(&mask_->words[mask_->fragments[fragment].first_word], {block.numbers, block.words},
+                mask);
       return {};
     case Test::kAll:
       for (const RunFilter& part : parts_) {

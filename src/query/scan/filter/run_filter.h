@@ -1,4 +1,5 @@
-// A condition as one run answers it: from its zones, from a mask that it keeps, once for each entity, or row by row.
+// A condition as one run answers it: from its zones, from a mask that it keeps, once for each
+// entity, or row by row.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -33,11 +34,13 @@ class RunFilter {
     kRanges,
     kValues,
     kEntities,
-    kFormula, kMask
+    kFormula,
+    kMask
   };
 
   void Bind(Source& source, std::size_t part);
-  void BindMask(std::shared_ptr<const fragment::KeptMask> mask, std::span<const fragment::Fragment> fragments);
+  void BindMask(std::shared_ptr<const fragment::KeptMask> mask,
+                std::span<const fragment::Fragment> fragments);
   fragment::KeptMask MakeMask(Source& source, std::size_t part) const;
   void BindParts(Source& source, std::size_t part);
   void BindColumn(Source& source, std::size_t part);
