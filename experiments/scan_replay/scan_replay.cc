@@ -191,8 +191,7 @@ Status Run(const Options& options) {
     }
     return {};
   }));
-  std::println("{} queries, {} MB of lists", cuboids.size(),
-               cache::HeldBytes(cache::Kind::kRowLists) >> 20);
+  std::println("{} queries", cuboids.size());
   if (options.itemise) return Itemise(slices, cuboids);
   pthread_setname_np(pthread_self(), "replay");  // So that a profile can leave out the above.
   const std::size_t step =
