@@ -38,10 +38,11 @@ MachineCounters MachineCounters::Parse(std::string_view stat, std::string_view i
   constexpr std::size_t kSystem = 3;
   constexpr std::size_t kInterrupts = 6;
   constexpr std::size_t kSoftInterrupts = 7;
+  constexpr std::size_t kStolen = 8;
   constexpr std::size_t kReceived = 1;
   constexpr std::size_t kSent = 9;
-  const auto ticks = static_cast<std::int64_t>(
-      SumOfFields(stat.substr(0, stat.find('\n')), {kSystem, kInterrupts, kSoftInterrupts}));
+  const auto ticks = static_cast<std::int64_t>(SumOfFields(
+      stat.substr(0, stat.find('\n')), {kSystem, kInterrupts, kSoftInterrupts, kStolen}));
   MachineCounters counters{.time = std::chrono::steady_clock::now(),
                            .kernel = std::chrono::nanoseconds(1s) / sysconf(_SC_CLK_TCK) * ticks};
   for (const std::string_view line : absl::StrSplit(interfaces, '\n')) {
@@ -77,7 +78,8 @@ void ByteCost::Add(const MachineCounters& now) {
 }
 
 double ByteCost::ns() const {
-  const double slope = (products_ + (kAssumedSquares * kMostNs)) / (squares_ + kAssumedSquares);
+  const double slope =
+      (products_ + (kAssumedSquares * (kAssumedNs - kLeastNs))) / (squares_ + kAssumedSquares);
   return std::clamp(kLeastNs + slope, kLeastNs, kMostNs);
 }
 

@@ -1,7 +1,8 @@
 // What this machine spends on a byte that it sends or receives.
 //
-// That is about 1 ns on a real network and 10 in a tunnel. Most of it is the kernel's work, which
-// no thread's clock shows. So it is measured from the whole machine's counters.
+// That is about 1 ns on a real network and 30 in a virtual machine's tunnel. Most of it is the work
+// of the kernel and the host, which no thread's clock shows. So it is measured from the whole
+// machine's counters.
 #pragma once
 
 #include <chrono>
@@ -13,7 +14,7 @@ namespace shellcube {
 
 struct MachineCounters {
   std::chrono::steady_clock::time_point time;
-  std::chrono::nanoseconds kernel{};  // On all cores, with interrupts.
+  std::chrono::nanoseconds kernel{};  // On all cores, with interrupts and the host's time.
   // Both ways, on the busiest interface. A sum would count a tunnel's bytes twice.
   std::uint64_t network_bytes = 0;
 
@@ -27,8 +28,8 @@ class ByteCost {
  public:
   // Encrypting and copying, which the kernel doesn't count.
   static constexpr double kLeastNs = 1;
-  // Also what is assumed until the traffic has varied enough to tell.
-  static constexpr double kMostNs = 10;
+  static constexpr double kAssumedNs = 10;  // Until the traffic has varied enough to tell.
+  static constexpr double kMostNs = 40;
 
   // Reads the machine's counters, at most ten times a second.
   void Sample();

@@ -33,7 +33,7 @@ constexpr nanoseconds kMostSaved = std::chrono::milliseconds(250);
 
 constinit std::atomic<double> background_share = 1;
 constinit std::atomic<double> budget_cores = 1;
-constinit std::atomic<double> byte_ns = ByteCost::kMostNs;
+constinit std::atomic<double> byte_ns = ByteCost::kAssumedNs;
 // When the budget will have repaid all that was charged, by CLOCK_MONOTONIC.
 constinit std::atomic<nanoseconds> repaid_at;
 
@@ -115,8 +115,12 @@ void SetBackgroundShare(double share, std::size_t cores) {
 
 double BackgroundShare() { return background_share; }
 
+nanoseconds WorkOfBothEnds(std::size_t bytes) {
+  return nanoseconds(static_cast<std::int64_t>(2 * byte_ns * static_cast<double>(bytes)));
+}
+
 void RestAfterMoving(std::size_t bytes) {
-  const nanoseconds work(static_cast<std::int64_t>(2 * byte_ns * static_cast<double>(bytes)));
+  const nanoseconds work = WorkOfBothEnds(bytes);
   // A stint at a time, so that other threads don't wait for the whole of a large file.
   for (nanoseconds paid{}; paid < work; paid += kStint)
     ChargeAndRest(std::min(work - paid, kStint));

@@ -43,8 +43,12 @@ constexpr std::chrono::nanoseconds WorkOfMoving(std::size_t bytes) {
 void SetBackgroundShare(double share, std::size_t cores = 1);
 double BackgroundShare();
 
-// Charges the budget, and sleeps until that is repaid. It pays for the other end's work too, since
-// in a load every machine receives as much as it sends. Requires: the caller holds no lock.
+// By the cost of a byte, as last measured. A sender pays for both, since in a load or an exchange
+// every machine receives as much as it sends.
+std::chrono::nanoseconds WorkOfBothEnds(std::size_t bytes);
+
+// Charges the budget for both ends, and sleeps until that is repaid. Requires: the caller holds no
+// lock.
 void RestAfterMoving(std::size_t bytes);
 
 // While this lives, its thread is interrupted every few milliseconds of CPU time, charges them to

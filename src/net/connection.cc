@@ -17,8 +17,9 @@ using namespace std::chrono_literals;
 
 // Leaves room for a few lost packets, and for a server at which a thousand clients arrive at once.
 constexpr auto kHandshakeTimeout = 10s;
-// Far longer than the gaps between heartbeats, so connections in steady use never lapse.
-constexpr auto kIdleTimeout = 60s;
+// A merge tree's connections outlast a quiet night. Those from every node to every other belong to
+// one build or one loader, and end with it.
+constexpr auto kIdleTimeout = 24h;
 // This only frees sockets. Callers have shorter timeouts, and probes find a silent node long
 // before.
 constexpr int kSilentPeerSeconds = 20;

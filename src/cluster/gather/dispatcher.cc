@@ -7,7 +7,6 @@
 #include <set>
 
 #include "base/memory_shares.h"
-#include "base/pace.h"
 #include "base/random_id.h"
 #include "base/work.h"
 #include "proto/node.pb.h"
@@ -112,9 +111,7 @@ std::uint64_t DecodedBytes(const query::Partial& partial) {
 Bytes EncodeForReply(const query::Partial& partial, pb::ScanReply& reply) {
   for (const query::GroupTable& table : partial.tables) reply.set_rows(reply.rows() + table.rows);
   reply.set_decoded_bytes(DecodedBytes(partial));
-  Bytes encoded = Bytes::Own(query::Encode(partial));
-  if (Work* work = Work::Current()) work->CountCpu(WorkOfMoving(encoded.view.size()));
-  return encoded;
+  return Bytes::Own(query::Encode(partial));
 }
 
 // `errand` is constant. The dispatcher's mutex guards the rest.

@@ -1,5 +1,6 @@
 #include "node/query/query_asker.h"
 
+#include "base/pace.h"
 #include "base/work.h"
 #include "cluster/gather/dispatcher.h"
 #include "node/query/effort.h"
@@ -40,8 +41,7 @@ class Caller : public Asker {
       return Fail(code::kOutOfMemory, "a node's part of the answer is too large to send");
     }
     *reply.mutable_stay() = received_.Since();
-    const Work::Outside sending;
-    call_->Respond(reply, std::move(attachment));
+    RespondInTurn(*call_, reply, std::move(attachment));
     return {};
   }
 
@@ -97,6 +97,16 @@ Result<pb::Cuboid> ParseCuboid(const Bytes& bytes) {
   }
   Checkpoint();
   return cuboid;
+}
+
+void RespondInTurn(net::Call& call, const pb::ScanReply& reply, Bytes attachment) {
+  if (Work* work = Work::Current()) {
+    // If it is stopped, it doesn't wait, and the reply is ready anyway.
+    if (work->is_heavy()) std::ignore = work->Admit(0);
+    work->CountCpu(WorkOfBothEnds(attachment.view.size()));
+  }
+  const Work::Outside sending;
+  call.Respond(reply, std::move(attachment));
 }
 
 void Decline(net::Call& call, const Result<pb::ScanReply>& why) {

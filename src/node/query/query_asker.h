@@ -40,6 +40,8 @@ AskerPtr AskerOf(std::shared_ptr<net::Call> call, std::uint64_t most_reply_bytes
 AskerPtr AskerOf(std::shared_ptr<net::Call> call, query::Lowered share);
 
 Result<pb::Cuboid> ParseCuboid(const Bytes& bytes);
+// Charges the thread's Work for the bytes. A heavy one first rests for what it has sent so far.
+void RespondInTurn(net::Call& call, const pb::ScanReply& reply, Bytes attachment);
 void Decline(net::Call& call, const Result<pb::ScanReply>& why);
 
 }  // namespace shellcube::node

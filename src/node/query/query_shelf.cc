@@ -57,9 +57,13 @@ class PieceShelf::Whole final : public Asker {
       piece.attachment = cluster::EncodeForReply(std::exchange(part, {}), piece.message);
       reply.clear_work();  // It was done once.
     }
-    const Work::Outside sending;
-    for (const Waiting& waiting : shelf_.Settle(key_, this, pieces)) {
-      waiting.call->Respond(pieces[waiting.index].message, pieces[waiting.index].attachment);
+    std::vector<Waiting> askers;
+    {
+      const Work::Outside sharing;
+      askers = shelf_.Settle(key_, this, pieces);
+    }
+    for (const Waiting& waiting : askers) {
+      RespondInTurn(*waiting.call, pieces[waiting.index].message, pieces[waiting.index].attachment);
     }
     return {};
   }

@@ -35,10 +35,12 @@ TEST_F(ByteCostTest, IsFoundBesideOtherWorkAndFollowsAChange) {
   EXPECT_NEAR(cost_.ns(), ByteCost::kLeastNs + 7, 1);
 }
 
-TEST_F(ByteCostTest, IsTheMostUntilThereIsTrafficAndNeverMore) {
+TEST_F(ByteCostTest, IsAssumedUntilThereIsTrafficAndHasALimit) {
   Load(1s, 2ns);
-  EXPECT_EQ(cost_.ns(), ByteCost::kMostNs);
+  EXPECT_DOUBLE_EQ(cost_.ns(), ByteCost::kAssumedNs);
   Load(20s, 30ns);
+  EXPECT_NEAR(cost_.ns(), ByteCost::kLeastNs + 30, 2);
+  Load(300s, 90ns);
   EXPECT_EQ(cost_.ns(), ByteCost::kMostNs);
 }
 
@@ -56,7 +58,7 @@ TEST(MachineCountersTest, CountATunnelsBytesOnce) {
       " face |bytes    packets errs drop fifo frame compressed multicast|bytes    packets\n"
       "  eth0:70000000 9 0 0 0 0 0 0 500 9 0 0 0 0 0 0\n"
       "  tun0:    6000 9 0 0 0 0 0 0 400 9 0 0 0 0 0 0\n");
-  EXPECT_EQ(counters.kernel, 1230ms);
+  EXPECT_EQ(counters.kernel, 1310ms);
   EXPECT_EQ(counters.network_bytes, 70'000'500);
 }
 
