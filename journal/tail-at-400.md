@@ -10,3 +10,45 @@ One machine can't answer these, since they come from hundreds of separate cores 
 4. What does a lost rack cost, now that repair goes from many to many?
 
 Ten machines come first, only to check the bundle and the procedure.
+
+## The first run
+
+This is 89a547e with the log of slow scans, so it has the old run format. The machines were 400 virtual Zen 5 cores with 4 GiB each, in ten racks, on a tunnelled network.
+They are quicker than [0.3.0's](hard-mix-at-400.md), so the two can't be compared. There were 1.5 billion facts of a fresh seed, four gateways, and 250 clients of `hard`.
+Each figure is from one run. No statement failed, and 48 answers taken after the night equalled DuckDB's.
+
+| | A second | p99 | Its ten-second p99s |
+|---|---|---|---|
+| The minute after the first load, which took 175 s | 195 | 3.1 s | 1.9 to 4.0 s |
+| Quiet, after `optimize` | 232 | 2.2 s | 1.8 to 2.9 s |
+| 200 s with a night, acknowledged in 154 s, and a paused node | 174 | **4.4 s** | 2.0 to 6.3 s |
+| 20 s, and then 70 s without one rack | 169 | 3.9 s | 2.1 to 5.1 s |
+
+`optimize` had a log of 11,934 requests. Its first cuboids served after 11 s, and all 653 after 164 s, in 856 MB. It gave up four. No node had less than 1.6 GB available meanwhile.
+A `create` beside the lost rack took 1 s.
+
+### What the slow scans waited for
+
+| The last node | Of 2,107 lines |
+|---|---|
+| Had a long queue of ordinary scans | 56% |
+| Was asked late, by a move or a hedge | 31% |
+| Had under 55% of its core | 10%, most of them while the night moved bytes |
+| Spent a quarter of the wait on merging | 3% |
+| Was in an exchange, or its reply was slow to arrive | under 1% |
+
+So **neither guess was right.** Mergers are seldom swamped, and stripes would gain nothing. Nor are the stalls random. The same dozen nodes come last again and again: they had needed
+12 to 30% more CPU time than the quickest for the same generating and loading. They make a quiet p99 twice the mean, where a perfect queue has 1.4.
+
+The rest of the tail is in the ten seconds when all 400 nodes lose their cores together, and throughput halves. Those had two causes.
+
+- **A night's bytes.** While facts were staged, and again while runs were stored, user time fell from 76% to 41 to 56%, where the budget allows a fall of 14. Paced threads kept to it. The kernel,
+  the tunnel and the host took the rest: about 30 ns a byte at each end, where the price stopped at 10 and ignored the host's time.
+- **A wide top that ends in an exchange,** about one in sixty. It makes 19,000 requests, and its scans last 150 to 620 s in all. They are paced as heavy work, but each node then sent all its pieces at once, at a price of 4 ns a byte.
+
+Admission wasn't built: in the simulator it cost 9% of the throughput, and it does nothing for either cause.
+
+## What was changed
+
+- The price of a byte counts the host's time, and may reach 40 ns. Replies pay the same price, and a heavy work sends each piece only when the one before is repaid.
+- Connections stay open for a day and not a minute, so a tree is warm for the first statement of the morning. No connection needed a flag for that, since those between all pairs of nodes end with their build.
