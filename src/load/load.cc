@@ -53,10 +53,11 @@ Result<Loaded> UnlessRepeat(const Session& session, const LoadRequest& request,
   std::vector<std::uint32_t> key = SC_TRY(KeyColumns(table.schema(), request.replace_by));
   std::vector<std::filesystem::path> files =
       SC_TRY(ListFiles(request.paths, &table.schema(), progress.notes));
-  const std::jthread watch =
+  std::jthread watch =
       cluster::WatchQueries(session.cluster.network(), SC_TRY(session.Reach())->state.nodes());
   Part part(session, request, progress, TableId{table.id()}, std::move(key),
             SC_TRY(HashedFiles::Hash(std::move(files))));
+  part.pacing = watch.get_stop_source();
   if (FindBatch(table, request.batch) != nullptr) {
     const auto batch =
         SC_TRY(session.Persist<std::optional<pb::Batch>>([&] { return part.FindCommitted(); }));

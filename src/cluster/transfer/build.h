@@ -54,6 +54,12 @@ class Feeder {
   // Requires: the facts have kBatchColumn.
   Status Add(fragment::Facts facts);
 
+  // All that was added, encoded, if none of it has been sent and it is within `most_bytes`. This
+  // feed then lacks it, and another should Adopt it. Requires: every Add has returned.
+  std::vector<std::string> HandOver(std::uint64_t most_bytes);
+  // It is sent by Finish.
+  void Adopt(std::string encoded);
+
   // Requires: every Add has returned.
   Result<pb::FeedReceipt> Finish();
 

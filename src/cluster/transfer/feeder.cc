@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <atomic>
 #include <format>
 #include <functional>
 #include <future>
@@ -62,6 +63,19 @@ class Feeder::Impl {
     return SendGathered(std::move(lock));
   }
 
+  std::vector<std::string> HandOver(std::uint64_t most_bytes) {
+    const std::scoped_lock lock(mutex_);
+    std::uint64_t bytes = 0;
+    for (const std::string& encoded : gathered_) bytes += encoded.size();
+    if (has_sent_ || bytes > most_bytes) return {};
+    return std::exchange(gathered_, {});
+  }
+
+  void Adopt(std::string encoded) {
+    const std::scoped_lock lock(mutex_);
+    gathered_.push_back(std::move(encoded));
+  }
+
   Result<pb::FeedReceipt> Finish() {
     // What is gathered may be the whole feed, and the caller's own thread can't be paced.
     const auto finish = [this]() -> Result<pb::FeedReceipt> {
@@ -101,6 +115,7 @@ class Feeder::Impl {
   }
 
   Status Stage(const Cut& cut, std::size_t chunk, std::string_view bytes) {
+    has_sent_ = true;
     return stager_.Add(cut.targets[chunk], cut.chunks[chunk].size(), bytes);
   }
 
@@ -128,6 +143,7 @@ class Feeder::Impl {
   Stager stager_;
   std::vector<SliceId> slices_;
   std::vector<int> by_builders_;  // Places in `slices_`, of those with chunks of their own.
+  std::atomic<bool> has_sent_ = false;
 
   std::mutex mutex_;
   std::vector<std::string> gathered_;
@@ -140,6 +156,12 @@ Feeder::Feeder(net::Network& network, pb::BuildPlan plan)
 Feeder::~Feeder() = default;
 
 Status Feeder::Add(fragment::Facts facts) { return impl_->Add(std::move(facts)); }
+
+std::vector<std::string> Feeder::HandOver(std::uint64_t most_bytes) {
+  return impl_->HandOver(most_bytes);
+}
+
+void Feeder::Adopt(std::string encoded) { impl_->Adopt(std::move(encoded)); }
 
 Result<pb::FeedReceipt> Feeder::Finish() { return impl_->Finish(); }
 

@@ -80,6 +80,9 @@ Result<pb::PartReport> Part::Feed(const pb::Assignment& assignment, cluster::Fil
   *report.mutable_evidence() = SC_TRY(Read(assignment, files, labels, [&](fragment::Facts facts) {
     return feeder.Add(std::move(facts));
   }));
+  for (std::string& facts : feeder.HandOver(assignment.most_handed_bytes())) {
+    report.add_handed_facts(std::move(facts));
+  }
   *report.mutable_receipt() = SC_TRY(feeder.Finish());
   report.set_change(assignment.plan().change());
   report.set_part(request.part);

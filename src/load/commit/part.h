@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <stop_token>
 
 #include "cluster/transfer/files.h"
 #include "load/commit/fingerprint.h"
@@ -26,6 +27,7 @@ class Part {
   const LoadRequest& request;
   LoadProgress& progress;
   const TableId table;
+  std::stop_source pacing;  // A stop lets this process take all the time that it can use.
   const std::vector<std::uint32_t> key;  // See KeyColumns.
 
   [[nodiscard]] const std::vector<std::filesystem::path>& paths() const { return files_.paths(); }
@@ -42,7 +44,8 @@ class Part {
   Result<pb::Evidence> Read(const pb::Assignment& assignment, cluster::Files& files,
                             LabelBook& labels, const std::function<Status(fragment::Facts)>& sink);
 
-  // Reads, and stages the rows on the plan's builders. The report has no `values`.
+  // Reads, and stages the rows on the plan's builders, or puts them in the report if they are few.
+  // That has no `values`.
   Result<pb::PartReport> Feed(const pb::Assignment& assignment, cluster::Files& files,
                               LabelBook& labels);
 

@@ -1,5 +1,5 @@
 // The writer's side of a batch with several parts: it numbers their labels and collects their
-// reports. It never sees their rows.
+// reports. It sees only small parts' rows.
 #pragma once
 
 #include <condition_variable>

@@ -28,6 +28,10 @@ using Stage = LoadProgress::Stage;
 constexpr std::uint32_t kLeastPartsToPrime = 32;
 // A few seconds of one core, in which all but the rarest labels occur.
 constexpr std::uint64_t kPrimingRows = 4'000'000;
+// A part that stages calls every builder, however few its rows. From this many parts on, small ones
+// hand theirs to the writer instead, which holds at most so much of them.
+constexpr std::uint32_t kLeastPartsToHandOver = 32;
+constexpr std::uint64_t kMostHandedBytes = 192 << 20;
 
 std::uint64_t EstimatedRows(const Part& part, const Sources& sources) {
   return load::EstimatedRows(sources) * part.request.parts;
@@ -124,6 +128,9 @@ class Attempt {
     theirs.mutable_plan()->clear_layout();  // Feeders need neither.
     theirs.mutable_plan()->clear_cubes();
     *theirs.mutable_dictionary() = SC_TRY(DictionaryForParts());
+    if (part_.request.parts >= kLeastPartsToHandOver) {
+      theirs.set_most_handed_bytes(kMostHandedBytes / part_.request.parts);
+    }
     server_->Open(std::move(theirs), labels_);
     pb::WriterRecord record;
     record.set_batch(part_.request.batch);
@@ -163,6 +170,18 @@ class Attempt {
     return std::vector{std::move(own)};
   }
 
+  // Every part waits for this one machine, and queries go round it meanwhile.
+  Result<pb::FeedReceipt> FeedHanded(std::span<pb::PartReport> reports) {
+    cluster::Feeder feeder(network_, assignment_.plan());
+    for (pb::PartReport& report : reports) {
+      for (std::string& facts : *report.mutable_handed_facts()) {
+        part_.pacing.request_stop();
+        feeder.Adopt(std::move(facts));
+      }
+    }
+    return feeder.Finish();
+  }
+
   Result<pb::Batch> FeedAndCommit(LoadedFiles& loaded) {
     if (server_ != nullptr) SC_TRY(InviteParts());
     spdlog::info("planned after {:.2f} s", stopwatch_);
@@ -187,6 +206,8 @@ class Attempt {
     batch.set_number(assignment_.batch_number());
     batch.set_fingerprint(Fingerprint(digests));
     SC_TRY(loaded.CheckUnlisted(SumIn(batch.fingerprint())));
+
+    receipts.push_back(SC_TRY(FeedHanded(reports)));
 
     spdlog::info("staged after {:.2f} s", stopwatch_);
     part_.progress.stage = Stage::kBuilding;
