@@ -8,8 +8,12 @@ from typed_table import TypedTable, make_rows, write_parquet
 
 
 def test_a_first_load_in_many_parts_agrees_on_its_labels(shared_cluster, tmp_path):
+    """The small parts hand their facts to part 1, and the last stages its own."""
     table = TypedTable(shared_cluster)
-    files, rows = write_parts(tmp_path, 32, rows_each=100)
+    files, rows = write_parts(tmp_path, 31, rows_each=100)
+    large = make_rows(20_000, seed=31)
+    files.append(write_parquet(tmp_path / "large.parquet", large))
+    rows += large
     assert len(acknowledged(*[start_part(table, files, part) for part in range(1, 33)])) == 1
     table.assert_holds(rows)
 

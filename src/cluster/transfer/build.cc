@@ -196,6 +196,18 @@ Result<BuildOutcome> RunOnSlices(net::Network& network, std::uint64_t change, co
   return RunTasks(peers, std::move(common), std::move(tasks));
 }
 
+// So that no builder need find out for itself whom the feeders have given up.
+pb::BuildPlan WithMissedAsSlow(pb::BuildPlan plan, std::span<const pb::FeedReceipt> receipts) {
+  std::set<std::uint32_t> missed;
+  for (const pb::FeedReceipt& feed : receipts) {
+    missed.insert(feed.missed().begin(), feed.missed().end());
+  }
+  for (pb::Node& node : *plan.mutable_nodes()) {
+    if (missed.contains(node.id())) node.set_is_slow(true);
+  }
+  return plan;
+}
+
 void Unstage(Peers& peers, std::uint64_t change) {
   pb::UnstageRequest request;
   request.set_change(change);
@@ -277,11 +289,12 @@ Result<std::vector<pb::Shard>> Build(net::Network& network, const pb::BuildPlan&
                                      std::span<const pb::FeedReceipt> receipts,
                                      std::size_t district_nodes) {
   SC_TRY(CheckCubes(plan));
-  const CubeDistricts districts(plan, district_nodes);
+  const pb::BuildPlan warned = WithMissedAsSlow(plan, receipts);
+  const CubeDistricts districts(warned, district_nodes);
   Peers peers(network, plan.nodes());
-  BuildOutcome outcome = SC_TRY(BuildStaged(peers, plan, plan.slices(), receipts, &districts));
+  BuildOutcome outcome = SC_TRY(BuildStaged(peers, warned, plan.slices(), receipts, &districts));
   std::erase_if(outcome.shards, [](const pb::Shard& slice) { return slice.files().empty(); });
-  std::ranges::move(SC_TRY(BuildCubes(peers, plan, districts, outcome)).shards,
+  std::ranges::move(SC_TRY(BuildCubes(peers, warned, districts, outcome)).shards,
                     std::back_inserter(outcome.shards));
   Unstage(peers, plan.change());
   return std::move(outcome.shards);

@@ -15,7 +15,11 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-// A probe goes out after this fraction of the time that it then has to be answered in.
+// The first probe goes out after this, and once one has been open so long a neighbour is asked to
+// try too. Its connection is usually open already, so it needs less patience.
+constexpr std::chrono::milliseconds kUntilDoubt = 1s;
+constexpr std::chrono::milliseconds kNeighboursPatience = 3s;
+// Each later probe goes out after this fraction of the time that it then has to be answered in.
 constexpr int kProbesPerSilence = 3;
 
 // First contacts are slow when hundreds of machines all make them at once.
@@ -38,11 +42,17 @@ bool HasRoom(const pb::DiskStatus& disk) {
 }  // namespace
 
 struct Peers::Watch : std::enable_shared_from_this<Watch> {
-  Watch(net::Network& network, pb::Node node, std::chrono::milliseconds silence)
-      : network(network), node(std::move(node)), silence(silence) {}
+  enum class Verdict : std::uint8_t { kNone, kSilent, kSilentToOthersToo, kSlow };
 
-  void Schedule() {
-    network.After(silence / kProbesPerSilence, [self = shared_from_this()] { self->Probe(); });
+  Watch(net::Network& network, pb::Node node, std::optional<net::Peer> neighbour,
+        std::chrono::milliseconds silence)
+      : network(network),
+        node(std::move(node)),
+        neighbour(std::move(neighbour)),
+        silence(silence) {}
+
+  void Schedule(std::chrono::milliseconds delay) {
+    network.After(delay, [self = shared_from_this()] { self->Probe(); });
   }
 
   void Probe() {
@@ -51,23 +61,43 @@ struct Peers::Watch : std::enable_shared_from_this<Watch> {
       probing = !open.empty();
       if (!probing) return;
     }
+    if (neighbour) Doubt(ended_probes);
     network.Send<pb::NodeStatus>(net::NodeAt(node.address(), node.id()), pb::NodeStatusRequest(),
                                  {}, silence, [self = shared_from_this()](const auto& reply) {
-                                   if (!reply) self->GiveUp(/*is_silent=*/true);
+                                   ++self->ended_probes;
+                                   if (!reply) self->GiveUp(Verdict::kSilent);
                                    if (reply && reply->message.is_slow() && !self->node.is_slow()) {
-                                     self->GiveUp(/*is_silent=*/false);
+                                     self->GiveUp(Verdict::kSlow);
                                    }
-                                   self->Schedule();
+                                   self->Schedule(self->silence / kProbesPerSilence);
                                  });
   }
 
-  void GiveUp(bool is_silent) {
+  // Asks the neighbour, again and again, for as long as that probe is open.
+  void Doubt(std::uint64_t probe) {
+    network.After(kUntilDoubt, [self = shared_from_this(), probe] {
+      if (self->ended_probes != probe) return;
+      pb::ReachRequest request;
+      *request.add_nodes() = self->node;
+      request.set_timeout_ms(kNeighboursPatience.count());
+      self->network.Send<pb::Reach>(*self->neighbour, request, {},
+                                    kNeighboursPatience + kUntilDoubt,
+                                    [self, probe](const auto& reply) {
+                                      if (self->ended_probes != probe) return;
+                                      if (reply && !reply->message.silent().empty())
+                                        self->GiveUp(Verdict::kSilentToOthersToo);
+                                      self->Doubt(probe);
+                                    });
+    });
+  }
+
+  void GiveUp(Verdict why) {
     std::vector<std::function<void()>> abandoned;
     std::unique_lock lock(mutex);
-    has_turned_slow = !is_silent;
+    verdict = why;
     absl::erase_if(open, [&](const auto& ticketed) {
       const Request& request = ticketed.second;
-      if (!is_silent && !request.needs_speed) return false;
+      if (why == Verdict::kSlow && !request.needs_speed) return false;
       if (request.cancel) abandoned.push_back(request.cancel);
       return true;
     });
@@ -82,12 +112,14 @@ struct Peers::Watch : std::enable_shared_from_this<Watch> {
 
   net::Network& network;
   const pb::Node node;
+  const std::optional<net::Peer> neighbour;
   const std::chrono::milliseconds silence;
   std::atomic<bool> suspect = false;
+  std::atomic<Verdict> verdict = Verdict::kNone;  // The last.
+  std::atomic<std::uint64_t> ended_probes = 0;
 
   std::mutex mutex;
   absl::flat_hash_map<std::uint64_t, Request> open;
-  bool has_turned_slow = false;
   std::uint64_t tickets = 0;
   bool probing = false;
 };
@@ -109,6 +141,12 @@ bool Peers::IsSlow(std::uint32_t node) const {
   return known != nullptr && known->is_slow();
 }
 
+bool Peers::IsHopeless(std::uint32_t node) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = watches_.find(node);
+  return found != watches_.end() && found->second->verdict > Watch::Verdict::kSilent;
+}
+
 bool Peers::Suspect(std::uint32_t node) const {
   const std::scoped_lock lock(mutex_);
   const auto found = watches_.find(node);
@@ -128,8 +166,17 @@ std::shared_ptr<Peers::Watch> Peers::WatchOf(std::uint32_t node) {
   if (known == nullptr) return nullptr;
   const std::scoped_lock lock(mutex_);
   auto& watch = watches_[node];
-  if (!watch) watch = std::make_shared<Watch>(network_, *known, silence_);
-  return watch;
+  if (watch) return watch;
+  std::optional<net::Peer> neighbour;
+  if (silence_ > 2 * kUntilDoubt + kNeighboursPatience) {
+    // Everybody asks the same one, which remembers.
+    auto next = std::ranges::find(nodes_, node, &pb::Node::id);
+    for (int step = 1; step < nodes_.size() && !neighbour; ++step) {
+      if (++next == nodes_.end()) next = nodes_.begin();
+      if (!next->is_slow()) neighbour = net::NodeAt(next->address(), next->id());
+    }
+  }
+  return watch = std::make_shared<Watch>(network_, *known, std::move(neighbour), silence_);
 }
 
 Error Peers::Unknown(std::uint32_t node) {
@@ -143,7 +190,7 @@ bool Peers::IsPartOfBuild(const google::protobuf::Message& request) {
 
 std::uint64_t Peers::Open(const std::shared_ptr<Watch>& watch, bool needs_speed) {
   const std::scoped_lock lock(watch->mutex);
-  if (!std::exchange(watch->probing, true)) watch->Schedule();
+  if (!std::exchange(watch->probing, true)) watch->Schedule(kUntilDoubt);
   watch->open[++watch->tickets].needs_speed = needs_speed;
   return watch->tickets;
 }
@@ -161,7 +208,8 @@ void Peers::Attach(Watch& watch, std::uint64_t ticket, std::function<void()> can
 void Peers::Close(Watch& watch, std::uint64_t ticket, Error* error) {
   std::unique_lock lock(watch.mutex);
   const bool given_up = watch.open.erase(ticket) == 0;
-  const char* why = watch.has_turned_slow ? "it has become very slow" : "it stopped answering";
+  const char* why =
+      watch.verdict == Watch::Verdict::kSlow ? "it has become very slow" : "it stopped answering";
   lock.unlock();
   if (error != nullptr) {
     if (given_up) *error = Fail(code::kUnavailable, why).error();

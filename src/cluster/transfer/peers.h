@@ -65,6 +65,9 @@ class Peers {
   // Whether its last request failed for want of an answer.
   [[nodiscard]] bool Suspect(std::uint32_t node) const;
 
+  // Whether it has been given up as slow, or as silent to another node too.
+  [[nodiscard]] bool IsHopeless(std::uint32_t node) const;
+
   // Those that have a request open.
   [[nodiscard]] std::size_t busy_nodes() const;
 

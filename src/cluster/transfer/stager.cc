@@ -167,7 +167,8 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
         std::this_thread::sleep_until(batch->failed_at + pause);
         lock.lock();
         Launch(lock, std::move(batch));
-      } else if (batch->tries < kTries && error.Is(code::kUnavailable)) {
+      } else if (batch->tries < kTries && error.Is(code::kUnavailable) &&
+                 !peers_.IsHopeless(batch->node)) {
         Launch(lock, std::move(batch));
       } else {
         GiveUp(batch->node, error);

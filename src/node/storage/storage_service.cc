@@ -6,6 +6,7 @@
 #include "base/pace.h"
 #include "base/parallel.h"
 #include "cluster/transfer/files.h"
+#include "node/storage/reach_service.h"
 
 namespace shellcube::node {
 namespace {
@@ -34,27 +35,6 @@ std::vector<Role> Readers() {
 // A gateway stores the state in which an analyst has shared something.
 std::vector<Role> Committers() { return Readers(); }
 std::vector<Role> Directors() { return {Role::kAdmin, Role::kController}; }
-
-void ReportReach(net::Network& network, const pb::ReachRequest& request,
-                 const std::shared_ptr<net::Call>& call) {
-  struct Tally {
-    std::mutex mutex;
-    pb::Reach reach;
-    int open = 0;
-  };
-  const auto tally = std::make_shared<Tally>();
-  tally->open = request.nodes_size();
-  if (tally->open == 0) return call->Respond(tally->reach);
-  for (const pb::Node& node : request.nodes()) {
-    network.Send<pb::NodeStatus>(net::NodeAt(node.address(), node.id()), pb::NodeStatusRequest(),
-                                 {}, std::chrono::milliseconds(request.timeout_ms()),
-                                 [tally, call, id = node.id()](const auto& reply) {
-                                   const std::scoped_lock lock(tally->mutex);
-                                   if (!reply) tally->reach.add_silent(id);
-                                   if (--tally->open == 0) call->Respond(tally->reach);
-                                 });
-  }
-}
 
 }  // namespace
 
@@ -86,9 +66,7 @@ StorageService::StorageService(net::Network& network, store::Store& store, Stora
         }
         call->Respond(Describe());
       });
-  network_.Handle<pb::ReachRequest>(Directors(), [this](const auto& request, const auto& call) {
-    ReportReach(network_, request, call);
-  });
+  ServeReach(network_, Readers());
   ServeFiles();
   ServeBuilds();
 }

@@ -39,6 +39,24 @@ TEST_F(FilesTest, SubstitutesStandInForADeadAndAPausedHome) {
   EXPECT_TRUE(Put().error().Is(code::kUnavailable));
 }
 
+TEST_F(FilesTest, InALargeClusterANeighbourConfirmsThatANodeIsSilent) {
+  cluster::Nodes nodes = cluster_.nodes;
+  while (nodes.size() < 1000) nodes.Add()->set_id(nodes.size() + 100);
+  cluster::Peers peers(*cluster_.admin, nodes);
+  cluster_[2].Pause();
+  cluster::Replies<pb::Inventory> replies(peers);
+  replies.Send(2, pb::InventoryRequest(), {}, std::chrono::hours(1));
+  EXPECT_TRUE(replies.Next().value().reply.error().Is(code::kUnavailable));
+  EXPECT_TRUE(peers.IsHopeless(2));
+}
+
+TEST_F(FilesTest, APlanListsAPausedNodeAsSlowWithoutWaitingForIt) {
+  cluster_[2].Pause();
+  const cluster::Nodes nodes = cluster::Peers(*cluster_.admin, cluster_.nodes).Answering();
+  ASSERT_EQ(nodes.size(), cluster_.nodes.size());
+  EXPECT_TRUE(nodes[2].is_slow());
+}
+
 TEST_F(FilesTest, SubstitutesOvertakeHomesThatAnswerButNeverSync) {
   const auto stall = [&](bool is_stalled) {
     for (const int node : {0, 2}) {
