@@ -4,6 +4,8 @@
 
 TOOLS has the generator and the driver. FOLDER is made and removed. With fewer nodes than cores,
 each node and its loader get one core, and all else the last. Give it a network namespace.
+With FAULT=pause, node-1 is paused once part 1 has planned. With FAULT=starve it runs for a
+fiftieth of the time from then on, and with FAULT=starved from 15 s before the load.
 """
 
 import contextlib
@@ -12,6 +14,7 @@ import json
 import os
 import resource
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -26,6 +29,8 @@ seed, nodes, parts, rows, part_rows, clients = map(int, sys.argv[4:])
 cores = sorted(os.sched_getaffinity(0))
 os.environ["SHELLCUBE_CLUSTER"] = str(folder / "cluster")
 QUIET_SECONDS = 10
+FAULT = os.environ.get("FAULT")
+is_over = threading.Event()
 
 
 def run(*words):
@@ -71,6 +76,13 @@ def follow_queries(status, samples):
         time.sleep(0.05)
 
 
+def hinder(pid):
+    while not is_over.wait(0.004):
+        os.kill(pid, signal.SIGSTOP)
+        is_over.wait(None if FAULT == "pause" else 0.2)
+        os.kill(pid, signal.SIGCONT)
+
+
 def load(files):
     loaders = [
         subprocess.Popen(
@@ -84,7 +96,15 @@ def load(files):
         )
         for i, file in enumerate(files)
     ]
-    log = loaders[0].communicate()[1]
+    log = ""
+    for line in loaders[0].stderr:
+        if "planned" in line and "planned" not in log and FAULT in ("pause", "starve"):
+            hindrance.start()
+        log += line
+    os.waitid(os.P_PID, loaders[0].pid, os.WEXITED | os.WNOWAIT)
+    ticks = Path(f"/proc/{loaders[0].pid}/stat").read_text().split()[13:15]
+    print(f"part 1 took {sum(map(int, ticks)) / 100} s of CPU")
+    is_over.set()
     assert all(loader.wait() == 0 for loader in loaders), log
     print("; ".join(line.partition(": ")[2] for line in log.splitlines() if line.endswith(" s")))
 
@@ -136,6 +156,11 @@ with contextlib.ExitStack() as ending:
         samples = []
         threading.Thread(target=follow_queries, args=(status, samples), daemon=True).start()
         time.sleep(15 + QUIET_SECONDS)
+    hindrance = threading.Thread(target=hinder, args=(status["nodes"][1]["pid"],))
+    ending.callback(is_over.set)
+    if FAULT == "starved":
+        hindrance.start()
+        time.sleep(15)
     before = clocks(status)
     load(sorted(night.glob("*.parquet")))
     took, of_nodes, of_loaders, sent = (b - a for a, b in zip(before, clocks(status), strict=True))

@@ -31,7 +31,8 @@ struct Slowness::Rule {
   }
 };
 
-void Slowness::Record::Add(const Rule& rule, bool is_bad) {
+void Slowness::Record::Add(const Rule& rule, bool is_bad, std::uint64_t id) {
+  if (std::exchange(last_id, id) == id && is_bad) return;
   bad_samples = ((bad_samples << 1U) | (is_bad ? 1 : 0)) & ((std::uint64_t{1} << rule.window) - 1);
   is_slow = std::popcount(bad_samples) >= (is_slow ? 1 : rule.least_bad);
 }
@@ -57,18 +58,15 @@ void Slowness::Judge(std::span<const Sample> round) {
   const std::uint64_t write_limit = kDisk.LimitAmong(std::move(writes));
 
   for (const auto& [slowness, status, round_trip] : round) {
-    slowness.cpu_.Add(kCpu, status.cpu_trial_us() > trial_limit);
+    slowness.cpu_.Add(kCpu, status.cpu_trial_us() > trial_limit, status.cpu_trial_us());
     // A starved process is late in everything.
     const bool is_starved = slowness.cpu_.bad_samples != 0;
-    slowness.link_.Add(kLink, !is_starved && std::cmp_greater(round_trip.count(), trip_limit));
+    slowness.link_.Add(kLink, !is_starved && std::cmp_greater(round_trip.count(), trip_limit),
+                       ++slowness.heartbeats_);
     for (const pb::DiskStatus& disk : status.disks()) {
-      Disk& known = slowness.disks_[disk.path()];
       const bool is_bad =
           disk.failure().empty() && !is_starved && disk.last_write_us() > write_limit;
-      // One slow write is one sample, however long it stays the last.
-      if (std::exchange(known.writes, disk.writes()) != disk.writes() || !is_bad) {
-        known.record.Add(kDisk, is_bad);
-      }
+      slowness.disks_[disk.path()].Add(kDisk, is_bad, disk.writes());
     }
     std::erase_if(slowness.disks_, [&](const auto& known) {
       return !std::ranges::contains(status.disks(), known.first, &pb::DiskStatus::path);
@@ -79,7 +77,7 @@ void Slowness::Judge(std::span<const Sample> round) {
 std::vector<std::string> Slowness::disks() const {
   std::vector<std::string> paths;
   for (const auto& [path, disk] : disks_) {
-    if (disk.record.is_slow) paths.push_back(path);
+    if (disk.is_slow) paths.push_back(path);
   }
   return paths;
 }

@@ -32,19 +32,18 @@ class Slowness {
  private:
   struct Rule;
   struct Record {
-    void Add(const Rule& rule, bool is_bad);
+    // A bad measurement is one sample, however many heartbeats repeat its `id`.
+    void Add(const Rule& rule, bool is_bad, std::uint64_t id);
 
     std::uint64_t bad_samples = 0;  // The latest in the lowest bit.
+    std::uint64_t last_id = 0;
     bool is_slow = false;
-  };
-  struct Disk {
-    Record record;
-    std::uint64_t writes = 0;
   };
 
   Record cpu_;
   Record link_;
-  std::map<std::string, Disk> disks_;
+  std::map<std::string, Record> disks_;
+  std::uint64_t heartbeats_ = 0;
 };
 
 }  // namespace shellcube::controller

@@ -12,15 +12,19 @@ namespace shellcube::node {
 // make a node look slow, and a busy node hardly spins. Thread-safety: any thread.
 class CpuTrial {
  public:
-  // Trials are frequent while `has_work`, or the last was slow.
-  explicit CpuTrial(std::function<bool()> has_work);
+  using Question = std::function<bool()>;
+
+  // Trials are more frequent while either holds, or the last was slow.
+  CpuTrial(Question is_staging, Question is_slow);
 
   // How long the last took, from when it was due.
   [[nodiscard]] std::chrono::microseconds last() const { return last_; }
 
  private:
-  void Run(const std::stop_token& stop, const std::function<bool()>& has_work);
+  void Run(const std::stop_token& stop);
 
+  const Question is_staging_;
+  const Question is_slow_;
   std::atomic<std::chrono::microseconds> last_;
   std::jthread thread_;
 };

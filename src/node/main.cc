@@ -50,7 +50,8 @@ Status Serve(cluster::Daemon& daemon) {
                           .has_queries = [&queries] { return queries.backlog() > 0; },
                           .cpu_trial = [&trial] { return trial->last(); },
                           .on_clean = std::bind_front(&QueryService::ForgetErased, &queries)});
-  trial.emplace([&storage] { return storage.is_staging(); });
+  trial.emplace([&storage] { return storage.is_staging(); },
+                [&storage] { return storage.is_slow(); });
   const auto neighbours = std::ranges::count(daemon.config().WithRole(net::Role::kNode), self.host,
                                              &cluster::Member::host);
   const std::jthread upkeep =

@@ -173,11 +173,16 @@ class Attempt {
   // Every part waits for this one machine, and queries go round it meanwhile.
   Result<pb::FeedReceipt> FeedHanded(std::span<pb::PartReport> reports) {
     cluster::Feeder feeder(network_, assignment_.plan());
+    std::size_t bytes = 0;
     for (pb::PartReport& report : reports) {
       for (std::string& facts : *report.mutable_handed_facts()) {
-        part_.pacing.request_stop();
+        bytes += facts.size();
         feeder.Adopt(std::move(facts));
       }
+    }
+    if (bytes > 0) {
+      spdlog::info("was handed {} KiB after {:.2f} s", bytes >> 10, stopwatch_);
+      part_.pacing.request_stop();
     }
     return feeder.Finish();
   }

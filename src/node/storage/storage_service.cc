@@ -81,7 +81,7 @@ pb::NodeStatus StorageService::Describe() const {
   status.set_build_bytes(gate_.most_bytes());
   status.set_has_queries(options_.has_queries());
   status.set_cpu_trial_us(options_.cpu_trial().count());
-  status.set_is_slow(std::chrono::steady_clock::now() < slow_until_.load());
+  status.set_is_slow(is_slow());
   return status;
 }
 

@@ -36,6 +36,10 @@ class StorageService {
   // Never waits for a disk. Thread-safety: any thread.
   [[nodiscard]] pb::NodeStatus Describe() const;
   [[nodiscard]] bool is_staging() const { return staging_.bytes() > 0; }
+  // By the controller's verdict.
+  [[nodiscard]] bool is_slow() const {
+    return std::chrono::steady_clock::now() < slow_until_.load();
+  }
 
  private:
   void ServeFiles();

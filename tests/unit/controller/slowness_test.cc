@@ -32,11 +32,12 @@ class SlownessTest : public testing::Test {
 };
 
 TEST_F(SlownessTest, AStarvedNodeIsNotBlamedOnItsLinkAndIsTakenBack) {
-  first_.status.set_cpu_trial_us(500'000);
   first_.round_trip = 300ms;
-  Pass(2);
-  EXPECT_FALSE(first_.slowness.any());
-  Pass(20);
+  for (int trial = 1; trial <= 3; ++trial) {
+    EXPECT_FALSE(first_.slowness.any());
+    first_.status.set_cpu_trial_us(500'000 + trial);
+    Pass(10);
+  }
   EXPECT_TRUE(first_.slowness.of_cpu());
   EXPECT_FALSE(first_.slowness.of_link());
   first_.status.set_cpu_trial_us(10'000);
@@ -46,11 +47,13 @@ TEST_F(SlownessTest, AStarvedNodeIsNotBlamedOnItsLinkAndIsTakenBack) {
 }
 
 TEST_F(SlownessTest, WhatSlowsAllIsBlamedOnNone) {
-  for (Node& node : nodes_) {
-    node.status.set_cpu_trial_us(500'000);
-    node.round_trip = 900ms;
+  for (int round = 0; round < 40; ++round) {
+    for (Node& node : nodes_) {
+      node.status.set_cpu_trial_us(500'000 + round);
+      node.round_trip = 900ms;
+    }
+    Pass(1);
   }
-  Pass(40);
   EXPECT_FALSE(first_.slowness.any());
 }
 
