@@ -42,6 +42,7 @@ digest is an earlier release's, and any options repeat it, with a note.
 
 ## Timestamps, until they have a type
 
+[They now have one](timestamps.md).
 They are read in the zone that Arrow or pandas recorded, which gives the days and labels of the same frame's CSV. UTC with an offset would sort by instant, but
 `::date` of that text is the wrong day. In the hour that a clock repeats, local labels sort by the clock. Refusing them in text altogether would have stopped
 tables that load today. `TimeOf` and `CellType::zone` hold what `timestamp` and `timestamptz` measures will need.
@@ -62,8 +63,14 @@ A sample written again in 75 ways showed no silent misreading by `load`.
 
 The thresholds are reasoned, and were fitted to no collection of files.
 
-- A second header is found by ruling, by the names of columns or types, or by a first id with no digit among ids that have one. One of free text in a
-  table of only text with no entity still loads.
-- Sentinels such as -1, and subtotals with no word and no grand total, still load. Nothing in a file tells them from facts.
-- A failed job's files that no mark tells apart still load.
-- A text id of each row still fills its level. `infer` says so, since text can't be a measure.
+| Was open | Now | Not taken |
+|---|---|---|
+| A first id with no digit was refused as a second header, so `other,a` couldn't load | An odd id needs a second sign: it is a word such as "Participant", or another cell asks a question or names its column, and the last row's doesn't | Dropping the rule, which lets surveys' second headers load |
+| `(2 rows),,` and `EOF,,` loaded, as did a header past a Parquet file's first piece | Refused. A Parquet file that is all text goes through CSV's search, and its own entry point is gone | Refusing any last row with only an id, which is a fact that is all NULL |
+| `a (1).csv` and `a.csv.TMP` loaded | The first is refused only beside `a.csv`, and neither if it is an argument | Refusing by the name alone: browsers number different downloads so |
+| -1 loaded, and `--null -1` took it from every column | `[nulls]` in the schema, for one column. `infer` points out a few whole negatives below values of 4 or more | `infer` listing them itself: a wrong guess would lose real values in silence |
+| One instant had a label for each zone, and another from a folder | `infer` makes times measures. A text level refuses Parquet's instants until it has a zone, and then writes every spelling in that | UTC for all, whose `::date` is the wrong day |
+| A text id of each row filled its level | `infer` puts it under `skip`, if it is named like an id and participants have several | Skipping any text that never repeats, which would drop names and notes |
+
+Nothing in a file tells these from facts, so they are limits, which the manual states: an undeclared sentinel such as -1, a subtotal with no word and no grand total,
+a header or footer of free text, a failed job's files that have no mark, and two spellings of a time in a text level that has no zone.

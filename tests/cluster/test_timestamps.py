@@ -71,6 +71,11 @@ def test_times_are_read_as_programs_write_them(times, file):
     assert set(loaded) == {"2026-01-31 23:00:00+00"}
 
 
+def test_many_different_times_load_from_csv(times, file):
+    values = [str(time) for time in pd.date_range("2026-01-01", periods=5000, freq="61s")]
+    assert times("timestamp").load(file(written(*values * 2, "NA"))) == [*values * 2, None]
+
+
 BERLIN = "[zones]\nv = 'Europe/Berlin'"
 
 

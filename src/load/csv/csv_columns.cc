@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "schema/schema.h"
+
 namespace shellcube::load {
 namespace {
 
@@ -38,7 +40,11 @@ CsvColumns::CsvColumns(const CsvDialect& dialect, const ReadOptions& options)
       tables_(dialect.columns.size()),
       columns_(tables_.size()),
       keys_(tables_.size()) {
-  for (std::size_t column = 0; column < tables_.size(); ++column) Grow(column);
+  for (std::size_t column = 0; column < tables_.size(); ++column) {
+    Grow(column);
+    const pb::ColumnSchema* declared = dialect.names.Find(dialect.columns[column].name);
+    columns_[column].has_times = declared != nullptr && schema::IsTimestamp(declared->type());
+  }
 }
 
 template <class T>
@@ -134,7 +140,8 @@ std::uint32_t* CsvColumns::CodesOf(std::size_t row) {
 [[gnu::noinline]] std::uint32_t CsvColumns::CodeOfUnknown(std::size_t column,
                                                           std::string_view field) {
   const FieldReader::Field value = reader_.Written(column, field);
-  if (field.size() > kKeyBytes) return CodeOfValue(column, value);
+  if (field.size() > kKeyBytes || columns_[column].SeldomRepeats())
+    return CodeOfValue(column, value);
   Table& table = tables_[column];
   if (++table.used * (table.mask < kFewSlots ? 8 : 2) > table.mask) Grow(column);
   Slot key = KeyOf(field);
@@ -159,6 +166,7 @@ void CsvColumns::Grow(std::size_t column) {
   // The same text may be beyond doubt elsewhere, inside quotes.
   if (field.doubt != nullptr) return AddEntry(column, field);
   Column& own = columns_[column];
+  if (own.SeldomRepeats()) return AddEntry(column, field);
   if (const auto known = own.by_value.find(field.text); known != own.by_value.end()) {
     return known->second;
   }

@@ -52,6 +52,8 @@ class CsvColumns {
   static constexpr std::size_t kKeyBytes = 24;
 
  private:
+  static constexpr std::size_t kFewTimes = 2048;
+
   // A field as it is written, if it is short enough, followed by zeros.
   struct alignas(32) Slot {
     std::array<std::uint64_t, kKeyBytes / 8> words{};
@@ -68,6 +70,10 @@ class CsvColumns {
     std::vector<std::string_view> entries = {{}};
     absl::flat_hash_map<std::string_view, std::uint32_t> by_value;  // For what no slot can hold.
     std::vector<Cells::Doubt> doubts;
+    bool has_times = false;
+
+    // Times that differ so often cost more to look up than to convert again.
+    [[nodiscard]] bool SeldomRepeats() const { return has_times && entries.size() > kFewTimes; }
   };
 
   static Slot KeyOf(std::string_view field);

@@ -19,6 +19,15 @@ namespace {
 // NumPy's missing time, in any unit.
 constexpr std::int64_t kNotATime = std::numeric_limits<std::int64_t>::min();
 
+// A quick test that most timestamps pass: within 285 years of 1970, and so short of the ends of
+// nanoseconds.
+bool IsFarFromEnds(std::string_view cell, const CellType& type) {
+  constexpr std::int64_t kMillis = 9'000'000'000'000;
+  const std::int64_t most = kMillis * (type.scale == 3 ? 1 : (type.scale == 6 ? 1000 : 1'000'000));
+  const auto ticks = NumberIn<std::int64_t>(cell);
+  return cell.size() == sizeof ticks && ticks > -most && ticks < most;
+}
+
 void Doubt(Cells& cells, Problem problem, const auto& test) {
   for (std::uint32_t code = 1; code < cells.entries.size(); ++code) {
     if (test(cells.entries[code])) cells.doubts.push_back({.code = code, .problem = problem});
@@ -70,7 +79,8 @@ void ApplyOptions(Cells& cells, const CellType& type, const ReadOptions& options
     for (const std::string& null : nulls) times.push_back(ParseTimestamp(null, type));
     cells.MakeNull([&](std::string_view cell) {
       return NumberIn<std::int64_t>(cell) == kNotATime ||
-             std::ranges::contains(times, std::optional(TimeOf(cell, type)));
+             ((!nulls.empty() || !IsFarFromEnds(cell, type)) &&
+              std::ranges::contains(times, std::optional(TimeOf(cell, type))));
     });
   } else if (!nulls.empty() && type.kind != CellType::kOther) {
     cells.MakeNull([&](std::string_view cell) { return nulls.contains(Render(cell, type)); });
@@ -82,6 +92,7 @@ void DoubtEndsOfTime(Cells& cells, const CellType& type, const ReadOptions& opti
     if (type.kind == CellType::kDate) {
       return std::abs(DayOf(cell, type)) >= std::numeric_limits<std::int32_t>::max();
     }
+    if (IsFarFromEnds(cell, type)) return false;
     // The ends of nanoseconds outlast a cast to a coarser unit.
     constexpr std::int64_t kMost = std::numeric_limits<std::int64_t>::max();
     const absl::Duration since = absl::AbsDuration(TimeOf(cell, type) - absl::UnixEpoch());
