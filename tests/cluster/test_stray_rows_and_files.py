@@ -48,7 +48,7 @@ def test_a_ruled_line_is_refused_anywhere(table, file):
     assert "row 1" in t.refusal(file(converted))
 
 
-@pytest.mark.parametrize("row", ["other,a,current", "pilot,c,current", "test case,New York,"])
+@pytest.mark.parametrize("row", ["other,c,", "pilot,c,current", "test case,New York,"])
 def test_a_first_fact_that_is_unlike_the_rest_is_loaded(table, file, row):
     assert len(table(*COLUMNS).load(file(f"{HEADER}{row}\n{FACTS}"))) == 4
 

@@ -140,6 +140,13 @@ def test_infer_tells_dates_clocks_and_instants_apart(file):
     assert "In sent, the times are instants" in printed and "don't load" not in printed
 
 
+def test_times_are_a_level_only_if_there_is_no_other(file):
+    printed = infer(file("person_id,began,ended\n1,2026-01-31 09:00,2026-01-31 10:00\n")).stdout
+    schema = tomllib.loads(printed)
+    assert schema["dimensions"] == {"began": ["began text"]} and "needs a level" in printed
+    assert schema["measures"] == ["ended timestamp"]
+
+
 def test_a_table_gains_times_and_exports_them(times, file, tmp_path):
     table = times("timestamp")
     cluster, name = table.cluster, table.name

@@ -297,10 +297,7 @@ class Inference {
     std::ranges::copy_if(measures_, std::back_inserter(integers), [&](std::size_t i) {
       return SaysNoRole(hints_[i]) && IsInteger(profiles_[i].Type(Hint::kCategory));
     });
-    if (integers.empty()) {
-      return Fail(code::kInvalid, "no column looks like a level, and a table needs one",
-                  "Name one with --level.");
-    }
+    if (integers.empty()) return MakeLevelOfTimes();
     const auto distinct = [&](std::size_t i) { return sample_[i].distinct; };
     const std::size_t most =
         std::max(kMostAnswers, distinct(std::ranges::min(integers, {}, distinct)));
@@ -315,6 +312,26 @@ class Inference {
     result_.notes.emplace_back(
         "Every column is a number, so the integers with the fewest values were made levels. "
         "Overrule that with --level or --measure.");
+    return {};
+  }
+
+  Status MakeLevelOfTimes() {
+    const auto times = std::ranges::find_if(measures_, [&](std::size_t i) {
+      return profiles_[i].has_times() && hints_[i] != Hint::kAmount;
+    });
+    if (times == measures_.end()) {
+      return Fail(code::kInvalid, "no column looks like a level, and a table needs one",
+                  "Name one with --level.");
+    }
+    const std::size_t i = measures_.extract(times).value();
+    hints_[i] = Hint::kCode;
+    pb::DimensionSchema& dimension = *result_.schema.add_dimensions();
+    dimension.set_name(names_[i]);
+    *dimension.add_levels() = Column(i);
+    result_.notes.push_back(std::format(
+        "A table needs a level, so {} was made one. Export its date too, or name another with "
+        "--level.",
+        names_[i]));
     return {};
   }
 
