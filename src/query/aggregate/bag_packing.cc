@@ -15,33 +15,53 @@ std::int64_t Step(std::uint64_t to, std::uint64_t from) {
   return static_cast<std::int64_t>(to - from);
 }
 
-// The first value, the steps from there to the others, and the counts.
+// The first value, and the steps from there to the others. Requires: there are some.
+void PackSteps(std::span<const std::int64_t> values, Packer& out) {
+  out.Signed(values[0]);
+  WorkVector<std::int64_t> steps(values.size() - 1);
+  std::transform(values.begin() + 1, values.end(), values.begin(), steps.begin(), Step);
+  out.Ints(steps);
+}
+
+WorkVector<std::int64_t> UnpackSteps(std::size_t size, Unpacker& in) {
+  const std::int64_t first = in.Signed();
+  const WorkVector<std::int64_t> steps = in.Ints(size - 1);
+  if (!in.ok()) return {};
+  WorkVector<std::int64_t> values(size, first);
+  std::inclusive_scan(steps.begin(), steps.end(), values.begin() + 1, std::plus(),
+                      static_cast<std::uint64_t>(first));
+  return values;
+}
+
+// Twice their number, and one more if they are in order and so go as steps.
+void PackLoose(std::span<const std::int64_t> loose, Packer& out) {
+  const bool is_sorted = loose.size() > kPackedBlock && std::ranges::is_sorted(loose);
+  out.Number((2 * loose.size()) + (is_sorted ? 1 : 0));
+  is_sorted ? PackSteps(loose, out) : out.Ints(loose);
+}
+
+WorkVector<std::int64_t> UnpackLoose(Unpacker& in) {
+  const std::uint64_t head = in.Number();
+  return head % 2 == 0 ? in.Ints(head / 2) : UnpackSteps(head / 2, in);
+}
+
 void PackSorted(const ValueBag& bag, Packer& out) {
   out.Number(bag.values.size());
   if (bag.values.empty()) return;
-  out.Signed(bag.values[0]);
-  WorkVector<std::int64_t> steps(bag.values.size() - 1);
-  std::transform(bag.values.begin() + 1, bag.values.end(), bag.values.begin(), steps.begin(), Step);
-  out.Ints(steps);
+  PackSteps(bag.values, out);
   out.Ints(bag.counts);
 }
 
 void UnpackSorted(ValueBag& bag, Unpacker& in) {
   const std::size_t size = in.Number();
   if (size == 0) return;
-  const std::int64_t first = in.Signed();
-  const WorkVector<std::int64_t> steps = in.Ints(size - 1);
+  bag.values = UnpackSteps(size, in);
   bag.counts = in.Ints(size);
-  if (!in.ok()) return;
-  bag.values.resize(size, first);
-  std::inclusive_scan(steps.begin(), steps.end(), bag.values.begin() + 1, std::plus(),
-                      static_cast<std::uint64_t>(first));
 }
 
 void PackBag(const ValueBag& bag, Packer& out) {
   CheckpointNowAndThen();
-  out.Number(bag.loose.size());
-  out.Ints(bag.loose);
+  PackLoose(bag.loose, out);
   PackSorted(bag, out);
   PackTally(bag.tally, out);
   out.Number(std::bit_cast<std::uint64_t>(bag.divisor));
@@ -53,7 +73,7 @@ void PackBag(const ValueBag& bag, Packer& out) {
 
 ValueBag UnpackBag(Unpacker& in) {
   CheckpointNowAndThen();
-  ValueBag bag{.loose = in.Ints(in.Number())};
+  ValueBag bag{.loose = UnpackLoose(in)};
   UnpackSorted(bag, in);
   bag.tally = UnpackTally(in);
   bag.divisor = std::bit_cast<double>(in.Number());

@@ -1,9 +1,12 @@
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 #include <ranges>
 
 #include "base/bytes.h"
 #include "base/work.h"
 #include "query/aggregate/states.h"
+#include "query/cuboid/screen.h"
 #include "query/merge/grouping.h"
 #include "query/merge/shares.h"
 
@@ -23,7 +26,8 @@ GroupTable Gather(const GroupTable& table, const Rows& rows) {
 
 class Dealer {
  public:
-  Dealer(std::size_t level, std::size_t pieces) : seed_(Mix(~level)), pieces_(pieces) {}
+  Dealer(const pb::Screen& screen, std::size_t level, std::size_t pieces)
+      : screen_(screen), level_(level), seed_(Mix(~level)), pieces_(pieces) {}
 
   [[nodiscard]] std::vector<GroupTable> ByGroups(const GroupTable& table,
                                                  std::span<const std::size_t> keys) const {
@@ -73,13 +77,35 @@ class Dealer {
     return ((hash >> 32) * pieces_) >> 32;
   }
 
+  // Neighbours stay together and in order, so that the steps between them pack into a few bits.
+  [[nodiscard]] WorkVector<ValueBag> DealHashes(const ValueBag& bag) const {
+    const std::uint32_t first = screen_.repeats().first();
+    const std::uint32_t stretches = std::max(screen_.repeats().end() - first, 1U);
+    WorkVector<std::uint32_t> piece_of(1 << kStretchBits);
+    for (std::uint32_t at = 0; at < piece_of.size(); ++at) {
+      piece_of[at] = (level_ == 0 ? (at - first) * pieces_ / stretches : at) % pieces_;
+    }
+    const std::uint32_t shift = 64 - kStretchBits - screen_.dropped_bits();
+    WorkVector<ValueBag> cut = CutBag(bag, pieces_, [&](std::int64_t hash) {
+      return piece_of[(hash >> shift) & ((1 << kStretchBits) - 1)];
+    });
+    for (ValueBag& piece : cut) {
+      Checkpoint();
+      hwy::VQSort(piece.loose.data(), piece.loose.size(), hwy::SortAscending());
+    }
+    return cut;
+  }
+
   // A double's two zeros are one value, so they must meet.
   [[nodiscard]] WorkVector<ValueBag> Deal(const ValueBag& bag) const {
+    if (screen_.has_repeats()) return DealHashes(bag);
     return CutBag(bag, pieces_, [this, negative_zero = EncodeDouble(-0.0)](std::int64_t value) {
       return PieceOf(Mix(seed_ + static_cast<std::uint64_t>(value == negative_zero ? 0 : value)));
     });
   }
 
+  const pb::Screen& screen_;
+  std::size_t level_;
   std::uint64_t seed_;
   std::size_t pieces_;
 };
@@ -97,7 +123,7 @@ Result<std::vector<Partial>> Cut(const pb::Cuboid& cuboid, const Partial& partia
                                  std::size_t pieces) {
   const auto refusal = Fail(code::kProtocol, "a partial result can't be cut as asked");
   if (cuboid.has_row_limit() || pieces == 0) return refusal;
-  const Dealer dealer(level, pieces);
+  const Dealer dealer(cuboid.screen(), level, pieces);
   std::vector<Partial> cut(pieces);
   for (const auto& [set, table] : std::views::zip(cuboid.sets(), partial.tables)) {
     std::vector<std::size_t> positions;

@@ -27,6 +27,10 @@ constexpr std::uint64_t kSpareListedOfAShare = 32;
 // less doubles those, which cost only their grouping, and saves an eighth of a byte a row.
 constexpr int kSparedBits = 8;
 constexpr int kFewestBits = 40;  // The estimate of the rows may be far too low.
+// A coarse hash has two to four rows by chance, and seldom more than these.
+constexpr std::int64_t kRowsByChance = 12;
+constexpr std::uint64_t kCoarseListedForAGroup = 32;
+constexpr std::uint64_t kSpareCoarseListed = 16'384;
 
 // The aggregate that begins the order, if it is a descending count.
 std::optional<std::uint32_t> RankingCount(const pb::Cuboid& request) {
@@ -46,8 +50,10 @@ std::int64_t LeastRows(const pb::Cuboid& request) {
   return least;
 }
 
-std::uint32_t DroppedBits(double rows) {
-  const int bits = std::max((2 * std::ilogb(rows + 1)) + 2 - kSparedBits, kFewestBits);
+std::uint32_t DroppedBits(double rows, Hashes hashes) {
+  const int log = std::ilogb(rows + 1);
+  const int bits = hashes == Hashes::kCoarse ? std::max<int>(log - 1, kStretchBits)
+                                             : std::max((2 * log) + 2 - kSparedBits, kFewestBits);
   return std::max(64 - bits, 1);
 }
 
@@ -61,11 +67,37 @@ void AddHaving(pb::Cuboid& request, std::uint32_t count, std::int64_t least, std
 class Hashing {
  public:
   Hashing(const Solver& solver, std::span<const ScreenKey> keys, std::span<const Column> candidates,
-          double rows)
+          double rows, Hashes hashes)
       : solver_(solver),
-        screen_(MakeLooseScreen(keys, DroppedBits(rows))),
+        screen_(MakeLooseScreen(keys, DroppedBits(rows, hashes))),
         candidates_(LooseHashes(screen_, candidates)),
         rows_(rows) {}
+
+  // It takes an exchange, and one or two more scans.
+  Result<std::optional<Answer>> SolveCoarsely(const Lowered& lowered) {
+    const pb::Cuboid& request = lowered.request;
+    const bool is_top = RankingCount(request).has_value();
+    const std::uint64_t limit = std::min<std::uint64_t>(request.top().limit(), kMaxAnswerRows);
+    const std::uint64_t most = is_top && request.having().empty()
+                                   ? (kCoarseListedForAGroup * limit) + kSpareCoarseListed
+                                   : kMostListed;
+    const Repeats all = SC_TRY(Exchange(lowered, rows_, std::min(most, kMostListed)));
+    if (all.rest_rows < LeastRows(request)) return Group(lowered, all);
+    if (!is_top) return std::nullopt;
+    const auto reaching = [&](double rows) {
+      Repeats some = all;
+      std::erase_if(some.listed,
+                    [rows](auto& hash) { return static_cast<double>(hash.rows) < rows; });
+      return some;
+    };
+    const std::int64_t last = limit < all.listed.size() ? all.listed[limit].rows : all.rest_rows;
+    const auto least = static_cast<double>(std::max(last - kRowsByChance, all.rest_rows + 1));
+    Answer best = SC_TRY(Group(lowered, reaching(least)));
+    const double bar = BarOf(request, best.tables[0]);
+    if (bar >= least) return best;
+    if (bar <= static_cast<double>(all.rest_rows)) return std::nullopt;
+    return Group(lowered, reaching(bar));
+  }
 
   Result<std::optional<Answer>> Solve(const Lowered& lowered) {
     const pb::Cuboid& request = lowered.request;
@@ -198,8 +230,10 @@ bool SuitsHashes(const Lowered& lowered) {
 
 Result<std::optional<Answer>> SolveByHashes(const Lowered& lowered, const Solver& solver,
                                             std::span<const ScreenKey> keys,
-                                            std::span<const Column> candidates, double rows) {
-  return Hashing(solver, keys, candidates, rows).Solve(lowered);
+                                            std::span<const Column> candidates, double rows,
+                                            Hashes hashes) {
+  Hashing hashing(solver, keys, candidates, rows, hashes);
+  return hashes == Hashes::kCoarse ? hashing.SolveCoarsely(lowered) : hashing.Solve(lowered);
 }
 
 }  // namespace shellcube::query

@@ -45,10 +45,12 @@ constexpr double kLeastMarginOverNoise = 8;
 // Of the last group's rows. A higher floor empties more buckets, but must stay below the truth.
 constexpr double kFloorShare = 0.4;
 constexpr double kBucketsForAGroup = 32;
-// Grouping more rows than these takes an exchange, which costs more than one of all the hashes.
-constexpr double kMostRefinedRows = 8e6;
-// Grouping a row takes about 150 ns, and hashing one 20.
-constexpr double kHashedForARefinedRow = 8;
+// One gateway would take seconds over the groups of more rows than these.
+constexpr double kMostRefinedRowsOfOneMerger = 3e6;
+// Grouping a row and sending it costs about as much as hashing and sending so many.
+constexpr double kHashedForARefinedRow = 12;
+// With fewer groups than these in both halves of the sample, the largest have only a few rows.
+constexpr std::size_t kSharedOfCoarseHashes = 16;
 // So few are merged sooner than a census is planned.
 constexpr double kFewGroups = 20'000;
 constexpr std::size_t kGroupsOfAHaving = 2000;  // A guess, for want of a limit.
@@ -62,6 +64,7 @@ struct Sampled {
   // For each, twice its rows in the half that has fewer, with the most first. One entity's rows are
   // all in the sample or none, so only these are sure to grow with the table.
   WorkVector<std::int64_t> shared;
+  double triples = 0;  // Groups that have three rows or more, and some in each half.
 
   // Rows in both halves count double.
   void KeepLargest(const GroupTable& groups, std::size_t most) {
@@ -76,6 +79,7 @@ struct Sampled {
     for (const std::uint32_t row : largest) {
       counts.push_back(even[row] + odd[row]);
       shared.push_back(2 * std::min(even[row], odd[row]));
+      triples += shared.back() != 0 && counts.back() >= 3 ? 1 : 0;
     }
     std::ranges::sort(shared, std::greater());
   }
@@ -95,12 +99,12 @@ struct Sampled {
     return scale * kTelling * static_cast<double>(telling) / static_cast<double>(n);
   }
 
-  // About the most that it can have: larger groups would more often have rows in both halves.
+  // About the most that it can have. Either the sample has its share of such groups whole, each of
+  // one entity, or one in eight of those with a row on average would have three, in both halves.
   [[nodiscard]] double MostRowsOfNth(std::size_t n) const {
-    double pairs = 0;
-    for (const std::int64_t rows : shared | std::views::drop(n / 2)) pairs += 0.25 * rows * rows;
-    const double seen = std::ranges::count_if(shared | std::views::take(n / 2), std::identity());
-    return 2 * scale * std::sqrt((pairs + seen) / static_cast<double>(n));
+    const auto nth = static_cast<std::size_t>(static_cast<double>(n) / scale);
+    const double whole = nth < counts.size() ? static_cast<double>(counts[nth]) : 0;
+    return std::max(whole, scale * std::cbrt(8 * triples / static_cast<double>(n)));
   }
 };
 
@@ -261,14 +265,14 @@ class Pruning {
 
   // Whether even the finest buckets would often have as many rows as the answer's last group.
   [[nodiscard]] bool IsBelowNoise(double bar) const {
-    constexpr double kRowsByChance = 2;
+    constexpr double kRowsByChance = 4;
     return MayHash() && std::max(bar, bounds_.least_rows()) <
                             kRowsByChance + std::ldexp(rest_, -static_cast<int>(kMostBucketBits));
   }
 
   // With finer buckets, or a lower floor.
   [[nodiscard]] bool MayCountAgain() const {
-    return bounds_.need_only_rows() && !IsBelowNoise(least_bar_) &&
+    return bounds_.need_only_rows() && (least_bar_ == -kInfinity || !IsBelowNoise(least_bar_)) &&
            (screen_.bucket_bits() < kMostBucketBits || bounds_.floor() != 0);
   }
 
@@ -331,10 +335,14 @@ class Pruning {
 
   Status Group(WorkVector<std::int64_t> slots) {
     solver_.steps.push_back(std::format("{} slots again", slots.size()));
+    const bool is_large =
+        RowsInABucket() * static_cast<double>(slots.size()) > kMostRefinedRowsOfOneMerger &&
+        GroupsOf(lowered_, solver_.table) > kMostRefinedRowsOfOneMerger;
     Lowered narrowed = lowered_;
     *narrowed.cuboid.mutable_screen() = Wanting(screen_, std::move(slots));
     std::vector<Answer> both;
-    both.push_back(SC_TRY(SolveExactly(narrowed, solver_)));
+    both.push_back(SC_TRY(SolveExactly(
+        narrowed, solver_, is_large ? pb::STRATEGY_EXCHANGE : pb::STRATEGY_ALL_GROUPS)));
     both.push_back(std::move(best_));
     best_ = SC_TRY(JoinAnswers(request_, std::move(both)));
     return {};
@@ -348,13 +356,17 @@ class Pruning {
     WorkVector<std::int64_t> slots(TotalsCandidates() ? 0 : screen_.candidates().size());
     std::ranges::iota(slots, 0);
     double least = std::max(Bar(), GuessBar(suspects));
+    // The fullest buckets are partly those that have been luckiest.
+    const double luck = suspects.typical + (1.5 * std::sqrt(std::max(suspects.typical, 0.0)));
+    if (suspects.unlisted >= Bar() && suspects.unlisted >= suspects.NthScore(limit_ - 1) - luck) {
+      return false;
+    }
     if (suspects.unlisted >= least) {
-      if (suspects.unlisted >= suspects.NthScore(limit_ - 1) - suspects.typical) return false;
       least = std::max(least, suspects.NthScore(kGrowth * limit_));
     }
     const auto likeliest = std::ranges::count_if(
         suspects.listed, [least](const Suspects::Bucket& bucket) { return bucket.score >= least; });
-    const double most_rows = std::min(kMostRefinedRows, rest_ / kHashedForARefinedRow);
+    const double most_rows = rest_ / kHashedForARefinedRow;
     if (MayHash() && RowsInABucket() * static_cast<double>(likeliest) > most_rows) return false;
     for (std::size_t grouped = 0;;) {
       std::erase_if(suspects.listed, [&](const Suspects::Bucket& bucket) {
@@ -366,6 +378,9 @@ class Pruning {
       const double bar = Bar();
       std::erase_if(suspects.listed, [bar](const auto& bucket) { return bucket.score < bar; });
       if (suspects.listed.empty()) return !suspects.unlisted || *suspects.unlisted < bar;
+      // Once the likeliest are grouped, the bar seldom rises far.
+      constexpr double kMostRise = 1.25;
+      if (grouped > limit_ && bar > 0 && suspects.unlisted > kMostRise * bar) return false;
       // The answer is known to reach that bar, but a few more buckets may raise it a long way.
       const bool are_few = suspects.listed.size() <= kGrowth * kGrowth * grouped;
       least = are_few ? bar : suspects.NthScore(kGrowth * grouped);
@@ -381,9 +396,22 @@ class Pruning {
 
   Result<Answer> WithoutBuckets(const Sampled& sampled) {
     if (!MayHash()) return GroupAll();
-    std::optional<Answer> answer =
-        SC_TRY(SolveByHashes(lowered_, solver_, keys_, sampled.keys, rest_));
-    return answer ? *std::move(answer) : GroupAll();
+    for (const Hashes hashes : {Hashes::kCoarse, Hashes::kFine}) {
+      if (hashes == Hashes::kCoarse && !SuitsCoarseHashes(sampled)) continue;
+      std::optional<Answer> answer =
+          SC_TRY(SolveByHashes(lowered_, solver_, keys_, sampled.keys, rest_, hashes));
+      if (answer) return *std::move(answer);
+    }
+    return GroupAll();
+  }
+
+  // On a smaller table they would tell no more than a census.
+  [[nodiscard]] bool SuitsCoarseHashes(const Sampled& sampled) const {
+    constexpr double kRowsOfAHaving = 24;
+    const bool has_shared =
+        sampled.shared.size() > kSharedOfCoarseHashes && sampled.shared[kSharedOfCoarseHashes] != 0;
+    return rest_ >= std::ldexp(4, kMostBucketBits) &&
+           ((bounds_.on_top() && has_shared) || bounds_.least_rows() >= kRowsOfAHaving);
   }
 
   // No bound helps, so the groups are as many as the rows that aren't a candidate's.

@@ -2,6 +2,7 @@
 // and give the answer once they can show that no other group belongs in it.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
@@ -48,10 +49,14 @@ Result<Answer> SolveByPruning(const Lowered& lowered, const Solver& solver, pb::
 // HAVING wants several rows. About `rows` rows are no candidate's. Their hashes are
 // exchanged, and those that repeat are grouped with the candidates. The order's keys then settle
 // ties. Gives nothing if too many groups remain.
+// Coarse hashes take a quarter of the bytes, but each has a few rows by chance. So they settle no
+// ties, and give nothing unless the answer's groups have a few dozen rows.
+enum class Hashes : std::uint8_t { kCoarse, kFine };
 bool SuitsHashes(const Lowered& lowered);
 Result<std::optional<Answer>> SolveByHashes(const Lowered& lowered, const Solver& solver,
                                             std::span<const ScreenKey> keys,
-                                            std::span<const Column> candidates, double rows);
+                                            std::span<const Column> candidates, double rows,
+                                            Hashes hashes);
 
 // Some of the request's keys, for MakeScreen.
 std::vector<ScreenKey> ScreenKeysOf(const Lowered& lowered, std::span<const std::uint32_t> keys,

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "query/aggregate/states.h"
 #include "query/cuboid/split.h"
 #include "query/merge/top.h"
 #include "query/plan/solver.h"
@@ -393,6 +394,71 @@ TEST(Solve, GroupsOnlyTheHashesThatRepeatAndTheFirstTies) {
                            "first values with a count of 1", "first values with a count of 2"}) {
     EXPECT_GT(taken[step], 5) << step;
   }
+}
+
+// The nodes may list few hashes, and then it must give the right answer or none.
+TEST(Solve, GroupsTheCoarseHashesThatCouldReachTheLastGroup) {
+  std::map<std::string, int> outcomes;
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    Facts facts(seed);
+    facts.random->functions = {Aggregate::COUNT, Aggregate::COUNT_ENTITIES};
+    for (int i = 0; i < 40; ++i) {
+      pb::Cuboid request = facts.TopRequest();
+      if (request.aggregates().empty()) continue;
+      request.mutable_top()->mutable_order(0)->set_descending(true);
+      const Lowered lowered = Lower(request).value();
+      const auto expected = facts.Plainly(lowered);
+      if (!expected || ChooseStrategy(lowered, {}, pb::STRATEGY_HASHES) != pb::STRATEGY_HASHES) {
+        continue;
+      }
+      const Nodes nodes{.scan = facts.scan,
+                        .scan_if_small = [&](const pb::Cuboid& cuboid) -> Result<Partial> {
+                          if (SeeksRepeats(cuboid)) return Fail(code::kOutOfMemory, "too many");
+                          return facts.scan(cuboid);
+                        },
+                        .shares =
+                            [&](pb::Cuboid asked, const ShareKeys& keys) {
+                              if (i % 2 == 0)
+                                asked.mutable_screen()->mutable_repeats()->set_most_listed(i);
+                              return facts.InShares(asked, keys, SIZE_MAX);
+                            }};
+      facts.steps.clear();
+      // With one value for each key, many groups share a hash.
+      const auto keys = ScreenKeysOf(lowered, CommonKeys(lowered), {});
+      const auto actual =
+          SolveByHashes(lowered, {.table = {}, .nodes = nodes, .steps = facts.steps}, keys, {},
+                        3000, Hashes::kCoarse);
+      ASSERT_TRUE(actual) << seed << actual.error().Text() << request.DebugString();
+      ASSERT_TRUE(!*actual || testing::CanonicalOf(**actual) == *expected)
+          << seed << request.DebugString();
+      const auto scans = std::ranges::count_if(
+          facts.steps, [](const std::string& step) { return step.ends_with("again"); });
+      ++outcomes[*actual ? std::to_string(scans) : "none"];
+    }
+  }
+  for (const char* outcome : {"none", "1", "2"}) EXPECT_GT(outcomes[outcome], 3) << outcome;
+}
+
+TEST(Census, ExchangesAHashInFewBits) {
+  constexpr std::uint32_t kBits = 24;
+  pb::Cuboid census;
+  census.mutable_screen()->set_dropped_bits(64 - kBits);
+  census.mutable_screen()->mutable_repeats()->set_end(1 << kStretchBits);
+  census.add_aggregates()->set_function(Aggregate::BUCKET_ROWS);
+  census.add_sets()->add_aggregates(0);
+  Partial partial{.tables = {{.rows = 1, .aggregates = {EmptyStates(StateKind::kValues, 1)}}}};
+  std::mt19937_64 random(1);
+  WorkVector<std::int64_t>& hashes = partial.tables[0].aggregates[0].bags[0].loose;
+  while (hashes.size() < 1 << (kBits - 7)) hashes.push_back(random() >> (64 - kBits));
+  std::size_t bytes = 0;
+  std::size_t rows = 0;
+  const std::vector<Partial> pieces = Cut(census, partial, {}, 0, 33).value();
+  for (const Partial& piece : pieces) {
+    bytes += Encode(piece).size();
+    rows += piece.tables[0].aggregates[0].bags[0].loose.size();
+  }
+  EXPECT_EQ(rows, hashes.size());
+  EXPECT_LT(8 * bytes, 11 * rows);
 }
 
 TEST(Solve, TakesMorePassesUntilTheGroupsFit) {
