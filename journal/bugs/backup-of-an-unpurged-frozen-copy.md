@@ -14,4 +14,4 @@ If the purge can't go on, the first one stays and the command fails.
 **Cost.** `backup --keep` takes as long as the purge, and copies the rewritten files.
 
 **Test.** `tests/cluster/test_unfinished_removals.py`: `test_keep_leaves_nothing_that_a_frozen_copy_only_marks`.
-`test_backup_folder.py`: `test_a_frozen_copy_that_awaits_its_purge_is_warned_of`.
+`test_backup_folder.py`: `test_a_releases_row_that_awaits_its_purge_is_warned_of`.

@@ -11,4 +11,6 @@ each of them.
 
 **Cost.** Such a purge takes more, and smaller, rounds.
 
-**Test.** `tests/cluster/test_purge_beside_release.py`
+**Since then** [releases share the table's runs](../releases.md), and that code is gone.
+
+**Test.** `tests/cluster/test_retraction_beside_release.py`

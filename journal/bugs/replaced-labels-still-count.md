@@ -1,7 +1,5 @@
 # The labels of a replaced batch count towards a level's limit
 
-**Open.**
-
 **Found by** reading the source, after `test_the_labels_of_a_retracted_batch_no_longer_count` failed under [marks](../mark-then-purge.md).
 
 **How it shows.** `load --replace` is refused if the old and the new batch together pass 16,777,216 values in a level. So is a load with `--part` before an earlier removal is purged.
@@ -10,6 +8,9 @@ Nothing is lost. Retracting, waiting for `purged` and then loading works.
 
 **Cause.** Labels now leave with the purge, and the replacement's own commit used to take them out.
 
-**Fix.** None yet. The load could count only the labels that unmarked rows use, if gateways' images can take more than the limit for a while.
+**Fix.** Each row that is marked, or is being replaced, may have the last use of a label. So a load may take a level past its limit by that many, up to twice the limit. If the labels were
+shared, the level stays a little over, and takes no new ones.
 
-**Test.** `test_a_replaced_batchs_labels_no_longer_count` in `tests/cluster/test_extreme_tables.py`, which is expected to fail.
+**Still open.** A query's own limits count the removed labels until the purge, and those of rows that a release keeps.
+
+**Test.** `test_a_replaced_batchs_labels_no_longer_count` in `tests/cluster/test_extreme_tables.py`.

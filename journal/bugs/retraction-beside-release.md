@@ -16,4 +16,6 @@ hold a withdrawn participant never waits, and nor does a table that is erasing a
 if the new runs would take over four fifths of the room, or would fit only because the copy's own rewrite shrinks it. The controller's log says why, and `status` doesn't.
 [What is left open](withdrawal-behind-kept-batch.md).
 
+**Since then** [releases share the table's runs](../releases.md), so such a retraction rewrites nothing, and that code is gone.
+
 **Test.** `tests/cluster/test_retraction_beside_release.py`. A first case, of a small batch in runs of its own, was given up, since compaction had merged it.

@@ -11,6 +11,6 @@ stop sharing runs with the release. A withdrawal from many slices, or the retrac
 **Fix.** An entity's [mark](../mark-then-purge.md) comes off with its slice, and the list of pending slices is for batches alone. Labels are purged once only
 waiting slices are left, and a batch that a release keeps no longer counts against `purged` or `backup --keep`.
 
-**Still open.** A withdrawal from many slices can use up the room, since those stop sharing runs with the release. That goes when frozen copies do.
+A withdrawal from many slices could still use up the room, since those stopped sharing runs with the release. That went with [frozen copies](../releases.md).
 
-**Test.** `test_a_later_withdrawal_is_purged` in `tests/cluster/test_retraction_beside_release.py`.
+**Test.** `tests/cluster/test_retraction_beside_release.py`.

@@ -25,7 +25,7 @@ struct Snapshot {
 // An old pin delays the purge of withdrawn facts, so don't keep one that isn't in use.
 using SnapshotPtr = std::shared_ptr<const Snapshot>;
 
-// Leaves out the frozen copies that releases read: see cluster/erasure/releases.h.
+// Leaves out the frozen copies of earlier releases: see cluster/erasure/thaw.h.
 template <class StateOrBackup>
 auto LiveTables(const StateOrBackup& state) {
   return state.tables() |

@@ -1,10 +1,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <vector>
 
 #include "cluster/erasure/marks.h"
 #include "cluster/erasure/purge.h"
+#include "cluster/erasure/thaw.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
@@ -52,10 +54,16 @@ bool IsOvertakingCuboids(const View& view, const pb::Table& table) {
 class TableRound {
  public:
   TableRound(cluster::Cluster& cluster, Office& office, const View& view, const Liveness& liveness,
-             const std::stop_token& stop)
-      : cluster_(cluster), office_(office), view_(view), liveness_(liveness), stop_(stop) {}
+             const std::stop_token& stop, Clock::time_point& next_thaw)
+      : cluster_(cluster),
+        office_(office),
+        view_(view),
+        liveness_(liveness),
+        stop_(stop),
+        next_thaw_(next_thaw) {}
 
   Result<bool> Run(const pb::Table& seen, cluster::PurgeRounds& purge) {
+    if (seen.origin() != 0 && Thaw(seen)) return true;
     if (!cluster::AwaitsPurge(seen)) return Compact(seen);
     if (IsOvertakingCuboids(view_, seen)) return false;
     if (!SC_TRY(purge.Run(cluster_, OptionsFor("purge", seen, pb::TABLE_LOCK_REWRITE))))
@@ -67,6 +75,22 @@ class TableRound {
   }
 
  private:
+  // If it can't be done now, the copy is kept up as any table is.
+  bool Thaw(const pb::Table& copy) {
+    if (Clock::now() < next_thaw_) return false;
+    cluster::ChangeOptions options = OptionsFor("migration", copy, pb::TABLE_LOCK_REWRITE);
+    options.table = TableId{copy.origin()};
+    const Result<bool> thawed = cluster::Thaw(cluster_, options, TableId{copy.id()});
+    if (!thawed) spdlog::warn("{} failed: {}", options.purpose, thawed.error().cause);
+    if (!thawed.value_or(false)) {
+      next_thaw_ = Clock::now() + cluster::kCleanUpTime;
+      return false;
+    }
+    const auto latest = cluster_.Latest();
+    if (latest) office_.Observe(*latest);
+    return true;
+  }
+
   Result<bool> Compact(const pb::Table& seen) {
     if (view_.Holder(seen, pb::TABLE_LOCK_REWRITE) != nullptr) return false;
     const bool split = !PlanSplits(view_.snapshot->state, seen, liveness_).empty();
@@ -75,7 +99,7 @@ class TableRound {
       return loading ? false : Replan(seen);
 
     const auto change = SC_TRY(cluster::Change::Begin(
-        cluster_, split ? OptionsFor("split of the slices", seen, pb::TABLE_LOCK_REWRITE)
+        cluster_, split ? OptionsFor("split of the slices", seen, pb::TABLE_LOCK_NONE)
                         : OptionsFor("compaction", seen, pb::TABLE_LOCK_COMPACT)));
 
     const pb::State& base = change->base()->state;
@@ -92,7 +116,7 @@ class TableRound {
         Office::OptionsFor(view_, work + " of " + table.schema().name());
     options.table = TableId{table.id()};
     options.lock = lock;
-    options.lock_patience = lock == pb::TABLE_LOCK_REWRITE ? kRewritePatience : Millis();
+    options.lock_patience = lock == pb::TABLE_LOCK_COMPACT ? Millis() : kRewritePatience;
     options.stop = stop_;
     return options;
   }
@@ -108,11 +132,27 @@ class TableRound {
     return true;
   }
 
+  // Loads go on while slices are split, and wait only while their own runs are split too.
+  Status CatchUp(const cluster::Change& change, const pb::State& state, const pb::Table& table,
+                 std::span<Merge> splits, std::span<pb::Shard> outputs) {
+    const std::vector<Merge> left = LeftToSplit(table, splits);
+    if (std::ranges::all_of(left, [](const Merge& one) { return one.input.files().empty(); }))
+      return {};
+    const std::vector<pb::Shard> more =
+        SC_TRY(cluster::MergeFiles(cluster_.network(), change.id(), state.nodes(), table, left));
+    for (auto [split, gained] : std::views::zip(splits, left))
+      split.input.mutable_files()->MergeFrom(gained.input.files());
+    for (auto [output, added] : std::views::zip(outputs, more))
+      output.mutable_files()->MergeFrom(added.files());
+    return {};
+  }
+
   Result<bool> MergeAndCommit(cluster::Change& change, const pb::Table& table,
                               std::vector<Merge> merges) {
     cluster::Room room = cluster::Room::Measure(cluster_.network(), change.base()->state.nodes());
     std::erase_if(merges, [&](const Merge& merge) { return !room.Take(merge.input); });
     if (merges.empty()) return false;
+    const bool is_split = !merges.front().outputs.empty();
     const auto kind = [](const Merge& merge) { return merge.input.key().kind(); };
     std::ranges::stable_sort(merges, {}, kind);
     std::vector<pb::Shard> outputs;
@@ -121,12 +161,19 @@ class TableRound {
       std::ranges::move(SC_TRY(RunMerges(cluster_.network(), change, table, alike)),
                         std::back_inserter(outputs));
     }
-    const cluster::SnapshotPtr done = SC_TRY(change.Commit([&](pb::State& state) {
+    const auto record = [&](pb::State& state) -> Result<cluster::Effect> {
       pb::Table* latest = cluster::FindTable(state, TableId{table.id()});
-      return latest != nullptr && RecordMerges(*latest, merges, outputs)
-                 ? cluster::Effect::kNewLayout
-                 : cluster::Effect::kNone;
-    }));
+      if (latest == nullptr) return cluster::Effect::kNone;
+      if (is_split) {
+        if (WantedSlices(state, *latest) < WantedSlices(change.base()->state, table))
+          return cluster::Effect::kNone;
+        SC_TRY(CatchUp(change, state, *latest, merges, outputs));
+      }
+      return RecordMerges(*latest, merges, outputs) ? cluster::Effect::kNewLayout
+                                                    : cluster::Effect::kNone;
+    };
+    const cluster::SnapshotPtr done = SC_TRY(
+        is_split ? change.CommitLocked(pb::TABLE_LOCK_REWRITE, record) : change.Commit(record));
     spdlog::info("merged {} shards of {}, as of version {}", merges.size(), table.schema().name(),
                  done->root.version());
     office_.Observe(done);
@@ -138,13 +185,14 @@ class TableRound {
   const View& view_;
   const Liveness& liveness_;
   const std::stop_token& stop_;
+  Clock::time_point& next_thaw_;
 };
 
 }  // namespace
 
 Duty Compactor(cluster::Cluster& cluster, Office& office, Survey& survey) {
-  return [&, purge = cluster::PurgeRounds()](const View& view,
-                                             const std::stop_token& stop) mutable -> Result<bool> {
+  return [&, purge = cluster::PurgeRounds(), next_thaw = Clock::time_point()](
+             const View& view, const std::stop_token& stop) mutable -> Result<bool> {
     const auto began = Clock::now();
     const Liveness liveness = survey.liveness();
     if (IsRepairing(view.snapshot->state, liveness)) return false;
@@ -152,7 +200,7 @@ Duty Compactor(cluster::Cluster& cluster, Office& office, Survey& survey) {
     bool is_full = false;
     for (const pb::Table& table : view.snapshot->state.tables()) {
       const Result<bool> round =
-          TableRound(cluster, office, view, liveness, stop).Run(table, purge);
+          TableRound(cluster, office, view, liveness, stop, next_thaw).Run(table, purge);
       if (!round)
         spdlog::warn("merging in {} failed: {}", table.schema().name(), round.error().cause);
       is_full |= !round && round.error().Is(code::kDiskFull);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 #include <functional>
+#include <map>
+#include <ranges>
 
 #include "cluster/placement/families.h"
 #include "cluster/placement/placement.h"
@@ -10,6 +12,7 @@
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
 #include "controller/copy_plan.h"
+#include "fragment/periods.h"
 #include "fragment/run_builder.h"
 #include "schema/delta_cutter.h"
 
@@ -59,7 +62,9 @@ std::vector<pb::File> Candidates(const pb::Shard& shard, std::uint64_t most_run_
                   files.end());
       return files.size() > kManyFiles ? files : std::vector<pb::File>();
     case pb::SHARD_KIND_SLICE:
-      std::erase_if(files, [&](const pb::File& run) { return 2 * run.rows() >= most_run_rows; });
+      std::erase_if(files, [&](const pb::File& run) {
+        return fragment::IsSealed(run.rows(), most_run_rows);
+      });
       [[fallthrough]];
     case pb::SHARD_KIND_CUBE:
       std::ranges::stable_sort(files, {},
@@ -93,17 +98,24 @@ std::vector<cluster::Merge> Ration(std::vector<cluster::Merge> merges) {
 
 std::vector<pb::File> FilesToMerge(const pb::TableSchema& schema, const pb::Shard& shard,
                                    const Liveness& liveness) {
-  std::vector<pb::File> files = Candidates(shard, MostRunRows(schema, shard, liveness));
-  std::size_t count = 0;
-  std::uint64_t smaller = 0;
-  for (std::size_t i = 0; i < files.size(); ++i) {
-    const std::uint64_t weight = Weight(shard, files[i]);
-    if (weight <= kTierRatio * smaller) count = i + 1;
-    smaller += weight;
+  std::map<std::int32_t, std::vector<pb::File>> by_period;
+  for (pb::File& file : Candidates(shard, MostRunRows(schema, shard, liveness))) {
+    by_period[file.period()].push_back(std::move(file));
   }
-  files.resize(count);
-  std::ranges::reverse(files);
-  return files;
+  for (std::vector<pb::File>& files : by_period | std::views::values) {
+    std::size_t count = 0;
+    std::uint64_t smaller = 0;
+    for (std::size_t i = 0; i < files.size(); ++i) {
+      const std::uint64_t weight = Weight(shard, files[i]);
+      if (weight <= kTierRatio * smaller) count = i + 1;
+      smaller += weight;
+    }
+    if (count == 0) continue;
+    files.resize(count);
+    std::ranges::reverse(files);
+    return std::move(files);
+  }
+  return {};
 }
 
 std::vector<cluster::Merge> PlanCompaction(const pb::Table& table, const Liveness& liveness,
@@ -152,6 +164,18 @@ std::vector<cluster::Merge> PlanSplits(const pb::State& state, const pb::Table& 
     }
   }
   return Ration(std::move(merges));
+}
+
+std::vector<cluster::Merge> LeftToSplit(const pb::Table& table,
+                                        std::span<const cluster::Merge> splits) {
+  std::vector<cluster::Merge> left(splits.begin(), splits.end());
+  for (cluster::Merge& split : left) {
+    const pb::Shard* now = cluster::FindShard(table, pb::SHARD_KIND_SLICE, split.input.key().id());
+    pb::Shard gained = now != nullptr ? *now : pb::Shard();
+    if (!cluster::ReplaceMerged(gained, split.input, {})) gained.clear_files();
+    *split.input.mutable_files() = gained.files();
+  }
+  return left;
 }
 
 bool RecordMerges(pb::Table& table, std::span<const cluster::Merge> merges,

@@ -13,7 +13,8 @@ namespace shellcube::controller {
 
 // The files of `shard` that should become one, or none. Afterwards each file is over four times the
 // size of all the smaller ones together, so a shard has few, and a row is rewritten rarely. A run
-// stays as it is once it has half of the rows that its homes have the memory to build.
+// stays as it is once it has half of the rows that its homes have the memory to build. Runs of
+// different periods stay apart.
 std::vector<pb::File> FilesToMerge(const pb::TableSchema& schema, const pb::Shard& shard,
                                    const Liveness& liveness);
 
@@ -28,6 +29,10 @@ std::vector<cluster::Merge> PlanSplits(const pb::State& state, const pb::Table& 
 // a split that has begun is always finished, and by them all.
 std::uint32_t WantedSlices(const pb::State& state, const pb::Table& table);
 bool NeedsSplit(const pb::Shard& shard, std::uint32_t wanted_slices);
+
+// For each split, a like one of the files that its slice has gained since, which may be none.
+std::vector<cluster::Merge> LeftToSplit(const pb::Table& table,
+                                        std::span<const cluster::Merge> splits);
 
 // Puts `outputs`, as MergeFiles gave them, in the place of the merges' inputs. A merge is left out
 // if one of its inputs has gone or, for a split, if the slice has gained a file. Returns whether

@@ -18,6 +18,7 @@ namespace shellcube::load {
 struct LabelBook::Page {
   std::string name;
   bool is_level = false;
+  std::size_t most_values = schema::kMaxLevelValues;
   pb::ColumnDelta stored;
   std::once_flag indexed;  // Whichever thread needs a column first indexes it.
 
@@ -43,8 +44,7 @@ struct LabelBook::Page {
   }
 
   [[nodiscard]] Status CheckRoom(std::size_t more) const {
-    if (!is_level || list().size() - gone_labels + values.size() + more <= schema::kMaxLevelValues)
-      return {};
+    if (!is_level || list().size() - gone_labels + values.size() + more <= most_values) return {};
     return Fail(code::kLimit,
                 std::format("level '{}' would pass the limit of {} distinct values", name,
                             schema::kMaxLevelValues),
@@ -70,6 +70,13 @@ LabelBook::LabelBook(const pb::TableSchema& schema, pb::DictionaryDelta stored, 
 }
 
 LabelBook::~LabelBook() = default;
+
+void LabelBook::AllowForRemoved(std::uint64_t rows) {
+  for (const auto& page : pages_ | std::views::values) {
+    const std::uint64_t stored = page->stored_labels + page->stored.values_size();
+    page->most_values += std::min<std::uint64_t>({rows, stored, schema::kMaxLevelValues});
+  }
+}
 
 LabelBook::Page& LabelBook::PageOf(std::uint32_t column) {
   Page& page = *pages_.at(column);

@@ -30,6 +30,11 @@ class LabelBook {
   LabelBook(const pb::TableSchema& schema, pb::DictionaryDelta stored, Assigner assigner = {});
   ~LabelBook();
 
+  // So many rows are no facts, or won't be once the load commits. Each may have the last use of a
+  // value, so a level may have that many more until the purge, up to twice its limit.
+  // Requires: no other thread uses it yet.
+  void AllowForRemoved(std::uint64_t rows);
+
   // Each label's number, or kUnknown. Here and below, requires: Has(column).
   Numbers Find(std::uint32_t column, std::span<const std::string_view> labels);
 

@@ -81,6 +81,7 @@ Result<pb::Batch> Rehearse(Part& part) {
   SC_TRY(part.CheckNew(table, files));
   const pb::Assignment assignment = AssignmentFor(table);
   LabelBook labels(table.schema(), SC_TRY(FetchDeltas(files, assignment.dictionary())));
+  labels.AllowForRemoved(RowsOnTheirWayOut(table, part.request.replace));
   const pb::Evidence evidence =
       SC_TRY(part.Read(assignment, files, labels, [](const fragment::Facts&) { return Status(); }));
   SC_TRY(Judge(table.schema(), evidence, part.progress.notes));

@@ -37,9 +37,9 @@ bool IsShortOfMemory() { return IsPaging(); }
 
 MemoryWatch::MemoryWatch(const Options& options) : options_(options) {}
 
-void MemoryWatch::Review(std::uint64_t stored_bytes) {
+void MemoryWatch::Review(std::uint64_t stored_bytes, bool is_cold) {
   const std::uint64_t cacheable = CacheableBytes() / options_.nodes_on_machine;
-  SetPaging(stored_bytes > cacheable + cache::HeldBytes(cache::Kind::kColumns));
+  SetPaging(is_cold || stored_bytes > cacheable + cache::HeldBytes(cache::Kind::kColumns));
   // A byte of the cache spares the disk as one of the page cache does, and the processor too.
   cache::SetLimit(std::min(options_.limit_bytes / 8 * 5, (cache::HeldBytes() + cacheable) / 2));
 

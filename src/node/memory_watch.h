@@ -21,8 +21,8 @@ class MemoryWatch {
 
   explicit MemoryWatch(const Options& options);
 
-  // Call it every few seconds.
-  void Review(std::uint64_t stored_bytes);
+  // Call it every few seconds. While `is_cold`, files are read as if they didn't fit.
+  void Review(std::uint64_t stored_bytes, bool is_cold = false);
 
  private:
   const Options options_;

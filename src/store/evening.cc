@@ -12,11 +12,17 @@ constexpr std::uint64_t kLeastRoomInSlices = 16;
 
 using Slices = std::map<std::uint32_t, std::uint64_t>;  // Their bytes, by id.
 
+// Fewer say more of chance than of which copies are preferred.
+constexpr std::uint64_t kLeastScans = 200;
+
+// Moves one of `slices`, from the disk that has the most of `counted`.
 std::optional<DiskMove> PlanForTable(std::span<const DiskContents> disks, std::uint32_t table,
+                                     std::span<const Slices> counted,
                                      std::span<const Slices> slices) {
-  const auto count = [&](std::size_t disk) { return slices[disk].size(); };
+  const auto count = [&](std::size_t disk) { return counted[disk].size(); };
   const auto all = std::views::iota(std::size_t{0}, disks.size());
   const std::size_t from = std::ranges::max(all, {}, count);
+  if (slices[from].empty()) return std::nullopt;
   const std::uint64_t largest = std::ranges::max(slices[from] | std::views::values);
   auto roomy = all | std::views::filter([&](std::size_t disk) {
                  return disks[disk].free_bytes >= kLeastRoomInSlices * largest;
@@ -39,7 +45,7 @@ std::optional<DiskMove> PlanForTable(std::span<const DiskContents> disks, std::u
 
 }  // namespace
 
-std::optional<DiskMove> PlanDiskMove(std::span<const DiskContents> disks) {
+std::optional<DiskMove> PlanDiskMove(std::span<const DiskContents> disks, const ScanCounts& scans) {
   std::map<std::uint32_t, std::vector<Slices>> tables;
   for (std::size_t disk = 0; disk < disks.size(); ++disk) {
     for (const FileName& name : disks[disk].files) {
@@ -50,7 +56,21 @@ std::optional<DiskMove> PlanDiskMove(std::span<const DiskContents> disks) {
     }
   }
   for (const auto& [table, slices] : tables) {
-    if (auto move = PlanForTable(disks, table, slices)) return move;
+    const auto scans_of = [&](const auto& slice) -> std::uint64_t {
+      const auto found = scans.find({table, pb::SHARD_KIND_SLICE, slice.first});
+      return found == scans.end() ? 0 : found->second;
+    };
+    const std::uint64_t most =
+        std::ranges::max(slices | std::views::join | std::views::transform(scans_of));
+    std::vector<Slices> busy(disks.size());
+    std::vector<Slices> idle(disks.size());
+    for (std::size_t disk = 0; disk < disks.size(); ++disk) {
+      for (const auto& slice : slices[disk]) {
+        (most >= kLeastScans && 2 * scans_of(slice) > most ? busy : idle)[disk].insert(slice);
+      }
+    }
+    if (auto move = PlanForTable(disks, table, busy, busy)) return move;
+    if (auto move = PlanForTable(disks, table, slices, idle)) return move;
   }
   return std::nullopt;
 }

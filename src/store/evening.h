@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -22,8 +23,13 @@ struct DiskMove {
   std::vector<FileName> files;  // All that `from` has of one slice.
 };
 
-// New slices are spread evenly, but those that leave a node may be mostly on one disk. This gives
-// a move if a disk has two more of some table's slices than another that has ample room.
-std::optional<DiskMove> PlanDiskMove(std::span<const DiskContents> disks);
+// How often each slice has been scanned here.
+using ScanCounts = std::map<ShardName, std::uint64_t>;
+
+// New slices are spread evenly, but those that leave a node may be mostly on one disk, and so may
+// the copies that queries prefer. This gives a move if a disk has two more of some table's busy
+// slices than another that has ample room. Failing that, it evens their numbers with idle ones.
+std::optional<DiskMove> PlanDiskMove(std::span<const DiskContents> disks,
+                                     const ScanCounts& scans = {});
 
 }  // namespace shellcube::store

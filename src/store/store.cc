@@ -1,5 +1,6 @@
 #include "store/store.h"
 
+#include <absl/base/thread_annotations.h>
 #include <absl/cleanup/cleanup.h>
 #include <sys/mman.h>
 
@@ -119,6 +120,20 @@ class Store::Impl {
     return found != seals.end() && found->second == seal;
   }
 
+  // Counts are halved now and then, so that they follow a change of which copies are preferred.
+  void CountScan(const ShardName& slice) {
+    constexpr std::uint64_t kMostScans = 20'000;
+    const std::scoped_lock lock(scans_mutex);
+    if (++scan_counts[slice] < kMostScans) return;
+    for (auto& [other, count] : scan_counts) count >>= other.table == slice.table ? 1 : 0;
+    std::erase_if(scan_counts, [](const auto& counted) { return counted.second == 0; });
+  }
+
+  ScanCounts scans() {
+    const std::scoped_lock lock(scans_mutex);
+    return scan_counts;
+  }
+
   Status Write(const FileName& name, const Bytes& bytes) {
     std::unique_lock lock(mutex);
     const std::vector<Disk*> candidates = Rank(name.shard);
@@ -203,6 +218,9 @@ class Store::Impl {
     for (const auto& rank : ranks) ranked.push_back(disks[std::get<3>(rank)].get());
     return ranked;
   }
+
+  std::mutex scans_mutex;
+  ScanCounts scan_counts ABSL_GUARDED_BY(scans_mutex);
 
   std::mutex seals_mutex;
   absl::flat_hash_map<Digest, std::uint64_t> seals;  // From bytes that had the digest.
@@ -300,7 +318,9 @@ void Store::OnPut(std::function<void(const pb::ShardKey&, const Digest&)> listen
   impl_->put_listeners.push_back(std::move(listener));
 }
 
-void Store::CountScan(std::size_t disk, std::uint64_t bytes, std::uint64_t rows) {
+void Store::CountScan(const pb::ShardKey& slice, std::size_t disk, std::uint64_t bytes,
+                      std::uint64_t rows) {
+  impl_->CountScan(ShardName::Of(slice));
   impl_->disks[disk]->CountRead(bytes);
   impl_->rows_scanned.fetch_add(rows, std::memory_order_relaxed);
 }
@@ -390,7 +410,7 @@ bool Store::EvenDisks() {
     disks.push_back(disk.get());
     contents.push_back({.files = disk->Files(), .free_bytes = disk->free_bytes()});
   }
-  const std::optional<DiskMove> move = PlanDiskMove(contents);
+  const std::optional<DiskMove> move = PlanDiskMove(contents, impl_->scans());
   return move && std::ranges::all_of(move->files, [&](const FileName& name) {
            return impl_->Move(name.digest, *disks[move->from], *disks[move->to]).has_value();
          });

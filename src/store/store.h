@@ -79,8 +79,9 @@ class Store {
   // The same, after Put has written a file.
   void OnPut(std::function<void(const pb::ShardKey&, const Digest&)> listener);
 
-  // Adds to the counters in Describe.
-  void CountScan(std::size_t disk, std::uint64_t bytes, std::uint64_t rows);
+  // Adds to the counters in Describe, and to those that EvenDisks goes by.
+  void CountScan(const pb::ShardKey& slice, std::size_t disk, std::uint64_t bytes,
+                 std::uint64_t rows);
 
   // Returns once the file is synced, with a tag of at least `change`. It goes to the disk that
   // has the shard's other files, unless that one is full or dead.

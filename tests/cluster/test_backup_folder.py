@@ -101,7 +101,7 @@ def test_a_manifest_that_cannot_be_examined_is_not_absent(small, tmp_path):
     assert before <= set((tmp_path / "files").iterdir())
 
 
-def test_a_frozen_copy_that_awaits_its_purge_is_warned_of(small, tmp_path):
+def test_a_releases_row_that_awaits_its_purge_is_warned_of(small, tmp_path):
     load(small, "labs", "one", 5, 6)
     small.run("release create", "q1")
     small.run("load", "--table", "labs", "--batch", "two", "--replace", "one", facts(small, 5))

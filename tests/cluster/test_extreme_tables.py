@@ -56,11 +56,11 @@ def test_the_labels_of_a_retracted_batch_no_longer_count(cluster):
         assert cluster.query(sql) == expected, sql
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/replaced-labels-still-count.md")
 def test_a_replaced_batchs_labels_no_longer_count(cluster):
     cluster.create(SCHEMA.format("samples"))
     load(cluster, "samples", "barcodes", "n::text", 1000)
     load(cluster, "samples", "corrected", "'b' || n", 2**24, "--replace", "barcodes")
+    assert cluster.query("SELECT count(*) FROM samples WHERE site IN ('7', 'b7')") == [(1,)]
 
 
 def test_labels_keep_their_order_around_a_few_that_are_gone(cluster):

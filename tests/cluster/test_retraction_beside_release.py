@@ -1,81 +1,59 @@
-"""Retracting a batch that a release keeps doesn't use up the room of nearly full disks."""
+"""Retracting a batch that a release keeps takes none of the room of nearly full disks."""
 
-import os
-import time
-
-import pytest
-from test_purge_beside_release import SCHEMA, load
+import random
 
 from harness import wait_until
 from own_network import run_scenario, run_script
 from small_disks import cluster_on_small_disks, leave_room
 
-
-def settle(cluster):
-    def is_compacted():
-        status = cluster.status()
-        return status["shards_to_compact"] == 0 and status["healthy"]
-
-    wait_until(is_compacted)
-    time.sleep(12)  # For clean-up.
+SCHEMA = """table = "visits"
+entity = "pid bigint"
+measures = ["a bigint", "b bigint"]
+[dimensions]
+site = ["site text"]
+"""
 
 
-def is_purged_within(cluster, seconds):
-    deadline = time.monotonic() + seconds
-    while not (purged := cluster.status()["purged"]) and time.monotonic() < deadline:
-        time.sleep(1)
-    return purged
+def load(cluster, batch, rows, people=5000):
+    bits = random.Random(rows).getrandbits
+    lines = (f"{i % people},s{i % 7},{bits(50)},{bits(50)}\n" for i in range(rows))
+    (cluster.folder / "facts.csv").write_text("pid,site,a,b\n" + "".join(lines))
+    cluster.load("visits", batch, cluster.folder / "facts.csv")
 
 
-def retract(cluster, disks, case):
+def count(cluster, release=""):
+    with cluster.connect(options=f"-c shellcube.release={release}") as session:
+        return session.execute("SELECT count(*) FROM visits").fetchone()[0]
+
+
+def retract(cluster, disks):
     cluster.create(SCHEMA)
-    rows = 20_000 if case == "little-left" else 400_000
-    load(cluster, "right", rows)
-    load(cluster, "wrong", 510_000 - rows)
-    settle(cluster)
+    load(cluster, "right", 400_000)
+    load(cluster, "wrong", 110_000)
+    wait_until(lambda: cluster.status()["shards_to_compact"] == 0)
     cluster.run("release create", "q1")
-    if case == "later-batch":
-        load(cluster, "later", 5_000)
-        rows += 5_000
-    room = cluster.status()["nodes"][0]["disks"][0]["bytes"] // 3
+    load(cluster, "later", 5_000)
+    cluster.run("withdraw", "--table", "visits", 4999)  # Its purge ends with a clean-up.
+    wait_until(lambda: cluster.status()["purged"])
+    room = cluster.status()["nodes"][0]["disks"][0]["bytes"] // 5
     leave_room(disks, room)
     wait_until(lambda: all(n["disks"][0]["free_bytes"] <= room for n in cluster.status()["nodes"]))
+
     cluster.run("retract", "--table", "visits", "--batch", "wrong")
-    if case == "little-left":
-        wait_until(lambda: cluster.status()["purged"], 300)
-    elif case == "withdrawal":
-        cluster.run("withdraw", "--table", "visits", 7)
-        rows -= 80
-        assert is_purged_within(cluster, 30)
-    else:
-        cluster.run("backup", "--to", cluster.folder / "backup", "--keep", 1)
-        time.sleep(20)  # For the rounds to take the room, if they would.
-        load(cluster, "next", 40_000)  # A third of the room that there was.
-        rows += 40_000
-    if case == "merged":
-        cluster.run("release drop", "q1")
-        wait_until(lambda: cluster.status()["purged"], 300)
-    assert cluster.query("SELECT count(*) FROM visits") == [(rows,)]
+    cluster.run("backup", "--to", cluster.folder / "backup", "--keep", 1)
+    wait_until(lambda: cluster.status()["purged"])
+    load(cluster, "next", 30_000, people=4000)  # A third of the room that there was.
+    cluster.run("withdraw", "--table", "visits", *range(300))
+    wait_until(lambda: cluster.status()["purged"], 300)
+    assert (count(cluster), count(cluster, "q1")) == (4699 * 81 + 30_000 - 300 * 8, 4699 * 102)
 
 
 def on_small_disks(folder):
     with cluster_on_small_disks(folder, 48) as (cluster, disks):
-        retract(cluster, disks, os.environ["CASE"])
+        retract(cluster, disks)
 
 
-@pytest.mark.parametrize("case", ["merged", "later-batch"])
-def test_a_load_still_fits(tmp_path, monkeypatch, case):
-    monkeypatch.setenv("CASE", case)
-    assert run_script(__file__, tmp_path) == 0
-
-
-def test_a_rewrite_that_fits_does_not_wait(tmp_path, monkeypatch):
-    monkeypatch.setenv("CASE", "little-left")
-    assert run_script(__file__, tmp_path) == 0
-
-
-def test_a_later_withdrawal_is_purged(tmp_path, monkeypatch):
-    monkeypatch.setenv("CASE", "withdrawal")
+def test_a_load_still_fits_and_a_withdrawal_is_purged(tmp_path):
     assert run_script(__file__, tmp_path) == 0
 
 

@@ -8,6 +8,7 @@ import tomllib
 import duckdb
 import psycopg
 import pytest
+from test_frozen_copies import wait_for_migration
 
 from backed_up import contents
 from harness import ROOT, wait_until
@@ -126,6 +127,8 @@ def test_a_stored_cluster_opens(archive, sole_use, make_cluster):
     top = cluster.folder.parent
     assert cluster.status()["epoch"] == (8 if has_trial(top) else 5)
     check_answers(cluster, top, ["history", "night"])
+    if (top / "has-release").exists():
+        wait_for_migration(cluster)
 
     with cluster.connect(user="analyst", password="stored") as analyst:
         assert analyst.execute("SELECT count(DISTINCT sex) FROM visits").fetchone() == (2,)
@@ -143,4 +146,7 @@ def test_a_stored_cluster_opens(archive, sole_use, make_cluster):
     restored = make_cluster(nodes=4)
     restored.run("restore", "--from", top / "backup")
     check_answers(restored, top, ["history", "night"])
+    if (top / "has-release").exists():
+        wait_for_migration(restored)
+        check_answers(restored, top, ["history", "night"])
     cluster.run("backup", "--to", top / "backup", "--keep", 1)

@@ -1,5 +1,4 @@
 // The command that copies one epoch to a folder.
-#include <atomic>
 #include <ctime>
 #include <format>
 #include <map>
@@ -9,8 +8,8 @@
 #include <set>
 
 #include "base/file_digest.h"
-#include "base/parallel.h"
 #include "cli/backup/backup_folder.h"
+#include "cli/backup/copy_files.h"
 #include "cli/backup/later_erasures.h"
 #include "cli/backup/lineage.h"
 #include "cli/command.h"
@@ -28,6 +27,7 @@ namespace {
 struct BackupOptions {
   std::filesystem::path folder;
   std::optional<std::size_t> keep;
+  bool verify_all = false;
 };
 
 std::unexpected<Error> GoneBack(const pb::Backup& last, std::uint64_t epoch) {
@@ -126,7 +126,7 @@ Status WarnOfWithdrawn(const BackupFolder& folder, const pb::Backup& latest) {
 }
 
 Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cluster,
-                             const BackupFolder& folder) {
+                             const BackupFolder& folder, bool verify_all) {
   const std::time_t began = std::time(nullptr);
   const cluster::SnapshotPtr pinned = SC_TRY(cluster::PublishedWithAccess(cluster));
   const std::optional<pb::Backup> last = SC_TRY(ReadLast(folder, config, pinned->state));
@@ -148,21 +148,16 @@ Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cl
   const std::vector<pb::File> wanted = DetachFiles(backup);
   SC_TRY(folder.Claim(backup));
   cluster::Files files(cluster.network(), pinned->state.nodes());
-  std::atomic<std::uint64_t> copied_files = 0;
-  std::atomic<std::uint64_t> copied_bytes = 0;
-  SC_TRY(ParallelFor(wanted.size(), kFilesAtOnce, [&](std::size_t index) -> Status {
-    const pb::File& file = wanted[index];
-    if (folder.Read(file)) return {};
-    ++copied_files;
-    copied_bytes += file.bytes();
-    return folder.Write(file, SC_TRY(files.Get(file)).view);
-  }));
+  const Copied copied =
+      SC_TRY(CopyFiles(files, folder, wanted, last ? last->verified_up_to() : "", verify_all));
+  backup.set_verified_up_to(copied.verified_up_to);
   if (last && !last->has_lineage() && !SC_TRY(Covers(folder, backup, *last))) {
     return GoneBack(*last, backup.epoch());
   }
   SC_TRY(folder.WriteManifest(backup));
-  std::println("backed up epoch {}: copied {} of {} files, {} bytes", backup.epoch(),
-               copied_files.load(), wanted.size(), copied_bytes.load());
+  std::println(
+      "backed up epoch {}: copied {} of {} files, {} bytes, and verified {} bytes of the rest",
+      backup.epoch(), copied.files, wanted.size(), copied.bytes, copied.verified_bytes);
   return backup;
 }
 
@@ -171,7 +166,7 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   const auto folder = SC_TRY(BackupFolder::Open(options.folder, BackupFolder::Access::kWrite));
   const auto earlier = SC_TRY(folder.Manifests());
   // The facts are safe first, however long a purge takes.
-  pb::Backup backup = SC_TRY(CopyEpoch(config, cluster, folder));
+  pb::Backup backup = SC_TRY(CopyEpoch(config, cluster, folder, options.verify_all));
   std::vector<TableId> unpurged;
   for (const pb::Table& table : cluster::LiveTables(backup))
     std::ranges::copy(Unpurged(backup.tables(), table), std::back_inserter(unpurged));
@@ -181,7 +176,7 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
     purged = FinishPurges(cluster, unpurged);
     if (purged) {
       const BackupFolder::Manifest first = SC_TRY(folder.Manifests()).back();
-      backup = SC_TRY(CopyEpoch(config, cluster, folder));
+      backup = SC_TRY(CopyEpoch(config, cluster, folder, /*verify_all=*/false));
       // One command takes only one of the places that are kept.
       if (first.epoch != backup.epoch() &&
           !std::ranges::contains(earlier, first.epoch, &BackupFolder::Manifest::epoch)) {
@@ -206,6 +201,9 @@ const Command kBackup("backup",
                         app.add_option("--keep", options->keep,
                                        "Then deletes all but this many latest epochs")
                             ->check(CLI::PositiveNumber);
+                        app.add_flag(
+                            "--verify-all", options->verify_all,
+                            "Verifies every file that is there already, and not only the next few");
                         return [options](const cluster::Config& config) {
                           const auto copy = [&](auto& cluster) {
                             const auto began = std::chrono::steady_clock::now();

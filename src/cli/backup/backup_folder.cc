@@ -163,6 +163,14 @@ Status BackupFolder::Claim(const pb::Backup& backup) const {
   return ReplaceFile(path_ / kClaims, std::string(kClaimsHeader) + absl::StrJoin(names, "\n"));
 }
 
+bool BackupFolder::IsUntouchedSince(const pb::File& file, Manifest manifest) const {
+  // After an error, a size is the greatest and a time the least.
+  std::error_code ignored;
+  return std::filesystem::file_size(PathOf(file), ignored) == file.bytes() &&
+         std::filesystem::last_write_time(PathOf(file), ignored) <
+             std::filesystem::last_write_time(PathOf(manifest), ignored);
+}
+
 Result<Bytes> BackupFolder::Read(const pb::File& file) const {
   Bytes bytes = Bytes::Own(SC_TRY(ReadFile(PathOf(file))));
   if (DigestOf(bytes.view) != DigestOf(file)) return Damaged(PathOf(file));

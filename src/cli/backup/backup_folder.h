@@ -18,8 +18,8 @@ namespace shellcube::cli {
 // How many a backup or a restore moves at once. Each is held in memory.
 inline constexpr std::size_t kFilesAtOnce = 8;
 
-// Every write is durable. Thread-safety: Read and Write from any threads at once, and the rest from
-// one at a time.
+// Every write is durable. Thread-safety: IsUntouchedSince, Read and Write from any threads at once,
+// and the rest from one at a time.
 class BackupFolder {
  public:
   enum class Access : std::uint8_t { kRead, kWrite };
@@ -45,6 +45,10 @@ class BackupFolder {
 
   // Records that the backup's files are the folder's own, for when no manifest names them.
   [[nodiscard]] Status Claim(const pb::Backup& backup) const;
+
+  // Whether the folder has a file of that name and size, which nothing has written to since that
+  // manifest was. It reads neither.
+  [[nodiscard]] bool IsUntouchedSince(const pb::File& file, Manifest manifest) const;
 
   // Verified.
   [[nodiscard]] Result<Bytes> Read(const pb::File& file) const;

@@ -8,6 +8,7 @@
 
 #include "cluster/erasure/marks.h"
 #include "load/cells.h"
+#include "load/session.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -30,6 +31,11 @@ Result<std::vector<std::uint32_t>> KeyColumns(const pb::TableSchema& schema,
     if (schema.has_entity()) ids.insert(schema.entity().id());
   }
   return std::vector(ids.begin(), ids.end());
+}
+
+std::uint64_t RowsOnTheirWayOut(const pb::Table& table, std::string_view replaced) {
+  const pb::Batch* batch = FindBatch(table, replaced);
+  return table.erasing().marked_rows() + (batch != nullptr ? batch->rows() : 0);
 }
 
 Result<cluster::Marking> FindReplaced(net::Network& network, const cluster::Change& change,

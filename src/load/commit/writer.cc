@@ -87,6 +87,7 @@ class Attempt {
     assignment_ = AssignmentFor(table_);
     labels_ = std::make_shared<LabelBook>(table_.schema(),
                                           SC_TRY(FetchDeltas(files_, assignment_.dictionary())));
+    labels_->AllowForRemoved(RowsOnTheirWayOut(table_, part_.request.replace));
     // A builder that answers may still be unable to build, so a retry gives each slice a reserve.
     const std::size_t parts = std::max(part_.request.parts, kind == Kind::kRetry ? 2U : 1U);
     *assignment_.mutable_plan() =

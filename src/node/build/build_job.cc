@@ -54,12 +54,13 @@ Result<Bytes> BuildJob::Fetch(const pb::File& file) {
 }
 
 std::future<Result<pb::File>> BuildJob::Store(const pb::BuildTarget& target, std::string bytes,
-                                              std::uint64_t rows) {
+                                              std::uint64_t rows, std::int32_t period) {
   RestAfterMoving((cluster::kCopies - 1) * bytes.size());
   store_slots_.acquire();
-  const auto store = [this, &target, rows](std::string contents) {
+  const auto store = [this, &target, rows, period](std::string contents) {
     Result<pb::File> file = files_.Put(request_.plan().change(), cluster::ShardFor(target),
                                        Bytes::Own(std::move(contents)), rows);
+    if (file) file->set_period(period);
     const std::scoped_lock lock(mutex_);
     if (!file) stored_ = std::unexpected(file.error());
     store_slots_.release();

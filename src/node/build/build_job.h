@@ -75,7 +75,7 @@ class BuildJob {
   // Starts to sync a file on three nodes, after waiting if too many are on their way.
   // Requires: `target` and the job outlive the result.
   std::future<Result<pb::File>> Store(const pb::BuildTarget& target, std::string bytes,
-                                      std::uint64_t rows);
+                                      std::uint64_t rows, std::int32_t period = 0);
 
  private:
   const BuildResources& resources_;

@@ -7,6 +7,7 @@
 #include "base/paging.h"
 #include "base/parallel.h"
 #include "cluster/transfer/build.h"
+#include "fragment/periods.h"
 #include "fragment/run.h"
 #include "fragment/run_builder.h"
 #include "node/build/build_job.h"
@@ -75,9 +76,11 @@ class SliceBuilder {
 
   Status Divide(int index) {
     const pb::BuildTask& task = request_.tasks(index);
-    const auto unit_for = [&](std::uint64_t rows) -> Result<Unit*> {
+    const auto unit_for = [&](std::uint64_t rows, std::int32_t period = 0) -> Result<Unit*> {
       if (rows > fragment::kMaxRunRows) return Fail(code::kLimit, "an input has too many rows");
-      const bool is_open = !units_.empty() && units_.back().task == index && JoinsRuns();
+      const bool is_open =
+          !units_.empty() && units_.back().task == index && JoinsRuns() &&
+          (units_.back().files.empty() || units_.back().files.back()->period() == period);
       // Two runs are joined whatever memory that takes, or the controller would ask for ever.
       const bool is_lone_run = is_open && units_.back().files.size() == 1 && IsCompaction(task);
       if (!is_open ||
@@ -88,7 +91,7 @@ class SliceBuilder {
       return &units_.back();
     };
     for (const pb::File& file : task.inputs()) {
-      SC_TRY(unit_for(file.rows()))->files.push_back(&file);
+      SC_TRY(unit_for(file.rows(), file.period()))->files.push_back(&file);
     }
     for (const Chunk& chunk : SC_TRY(job_.Staged(task))) {
       SC_TRY(unit_for(chunk.rows))->chunks.push_back(chunk);
@@ -189,11 +192,24 @@ class SliceBuilder {
     return Fail(code::kInvalid, std::format("a split takes {} of {} rows", placed, facts.rows));
   }
 
+  // A unit's runs are all of one period.
   void Write(Unit& unit, int target, Facts& facts) {
+    if (!unit.files.empty() && unit.files.front()->period() != 0) {
+      return WriteRun(unit, target, facts, unit.files.front()->period());
+    }
+    const auto cut = fragment::RowsByPeriod(schema_, request_.plan().layout(), facts, most_rows_);
+    if (cut.size() < 2) return WriteRun(unit, target, facts, cut.empty() ? 0 : cut.begin()->first);
+    for (const auto& [period, rows] : cut) {
+      Facts part = fragment::Take(facts, rows);
+      WriteRun(unit, target, part, period);
+    }
+  }
+
+  void WriteRun(Unit& unit, int target, Facts& facts, std::int32_t period) {
     std::string run =
         fragment::SortAndBuildRun(schema_, request_.plan().layout(), facts, unit.threads);
     const pb::BuildTarget& where = request_.tasks(unit.task).targets(target);
-    unit.outputs.emplace_back(target, job_.Store(where, std::move(run), facts.rows));
+    unit.outputs.emplace_back(target, job_.Store(where, std::move(run), facts.rows, period));
   }
 
   BuildJob& job_;

@@ -72,9 +72,8 @@ Status StoreKeyRows(BuildJob& job, const pb::BuildTask& task, const fragment::Fa
     const fragment::Facts part = fragment::Take(all, std::ranges::to<RowNumbers>(some));
     std::string run = fragment::BuildRun(plan.schema(), plan.layout(),
                                          fragment::Concatenate(plan.schema(), {&part, 1}));
-    pb::File& file = *shard.add_files();
-    file = SC_TRY(job.Store(task.targets(0), std::move(run), part.rows).get());
-    file.set_period(fragment::kKeysPeriod);
+    *shard.add_files() =
+        SC_TRY(job.Store(task.targets(0), std::move(run), part.rows, fragment::kKeysPeriod).get());
   }
   return {};
 }

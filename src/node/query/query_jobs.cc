@@ -164,7 +164,7 @@ class ScanJob final : public QueryJob {
       return lane.scanner->Scan(facts, query_.asker->cancelled());
     }));
     if (held != nullptr && !held->files.empty()) {
-      store_.CountScan(held->files.front().disk, stats.bytes_read, stats.rows_scanned);
+      store_.CountScan(key, held->files.front().disk, stats.bytes_read, stats.rows_scanned);
     }
     CountSliceScan(key, stats, Clock::now() - started);
     Count(stats, lane);

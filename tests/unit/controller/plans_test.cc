@@ -471,6 +471,21 @@ TEST(Compaction, LeavesRunsThatAHomeCouldNotJoin) {
   EXPECT_TRUE(FilesToMerge(schema, slice, liveness).empty());
 }
 
+TEST(Compaction, KeepsPeriodsApart) {
+  pb::Shard slice;
+  slice.mutable_key()->set_kind(pb::SHARD_KIND_SLICE);
+  for (const std::int32_t period : {2025, 0, 2026, 2027}) {
+    pb::File& run = *slice.add_files();
+    run.set_rows(200'000);
+    run.set_period(period);
+  }
+  EXPECT_TRUE(FilesToMerge({}, slice, {}).empty());
+  slice.mutable_files(3)->set_period(2025);
+  const std::vector<pb::File> merged = FilesToMerge({}, slice, {});
+  EXPECT_EQ(merged.size(), 2);
+  EXPECT_EQ(std::ranges::count(merged, 2025, &pb::File::period), 2);
+}
+
 TEST(Compaction, AnEqualDeltaThatCameLaterIsKept) {
   pb::Table table;
   pb::Shard& cube = *table.add_shards();

@@ -80,6 +80,29 @@ TEST_F(StoreTest, SlicesMoveToTheDisksThatOthersHaveLeft) {
   }
 }
 
+TEST_F(StoreTest, TheSlicesThatAreReadAreEvenedOut) {
+  const auto slices = static_cast<std::uint32_t>(6 * disks_.size());
+  std::vector<std::string> read;
+  for (std::uint32_t slice = 0; slice < slices; ++slice) {
+    const std::string text = std::to_string(slice);
+    ASSERT_TRUE(Put(text, slice));
+    if (DiskOf(text) == 0) read.push_back(text);
+  }
+  EXPECT_FALSE(store_->EvenDisks());
+  const pb::Inventory inventory = store_->List();
+  for (const pb::StoredFile& file : inventory.files()) {
+    const bool is_read = std::ranges::contains(read, std::to_string(file.shard().id()));
+    for (int scans = is_read ? 1000 : 50; scans > 0; --scans)
+      store_->CountScan(file.shard(), 0, 1, 1);
+  }
+  for (int moves = 0; store_->EvenDisks(); ++moves) ASSERT_LT(moves, 12);
+  std::vector<std::size_t> busy(disks_.size());
+  for (const std::string& text : read) ++busy[DiskOf(text)];
+  EXPECT_LE(std::ranges::max(busy), std::ranges::min(busy) + 1);
+  const pb::NodeStatus status = store_->Describe();
+  for (const pb::DiskStatus& disk : status.disks()) EXPECT_EQ(disk.files(), 6);
+}
+
 TEST_F(StoreTest, ATagThatIsRaisedDuringAMoveIsKept) {
   std::vector<std::string> kept;
   for (std::uint32_t slice = 0; slice < 60 * disks_.size(); ++slice) {

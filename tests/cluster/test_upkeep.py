@@ -1,0 +1,106 @@
+"""Upkeep follows the change, and not the table."""
+
+import os
+import re
+import subprocess
+
+import duckdb
+import pytest
+
+from harness import wait_until
+
+MEASURES = [f"m{number}" for number in range(30)]
+SCHEMA = f"""
+table = "visits"
+entity = "id bigint"
+measures = {[f"{name} bigint" for name in ["visit", *MEASURES]]}
+[dimensions]
+site = ["site integer"]
+""".replace("'", '"')
+
+
+def load(cluster, batch, rows, *options):
+    path = cluster.folder / "facts.parquet"
+    values = ", ".join(f"(hash(n, '{batch}{m}') >> 2)::bigint AS {m}" for m in MEASURES)
+    select = f"SELECT n % 9973 AS id, n AS visit, n % 7 AS site, {values} FROM range({rows}) t(n)"
+    duckdb.sql(f"COPY ({select}) TO '{path}'")
+    return cluster.load("visits", batch, *options, path)
+
+
+def rest(cluster):
+    def rests():
+        status = cluster.status()
+        return status["purged"] and status["shards_to_compact"] == status["slices_to_split"] == 0
+
+    wait_until(rests)
+
+
+def stored_bytes(cluster):
+    return sum(disk["bytes"] for node in cluster.status()["nodes"] for disk in node["disks"])
+
+
+@pytest.fixture(scope="module")
+def large(make_module_cluster):
+    cluster = make_module_cluster(nodes=3, disks=1)
+    cluster.create(SCHEMA)
+    load(cluster, "history", 300_000)
+    return cluster
+
+
+def test_the_first_query_after_a_start_reads_little(large):
+    nodes = [node["name"] for node in large.status()["nodes"]]
+    large.kill(*nodes)
+    runs = list(large.folder.glob("data/node-*/*/files-v1/*-1-*-*-*-*"))
+    for path in runs:
+        with path.open() as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    if cached_bytes(runs) > 0:
+        pytest.skip("the file system keeps files in memory")
+    large.start(*nodes)
+    with large.connect(options="-c shellcube.use_cubes=off") as session:
+        assert session.execute("SELECT count(*) FROM visits WHERE site = 3").fetchone() == (42857,)
+    # It reads one of the three copies.
+    assert cached_bytes(runs) < 0.15 * sum(path.stat().st_size for path in runs) / 3
+
+
+def cached_bytes(paths):
+    listed = subprocess.check_output(["fincore", "--bytes", "--noheadings", "-o", "RES", *paths])
+    return sum(map(int, listed.split()))
+
+
+def test_a_backup_verifies_its_old_files_in_rotation(large, tmp_path):
+    def back_up(*options):
+        told = large.run("backup", "--to", tmp_path, *options).stdout
+        return tuple(map(int, re.search(r"(\d+) bytes, and verified (\d+)", told).groups()))
+
+    def spoil(path, keeps_time):
+        before, bytes_ = path.stat(), path.read_bytes()
+        path.write_bytes(bytes_[:-1] + bytes([bytes_[-1] ^ 1]))
+        if keeps_time:
+            os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+        return before.st_size
+
+    whole, _ = back_up()
+    files = sorted((tmp_path / "files").iterdir(), key=lambda path: path.stat().st_size)
+    assert back_up()[1] < whole / 3
+    size = spoil(files[-1], keeps_time=True)
+    assert any(back_up()[0] == size for _ in files)
+    assert spoil(files[-2], keeps_time=False) == back_up()[0]
+    size = spoil(files[-3], keeps_time=True)
+    assert back_up("--verify-all") == (size, whole - size)
+
+
+def test_releases_with_corrections_take_little_room(large):
+    before = stored_bytes(large)
+    for number in range(10):
+        large.run("release create", f"r{number}")
+        load(large, f"fix{number}", 300, "--replace-by", "visit")
+    rest(large)
+    wait_until(lambda: stored_bytes(large) < 1.1 * before)
+    sums = set()
+    for number in range(10):
+        with large.connect(options=f"-c shellcube.release=r{number}") as session:
+            count, total = session.execute("SELECT count(*), sum(m0) FROM visits").fetchone()
+        assert count == 300_000
+        sums.add(total)
+    assert len(sums) == 10
