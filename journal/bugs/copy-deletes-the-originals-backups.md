@@ -7,7 +7,7 @@
 **Cause.** A folder knows its cluster by the stored id and history, which the copy shares until the original's next backup of a later change.
 
 **Fix.** A manifest records the catalog's addresses, and the next backup must share one, as in the handshake. A folder whose last backup is an earlier release's has none, and at first went to whichever
-cluster backed up next. Now that cluster must have a node at the address that it had under the earlier release: the state and `cluster.toml` agree on it, and `node add` hasn't changed it.
+cluster backed up next. Now that cluster must have most of its nodes at the addresses that they had under the earlier release: the state and `cluster.toml` agree on those, and `node add` hasn't changed them.
 A copy that was also moved under the earlier release still passes, since nothing recorded that.
 
 **Cost.** A cluster whose whole catalog has moved since its last backup needs a new folder. It can still restore from the old one.

@@ -127,7 +127,7 @@ class TableRound {
                              [&](const pb::Shard& shard) { return IsSettled(shard, liveness_); })) {
       return false;
     }
-    SC_TRY(cluster::Relayout(cluster_, OptionsFor("new layout", table, pb::TABLE_LOCK_REWRITE)));
+    SC_TRY(cluster::Relayout(cluster_, OptionsFor("new layout", table, pb::TABLE_LOCK_NONE)));
     office_.Observe(SC_TRY(cluster_.Latest()));
     return true;
   }

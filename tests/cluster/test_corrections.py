@@ -117,7 +117,8 @@ def test_a_condition_that_is_not_understood_removes_nothing(shared):
     assert "no fact matches" in table.run("retract", "--where", "year = 1")
     table.fill("first", 100)
     for condition, cause in {
-        "": "needs a level",
+        "": "nothing to retract",
+        " ": "needs a level",
         "true": "needs a comparison",
         "year = 2020 OR year = 2021": "has OR",
         "NOT year = 2020": "needs AND at",

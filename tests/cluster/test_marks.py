@@ -2,7 +2,9 @@
 
 import contextlib
 import random
+import signal
 from collections import Counter, defaultdict
+from functools import partial
 from operator import itemgetter
 
 import pytest
@@ -35,7 +37,9 @@ class Visits:
         cluster.create(SCHEMA)
 
     def run(self, command, *arguments):
-        return self.cluster.run(command, "--table", "visits", *arguments).stdout
+        done = self.cluster.run(command, "--table", "visits", *arguments)
+        self.stderr = done.stderr
+        return done.stdout
 
     def facts(self, batches):
         return [row for rows in batches.values() for row in rows if row[0] not in self.withdrawn]
@@ -199,6 +203,40 @@ def test_a_new_layout_leaves_marked_rows_out(make_cluster, kept):
         wait_until(lambda: visits.is_from_a_cube("site"))
         visits.check()
     cluster.start(*CONTROLLERS)
+    visits.check_purge()
+
+
+def test_loads_and_removals_go_on_beside_new_layouts_and_splits(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1)
+    visits = Visits(cluster, 4)
+    visits.load(60_000)
+    for group, change in {"drug": partial(visits.load, 300), "site": visits.retract_where}.items():
+        path = cluster.folder / "altered.toml"
+        path.write_text(f'fragment_by = ["{group}"]' + SCHEMA.replace('"site"]]', f'"{group}"]]'))
+        wait_until(lambda: cluster.status()["shards_to_compact"] == 0)
+        runs = set(visits.on_nodes("*-1-*-*-*-*"))
+        with cluster.spawn("alter", path) as altering:
+            while altering.poll() is None and set(visits.on_nodes("*-1-*-*-*-*")) <= runs:
+                continue
+            altering.send_signal(signal.SIGSTOP)
+            try:
+                # A second change would be that of its last step, which has the lock.
+                is_building = str(cluster.status()["changes"]).count("new layout") == 1
+                change()
+                assert not is_building or "new layout" not in visits.stderr
+            finally:
+                altering.send_signal(signal.SIGCONT)
+            told = altering.communicate()[1]
+        assert altering.returncode == 0, told
+        wait_until(partial(visits.is_from_a_cube, group))
+        visits.check()
+    visits.release("before")
+    visits.load(300, by=["site"])
+    with cluster.spawn("node add", "--count", 3) as adding:
+        while adding.poll() is None:
+            visits.load(100)
+        told = adding.communicate()[1]
+    assert adding.returncode == 0, told
     visits.check_purge()
 
 

@@ -39,7 +39,7 @@ std::unexpected<Error> GoneBack(const pb::Backup& last, std::uint64_t epoch) {
 }
 
 // Only its addresses tell a cluster from a copy of its disks. Releases up to 0.3.1 recorded none in
-// a backup, so the cluster must then still have a node where it had one under those.
+// a backup, so the cluster must then still have most of its nodes where it had them under those.
 Status CheckIsNoCopy(const cluster::Config& config, const pb::State& state,
                      const pb::Backup& last) {
   const std::vector<std::string> anchors(last.anchors().begin(), last.anchors().end());
@@ -47,16 +47,17 @@ Status CheckIsNoCopy(const cluster::Config& config, const pb::State& state,
     const pb::Node* node = cluster::FindNode(state, NodeId{member.id});
     return node != nullptr && !node->is_newly_addressed() && node->address() == member.Address();
   };
+  const std::vector<cluster::Member> nodes = config.WithRole(net::Role::kNode);
   if (last.anchors().empty()
-          ? std::ranges::any_of(config.WithRole(net::Role::kNode), has_stayed)
+          ? 2 * std::ranges::count_if(nodes, has_stayed) > std::ssize(nodes)
           : net::AreOneCluster(anchors, config.CredentialsFor(net::Role::kAdmin).anchors)) {
     return {};
   }
   return Fail(
       code::kInvalid,
       last.anchors().empty()
-          ? "the folder may hold the backups of another copy of this cluster, since every "
-            "node has moved after an earlier release wrote them"
+          ? "the folder may hold the backups of another copy of this cluster, since most "
+            "nodes got their addresses after an earlier release wrote them"
           : "the folder holds the backups of another copy of this cluster, at " + last.anchors(0),
       "Use a new folder.");
 }

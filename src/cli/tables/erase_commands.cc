@@ -164,6 +164,9 @@ Status Withdraw(const load::Session& session, const Options& options) {
 Status Retract(const load::Session& session, const Options& options) {
   const TableId table{SC_TRY(session.FindTable(options.table)).id()};
   const load::Retractee& what = options.retractee;
+  if (what.batch.empty() && what.condition.empty()) {
+    return Fail(code::kInvalid, "there is nothing to retract", "Give --batch or --where.");
+  }
   const load::Erased erased =
       SC_TRY((options.dry_run ? load::RehearseRetraction : load::Retract)(session, table, what));
   const std::string whose = what.batch.empty() ? "the matching facts" : "batch " + what.batch;
@@ -205,11 +208,12 @@ const Command kRetract(
     [](CLI::App& app) -> ClusterAction {
       auto options = std::make_shared<Options>();
       AddTableOption(app, options->table);
-      CLI::App* what = app.add_option_group("What to remove")->require_option(1);
-      what->add_option("--batch", options->retractee.batch, "The batch's name")->type_name("NAME");
-      what->add_option("--where", options->retractee.condition,
-                       "Comparisons, IN lists and NULL tests of levels, joined by AND")
-          ->type_name("CONDITION");
+      CLI::Option* batch = app.add_option("--batch", options->retractee.batch, "The batch's name")
+                               ->type_name("NAME");
+      app.add_option("--where", options->retractee.condition,
+                     "Comparisons, IN lists and NULL tests of levels, joined by AND")
+          ->type_name("CONDITION")
+          ->excludes(batch);
       app.add_flag("--dry-run", options->dry_run, "Count the facts, and change nothing");
       return WithSession(app,
                          [options](const auto& session) { return Retract(session, *options); });

@@ -62,15 +62,6 @@ Status CheckRoom(net::Network& network, const pb::State& state, const pb::Table&
   return {};
 }
 
-// Facts come only in batches, so the count shows any removal.
-bool HasOnlyGained(const pb::Table& before, const pb::Table& after) {
-  std::uint64_t rows = RowsOf(before);
-  for (const pb::Batch& batch : after.batch_log()) {
-    if (batch.number() > before.batches()) rows += batch.rows();
-  }
-  return rows == RowsOf(after);
-}
-
 // Builds a file for some fragments of one kind, and commits them.
 class RoundBuilder {
  public:

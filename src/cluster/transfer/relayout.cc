@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <random>
+#include <set>
 
 #include "base/file_digest.h"
 #include "cluster/erasure/marks.h"
@@ -33,6 +35,90 @@ Result<fragment::Facts> SampleRun(Files& files, const pb::File& file, double sha
   return fragment::Take(facts, rows);
 }
 
+// Learned cuboids hold the same facts under any layout, so the table keeps its own.
+void AdoptLayout(const pb::State& state, pb::Layout layout, pb::Table& table) {
+  const pb::Layout& old = table.layout();
+  *layout.mutable_learned() = old.learned();
+  for (const cube::Kind kind : cube::kKinds) cube::SetLag(layout, kind, cube::LagOf(old, kind));
+  cube::NoteEntities(layout, cube::EntitiesIn(old));
+  layout.set_last_cuboid_id(old.last_cuboid_id());
+  *table.mutable_layout() = std::move(layout);
+  PlaceCubeFragments(state, table);
+}
+
+// Only the batches that `table` has gained since it was `before`.
+pb::Table LaterBatches(const pb::Table& before, pb::Table table) {
+  std::set<Digest> known;
+  for (const pb::Shard& shard : before.shards()) {
+    for (const pb::File& file : shard.files()) known.insert(DigestOf(file));
+  }
+  for (pb::Shard& shard : *table.mutable_shards()) {
+    google::protobuf::erase_if(*shard.mutable_files(),
+                               [&](const pb::File& run) { return known.contains(DigestOf(run)); });
+  }
+  *table.mutable_erasing()->mutable_rows()->add_marks() = MarkOfBatches(1, before.batches());
+  return table;
+}
+
+// A slice that has been merged or split meanwhile keeps what it has.
+void RecordRebuilt(const pb::Table& before, std::span<const pb::Shard> rebuilt, pb::Table& table) {
+  ShardIndex<const pb::Shard> inputs;
+  for (const pb::Shard& shard : before.shards()) inputs[IdOf(shard.key())] = &shard;
+  ShardIndex<pb::Shard> shards;
+  for (pb::Shard& shard : *table.mutable_shards()) shards[IdOf(shard.key())] = &shard;
+  for (const pb::Shard& output : rebuilt) {
+    const ShardId id = IdOf(output.key());
+    if (output.key().kind() == pb::SHARD_KIND_CUBE) {
+      *shards.at(id)->mutable_files() = output.files();
+    } else if (shards.contains(id)) {
+      std::ignore = ReplaceMerged(*shards.at(id), *inputs.at(id), output);
+    }
+  }
+}
+
+// False if facts were removed, or columns added, meanwhile.
+Result<bool> TryRelayout(Cluster& cluster, const ChangeOptions& options,
+                         const LayoutChooser& choose) {
+  const auto change = SC_TRY(Change::Begin(cluster, options));
+  const pb::State& base = change->base()->state;
+  const auto old =
+      std::ranges::find(base.tables(), std::to_underlying(options.table), &pb::Table::id);
+  if (old == base.tables().end() || !old->has_layout()) return true;
+
+  Files files(cluster.network(), base.nodes());
+  const pb::Layout layout = SC_TRY(choose(*old, files));
+  pb::Table planned = *old;
+  AdoptLayout(base, layout, planned);
+  // That would lose marked rows. The runs then take the new layout only as they are merged.
+  const bool rewrite_all =
+      !HasMarks(*old) && !std::ranges::equal(old->layout().fragment_by(), layout.fragment_by());
+  const std::vector<pb::Shard> rebuilt =
+      SC_TRY(Rebuild(cluster.network(), change->id(), base.nodes(), planned, rewrite_all));
+
+  bool is_overtaken = false;
+  std::optional<std::vector<pb::Shard>> deltas;  // The lock keeps them up to date.
+  const auto record = [&](pb::State& state) -> Result<Effect> {
+    pb::Table* table = FindTable(state, options.table);
+    if (table == nullptr) return Effect::kNone;
+    // Without cubes, the count takes in marked rows.
+    const bool has_same_marks = HasCubes(*old) ? HasCubes(*table) : HaveSameMarks(*old, *table);
+    is_overtaken = !HasOnlyGained(*old, *table) || !has_same_marks ||
+                   table->schema().SerializeAsString() != old->schema().SerializeAsString();
+    if (is_overtaken) return Effect::kNone;
+    AdoptLayout(state, layout, *table);
+    if (!deltas && table->batches() != old->batches()) {
+      deltas = SC_TRY(
+          Rebuild(cluster.network(), change->id(), state.nodes(), LaterBatches(*old, *table)));
+    }
+    RecordRebuilt(*old, rebuilt, *table);
+    if (deltas) AppendFiles(*table, *deltas);
+    return Effect::kNewLayout;
+  };
+  SC_TRY(options.lock == pb::TABLE_LOCK_NONE ? change->CommitLocked(pb::TABLE_LOCK_REWRITE, record)
+                                             : change->Commit(record));
+  return !is_overtaken;
+}
+
 }  // namespace
 
 std::uint64_t RowsOf(const pb::Table& table) {
@@ -42,6 +128,14 @@ std::uint64_t RowsOf(const pb::Table& table) {
     for (const pb::File& file : shard.files()) rows += file.rows();
   }
   return rows - table.erasing().marked_rows();
+}
+
+bool HasOnlyGained(const pb::Table& before, const pb::Table& after) {
+  std::uint64_t rows = RowsOf(before);
+  for (const pb::Batch& batch : after.batch_log()) {
+    if (batch.number() > before.batches()) rows += batch.rows();
+  }
+  return rows == RowsOf(after);
 }
 
 bool Outgrows(const pb::Table& table, std::uint64_t rows) {
@@ -79,39 +173,9 @@ Result<pb::Layout> LayoutFromRuns(const pb::Table& table, Files& files) {
 }
 
 Status Relayout(Cluster& cluster, ChangeOptions options, const LayoutChooser& choose) {
-  const TableId id = options.table;
-  const auto change = SC_TRY(Change::Begin(cluster, std::move(options)));
-  const pb::State& base = change->base()->state;
-  const auto old = std::ranges::find(base.tables(), std::to_underlying(id), &pb::Table::id);
-  if (old == base.tables().end() || !old->has_layout()) return {};
-
-  Files files(cluster.network(), base.nodes());
-  pb::Table planned = *old;
-  *planned.mutable_layout() = SC_TRY(choose(*old, files));
-  // Learned cuboids hold the same facts under any layout.
-  *planned.mutable_layout()->mutable_learned() = old->layout().learned();
-  for (const cube::Kind kind : cube::kKinds)
-    cube::SetLag(*planned.mutable_layout(), kind, cube::LagOf(old->layout(), kind));
-  cube::NoteEntities(*planned.mutable_layout(), cube::EntitiesIn(old->layout()));
-  planned.mutable_layout()->set_last_cuboid_id(old->layout().last_cuboid_id());
-  PlaceCubeFragments(base, planned);
-  // That would lose marked rows. The runs then take the new layout only as they are merged.
-  const bool rewrite_all =
-      !HasKeptRows(*old) &&
-      !std::ranges::equal(old->layout().fragment_by(), planned.layout().fragment_by());
-  const std::vector<pb::Shard> rebuilt =
-      SC_TRY(Rebuild(cluster.network(), change->id(), base.nodes(), planned, rewrite_all));
-  SC_TRY(change->Commit([&](pb::State& state) -> Result<Effect> {
-    pb::Table* table = FindTable(state, id);
-    if (table == nullptr || !HaveSameMarks(*table, *old)) return Effect::kNone;
-    *table->mutable_layout() = planned.layout();
-    PlaceCubeFragments(state, *table);
-    ReplaceFiles(*table, rebuilt);
-    if (rewrite_all && HasMarks(*old)) {
-      NotePurged(*table, SlicesToPurge(*old), old->erasing().marked_rows());
-    }
-    return Effect::kNewLayout;
-  }));
+  if (SC_TRY(TryRelayout(cluster, options, choose))) return {};
+  options.lock = pb::TABLE_LOCK_REWRITE;
+  SC_TRY(TryRelayout(cluster, options, choose));
   return {};
 }
 

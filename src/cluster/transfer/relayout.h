@@ -14,6 +14,9 @@ namespace shellcube::cluster {
 // Its facts. While its cubes are given up, marked rows count too.
 std::uint64_t RowsOf(const pb::Table& table);
 
+// Of two versions of a table. Facts come only in batches, so the count shows any removal.
+bool HasOnlyGained(const pb::Table& before, const pb::Table& after);
+
 // Whether `rows` is so far past what the layout was chosen for that it should be chosen again.
 bool Outgrows(const pb::Table& table, std::uint64_t rows);
 
@@ -27,7 +30,9 @@ using LayoutChooser = std::function<Result<pb::Layout>(const pb::Table&, Files&)
 Result<pb::Layout> LayoutFromRuns(const pb::Table& table, Files& files);
 
 // A whole change, which commits a new layout of the same epoch. Runs are rewritten only if the
-// fragmentation dimensions differ. Requires: `options` has a table and TABLE_LOCK_REWRITE.
+// fragmentation dimensions differ, and the table has no marks. With TABLE_LOCK_NONE, loads wait
+// only while their own batches are added to the new cubes, but if facts are removed meanwhile it
+// starts again with TABLE_LOCK_REWRITE. Requires: `options` has a table, and one of those locks.
 Status Relayout(Cluster& cluster, ChangeOptions options,
                 const LayoutChooser& choose = LayoutFromRuns);
 

@@ -136,7 +136,8 @@ Result<std::vector<std::string>> AlterTable(const Session& session, const pb::Ta
                                                                    : Effect::kNewLayout;
   }));
   if (needs_layout) {
-    SC_TRY(session.Persist<void>([&] { return cluster::Relayout(session.cluster, options); }));
+    const auto beside_loads = session.Options("new layout", id, pb::TABLE_LOCK_NONE);
+    SC_TRY(session.Persist<void>([&] { return cluster::Relayout(session.cluster, beside_loads); }));
   }
   return added;
 }

@@ -192,10 +192,11 @@ class SliceBuilder {
     return Fail(code::kInvalid, std::format("a split takes {} of {} rows", placed, facts.rows));
   }
 
-  // A unit's runs are all of one period.
+  // A unit's runs are all of one period. A load is not cut, so that a history is one run a slice.
   void Write(Unit& unit, int target, Facts& facts) {
-    if (!unit.files.empty() && unit.files.front()->period() != 0) {
-      return WriteRun(unit, target, facts, unit.files.front()->period());
+    if (unit.files.empty()) return WriteRun(unit, target, facts, 0);
+    if (const std::int32_t period = unit.files.front()->period(); period != 0) {
+      return WriteRun(unit, target, facts, period);
     }
     const auto cut = fragment::RowsByPeriod(schema_, request_.plan().layout(), facts, most_rows_);
     if (cut.size() < 2) return WriteRun(unit, target, facts, cut.empty() ? 0 : cut.begin()->first);
