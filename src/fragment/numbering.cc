@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
+#include <numeric>
 
 #include "base/error.h"
 
@@ -10,7 +12,10 @@ namespace shellcube::fragment {
 Numbering Numbering::Of(std::span<const RunEntities> runs, std::vector<std::size_t>& misfits) {
   Numbering numbering;
   misfits.clear();
-  for (std::size_t run = 0; run < runs.size(); ++run) {
+  std::vector<std::size_t> order(runs.size());
+  std::ranges::iota(order, 0UZ);
+  std::ranges::stable_sort(order, std::greater(), [&](auto run) { return runs[run].ids.size(); });
+  for (const std::size_t run : order) {
     if (runs[run].numbers.size() != runs[run].ids.size() ||
         !numbering.Join(runs[run].ids, runs[run].numbers)) {
       misfits.push_back(run);

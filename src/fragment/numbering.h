@@ -24,7 +24,8 @@ struct RunEntities {
 class Numbering {
  public:
   // What opening a slice and building for it both arrive at. First the runs whose numbers agree
-  // are joined, in order. Then the others' ids are added, and `misfits` lists those runs.
+  // are joined, those with most entities first. Then the others' ids are added, and `misfits` lists
+  // those runs.
   static Numbering Of(std::span<const RunEntities> runs, std::vector<std::size_t>& misfits);
 
   // The number of each of `ids`, which ascend. A new one gets the lowest that is free.

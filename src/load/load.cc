@@ -53,10 +53,11 @@ Result<Loaded> UnlessRepeat(const Session& session, const LoadRequest& request,
   std::vector<std::uint32_t> key = SC_TRY(KeyColumns(table.schema(), request.replace_by));
   std::vector<std::filesystem::path> files =
       SC_TRY(ListFiles(request.paths, &table.schema(), progress.notes));
-  const std::jthread watch =
+  std::jthread watch =
       cluster::WatchQueries(session.cluster.network(), SC_TRY(session.Reach())->state.nodes());
   Part part(session, request, progress, TableId{table.id()}, std::move(key),
             SC_TRY(HashedFiles::Hash(std::move(files))));
+  part.pacing = watch.get_stop_source();
   if (FindBatch(table, request.batch) != nullptr) {
     const auto batch =
         SC_TRY(session.Persist<std::optional<pb::Batch>>([&] { return part.FindCommitted(); }));
@@ -80,6 +81,7 @@ Result<pb::Batch> Rehearse(Part& part) {
   SC_TRY(part.CheckNew(table, files));
   const pb::Assignment assignment = AssignmentFor(table);
   LabelBook labels(table.schema(), SC_TRY(FetchDeltas(files, assignment.dictionary())));
+  labels.AllowForRemoved(RowsOnTheirWayOut(table, part.request.replace));
   const pb::Evidence evidence =
       SC_TRY(part.Read(assignment, files, labels, [](const fragment::Facts&) { return Status(); }));
   SC_TRY(Judge(table.schema(), evidence, part.progress.notes));

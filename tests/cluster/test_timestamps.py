@@ -71,6 +71,11 @@ def test_times_are_read_as_programs_write_them(times, file):
     assert set(loaded) == {"2026-01-31 23:00:00+00"}
 
 
+def test_many_different_times_load_from_csv(times, file):
+    values = [str(time) for time in pd.date_range("2026-01-01", periods=5000, freq="61s")]
+    assert times("timestamp").load(file(written(*values * 2, "NA"))) == [*values * 2, None]
+
+
 BERLIN = "[zones]\nv = 'Europe/Berlin'"
 
 
@@ -133,6 +138,13 @@ def test_infer_tells_dates_clocks_and_instants_apart(file):
     assert schema["measures"] == ["began timestamp", "sent timestamptz", "ended timestamp"]
     assert schema["dimensions"] == {"day": ["day date"]} and schema["formats"] == {"began": "dmy"}
     assert "In sent, the times are instants" in printed and "don't load" not in printed
+
+
+def test_times_are_a_level_only_if_there_is_no_other(file):
+    printed = infer(file("person_id,began,ended\n1,2026-01-31 09:00,2026-01-31 10:00\n")).stdout
+    schema = tomllib.loads(printed)
+    assert schema["dimensions"] == {"began": ["began text"]} and "needs a level" in printed
+    assert schema["measures"] == ["ended timestamp"]
 
 
 def test_a_table_gains_times_and_exports_them(times, file, tmp_path):

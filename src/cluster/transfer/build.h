@@ -54,6 +54,12 @@ class Feeder {
   // Requires: the facts have kBatchColumn.
   Status Add(fragment::Facts facts);
 
+  // All that was added, encoded, if none of it has been sent and it is within `most_bytes`. This
+  // feed then lacks it, and another should Adopt it. Requires: every Add has returned.
+  std::vector<std::string> HandOver(std::uint64_t most_bytes);
+  // It is sent by Finish.
+  void Adopt(std::string encoded);
+
   // Requires: every Add has returned.
   Result<pb::FeedReceipt> Finish();
 
@@ -76,7 +82,8 @@ void Unstage(net::Network& network, const pb::BuildPlan& plan);
 // Replaces `input`'s files, which may be some of a shard's, with as few as possible.
 struct Merge {
   pb::Shard input;
-  // Keys and homes. Empty means the input's own. Otherwise, the slices into which it splits.
+  // Keys and homes. Empty means the input's own. Otherwise, the slices into which it splits,
+  // with the runs that they have already.
   std::vector<pb::Shard> outputs;
 };
 

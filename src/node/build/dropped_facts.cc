@@ -75,9 +75,8 @@ Status StoreKeyRows(BuildJob& job, const pb::BuildTask& task, const fragment::Fa
     std::string run = fragment::BuildRun(plan.schema(), plan.layout(),
                                          fragment::Concatenate(plan.schema(), {&part, 1}),
                                          [&](auto ids) { return numbering.Add(ids); });
-    pb::File& file = *shard.add_files();
-    file = SC_TRY(job.Store(task.targets(0), std::move(run), part.rows).get());
-    file.set_period(fragment::kKeysPeriod);
+    *shard.add_files() =
+        SC_TRY(job.Store(task.targets(0), std::move(run), part.rows, fragment::kKeysPeriod).get());
   }
   return {};
 }
