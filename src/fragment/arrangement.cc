@@ -18,7 +18,6 @@ std::size_t LeastFragmentRows(std::size_t rows, std::size_t tiles) {
   constexpr std::size_t kMostFragments = 24;
   // Where entities have a row or two each, tiles are small however the run is cut.
   constexpr std::size_t kEnough = 1 << 15;
-  if (getenv("FR")) return atoi(getenv("FR"));
   return std::max({kBlockRows, rows / kMostFragments,
                    std::min(kRowsOfATile * tiles, std::max(kEnough, rows / 12))});
 }
