@@ -11,15 +11,13 @@
 namespace shellcube::fragment {
 namespace {
 
-// Smaller fragments let a query skip more, but it aggregates each tile of each fragment apart. See
-// journal/one-store.md.
+// Smaller fragments let a query skip more, but it opens each column of each fragment, and reads
+// each tile there apart. See journal/one-store.md.
 std::size_t LeastFragmentRows(std::size_t rows, std::size_t tiles) {
   constexpr std::size_t kRowsOfATile = 1000;
-  constexpr std::size_t kMostFragments = 24;
-  // Where entities have a row or two each, tiles are small however the run is cut.
   constexpr std::size_t kEnough = 1 << 15;
-  return std::max({kBlockRows, rows / kMostFragments,
-                   std::min(kRowsOfATile * tiles, std::max(kEnough, rows / 12))});
+  return std::max(
+      {kBlockRows, rows / 16, std::min(kEnough, std::max(kRowsOfATile * tiles, rows / 4))});
 }
 
 // Leaves the rows in their given order.

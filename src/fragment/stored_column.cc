@@ -40,6 +40,10 @@ std::shared_ptr<const char* const> OnlyArray(const std::shared_ptr<char>& array)
   return {both, &both->first};
 }
 
+void FetchLines(const char* begin, std::size_t bytes) {
+  for (std::size_t at = 0; at <= bytes; at += kLineBytes) __builtin_prefetch(begin + at, 0, 2);
+}
+
 // Calls `use` with a value of the unsigned type of that width.
 void ByWidth(std::size_t width, auto use) {
   if (width == 1) return use(std::uint8_t{});
@@ -151,9 +155,7 @@ std::size_t StoredColumn::CopyChecked(const Stream& stream, std::size_t fragment
   if (!stored.empty() && stored.size() <= out.size()) {
     std::memcpy(out.data(), stored.data(), stored.size());
     // The next block is probably as long, and arrives while this one is used.
-    for (std::size_t at = 0; at <= stored.size(); at += kLineBytes) {
-      __builtin_prefetch(stored.end() + at, 0, 2);
-    }
+    FetchLines(stored.end(), stored.size());
     const std::string_view copy(reinterpret_cast<char*>(out.data()),
                                 stored.size() - kChecksumBytes);
     if ((Checksum(copy) ^ LoadWord(&out[copy.size()])) == BlockKey(stream.salt, fragment, block)) {
@@ -242,10 +244,18 @@ std::shared_ptr<const char> StoredColumn::UnpackWhole(std::size_t fragment) cons
 }
 
 void StoredColumn::Credit(std::size_t fragment, double uses) const {
-  constexpr double kNsARow = 0.05;  // Against reading the unpacked array from memory.
+  constexpr double kNsARow = 0.02;  // Against reading the unpacked array from memory.
+  constexpr double kNsALookUp = 0.25;
   std::size_t stored = 0;
-  for (const Stream& stream : streams_) stored += stream.Of(fragment).size();
-  const double saving_ns = CopyingNs(stored) + (kNsARow * fragments_[fragment].rows);
+  unsigned bits = 0;
+  for (const Stream& stream : streams_) {
+    stored += stream.Of(fragment).size();
+    bits += stream.bits;
+  }
+  // Longer codes are translated one at a time.
+  const std::size_t look_ups = !table_.empty() && bits > 8 ? 8 * stored / bits : 0;
+  const double saving_ns = CopyingNs(stored) + (kNsARow * fragments_[fragment].rows) +
+                           (kNsALookUp * static_cast<double>(look_ups));
   kept_->slot(fragment).Credit(cache::Worth(uses * saving_ns));
 }
 
@@ -268,7 +278,11 @@ BlockReader StoredColumn::Open(std::size_t fragment) const {
   if (is_by_entity_) {
     reader.whole_ = UnpackWhole(fragment);
   } else {
-    for (const Stream& stream : streams_) WillRead(stream.Of(fragment));
+    for (const Stream& stream : streams_) {
+      const std::string_view stored = stream.Of(fragment);
+      WillRead(stored);
+      FetchLines(stored.data(), stored.size() / BlocksOf(fragment));
+    }
   }
   return reader;
 }
