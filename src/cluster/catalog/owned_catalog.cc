@@ -62,7 +62,8 @@ Result<Outcome> OwnedCatalog::Apply(const Transaction& transaction) {
     Outcome outcome = SC_TRY(etcd_.Apply(guarded));
     if (outcome.applied) return outcome;
     const std::uint64_t current = SC_TRY(Claim());
-    if (std::exchange(claim, current) == current) return outcome;
+    // An emptied catalog may have been claimed again at the same revision.
+    if (std::exchange(claim, current) == current && !transaction.guards.empty()) return outcome;
   }
 }
 
