@@ -16,15 +16,20 @@
 #include "cube/demand.h"
 #include "cube/learned.h"
 #include "cube/route.h"
+#include "cube/shape_log.h"
 #include "fragment/run.h"
 
 namespace shellcube {
 namespace {
 
-pb::Shapes ReadShapes(const std::string& path) {
-  pb::StoredShapes stored;
-  SC_CHECK(stored.ParseFromString(ReadFile(path).value().substr(8)));
-  return *stored.tables().rbegin();
+pb::Shapes ReadShapes(std::span<const std::string> paths) {
+  cube::ShapeLog log;
+  for (const std::string& path : paths) {
+    pb::StoredShapes stored;
+    SC_CHECK(stored.ParseFromString(ReadFile(path).value().substr(8)));
+    log.Add(*stored.tables().rbegin());
+  }
+  return log.ToMessage();
 }
 
 fragment::Facts SampleOf(const pb::TableSchema& schema, const std::vector<std::string>& runs) {
@@ -95,15 +100,15 @@ void Score(const pb::Table& table, const pb::Shapes& test, const fragment::Facts
 
 int Main(int argc, char** argv) {
   std::string state;
-  std::string train;
-  std::string test;
+  std::vector<std::string> train;
+  std::vector<std::string> test;
   std::vector<std::string> runs;
   double facts = 1e7;
   std::size_t nodes = 5;
   CLI::App app;
   app.add_option("--state", state)->required();
-  app.add_option("--train", train)->required();
-  app.add_option("--test", test)->required();
+  app.add_option("--train", train)->required()->delimiter(',')->allow_extra_args(false);
+  app.add_option("--test", test)->required()->delimiter(',')->allow_extra_args(false);
   app.add_option("--facts", facts);
   app.add_option("--nodes", nodes);
   app.add_option("RUN", runs)->required();
@@ -153,6 +158,10 @@ int Main(int argc, char** argv) {
       cells.size(), seconds, cells.at(cells.size() - 1), cells.at(cells.size() / 2), bytes / 1e6,
       table.layout().ByteSizeLong() / 1000, build_ns, merge_ns, 100 * choice.saved_after);
   Score(table, ReadShapes(test), sample);
+  for (const std::string& one : test) {
+    std::print("  {}", one);
+    Score(table, ReadShapes({&one, 1}), sample);
+  }
   return 0;
 }
 

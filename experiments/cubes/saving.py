@@ -18,8 +18,6 @@ from pathlib import Path
 
 import psycopg
 
-TRAINING = 40_000
-MEASURED = 6_000
 CLIENTS = 24
 TURNS = 4
 BESIDE_THE_MIX = {"unique_top", "ascending_top"}
@@ -28,7 +26,11 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--bin", type=Path, required=True)
 parser.add_argument("--rows", type=int, required=True)
 parser.add_argument("--shape", default="ordered")
+parser.add_argument("--training", type=int, default=10_000)
+parser.add_argument("--measured", type=int, default=3_000)
+parser.add_argument("--nodes", type=int, default=5)
 options = parser.parse_args()
+TRAINING, MEASURED = options.training, options.measured
 TABLE = ["--rows", options.rows, "--shape", options.shape]
 
 
@@ -49,7 +51,7 @@ def node_seconds():
 def timed(what, *words):
     began, cpu = time.monotonic(), node_seconds()
     printed = run("shellcube", *words, "--table", "visits").splitlines()[0]
-    print(f"{what}: {time.monotonic() - began:.1f} s, {node_seconds() - cpu:.0f} core-s; {printed}")
+    print(f"{what}: {time.monotonic() - began:.1f} s, {node_seconds() - cpu:.1f} core-s; {printed}")
 
 
 def load(folder, batch, *more):
@@ -57,6 +59,13 @@ def load(folder, batch, *more):
     if not more:
         run("shellcube", "create", folder / batch / "schema.toml")
     timed(batch, "load", "--batch", batch, *(path for path in printed if path.endswith("parquet")))
+
+
+def settle():
+    began, cpu = time.monotonic(), node_seconds()
+    while any(map(status().get, ["cuboids_behind", "shards_to_compact"])):
+        time.sleep(0.5)
+    print(f"settled after {time.monotonic() - began:.1f} s more, {node_seconds() - cpu:.1f} core-s")
 
 
 def statements(seed, count):
@@ -127,9 +136,10 @@ def measure(name, seed):
                 ask_all(texts[turn::TURNS], mode)
                 cpu[part, mode] += node_seconds() - before
     helped = collections.Counter()
-    cubed = []
+    cubed, whole = [], 0
     for part, texts in parts.items():
         for text, (plan, _) in ask_all([f"EXPLAIN ANALYZE {text}" for text in texts]).items():
+            whole += "Path: cube" in plan
             helped[part] += "Path: cube" in plan or "Cubes Helped" in plan
             helped["or sets"] += any(
                 sign in plan for sign in ["Path: cube", "Cubes Helped", "Sets Read"]
@@ -145,16 +155,16 @@ def measure(name, seed):
         f"{name}: saved {1 - ratio(*parts):.1%} (dashboards {1 - ratio('dashboard'):.1%},",
         f"drill-downs {1 - ratio('drill_down'):.1%},",
         f"both {1 / ratio('dashboard', 'drill_down'):.2f}x);",
-        f"helped {helped.total() / MEASURED:.1%}",
+        f"wholly from cells {whole / MEASURED:.1%}, helped {helped.total() / MEASURED:.1%}",
         f"(dashboards {helped['dashboard'] / len(parts['dashboard']):.1%}),",
-        f"or by sets {by_sets / MEASURED:.1%}; 250 clients: {drive(seed + 1, 'on')}",
+        f"or by sets {by_sets / MEASURED:.1%}",
     )
     return cubed
 
 
 def main(folder):
     os.environ["SHELLCUBE_CLUSTER"] = str(folder / "cluster")
-    run("shellcube", "up")
+    run("shellcube", "up", "--nodes", options.nodes)
     try:
         load(folder, "history")
         training = [text for texts in statements(11, TRAINING).values() for text in texts]
@@ -162,10 +172,10 @@ def main(folder):
         measure("before", 20)
         timed("optimize", "optimize")
         load(folder, "night", "--night", 1)
-        while not status()["healthy"] or status()["shards_to_compact"]:
-            time.sleep(1)
+        settle()
         drive(12, "on")
         cubed = measure("after", 30)
+        print(f"250 clients: {drive(31, 'on')}")
         print(f"cubes off, 250 clients: {drive(40, 'off')}")
         with ThreadPoolExecutor() as pool:
             crowd = pool.submit(drive, 50, "on")
@@ -187,5 +197,6 @@ def main(folder):
         run("shellcube", "down")
 
 
-with tempfile.TemporaryDirectory() as scratch:
-    main(Path(scratch))
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch:
+        main(Path(scratch))

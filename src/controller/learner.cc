@@ -10,6 +10,7 @@
 
 #include "cluster/transfer/cuboid_rounds.h"
 #include "cluster/transfer/optimize.h"
+#include "cluster/transfer/shape_logs.h"
 #include "cluster/waiting.h"
 
 namespace shellcube::controller {

@@ -100,6 +100,17 @@ void AddCounts(pb::Cuboid& cuboid) {
 
 }  // namespace
 
+Assembly WithLackedBatches(CellPlan plan, const pb::Cuboid& cuboid) {
+  Assembly assembly{.plan = std::move(plan), .of_cells = cuboid};
+  if (!assembly.plan.lags()) return assembly;
+  const Expr is_newer = query::IsAtLeast(ColumnOf(std::to_underlying(kBatchColumn)),
+                                         assembly.plan.totals->first_lacked_batch);
+  std::vector<const Expr*> tests = TestsOf(cuboid);
+  tests.insert(tests.begin(), &is_newer);  // So that no other column of an older run is read.
+  assembly.of_facts = WithTests(cuboid, tests);
+  return assembly;
+}
+
 std::optional<query::Partial> Combine(const pb::Cuboid& whole, const Assembly& assembly,
                                       query::Partial cells, query::Partial facts) {
   if (!assembly.of_facts) return cells;
@@ -150,7 +161,7 @@ Assembler::Census Assembler::CensusOf(std::uint32_t by, std::uint32_t level, con
   const auto& values = router_.table().layout().values();
   Census census;
   const auto route = router_.Route(request);
-  if (route && std::cmp_less(by, values.size()) &&
+  if (route && route->first_lacked_batch == 0 && std::cmp_less(by, values.size()) &&
       values[static_cast<int>(by)] <= kMostCensusRows) {
     Result<query::Partial> answer = ask(*route, request);
     if (!answer && !answer.error().Is(code::kUnavailable)) return nullptr;
@@ -208,7 +219,7 @@ std::optional<Assembly> Assembler::WithEdges(const pb::Cuboid& cuboid, const pb:
     const std::optional<pb::Form> coarser = WithWhole(form, level, parent->id());
     const auto plan =
         coarser ? router_.Plan(*coarser, NeedsTotals(cuboid), kMostReadShare) : std::nullopt;
-    if (!plan || parent->type() == pb::TYPE_DOUBLE) continue;
+    if (!plan || plan->lags() || parent->type() == pb::TYPE_DOUBLE) continue;
     const Census census = CensusOf(parent->id(), level, ask);
     if (!census) continue;
 
@@ -268,7 +279,7 @@ std::optional<Assembly> Assembler::LessExcluded(const pb::Cuboid& cuboid, const 
   pb::Cuboid total = WithTests(cuboid, others);
   AddCounts(total);
   const auto route = router_.Route(total, kMostReadShare);
-  if (!route) return std::nullopt;
+  if (!route || route->first_lacked_batch != 0) return std::nullopt;
   others.insert(others.begin(), any_fails.args_size() == 1 ? &any_fails.args(0) : &any_fails);
   return Assembly{.plan = {.totals = route},
                   .of_cells = total,

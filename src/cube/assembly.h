@@ -1,8 +1,8 @@
-// Answers a query from cells and a few facts together, when no mini-cube has one of the levels that
-// it filters by. There are two ways:
+// Answers a query from cells and one scan of a few facts together. There are three ways:
+//   - A cuboid that lags has the earlier batches, and the newer ones are scanned.
 //   - A range of days is its whole months, from cells, plus a scan of the days at its edges.
 //   - A test that keeps nearly every fact is the cells' total, less a scan of those that it
-//   excludes.
+//     excludes.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -25,6 +25,9 @@ struct Assembly {
   std::optional<pb::Cuboid> of_facts;  // Absent if there are no such facts.
   bool subtracts = false;
 };
+
+// The plan's cells, and if it lags a scan of the newer batches.
+Assembly WithLackedBatches(CellPlan plan, const pb::Cuboid& cuboid);
 
 // What a scan for `whole` would give. Gives nothing if the facts' sums aren't finite, and so can't
 // be taken away.

@@ -4,9 +4,7 @@
 #include <map>
 #include <ranges>
 
-#include "cube/needs.h"
 #include "cube/subtraction.h"
-#include "query/cuboid/building.h"
 #include "query/cuboid/split.h"
 
 namespace shellcube::cube {
@@ -59,17 +57,6 @@ Result<query::Partial> ReadCells(const CellPlan& plan, const pb::Cuboid& cuboid,
   const query::SplitCuboid split = query::SplitEntities(cuboid);
   query::Partial people = SC_TRY(ReadPeople(plan.people, split.entities, ask));
   return query::Rejoin(cuboid, std::move(people), SC_TRY(ask(*plan.totals, split.others)));
-}
-
-pb::Cuboid OfLackedBatches(const CubeRoute& route, pb::Cuboid cuboid) {
-  pb::Expr batch = query::Node(pb::Expr::COLUMN, false);
-  batch.set_value(std::to_underlying(kBatchColumn));
-  // It goes first, so that older runs are passed over before any other column is read.
-  pb::Expr all = query::Node(pb::Expr::AND, false);
-  *all.add_args() = query::IsAtLeast(batch, route.first_lacked_batch);
-  for (const pb::Expr* test : TestsOf(cuboid)) *all.add_args() = *test;
-  *cuboid.mutable_filter() = std::move(all);
-  return cuboid;
 }
 
 }  // namespace shellcube::cube

@@ -154,7 +154,8 @@ class Chooser {
 
   [[nodiscard]] bool Fits(Cost cost) const {
     const Cost all = spent_ + cost;
-    return all.bytes <= budget_.bytes && all.build_ns <= budget_.build_ns;
+    return all.bytes <= budget_.bytes && all.build_ns <= budget_.build_ns &&
+           all.people_ns <= budget_.people_ns;
   }
 
   // The needs that the candidate would make cheaper if it had their states, and by how much.
@@ -213,6 +214,7 @@ class Chooser {
     offer.states =
         candidate.built ? demand_.StatesOf(candidate.built->states()) : ChooseStates(candidate);
     offer.cost = candidate.cost.With(offer.states.count(), BytesOf(offer.states));
+    if (candidate.outline.people) offer.cost.people_ns = offer.cost.build_ns;
     if (candidate.built != nullptr) {
       offer.cost.bytes = static_cast<double>(candidate.built->bytes()) * (candidate.cells + 1) /
                          static_cast<double>(candidate.built->cells() + 1);

@@ -10,9 +10,11 @@ namespace {
 // With the groups, cubes keep within a quarter of the facts' bytes.
 constexpr double kBytesShare = 0.2;
 constexpr double kLeastBytes = 64 << 10;
-// Every load pays this too. At 1.5 billion facts, twice this would save one more hundredth of the
-// scanning: see journal/learned-cuboids.md.
-constexpr double kBuildNs = 8'000;
+// Cuboids lag until a night's facts have had this. At 1.5 billion facts, twice as much would save
+// one more hundredth of the scanning: see journal/people-in-cells.md.
+constexpr double kBuildNs = 16'000;
+// With 9 million facts a core, and a seventh of it, that takes five minutes.
+constexpr double kPeopleNs = 5'000;
 
 // A scan for a cuboid, for each fact. It takes twice as long once the cells outgrow the caches.
 constexpr double kPassNs = 1.5;
@@ -35,7 +37,7 @@ constexpr double kMostCells = 4e6;
 }  // namespace
 
 Cost BudgetOf(const pb::Table& table) {
-  Cost budget{.bytes = kLeastBytes, .build_ns = kBuildNs};
+  Cost budget{.bytes = kLeastBytes, .build_ns = kBuildNs, .people_ns = kPeopleNs};
   for (const pb::Shard& shard : table.shards()) {
     if (shard.key().kind() != pb::SHARD_KIND_SLICE) continue;
     for (const pb::File& file : shard.files()) {

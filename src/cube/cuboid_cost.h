@@ -10,11 +10,16 @@
 namespace shellcube::cube {
 
 struct Cost {
-  double bytes = 0;     // Of one copy.
-  double build_ns = 0;  // Of CPU time for each fact, whether of the table or of a batch.
+  double bytes = 0;      // Of one copy.
+  double build_ns = 0;   // Of CPU time for each fact, whether of the table or of a batch.
+  double people_ns = 0;  // The part of that which a night spends on the whole table again.
 
-  Cost operator+(Cost more) const { return {bytes + more.bytes, build_ns + more.build_ns}; }
-  Cost operator-(Cost less) const { return {bytes - less.bytes, build_ns - less.build_ns}; }
+  Cost operator+(Cost more) const {
+    return {bytes + more.bytes, build_ns + more.build_ns, people_ns + more.people_ns};
+  }
+  Cost operator-(Cost less) const {
+    return {bytes - less.bytes, build_ns - less.build_ns, people_ns - less.people_ns};
+  }
 };
 
 // It grows with the table.

@@ -14,14 +14,15 @@ namespace {
 constexpr std::size_t kMostDimensions = 7;
 constexpr double kMostSubsets = 4096;
 
+// These are measured: see journal/people-in-cells.md.
 // Of a scan that counts entities too, the share that goes to its other aggregates.
-constexpr double kShareOfMeasures = 0.7;
+constexpr double kShareOfMeasures = 0.3;
 // The same if cells could give that count, which then has the rest. Neither alone spares the scan.
 constexpr double kShareBesidePeople = 0.5;
 // Of a scan, what is left when it reads only the edges of a range, one level up and two levels up,
 // or only the facts that a weak test excludes.
-constexpr std::array kEdgeResidues = {0.3, 0.55};
-constexpr double kWeakResidue = 0.35;
+constexpr std::array kEdgeResidues = {0.45, 0.65};
+constexpr double kWeakResidue = 0.5;
 // A form that was seen once often came with its like, as the steps of one drill-down do.
 constexpr double kWeightOfOne = 0.6;
 
@@ -209,8 +210,8 @@ void Demand::Add(const pb::Shape& shape) {
     filtered_[prefix.dimension][prefix.depth - 1] += shape.requests();
   }
 
-  // A count of rows alone isn't worth a second scan.
-  if (form.counts_entities() && !has_people && codes.empty()) return;
+  // The entities would need a scan of their own.
+  if (form.counts_entities() && !has_people) return;
   const auto without = [&](std::span<const std::uint32_t> spared) {
     std::vector<std::uint32_t> rest(form.levels().begin(), form.levels().end());
     std::erase_if(rest, [&](std::uint32_t level) { return std::ranges::contains(spared, level); });

@@ -180,7 +180,8 @@ std::optional<CellPlan> Router::Plan(const pb::Form& form, bool needs_totals,
   }
   if (!needs_totals) return plan;
   plan.totals = Route(form, most_share);
-  return plan.totals ? std::optional(std::move(plan)) : std::nullopt;
+  if (!plan.totals || (plan.lags() && !plan.people.empty())) return std::nullopt;
+  return plan;
 }
 
 }  // namespace shellcube::cube

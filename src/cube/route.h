@@ -30,6 +30,7 @@ struct CellPlan {
   std::optional<CubeRoute> totals;  // Absent if it only counts entities.
   std::vector<CubeRoute> people;    // For each set that counts them.
 
+  // One that does has no `people`.
   [[nodiscard]] bool lags() const { return totals && totals->first_lacked_batch != 0; }
 };
 

@@ -29,6 +29,7 @@ class ShapeLog {
   // `layout` has dropped. Calling it now and then bounds the log's size.
   void Age(std::chrono::sys_seconds now, const pb::Layout& layout);
 
+  [[nodiscard]] bool has_forms() const { return !forms_.empty(); }
   [[nodiscard]] std::uint64_t hits(std::uint32_t cuboid) const;
   // In one order, whatever order the requests came in.
   [[nodiscard]] pb::Shapes ToMessage() const;

@@ -1,5 +1,4 @@
 // The parts of an Execution that use mini-cubes, and that teach the table which ones it needs.
-#include <algorithm>
 #include <functional>
 
 #include "cluster/erasure/marks.h"
@@ -16,11 +15,6 @@ namespace {
 constexpr std::chrono::milliseconds kCubePatience{50};
 // The CPU time that asking one node takes, at both ends, beyond the scan that the node reports.
 constexpr double kAskingNs = 50'000;
-
-bool ReadsValues(const pb::Cuboid& cuboid) {
-  return std::ranges::any_of(cuboid.aggregates(),
-                             [](const pb::Aggregate& one) { return !one.args().empty(); });
-}
 
 }  // namespace
 
@@ -39,12 +33,7 @@ Result<query::Partial> Execution::AskCube(const cube::CubeRoute& route, const pb
       if (is_lacking) log.AddLacking(route.group);
     });
   }
-  if (is_lacking) return Fail(code::kUnavailable, cells.error().cause);
-  if (!cells || route.first_lacked_batch == 0) return cells;
-  std::vector<query::Partial> parts;
-  parts.push_back(*std::move(cells));
-  parts.push_back(SC_TRY(Scan(cube::OfLackedBatches(route, cuboid))));
-  return query::Merge(cuboid, std::move(parts));
+  return is_lacking ? Fail(code::kUnavailable, cells.error().cause) : std::move(cells);
 }
 
 Result<query::Partial> Execution::ReadCells(const cube::CellPlan& plan, const pb::Cuboid& cuboid) {
@@ -56,11 +45,11 @@ Result<std::optional<query::Partial>> Execution::FromCells(const pb::Cuboid& cub
                                                            bool may_scan) {
   std::optional<cube::Assembly> assembly;
   if (auto plan = table_->router->Plan(cuboid)) {
-    if (may_scan || !plan->lags()) assembly = {.plan = *std::move(plan), .of_cells = cuboid};
+    assembly = cube::WithLackedBatches(*std::move(plan), cuboid);
   } else if (may_scan) {
     assembly = table_->assembler->Plan(cuboid, std::bind_front(&Execution::AskCube, this));
   }
-  if (!assembly) return std::nullopt;
+  if (!assembly || (assembly->of_facts && !may_scan)) return std::nullopt;
   Result<query::Partial> cells = ReadCells(assembly->plan, assembly->of_cells);
   if (!cells && cells.error().Is(code::kUnavailable)) return std::nullopt;
   if (!cells) return std::unexpected(cells.error());
@@ -69,13 +58,12 @@ Result<std::optional<query::Partial>> Execution::FromCells(const pb::Cuboid& cub
 }
 
 // Without its other aggregates a count of entities reads no measure, and may read no fact at all.
-// Neither part is worth a second scan of its own, unless it spares the other one reading values.
+// There is never a second scan, which would wait in the nodes' queues again.
 Result<query::Partial> Execution::ScanWhatCubesLack(const pb::Cuboid& cuboid) {
   std::optional<query::Partial> whole = SC_TRY(FromCells(cuboid, true));
   if (const auto split = whole ? std::nullopt : query::SplitOffEntities(cuboid)) {
     std::optional<query::Partial> people = SC_TRY(FromCells(split->entities, false));
-    std::optional<query::Partial> others =
-        SC_TRY(FromCells(split->others, people || ReadsValues(cuboid)));
+    std::optional<query::Partial> others = SC_TRY(FromCells(split->others, people.has_value()));
     if (people || others) {
       if (!people) people = SC_TRY(Scan(split->entities));
       if (!others) others = SC_TRY(Scan(split->others));

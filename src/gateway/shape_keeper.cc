@@ -4,6 +4,7 @@
 
 #include "base/file.h"
 #include "base/work.h"
+#include "proto/node.pb.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -28,6 +29,16 @@ ShapeKeeper::ShapeKeeper(net::Network& network, const ViewKeeper& views, std::fi
         const std::scoped_lock lock(mutex_);
         calls_.emplace_back(request.table(), std::move(call));
         asked_.notify_one();
+      });
+  network.Handle<pb::RestoreShapesRequest>(
+      {net::Role::kAdmin},
+      [this](const pb::RestoreShapesRequest& request, const std::shared_ptr<net::Call>& call) {
+        for (const pb::Shapes& shapes : request.tables()) {
+          With(shapes.table(), [&](cube::ShapeLog& log) {
+            if (!log.has_forms()) log.Add(shapes);
+          });
+        }
+        call->Respond(pb::Done());
       });
   thread_ = std::jthread([this](const std::stop_token& stop) { Keep(stop); });
 }

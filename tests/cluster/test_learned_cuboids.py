@@ -5,7 +5,8 @@ import random
 
 import pytest
 
-from harness import wait_until
+from harness import BIN, wait_until
+from needs import RELEASED, needs_released
 
 SCHEMA = """
 table = "visits"
@@ -163,11 +164,14 @@ def test_erasures_reach_them_and_optimize_brings_back_extremes(learned):
     assert check(learned, 6) > 50
 
 
-def test_a_backup_has_them(learned, make_cluster, tmp_path):
+def test_a_backup_has_them_and_their_log(learned, make_cluster, tmp_path):
     learned.run("backup", "--to", tmp_path / "saved")
     other = make_cluster(nodes=3, disks=1)
     other.run("restore", "--from", tmp_path / "saved")
     assert ids(other) == ids(learned)
+    logged = optimize(learned).stdout.rpartition(" for ")[2]
+    assert logged != "0 requests in the log\n"
+    assert optimize(other).stdout.endswith(logged)
     assert check(other, 7) > 50
 
 
@@ -204,3 +208,22 @@ def test_the_controller_learns_by_itself(make_cluster, monkeypatch):
     cluster = filled(make_cluster(nodes=3, disks=1))
     seeds = iter(range(1000))
     wait_until(lambda: check(cluster, next(seeds)) > 50, what="learned cuboids to be used")
+
+
+@needs_released
+def test_an_upgrade_keeps_them_and_their_log(make_cluster):
+    cluster = make_cluster(start=False)
+    cluster.program = RELEASED / "bin/shellcube"
+    cluster.up("--nodes", 3, "--disks", 1)
+    check(filled(cluster), "training")
+    logged = optimize(cluster).stdout.rpartition(" for ")[2]
+    before = ids(cluster)
+    cluster.down()
+    cluster.program = BIN / "shellcube"
+    cluster.up()
+    assert ids(cluster) == before
+    assert optimize(cluster).stdout.endswith(logged)
+    load(cluster, "night", 3000)
+    assert check(cluster, 1) > 50
+    wait_until(lambda: cluster.status()["cuboids_behind"] == 0, what="the cuboids")
+    assert check(cluster, 2) > 50

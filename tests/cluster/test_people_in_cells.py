@@ -37,6 +37,8 @@ TILES = [
     ("ROLLUP (class, sex)", f"{COUNT}, avg(cost)", ["payer = 'p1'"]),
     ("month", f"{COUNT}, count(*)", ["sex = {sex}"]),
     ("consent, decade", COUNT, ["class = 'k0'"]),
+    ("site, class, decade", "sum(cost), max(cost), count(*)", ["payer = 'p1'"]),
+    ("dose, payer, consent", "avg(cost)", ["region = {region}"]),
     # A person may be in several of these regions, so cells must refuse.
     ("sex", f"{COUNT}, count(cost)", ["region <> {region}"]),
 ]
@@ -226,6 +228,31 @@ def test_cells_alone_answer_only_what_adds_up(visits):
         wait_until(lambda: "Cubes Helped: true" in explained(session, f"{BY_MONTH} GROUP BY 1"))
         for other in "year BETWEEN 2022 AND 2023", "(year >= 2023 OR year IS NULL)":
             assert "Path: cube" not in explained(session, SINCE.replace("year >= 2023", other))
+
+
+def test_cells_answer_under_a_policy_on_levels_and_a_joined_map(visits):
+    cluster = visits.cluster
+    password = cluster.run("user add", "ana").stdout.strip()
+    cluster.run("grant", "--user", "ana", "--table", "visits")
+    cluster.run("policy add", "r1", "--user", "ana", "--table", "visits", "--where", "region=r1")
+    names = "(VALUES ('F', 'women'), ('M', 'men')) names (sex, name)"
+    sql = (
+        f"SELECT name, {COUNT}, count(*) FROM visits JOIN {names} USING (sex) GROUP BY 1 ORDER BY 1"
+    )
+    narrowed = sql.replace("GROUP BY", "WHERE region = 'r1' GROUP BY")
+    with cluster.connect(user="ana", password=password) as ana:
+        ana.execute("SET shellcube.result_cache = off")
+
+        def reads_cells():
+            hits = f"SELECT sum(hits) FROM shellcube.cuboids WHERE aggregates LIKE '{COUNT}%'"
+            before = cluster.query(hits)
+            assert ana.execute(sql).fetchall() == visits.oracle.execute(narrowed).fetchall()
+            return cluster.query(hits) > before
+
+        for _ in range(10):
+            ana.execute(sql)
+        visits.optimize()
+        wait_until(reads_cells)
 
 
 def test_a_load_leaves_them_behind_and_totals_still_serve(visits):

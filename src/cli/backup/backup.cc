@@ -19,6 +19,7 @@
 #include "cluster/catalog/users.h"
 #include "cluster/cluster.h"
 #include "cluster/transfer/files.h"
+#include "cluster/transfer/shape_logs.h"
 #include "net/anchors.h"
 
 namespace shellcube::cli {
@@ -146,6 +147,7 @@ Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cl
   *backup.mutable_groups() = access.groups();
   *backup.mutable_shared() = access.shared();
   backup.set_rights_unconfirmed(access.unconfirmed());
+  cluster::BackUpShapes(config, cluster.network(), backup);
   const std::vector<pb::File> wanted = DetachFiles(backup);
   SC_TRY(folder.Claim(backup));
   cluster::Files files(cluster.network(), pinned->state.nodes());

@@ -21,6 +21,7 @@
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/files.h"
+#include "cluster/transfer/shape_logs.h"
 #include "load/erasure/erase.h"
 #include "load/session.h"
 
@@ -365,6 +366,8 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
     SC_TRY(CheckNamesAreFree(session.config, cluster, subjects));
     const Prepared prepared = SC_TRY(Prepare(cluster.network(), *change, folder, backup, sequel));
     SC_TRY(Commit(cluster.network(), *change, backup, sequel, prepared, options));
+    cluster::RestoreShapes(session.config, cluster.network(), backup,
+                           [&](std::uint32_t saved) { return NewId(base, backup, saved); });
   }
   change.reset();
   // It publishes an earlier try, and saves the spare copy of the users.

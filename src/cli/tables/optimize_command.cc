@@ -7,6 +7,7 @@
 #include "cli/tables/table_session.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/transfer/optimize.h"
+#include "cluster/transfer/shape_logs.h"
 
 namespace shellcube::cli {
 namespace {

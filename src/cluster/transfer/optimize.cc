@@ -6,32 +6,27 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <mutex>
 
-#include "base/parallel.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/transfer/cuboid_rounds.h"
 #include "cluster/transfer/relayout.h"
 #include "cube/chooser.h"
-#include "cube/shape_log.h"
 
 namespace shellcube::cluster {
 namespace {
 
-// Long, since the choice is made without the log of a gateway that misses it.
-constexpr std::chrono::seconds kGatewayPatience{10};
 // Enough to see all but the rarest members, and from enough entities.
 constexpr std::size_t kSampleRows = 1 << 16;
 constexpr std::size_t kSampledRows = 1 << 19;
 // Of the log's scanning. Less isn't worth a change of layout, and is within a choice's noise.
 constexpr double kLeastGain = 0.02;
-// For each fact. It takes a node with 3.75 million facts about 4 s, when it has no queries.
-constexpr double kRoundBuildNs = 1000;
-// Shorter, so that the most useful cuboids serve soon.
-constexpr double kFirstRoundBuildNs = kRoundBuildNs / 4;
-// A round of people first decodes their levels, in about half a microsecond a fact.
-constexpr double kTimesLongerForPeople = 3;
+// For each fact. The first round is short, so that the most useful cuboids serve soon. Later ones
+// are long, since most nodes are idle while each one's largest cuboids are merged. The longest
+// takes a node with 3.75 million facts about 15 s, when it has no queries.
+constexpr double kFirstRoundBuildNs = 250;
+constexpr double kRoundGrowth = 4;
+constexpr double kRoundBuildNs = 4000;
 constexpr int kMostLostRounds = 8;
 // A choice that counted on cuboids which were given up is made again.
 constexpr int kMostChoices = 3;
@@ -191,7 +186,7 @@ class Optimizer {
     double round_ns = kFirstRoundBuildNs;
     for (int lost_rounds = 0; !rest.empty();) {
       const cube::Kind kind = cube::KindOf(rest.front().cuboid);
-      double ns = round_ns * (kind == cube::Kind::kPeople ? kTimesLongerForPeople : 1);
+      double ns = round_ns;
       std::vector<cube::NewCuboid> now;
       std::vector<cube::NewCuboid> later;
       for (const cube::NewCuboid& one : rest) {
@@ -213,7 +208,7 @@ class Optimizer {
         return Fail(code::kConflict, "facts keep being purged while cuboids are being built");
       }
       lost_rounds = 0;
-      round_ns = std::min(2 * round_ns, kRoundBuildNs);
+      round_ns = std::min(kRoundGrowth * round_ns, kRoundBuildNs);
       grown_.merge(round.fragments);
       rest = std::move(later);
       std::erase_if(rest, [&](const cube::NewCuboid& one) {
@@ -244,24 +239,6 @@ class Optimizer {
 
 bool NeedsRepair(const pb::Health& health) {
   return std::cmp_greater(health.under_replicated(), health.unavailable_size());
-}
-
-CollectedShapes CollectShapes(const Config& config, net::Network& network, TableId table) {
-  const std::vector<Member> gateways = config.WithRole(net::Role::kGateway);
-  pb::ShapesRequest request;
-  request.set_table(std::to_underlying(table));
-  CollectedShapes collected;
-  cube::ShapeLog log;
-  std::mutex mutex;
-  std::ignore = ParallelFor(gateways.size(), gateways.size(), [&](std::size_t index) {
-    const auto reply = network.Ask<pb::Shapes>({gateways[index].Address(), net::Role::kGateway},
-                                               request, {}, kGatewayPatience);
-    const std::scoped_lock lock(mutex);
-    reply ? log.Add(reply->message) : collected.silent_gateways.push_back(gateways[index].name);
-    return Status();
-  });
-  collected.shapes = log.ToMessage();
-  return collected;
 }
 
 Result<Optimized> Optimize(Cluster& cluster, const OptimizeOptions& options,

@@ -4,22 +4,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <string>
-#include <vector>
 
 #include "cluster/catalog/change.h"
-#include "cluster/runtime/config.h"
 #include "proto/shapes.pb.h"
 
 namespace shellcube::cluster {
-
-struct CollectedShapes {
-  pb::Shapes shapes;
-  std::vector<std::string> silent_gateways;
-};
-
-// The logs of all the gateways that answer, merged.
-CollectedShapes CollectShapes(const Config& config, net::Network& network, TableId table);
 
 // Whether some file lacks a copy that repair is making, or will make unless its node returns.
 bool NeedsRepair(const pb::Health& health);
