@@ -64,6 +64,5 @@ the purge and tries again, but [a replacement can't](bugs/replaced-labels-still-
 ## A purge is no withdrawal
 
 A purge's commit raises `erasure_version`, from which gateways inferred that shared tables had lost rows. A transaction that began after the withdrawal
-could then fail with 40001. A gateway now also wants a new epoch, or a shared table whose rows changed under the same token. A serial of the last
-deletion in `Access` would say so directly, and should replace that inference.
-By reading, it misses a deletion that makes no epoch, if the table is shared again before the gateway has seen that version.
+could then fail with 40001. Wanting a new epoch or changed rows as well missed a deletion that makes no epoch, if the table was shared again before the gateway had seen that version.
+So every withdrawal now records the serial that it leaves in `Access`, and nothing is inferred. It does so even if it deletes nothing, since a copy that has been replaced may have the person.

@@ -34,3 +34,11 @@ Of the reproductions, the one for an id before a colon reads the shared table af
 `test_the_first_entity_sets_aside_what_may_hold_its_ids` keeps what it checked.
 The one for ids as `char(8)` and `double precision` expects them to be shared, and they are now refused, as
 `test_ids_of_another_type_or_badly_declared_are_refused` checks. Those for a reused serial and a full catalog need `ids => '{}'`.
+
+## Three escapes
+
+A column escaped if it was named as some level, or was a second id cast to another type. Refusing every undeclared column would close both, but break the manual's code list.
+So values may now count against a column, and never for it: one that passed by its name or type is refused if any value is a whole number, or if it is text and some entity is.
+The price is that an arm or an age beside the ids needs `ids`, and that such a table from 0.3.1 is set aside.
+
+A cohort also escaped once its table was made again with another entity. A column now has its recorded entity and those of its tables as they are.

@@ -34,7 +34,7 @@ A standby now gets its source's grants and new users, which the merge never gave
 | Gateways keep a copy, and merge what it takes away, as in 0.3.1 | It leaks until such a gateway starts, and for good if all are lost |
 | Trust the catalog's copy if it is no older than the state's | A catalog from a snapshot passes that test and lacks the revocation |
 | Refuse logins until the operator confirms | Safe, but PostgreSQL's refusal names no remedy, and open sessions need another guard |
-| Refuse reads until the operator confirms | Chosen |
+| Refuse reads until the operator confirms | Chosen first. A removed user could still log in, so logins are now refused too, with the remedy added by a hook |
 
 The refusal is in the check that already stops a removed user's open sessions, so it covers cursors, shared tables and analysts' own tables.
 The catalog's copy stays, taken whole, because it usually leaves the operator nothing to repeat. A backup of unconfirmed rights restores them as unconfirmed.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "cluster/catalog/users.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/gather/joint_slices.h"
@@ -57,18 +58,6 @@ TableView MakeTableView(const pb::State& state, const pb::Table& stored,
   return view;
 }
 
-// A purge raises the erasure's version too, but makes no epoch and deletes no shared row. Across
-// epochs the rows can't tell, since a table may have been shared again after it lost some.
-bool MayHaveErasedSharedRows(const pb::State& before, const pb::State& after) {
-  if (before.erasure_version() == after.erasure_version()) return false;
-  if (before.epoch() != after.epoch()) return true;
-  return std::ranges::any_of(before.access().shared(), [&](const pb::Shared& old) {
-    return std::ranges::any_of(after.access().shared(), [&](const pb::Shared& now) {
-      return now.token() == old.token() && now.name() == old.name() && now.rows() != old.rows();
-    });
-  });
-}
-
 }  // namespace
 
 std::optional<Source> FewOfSample(const pb::State& state, const Source& source,
@@ -108,9 +97,6 @@ Result<ViewPtr> View::Make(cluster::SnapshotPtr snapshot, const View* earlier,
         images.Make(view->state(), *table.table, before != nullptr ? before->dictionary : nullptr));
   }
   view->is_remade_ = earlier != nullptr && earlier->state().version() == view->state().version();
-  view->erasure_serial_ = view->state().access().serial();
-  if (earlier != nullptr && !MayHaveErasedSharedRows(earlier->state(), view->state()))
-    view->erasure_serial_ = std::min(view->erasure_serial_, earlier->erasure_serial_);
   view->Announce(earlier);
   return view;
 }
@@ -210,7 +196,7 @@ pb::PinReply View::Describe(bool with_tables) const {
   reply.set_version(state().version());
   reply.set_epoch(state().epoch());
   reply.set_access_serial(state().access().serial());
-  reply.set_erasure_serial(erasure_serial_);
+  reply.set_erasure_serial(cluster::WithdrawalSerial(state().access()));
   if (!with_tables && !is_remade_) return reply;
   for (const pb::Table& table : cluster::LiveTables(state())) {
     const TableView& view = tables_.at(table.id());

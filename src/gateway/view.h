@@ -104,7 +104,6 @@ class View {
   absl::flat_hash_map<std::uint32_t, TableView> tables_;
   Holdings held_;
   bool is_remade_ = false;
-  std::uint64_t erasure_serial_ = 0;  // As in pb::PinReply.
 
   mutable std::mutex joining_;  // Taken before `mutex_`.
   mutable std::map<std::vector<std::uint32_t>, TableView> joins_;

@@ -6,6 +6,7 @@ from itertools import repeat
 
 import psycopg
 import pytest
+from test_shared_tables import create, share
 
 from analysts import add_analyst
 from harness import wait_until
@@ -145,6 +146,27 @@ def test_a_withdrawal_reaches_the_statistics(team):
         assert ana.execute(sampled).fetchone() == (1,)
         cluster.run("withdraw", "--table", "visits", 7)
         assert ana.execute(sampled).fetchone() == (0,)
+
+
+def test_a_deletion_that_makes_no_epoch_is_seen_though_the_table_is_shared_again(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1, gateways=2)
+    for table in "main", "pilot":
+        create(cluster, table, "pid bigint")
+    cluster.run("group add", "team")
+    with cluster.connect(1) as author, cluster.connect(0) as reader:
+        share(author, "cohort", "SELECT generate_series(1, 3) AS pid", ids={"pid": "main"})
+        cluster.run("withdraw", "--table", "pilot", "--only", 2)
+        cluster.run("withdraw", "--table", "main", "--only", 3)
+        wait_until(lambda: ask(reader, "SELECT count(*) FROM team.cohort") == (2,))
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        cluster.pause("gateway-0")
+        try:
+            cluster.run("withdraw", "--table", "pilot", 2)
+            author.execute("""SELECT shellcube.share('cohort', 'team', '{"pid": "main"}')""")
+        finally:
+            cluster.resume("gateway-0")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            reader.execute("TABLE team.cohort")
 
 
 JOINED = "SELECT count(DISTINCT participant_id) FROM visits JOIN team.moving USING (participant_id)"

@@ -30,8 +30,6 @@ def test_a_revocation_outlives_its_every_copy(make_cluster, tmp_path, loses_gate
     ana, bob = (add_analyst(cluster, name, "visits") for name in ("ana", "bob"))
     cluster.run("group add", "cardio", "ana")
     share(cluster, "treated")
-    with ana() as session:
-        session.execute("CREATE TABLE own AS SELECT 1")
     revoke = "revoke", "--user", "ana", "--table", "visits"
     lose(cluster, lambda: cluster.run(*revoke))
     lose_the_catalog(cluster)
@@ -40,9 +38,8 @@ def test_a_revocation_outlives_its_every_copy(make_cluster, tmp_path, loses_gate
     told = cluster.run("recover", "--accept-loss").stdout
     cluster.up()
     load(cluster, "visits", "one", 1, 2)
-    for table in ["visits", "cardio.treated"] + ([] if loses_gateway else ["own"]):
-        with ana() as session, pytest.raises(psycopg.Error, match="user confirm"):
-            session.execute(f"SELECT count(*) FROM {table}")
+    with pytest.raises(psycopg.OperationalError, match="user confirm"):
+        ana()
     assert "user confirm" in told
     assert "user confirm" in cluster.run("user list").stderr
     assert "user confirm" in cluster.run("status", "--check", check=False).stdout
@@ -50,9 +47,10 @@ def test_a_revocation_outlives_its_every_copy(make_cluster, tmp_path, loses_gate
     cluster.run("backup", "--to", tmp_path)
     new = make_cluster(nodes=3, disks=1)
     assert "user confirm" in new.run("restore", "--from", tmp_path).stderr
+    assert new.query("SELECT rolcanlogin FROM pg_roles WHERE rolname = 'ana'") == [(False,)]
 
     cluster.run(*revoke)
-    assert count(bob) == "42501"
+    assert count(bob) == "refused"
     cluster.run("user confirm")
     assert (count(ana), count(ana, "cardio.treated"), count(bob)) == ("42501", 0, 2)
 

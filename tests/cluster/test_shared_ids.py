@@ -77,7 +77,8 @@ def test_a_row_goes_with_any_of_its_people(cluster, ana):
 
 
 def test_a_list_without_ids_keeps_its_rows(cluster, ana):
-    share(ana, "sexes", "SELECT '31' AS sex, true AS wanted, current_date AS since")
+    share(ana, "sexes", "SELECT '31' AS sex", ids={})
+    share(ana, "days", "SELECT true AS wanted, current_date AS since")
     share(ana, "doses", "SELECT 31 AS dose", ids={})
     cluster.run("withdraw", "--table", "visits", 31)
     assert (column_of(ana, "team.sexes"), column_of(ana, "team.doses")) == (["31"], [31])
@@ -92,6 +93,13 @@ def test_a_list_without_ids_keeps_its_rows(cluster, ana):
         ("'P7'::char(8) AS donor", None, "donor is character"),
         ("gen_random_uuid() AS donor", None, "donor is uuid"),
         ("'{P7}'::varchar(8)[] AS who", {"who": "samples"}, "could not tell whose rows"),
+        ("'7' AS sex", None, "sex may hold"),
+        ("'P7' AS sex", None, "sex may hold"),
+        ("7 AS pid, 8.0 AS control", None, "control may hold"),
+        ("7 AS pid, 8::int AS control", None, "control may hold"),
+        ("7 AS pid, 8e15::float8 AS control", None, "control may hold"),
+        ("7 AS pid, ' 08' AS control", None, "control may hold"),
+        ("7 AS pid, ARRAY['8'] AS control", None, "control may hold"),
         ("7 AS pid", {}, "pid is named as the entity of visits"),
         ("7 AS pid, 8 AS control", {"control": "visits"}, "pid is named as the entity of visits"),
         ("7 AS who", {"whom": "visits"}, 'no column "whom"'),
@@ -105,6 +113,19 @@ def test_ids_of_another_type_or_badly_declared_are_refused(ana, column, ids, mes
     ana.execute("DROP TABLE IF EXISTS vague")
     with pytest.raises(errors.DatabaseError, match=message):
         share(ana, "vague", f"SELECT {column}", ids=ids)
+
+
+@pytest.mark.parametrize("entity", ["guest bigint", "lodger text"])
+def test_a_cohort_follows_a_table_that_is_made_again_with_another_entity(cluster, ana, entity):
+    table = f"of_{entity.split()[0]}"
+    create(cluster, table, "lodger bigint")
+    share(ana, f"in_{table}", "SELECT generate_series(41, 43) AS lodger, 0.5 AS score")
+    drop(cluster, table)
+    create(cluster, table, entity)
+    cluster.run("withdraw", "--table", table, 41)
+    cluster.run("withdraw", "--table", table, "--only", 42)
+    assert column_of(ana, f"team.in_{table}") == [43]
+    drop(cluster, table)
 
 
 VAGUE = {
@@ -195,7 +216,7 @@ def test_the_upgrade_sets_aside_what_does_not_qualify(make_cluster, tmp_path):
         share(author, "uuids", f"SELECT '{mixed}'::uuid AS token")
         share(author, "renamed", "SELECT 'P7' AS who")
         share(author, "cohort", "SELECT unnest(ARRAY['P7', 'P8', 'P9']) AS token")
-        share(author, "sexes", "SELECT 'F' AS sex")
+        share(author, "flags", "SELECT true AS wanted")
     cluster.run("withdraw", "--table", "visits", "P7")
     cluster.run("backup", "--to", tmp_path)
     cluster.down()
@@ -206,7 +227,7 @@ def test_the_upgrade_sets_aside_what_does_not_qualify(make_cluster, tmp_path):
     with ana() as author, bo() as reader:
         assert_set_aside(cluster, author, reader, ["uuids", "renamed"])
         assert column_of(reader, "team.cohort") == ["P9"]
-        assert column_of(reader, "team.sexes") == ["F"]
+        assert column_of(reader, "team.flags") == [True]
 
     other = make_cluster(nodes=3, disks=1)
     said = other.run("restore", "--from", tmp_path).stderr

@@ -85,7 +85,9 @@ Status FillTable(net::Network& network, const pb::State& state, const pb::Shared
                  pb::Shared& shared) {
   shared.set_rows(Compressed(rows));
   if (!shared.has_ids() && !HasEntities(state)) return {};
-  pb::SharedIds ids = SC_TRY(ResolveIds(shared, state));
+  WholeNumbers numbers;
+  numbers.Add(rows);
+  pb::SharedIds ids = SC_TRY(ResolveIds(shared, numbers, state));
   *shared.mutable_ids() = std::move(ids);
   SC_TRY(DeleteRows(shared, Withdrawn(network, state, Withdrawn::For::kNewShare)));
   return {};
@@ -101,8 +103,14 @@ bool AwaitsReview(const pb::State& state) {
   return std::ranges::any_of(state.access().shared(), is_unreviewed) && HasEntities(state);
 }
 
+// Even if no shared table has the withdrawn now, an earlier copy of one may.
+void NoteWithdrawal(pb::State& state) {
+  state.mutable_access()->set_withdrawal_serial(state.access().serial());
+}
+
 void NoteDeletion(pb::State& state) {
   NoteEditOfAccess(state);
+  NoteWithdrawal(state);
   state.set_erasure_version(state.version() + 1);
 }
 
@@ -147,15 +155,17 @@ Status ForgetWithdrawn(net::Network& network, pb::State& state, const pb::TableS
   if (AwaitsReview(state)) SC_TRY(ReviewShared(network, state));
   const Withdrawn withdrawn(network, state, Withdrawn::For::kEarlierShare);
   const auto gone = [&](const pb::IdColumn& column) -> Result<WithdrawalKeys> {
-    if (!IsSameEntity(column.entity(), table.entity())) return {};
+    const bool is_own = std::ranges::contains(column.tables(), table.name());
+    const auto is_same = std::bind_front(IsSameEntity, table.entity());
+    if (std::ranges::none_of(EntitiesOf(column, state), is_same)) return {};
     if (leave_every_table) return WithdrawalKeys(keys.begin(), keys.end());
-    if (!std::ranges::contains(column.tables(), table.name())) return {};
+    if (!is_own) return {};
     return withdrawn(column);
   };
   bool has_deleted = false;
   for (pb::Shared& shared : *state.mutable_access()->mutable_shared())
     has_deleted |= SC_TRY(DeleteRows(shared, gone));
-  if (has_deleted) NoteDeletion(state);
+  has_deleted ? NoteDeletion(state) : NoteWithdrawal(state);
   return {};
 }
 
@@ -165,7 +175,9 @@ Result<bool> ReviewShared(net::Network& network, pb::State& state) {
   bool has_deleted = false;
   for (pb::Shared& shared : *state.mutable_access()->mutable_shared()) {
     if (awaits_review && IsUnreviewed(shared, state)) {
-      if (Result<pb::SharedIds> ids = ResolveIds(shared, state)) {
+      WholeNumbers numbers;
+      numbers.Add(SC_TRY(RowsOf(shared)));
+      if (Result<pb::SharedIds> ids = ResolveIds(shared, numbers, state)) {
         *shared.mutable_ids() = *std::move(ids);
       } else {
         shared.clear_ids();

@@ -1,6 +1,9 @@
 #include "cluster/catalog/shared_ids.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
+#include <cmath>
 #include <format>
 #include <nlohmann/json.hpp>
 #include <ranges>
@@ -46,13 +49,35 @@ bool HasTypeOf(const Column& column, const pb::ColumnSchema& entity) {
   return type == "smallint" || type == "integer" || type == "bigint";
 }
 
-// Whether its type, or its being a fact table's level or measure, shows that it holds no ids.
-bool IsPlain(const Column& column, const pb::State& state) {
+bool IsOfTimeOrTruth(const Column& column) {
   const std::string_view type = TypeOf(column);
   return type == "boolean" || type == "date" || type.starts_with("time") ||
-         std::ranges::any_of(LiveTables(state), [&](const pb::Table& table) {
-           return schema::FindColumn(table.schema(), column.name()).has_value();
-         });
+         type.starts_with("interval");
+}
+
+bool IsText(const Column& column) {
+  const std::string_view type = TypeOf(column);
+  return !type.ends_with("[]") && (type == "text" || type.starts_with("character"));
+}
+
+bool IsNumber(const Column& column) {
+  static constexpr auto kTypes = std::to_array<std::string_view>(
+      {"smallint", "integer", "bigint", "numeric", "real", "double precision"});
+  const std::string_view type = TypeOf(column);
+  return !type.ends_with("[]") && std::ranges::contains(kTypes, type.substr(0, type.find('(')));
+}
+
+// Whether none of its values can be an id, whatever its name and whatever that was cast to.
+bool HasNoIds(const Column& column, bool has_whole_number, const std::vector<Entity>& entities) {
+  const auto is_text = [](const Entity& entity) { return entity.column->type() == pb::TYPE_TEXT; };
+  return !has_whole_number &&
+         (IsNumber(column) || (IsText(column) && std::ranges::none_of(entities, is_text)));
+}
+
+bool IsNamedAsLevelOrMeasure(const Column& column, const pb::State& state) {
+  return std::ranges::any_of(LiveTables(state), [&](const pb::Table& table) {
+    return schema::FindColumn(table.schema(), column.name()).has_value();
+  });
 }
 
 std::unexpected<Error> OfOtherType(const Column& column, const Entity& entity) {
@@ -114,6 +139,30 @@ bool IsSameEntity(const pb::ColumnSchema& a, const pb::ColumnSchema& b) {
 
 bool HasEntities(const pb::State& state) { return !EntitiesOf(state).empty(); }
 
+std::vector<pb::ColumnSchema> EntitiesOf(const pb::IdColumn& column, const pb::State& state) {
+  std::vector entities{column.entity()};
+  for (const pb::Table& table : LiveTables(state)) {
+    const pb::ColumnSchema& entity = table.schema().entity();
+    if (!entity.name().empty() && std::ranges::contains(column.tables(), table.schema().name()) &&
+        std::ranges::none_of(entities, std::bind_front(IsSameEntity, entity))) {
+      entities.push_back(entity);
+    }
+  }
+  return entities;
+}
+
+void WholeNumbers::Add(const pb::SharedRows& rows) {
+  for (const pb::SharedRows::Row& row : rows.rows()) {
+    for (int column = 0; column < row.values_size(); ++column) {
+      double number = 0;
+      if (!AreIn(column) && absl::SimpleAtod(row.values(column), &number) &&
+          std::isfinite(number) && number == std::trunc(number)) {
+        columns_.insert(column);
+      }
+    }
+  }
+}
+
 Status CheckIdsAreComplete(const pb::Shared& shared, const pb::State& state) {
   for (const pb::Table& table : LiveTables(state)) {
     const std::string& name = table.schema().entity().name();
@@ -128,23 +177,26 @@ Status CheckIdsAreComplete(const pb::Shared& shared, const pb::State& state) {
   return {};
 }
 
-Result<pb::SharedIds> ResolveIds(const pb::Shared& shared, const pb::State& state) {
+Result<pb::SharedIds> ResolveIds(const pb::Shared& shared, const WholeNumbers& numbers,
+                                 const pb::State& state) {
   const std::vector<Entity> entities = EntitiesOf(state);
   if (shared.has_ids()) {
     SC_TRY(CheckIdsAreComplete(shared, state));
     return Declared(shared, entities);
   }
   pb::SharedIds ids = SC_TRY(NamedAsEntities(shared, entities));
-  for (const Column& column : shared.columns()) {
-    if (entities.empty() || IsPlain(column, state) ||
+  for (int index = 0; index < shared.columns_size(); ++index) {
+    const Column& column = shared.columns(index);
+    if (entities.empty() || IsOfTimeOrTruth(column) ||
         std::ranges::contains(ids.columns(), column.name(), &pb::IdColumn::name)) {
       continue;
     }
-    // A row that says whose it is can still name others, such as matched controls.
-    const auto is_alike = [&](const pb::IdColumn& id) {
-      return TypeOf(column).starts_with(schema::SqlTypeName(id.entity()));
-    };
-    if (!ids.columns().empty() && std::ranges::none_of(ids.columns(), is_alike)) continue;
+    // A row that says whose it is can still name others, such as matched controls. One that doesn't
+    // may have its id inside another value.
+    if (HasNoIds(column, numbers.AreIn(index), entities) &&
+        (!ids.columns().empty() || IsNamedAsLevelOrMeasure(column, state))) {
+      continue;
+    }
     nlohmann::json without = nlohmann::json::object();
     for (const pb::IdColumn& id : ids.columns()) without[id.name()] = id.tables(0);
     nlohmann::json with = without;

@@ -74,10 +74,11 @@ Result<const WithdrawalKeys*> Withdrawn::ListOf(const pb::Table& table) const {
   return &keys;
 }
 
-WithdrawalKeys Withdrawn::OfDroppedTables(const pb::IdColumn& column) const {
+WithdrawalKeys Withdrawn::OfDroppedTables(const pb::IdColumn& column,
+                                          const pb::ColumnSchema& entity) const {
   WithdrawalKeys keys;
   for (const pb::ErasureRecord& dropped : state_.dropped_tables()) {
-    if (!IsSameEntity(dropped.entity(), column.entity())) continue;
+    if (!IsSameEntity(dropped.entity(), entity)) continue;
     if (!dropped.unrelated().empty() && use_ != For::kNewShare) continue;
     const bool is_sole =
         std::ranges::count(column.tables(), dropped.table()) == column.tables_size();
@@ -88,11 +89,12 @@ WithdrawalKeys Withdrawn::OfDroppedTables(const pb::IdColumn& column) const {
   return keys;
 }
 
-Result<WithdrawalKeys> Withdrawn::operator()(const pb::IdColumn& column) const {
+Result<WithdrawalKeys> Withdrawn::Of(const pb::IdColumn& column,
+                                     const pb::ColumnSchema& entity) const {
   std::vector<const pb::Table*> own;
   std::vector<const pb::Table*> others;
   for (const pb::Table& table : LiveTables(state_)) {
-    if (!IsSameEntity(table.schema().entity(), column.entity())) continue;
+    if (!IsSameEntity(table.schema().entity(), entity)) continue;
     (std::ranges::contains(column.tables(), table.schema().name()) ? own : others)
         .push_back(&table);
   }
@@ -103,7 +105,14 @@ Result<WithdrawalKeys> Withdrawn::operator()(const pb::IdColumn& column) const {
     const WithdrawalKeys* listed = SC_TRY(ListOf(*table));
     absl::erase_if(keys, [&](std::int64_t key) { return !listed->contains(key); });
   }
-  if (own.empty()) keys.merge(OfDroppedTables(column));
+  if (own.empty()) keys.merge(OfDroppedTables(column, entity));
+  return keys;
+}
+
+Result<WithdrawalKeys> Withdrawn::operator()(const pb::IdColumn& column) const {
+  WithdrawalKeys keys;
+  for (const pb::ColumnSchema& entity : EntitiesOf(column, state_))
+    keys.merge(SC_TRY(Of(column, entity)));
   return keys;
 }
 

@@ -40,7 +40,10 @@ class Withdrawn {
 
  private:
   [[nodiscard]] Result<const WithdrawalKeys*> ListOf(const pb::Table& table) const;
-  [[nodiscard]] WithdrawalKeys OfDroppedTables(const pb::IdColumn& column) const;
+  [[nodiscard]] Result<WithdrawalKeys> Of(const pb::IdColumn& column,
+                                          const pb::ColumnSchema& entity) const;
+  [[nodiscard]] WithdrawalKeys OfDroppedTables(const pb::IdColumn& column,
+                                               const pb::ColumnSchema& entity) const;
 
   net::Network& network_;
   const pb::State& state_;

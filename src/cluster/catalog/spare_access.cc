@@ -226,6 +226,7 @@ void Settle(pb::State& state, Spare spare) {
   // With no user or group, there is no right that a lost edit could have taken away.
   if (access.users().empty() && access.groups().empty()) access.clear_unconfirmed();
   access.clear_recovery();
+  access.clear_withdrawal_serial();
   access.set_settled(true);
 }
 

@@ -56,12 +56,18 @@ Result<SnapshotPtr> PublishedWithAccess(Cluster& cluster) {
 void NoteEditOfAccess(pb::State& state) {
   pb::Access& access = *state.mutable_access();
   if (!access.settled()) return;  // Its serial is yet to be compared with the catalog's.
+  const std::uint64_t withdrawal = WithdrawalSerial(access);
   access.set_serial(std::max(access.serial(), state.version()) + 1);
+  access.set_withdrawal_serial(withdrawal);
   std::ranges::sort(*access.mutable_users(), {}, &pb::User::name);
   std::ranges::sort(*access.mutable_groups(), {}, &pb::Group::name);
   std::ranges::sort(*access.mutable_shared(), {}, [](const pb::Shared& shared) {
     return std::tie(shared.group(), shared.name());
   });
+}
+
+std::uint64_t WithdrawalSerial(const pb::Access& access) {
+  return access.has_withdrawal_serial() ? access.withdrawal_serial() : access.serial();
 }
 
 void NoteTypesInPolicies(pb::State& state, const pb::TableSchema& table) {

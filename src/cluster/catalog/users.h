@@ -20,6 +20,9 @@ Result<SnapshotPtr> PublishedWithAccess(Cluster& cluster);
 // Gives edited records their order and their serial. Requires: it is called by a Mutation.
 void NoteEditOfAccess(pb::State& state);
 
+// Shared tables as of an earlier serial may have somebody who has been withdrawn.
+std::uint64_t WithdrawalSerial(const pb::Access& access);
+
 // Records the types of the table's levels in those policies that lack them, for when it is gone.
 // Requires: it is called by a Mutation.
 void NoteTypesInPolicies(pb::State& state, const pb::TableSchema& table);

@@ -101,7 +101,7 @@ Status Mirror::ClearAway(PostgresSession& session) {
 
 Status Mirror::ShowUsers(PostgresSession& session, const pb::Access& access,
                          const pb::State& state) {
-  Progress users{.wanted = tables_.wanted};
+  Progress users{.wanted = tables_.wanted + (access.unconfirmed() ? "?" : "!")};
   for (const auto& [subject, error] : tables_.obstacles) users.wanted += subject;
   for (const pb::User& user : access.users()) users.wanted += user.SerializeAsString();
   for (const pb::Group& group : access.groups()) users.wanted += group.SerializeAsString();

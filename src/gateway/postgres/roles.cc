@@ -44,12 +44,15 @@ Status Make(SqlTransaction& transaction, const std::string& name, const Role& ro
 
 Status ShowPasswords(SqlTransaction& transaction, const pb::Access& access, const Roles& roles) {
   const PostgresSession& session = transaction.session();
+  const bool may_log_in = !access.unconfirmed();
   std::string sql;
   for (const pb::User& user : access.users()) {
     const auto found = roles.find(user.name());
     if (found == roles.end()) continue;
-    if (found->second.can_log_in && found->second.verifier == user.verifier()) continue;
-    sql += std::format("ALTER ROLE {} LOGIN PASSWORD {};", session.Name(user.name()),
+    if (found->second.can_log_in == may_log_in && found->second.verifier == user.verifier())
+      continue;
+    sql += std::format("ALTER ROLE {} {} PASSWORD {};", session.Name(user.name()),
+                       may_log_in ? "LOGIN" : "NOLOGIN",
                        user.verifier().empty() ? "NULL" : session.Literal(user.verifier()));
   }
   return transaction.Change(sql);

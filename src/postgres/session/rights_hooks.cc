@@ -6,6 +6,8 @@
 
 extern "C" {
 #include <catalog/objectaccess.h>
+#include <catalog/pg_authid.h>
+#include <libpq/auth.h>
 #include <libpq/libpq.h>
 #include <libpq/protocol.h>
 #include <plpgsql.h>
@@ -21,7 +23,24 @@ ExecutorRun_hook_type next_run = nullptr;
 ProcessUtility_hook_type next_utility = nullptr;
 planner_hook_type next_planner = nullptr;
 object_access_hook_type next_access = nullptr;
+ClientAuthentication_hook_type next_login = nullptr;
 const PQcommMethods* next_methods = nullptr;
+
+// PostgreSQL is about to refuse such a role too, but would name no remedy.
+void LogIn(Port* port, int status) {
+  if (next_login != nullptr) next_login(port, status);
+  if (status != STATUS_OK) return;
+  HeapTuple role = SearchSysCache1(AUTHNAME, CStringGetDatum(port->user_name));
+  if (role == nullptr) return;
+  const bool can_log_in = reinterpret_cast<Form_pg_authid>(GETSTRUCT(role))->rolcanlogin;
+  ReleaseSysCache(role);
+  if (can_log_in) return;
+  ereport(
+      FATAL, errcode(ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION),
+      errmsg("role \"%s\" is not permitted to log in", port->user_name),
+      errhint(
+          "After a recovery no analyst is, until an operator has run `shellcube user confirm`."));
+}
 
 // A statement that already holds its locks would go by what was cached.
 void BeginStatement() {
@@ -114,6 +133,7 @@ void InstallRightsHooks() {
   next_run = ReplaceHook(ExecutorRun_hook, Run, standard_ExecutorRun);
   next_utility = ReplaceHook(ProcessUtility_hook, RunUtility, standard_ProcessUtility);
   next_access = std::exchange(object_access_hook, NoteAccess);
+  next_login = std::exchange(ClientAuthentication_hook, LogIn);
 
   static PLpgSQL_plugin plugin{.stmt_beg = BeginPlpgsqlStatement};
   *find_rendezvous_variable("PLpgSQL_plugin") = &plugin;
