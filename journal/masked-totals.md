@@ -26,5 +26,16 @@ do the same grouping, and the gateway sorts the groups for each window. That was
 
 The price is that one small cell masks the totals above it in a `ROLLUP`, and every total of a `CUBE`. A `WHERE` that leaves the cell out brings them back.
 
-A row of `FILTER`s with a plain aggregate is the same table turned on its side, so that aggregate is masked with any of its parts.
-One `FILTER` leaves nothing to subtract. [A total that the author computes separately](bugs/total-from-another-select.md) is not recognized.
+A row of `FILTER`s is the same table turned on its side. With three different ones, each aggregate is masked with any that PostgreSQL's `predicate_refuted_by` can't prove apart from it.
+Counting the overlaps would mask less, but takes an aggregate for each pair, and tells an empty cell from a small one. All counts are taken as one kind, since columns without NULLs count alike.
+A [second `SELECT`](bugs/total-from-another-select.md) of one table is refused. Failing only when a cell is masked would come after the total had been sent.
+
+## Breaking a cohort down
+
+| Option | Verdict |
+|---|---|
+| Move the condition into each aggregate's `FILTER` | Safe with no new rule, but it shows a row for every member, scans every fact, and each empty cell masks its totals |
+| Leave out the groups of too few | Chosen |
+
+A `HAVING`, an outer query or a sort key could pass such a group's key to the user's function before it is dropped. So the groups are dropped behind a security barrier.
+Keys must be unable to fail, and the notice comes always. A masked total still tells that some group under it is small, as subtracting two statements would.

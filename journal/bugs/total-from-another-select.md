@@ -6,8 +6,8 @@
 
 **Cause.** Each `SELECT` is masked by itself, and filters are not compared.
 
-**Open.** It is the subtraction of two statements, written as one. To refuse a second reading of the table would also refuse every percentage of a total.
+**Fix.** A statement may aggregate each table in only one `SELECT`. Filters that may overlap are [masked together](../masked-totals.md).
 
-**Cost.** None.
+**Cost.** A percentage of a total must come from a window or a `ROLLUP`.
 
-**Test.** `test_no_total_of_another_select_includes_a_masked_cell` in tests/cluster/test_small_counts.py, expected to fail.
+**Test.** `test_what_cannot_be_checked_is_refused` and `test_no_wider_filter_includes_a_masked_one` in tests/cluster/test_small_counts.py.

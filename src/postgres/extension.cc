@@ -84,6 +84,12 @@ Datum shellcube_is_enough(FunctionCallInfo fcinfo) {
   return BoolGetDatum(IsEnough(PG_GETARG_INT64(0), PG_GETARG_INT32(1)));
 }
 
+PG_FUNCTION_INFO_V1(shellcube_leaves_out_groups);
+Datum shellcube_leaves_out_groups(FunctionCallInfo fcinfo) {
+  TellOfLeftOutGroups(PG_GETARG_INT32(0));
+  return Int64GetDatum(0);
+}
+
 PG_FUNCTION_INFO_V1(shellcube_share);
 Datum shellcube_share(FunctionCallInfo fcinfo) {
   return Entered([&] {

@@ -2,6 +2,7 @@
 
 #include "postgres/compile/operand.h"
 #include "postgres/plan/inlining.h"
+#include "postgres/plan/medians.h"
 #include "postgres/plan/tables.h"
 #include "postgres/properties.h"
 
@@ -12,6 +13,7 @@ namespace {
 // its checks. The functions that turn a table into XML read it, and it may be a view.
 bool IsHarmful(Oid function, void* /*context*/) {
   const std::string_view name = FunctionName(function);
+  if (IsMedianFunction(function)) return false;
   if (function >= FirstGenbkiObjectId) {
     return get_func_namespace(function) != get_namespace_oid("shellcube", false) ||
            (name != "epoch" && name != "masked");

@@ -32,6 +32,10 @@ DECLARE
   sources text[];
   is_a_larger boolean;  -- Than everyone else. NULL if B is given.
   counts text;
+  is_masked boolean;
+  top text;
+  part text;
+  parts text;
 BEGIN
   IF entity IS NULL THEN
     RAISE undefined_table USING
@@ -39,34 +43,61 @@ BEGIN
   END IF;
   sources := ARRAY[format(cohort, everyone, entity, 'IN', cohort_a),
                    format(cohort, everyone, entity, 'IN', cohort_b)];
-  -- Everyone's counts are mostly in the result cache, so only the smaller part need be scanned.
-  IF cohort_b IS NULL THEN
-    EXECUTE format('SELECT 2 * (SELECT count(*) FROM %s) > (SELECT count(*) FROM %s)',
-                   sources[1], everyone) INTO is_a_larger;
-    sources[2] := everyone;
-    IF is_a_larger THEN
-      sources := ARRAY[everyone, format(cohort, everyone, entity, 'NOT IN', cohort_a)];
+  EXECUTE format('SELECT count(*) IS NULL FROM %s WHERE false', everyone) INTO is_masked;
+  IF is_masked THEN
+    IF cohort_b IS NULL THEN
+      sources[2] := format(cohort, everyone, entity, 'NOT IN', cohort_a);
     END IF;
+    -- A level whose total is masked has a small member, which its others would give away.
+    counts := 'SELECT 1, NULL::text, NULL::text, NULL::bigint WHERE false';
+    FOR top IN SELECT l.level FROM shellcube.levels l WHERE table_name = of_table AND depth = 1 LOOP
+      FOR half IN 1..2 LOOP
+        EXECUTE format($$
+          SELECT string_agg(format('(%s, %%L, %%L, %%s)', $1, member, people), ', ')
+            FILTER (WHERE member IS NOT NULL)
+          FROM (SELECT %2$I::text, grouping(%2$I), count(DISTINCT %3$I) FROM %4$s GROUP BY ROLLUP (%2$I))
+            g (member, is_total, people)
+          HAVING count(people) FILTER (WHERE is_total = 1) = 1 $$, half, top, entity, sources[half])
+        INTO part USING top;
+        EXIT WHEN part IS NULL;
+        parts := CASE half WHEN 1 THEN part ELSE parts || ', ' || part END;
+      END LOOP;
+      counts := counts || coalesce(' UNION ALL VALUES ' || CASE WHEN part IS NOT NULL THEN parts END, '');
+    END LOOP;
+    FOR half IN 1..2 LOOP
+      EXECUTE format('SELECT count(DISTINCT %I) FROM %s', entity, sources[half]) INTO part;
+      counts := counts || format(' UNION ALL SELECT %s, NULL, NULL, %L::bigint', half, part);
+    END LOOP;
+  ELSE
+    -- Everyone's counts are mostly in the result cache, so only the smaller part need be scanned.
+    IF cohort_b IS NULL THEN
+      EXECUTE format('SELECT 2 * (SELECT count(*) FROM %s) > (SELECT count(*) FROM %s)',
+                     sources[1], everyone) INTO is_a_larger;
+      sources[2] := everyone;
+      IF is_a_larger THEN
+        sources := ARRAY[everyone, format(cohort, everyone, entity, 'NOT IN', cohort_a)];
+      END IF;
+    END IF;
+    SELECT string_agg(format('SELECT %s, NULL::text, NULL::text, count(DISTINCT %I) FROM %s',
+                             side, entity, source), ' UNION ALL ')
+    INTO counts FROM unnest(sources) WITH ORDINALITY s (source, side);
+    SELECT counts || coalesce(string_agg(format(
+        ' UNION ALL SELECT %s, CASE %s END, coalesce(%s), count(DISTINCT %I) FROM %s GROUP BY GROUPING SETS (%s)',
+        side, names, texts, entity, source, keys), ''), '')
+    INTO counts
+    FROM unnest(sources) WITH ORDINALITY s (source, side), (
+      SELECT string_agg(format('WHEN %1$I IS NOT NULL THEN %1$L', name), ' ') AS names,
+        string_agg(format('%I::text', name), ', ') AS texts, string_agg(quote_ident(name), ', ') AS keys
+      FROM (SELECT l.level AS name, row_number() OVER () - 1 AS place
+            FROM shellcube.levels l WHERE table_name = of_table AND depth = 1)
+      GROUP BY place / levels_in_a_scan);
   END IF;
 
-  SELECT string_agg(format(
-      'SELECT %s, CASE %s END, coalesce(%s), count(DISTINCT %I) FROM %s GROUP BY GROUPING SETS (%s)',
-      side, names, texts, entity, source, keys), ' UNION ALL ')
-  INTO counts
-  FROM unnest(sources) WITH ORDINALITY s (source, side), (
-    SELECT string_agg(format('WHEN %1$I IS NOT NULL THEN %1$L', name), ' ') AS names,
-      string_agg(format('%I::text', name), ', ') AS texts, string_agg(quote_ident(name), ', ') AS keys
-    FROM (SELECT l.level AS name, row_number() OVER () - 1 AS place
-          FROM shellcube.levels l WHERE table_name = of_table AND depth = 1)
-    GROUP BY place / levels_in_a_scan);
-
   RETURN QUERY EXECUTE format($$
-    WITH sizes (side, people) AS (
-      SELECT 1, count(DISTINCT %1$I) FROM %2$s UNION ALL SELECT 2, count(DISTINCT %1$I) FROM %3$s),
-    paired AS (
+    WITH paired AS (
       SELECT level, member, coalesce(max(people) FILTER (WHERE side = 1), 0) AS a,
         coalesce(max(people) FILTER (WHERE side = 2), 0) AS b
-      FROM (SELECT side, NULL::text, NULL::text, people FROM sizes %4$s) c (side, level, member, people)
+      FROM (%s) c (side, level, member, people)
       GROUP BY level, member),
     counted AS (
       SELECT level, member, CASE WHEN $2 THEN a - b ELSE a END AS a,
@@ -80,7 +111,7 @@ BEGIN
       LATERAL (SELECT CASE WHEN p = q THEN 0 WHEN spread = 0 THEN (p - q) * 'Infinity'
                            ELSE (p - q) / spread END AS d)
     ORDER BY abs(d) DESC, l.level, m.member
-    $$, entity, sources[1], sources[2], 'UNION ALL ' || counts)
+    $$, counts)
   USING of_table, is_a_larger;
 END
 $body$;
@@ -99,5 +130,20 @@ BEGIN
        CREATE AGGREGATE "shellcube private".%1$I(float8, float8) (STYPE = internal, SSPACE = 512,
          SFUNC = "shellcube private".add_moments, FINALFUNC = "shellcube private".%1$I)', name);
   END LOOP;
+END
+$$;
+
+-- The planner puts it before groups of which it may leave some out. It gives a notice, and 0.
+CREATE FUNCTION leaves_out_groups(least_shown integer) RETURNS bigint
+  AS 'MODULE_PATHNAME', 'shellcube_leaves_out_groups' LANGUAGE C STABLE STRICT;
+
+-- Over facts the planner uses percentile_cont instead. An administrator's own median stays.
+CREATE FUNCTION "shellcube private".median_of(numbers float8[]) RETURNS float8 IMMUTABLE
+  RETURN (SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY n) FROM unnest(numbers) n);
+DO $$
+BEGIN
+  CREATE AGGREGATE public.median(float8)
+    (STYPE = float8[], SFUNC = array_append, FINALFUNC = "shellcube private".median_of);
+EXCEPTION WHEN duplicate_function THEN
 END
 $$;

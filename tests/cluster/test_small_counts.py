@@ -8,6 +8,7 @@ from analysts import add_analyst
 
 LEAST = 10
 COHORT = "pid IN (SELECT pid FROM visits WHERE dx LIKE 'A%' AND lab > 1.5)"
+NEAR = "SELECT count(*) FROM visits v WHERE EXISTS (SELECT FROM visits w WHERE w.pid = v.pid AND"
 # An aggregate, and which facts add to it.
 AGGREGATES = {
     "count(*)": "true",
@@ -15,6 +16,7 @@ AGGREGATES = {
     "count(DISTINCT pid)": "true",
     "count(DISTINCT dx)": "dx IS NOT NULL",
     "sum(cost)": "cost IS NOT NULL",
+    "median(cost)": "cost IS NOT NULL",
     "avg(minutes) FILTER (WHERE cost > 500)": "cost > 500 AND minutes IS NOT NULL",
     "count(*) FILTER (WHERE smoker AND age IN (5, 10))": "smoker AND age IN (5, 10)",
 }
@@ -53,9 +55,18 @@ REFUSED = [
     "SELECT count(*) FILTER (WHERE spy(cost)) FROM visits",
     "SELECT count(*) FROM visits WHERE spy(region)",
     "SELECT count(*) FROM visits WHERE random() < 2",
-    "SELECT day, count(*) FROM visits WHERE cost > 899 GROUP BY 1",
-    "SELECT day, count(*) FROM (SELECT * FROM visits WHERE cost > 899) v GROUP BY 1",
-    f"SELECT day, count(*) FROM visits WHERE {COHORT} GROUP BY 1",
+    "SELECT DISTINCT day FROM visits WHERE cost > 899",
+    "SELECT region::int, count(*) FROM (SELECT * FROM visits WHERE cost > 899) v GROUP BY 1",
+    f"SELECT 1 / (age - 5), count(*) FROM visits WHERE {COHORT} GROUP BY 1",
+    "SELECT count(*) FROM visits v WHERE EXISTS (SELECT FROM visits w WHERE w.cost = v.cost)",
+    f"{NEAR} w.day > v.day + 2147483647)",
+    f"{NEAR} w.pid = 5)",
+    "SELECT count(*) FROM visits WHERE pid IN (SELECT DISTINCT ON (age) pid FROM visits)",
+    "SELECT percentile_cont(1) WITHIN GROUP (ORDER BY cost) FROM visits",
+    "SELECT median(cost * age) FROM visits",
+    "SELECT median(pid) FROM visits",
+    "SELECT sum(cost) FROM visits GROUP BY clinic UNION ALL SELECT sum(cost) FROM visits",
+    "SELECT count(*), (SELECT count(*) FROM (TABLE visits) v) FROM visits GROUP BY clinic",
     "SELECT count(*) FROM visits, generate_series(1, 10)",
     "SELECT count(*) FROM (SELECT pid FROM visits GROUP BY 1) p",
     "SELECT count(*) FROM (SELECT * FROM visits LIMIT 1) v",
@@ -165,10 +176,67 @@ def test_no_total_of_a_row_includes_a_masked_column(wards):
     assert wards(pivot.format("sex = 'F'")) == [(40, 177, 217)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each SELECT is masked by itself")
-def test_no_total_of_another_select_includes_a_masked_cell(wards):
-    total = "SELECT sum(cost) FROM wards"
-    assert (337,) not in wards(f"{total} GROUP BY ward UNION ALL {total}")
+@pytest.mark.parametrize("call", ["sum(cost)", "count(*)"])
+def test_no_wider_filter_includes_a_masked_one(wards, call):
+    tests = ["ward = 'a3'", "ward IN ('a1', 'a2')", "site = 'a'"]
+    calls = ", ".join(f"{call} FILTER (WHERE {test})" for test in tests)
+    assert wards(f"SELECT {calls} FROM wards") == [(None, 80, None)]
+
+
+def test_a_share_of_the_total_comes_from_a_window(wards):
+    shares = "SELECT sum(cost) / sum(sum(cost)) OVER () FROM wards GROUP BY ward ORDER BY 1"
+    assert [part and float(part) for (part,) in wards(shares)] == [0.2] * 5 + [None]
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        COHORT,
+        "cost > 600",
+        "pid NOT IN (SELECT pid FROM (SELECT DISTINCT pid FROM visits WHERE lab > 245) s)",
+        """pid IN (SELECT pid FROM visits a WHERE cost > 500 AND EXISTS (
+             SELECT 1 FROM visits b WHERE b.pid = a.pid AND b.day BETWEEN a.day + 1 AND a.day + 90))""",
+    ],
+)
+def test_a_cohort_is_broken_down_without_its_small_groups(cluster, guest, condition):
+    sql = f"SELECT region, age, count(DISTINCT pid) FROM visits WHERE {condition} GROUP BY 1, 2"
+    every = cluster.query(sql.replace("FROM visits", "FROM plain.visits"))
+    expected = {row for row in every if row[-1] >= LEAST}
+    assert 0 < len(expected) < len(every)
+    assert set(guest.execute(sql)) == expected
+
+
+def test_nothing_tells_of_a_group_that_is_left_out(guest, wards):
+    guest.execute(
+        """CREATE FUNCTION tell(ward text) RETURNS text IMMUTABLE COST 0.0001 LANGUAGE plpgsql
+             AS $$ BEGIN ASSERT ward IS DISTINCT FROM 'a3'; RETURN ward; END $$"""
+    )
+    groups = "SELECT ward, sum(cost) FROM wards WHERE cost > 0 AND site = 'a' GROUP BY {}"
+    for sql in (
+        "{} HAVING tell(ward) > ''",
+        "SELECT * FROM ({}) g WHERE tell(ward) > ''",
+        "SELECT * FROM ({} ORDER BY tell(ward) LIMIT 2) g",
+    ):
+        for keys in "ward", "ROLLUP (ward)":
+            assert sorted(wards(sql.format(groups.format(keys)))) == [("a1", 40), ("a2", 40)]
+    assert (None, None) in wards(groups.format("ROLLUP (ward)"))
+
+    notices = []
+    guest.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    for cost in 136, 137:
+        assert wards(f"SELECT ward, count(*) FROM wards WHERE cost > {cost} GROUP BY 1") == []
+    assert len(notices) == 2 and len(set(notices)) == 1 and "left out" in notices[0]
+
+
+def test_a_comparison_leaves_out_a_level_that_has_a_small_member(wards):
+    compare = "SELECT member, people_a, people_b FROM shellcube.compare('wards', {}) ORDER BY 1"
+    assert wards(compare.format("$$ward = 'b1'$$")) == [
+        ("F", 20, 80),
+        ("M", 20, 81),
+        ("a", 0, 81),
+        ("b", 40, 40),
+    ]
+    assert wards(compare.format("$$ward IN ('a3', 'b1')$$")) == [("F", 20, 80), ("M", 21, 80)]
 
 
 def test_having_order_and_outer_queries_see_only_masked_values(guest):

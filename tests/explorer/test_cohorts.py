@@ -172,9 +172,23 @@ def test_a_comparison_keeps_to_grants_and_policies(cluster, facts):
         assert {row[:2]: row[2:] for row in rows} == wanted
         with pytest.raises(errors.InsufficientPrivilege):
             session.execute(COMPARE, ["urgency = 'soon'", None])
-        cluster.run("policy add", "few", "--user", account["user"], "--min-participants", 10)
-        with pytest.raises(errors.InsufficientPrivilege):
-            session.execute(COMPARE, ["drug = 'statin'", None])
+
+
+def test_a_guest_saves_breaks_down_and_compares_a_cohort(page_of, cluster, facts):
+    account = new_analyst(cluster)
+    cluster.run("policy add", "few", "--user", account["user"], "--min-participants", 10)
+    page = page_of(account)
+    page.open(page="cohorts", draft=STATIN_COHORT, rows=["sex"])
+    page.find("Name", "input").send_keys("Treated", Keys.ENTER)
+    page.shows("Saved.")
+    page.click("Treated", "Explore in the pivot")
+    expect_body(page, lines(cluster, "sex", where=STATINS))
+    a = who(facts, drug="statin")
+    with cluster.connect(**account) as session:
+        found = {row[:2]: row[2:] for row in session.execute(COMPARE, ["drug = 'statin'", None])}
+    levels = {level for level, _ in found}
+    assert "sex" in levels and "region" not in levels
+    assert found == differences(facts, a, who(facts) - a, levels)
 
 
 def test_a_comparison_covers_all_140_dimensions(cluster, tmp_path):

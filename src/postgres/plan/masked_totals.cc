@@ -28,7 +28,7 @@ class Groups {
  public:
   Groups(const Query& query, const List* sets) : query_(*makeNode(Query)) {
     query_.commandType = CMD_SELECT;
-    query_.canSetTag = query_.hasAggs = query_.hasWindowFuncs = true;
+    query_.canSetTag = query_.hasAggs = true;
     query_.hasGroupRTE = query.hasGroupRTE;
     query_.hasTargetSRFs = query.hasTargetSRFs;
     query_.rtable = query.rtable;
@@ -94,6 +94,7 @@ class Groups {
       window->partitionClause = partition;
       window->frameOptions = FRAMEOPTION_DEFAULTS;
       window->winref = static_cast<Index>(index) + 1;
+      query_.hasWindowFuncs = true;
       query_.windowClause = lappend(query_.windowClause, window);
       of_other_sets_ = lappend(of_other_sets_, NIL);
     }
@@ -122,18 +123,35 @@ Node* FromGroups(Node* node, Groups& groups, Oid is_enough) {
   return MapChildren(node, [&](Node* child) { return FromGroups(child, groups, is_enough); });
 }
 
+// Nothing above it is computed for a group that fails `condition`, which is over its columns.
+const Query& ReaderBehindBarrier(Query& groups, Node* condition, Node* offset) {
+  Query& kept = *SelectFromSubquery(&groups);
+  for (auto* target : Each<TargetEntry>(groups.targetList)) {
+    kept.targetList =
+        lappend(kept.targetList, makeTargetEntry(AsExpr(makeVarFromTargetEntry(1, target)),
+                                                 target->resno, target->resname, false));
+  }
+  kept.jointree->quals = condition;
+  kept.limitOffset = offset;
+  const Query& reader = *SelectFromSubquery(&kept);
+  rt_fetch(1, reader.rtable)->security_barrier = true;
+  return reader;
+}
+
 }  // namespace
 
-void MaskTotals(Query& query, Oid is_enough) {
-  if (!query.hasAggs) return;
+void MaskTotals(Query& query, Oid is_enough, const std::optional<ShownGroups>& shown) {
+  if (!query.hasAggs && !shown) return;
   const List* sets = expand_grouping_sets(query.groupingSets, /*groupDistinct=*/true, -1);
-  if (list_length(sets) < 2) return;
-  if (list_length(query.groupClause) > kMostKeys)
+  if (list_length(sets) < 2 && !shown) return;
+  if (list_length(sets) > 1 && list_length(query.groupClause) > kMostKeys)
     RefuseUnmasked(psprintf("grouping sets of over %d keys", kMostKeys));
   Groups groups(query, sets);
   query.targetList = AsList(FromGroups(AsNode(query.targetList), groups, is_enough));
   Node* having = FromGroups(std::exchange(query.havingQual, nullptr), groups, is_enough);
-  const Query& reader = *SelectFromSubquery(&groups.query());
+  Node* is_shown = shown ? FromGroups(shown->condition, groups, is_enough) : nullptr;
+  const Query& reader = shown ? ReaderBehindBarrier(groups.query(), is_shown, shown->notice)
+                              : *SelectFromSubquery(&groups.query());
   query.rtable = reader.rtable;
   query.jointree = makeFromExpr(reader.jointree->fromlist, having);
   query.rteperminfos = query.groupClause = query.groupingSets = NIL;

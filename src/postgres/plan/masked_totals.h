@@ -5,10 +5,17 @@
 
 namespace shellcube::postgres {
 
+// For a query whose keys are themselves secret, unless enough participants have them.
+struct ShownGroups {
+  Node* condition =
+      nullptr;             // As a HAVING, but nothing else of the query sees a group that fails it.
+  Node* notice = nullptr;  // A bigint that is 0, and is computed before any group is.
+};
+
 // Makes each call of `is_enough` false also in the groups that may overlap one for which it is
 // false. So the facts of a masked cell add to no value that is shown for that aggregate. A query
 // with several grouping sets becomes one that reads them from a subquery.
 // Requires: its grouping reads no outer query's columns, and no subquery reads its own.
-void MaskTotals(Query& query, Oid is_enough);
+void MaskTotals(Query& query, Oid is_enough, const std::optional<ShownGroups>& shown);
 
 }  // namespace shellcube::postgres

@@ -9,6 +9,7 @@
 #include "postgres/plan/inlining.h"
 #include "postgres/plan/joined_table.h"
 #include "postgres/plan/limits.h"
+#include "postgres/plan/medians.h"
 #include "postgres/plan/modifiers.h"
 #include "postgres/plan/obstacles.h"
 #include "postgres/plan/partial_groups.h"
@@ -283,6 +284,7 @@ PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListI
   PlannedStmt* plan = WithTableSizes([&] {
     if (IsEnabled(PlannerPass::kInlineFunctions)) InlineFunctions(AsNode(query), dependencies);
     if (!ReadsFacts(AsNode(query))) return next_planner(query, source, options, parameters);
+    SpellOutMedians(AsNode(query));
     // A fallback would stream the facts.
     if (const std::uint32_t least = LatestPolicies()->min_participants()) {
       MaskSmallCounts(*query, least);

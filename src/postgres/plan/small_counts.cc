@@ -2,11 +2,13 @@
 
 #include "postgres/harmless.h"
 #include "postgres/plan/masked_totals.h"
+#include "postgres/plan/medians.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/tables.h"
 #include "postgres/session/snapshot.h"
 
 extern "C" {
+#include <optimizer/optimizer.h>
 #include <parser/parse_func.h>
 }
 
@@ -24,32 +26,83 @@ Node* ArgumentOf(const Aggref& call) {
   return call.args != NIL ? AsNode(Nth<TargetEntry>(call.args, 0)->expr) : nullptr;
 }
 
-void AddFilteredAggregates(Node* node, List*& calls) {
+void AddAggregates(Node* node, List*& calls) {
   if (node == nullptr || IsA(node, Query)) return;
-  if (IsA(node, Aggref) && As<Aggref>(node)->aggfilter != nullptr) Intern(calls, node);
-  ForEachChild(node, [&](Node* child) { AddFilteredAggregates(child, calls); });
+  if (IsA(node, Aggref)) Intern(calls, node);
+  ForEachChild(node, [&](Node* child) { AddAggregates(child, calls); });
+}
+
+bool IsCount(const Aggref& call) {
+  return call.aggfnoid == F_COUNT_ || call.aggfnoid == F_COUNT_ANY;
+}
+
+// Whether sums or differences of the two can be a third of their kind.
+bool AreOfOneKind(const Aggref& a, const Aggref& b) {
+  return IsCount(a) || IsCount(b) ? IsCount(a) && IsCount(b) : equal(ArgumentOf(a), ArgumentOf(b));
+}
+
+bool AreDisjoint(const Aggref& a, const Aggref& b) {
+  const auto conditions = [](const Aggref& call) {
+    return Conjuncts(eval_const_expressions(nullptr, AsNode(call.aggfilter)));
+  };
+  return a.aggfilter != nullptr && b.aggfilter != nullptr &&
+         (predicate_refuted_by(conditions(a), conditions(b), /*weak=*/true) ||
+          predicate_refuted_by(conditions(b), conditions(a), /*weak=*/true));
+}
+
+// A date that is moved by no more days than these stays within PostgreSQL's range, unless it is
+// itself millennia away.
+Node* WithoutShortShifts(Node* node) {
+  constexpr int kMostDays = 100'000;
+  const OpExpr* shift = BinaryOperation(node);
+  if (shift != nullptr && (shift->opfuncid == F_DATE_PLI || shift->opfuncid == F_DATE_MII)) {
+    const auto* days = As<Const>(Nth(shift->args, 1));
+    if (days != nullptr && std::abs(std::int64_t{DatumGetInt32(days->constvalue)}) <= kMostDays &&
+        IsA(Nth(shift->args, 0), Var)) {
+      return Nth(shift->args, 0);
+    }
+  }
+  return MapChildren(node, WithoutShortShifts);
+}
+
+// Says so once in each statement.
+void Tell(const char* notice) {
+  static TimestampTz told = 0;
+  const TimestampTz statement = GetCurrentStatementStartTimestamp();
+  if (std::exchange(told, statement) != statement)
+    ereport(NOTICE, errmsg("%s", notice),
+            errhint("Select shellcube.masked() to mark such groups."));
 }
 
 // A query's one fact table, perhaps behind views that only choose rows and columns.
 class Source {
  public:
-  // Null if the query's FROM is anything else.
-  static Source* Of(Query& query) {
+  // Null if the query's FROM is anything else. A subquery in a condition has that condition's
+  // source as `outer`, and its views may also drop repeats.
+  static Source* Of(Query& query, const Source* outer = nullptr) {
     const List* from = query.jointree != nullptr ? query.jointree->fromlist : NIL;
     const auto* only = list_length(from) == 1 ? As<RangeTblRef>(Nth(from, 0)) : nullptr;
     if (only == nullptr) return nullptr;
     RangeTblEntry& entry = *rt_fetch(only->rtindex, query.rtable);
     if (IsFactTable(entry) && entry.tablesample == nullptr)
-      return New<Source>(query, only->rtindex, nullptr);
-    if (entry.rtekind != RTE_SUBQUERY || entry.security_barrier || !OnlyChooses(*entry.subquery))
+      return New<Source>(query, only->rtindex, nullptr, outer);
+    if (entry.rtekind != RTE_SUBQUERY || entry.security_barrier ||
+        ReachesOut(AsNode(entry.subquery)) || !OnlyChooses(*entry.subquery, outer != nullptr)) {
       return nullptr;
-    Source* inner = Of(*entry.subquery);
-    return inner != nullptr ? New<Source>(query, only->rtindex, inner) : nullptr;
+    }
+    Source* inner = Of(*entry.subquery, outer);
+    return inner != nullptr ? New<Source>(query, only->rtindex, inner, outer) : nullptr;
   }
 
-  Source(Query& query, int index, Source* inner) : query_(query), index_(index), inner_(inner) {}
+  Source(Query& query, int index, Source* inner, const Source* outer)
+      : query_(query), index_(index), inner_(inner), outer_(outer) {}
 
   [[nodiscard]] schema::Role RoleOf(const Var& var) const {
+    if (var.varlevelsup == 1 && outer_ != nullptr) {
+      Var own = var;
+      own.varlevelsup = 0;
+      return outer_->RoleOf(own);
+    }
     if (var.varlevelsup != 0 || var.varno != index_ || var.varattno <= 0)
       RefuseUnmasked("a whole row, or a column of an outer query");
     if (inner_ != nullptr) {
@@ -100,6 +153,10 @@ class Source {
     return makeVarFromTargetEntry(index_, passed);
   }
 
+  [[nodiscard]] Oid Relation() const {
+    return inner_ != nullptr ? inner_->Relation() : entry().relid;
+  }
+
   // Only an UPDATE has a use for that field, and no fact table takes one.
   void Mark(std::uint32_t least) const {
     if (inner_ != nullptr) return inner_->Mark(least);
@@ -107,11 +164,11 @@ class Source {
         bms_make_singleton(static_cast<int>(least));
   }
 
-  static bool OnlyChooses(const Query& query) {
+  static bool OnlyChooses(const Query& query, bool may_be_distinct) {
     return query.commandType == CMD_SELECT && !IsGrouped(query) && !query.hasWindowFuncs &&
-           query.distinctClause == NIL && query.sortClause == NIL && query.limitCount == nullptr &&
-           query.limitOffset == nullptr && query.setOperations == nullptr && query.cteList == NIL &&
-           query.rowMarks == NIL &&
+           (query.distinctClause == NIL || (may_be_distinct && !query.hasDistinctOn)) &&
+           query.sortClause == NIL && query.limitCount == nullptr && query.limitOffset == nullptr &&
+           query.setOperations == nullptr && query.cteList == NIL && query.rowMarks == NIL &&
            std::ranges::all_of(Each<TargetEntry>(query.targetList), [](const TargetEntry* target) {
              return IsA(target->expr, Var) && !target->resjunk;
            });
@@ -134,6 +191,7 @@ class Source {
   Query& query_;
   int index_;
   Source* inner_;
+  const Source* outer_;
   mutable bool has_looked_ = false;
 };
 
@@ -186,42 +244,68 @@ class Masker {
                                  [&](Node* part) { return IsSilent(source, part); });
     }
     if (const auto* link = As<SubLink>(condition)) return IsCohort(source, *link);
-    return CannotFail(condition) && !source.Reads(condition, schema::Role::kEntity);
+    if (const auto* test = As<NullTest>(condition);
+        test != nullptr && source.IsEntity(AsNode(test->arg)))
+      return true;
+    return CannotFail(WithoutShortShifts(condition)) &&
+           !source.Reads(condition, schema::Role::kEntity);
   }
 
-  // entity IN (SELECT entity FROM facts WHERE ...)
+  // entity IN (SELECT entity FROM facts WHERE ...), or EXISTS (SELECT FROM facts WHERE entity =
+  // outer.entity AND ...)
   [[nodiscard]] bool IsCohort(const Source& source, const SubLink& link) const {
-    const OpExpr* test = link.subLinkType == ANY_SUBLINK ? BinaryOperation(link.testexpr) : nullptr;
     Query& members = *As<Query>(link.subselect);
-    if (test == nullptr || BuiltinOperatorName(test->opno) != "=" ||
-        !source.IsEntity(Nth(test->args, 0)) || !IsA(Nth(test->args, 1), Param) ||
-        !Source::OnlyChooses(members)) {
-      return false;
+    const Source* inner = Source::Of(members, &source);
+    if (inner == nullptr) return false;
+    const auto equality = [](Node* node) {
+      const OpExpr* test = BinaryOperation(node);
+      return test != nullptr && BuiltinOperatorName(test->opno) == "=" ? test : nullptr;
+    };
+    // So a condition on the outer fact is about one participant too.
+    const auto is_tie = [&](Node* condition) {
+      const OpExpr* test = equality(condition);
+      return test != nullptr && inner->IsEntity(Nth(test->args, 0)) &&
+             inner->IsEntity(Nth(test->args, 1)) &&
+             Nth<Var>(test->args, 0)->varlevelsup != Nth<Var>(test->args, 1)->varlevelsup;
+    };
+    if (link.subLinkType == EXISTS_SUBLINK) {
+      if (members.sortClause == NIL && members.distinctClause == NIL && !IsGrouped(members) &&
+          !members.hasTargetSRFs)
+        members.targetList = NIL;
+      if (std::ranges::none_of(Each(Conjuncts(members.jointree->quals)), is_tie)) return false;
+    } else {
+      const OpExpr* test = link.subLinkType == ANY_SUBLINK ? equality(link.testexpr) : nullptr;
+      if (test == nullptr || !source.IsEntity(Nth(test->args, 0)) ||
+          !IsA(Nth(test->args, 1), Param) || ReachesOut(link.subselect) ||
+          !inner->IsEntity(AsNode(Nth<TargetEntry>(members.targetList, 0)->expr))) {
+        return false;
+      }
     }
-    const Source* inner = Source::Of(members);
-    if (inner == nullptr ||
-        !inner->IsEntity(AsNode(Nth<TargetEntry>(members.targetList, 0)->expr)) ||
-        !inner->AllConditions(std::bind_front(&Masker::IsSilent, this))) {
+    const auto is_allowed = [&](const Source& of, Node* condition) {
+      return (&of == inner && is_tie(condition)) || IsSilent(of, condition);
+    };
+    if (!Source::OnlyChooses(members, /*may_be_distinct=*/true) ||
+        !inner->AllConditions(is_allowed))
       return false;
-    }
     inner->Mark(least_);
     return true;
   }
 
   // A masked group shows its keys. So if those came from a condition on anything but levels, they
-  // would tell that about a few participants.
-  void CheckGroups(const Query& query, const Source& source) const {
+  // would tell that about a few participants. Says whether such groups have to be left out.
+  [[nodiscard]] bool CheckGroups(const Query& query, const Source& source) const {
     List* keys = IsGrouped(query) ? NIL : get_tlist_exprs(query.targetList, true);
     for (const auto* entry : Each<RangeTblEntry>(query.rtable)) {
       if (entry->rtekind == RTE_GROUP) keys = entry->groupexprs;
     }
     if (!source.IsOfLevels(AsNode(keys)))
       RefuseUnmasked("grouping by anything but levels and built-in functions of them");
-    if (source.AllConditions(&Source::IsOfLevels)) return;
-    if (keys != NIL || !IsGrouped(query))
-      RefuseUnmasked("groups whose WHERE tests more than levels");
+    if (source.AllConditions(&Source::IsOfLevels)) return false;
+    if (!IsGrouped(query) || !CannotFail(AsNode(keys)))
+      RefuseUnmasked("DISTINCT, or functions in GROUP BY, where WHERE tests more than levels");
     if (!source.AllConditions(std::bind_front(&Masker::IsSilent, this)))
       RefuseUnmasked("this WHERE");
+    return keys != NIL;
   }
 
   // Each has the participants that add to it counted, so no argument or filter can narrow it
@@ -231,14 +315,21 @@ class Masker {
         std::to_array<std::string_view>({"count", "sum", "avg", "stddev", "stddev_samp",
                                          "stddev_pop", "variance", "var_samp", "var_pop"});
     const char* name = FunctionName(call.aggfnoid);
-    if (call.aggfnoid >= FirstGenbkiObjectId || !std::ranges::contains(kAllowed, name))
+    const bool is_median = IsMedian(call);
+    if (call.aggfnoid >= FirstGenbkiObjectId ||
+        !(is_median || std::ranges::contains(kAllowed, name)))
       RefuseUnmasked(psprintf("the aggregate %s", name));
     Node* filter = AsNode(call.aggfilter);
-    if (call.aggorder != NIL || checkExprHasSubLink(filter) || !IsSilent(source, filter))
+    if ((call.aggorder != NIL && !is_median) || checkExprHasSubLink(filter) ||
+        !IsSilent(source, filter))
       RefuseUnmasked("this FILTER, or ORDER BY in an aggregate");
     List* conditions = Conjuncts(Copy(filter));
-    const bool is_count = strcmp(name, "count") == 0;
+    const bool is_count = IsCount(call);
     Node* argument = ArgumentOf(call);
+    if (const auto* cast = As<FuncExpr>(argument); is_median && cast != nullptr &&
+                                                   cast->funcformat == COERCE_IMPLICIT_CAST &&
+                                                   cast->funcid < FirstGenbkiObjectId)
+      argument = Nth(cast->args, 0);
     if (argument != nullptr && !(is_count && IsA(argument, Const))) {
       if (!IsA(argument, Var) ||
           (!is_count && (source.IsEntity(argument) || call.aggdistinct != NIL)))
@@ -249,23 +340,23 @@ class Masker {
     return HasEnough(entity, conditions);
   }
 
-  // Beside two or more FILTERs of one column, its plain aggregate may be their total.
-  Node* Masked(Aggref& call, const List* filtered, const Source& source, Var* entity) const {
-    const auto column_of = [&](const Aggref& of) {
-      Node* argument = ArgumentOf(of);
-      return As<Var>(argument) != nullptr && !source.IsEntity(argument) ? argument : nullptr;
-    };
-    Node* shown = IsOfEnough(call, source, entity);
-    List* parts = NIL;
-    for (const Aggref* part : Each<Aggref>(call.aggfilter == nullptr ? filtered : NIL)) {
-      if (equal(column_of(*part), column_of(call)))
-        Intern(parts, IsOfEnough(*part, source, entity));
+  // With three different FILTERs, counting none as one, a masked value may be the difference of two
+  // others. So its facts must add to nothing of its kind that is shown.
+  Node* Masked(Aggref& call, const List* calls, const Source& source, Var* entity) const {
+    List* shown = ListOf(IsOfEnough(call, source, entity));
+    List* filters = ListOf(call.aggfilter);
+    List* overlapping = NIL;
+    for (const Aggref* other : Each<Aggref>(calls)) {
+      if (!AreOfOneKind(call, *other) || equal(call.aggfilter, other->aggfilter)) continue;
+      Intern(filters, other->aggfilter);
+      Node* is_shown = IsOfEnough(*other, source, entity);
+      if (!AreDisjoint(call, *other)) Intern(overlapping, is_shown);
     }
-    if (list_length(parts) > 1) shown = Conjunction(lappend(parts, shown));
-    return Choice(shown, AsNode(&call), NullLike(AsNode(&call)));
+    if (list_length(filters) > 2) shown = list_concat(shown, overlapping);
+    return Choice(Conjunction(shown), AsNode(&call), NullLike(AsNode(&call)));
   }
 
-  Node* HasEnough(Var* entity, List* conditions) const {
+  static Node* Participants(Var* entity, List* conditions) {
     Aggref* count = AggregateCall(F_COUNT_ANY, ListOf(Copy(entity)));
     SortGroupClause* distinct = makeNode(SortGroupClause);
     distinct->tleSortGroupRef = Nth<TargetEntry>(count->args, 0)->ressortgroupref = 1;
@@ -273,15 +364,30 @@ class Masker {
                              nullptr, &distinct->hashable);
     count->aggdistinct = ListOf(distinct);
     if (conditions != NIL) count->aggfilter = AsExpr(Conjunction(conditions));
-    Const* least = makeConst(INT4OID, -1, InvalidOid, 4, UInt32GetDatum(least_), false, true);
-    return AsNode(makeFuncExpr(IsEnoughFunction(), BOOLOID, ListOf(count, least), InvalidOid,
+    return AsNode(count);
+  }
+
+  [[nodiscard]] Const* Least() const {
+    return makeConst(INT4OID, -1, InvalidOid, 4, UInt32GetDatum(least_), false, true);
+  }
+
+  Node* HasEnough(Var* entity, List* conditions) const {
+    return AsNode(makeFuncExpr(IsEnoughFunction(), BOOLOID,
+                               ListOf(Participants(entity, conditions), Least()), InvalidOid,
                                InvalidOid, COERCE_EXPLICIT_CALL));
   }
 
+  // The notice comes whether or not any group is left out, since that is a secret too.
+  ShownGroups GroupsOfEnough(Var* entity) const {
+    return {.condition = Operator(">=", Participants(entity, NIL), BigintConstant(least_)),
+            .notice = AsNode(makeFuncExpr(OwnFunction("leaves_out_groups", {INT4OID}), INT8OID,
+                                          ListOf(Least()), InvalidOid, InvalidOid,
+                                          COERCE_EXPLICIT_CALL))};
+  }
+
   // For what a query computes from its groups.
-  Node* WithMasks(Node* node, Query& query, const List* filtered, const Source& source,
-                  Var* entity) {
-    if (auto* call = As<Aggref>(node)) return Masked(*call, filtered, source, entity);
+  Node* WithMasks(Node* node, Query& query, const List* calls, const Source& source, Var* entity) {
+    if (auto* call = As<Aggref>(node)) return Masked(*call, calls, source, entity);
     if (IsA(node, FuncExpr) && As<FuncExpr>(node)->funcid == OwnFunction("masked", {})) {
       query.hasAggs = true;
       return Negation(HasEnough(entity, NIL));
@@ -290,29 +396,35 @@ class Masker {
       if (ReachesOut(link->subselect)) RefuseUnmasked("a correlated subquery");
       Visit(link->subselect);
       if (link->testexpr != nullptr)
-        link->testexpr = WithMasks(link->testexpr, query, filtered, source, entity);
+        link->testexpr = WithMasks(link->testexpr, query, calls, source, entity);
       return node;
     }
-    return MapChildren(
-        node, [&](Node* child) { return WithMasks(child, query, filtered, source, entity); });
+    return MapChildren(node,
+                       [&](Node* child) { return WithMasks(child, query, calls, source, entity); });
   }
 
   void Mask(Query& query, Source& source) {
     if (query.commandType != CMD_SELECT || query.rowMarks != NIL) RefuseUnmasked("locking rows");
-    CheckGroups(query, source);
+    const bool leaves_out_groups = CheckGroups(query, source);
     Var* entity = source.Entity();
-    List* filtered = NIL;
-    AddFilteredAggregates(AsNode(ListOf(query.targetList, query.havingQual)), filtered);
-    const auto mask = [&](Node* node) { return WithMasks(node, query, filtered, source, entity); };
+    List* calls = NIL;
+    AddAggregates(AsNode(ListOf(query.targetList, query.havingQual)), calls);
+    const auto mask = [&](Node* node) { return WithMasks(node, query, calls, source, entity); };
     if (IsGrouped(query) && query.targetList != NIL)
       query.targetList = AsList(mask(AsNode(query.targetList)));
     if (query.havingQual != nullptr) query.havingQual = mask(query.havingQual);
     if (query.cteList != NIL) Visit(AsNode(query.cteList));
     source.Mark(least_);
-    MaskTotals(query, IsEnoughFunction());
+    // One's total, less the other's parts, would give a masked part.
+    if (query.hasAggs && list_member_oid(aggregated_, source.Relation()))
+      RefuseUnmasked("two SELECTs that aggregate one table, in one statement");
+    if (query.hasAggs) aggregated_ = lappend_oid(aggregated_, source.Relation());
+    MaskTotals(query, IsEnoughFunction(),
+               leaves_out_groups ? std::optional(GroupsOfEnough(entity)) : std::nullopt);
   }
 
   std::uint32_t least_;
+  List* aggregated_ = NIL;
 };
 
 }  // namespace
@@ -325,21 +437,24 @@ bool IsMasked(const RTEPermissionInfo& table, std::uint32_t least) {
 }
 
 bool IsEnough(std::int64_t participants, std::int32_t least) {
-  static TimestampTz told = 0;
   if (participants >= least) return true;
-  const TimestampTz statement = GetCurrentStatementStartTimestamp();
-  if (std::exchange(told, statement) != statement) {
-    ereport(NOTICE, errmsg("aggregates of fewer than %d participants are masked as NULL", least),
-            errhint("Select shellcube.masked() to mark such groups."));
-  }
+  Tell(psprintf("aggregates of fewer than %d participants are masked as NULL", least));
   return false;
 }
 
+void TellOfLeftOutGroups(std::int32_t least) {
+  Tell(
+      psprintf("groups of fewer than %d participants are left out, and aggregates of so few are "
+               "masked as NULL",
+               least));
+}
+
 void RefuseUnmasked(const char* what) {
-  Raise(ERRCODE_INSUFFICIENT_PRIVILEGE,
-        psprintf("you are limited to aggregates, which doesn't allow %s", what),
-        "Use count, sum, avg, stddev or variance of one table's columns, grouped and filtered by "
-        "levels. Compare measures with constants in FILTER, or in a WHERE without GROUP BY.");
+  Raise(
+      ERRCODE_INSUFFICIENT_PRIVILEGE,
+      psprintf("you are limited to aggregates, which doesn't allow %s", what),
+      "Use count, sum, avg, median, stddev or variance of one table's columns, grouped by levels, "
+      "in one SELECT. Compare measures only with constants. For totals, use ROLLUP or a window.");
 }
 
 }  // namespace shellcube::postgres

@@ -17,6 +17,9 @@ bool IsMasked(const RTEPermissionInfo& table, std::uint32_t least);
 // no.
 bool IsEnough(std::int64_t participants, std::int32_t least);
 
+// The same for shellcube.leaves_out_groups.
+void TellOfLeftOutGroups(std::int32_t least);
+
 [[noreturn]] void RefuseUnmasked(const char* what);
 
 }  // namespace shellcube::postgres

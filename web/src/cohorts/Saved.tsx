@@ -4,7 +4,7 @@ import { type ReactNode, useState } from "react";
 import { Button } from "react-aria-components";
 import { Failure, post, reloadCatalog } from "../data/api";
 import { cohortsOf, type SavedCohort, type Scope, useScope } from "../data/catalog";
-import { peopleSql, quoteName, quoteText, stepsSql } from "../data/sql";
+import { entityOf, peopleSql, quoteName, quoteText, stepsSql } from "../data/sql";
 import { type Cohort, go } from "../data/view";
 import { type Actions, Select, useMenu } from "../parts/controls";
 import { Reason } from "../parts/Outcome";
@@ -23,12 +23,13 @@ async function save(scope: Scope, { name, steps }: Cohort, group: string): Promi
     throw new Failure("42622", "the name is too long", `Use at most ${MAX_NAME_BYTES} bytes.`);
   }
   const view = `${quoteName(scope.catalog.user)}.${quoteName(name)}`;
+  const id = entityOf(scope.table);
   const query = peopleSql(scope.table, stepsSql(scope, steps));
   await write([
     `CREATE ${isOwn(scope, name) ? "OR REPLACE " : ""}VIEW ${view} AS ${query}`,
     `COMMENT ON VIEW ${view} IS ${quoteText(JSON.stringify(steps))}`,
     // It fails if the view now reads itself.
-    `SELECT FROM ${view} LIMIT 0`,
+    `SELECT count(*) FROM ${scope.table.sql} WHERE false AND ${id} IN (SELECT ${id} FROM ${view})`,
     ...(group ? [`SELECT shellcube.share(${quoteText(view)}, ${quoteText(group)})`] : []),
   ]);
   return group ? `${quoteName(group)}.${quoteName(name)}` : view;

@@ -12,7 +12,7 @@ import {
 } from "../data/catalog";
 import { formatNumber } from "../data/format";
 import { conditionsSql, isAmong, isUnderAny, stepsSql, where } from "../data/sql";
-import type { Axis, Member, Path, View } from "../data/view";
+import type { Axis, Condition, Member, Path, View } from "../data/view";
 
 const MAX_CELLS = 500_000;
 
@@ -150,11 +150,13 @@ function withDescendants(node: Node): Node[] {
 /**
  * A total less its other parts would give a masked one away. The gateway masks the totals of each
  * statement, and this does it across them. A top may leave out masked rows, so its total goes too.
+ * So do all totals if the gateway leaves out small groups.
  */
-function maskTotals({ rows, top }: Pivot): void {
+function maskTotals({ rows, top }: Pivot, lacksGroups: boolean): void {
   if (top && rows.chain.length) for (const values of rows.root.cells.values()) values.fill(null);
   for (const row of withDescendants(rows.root)) {
     for (const [column, values] of row.cells) {
+      if (lacksGroups && (row.children.size || column.children.size)) values.fill(null);
       const totals = withAncestors(row).flatMap(({ cells }) =>
         withAncestors(column).map((across) => cells.get(across) ?? []),
       );
@@ -207,6 +209,9 @@ export async function fetchPivot(run: Run, scope: Scope, question: Question): Pr
       takeNode(pivot.rows, down, row).cells.set(takeNode(pivot.columns, across, row), row);
     }
   }
-  if (results[pairs.length]?.[0]?.[0] === null) maskTotals(pivot);
+  const isOfMeasure = (each: Condition): boolean =>
+    each.kind === "range" && named(table.columns, each.column).role !== "level";
+  const lacksGroups = !!question.within?.steps.length || question.filters.some(isOfMeasure);
+  if (results[pairs.length]?.[0]?.[0] === null) maskTotals(pivot, lacksGroups);
   return pivot;
 }
