@@ -9,6 +9,7 @@
 #include "gateway/slice_ranges.h"
 #include "query/merge/finish.h"
 #include "query/relation/estimates.h"
+#include "query/relation/exchange.h"
 #include "query/relation/sources.h"
 
 namespace shellcube::gateway {
@@ -46,7 +47,7 @@ Result<Bytes> Execution::Run(pb::RunRequest request) {
   if (request.has_slices()) {
     *confinement_.mutable_slices() = request.slices();
     request.set_avoid_cubes(true);
-    if (request.plan_only()) ListStarts(table_->slices, reply_);
+    if (request.plan_only()) ListStartsFor(request.cuboid());
   }
   const query::Lowered lowered = SC_TRY(query::Lower(std::move(*request.mutable_cuboid())));
   auto route = request.avoid_cubes() ? std::nullopt : table_->router->Plan(lowered.cuboid);
@@ -103,7 +104,9 @@ Result<query::Answer> Execution::Assemble(const query::Lowered& lowered,
   const query::Nodes nodes{
       .scan = scan_within(0),
       .scan_if_small = scan_within(kMostUnsharedBytes),
-      .shares = std::bind_front(&Execution::ScanInShares, this),
+      .shares = query::relation::HasExchange(lowered.cuboid)
+                    ? query::FinishShares()
+                    : std::bind_front(&Execution::ScanInShares, this),
       .share_count = std::max(table_->slices.parcels.size(), cluster::kLeastShares)};
   std::vector<std::string> steps;
   Result<query::Answer> answer = query::Solve(lowered, table, nodes, request.strategy(), steps);
@@ -112,6 +115,8 @@ Result<query::Answer> Execution::Assemble(const query::Lowered& lowered,
 }
 
 Result<query::Partial> Execution::Scan(const pb::Cuboid& cuboid) {
+  if (query::relation::HasExchange(cuboid) && !table_->slices.parcels.empty())
+    return ScanExchanged(cuboid);
   Result<cluster::Gathered> gathered = GatherSlices(cuboid);
   if (gathered && confinement_.has_slices() && !gathered->is_cut_short) {
     SC_TRY(CheckCovered(table_->slices, confinement_.slices(), gathered->work));
@@ -119,14 +124,15 @@ Result<query::Partial> Execution::Scan(const pb::Cuboid& cuboid) {
   return Merge(cuboid, std::move(gathered));
 }
 
-Result<std::vector<query::Answer>> Execution::ScanInShares(const pb::Cuboid& request,
-                                                           const query::ShareKeys& keys) {
+Result<cluster::Gathered> Execution::GatherShares(const pb::Cuboid& request,
+                                                  const query::ShareKeys& keys) {
   static auto& scans = metrics::Counter("query_scans_in_shares_total", "Scans merged in shares");
   const Admission::Place place = SC_TRY(Admit(commons_.scans_in_shares));
   scans.Increment();
   // Its statement is old by now, so it would go first on every node at once, for seconds.
   Work::Current()->DeclareHeavy();
   cluster::Errand errand = ErrandFor(request);
+  errand.enough_rows.reset();
   errand.request.set_spread(true);
   pb::Piece& piece = *errand.request.mutable_share()->mutable_piece();
   piece.set_exchange(RandomId());
@@ -145,8 +151,14 @@ Result<std::vector<query::Answer>> Execution::ScanInShares(const pb::Cuboid& req
     while (Clock::now() < next_try) SC_TRY(waiter_.Wait(next_try));
     FollowRepairs();
   }
+  if (gathered) reply_.set_shares(static_cast<std::uint32_t>(gathered->partials.size()));
+  return gathered;
+}
+
+Result<std::vector<query::Answer>> Execution::ScanInShares(const pb::Cuboid& request,
+                                                           const query::ShareKeys& keys) {
+  Result<cluster::Gathered> gathered = GatherShares(request, keys);
   SC_TRY(Account(gathered));
-  reply_.set_shares(static_cast<std::uint32_t>(gathered->partials.size()));
   std::vector<query::Answer> answers;
   for (const Bytes& share : gathered->partials) {
     answers.push_back(SC_TRY(query::DecodeAnswer(share.view)));

@@ -68,6 +68,13 @@ class Execution {
   Result<std::vector<query::Answer>> ScanInShares(const pb::Cuboid& request,
                                                   const query::ShareKeys& keys);
 
+  Result<cluster::Gathered> GatherShares(const pb::Cuboid& request, const query::ShareKeys& keys);
+
+  // exchanged_steps.cc
+  Result<query::Partial> ScanExchanged(pb::Cuboid cuboid);
+  // Of the slices that the cuboid's rows come in.
+  void ListStartsFor(const pb::Cuboid& cuboid);
+
   [[nodiscard]] cluster::Errand ErrandFor(const pb::Cuboid& cuboid) const;
   Result<Admission::Place> Admit(Admission& admission);
   Result<cluster::Gathered> GatherSlices(const pb::Cuboid& cuboid);

@@ -11,6 +11,10 @@ namespace {
 // A piece then takes 18 MB, a few times over on its way, which the smallest gateway has.
 constexpr int kPieceValues = 2'000'000;
 
+// PostgreSQL fetches and sorts or joins so many in a tenth of a second, and an exchange is heavy
+// work.
+constexpr int kRepartitionRows = 100'000;
+
 // In the order of pb::Strategy.
 constexpr auto kStrategies = std::to_array<config_enum_entry>({
     {.name = "auto", .val = pb::STRATEGY_AUTO},
@@ -64,6 +68,12 @@ void DefineSettings() {
   DefineCustomIntVariable("shellcube.piece_values", "How many values are fetched at a time.",
                           nullptr, &settings.piece_values, kPieceValues, 1, kPieceValues,
                           PGC_USERSET, 0, nullptr, nullptr, nullptr);
+  // Lower it to test exchanges on a small table. See journal/repartitioning.md.
+  DefineCustomIntVariable(
+      "shellcube.repartition_rows",
+      "Joins and windows across participants stay on the nodes from so many rows.", nullptr,
+      &settings.repartition_rows, kRepartitionRows, 0, INT_MAX, PGC_USERSET, 0, nullptr, nullptr,
+      nullptr);
   DefineCustomIntVariable(
       "shellcube.backend_memory_mib", "What all backends together may hold for requests.", nullptr,
       &settings.backend_memory_mib, INT_MAX, 1, INT_MAX, PGC_SIGHUP, 0, nullptr, nullptr, nullptr);

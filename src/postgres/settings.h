@@ -13,6 +13,7 @@ struct Settings {
   int max_streamed_rows;  // These two are -1 unless set.
   int max_extract_rows;
   int piece_values;
+  int repartition_rows;
   int backend_memory_mib;
 };
 

@@ -35,6 +35,7 @@ NEEDS = {
     "filter_gathered": CONTACTS,
     "first_rows": FIRSTS,
     "tie_entities": COHORT,
+    "repartition": "SELECT count(DISTINCT b.pid) FROM visits a JOIN visits b USING (day, age)",
     "idle_sorts": SORTED,
     "idle_repeats": PAIRS,
     "flat_joins": CODED,
@@ -63,6 +64,8 @@ def plan_and_answer(session, sql):
 
 @pytest.mark.parametrize("name", NEEDS)
 def test_a_pass_changes_the_plan_and_not_the_answer(session, name):
+    if name == "repartition":
+        session.execute("SET shellcube.repartition_rows = 0")
     plan, answer = plan_and_answer(session, NEEDS[name])
     session.execute(f"SET shellcube.disabled_passes = {name}")
     plan_without, answer_without = plan_and_answer(session, NEEDS[name])

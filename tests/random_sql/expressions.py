@@ -244,6 +244,8 @@ class Expressions(ABC):
         free = bool(scope.ungrouped) or self.strays()  # PostgreSQL runs any window over groups.
         keys = [self.pick(ids)] if ids and (not free or self.chance(0.5)) else []
         share = 0.5 if free else 0.3
+        if self.uses("exchanges", 0.8):
+            keys, free, share = [], True, 0.85
         free = free or self.ventures()
         if free and self.chance(share):
             keys.append(self.varying(scope, self.some_type(scope)))

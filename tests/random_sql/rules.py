@@ -53,10 +53,13 @@ FEATURES = {
     "studies": 0.2,  # Any window, join, limit or series, as long as it keeps to one participant.
     "stars": 0.2,  # Loaded look-up tables, several at once, in place of the analyst's own.
     "across": 0.12,  # First rows of groups, and subqueries, by anything but the participant.
+    "exchanges": 0.12,  # Joins of facts to facts, windows and groups, by other keys.
 }
 
 # Features that act on each other, and that independent draws would seldom bring together alone.
 MEETINGS = [
+    ["exchanges", "studies", "windows", "joins"],
+    ["exchanges", "across", "subqueries"],
     ["studies", "windows", "aggregate_clauses"],
     ["studies", "joins", "lateral", "subqueries"],
     ["lateral", "outer_anywhere", "grouping_sets"],
@@ -286,7 +289,7 @@ AGGREGATES = {
             percentile_disc(0.5) WITHIN GROUP (ORDER BY {T} DESC)""",
         bigint="regr_count({float}, {float})",
         numeric="stddev({numeric}); var_pop({int}); var_samp({numeric}); stddev_pop({bigint})",
-        float="""percentile_cont(0.5) WITHIN GROUP (ORDER BY {float})
+        float="""percentile_cont(0.5) WITHIN GROUP (ORDER BY {float}); median({int})
             percentile_cont(0.25) WITHIN GROUP (ORDER BY {int} DESC)""",
     ),
     "any_shape": _by_type(

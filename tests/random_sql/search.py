@@ -18,7 +18,11 @@ from .statements import random_statement
 SEEDS_PER_TABLE = 50_000  # Then the facts change, and the audit log goes with the old cluster.
 SEEDS_PER_TASK = 20
 ON_THE_NODES = "aggregated on the nodes"
-SETTINGS = {"shellcube.use_cubes": ["on", "off"], "shellcube.result_cache": ["on", "off"]}
+SETTINGS = {
+    "shellcube.use_cubes": ["on", "off"],
+    "shellcube.result_cache": ["on", "off"],
+    "shellcube.repartition_rows": ["0", "10", "100000"],
+}
 
 
 @dataclass(frozen=True)
@@ -60,6 +64,8 @@ def placement(plan):
         return "no facts read" if plan else ""
     plan = "".join(scan for scan in scans if "Limit for Each Group" not in scan)
     if "streamed rows" not in plan:
+        if re.search(r"\bExchange\b", plan):
+            return "exchanged between the nodes"
         return "grouped on the nodes, finished above" if "Not Pushed" in plan else ON_THE_NODES
     if "Not Pushed" in plan:
         return "streamed, for a form that the nodes lack"

@@ -9,6 +9,8 @@ from .expressions import Expressions, Scope
 from .tree import Node, listed, node, phrase
 
 JOINS = ["JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]
+EXCHANGED = ["region", "clinic", "dx", "year", "seen", "age", "smoker", "cost", "days"]
+LIKE_KEYS = {"clinic": "dx", "region": "dx", "seen": "ended", "cost": "rate", "age": "days"}
 
 
 class Query(NamedTuple):
@@ -40,6 +42,10 @@ class Sources(Expressions):
     @abstractmethod
     def grouped(self, scope, types=None, key_types=None, simple_keys=False) -> Query:
         """With `key_types`, it has one row for each value of its first columns."""
+
+    @abstractmethod
+    def select(self, outputs, *clauses, prefix="") -> Query:
+        """Names the outputs."""
 
     def aliased(self, what, columns, many, after=""):
         alias = self.name("t")
@@ -118,6 +124,8 @@ class Sources(Expressions):
         elif not scope.outer and self.uses("studies", 0.2):
             people = self.aliased("people", tables.OWN["people"], many=False)
             left = self.join(scope, people, self.relation(scope))
+        elif not scope.outer and self.queries_left > 0 and self.uses("exchanges", 0.6):
+            return self.by_other_keys(scope)
         else:
             left = self.relation(scope)
         if lateral:
@@ -145,6 +153,46 @@ class Sources(Expressions):
             if self.chance(0.75):
                 break
         return self.with_series(scope, left) if self.uses("studies", 0.2) else left
+
+    def keyed(self, scope, keys):
+        """Facts, or their groups or windows by those columns. Gives the keys too."""
+        source = self.facts()
+        own = [next(c for c in source.columns if _meaning(c) == key) for key in keys]
+        if self.queries_left > 0 and self.chance(0.2):
+            source = self.join(scope, source, self.one_row_each(scope))
+        if self.chance(0.5):
+            return source, own
+        rows = replace(scope, columns=source.columns, many=True, nesting=scope.nesting + 1)
+        kind, clauses = self.some_type(rows), [" FROM ", source.tree, self.where(rows, False)]
+        if self.chance(0.3):
+            outputs = [self.aggregate(rows, kind)]
+            clauses += [" GROUP BY ", listed(own)]
+        else:
+            outputs = [source.columns[0], self.expression(rows, kind)]
+            order = listed([*self.sort_keys(rows), *outputs])
+            call = self.pick([*rules.RANKS, "row_number()", "row_number()", "count(*)"])
+            window = phrase("PARTITION BY ", listed(own), " ORDER BY ", order)
+            outputs.append(node("bigint", call, " OVER (", window, ")"))
+        source = self.derived(scope, query=self.select([*own, *outputs], *clauses))
+        return source, source.columns[: len(keys)]
+
+    def by_other_keys(self, scope):
+        self.queries_left -= 1
+        keys = self.random.sample(EXCHANGED, self.pick([1, 2, 2]))
+        left, own = self.keyed(scope, keys)
+        for _ in range(self.pick([0, 1, 1, 1, 1, 2 if len(keys) > 1 else 1])):
+            others = [LIKE_KEYS.get(key, key) if self.chance(0.2) else key for key in keys]
+            right, other = self.keyed(scope, others)
+            how = self.pick(["JOIN", "JOIN", *JOINS])
+            equals = " IS NOT DISTINCT FROM " if how != "FULL JOIN" and self.chance(0.1) else " = "
+            tests = [node("bool", a, equals, b) for a, b in zip(own, other, strict=True)]
+            both = replace(scope, columns=left.columns + right.columns, many=True)
+            if self.chance(0.5):
+                tests.append(self.comparison(left.columns, right.columns, both))
+            condition = listed(map(self.optional, tests), " AND ")
+            tree = node("from", left.tree, f" {how} ", right.tree, " ON ", condition)
+            left = Source(tree, both.columns, many=True)
+        return left
 
     def with_series(self, scope, left):
         rule, kind = self.pick(rules.SERIES)

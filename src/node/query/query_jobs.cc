@@ -242,7 +242,7 @@ class OneStepJob final : public QueryJob {
 // Planning takes as long as the statement is, and a network thread has probes to answer.
 class SharePlanJob final : public QueryJob {
  public:
-  using Next = std::move_only_function<void(query::SharePlan)>;
+  using Next = std::move_only_function<void(AnySharePlan)>;
 
   SharePlanJob(AskerPtr asker, query::ShareKeys keys, Next next)
       : asker_(std::move(asker)), keys_(std::move(keys)), next_(std::move(next)) {}
@@ -250,9 +250,11 @@ class SharePlanJob final : public QueryJob {
   [[nodiscard]] bool cancelled() const override { return asker_->cancelled(); }
 
   bool Step(std::size_t /*step*/, std::size_t /*lane*/, Work& work) override {
-    Result<query::SharePlan> plan = work.Run([this]() -> Result<query::SharePlan> {
+    Result<AnySharePlan> plan = work.Run([this]() -> Result<AnySharePlan> {
       SC_TRY(Unless(asker_->cancelled()));
-      return query::PlanShare(SC_TRY(ParseCuboid(asker_->cuboid())), keys_);
+      pb::Cuboid cuboid = SC_TRY(ParseCuboid(asker_->cuboid()));
+      if (query::relation::HasExchange(cuboid)) return query::relation::ExchangePlan::Of(cuboid);
+      return query::PlanShare(std::move(cuboid), keys_);
     });
     plan ? next_(*std::move(plan)) : asker_->Decline(std::unexpected(plan.error()));
     return true;
@@ -269,7 +271,7 @@ class SharePlanJob final : public QueryJob {
 }  // namespace
 
 std::shared_ptr<QueryJob> MakeSharePlanJob(AskerPtr asker, query::ShareKeys keys,
-                                           std::move_only_function<void(query::SharePlan)> next) {
+                                           std::move_only_function<void(AnySharePlan)> next) {
   return std::make_shared<SharePlanJob>(std::move(asker), std::move(keys), std::move(next));
 }
 
@@ -295,6 +297,28 @@ std::shared_ptr<QueryJob> MakeCubeJob(QueryCall call, std::shared_ptr<CachedShar
         SC_TRY(fragment->Vouch(*open, partial.transform([](const query::Partial&) {})));
         return partial;
       });
+}
+
+std::shared_ptr<QueryJob> MakeExchangeJob(QueryCall call,
+                                          std::shared_ptr<const query::relation::ExchangePlan> plan,
+                                          cluster::Gathered gathered, pb::ScanReply reply,
+                                          std::size_t memory_bytes) {
+  *reply.mutable_work() = gathered.work;
+  auto compute = [plan = std::move(plan), gathered = std::move(gathered), memory_bytes,
+                  asker = call.asker](const pb::Cuboid& /*whole*/, Work& work) {
+    return work.Run([&]() -> Result<query::Partial> {
+      query::Partial listed = SC_TRY(gathered.Merge(plan->sending, 1));
+      const auto share =
+          SC_TRY(query::relation::Share::Of(*plan, std::move(listed.tables.front())));
+      query::Scanner scanner(SC_TRY(query::PlanScan(plan->receiving)), memory_bytes);
+      for (std::size_t slice = 0; slice < share.slices(); ++slice) {
+        const query::relation::ReceivedRows rows = share.Slice(slice);
+        SC_TRY(scanner.Scan({.id = rows.id(), .received = &rows}, asker->cancelled()));
+      }
+      return std::move(scanner).Finish();
+    });
+  };
+  return std::make_shared<OneStepJob>(std::move(call), std::move(reply), std::move(compute));
 }
 
 std::shared_ptr<QueryJob> MakeMergeJob(QueryCall call, cluster::Gathered gathered,

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <variant>
 
 #include "cluster/gather/dispatcher.h"
 #include "node/query/query_asker.h"
@@ -10,6 +11,7 @@
 #include "node/query/query_scheduler.h"
 #include "node/query/supplied_shelf.h"
 #include "query/merge/shares.h"
+#include "query/relation/exchange.h"
 
 namespace shellcube::node {
 
@@ -42,8 +44,14 @@ std::shared_ptr<QueryJob> MakeCubeJob(QueryCall call, std::shared_ptr<CachedShar
                                       std::uint32_t group, std::uint64_t facts);
 std::shared_ptr<QueryJob> MakeMergeJob(QueryCall call, cluster::Gathered gathered,
                                        pb::ScanReply reply);
+// Runs the steps after an exchange on the gathered rows.
+std::shared_ptr<QueryJob> MakeExchangeJob(QueryCall call,
+                                          std::shared_ptr<const query::relation::ExchangePlan> plan,
+                                          cluster::Gathered gathered, pb::ScanReply reply,
+                                          std::size_t memory_bytes);
+using AnySharePlan = std::variant<query::SharePlan, query::relation::ExchangePlan>;
 // Calls `next` on a query thread, unless the asker's cuboid can't be planned with these keys.
 std::shared_ptr<QueryJob> MakeSharePlanJob(AskerPtr asker, query::ShareKeys keys,
-                                           std::move_only_function<void(query::SharePlan)> next);
+                                           std::move_only_function<void(AnySharePlan)> next);
 
 }  // namespace shellcube::node

@@ -14,6 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using net::Role;
+using query::relation::ExchangePlan;
 using Clock = QueryScheduler::Clock;
 
 // Longer waits are the coordinator's, which can say what is missing.
@@ -162,12 +163,16 @@ void QueryService::ServeShare(pb::ScanRequest request, const std::shared_ptr<net
       .owner = OwnerOf(request), .arrival = ArrivalOf(request), .goes_first = true};
   const auto& asked = request.share().piece().keys();
   query::ShareKeys keys(asked.begin(), asked.end());
-  auto gather = [this, call, request = std::move(request)](query::SharePlan plan) mutable {
+  auto gather = [this, call, request = std::move(request)](AnySharePlan any) mutable {
     pb::Piece piece = request.share().piece();
-    piece.mutable_keys()->Assign(plan.keys.begin(), plan.keys.end());
+    auto* plan = std::get_if<query::SharePlan>(&any);
+    if (plan != nullptr) piece.mutable_keys()->Assign(plan->keys.begin(), plan->keys.end());
     cluster::Routes routes = cluster::PieceRoutes(piece, request.share().branches());
     request.clear_share();
-    Gather(std::move(routes), std::move(request), AskerOf(call, std::move(plan.lowered)));
+    if (plan != nullptr)
+      return Gather(std::move(routes), std::move(request), AskerOf(call, std::move(plan->lowered)));
+    Gather(std::move(routes), std::move(request), AskerOf(call, 0),
+           std::make_shared<const ExchangePlan>(std::get<ExchangePlan>(std::move(any))));
   };
   const AskerPtr asker = AskerOf(call, 0);
   Submit(MakeSharePlanJob(asker, std::move(keys), std::move(gather)), ticket, *asker);
@@ -218,23 +223,26 @@ void QueryService::ScanJoints(const pb::ScanRequest& request, JointSlices joints
   supplied_.Collect(request.supplier(), ids, asker->cancelled(), std::move(scan));
 }
 
-void QueryService::Gather(cluster::Routes from, pb::ScanRequest request, const AskerPtr& asker) {
+void QueryService::Gather(cluster::Routes from, pb::ScanRequest request, const AskerPtr& asker,
+                          const std::shared_ptr<const ExchangePlan>& exchange) {
   const auto routes = std::make_shared<const cluster::Routes>(std::move(from));
   // The query will have queued once already, for its scans.
   const QueryScheduler::Ticket ticket{
-      .owner = OwnerOf(request), .arrival = ArrivalOf(request), .goes_first = true};
+      .owner = OwnerOf(request), .arrival = ArrivalOf(request), .goes_first = !exchange};
   const auto unprepared = std::make_shared<Unprepared>();
   const bool is_branch = routes->kind == cluster::Gather::Kind::kParcels;
-  cluster::Errand errand{.routes = routes,
-                         .request = std::move(request),
-                         .cuboid = asker->cuboid(),
-                         .patience = is_branch ? kBranchPatience : kPiecePatience,
-                         .is_branch = is_branch,
-                         .on_unprepared = [unprepared](NodeId node) {
-                           const std::scoped_lock lock(unprepared->mutex);
-                           unprepared->reply.add_unprepared_nodes(std::to_underlying(node));
-                         }};
-  auto done = [this, asker, routes, ticket, unprepared](Result<cluster::Gathered> gathered) {
+  cluster::Errand errand{
+      .routes = routes,
+      .request = std::move(request),
+      .cuboid = exchange ? Bytes::Own(exchange->sending.SerializeAsString()) : asker->cuboid(),
+      .patience = is_branch ? kBranchPatience : kPiecePatience,
+      .is_branch = is_branch,
+      .on_unprepared = [unprepared](NodeId node) {
+        const std::scoped_lock lock(unprepared->mutex);
+        unprepared->reply.add_unprepared_nodes(std::to_underlying(node));
+      }};
+  auto done = [this, asker, routes, ticket, unprepared,
+               exchange](Result<cluster::Gathered> gathered) {
     if (!gathered && !gathered.error().Is(code::kUnavailable)) {
       return asker->Decline(std::unexpected(gathered.error()));
     }
@@ -248,7 +256,10 @@ void QueryService::Gather(cluster::Routes from, pb::ScanRequest request, const A
       reply.set_outcome(pb::ScanReply::STUCK);
       return asker->Decline(reply);
     }
-    Submit(MakeMergeJob({.asker = asker, .scheduler = scheduler_}, *std::move(gathered), reply),
+    const QueryCall query{.asker = asker, .scheduler = scheduler_};
+    Submit(exchange
+               ? MakeExchangeJob(query, exchange, *std::move(gathered), reply, query_memory_bytes_)
+               : MakeMergeJob(query, *std::move(gathered), reply),
            ticket, *asker);
   };
   asker->OnCancel(dispatcher_.Start(std::move(errand), std::move(done)));

@@ -13,6 +13,7 @@
 #include "node/query/query_shelf.h"
 #include "node/query/supplied_shelf.h"
 #include "node/workers.h"
+#include "query/relation/exchange.h"
 #include "store/store.h"
 
 namespace shellcube::node {
@@ -38,7 +39,9 @@ class QueryService {
   void Scan(const pb::ScanRequest& request, const AskerPtr& asker);
   void ScanJoints(const pb::ScanRequest& request, JointSlices joints, const AskerPtr& asker);
   // `request` has only what is passed on.
-  void Gather(cluster::Routes from, pb::ScanRequest request, const AskerPtr& asker);
+  // With `exchange`, it gathers that plan's rows, and runs its later steps.
+  void Gather(cluster::Routes from, pb::ScanRequest request, const AskerPtr& asker,
+              const std::shared_ptr<const query::relation::ExchangePlan>& exchange = nullptr);
   void Submit(std::shared_ptr<QueryJob> job, const QueryScheduler::Ticket& ticket, Asker& asker);
   void GiveWay(std::uint64_t bytes);
   void Housekeep();

@@ -19,6 +19,7 @@ struct BindOptions {
   bool may_leave_conditions = false;
   bool allows_flat_joins = false;
   bool takes_steps = false;   // As in Plan.
+  bool repartitions = false;  // Likewise.
   bool is_first_try = false;  // Whether they are tried before entity aggregates.
 };
 

@@ -43,6 +43,7 @@ bool DrawsForPart(Node* item, const Query& query) {
 Binder::Binder(Plan& plan, const Query& root, const BindOptions& options)
     : plan_(plan), options_(options), root_(&NewScope(root, nullptr)) {
   plan_.takes_steps = takes_steps();
+  plan_.repartitions = options.repartitions;
   From(*root_);
   plan_.root = root_->rows;
   if (!takes_steps() && !HasFacts(*plan_.root))

@@ -159,7 +159,8 @@ bool Program::Narrow(Draft& step, Term condition) {
     return true;
   }
   const bool is_join = message.has_join() && message.join().kind() != Join::FULL;
-  if (!is_join && !message.has_filter() && !message.has_series() && !message.has_project())
+  if (!is_join && !message.has_filter() && !message.has_series() && !message.has_project() &&
+      !message.has_exchange())
     return false;
   return Narrow(*step.inputs.front(), condition) ||
          (is_join && message.join().kind() == Join::INNER &&

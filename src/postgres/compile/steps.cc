@@ -111,6 +111,8 @@ Steps::Draft* Steps::Add(const Step& step) {
       return AddAcross(step);
     case kLimit:
       return AddLimit(step);
+    case kExchange:
+      return AddExchange(step);
     case kSetOperation:
       break;
   }

@@ -34,6 +34,11 @@ class Steps {
 
  private:
   using Draft = Program::Draft;
+  // One key of all the exchanges so far. It has no terms if they can't hash it alike.
+  struct ExchangeKey {
+    Operand first;
+    Vector<Term> terms;
+  };
 
   // steps.cc. Each leaves the place at the step that it returns.
   Draft* Add(const Step& step);
@@ -91,6 +96,9 @@ class Steps {
   Operand TotalOf(const Aggref& call, const pb::Step::Window& window);
   Operand RankOf(const WindowFunc& call, const pb::Step::Window& window);
 
+  // step_exchanges.cc
+  Draft* AddExchange(const Step& step);
+
   // step_tiles.cc
   // Requires: the window's last keys leave no two rows tied.
   Term TileOf(const pb::Step::Window& window, std::int64_t tiles);
@@ -105,6 +113,8 @@ class Steps {
   Program::Place place_;
   Vector<Defined> columns_;   // By attribute number.
   Vector<JoinPass*> tables_;  // The small ones, as they are defined.
+  Vector<Draft*> exchanges_;
+  Vector<ExchangeKey> exchange_keys_;
   Bitmapset* read_ = nullptr;
   Draft* caller_ = nullptr;  // The group or window whose calls are being compiled.
   const Frame* frame_ = nullptr;

@@ -16,8 +16,9 @@ void RunPasses(Plan& plan) {
   if (!plan.failed()) CheckTables(plan);
   for (const auto& [pass, run] : kPasses) {
     if (plan.failed() || !IsEnabled(pass)) continue;
-    run(plan);
-    elog(DEBUG1, "%s: %s", NameOf(pass), Outline(plan));
+    const bool is_replaced = pass == kTieEntities && plan.repartitions;
+    is_replaced ? Repartition(plan) : run(plan);
+    elog(DEBUG1, "%s: %s", NameOf(is_replaced ? kRepartition : pass), Outline(plan));
   }
 }
 

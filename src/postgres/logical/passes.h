@@ -22,6 +22,11 @@ void FindFirstRows(Plan& plan);
 // Marks what it has proved as local, and drops the equalities of entities, which then always hold.
 void TieEntities(Plan& plan);
 
+// Takes its place in a plan that repartitions. It finds the largest local parts, and keys by which
+// all the rest can be done, and puts an Exchange above each part. It refuses if there are no such
+// keys, or if PostgreSQL would have few rows to work on.
+void Repartition(Plan& plan);
+
 // Drops each Sort whose order can't change a result.
 void DropIdleSorts(Plan& plan);
 

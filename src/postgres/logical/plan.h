@@ -5,9 +5,9 @@
 //
 // Its expressions are PostgreSQL's scalar nodes, since PostgreSQL may have to evaluate them. Their
 // only leaves are constants, Params for what comes from outside the plan, and references to
-// Columns. An operator's expressions read the columns of its inputs. A Join, a FullJoin, a Window
-// and a Sort pass those on, and any other operator shows only its own. A column exists only if
-// something reads it.
+// Columns. An operator's expressions read the columns of its inputs. A Join, a FullJoin, a Window,
+// an Exchange and a Sort pass those on, and any other operator shows only its own. A column exists
+// only if something reads it.
 #pragma once
 
 #include <variant>
@@ -137,6 +137,14 @@ struct SetOperation {
   [[nodiscard]] bool is_union_all() const { return kind == SETOP_UNION && keeps_repeats; }
 };
 
+// The input's rows, each of which goes to where the others with its keys are. The operators above
+// it are then about one value of the keys at a time, as those below are about one entity. All of a
+// plan's have equally many keys.
+struct Exchange {
+  Rel* input;
+  List* keys = NIL;
+};
+
 // Columns.
 
 // Of Facts, or of Gathered or Generated rows.
@@ -206,14 +214,14 @@ struct Column {
 
 struct Rel {
   using Op = std::variant<Facts, Gathered, Generated, Derived, Join, FullJoin, Group, Window, First,
-                          Sort, SetOperation>;
+                          Sort, SetOperation, Exchange>;
   Op op;
   int id = 0;  // Its position in Plan::rels.
   Part part;
   Vector<Column*> columns;
 
   // The passes find these. Each starts with the value that assumes nothing.
-  bool is_local = false;         // Each of its rows comes from the facts of one entity.
+  bool is_local = false;  // Each of its rows comes from one entity, or one key of an Exchange.
   bool ignores_repeats = false;  // What reads it gives the same however often a row comes.
 
   template <class Operator>
@@ -259,6 +267,8 @@ class Plan {
   // Whether it is to be lowered to steps. Only then may it have several tables, Generated rows, a
   // Gathered entity, a Drawn, a First of several rows or a SetOperation of several columns.
   bool takes_steps = false;
+  // Whether it must have an Exchange, so that entities are whole only below that.
+  bool repartitions = false;
   // Whether it has a copy of a WITH query, which must break ties as the other copies do.
   bool has_copies = false;
   List* arguments =

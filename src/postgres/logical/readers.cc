@@ -17,7 +17,8 @@ bool AnyAggregate(const Rel& rel, Test test) {
 // Whether it neither counts its inputs' rows nor chooses among them.
 bool PassesRowsOn(Rel& rel) {
   return rel.As<Derived>() != nullptr || rel.As<Join>() != nullptr ||
-         rel.As<FullJoin>() != nullptr || rel.As<Sort>() != nullptr;
+         rel.As<FullJoin>() != nullptr || rel.As<Sort>() != nullptr ||
+         rel.As<Exchange>() != nullptr;
 }
 
 // With no order of its own, the first row is the one that the input gives first.

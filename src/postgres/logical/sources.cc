@@ -37,7 +37,8 @@ void PassDown(const Plan& plan, Rel& rel, List* conditions, Vector<List*>& above
       PassDown(plan, *member.rows, member.is_optional ? member.on : conditions, above);
     return;
   }
-  conditions = rel.As<Derived>() != nullptr ? AsList(Below(plan, rel, AsNode(conditions))) : NIL;
+  if (rel.As<Exchange>() == nullptr)
+    conditions = rel.As<Derived>() != nullptr ? AsList(Below(plan, rel, AsNode(conditions))) : NIL;
   for (Rel* input : InputsOf(rel)) PassDown(plan, *input, conditions, above);
 }
 

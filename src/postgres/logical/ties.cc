@@ -1,6 +1,8 @@
 // All of an entity's facts are in one slice, so a plan can run there if every scan in it is of the
 // same entity. That holds if equalities of entities connect all its scans, and no operator mixes
 // the rows of two entities.
+#include "postgres/logical/ties.h"
+
 #include "postgres/logical/entities.h"
 #include "postgres/logical/passes.h"
 #include "postgres/logical/sources.h"
@@ -11,20 +13,9 @@ namespace {
 
 constexpr const char* kOuterJoin = "an outer join";
 
-// Whether each row can tell its own value, given a few totals of all the entities.
-bool FollowsFromTotals(const Windowed& windowed) {
-  static constexpr auto kByPlace =
-      std::to_array<Oid>({F_NTILE, F_RANK_, F_DENSE_RANK_, F_PERCENT_RANK_, F_CUME_DIST_});
-  const auto* total = As<Aggref>(windowed.call);
-  if (total == nullptr)
-    return std::ranges::contains(kByPlace, As<WindowFunc>(windowed.call)->winfnoid);
-  return StatisticOf(*total) && total->aggfnoid != F_ANY_VALUE && !AddsIntervals(*total) &&
-         windowed.window->frame == WindowSpec::Frame::kWholePartition;
-}
-
 class Ties {
  public:
-  explicit Ties(Plan& plan) : plan_(plan) {}
+  Ties(Plan& plan, MaySpan may_span) : plan_(plan), may_span_(may_span) {}
 
   // Returns Facts outside `rel` whose entity all its rows are of, if its conditions name any.
   Rel* Prove(Rel& rel) {
@@ -38,6 +29,7 @@ class Ties {
   static Rel* Prove(Rel& /*rel*/, Gathered& /*gathered*/) { return nullptr; }
   static Rel* Prove(Rel& /*rel*/, Generated& /*generated*/) { return nullptr; }
   Rel* Prove(Rel& /*rel*/, Derived& derived) { return Prove(*derived.input); }
+  static Rel* Prove(Rel& /*rel*/, Exchange& /*exchange*/) { return nullptr; }
   Rel* Prove(Rel& /*rel*/, Sort& sort) { return Prove(*sort.input); }
 
   Rel* Prove(Rel& rel, Group& group) {
@@ -63,7 +55,7 @@ class Ties {
       if (windowed == nullptr || outer != nullptr || HasOwnEntity(rel, windowed->window->partition))
         continue;
       windowed->spans_entities = true;
-      if (!plan_.takes_steps || !FollowsFromTotals(*windowed))
+      if (!plan_.takes_steps || !may_span_(rel, *windowed))
         plan_.Refuse(WindowObstacle(*windowed), column->part);
     }
     return outer;
@@ -175,6 +167,7 @@ class Ties {
   }
 
   Plan& plan_;
+  MaySpan may_span_;
 };
 
 // Returns whether it found any more.
@@ -193,17 +186,50 @@ bool FindGatheredEntities(Plan& plan) {
 
 }  // namespace
 
-void TieEntities(Plan& plan) {
+bool FollowsFromTotals(const Windowed& windowed) {
+  static constexpr auto kByPlace =
+      std::to_array<Oid>({F_NTILE, F_RANK_, F_DENSE_RANK_, F_PERCENT_RANK_, F_CUME_DIST_});
+  const auto* total = As<Aggref>(windowed.call);
+  if (total == nullptr)
+    return std::ranges::contains(kByPlace, As<WindowFunc>(windowed.call)->winfnoid);
+  return StatisticOf(*total) && total->aggfnoid != F_ANY_VALUE && !AddsIntervals(*total) &&
+         windowed.window->frame == WindowSpec::Frame::kWholePartition;
+}
+
+void GiveEntitiesToLists(Plan& plan) {
   for (bool searches = plan.takes_steps; searches;) searches = FindGatheredEntities(plan);
-  Ties ties(plan);
+}
+
+void TieEntities(Plan& plan, Rel& rel, std::span<Column* const> columns, MaySpan may_span) {
+  Ties ties(plan, may_span);
   // Subqueries come first, since leaving one to PostgreSQL costs less than leaving what holds it.
-  for (Column* column : plan.columns()) {
+  for (Column* column : columns) {
     const auto* subquery = column->As<Subquery>();
     if (subquery != nullptr && ties.Prove(*subquery->rows) == nullptr && HasFacts(*subquery->rows))
       plan.Refuse(kCorrelated, column->part);
   }
-  ties.Prove(*plan.root);
-  if (!HasFacts(*plan.root)) plan.Refuse("a query of no facts", {});
+  ties.Prove(rel);
+  if (!HasFacts(rel)) plan.Refuse("a query of no facts", {});
+}
+
+// It tries, and puts back all that trying has changed.
+bool CanTieEntities(const Plan& plan, Rel& rel, std::span<Column* const> columns,
+                    MaySpan may_span) {
+  Vector<Rel::Op> operators;
+  for (const Rel* each : plan.rels()) operators.push_back(each->op);
+  Plan trial = plan;
+  TieEntities(trial, rel, columns, may_span);
+  for (const auto& [each, op] : std::views::zip(plan.rels(), operators)) each->op = op;
+  for (Column* column : plan.columns()) {
+    if (auto* windowed = column->As<Windowed>()) windowed->spans_entities = false;
+  }
+  return !trial.failed();
+}
+
+void TieEntities(Plan& plan) {
+  GiveEntitiesToLists(plan);
+  TieEntities(plan, *plan.root, plan.columns(),
+              [](Rel& /*rel*/, const Windowed& windowed) { return FollowsFromTotals(windowed); });
 }
 
 }  // namespace shellcube::postgres::logical

@@ -62,6 +62,7 @@ class Lowering {
   Rows RowsOf(Rel& rel, const Window& window);
   Rows RowsOf(Rel& rel, const Sort& sort);
   Rows RowsOf(Rel& rel, const SetOperation& operation);
+  Rows RowsOf(Rel& rel, const Exchange& exchange);
   // Those that change from one of the rows to the next.
   List* VaryingKeys(const List* keys, const Rows& rows);
   void RequireLocal(const Rel& rel);

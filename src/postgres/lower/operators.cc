@@ -59,6 +59,11 @@ Rows Lowering::RowsOf(Rel& rel, const Group& group) {
           .scan = rows.scan};
 }
 
+Rows Lowering::RowsOf(Rel& /*rel*/, const Exchange& exchange) {
+  Refuse(kUntiedJoin);
+  return RowsOf(*exchange.input);
+}
+
 Rows Lowering::RowsOf(Rel& rel, const SetOperation& operation) {
   RequireLocal(rel);
   if (operation.keeps_repeats && (!rel.ignores_repeats || operation.kind == SETOP_EXCEPT))

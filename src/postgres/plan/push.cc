@@ -179,7 +179,8 @@ class Grouping {
         .heeds_order = AnyAggregate(HeedsOrder),
         .allows_flat_joins = options_.allows_flat_joins,
         .adds_up = IsEnabled(PlannerPass::kPartialGroups) && !AnyAggregate(std::not_fn(AddsUp))};
-    if (plan_.takes_steps && !plan_.failed() && !options_.is_first_try && SuitsPartialGroups(plan_))
+    if (plan_.takes_steps && !plan_.failed() && !options_.is_first_try && !plan_.repartitions &&
+        SuitsPartialGroups(plan_))
       Refuse(kLeftToOthers);
     if (!plan_.takes_steps && list_length(results.sets) == 1 &&
         IsEnabled(PlannerPass::kEntitySteps) &&

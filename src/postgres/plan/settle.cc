@@ -4,6 +4,7 @@
 #include "postgres/logical/estimates.h"
 #include "postgres/logical/passes.h"
 #include "postgres/lower/lower.h"
+#include "postgres/plan/limits.h"
 #include "postgres/plan/switches.h"
 #include "postgres/plan/tables.h"
 #include "postgres/statistic.h"
@@ -67,6 +68,11 @@ const char* Settle(Query& query, BindOptions options, bool may_take_steps, Attem
     }
   };
   const auto succeeds = [&](auto adjust) { return refusal_of(adjust).obstacle == nullptr; };
+  const bool ranks = may_take_steps && HasWindows(AsNode(&query));
+  const auto repartitions = [&] {
+    return IsEnabled(PlannerPass::kRepartition) && IsEnabled(PlannerPass::kTieEntities) &&
+           succeeds([](BindOptions& way) { way.takes_steps = way.repartitions = true; });
+  };
   for (;;) {
     if (prefers_steps &&
         succeeds([](BindOptions& way) { way.takes_steps = way.is_first_try = true; }))
@@ -77,8 +83,11 @@ const char* Settle(Query& query, BindOptions options, bool may_take_steps, Attem
       if (has_gathered && options.allows_flat_joins &&
           succeeds([](BindOptions& way) { way.allows_flat_joins = false; }))
         return nullptr;
+      // Steps can rank across entities too, but only by a few values.
+      if (ranks && repartitions()) return nullptr;
       const logical::Refusal general = refusal_of([](BindOptions& way) { way.takes_steps = true; });
       if (general.obstacle == nullptr) return nullptr;
+      if (!ranks && general.obstacle != kLeftToOthers && repartitions()) return nullptr;
       if (general.obstacle != kLeftToOthers && (can_leave(general) || !can_leave(refusal)))
         refusal = general;
     }

@@ -29,6 +29,7 @@ enum class PlannerPass : std::uint8_t {
   kFilterGathered,
   kFirstRows,
   kTieEntities,
+  kRepartition,
   kIdleSorts,
   kIdleRepeats,
   kFlatJoins,

@@ -60,6 +60,8 @@ const char* TitleOf(const Step& step) {
       return "Window";
     case kAcross:
       return "Window Across Entities";
+    case kExchange:
+      return "Exchange";
     case kLimit:
       return psprintf("First " INT64_FORMAT, step.count);
     case kSetOperation:

@@ -59,6 +59,10 @@ bool AddWithin(Step& step, Node* condition) {
     step.conditions = lappend(step.conditions, condition);
     return true;
   }
+  if (step.kind == kExchange) {
+    AddCondition(step.inputs.front(), condition);
+    return true;
+  }
   if (MayFail(condition)) return false;
   const auto is_partitioned_by = [&](const Var& column) {
     Node* key = AsNode(Shallow(&column));

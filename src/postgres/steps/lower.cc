@@ -13,7 +13,7 @@ bool HasAtMostOneRow(const Step& step) {
   if (step.kind == kLimit && step.keys == NIL && step.count == 1 && !step.keeps_more) return true;
   if (step.kind == kOneRow) return true;
   const bool adds_rows = step.inputs.empty() || step.kind == kGenerate ||
-                         step.kind == kSetOperation ||
+                         step.kind == kSetOperation || step.kind == kExchange ||
                          (step.kind == kJoin && step.join < pb::Step::Join::SINGLE);
   return !adds_rows && HasAtMostOneRow(*step.inputs.front());
 }
@@ -117,7 +117,7 @@ Node* StepLowering::Result(Node* expression, Step*& rows) {
   }
   Node* value = Value(expression, rows);
   const std::optional<EntityValue> entity = AsEntity(plan_, expression);
-  if (!entity) return value;
+  if (!entity || is_exchanged_) return value;
   Var* own = WithVarno(*As<Var>(expression), kStepVarno);
   own->varattno = own->varattnosyn = kEntityOfSteps;
   return entity->nulls == EntityValue::Nulls::kNever
@@ -145,7 +145,8 @@ void StepLowering::Check(const Step& step, Vector<const Step*>& outer) {
   if (AnyColumn(AsNode(step.Expressions()), is_hidden)) Refuse("a column that is not a key");
   Vector<const Step*> none;
   Vector<const Step*>& seen =
-      step.join == pb::Step::Join::FULL || step.kind == kAcross ? none : outer;
+      step.join == pb::Step::Join::FULL || step.kind == kAcross || step.kind == kExchange ? none
+                                                                                          : outer;
   for (const Step* input : step.inputs) {
     const bool is_lateral = step.kind == kJoin && &seen == &outer && input != step.inputs.front();
     if (is_lateral) seen.push_back(step.inputs.front());
@@ -189,8 +190,9 @@ Request StepLowering::Finish(Request results) {
 }
 
 bool CountsEntityTuples(Plan& plan, const Aggref& call) {
-  return std::ranges::any_of(Each(TupleOf(call)),
-                             [&](Node* field) { return EntityOf(plan, field) != nullptr; });
+  return !plan.repartitions && std::ranges::any_of(Each(TupleOf(call)), [&](Node* field) {
+    return EntityOf(plan, field) != nullptr;
+  });
 }
 
 std::optional<Request> LowerToSteps(Plan& plan, const Request& results) {

@@ -40,6 +40,7 @@ class StepLowering {
   Step* RowsOf(Rel& rel, const First& first);
   Step* RowsOf(Rel& rel, const Sort& sort);
   Step* RowsOf(Rel& rel, const SetOperation& operation);
+  Step* RowsOf(Rel& rel, const Exchange& exchange);
   Step* ListJoin(Step* list, Step* facts);
   // Whether all its columns are, so that it needs no more steps.
   bool IsLowered(Node* expression);
@@ -101,6 +102,7 @@ class StepLowering {
   Vector<Node*> values_;  // Of each column, once it is lowered.
   AttrNumber last_column_ = kEntityOfSteps;
   bool may_be_skipped_ = false;  // Whether PostgreSQL might not evaluate what is being lowered.
+  bool is_exchanged_ = plan_.repartitions;  // Whether it is above an Exchange.
   List* supplied_ = NIL;
   Vector<Array> arrays_;
   Vector<Numbering> numberings_;

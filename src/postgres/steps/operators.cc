@@ -195,7 +195,8 @@ List* StepLowering::Keys(const List* keys, Step*& rows) {
   List* lowered = NIL;
   for (Node* key : Each(keys)) {
     const std::optional<EntityValue> entity = AsEntity(plan_, key);
-    if (!entity || entity->nulls != EntityValue::Nulls::kNever) Intern(lowered, Value(key, rows));
+    if (is_exchanged_ || !entity || entity->nulls != EntityValue::Nulls::kNever)
+      Intern(lowered, Value(key, rows));
   }
   return lowered;
 }
@@ -244,6 +245,15 @@ Step* StepLowering::RowsOf(Rel& rel, const First& first) {
   step->offset = first.offset;
   step->keeps_more = first.keeps_ties;
   for (Column* column : rel.columns) Value(AsNode(column->reference), step);
+  return step;
+}
+
+Step* StepLowering::RowsOf(Rel& /*rel*/, const Exchange& exchange) {
+  is_exchanged_ = false;
+  Step* step = NewStep(kExchange, {RowsOf(*exchange.input)});
+  step->keys = AsList(Value(AsNode(exchange.keys), step->inputs.front()));
+  is_exchanged_ = true;
+  if (!step->HasSource()) Refuse("a query of no facts");
   return step;
 }
 

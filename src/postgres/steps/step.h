@@ -40,6 +40,7 @@ struct Step {
     kWindow,        // Its `values` are Aggrefs and WindowFuncs, and `keys` partition them.
     kAcross,        // As kWindow, of one function, but its partitions span entities.
     kLimit,         // `keys` partition it.
+    kExchange,      // The steps above it are applied to each hash of `keys`, as to an entity.
     kSetOperation,  // Each of its `values` is a list, with an expression for each input.
   };
 

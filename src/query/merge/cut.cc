@@ -9,6 +9,7 @@
 #include "query/cuboid/screen.h"
 #include "query/merge/grouping.h"
 #include "query/merge/shares.h"
+#include "query/relation/exchange.h"
 
 namespace shellcube::query {
 namespace {
@@ -41,6 +42,18 @@ class Dealer {
     }
     std::vector<Rows> rows(pieces_);
     for (std::uint32_t row = 0; row < table.rows; ++row) rows[PieceOf(hashes[row])].push_back(row);
+    std::vector<GroupTable> cut;
+    for (const Rows& some : rows) cut.push_back(Gather(table, some));
+    return cut;
+  }
+
+  // The rows of an exchange. Its slices are dealt in turn at first, which gives equal pieces.
+  [[nodiscard]] std::vector<GroupTable> BySlices(const GroupTable& table, bool is_first) const {
+    std::vector<Rows> rows(pieces_);
+    for (std::uint32_t row = 0; row < table.rows; ++row) {
+      const std::uint32_t slice = relation::SliceOfListed(table.keys.front().values[row]);
+      rows[is_first ? slice % pieces_ : PieceOf(Mix(seed_ + slice))].push_back(row);
+    }
     std::vector<GroupTable> cut;
     for (const Rows& some : rows) cut.push_back(Gather(table, some));
     return cut;
@@ -122,9 +135,14 @@ Result<std::vector<Partial>> Cut(const pb::Cuboid& cuboid, const Partial& partia
                                  std::span<const std::uint32_t> keys, std::size_t level,
                                  std::size_t pieces) {
   const auto refusal = Fail(code::kProtocol, "a partial result can't be cut as asked");
-  if (cuboid.has_row_limit() || pieces == 0) return refusal;
+  if ((cuboid.has_row_limit() && !relation::HasExchange(cuboid)) || pieces == 0) return refusal;
   const Dealer dealer(cuboid.screen(), level, pieces);
   std::vector<Partial> cut(pieces);
+  if (cuboid.has_row_limit()) {
+    if (cuboid.keys().empty()) return refusal;
+    std::vector<GroupTable> tables = dealer.BySlices(partial.tables.front(), level == 0);
+    for (auto [piece, part] : std::views::zip(cut, tables)) piece.tables.push_back(std::move(part));
+  }
   for (const auto& [set, table] : std::views::zip(cuboid.sets(), partial.tables)) {
     std::vector<std::size_t> positions;
     for (const std::uint32_t key : keys) {

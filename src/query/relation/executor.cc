@@ -1,5 +1,6 @@
 #include "query/relation/executor.h"
 
+#include "query/relation/exchange.h"
 #include "query/relation/reader.h"
 #include "query/scan/kernels.h"
 
@@ -89,8 +90,7 @@ class Output {
   std::vector<Field> columns_;
 };
 
-Result<Rows> RunBatch(Context& context, const Reader& reader, std::size_t first,
-                      std::size_t count) {
+Result<Rows> RunBatch(Context& context, const auto& reader, std::size_t first, std::size_t count) {
   const auto sources = [&](std::size_t step) -> Result<Rows> {
     SC_TRY(context.Admit(reader.CountRows(step, first, count),
                          context.plan.steps()[step].needed_count));
@@ -111,17 +111,26 @@ Result<Rows> RunBatch(Context& context, const Reader& reader, std::size_t first,
 Status Executor::Run(const Sources& sources, const std::atomic<bool>& cancelled, ScanStats& stats,
                      Consumer consume) {
   context_.cancelled = &cancelled;
-  Reader reader = SC_TRY(Reader::Open(context_.plan, sources,
-                                      std::min(kMostReadBytes, context_.memory_limit_bytes / 4),
-                                      cancelled, stats));
   Output output(context_.plan.steps().back());
-  const auto compute = std::bind_front(RunBatch, std::ref(context_), std::cref(reader));
-  const auto take = [&](const Rows& rows, std::size_t first) {
-    output.Add(rows, &reader.ids()[first]);
-    return output.is_full() ? output.Flush(sources.id, consume) : true;
+  const auto run = [&](const auto& reader) {
+    const auto compute = [&](std::size_t first, std::size_t count) {
+      return RunBatch(context_, reader, first, count);
+    };
+    const auto take = [&](const Rows& rows, std::size_t first) {
+      output.Add(rows, &reader.ids()[first]);
+      return output.is_full() ? output.Flush(sources.id, consume) : true;
+    };
+    return context_.InPieces(reader.ids().size(), pace_, compute, take);
   };
-  while (SC_TRY(reader.ReadMore())) {
-    if (!SC_TRY(context_.InPieces(reader.ids().size(), pace_, compute, take))) return {};
+  if (sources.received != nullptr) {
+    if (!SC_TRY(run(*sources.received))) return {};
+  } else {
+    Reader reader = SC_TRY(Reader::Open(context_.plan, sources,
+                                        std::min(kMostReadBytes, context_.memory_limit_bytes / 4),
+                                        cancelled, stats));
+    while (SC_TRY(reader.ReadMore())) {
+      if (!SC_TRY(run(reader))) return {};
+    }
   }
   SC_TRY(output.Flush(sources.id, consume));
   return {};

@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "base/work.h"
 #include "query/expression/vector_kernels.h"
+#include "query/relation/exchange.h"
 #include "query/relation/kernels.h"
 #include "query/relation/list_index.h"
 #include "query/relation/operators.h"
@@ -84,7 +85,8 @@ Status Context::Admit(std::uint64_t rows, std::size_t columns) {
   if (piece_.may_split && (!fits || rows > kMostPieceRows)) return Fail(kTooManyRows, {});
   if (!fits) {
     return Fail(code::kOutOfMemory,
-                std::format("one entity has at least {} rows in a join or a series, which need "
+                std::format("one entity, or one value of the keys of a join or a window, has at "
+                            "least {} rows, which need "
                             "more than the query's {} MiB of memory on a node",
                             rows, memory_limit_bytes >> 20),
                 "Filter or group the sides before joining them, or shorten the series.");
@@ -224,6 +226,8 @@ Result<Rows> Scope::Compute(std::size_t index) {
       return RunWindow(plan, *this);
     case Step::kLimit:
       return RunLimit(plan, *this);
+    case Step::kExchange:
+      return RunExchange(plan, *this);
     default:
       return RunSetOperation(plan, *this);
   }

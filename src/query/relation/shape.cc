@@ -8,6 +8,7 @@
 
 #include "base/column.h"
 #include "base/work.h"
+#include "query/relation/exchange.h"
 
 namespace shellcube::query::relation {
 namespace {
@@ -122,6 +123,9 @@ Result<std::size_t> WidthOf(const Step& step, std::size_t first, std::size_t all
     case Step::kSeries:
       SC_TRY(Check(step.series().step() != 0, "a series that stands still"));
       return all + 1;
+    case Step::kExchange:
+      SC_TRY(Check(step.exchange().slice_bits() <= kMostSliceBits, "too many slices"));
+      return all + 1;
     case Step::kJoin: {
       const Step::Join::Kind kind = step.join().kind();
       SC_TRY(Check(Step::Join::Kind_IsValid(kind), "an unknown kind of join"));
@@ -227,6 +231,7 @@ void ForEachUse(const Step& step, std::size_t input_width, absl::FunctionRef<voi
   each_key(step.window());
   each_call(step.window().calls());
   each_key(step.limit());
+  for (const Expr& key : step.exchange().keys()) visit({key});
 }
 
 void ForEachLeaf(const Expr& expr, absl::FunctionRef<void(const Expr&)> visit) {

@@ -24,12 +24,15 @@ struct SourceName {
 // Each once, with the cuboid's own table first whether or not a step reads it.
 std::vector<SourceName> SourcesOf(const pb::Cuboid& cuboid);
 
+class ReceivedRows;
+
 // All the rows of the entities that slice `id` holds.
 struct Sources {
   SliceId id{1};
   // For each of SourcesOf, any number of slices, no two of which have the same entity. Entities
   // outside `id` are ignored, so a coarser slice will do, as will several finer ones.
   std::vector<std::vector<std::shared_ptr<const Slice>>> slices;
+  const ReceivedRows* received = nullptr;  // In their place, for the steps after an exchange.
 };
 
 }  // namespace shellcube::query::relation

@@ -1,0 +1,360 @@
+// Rows with equal keys can be brought together as an entity's are. A key is an expression of each
+// local part. It will do if equalities of it connect all the parts, and no operator above them
+// mixes rows that differ in it. Then so will any list of such keys, which spreads the rows better.
+#include "postgres/compile/operand.h"
+#include "postgres/logical/estimates.h"
+#include "postgres/logical/local_parts.h"
+#include "postgres/logical/passes.h"
+#include "postgres/plan/settle.h"
+#include "postgres/settings.h"
+
+namespace shellcube::postgres::logical {
+namespace {
+
+// Each part is tried as a whole, and then its inputs are.
+constexpr std::size_t kMostOperators = 300;
+// A probe of a rank's values takes about a second for so many.
+constexpr double kFewValues = 500'000;
+// About what one node can sort.
+constexpr double kMostRowsOfKey = 8e6;
+
+bool CanHash(Node* key) {
+  const Oid family = ComparisonFamily(exprType(key));
+  return OidIsValid(family) && (family != TEXTOID || SortsBytewise(exprCollation(key)));
+}
+
+// The operands, if equal ones can be given equal hashes.
+std::optional<std::array<Node*, 2>> Equated(Node* condition) {
+  const std::optional<Equality> equality = AsEquality(condition);
+  if (!equality) return std::nullopt;
+  const std::array sides{Nth(equality->test->args, 0), Nth(equality->test->args, 1)};
+  const Oid family = ComparisonFamily(exprType(sides[0]));
+  if (family != ComparisonFamily(exprType(sides[1])) ||
+      (family == TEXTOID && !SortsBytewise(equality->test->inputcollid))) {
+    return std::nullopt;
+  }
+  return sides;
+}
+
+// One key, while it is found and checked.
+class Key {
+ public:
+  Key(Plan& plan, const LocalParts& local, MaySpan may_span)
+      : plan_(plan), local_(local), may_span_(may_span), of_part_(local.parts.size()) {}
+
+  [[nodiscard]] std::span<Node* const> of_part() const { return of_part_; }
+  // The functions whose partitions lack it.
+  [[nodiscard]] std::span<Windowed* const> spanning() const { return spanning_; }
+
+  // Spreads it from `seed` along the equalities, and says whether it will do.
+  bool Grow(Node* seed, std::span<const std::array<Node*, 2>> equalities) {
+    Match(seed, /*assigns=*/true);
+    for (std::size_t round = 0; round < of_part_.size(); ++round) {
+      for (const auto& [a, b] : equalities) {
+        if (PartOf(a) != nullptr) Match(b, /*assigns=*/true);
+        if (PartOf(b) != nullptr) Match(a, /*assigns=*/true);
+      }
+    }
+    if (std::ranges::contains(of_part_, nullptr)) return false;
+    for (Column* column : local_.other_subqueries) {
+      Rel& rows = *column->As<Subquery>()->rows;
+      Require(!HasFacts(rows) || Prove(rows) != nullptr);
+    }
+    Prove(*plan_.root);
+    return holds_;
+  }
+
+ private:
+  [[nodiscard]] const LocalPart* PartHolding(const Column& column) const {
+    const auto found = std::ranges::find_if(local_.parts, [&](const LocalPart& part) {
+      return column.owner != nullptr && Holds(*part.rel, column.owner);
+    });
+    return found != local_.parts.end() ? &*found : nullptr;
+  }
+
+  // Without the names that operators above the parts give to their inputs' columns.
+  Node* Below(Node* expression) const {
+    Column* column = plan_.ColumnOf(expression);
+    if (column == nullptr)
+      return MapChildren(expression, [&](Node* child) { return Below(child); });
+    if (const auto* outer = column->As<Outer>()) return Below(outer->value);
+    const auto* passed = column->As<Passed>();
+    const bool is_name = passed != nullptr && PartHolding(*column) == nullptr &&
+                         column->owner->As<SetOperation>() == nullptr;
+    return is_name ? Below(passed->value) : expression;
+  }
+
+  // A part whose key the expression is, or else null.
+  Rel* Match(Node* expression, bool assigns) {
+    expression = Below(expression);
+    Column* whole = plan_.ColumnOf(expression);
+    if (whole != nullptr && whole->owner != nullptr && PartHolding(*whole) == nullptr) {
+      const auto* operation = whole->owner->As<SetOperation>();
+      if (operation == nullptr) return nullptr;
+      Rel* first = Match(Nth(operation->values[0], whole->position - 1), assigns);
+      return Match(Nth(operation->values[1], whole->position - 1), assigns) != nullptr ? first
+                                                                                       : nullptr;
+    }
+    const LocalPart* only = nullptr;
+    for (Node* reference : Each(pull_var_clause(expression, 0))) {
+      const LocalPart* part = PartHolding(*plan_.ColumnOf(reference));
+      if (part == nullptr || (only != nullptr && part != only)) return nullptr;
+      only = part;
+    }
+    if (only == nullptr) return nullptr;
+    Node*& key = of_part_[static_cast<std::size_t>(only - local_.parts.data())];
+    if (assigns && key == nullptr && CanHash(expression)) key = expression;
+    return equal(key, expression) ? only->rel : nullptr;
+  }
+
+  Rel* PartOf(Node* expression) { return Match(expression, /*assigns=*/false); }
+
+  bool IsAmong(const Rel& rel, const List* keys) {
+    return std::ranges::any_of(Each(keys), [&](Node* key) { return Holds(rel, PartOf(key)); });
+  }
+
+  void ForEachTie(const List* conditions, absl::FunctionRef<void(Rel*, Rel*)> use) {
+    for (Node* condition : Each(conditions)) {
+      const auto sides = Equated(condition);
+      if (sides && PartOf((*sides)[0]) != nullptr && PartOf((*sides)[1]) != nullptr)
+        use(PartOf((*sides)[0]), PartOf((*sides)[1]));
+    }
+  }
+
+  void Require(bool holds) { holds_ = holds_ && holds; }
+
+  // Returns a part outside `rel` whose key all its rows have, if its conditions name any.
+  Rel* Prove(Rel& rel) {
+    check_stack_depth();
+    if (!HasFacts(rel) || std::ranges::contains(local_.parts, &rel, &LocalPart::rel))
+      return nullptr;
+    if (const auto* join = rel.As<Join>()) return Prove(rel, *join);
+    const Vector<Rel*> inputs = InputsOf(rel);
+    if (inputs.size() == 2) return ProveBoth(rel, *inputs.front(), *inputs.back());
+    if (Rel* outer = Prove(*inputs.front())) return outer;
+    if (const auto* group = rel.As<Group>()) Require(IsAmong(rel, group->keys));
+    if (const auto* first = rel.As<First>()) Require(IsAmong(rel, first->partition));
+    for (Column* column : rel.columns) {
+      auto* windowed = column->As<Windowed>();
+      if (windowed == nullptr || IsAmong(rel, windowed->window->partition)) continue;
+      Require(may_span_(rel, *windowed) && !plan_.has_copies);
+      spanning_.push_back(windowed);
+    }
+    return nullptr;
+  }
+
+  Rel* ProveBoth(Rel& rel, Rel& left, Rel& right) {
+    Require(HasFacts(left) && HasFacts(right) && Prove(left) == nullptr && Prove(right) == nullptr);
+    bool is_tied = false;
+    const auto tie = [&](Rel* a, Rel* b) {
+      is_tied =
+          is_tied || (Holds(left, a) && Holds(right, b)) || (Holds(left, b) && Holds(right, a));
+    };
+    if (const auto* full = rel.As<FullJoin>()) ForEachTie(full->on, tie);
+    if (const auto* operation = rel.As<SetOperation>()) {
+      is_tied = operation->is_union_all();
+      for (const auto& [a, b] :
+           std::views::zip(Each(operation->values[0]), Each(operation->values[1])))
+        tie(PartOf(a), PartOf(b));
+    }
+    Require(is_tied);
+    return nullptr;
+  }
+
+  Rel* Prove(Rel& rel, const Join& join) {
+    // The members that have the same number are tied. The last stands for all outer queries.
+    Vector<std::size_t> sets(join.members.size() + 1);
+    std::ranges::iota(sets, 0);
+    const auto set_of = [&](Rel* part) {
+      const auto member = std::ranges::find_if(
+          join.members, [&](const Join::Member& each) { return Holds(*each.rows, part); });
+      return sets[static_cast<std::size_t>(member - join.members.begin())];
+    };
+    Rel* outer = nullptr;
+    const auto tie = [&](Rel* a, Rel* b) {
+      if (Holds(rel, a) != Holds(rel, b)) outer = Holds(rel, a) ? b : a;
+      if (Holds(rel, a) || Holds(rel, b)) std::ranges::replace(sets, +set_of(a), +set_of(b));
+    };
+    Vector<Rel*> tied;  // All must be, and the first is required.
+    for (const Join::Member& member : join.members) {
+      if (!HasFacts(*member.rows)) continue;
+      Rel* other = Prove(*member.rows);
+      ForEachTie(member.on, [&](Rel* a, Rel* b) {
+        if (Holds(*member.rows, a) != Holds(*member.rows, b))
+          other = Holds(*member.rows, a) ? b : a;
+      });
+      if (member.is_optional) Require(other != nullptr && !tied.empty());
+      if (!member.is_optional && other != nullptr) tie(member.rows, other);
+      tied.push_back(member.is_optional && other != nullptr ? other : member.rows);
+    }
+    ForEachTie(join.conditions, tie);
+    Require(
+        std::ranges::all_of(tied, [&](Rel* rows) { return set_of(rows) == set_of(tied.front()); }));
+    return outer;
+  }
+
+  Plan& plan_;
+  const LocalParts& local_;
+  MaySpan may_span_;
+  Vector<Node*> of_part_;
+  Vector<Windowed*> spanning_;
+  bool holds_ = true;
+};
+
+class Repartitioning {
+ public:
+  explicit Repartitioning(Plan& plan) : plan_(plan), estimates_(plan, /*are_shown=*/false) {}
+
+  bool Run() {
+    const auto may_span = std::bind_front(&Repartitioning::MaySpanEntities, this);
+    local_ = FindLocalParts(plan_, may_span);
+    const bool has_other_facts = std::ranges::any_of(local_.other_subqueries, [](Column* column) {
+      return HasFacts(*column->As<Subquery>()->rows);
+    });
+    if (local_.parts.empty() || (IsPart(*plan_.root) && !has_other_facts)) return false;
+    const Vector<Key*> keys = FindKeys(may_span);
+    if (keys.empty() && (has_other_facts || !OnlyRanks(*plan_.root))) return false;
+    if (Burden(keys) < least_rows_) return false;
+
+    for (const LocalPart& part : local_.parts)
+      TieEntities(plan_, *part.rel, part.subqueries, may_span);
+    for (const auto& [number, part] : std::views::enumerate(local_.parts)) {
+      Exchange exchange{.input = part.rel};
+      for (const Key* key : keys) exchange.keys = lappend(exchange.keys, key->of_part()[number]);
+      *part.place = plan_.Add(exchange, part.rel->part);
+      for (Column* column : plan_.columns()) {
+        auto* nullable = column->As<Nullable>();
+        if (nullable != nullptr && nullable->side == part.rel) nullable->side = *part.place;
+      }
+    }
+    for (const Key* key : keys) {
+      for (Windowed* windowed : key->spanning()) windowed->spans_entities = true;
+    }
+    for (Rel* rel : plan_.rels()) rel->is_local = true;
+    return true;
+  }
+
+ private:
+  [[nodiscard]] bool IsPart(const Rel& rel) const {
+    return std::ranges::contains(local_.parts, &rel, &LocalPart::rel);
+  }
+  double RowsOf(Rel& rel) const { return estimates_.SizeOf(rel).rows(); }
+
+  // Probes suit few totals or ranked values, and a partition that no node could hold.
+  bool MaySpanEntities(Rel& rel, const Windowed& windowed) const {
+    if (!FollowsFromTotals(windowed) || least_rows_ == 0) return false;
+    const double rows = RowsOf(rel);
+    List* keys = list_copy(windowed.window->partition);
+    if (rows / estimates_.GroupsOf(keys, rows) > kMostRowsOfKey) return true;
+    const auto* rank = As<WindowFunc>(windowed.call);
+    for (const SortKey& key :
+         std::span(windowed.window->order)
+             .first(rank != nullptr && rank->winfnoid != F_NTILE ? windowed.window->order.size()
+                                                                 : 0)) {
+      // Nothing says how many values an aggregate has. Counts have few.
+      if (OriginOf(plan_, key.value) == nullptr && ComparisonFamily(exprType(key.value)) != INT8OID)
+        return rows <= kFewValues;
+      keys = lappend(keys, key.value);
+    }
+    return estimates_.GroupsOf(keys, rows) <= kFewValues;
+  }
+
+  Vector<Key*> FindKeys(MaySpan may_span) {
+    Vector<std::array<Node*, 2>> equalities;
+    List* seeds = NIL;
+    for (Node* condition : Each(AllConditions(plan_))) {
+      if (const auto sides = Equated(condition)) equalities.push_back(*sides);
+    }
+    for (Rel* rel : plan_.rels()) {
+      if (const auto* group = rel->As<Group>()) seeds = list_concat(seeds, group->keys);
+      if (const auto* first = rel->As<First>()) seeds = list_concat(seeds, first->partition);
+      for (Column* column : rel->columns) {
+        if (const auto* windowed = column->As<Windowed>())
+          seeds = list_concat(seeds, windowed->window->partition);
+      }
+      const auto* operation = rel->As<SetOperation>();
+      if (operation == nullptr) continue;
+      for (const auto& [a, b] :
+           std::views::zip(Each(operation->values[0]), Each(operation->values[1])))
+        equalities.push_back({a, b});
+    }
+    for (const auto& [a, b] : equalities) seeds = lappend(seeds, a);
+    Vector<Key*> keys;
+    for (Node* seed : Each(list_union(NIL, seeds))) {
+      Key* key = New<Key>(plan_, local_, may_span);
+      const auto is_same = [&](const Key* other) {
+        return std::ranges::equal(key->of_part(), other->of_part(), equal);
+      };
+      if (key->Grow(seed, equalities) && std::ranges::none_of(keys, is_same)) keys.push_back(key);
+    }
+    return keys;
+  }
+
+  // Whether it has one part, under windows and filters. All its rows can then go to one node.
+  bool OnlyRanks(Rel& rel) const {
+    if (IsPart(rel)) return true;
+    const auto* join = rel.As<Join>();
+    const Vector<Rel*> inputs = InputsOf(rel);
+    const auto* group = rel.As<Group>();
+    if (rel.As<FullJoin>() != nullptr || rel.As<SetOperation>() != nullptr ||
+        (group != nullptr && group->keys == NIL) ||
+        (join != nullptr && join->members.front().is_optional))
+      return false;
+    const auto has_facts = [](Rel* input) { return HasFacts(*input); };
+    return has_facts(inputs.front()) && std::ranges::count_if(inputs, has_facts) == 1 &&
+           OnlyRanks(*inputs.front());
+  }
+
+  // How many rows PostgreSQL would otherwise work on. It could have groups made on the nodes, and
+  // the smaller side of a join gathered.
+  double Burden(Rel& rel) const {
+    if (IsPart(rel) || !HasFacts(rel)) return 0;
+    double most = 0;
+    Vector<double> sizes;
+    for (Rel* input : InputsOf(rel)) {
+      most = std::max(most, Burden(*input));
+      if (HasFacts(*input)) sizes.push_back(RowsOf(*input));
+    }
+    std::ranges::sort(sizes, std::greater());
+    const auto* operation = rel.As<SetOperation>();
+    if (rel.As<Window>() != nullptr || rel.As<First>() != nullptr)
+      return std::max(most, RowsOf(rel));
+    return sizes.size() < 2 || operation != nullptr ? most : std::max(most, sizes[1]);
+  }
+
+  // A subquery that only equates the keys can be a look-up in its groups.
+  double Burden(std::span<Key* const> keys) const {
+    double most = Burden(*plan_.root);
+    for (Column* column : local_.other_subqueries) {
+      Rel* rows = column->As<Subquery>()->rows;
+      while (HasFacts(*rows) && !IsPart(*rows) && rows->As<Join>() == nullptr)
+        rows = InputsOf(*rows).front();
+      const auto* join = HasFacts(*rows) ? rows->As<Join>() : nullptr;
+      if (join == nullptr) continue;
+      List* own = NIL;
+      for (const Key* key : keys) own = lappend(own, key->of_part().front());
+      const bool only_equates = std::ranges::all_of(
+          Each(join->conditions), [](Node* test) { return Equated(test).has_value(); });
+      const double groups = estimates_.GroupsOf(own, RowsOf(*rows));
+      if (!only_equates || groups > kMostGatheredRows) most = std::max(most, RowsOf(*rows));
+    }
+    return most;
+  }
+
+  Plan& plan_;
+  const Estimates estimates_;
+  const double least_rows_ = CurrentSettings().repartition_rows;
+  LocalParts local_;
+};
+
+}  // namespace
+
+void Repartition(Plan& plan) {
+  GiveEntitiesToLists(plan);
+  if (plan.rels().size() > kMostOperators || !HasFacts(*plan.root) ||
+      std::ranges::any_of(plan.columns(), &Column::As<Drawn>) || !Repartitioning(plan).Run()) {
+    plan.Refuse(kLeftToOthers, {});
+  }
+}
+
+}  // namespace shellcube::postgres::logical
