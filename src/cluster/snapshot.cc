@@ -39,6 +39,8 @@ const pb::Shard* FindShard(const pb::Table& table, pb::ShardKind kind, std::uint
 }
 
 pb::Shard* FindShard(pb::State& state, const pb::ShardKey& key) {
+  if (key.kind() == pb::SHARD_KIND_SHARED)
+    return FindIf(*state.mutable_shared_rows(), Is(key.kind(), key.id()));
   pb::Table* table = FindTable(state, TableId{key.table()});
   return table == nullptr ? nullptr : FindIf(*table->mutable_shards(), Is(key.kind(), key.id()));
 }
@@ -70,6 +72,8 @@ std::string Describe(const pb::State& state, const pb::ShardKey& key) {
       return "the withdrawal list of table " + name;
     case pb::SHARD_KIND_SOURCES:
       return "the list of loaded files of table " + name;
+    case pb::SHARD_KIND_SHARED:
+      return "the rows of a shared table";
     default:
       return "the cluster's state";
   }

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 #include <tuple>
+#include <vector>
 
 #include "base/ids.h"
 #include "proto/state.pb.h"
@@ -48,16 +49,19 @@ using ShardIndex = absl::flat_hash_map<ShardId, Shard*>;
 ShardIndex<const pb::Shard> IndexShards(const pb::State& state);
 ShardIndex<pb::Shard> IndexMutableShards(pb::State& state);
 
-// Every shard of every table.
+// Every shard of every table, and of what is shared.
 inline auto ShardsOf(const pb::State& state) {
-  return state.tables() | std::views::transform([](const pb::Table& table) -> const auto& {
-           return table.shards();
-         }) |
+  std::vector<decltype(&state.shared_rows())> lists;
+  for (const pb::Table& table : state.tables()) lists.push_back(&table.shards());
+  lists.push_back(&state.shared_rows());
+  return std::move(lists) | std::views::transform([](auto* list) -> auto& { return *list; }) |
          std::views::join;
 }
 inline auto MutableShardsOf(pb::State& state) {
-  return *state.mutable_tables() |
-         std::views::transform([](pb::Table& table) -> auto& { return *table.mutable_shards(); }) |
+  std::vector<decltype(state.mutable_shared_rows())> lists;
+  for (pb::Table& table : *state.mutable_tables()) lists.push_back(table.mutable_shards());
+  lists.push_back(state.mutable_shared_rows());
+  return std::move(lists) | std::views::transform([](auto* list) -> auto& { return *list; }) |
          std::views::join;
 }
 

@@ -122,6 +122,8 @@ pb::Health HealthOf(const cluster::Snapshot& snapshot, const Liveness& liveness)
   }
   if (snapshot.root.has_state())
     ReportCopies({}, LiveCopies(snapshot.root.state(), liveness), health);
+  for (const pb::Shard& shard : snapshot.state.shared_rows())
+    ReportShard(snapshot.state, shard, liveness, health);
   for (const pb::Table& table : snapshot.state.tables()) {
     const std::uint32_t wanted_slices = WantedSlices(snapshot.state, table);
     for (const cube::Kind kind : cube::kKinds) {

@@ -13,7 +13,6 @@
 #include <ranges>
 
 #include "base/work.h"
-#include "cluster/catalog/shared.h"
 #include "gateway/history.h"
 
 namespace shellcube::gateway {
@@ -195,7 +194,7 @@ Result<Bytes> BackendSession::Answer(pb::BackendRequest& request, pb::BackendRep
     }
     case pb::BackendRequest::kSharing:
       reply.mutable_pin()->set_access_serial(
-          SC_TRY(cluster::Share(coordinator_.cluster(), request.sharing())));
+          SC_TRY(sharing_.Take(coordinator_.cluster(), request.sharing())));
       return Bytes();
     case pb::BackendRequest::kDescribe: {
       const pb::DescribeRequest::Subject subject = request.describe().subject();

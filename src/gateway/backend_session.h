@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "base/file.h"
+#include "cluster/catalog/shared.h"
 #include "gateway/backend_wire.h"
 #include "gateway/coordinator.h"
 
@@ -46,6 +47,7 @@ class BackendSession final : public Waiter {
   void Flush();
 
   Coordinator& coordinator_;
+  cluster::Sharing sharing_;
   const int socket_;
   const std::shared_ptr<const Descriptor> alarm_;
   std::mutex looking_;  // For the threads of one merge.

@@ -148,16 +148,14 @@ def test_a_member_of_many_groups_can_be_removed(cluster):
     assert "busy" not in cluster.run("group list").stdout
 
 
-def test_everything_works_with_all_the_room_for_shares_taken(cluster, tmp_path):
+def test_everything_works_with_more_shared_than_the_state_has_room_for(cluster, tmp_path):
     add_table(cluster, "filled")
     authors = [add_analyst(cluster, f"author{n}", "filled") for n in range(2)]
     cluster.run("group add", "hoard", "author0", "author1")
     noise = "SELECT n AS participant_id, md5(n || '-{}') FROM generate_series(101, 45000) n"
     for n in range(8):
         with authors[n % 2]() as session:
-            share(session, f"large{n}", noise.format(n), "hoard")
-    with pytest.raises(errors.ProgramLimitExceeded), authors[0]() as session:
-        share(session, "surplus", noise.format(8), "hoard")
+            share(session, f"large{n}", noise.format(n), "hoard", {"participant_id": "filled"})
 
     cluster.run("revoke", "--user", "author0", "--table", "filled")
     cluster.run("withdraw", "--table", "filled", 101)

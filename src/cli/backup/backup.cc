@@ -88,15 +88,16 @@ Result<std::optional<pb::Backup>> ReadLast(const BackupFolder& folder,
 // Takes the files' holders out of `backup`, and returns each distinct file with them.
 std::vector<pb::File> DetachFiles(pb::Backup& backup) {
   std::map<Digest, pb::File> files;
-  for (pb::Table& table : *backup.mutable_tables()) {
-    for (pb::Shard& shard : *table.mutable_shards()) {
-      shard.clear_homes();
-      for (pb::File& file : *shard.mutable_files()) {
-        files.emplace(DigestOf(file), file);
-        file.clear_holders();
-      }
+  const auto detach = [&](pb::Shard& shard) {
+    shard.clear_homes();
+    for (pb::File& file : *shard.mutable_files()) {
+      files.emplace(DigestOf(file), file);
+      file.clear_holders();
     }
-  }
+  };
+  for (pb::Table& table : *backup.mutable_tables())
+    std::ranges::for_each(*table.mutable_shards(), detach);
+  std::ranges::for_each(*backup.mutable_shared_rows(), detach);
   return files | std::views::values | std::ranges::to<std::vector>();
 }
 
@@ -146,6 +147,7 @@ Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cl
   *backup.mutable_users() = access.users();
   *backup.mutable_groups() = access.groups();
   *backup.mutable_shared() = access.shared();
+  *backup.mutable_shared_rows() = pinned->state.shared_rows();
   backup.set_rights_unconfirmed(access.unconfirmed());
   cluster::BackUpShapes(config, cluster.network(), backup);
   const std::vector<pb::File> wanted = DetachFiles(backup);

@@ -73,11 +73,11 @@ std::string NameOf(BackupFolder::Manifest manifest) {
 }
 
 void AddFileNames(const pb::Backup& backup, std::set<std::string>& names) {
-  for (const pb::Table& table : backup.tables()) {
-    for (const pb::Shard& shard : table.shards()) {
-      for (const pb::File& file : shard.files()) names.insert(DigestOf(file).Hex());
-    }
-  }
+  const auto add = [&](const pb::Shard& shard) {
+    for (const pb::File& file : shard.files()) names.insert(DigestOf(file).Hex());
+  };
+  for (const pb::Table& table : backup.tables()) std::ranges::for_each(table.shards(), add);
+  std::ranges::for_each(backup.shared_rows(), add);
 }
 
 }  // namespace

@@ -184,12 +184,13 @@ void AddRecords(const pb::Backup& backup, const Sequel& sequel, pb::State& state
   }
 }
 
+// Those that no node holds yet.
 Status StoreFiles(const BackupFolder& folder, cluster::Files& files, std::uint64_t change,
                   pb::State& state) {
   std::vector<std::pair<const pb::Shard*, pb::File*>> all;
-  for (pb::Table& table : *state.mutable_tables()) {
-    for (pb::Shard& shard : *table.mutable_shards()) {
-      for (pb::File& file : *shard.mutable_files()) all.emplace_back(&shard, &file);
+  for (pb::Shard& shard : cluster::MutableShardsOf(state)) {
+    for (pb::File& file : *shard.mutable_files()) {
+      if (file.holders().empty()) all.emplace_back(&shard, &file);
     }
   }
   return ParallelFor(all.size(), kFilesAtOnce, [&](std::size_t index) -> Status {
@@ -253,8 +254,9 @@ Result<Prepared> Prepare(net::Network& network, const cluster::Change& change,
 }
 
 // Tables, users and the record that it was done are one commit, so nothing is ever left owing.
-Status Commit(net::Network& network, cluster::Change& change, const pb::Backup& backup,
-              const Sequel& sequel, const Prepared& prepared, const RestoreOptions& options) {
+Status Commit(net::Network& network, cluster::Change& change, const BackupFolder& folder,
+              const pb::Backup& backup, const Sequel& sequel, const Prepared& prepared,
+              const RestoreOptions& options) {
   const pb::State& base = change.base()->state;
   const pb::State& restored = prepared.state;
   std::vector<std::string> notes;
@@ -274,9 +276,12 @@ Status Commit(net::Network& network, cluster::Change& change, const pb::Backup& 
     pb::Restore record;
     const RightsOf whose = SC_TRY(options.WhoseRights(state, backup, sequel));
     // Also from those that are about to be replaced, so that their copies are purged.
-    SC_TRY(cluster::ReviewShared(network, state));
+    SC_TRY(cluster::ReviewShared(network, change.id(), state));
     notes = RestoreRights(whose, backup, sequel, state, record);
-    SC_TRY(cluster::ReviewShared(network, state));
+    cluster::AssignHomes(state);
+    cluster::Files files(network, state.nodes());
+    SC_TRY(StoreFiles(folder, files, change.id(), state));
+    SC_TRY(cluster::ReviewShared(network, change.id(), state));
     for (const Error& aside : cluster::SetAsideShares(state.access()))
       notes.push_back("warning: " + aside.Text());
     // Committing adds one. The same facts get the backup's own epoch, unless the cluster is past
@@ -365,7 +370,7 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
   } else {
     SC_TRY(CheckNamesAreFree(session.config, cluster, subjects));
     const Prepared prepared = SC_TRY(Prepare(cluster.network(), *change, folder, backup, sequel));
-    SC_TRY(Commit(cluster.network(), *change, backup, sequel, prepared, options));
+    SC_TRY(Commit(cluster.network(), *change, folder, backup, sequel, prepared, options));
     cluster::RestoreShapes(session.config, cluster.network(), backup,
                            [&](std::uint32_t saved) { return NewId(base, backup, saved); });
   }

@@ -135,6 +135,7 @@ std::vector<std::string> RestoreRights(RightsOf whose, const pb::Backup& restore
         "note: the cluster keeps its own users, and nobody has a grant on the restored tables");
   } else {
     *state.mutable_access() = RightsOfBackup(state, restored, latest);
+    *state.mutable_shared_rows() = latest.shared_rows();
     for (const pb::Table& saved : cluster::LiveTables(restored)) {
       if (Successor(saved, latest) != nullptr) continue;
       notes.push_back(

@@ -1,61 +1,75 @@
 #include "cluster/catalog/shared.h"
 
-#include <zstd.h>
-
 #include <format>
 #include <ranges>
 
 #include "base/bytes.h"
+#include "base/parallel.h"
 #include "base/random_id.h"
 #include "cluster/catalog/change.h"
 #include "cluster/catalog/shared_ids.h"
+#include "cluster/placement/placement.h"
 #include "cluster/runtime/config.h"
 #include "schema/schema.h"
 
 namespace shellcube::cluster {
 namespace {
 
-// They are part of the state, which every commit writes and every gateway then reads.
-constexpr std::size_t kMostBytes = 1 << 20;
-constexpr std::size_t kMostBytesInAll = 8 << 20;
-// So that no analyst can take all the room, or keep the gateways busy making tables.
-constexpr std::size_t kMostBytesOfAuthor = kMostBytesInAll / 2;
+// A record is part of the state, which every commit writes and every gateway then reads. Rows that
+// take more, or that don't fit beside the others', go to files.
+constexpr std::size_t kMostRecordBytes = 1 << 20;
+// No analyst can take all of either room, or keep the gateways busy making tables.
+struct Room {
+  std::size_t of_one;
+  std::size_t of_author;
+  std::size_t in_all;
+  std::string_view form;
+};
+constexpr Room kInState{.of_one = kMostRecordBytes,
+                        .of_author = 4 << 20,
+                        .in_all = 8 << 20,
+                        .form = "in the cluster's state"};
+// A gateway fills a table of that size in about ten seconds.
+constexpr Room kInFiles{
+    .of_one = 256 << 20, .of_author = 1 << 30, .in_all = 4UZ << 30, .form = "as text"};
 constexpr std::size_t kLeastBytesCounted = 4 << 10;
+constexpr std::size_t kPartsAtOnce = 4;
 
 constexpr std::string_view kSetAside = " (set aside)";
 
 // Rows that compress to nothing still take each gateway's time and disk.
-std::size_t BytesCounted(const pb::Shared& shared) {
+std::size_t BytesInState(const pb::Shared& shared) {
   constexpr std::size_t kMostCompression = 16;  // Lists of ids compress about four times.
-  const std::string& rows = shared.rows();
-  const std::size_t plain = rows.empty() ? 0 : ZSTD_getFrameContentSize(rows.data(), rows.size());
-  return std::max({shared.ByteSizeLong(), plain / kMostCompression, kLeastBytesCounted});
+  return std::max(
+      {shared.ByteSizeLong(), PlainBytes(shared.rows()) / kMostCompression, kLeastBytesCounted});
 }
 
-Status CheckRoom(const pb::Access& access, const pb::Shared& added) {
-  std::size_t in_all = 0;
-  std::size_t of_author = 0;
+std::size_t BytesInFiles(const pb::Shared& shared) { return shared.plain_bytes(); }
+
+// For `added`, in place of any namesake.
+Status CheckRoom(const pb::Access& access, const pb::Shared& added, const Room& room,
+                 std::size_t (*bytes_of)(const pb::Shared&)) {
+  std::size_t in_all = bytes_of(added);
+  std::size_t of_author = in_all;
   for (const pb::Shared& shared : access.shared()) {
-    const std::size_t bytes = BytesCounted(shared);
-    in_all += bytes;
-    if (shared.author() == added.author()) of_author += bytes;
+    if (SharedSubject(shared) == SharedSubject(added)) continue;
+    in_all += bytes_of(shared);
+    if (shared.author() == added.author()) of_author += bytes_of(shared);
   }
-  const auto refuse = [](std::string_view what, std::size_t bytes, std::size_t most) {
+  const auto refuse = [&](std::string_view what, std::size_t most) {
     return Fail(code::kLimit,
-                std::format("{} would take {} KiB compressed, and the limit is {} KiB", what,
-                            bytes >> 10, most >> 10),
+                std::format("{} would take over {} MiB {}", what, most >> 20, room.form),
                 "Share a view that selects the rows, take back something else with "
                 "shellcube.unshare, or have an operator load the rows as a table.");
   };
-  if (BytesCounted(added) > kMostBytes)
-    return refuse(added.name(), BytesCounted(added), kMostBytes);
-  if (of_author > kMostBytesOfAuthor)
-    return refuse("all that you share", of_author, kMostBytesOfAuthor);
-  if (in_all > kMostBytesInAll) return refuse("all that is shared", in_all, kMostBytesInAll);
+  if (bytes_of(added) > room.of_one) return refuse(added.name(), room.of_one);
+  if (of_author > room.of_author) return refuse("all that you share", room.of_author);
+  if (in_all > room.in_all) return refuse("all that is shared", room.in_all);
   return {};
 }
 
-Status Apply(pb::Access& access, const pb::Shared& shared, bool unshare) {
+// Takes out any namesake, if the author may.
+Status MakeWay(pb::Access& access, const pb::Shared& shared, bool unshare) {
   const bool is_administrator = shared.author() == kAdministrator;
   const pb::Group* group = FindNamed(access.groups(), shared.group());
   if (group == nullptr ||
@@ -76,21 +90,16 @@ Status Apply(pb::Access& access, const pb::Shared& shared, bool unshare) {
     }
     all.erase(old);
   }
-  if (unshare) return {};
-  *all.Add() = shared;
-  return CheckRoom(access, shared);
+  return {};
 }
 
-Status FillTable(net::Network& network, const pb::State& state, const pb::SharedRows& rows,
-                 pb::Shared& shared) {
-  shared.set_rows(Compressed(rows));
-  if (!shared.has_ids() && !HasEntities(state)) return {};
+Result<WholeNumbers> NumbersIn(net::Network& network, const pb::State& state,
+                               const pb::Shared& shared) {
   WholeNumbers numbers;
-  numbers.Add(rows);
-  pb::SharedIds ids = SC_TRY(ResolveIds(shared, numbers, state));
-  *shared.mutable_ids() = std::move(ids);
-  SC_TRY(DeleteRows(shared, Withdrawn(network, state, Withdrawn::For::kNewShare)));
-  return {};
+  SharedParts parts(network, state);
+  for (const pb::File& part : parts.List(shared))
+    numbers.Add(*SC_TRY(PartRows::Of(shared, SC_TRY(parts.Read(shared, part)).view)));
+  return numbers;
 }
 
 bool IsUnreviewed(const pb::Shared& shared, const pb::State& state) {
@@ -116,19 +125,82 @@ void NoteDeletion(pb::State& state) {
 
 }  // namespace
 
-Result<std::uint64_t> Share(Cluster& cluster, const pb::SharingRequest& request) {
+Result<std::uint64_t> Sharing::Take(Cluster& cluster, const pb::SharingRequest& request) {
+  Sharing own = std::exchange(*this, {});
+  if (request.part() == 0) own = {};
+  if (request.part() != own.parts_.size())
+    return Fail(code::kProtocol, "a shared table lacks a part");
+  own.parts_.push_back(PackPart(request.rows(), RandomId()));
+  own.plain_bytes_ += PlainBytes(own.parts_.back());
+  own.numbers_.Add(request.rows());
+  if (!request.has_more()) return own.Commit(cluster, request);
+  pb::Shared so_far = request.shared();
+  so_far.set_plain_bytes(own.plain_bytes_);
+  SC_TRY(CheckRoom({}, so_far, kInFiles, BytesInFiles));
+  *this = std::move(own);
+  return 0;
+}
+
+Result<std::uint64_t> Sharing::Commit(Cluster& cluster, const pb::SharingRequest& request) const {
   if (!request.unshare() && request.shared().name().ends_with(kSetAside)) {
     return Fail(code::kInvalid, std::format("no shared name can end in \"{}\"", kSetAside),
                 "Rename it.");
   }
-  const auto edit = [&, token = RandomId()](pb::Access& access, const pb::State& state) -> Status {
+  const auto edit = [&, token = RandomId()](pb::Access& access, pb::State& state,
+                                            std::uint64_t change) -> Status {
     pb::Shared shared = request.shared();
     shared.set_token(token);
-    if (!request.unshare() && shared.query().empty())
-      SC_TRY(FillTable(cluster.network(), state, request.rows(), shared));
-    return Apply(access, shared, request.unshare());
+    SC_TRY(MakeWay(access, shared, request.unshare()));
+    if (request.unshare()) return {};
+    if (shared.query().empty()) SC_TRY(Store(cluster.network(), change, state, shared));
+    SC_TRY(CheckRoom(access, shared, kInState, BytesInState));
+    *access.add_shared() = std::move(shared);
+    return {};
   };
-  return SC_TRY(EditAccess(cluster, edit))->state.access().serial();
+  return SC_TRY(EditAccessAndFiles(cluster, edit))->state.access().serial();
+}
+
+Status Sharing::Store(net::Network& network, std::uint64_t change, pb::State& state,
+                      pb::Shared& shared) const {
+  if (shared.has_ids() || HasEntities(state)) {
+    pb::SharedIds ids = SC_TRY(ResolveIds(shared, numbers_, state));
+    *shared.mutable_ids() = std::move(ids);
+  }
+  const RowFilter filter =
+      SC_TRY(RowFilter::Of(shared, Withdrawn(network, state, Withdrawn::For::kNewShare)));
+  const auto left_of = [&](const std::string& part) -> Result<std::string> {
+    return SC_TRY(filter.Apply(part)).value_or(part);
+  };
+  if (parts_.size() == 1) {
+    shared.set_rows(SC_TRY(left_of(parts_.front())));
+    // Half of that room is kept for views and small lists.
+    const Room half{.of_one = kMostRecordBytes,
+                    .of_author = kInState.of_author / 2,
+                    .in_all = kInState.in_all / 2};
+    if (BytesInState(shared) == kLeastBytesCounted ||
+        CheckRoom(state.access(), shared, half, BytesInState))
+      return {};
+    shared.clear_rows();
+  }
+  shared.set_plain_bytes(plain_bytes_);
+  SC_TRY(CheckRoom(state.access(), shared, kInFiles, BytesInFiles));
+  const auto is_taken = [&](const pb::Shard& other) { return other.key().id() == shared.shard(); };
+  while (shared.shard() == 0 || std::ranges::any_of(state.shared_rows(), is_taken))
+    shared.set_shard(static_cast<std::uint32_t>(RandomId()));
+  pb::State placed = state;
+  pb::Shard& shard = *placed.add_shared_rows();
+  shard.mutable_key()->set_kind(pb::SHARD_KIND_SHARED);
+  shard.mutable_key()->set_id(shared.shard());
+  AssignHomes(placed);
+  std::vector<pb::File> stored(parts_.size());
+  Files files(network, state.nodes());
+  SC_TRY(ParallelFor(stored.size(), kPartsAtOnce, [&](std::size_t part) -> Status {
+    stored[part] = SC_TRY(files.Put(change, shard, Bytes::Own(SC_TRY(left_of(parts_[part])))));
+    return {};
+  }));
+  shard.mutable_files()->Assign(stored.begin(), stored.end());
+  *state.add_shared_rows() = std::move(shard);
+  return {};
 }
 
 std::string SetAsideName(const std::string& name) {
@@ -150,9 +222,10 @@ std::vector<Error> SetAsideShares(const pb::Access& access) {
   return all;
 }
 
-Status ForgetWithdrawn(net::Network& network, pb::State& state, const pb::TableSchema& table,
-                       std::span<const std::int64_t> keys, bool leave_every_table) {
-  if (AwaitsReview(state)) SC_TRY(ReviewShared(network, state));
+Status ForgetWithdrawn(net::Network& network, std::uint64_t change, pb::State& state,
+                       const pb::TableSchema& table, std::span<const std::int64_t> keys,
+                       bool leave_every_table) {
+  if (AwaitsReview(state)) SC_TRY(ReviewShared(network, change, state));
   const Withdrawn withdrawn(network, state, Withdrawn::For::kEarlierShare);
   const auto gone = [&](const pb::IdColumn& column) -> Result<WithdrawalKeys> {
     const bool is_own = std::ranges::contains(column.tables(), table.name());
@@ -164,19 +237,18 @@ Status ForgetWithdrawn(net::Network& network, pb::State& state, const pb::TableS
   };
   bool has_deleted = false;
   for (pb::Shared& shared : *state.mutable_access()->mutable_shared())
-    has_deleted |= SC_TRY(DeleteRows(shared, gone));
+    has_deleted |= SC_TRY(DeleteRows(network, change, state, shared, gone));
   has_deleted ? NoteDeletion(state) : NoteWithdrawal(state);
   return {};
 }
 
-Result<bool> ReviewShared(net::Network& network, pb::State& state) {
+Result<bool> ReviewShared(net::Network& network, std::uint64_t change, pb::State& state) {
   const bool awaits_review = AwaitsReview(state);
   const Withdrawn withdrawn(network, state, Withdrawn::For::kEarlierShare);
   bool has_deleted = false;
   for (pb::Shared& shared : *state.mutable_access()->mutable_shared()) {
     if (awaits_review && IsUnreviewed(shared, state)) {
-      WholeNumbers numbers;
-      numbers.Add(SC_TRY(RowsOf(shared)));
+      const WholeNumbers numbers = SC_TRY(NumbersIn(network, state, shared));
       if (Result<pb::SharedIds> ids = ResolveIds(shared, numbers, state)) {
         *shared.mutable_ids() = *std::move(ids);
       } else {
@@ -184,7 +256,7 @@ Result<bool> ReviewShared(net::Network& network, pb::State& state) {
         shared.set_set_aside(ids.error().cause);
       }
     }
-    has_deleted |= SC_TRY(DeleteRows(shared, withdrawn));
+    has_deleted |= SC_TRY(DeleteRows(network, change, state, shared, withdrawn));
   }
   if (has_deleted) {
     NoteDeletion(state);
@@ -195,13 +267,16 @@ Result<bool> ReviewShared(net::Network& network, pb::State& state) {
 }
 
 Result<std::vector<Error>> ReviewShared(Cluster& cluster) {
-  const auto review = [&](pb::State& state) -> Result<Effect> {
-    return SC_TRY(ReviewShared(cluster.network(), state)) ? Effect::kNewLayout : Effect::kNone;
-  };
   constexpr std::chrono::seconds kPatience{5};
   const ChangeOptions options{.purpose = "review of shared tables", .patience = kPatience};
   SnapshotPtr latest = SC_TRY(PublishedWithAccess(cluster));
-  if (AwaitsReview(latest->state)) latest = SC_TRY(CommitChange(cluster, options, review));
+  if (AwaitsReview(latest->state)) {
+    const auto change = SC_TRY(Change::Begin(cluster, options));
+    latest = SC_TRY(change->Commit([&](pb::State& state) -> Result<Effect> {
+      return SC_TRY(ReviewShared(cluster.network(), change->id(), state)) ? Effect::kNewLayout
+                                                                          : Effect::kNone;
+    }));
+  }
   return SetAsideShares(latest->state.access());
 }
 

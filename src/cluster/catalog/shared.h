@@ -3,14 +3,29 @@
 
 #include <span>
 
+#include "cluster/catalog/shared_ids.h"
 #include "cluster/catalog/shared_rows.h"
 #include "cluster/catalog/users.h"
 #include "proto/gateway.pb.h"
 
 namespace shellcube::cluster {
 
-// Carries out an analyst's request, if the analyst may make it, and gives the serial that has it.
-Result<std::uint64_t> Share(Cluster& cluster, const pb::SharingRequest& request);
+// One backend's requests to share. Thread-safety: one thread at a time.
+class Sharing {
+ public:
+  // Keeps the rows of one that has more. Otherwise carries it out, if the analyst may make it, and
+  // gives the serial that has it.
+  Result<std::uint64_t> Take(Cluster& cluster, const pb::SharingRequest& request);
+
+ private:
+  Result<std::uint64_t> Commit(Cluster& cluster, const pb::SharingRequest& request) const;
+  Status Store(net::Network& network, std::uint64_t change, pb::State& state,
+               pb::Shared& shared) const;
+
+  std::vector<std::string> parts_;
+  std::uint64_t plain_bytes_ = 0;
+  WholeNumbers numbers_;
+};
 
 // A table's name in the group's schema while it is set aside.
 std::string SetAsideName(const std::string& name);
@@ -20,12 +35,13 @@ std::vector<Error> SetAsideShares(const pb::Access& access);
 
 // Deletes from shared tables those who leave `table`, or all tables about its people, and has the
 // earlier versions purged. Requires: it is called by a Mutation that has put them on its list.
-Status ForgetWithdrawn(net::Network& network, pb::State& state, const pb::TableSchema& table,
-                       std::span<const std::int64_t> keys, bool leave_every_table);
+Status ForgetWithdrawn(net::Network& network, std::uint64_t change, pb::State& state,
+                       const pb::TableSchema& table, std::span<const std::int64_t> keys,
+                       bool leave_every_table);
 
 // Records whose ids each shared table holds if that is not known yet, or else sets it aside. Then
 // deletes all the withdrawn. Says whether anything changed. Requires: it is called by a Mutation.
-Result<bool> ReviewShared(net::Network& network, pb::State& state);
+Result<bool> ReviewShared(net::Network& network, std::uint64_t change, pb::State& state);
 
 // Commits that, if a table was shared by an earlier release, or before any entity or one that it
 // names. Gives the SetAsideShares.

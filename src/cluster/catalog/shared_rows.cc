@@ -5,6 +5,8 @@
 #include <format>
 #include <ranges>
 
+#include "base/file_digest.h"
+#include "base/parallel.h"
 #include "cluster/catalog/shared_ids.h"
 #include "cluster/catalog/users.h"
 #include "cluster/transfer/deltas.h"
@@ -12,54 +14,114 @@
 namespace shellcube::cluster {
 namespace {
 
-// With it, the most rows that fit are packed in under a second.
+// With it, a part is packed in a fraction of a second.
 constexpr int kCompressionLevel = 9;
 
 // The column of a list that has those who left before its table was made: see load::Leaving.
 constexpr std::uint32_t kInherited = 2;
 
+// Each holds a part, unpacked.
+constexpr std::size_t kPartsAtOnce = 4;
+
+pb::ShardKey KeyOf(const pb::Shared& shared) {
+  pb::ShardKey key;
+  key.set_kind(pb::SHARD_KIND_SHARED);
+  key.set_id(shared.shard());
+  return key;
+}
+
 }  // namespace
 
-std::string Compressed(const pb::SharedRows& rows) {
+std::string PackPart(const pb::SharedRows& rows, std::uint64_t salt) {
   const std::string plain = rows.SerializeAsString();
   std::string packed(ZSTD_compressBound(plain.size()), '\0');
   const std::size_t size =
       ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), kCompressionLevel);
   SC_CHECK(ZSTD_isError(size) == 0);
   packed.resize(size);
-  return packed;
+  // A frame that Zstandard skips.
+  const struct {
+    std::uint32_t magic = ZSTD_MAGIC_SKIPPABLE_START;
+    std::uint32_t bytes = sizeof(std::uint64_t);
+    std::uint64_t salt;
+  } frame{.salt = salt};
+  return packed.append(reinterpret_cast<const char*>(&frame), sizeof frame);
 }
 
-Result<pb::SharedRows> RowsOf(const pb::Shared& shared) {
-  const std::string& packed = shared.rows();
-  const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());
-  std::string plain(size <= INT32_MAX ? size : 0, '\0');
-  pb::SharedRows rows;
+std::size_t PlainBytes(std::string_view part) {
+  const auto size = ZSTD_getFrameContentSize(part.data(), part.size());
+  return size <= INT32_MAX ? size : 0;
+}
+
+Result<PartRows> PartRows::Of(const pb::Shared& shared, std::string_view part) {
+  std::string plain(PlainBytes(part), '\0');
+  PartRows rows;
   const auto is_whole = [&](const auto& row) { return row.values_size() == shared.columns_size(); };
-  if (ZSTD_decompress(plain.data(), plain.size(), packed.data(), packed.size()) == size &&
-      rows.ParseFromString(plain) && std::ranges::all_of(rows.rows(), is_whole)) {
+  if (ZSTD_decompress(plain.data(), plain.size(), part.data(), part.size()) == plain.size() &&
+      rows->ParseFromString(plain) && std::ranges::all_of(rows->rows(), is_whole)) {
     return rows;
   }
   return Fail(code::kCorrupt, std::format("the rows of {} are damaged", SharedSubject(shared)),
               "Share it again.");
 }
 
-Result<bool> DeleteRows(pb::Shared& shared,
-                        absl::FunctionRef<Result<WithdrawalKeys>(const pb::IdColumn&)> keys) {
-  bool has_deleted = false;
+Result<RowFilter> RowFilter::Of(const pb::Shared& shared, KeysOfColumn keys) {
+  RowFilter filter;
+  filter.shared_ = &shared;
   for (const pb::IdColumn& column : shared.ids().columns()) {
-    const WithdrawalKeys gone = SC_TRY(keys(column));
-    if (gone.empty()) continue;
-    const auto index = static_cast<int>(
-        std::ranges::find(shared.columns(), column.name(), &pb::Shared::Column::name) -
-        shared.columns().begin());
-    const auto goes = [&](const auto& row) { return IsListed(gone, row.values(index)); };
-    pb::SharedRows rows = SC_TRY(RowsOf(shared));
-    if (google::protobuf::erase_if(*rows.mutable_rows(), goes) == 0) continue;
-    shared.set_rows(Compressed(rows));
-    has_deleted = true;
+    WithdrawalKeys gone = SC_TRY(keys(column));
+    const auto place =
+        std::ranges::find(shared.columns(), column.name(), &pb::Shared::Column::name);
+    if (!gone.empty())
+      filter.columns_.emplace_back(place - shared.columns().begin(), std::move(gone));
   }
-  return has_deleted;
+  return filter;
+}
+
+Result<std::optional<std::string>> RowFilter::Apply(std::string_view part) const {
+  if (keeps_all()) return std::nullopt;
+  const PartRows rows = SC_TRY(PartRows::Of(*shared_, part));
+  const auto goes = [&](const pb::SharedRows::Row& row) {
+    return std::ranges::any_of(columns_, [&](const auto& column) {
+      return IsListed(column.second, row.values(column.first));
+    });
+  };
+  if (google::protobuf::erase_if(*rows->mutable_rows(), goes) == 0) return std::nullopt;
+  return PackPart(*rows, Checksum(part));
+}
+
+std::vector<pb::File> SharedParts::List(const pb::Shared& shared) const {
+  if (shared.shard() == 0) return {FileNamed(DigestOf(shared.rows()), shared.rows().size())};
+  for (const pb::Shard& shard : state_.shared_rows()) {
+    if (shard.key().id() == shared.shard()) return {shard.files().begin(), shard.files().end()};
+  }
+  SC_CHECK(false);
+}
+
+Result<Bytes> SharedParts::Read(const pb::Shared& shared, const pb::File& part) {
+  return shared.shard() == 0 ? Bytes::Own(std::string(shared.rows())) : files_.Get(part);
+}
+
+Result<bool> DeleteRows(net::Network& network, std::uint64_t change, pb::State& state,
+                        pb::Shared& shared, KeysOfColumn keys) {
+  const RowFilter filter = SC_TRY(RowFilter::Of(shared, keys));
+  if (filter.keeps_all()) return false;
+  if (shared.shard() == 0) {
+    std::optional<std::string> left = SC_TRY(filter.Apply(shared.rows()));
+    if (left) shared.set_rows(*left);
+    return left.has_value();
+  }
+  pb::Shard& shard = *FindShard(state, KeyOf(shared));
+  std::vector<std::optional<pb::File>> rewritten(shard.files().size());
+  Files files(network, state.nodes());
+  SC_TRY(ParallelFor(rewritten.size(), kPartsAtOnce, [&](std::size_t part) -> Status {
+    auto left = SC_TRY(filter.Apply(SC_TRY(files.Get(shard.files(static_cast<int>(part)))).view));
+    if (left) rewritten[part] = SC_TRY(files.Put(change, shard, Bytes::Own(*std::move(left))));
+    return {};
+  }));
+  for (auto [file, part] : std::views::zip(*shard.mutable_files(), rewritten))
+    file = part.value_or(file);
+  return std::ranges::any_of(rewritten, &std::optional<pb::File>::has_value);
 }
 
 Result<const WithdrawalKeys*> Withdrawn::ListOf(const pb::Table& table) const {

@@ -5,23 +5,74 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <memory>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/error.h"
+#include "cluster/transfer/files.h"
 #include "net/rpc.h"
 #include "proto/state.pb.h"
 
 namespace shellcube::cluster {
 
-std::string Compressed(const pb::SharedRows& rows);
-Result<pb::SharedRows> RowsOf(const pb::Shared& shared);
-
 // As lists of the withdrawn have them: see WithdrawalKey.
 using WithdrawalKeys = absl::flat_hash_set<std::int64_t>;
+using KeysOfColumn = absl::FunctionRef<Result<WithdrawalKeys>(const pb::IdColumn&)>;
 
-// Deletes the rows in which a column of ids has one of its `keys`. Says whether there were any.
-Result<bool> DeleteRows(pb::Shared& shared,
-                        absl::FunctionRef<Result<WithdrawalKeys>(const pb::IdColumn&)> keys);
+// A table's rows come in parts. A small table's only one is in its record, and a large one's are
+// the files of a shard. `salt` keeps equal parts apart, since a file is named by its bytes.
+std::string PackPart(const pb::SharedRows& rows, std::uint64_t salt);
+std::size_t PlainBytes(std::string_view part);
+
+// One part, unpacked. Its many small messages are in an arena.
+class PartRows {
+ public:
+  static Result<PartRows> Of(const pb::Shared& shared, std::string_view part);
+  pb::SharedRows* operator->() const { return rows_; }
+  pb::SharedRows& operator*() const { return *rows_; }
+
+ private:
+  std::unique_ptr<google::protobuf::Arena> arena_ = std::make_unique<google::protobuf::Arena>();
+  pb::SharedRows* rows_ = google::protobuf::Arena::Create<pb::SharedRows>(arena_.get());
+};
+
+// Deletes the rows in which a column of ids has one of its keys. Thread-safety: any thread.
+class RowFilter {
+ public:
+  // Requires: `shared` outlives it.
+  static Result<RowFilter> Of(const pb::Shared& shared, KeysOfColumn keys);
+
+  [[nodiscard]] bool keeps_all() const { return columns_.empty(); }
+  // Nothing if the part has no such row.
+  [[nodiscard]] Result<std::optional<std::string>> Apply(std::string_view part) const;
+
+ private:
+  const pb::Shared* shared_ = nullptr;
+  std::vector<std::pair<int, WithdrawalKeys>> columns_;
+};
+
+// Reads the parts of a state's shared tables. Thread-safety: any thread.
+class SharedParts {
+ public:
+  // Requires: the state outlives it.
+  SharedParts(net::Network& network, const pb::State& state)
+      : state_(state), files_(network, state.nodes()) {}
+
+  // A small table's has the digest of its rows, and no holders.
+  [[nodiscard]] std::vector<pb::File> List(const pb::Shared& shared) const;
+  Result<Bytes> Read(const pb::Shared& shared, const pb::File& part);
+
+ private:
+  const pb::State& state_;
+  Files files_;
+};
+
+// Applies a RowFilter to a table of the state, and says whether any row went. Requires: it is
+// called by a Mutation of that change.
+Result<bool> DeleteRows(net::Network& network, std::uint64_t change, pb::State& state,
+                        pb::Shared& shared, KeysOfColumn keys);
 
 // Whom a state's lists of the withdrawn bar from shared tables. It fetches each list at most once.
 // Requires: the state outlives it, and its tables don't change. Thread-safety: one at a time.

@@ -16,27 +16,30 @@ constexpr std::chrono::seconds kPatience{15};
 // Gateways and controllers try again by themselves, and have other work meanwhile.
 constexpr std::chrono::seconds kSettlingPatience{3};
 
-Result<Effect> Mutate(Cluster& cluster, const AccessEdit& edit, pb::State& state) {
+Result<Effect> Mutate(Cluster& cluster, const AccessAndFilesEdit& edit, std::uint64_t change,
+                      pb::State& state) {
   const pb::Access before = state.access();
   if (!before.settled()) Settle(state, SC_TRY(ReadSpare(cluster.catalog())));
   pb::Access edited = state.access();
-  SC_TRY(edit(edited, state));
+  SC_TRY(edit(edited, state, change));
   if (edited.SerializeAsString() == before.SerializeAsString()) return Effect::kNone;
   *state.mutable_access() = std::move(edited);
   NoteEditOfAccess(state);
   return Effect::kNewLayout;
 }
 
-Result<SnapshotPtr> Commit(Cluster& cluster, const AccessEdit& edit,
+Result<SnapshotPtr> Commit(Cluster& cluster, const AccessAndFilesEdit& edit,
                            std::chrono::milliseconds patience) {
   const auto deadline = std::chrono::steady_clock::now() + patience;
   while (true) {
     bool has_edited = false;
-    auto committed = CommitChange(cluster, {.purpose = "change of rights", .patience = patience},
-                                  [&](pb::State& state) {
-                                    has_edited = true;
-                                    return Mutate(cluster, edit, state);
-                                  });
+    auto committed = Change::Begin(cluster, {.purpose = "change of rights", .patience = patience})
+                         .and_then([&](const std::unique_ptr<Change>& change) {
+                           return change->Commit([&](pb::State& state) {
+                             has_edited = true;
+                             return Mutate(cluster, edit, change->id(), state);
+                           });
+                         });
     // An edit that may have been committed must not be made again, after somebody else's.
     if (committed || has_edited || !committed.error().Is(code::kConflict) ||
         std::chrono::steady_clock::now() > deadline) {
@@ -50,7 +53,8 @@ Result<SnapshotPtr> Commit(Cluster& cluster, const AccessEdit& edit,
 Result<SnapshotPtr> PublishedWithAccess(Cluster& cluster) {
   SnapshotPtr published = SC_TRY(cluster.Published());
   if (published->state.access().settled()) return published;
-  return Commit(cluster, [](pb::Access&, const pb::State&) { return Status(); }, kSettlingPatience);
+  return Commit(
+      cluster, [](pb::Access&, pb::State&, std::uint64_t) { return Status(); }, kSettlingPatience);
 }
 
 void NoteEditOfAccess(pb::State& state) {
@@ -59,6 +63,9 @@ void NoteEditOfAccess(pb::State& state) {
   const std::uint64_t withdrawal = WithdrawalSerial(access);
   access.set_serial(std::max(access.serial(), state.version()) + 1);
   access.set_withdrawal_serial(withdrawal);
+  google::protobuf::erase_if(*state.mutable_shared_rows(), [&](const pb::Shard& shard) {
+    return !std::ranges::contains(access.shared(), shard.key().id(), &pb::Shared::shard);
+  });
   std::ranges::sort(*access.mutable_users(), {}, &pb::User::name);
   std::ranges::sort(*access.mutable_groups(), {}, &pb::Group::name);
   std::ranges::sort(*access.mutable_shared(), {}, [](const pb::Shared& shared) {
@@ -114,6 +121,12 @@ std::vector<pb::User> EffectiveUsers(const pb::Access& access) {
 }
 
 Result<SnapshotPtr> EditAccess(Cluster& cluster, const AccessEdit& edit) {
+  return EditAccessAndFiles(cluster, [&](pb::Access& access, pb::State& state, std::uint64_t) {
+    return edit(access, state);
+  });
+}
+
+Result<SnapshotPtr> EditAccessAndFiles(Cluster& cluster, const AccessAndFilesEdit& edit) {
   SnapshotPtr committed = SC_TRY(Commit(cluster, edit, kPatience));
   if (const Status saved = Persist(kPatience, [&] { return SaveSpare(cluster); }); !saved) {
     return Fail(saved.error().sqlstate,

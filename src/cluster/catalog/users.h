@@ -17,7 +17,8 @@ namespace shellcube::cluster {
 // an upgrade from 0.3.0 or a recovery, and nothing otherwise. Never go by unsettled records.
 Result<SnapshotPtr> PublishedWithAccess(Cluster& cluster);
 
-// Gives edited records their order and their serial. Requires: it is called by a Mutation.
+// Gives edited records their order and their serial, and drops the rows that none names. Requires:
+// it is called by a Mutation.
 void NoteEditOfAccess(pb::State& state);
 
 // Shared tables as of an earlier serial may have somebody who has been withdrawn.
@@ -40,6 +41,10 @@ using AccessEdit = std::function<Status(pb::Access&, const pb::State&)>;
 // Commits the edit, and gives a published version that has it. `edit` runs again if another commit
 // gets in first. After a failure that isn't the edit's own, it may or may not have been made.
 Result<SnapshotPtr> EditAccess(Cluster& cluster, const AccessEdit& edit);
+
+// The same for an edit that also changes State.shared_rows, with files that it tags with `change`.
+using AccessAndFilesEdit = std::function<Status(pb::Access&, pb::State&, std::uint64_t change)>;
+Result<SnapshotPtr> EditAccessAndFiles(Cluster& cluster, const AccessAndFilesEdit& edit);
 
 // The user or group of that name, or null.
 template <class Records>

@@ -242,6 +242,9 @@ bool AssignHomes(pb::State& state) {
       if ((&LeaderOf(state, table) == &table) == leaders) changed |= AssignHomes(state, table);
     }
   }
+  auto& shards = *state.mutable_shared_rows();
+  if (!shards.empty())
+    changed |= Dealer(state, {shards.pointer_begin(), shards.pointer_end()}).Deal();
   return changed;
 }
 

@@ -1,14 +1,15 @@
 #include "gateway/postgres/groups.h"
 
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_replace.h>
 
 #include <format>
 #include <ranges>
 
 #include "base/bytes.h"
+#include "base/file_digest.h"
 #include "cluster/catalog/shared.h"
 #include "gateway/postgres/set_aside.h"
+#include "gateway/postgres/shared_rows.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -21,20 +22,10 @@ constexpr std::string_view kObjects = R"(
             WHERE ev_class = own.oid AND {})
   FROM pg_class own JOIN pg_namespace ON pg_namespace.oid = relnamespace
   WHERE relowner = '"shellcube keeper"'::regrole AND relkind IN ('r', 'v') AND NOT {})";
-// An index on an expression has statistics of its own.
-constexpr std::string_view kDeleteStatistics = R"(
-  DELETE FROM pg_statistic WHERE starelid = ANY (
-    {0}::regclass::oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = {0}::regclass));
-  DELETE FROM pg_statistic_ext_data
-  WHERE stxoid IN (SELECT oid FROM pg_statistic_ext WHERE stxrelid = {0}::regclass))";
 constexpr std::string_view kReaders = R"(
   SELECT DISTINCT coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC')
   FROM pg_class, aclexplode(relacl) WHERE oid = {}::regclass AND grantee <> relowner)";
 constexpr std::string_view kClosed = "Closed";
-
-std::string AsKeeper(const PostgresSession& session, const std::string& sql) {
-  return std::format("SELECT shellcube.as_keeper({});", session.Literal(sql));
-}
 
 std::string NameOf(const PostgresSession& session, const pb::Shared& shared) {
   return session.Name(shared.group()) + "." + session.Name(shared.name());
@@ -60,60 +51,38 @@ std::string FormOf(const pb::Shared& shared) {
   for (const auto& column : shared.columns()) form += column.SerializeAsString();
   return std::format("Shared {:016x} ", Checksum(form));
 }
-std::string LabelOf(const pb::Shared& shared) {
-  return std::format("{}{:016x} by {}", FormOf(shared), Checksum(shared.rows()), shared.author());
+std::string LabelOf(const pb::Shared& shared, const cluster::SharedParts& parts) {
+  std::string digests;
+  for (const pb::File& part : parts.List(shared)) digests += DigestOf(part).Hex();
+  return std::format("{}{:016x} by {}\n", FormOf(shared), Checksum(digests), shared.author());
 }
 
-// Its statistics quote values too. The lock keeps out an ANALYZE that has read the rows.
-Status DeleteRows(SqlTransaction& transaction, const std::string& name) {
-  const PostgresSession& session = transaction.session();
-  return transaction.Change(std::format("LOCK ONLY {} IN SHARE UPDATE EXCLUSIVE MODE; {} {}", name,
-                                        AsKeeper(session, "DELETE FROM " + name),
-                                        std::format(kDeleteStatistics, session.Literal(name))));
-}
-
-// Each column's values go as one array of text.
-Result<std::string> Insertion(const PostgresSession& session, const pb::Shared& shared) {
-  const pb::SharedRows rows = SC_TRY(cluster::RowsOf(shared));
-  std::vector<std::string> columns;
-  for (int column = 0; column < shared.columns_size(); ++column) {
-    const auto element = [&](std::string* out, const pb::SharedRows::Row& row) {
-      *out += std::ranges::contains(row.null_at(), static_cast<std::uint32_t>(column))
-                  ? "NULL"
-                  : '"' +
-                        absl::StrReplaceAll(row.values(column), {{"\\", "\\\\"}, {"\"", "\\\""}}) +
-                        '"';
-    };
-    columns.push_back(
-        std::format("unnest({}::text[])::{}",
-                    session.Literal("{" + absl::StrJoin(rows.rows(), ",", element) + "}"),
-                    shared.columns(column).type()));
-  }
-  return std::format("INSERT INTO {} SELECT {};", NameOf(session, shared),
-                     absl::StrJoin(columns, ", "));
-}
-
-Status Make(SqlTransaction& transaction, const pb::Shared& shared, bool exists) {
+// A table's label goes on with what FillTable gave.
+Status Make(SqlTransaction& transaction, const pb::Shared& shared, cluster::SharedParts& parts,
+            const std::string* old_label) {
   const PostgresSession& session = transaction.session();
   const std::string name = NameOf(session, shared);
   const bool is_view = !shared.query().empty();
+  std::string label = LabelOf(shared, parts);
   std::string sql;
   if (is_view) {
     sql = std::format("CREATE OR REPLACE VIEW {} WITH (security_invoker) AS {};", name,
                       shared.query());
-  } else if (!exists) {
+  } else if (old_label == nullptr) {
     const auto define = [&](std::string* out, const pb::Shared::Column& column) {
       *out += session.Name(column.name()) + " " + column.type();
     };
-    sql = std::format("CREATE TABLE {} ({});", name, absl::StrJoin(shared.columns(), ", ", define));
-  } else {
-    SC_TRY(DeleteRows(transaction, name));
+    SC_TRY(transaction.Change(
+        AsKeeper(session, std::format("CREATE TABLE {} ({});", name,
+                                      absl::StrJoin(shared.columns(), ", ", define)))));
   }
-  if (!is_view) sql += SC_TRY(Insertion(session, shared));
+  if (!is_view)
+    label +=
+        SC_TRY(FillTable(transaction, name, shared, parts, old_label != nullptr ? *old_label : ""));
   const std::string& reader = shared.set_aside().empty() ? shared.group() : shared.author();
   if (!reader.empty()) sql += std::format("GRANT SELECT ON {} TO {};", name, session.Name(reader));
   sql += std::format("COMMENT ON {} {} IS {}", is_view ? "VIEW" : "TABLE", name,
-                     session.Literal(LabelOf(shared)));
+                     session.Literal(label));
   return is_view ? transaction.ChangeUnlessHeld(AsKeeper(session, sql))
                  : transaction.Change(AsKeeper(session, sql));
 }
@@ -124,8 +93,8 @@ struct Present {
   std::string label;
   bool is_stale = false;
 
-  [[nodiscard]] bool Is(const pb::Shared& shared) const {
-    return !is_stale && label == LabelOf(shared);
+  [[nodiscard]] bool Is(const pb::Shared& shared, const cluster::SharedParts& parts) const {
+    return !is_stale && label.starts_with(LabelOf(shared, parts));
   }
 };
 
@@ -168,13 +137,15 @@ Status HandOver(SqlTransaction& transaction, const Present& old, const pb::Share
 }
 
 // A view is replaced in place if it can be, so that others' views on it stay.
-Status Show(SqlTransaction& transaction, const pb::Shared& shared, const Present* old) {
-  Status made = transaction.Try([&] { return Make(transaction, shared, old != nullptr); });
+Status Show(SqlTransaction& transaction, const pb::Shared& shared, cluster::SharedParts& parts,
+            const Present* old) {
+  Status made = transaction.Try(
+      [&] { return Make(transaction, shared, parts, old != nullptr ? &old->label : nullptr); });
   // 42P16 says that its columns differ.
   if (made || old == nullptr || !made.error().Is("42P16")) return made;
   return transaction.Try([&]() -> Status {
     SC_TRY(Retire(transaction, *old));
-    return Make(transaction, shared, false);
+    return Make(transaction, shared, parts, nullptr);
   });
 }
 
@@ -188,7 +159,8 @@ Status Close(SqlTransaction& transaction, const Present& view) {
 
 }  // namespace
 
-Status RetireShared(SqlTransaction& transaction, const pb::Access& access) {
+Status RetireShared(SqlTransaction& transaction, const pb::Access& access,
+                    const cluster::SharedParts& parts) {
   const std::vector<pb::Shared> all = Shown(access);
   for (const auto& [subject, old] : SC_TRY(ListShared(transaction.session()))) {
     const auto wanted = std::ranges::find_if(
@@ -199,14 +171,16 @@ Status RetireShared(SqlTransaction& transaction, const pb::Access& access) {
     if (!stays) {
       SC_TRY(Retire(transaction, old));
     } else if (wanted->name() != old.names.name() ||
-               (!wanted->set_aside().empty() && !old.Is(*wanted))) {
+               (!wanted->set_aside().empty() && !old.Is(*wanted, parts))) {
       SC_TRY(HandOver(transaction, old, *wanted));
     }
   }
   return {};
 }
 
-Status ShowShared(SqlTransaction& transaction, const pb::Access& access, Obstacles& obstacles) {
+Result<bool> ShowShared(SqlTransaction& transaction, const pb::Access& access,
+                        cluster::SharedParts& parts, bool may_put_off, Obstacles& obstacles) {
+  bool has_put_off = false;
   const std::vector<pb::Shared> all = Shown(access);
   std::map<std::string, Present> present;
   Obstacles failed;
@@ -218,16 +192,18 @@ Status ShowShared(SqlTransaction& transaction, const pb::Access& access, Obstacl
     for (const pb::Shared& shared : all) {
       const std::string subject = cluster::SharedSubject(shared);
       const Present* old = present.contains(subject) ? &present.at(subject) : nullptr;
-      if (old != nullptr && old->Is(shared)) continue;
-      has_made_any |= Note(failed, subject, Show(transaction, shared, old));
+      if (old != nullptr && old->Is(shared, parts)) continue;
+      const bool waits = may_put_off && shared.shard() != 0;
+      has_put_off |= waits;
+      if (!waits) has_made_any |= Note(failed, subject, Show(transaction, shared, parts, old));
     }
   }
   for (const auto& [subject, old] : present) {
     if (failed.contains(subject))
       SC_TRY(old.is_view ? Close(transaction, old) : Retire(transaction, old));
   }
-  obstacles.merge(failed);
-  return {};
+  if (!has_put_off) obstacles.merge(failed);
+  return has_put_off;
 }
 
 }  // namespace shellcube::gateway

@@ -3,6 +3,7 @@
 // They belong to a role that has no rights and can't log in, and are made by that role too.
 #pragma once
 
+#include "cluster/catalog/shared_rows.h"
 #include "gateway/postgres/sql_transaction.h"
 #include "proto/access.pb.h"
 
@@ -10,10 +11,13 @@ namespace shellcube::gateway {
 
 // Sets aside what is no longer shared, and tables whose columns have changed. No reader holds this
 // up.
-Status RetireShared(SqlTransaction& transaction, const pb::Access& access);
+Status RetireShared(SqlTransaction& transaction, const pb::Access& access,
+                    const cluster::SharedParts& parts);
 
 // Makes what differs, and notes what fails. A view that can't be replaced yet, as while a
-// transaction holds it, is closed to the group. Requires: RetireShared has had `access`.
-Status ShowShared(SqlTransaction& transaction, const pb::Access& access, Obstacles& obstacles);
+// transaction holds it, is closed to the group. With `may_put_off` it leaves large tables as they
+// are, and says whether another call is needed for them. Requires: RetireShared has had `access`.
+Result<bool> ShowShared(SqlTransaction& transaction, const pb::Access& access,
+                        cluster::SharedParts& parts, bool may_put_off, Obstacles& obstacles);
 
 }  // namespace shellcube::gateway

@@ -36,9 +36,9 @@ std::string SchemasOf(const pb::State& state) {
 }
 
 // Backends know by the server's row that rights have changed, and drop their plans.
-std::string Admission(const pb::Access& access) {
-  return std::format("ALTER SERVER shellcube VERSION '{}{}'", access.serial(),
-                     access.unconfirmed() ? " unconfirmed" : "");
+std::string Admission(const pb::Access& access, bool is_filling) {
+  return std::format("ALTER SERVER shellcube VERSION '{}{}{}'", access.serial(),
+                     is_filling ? " filling" : "", access.unconfirmed() ? " unconfirmed" : "");
 }
 
 // The subject that is out of step while a change fails as a whole.
@@ -99,8 +99,8 @@ Status Mirror::ClearAway(PostgresSession& session) {
   return {};
 }
 
-Status Mirror::ShowUsers(PostgresSession& session, const pb::Access& access,
-                         const pb::State& state) {
+Status Mirror::ShowUsers(PostgresSession& session, net::Network& network, const pb::State& state) {
+  const pb::Access& access = state.access();
   Progress users{.wanted = tables_.wanted + (access.unconfirmed() ? "?" : "!")};
   for (const auto& [subject, error] : tables_.obstacles) users.wanted += subject;
   for (const pb::User& user : access.users()) users.wanted += user.SerializeAsString();
@@ -109,22 +109,35 @@ Status Mirror::ShowUsers(PostgresSession& session, const pb::Access& access,
   const bool are_users_shown = users.wanted == users_.wanted && users_.obstacles.empty();
   if (are_users_shown && shared.wanted == shared_.wanted && shared_.obstacles.empty()) return {};
 
+  cluster::SharedParts parts(network, state);
+  bool is_filling = false;
   const auto show = [&](SqlTransaction& transaction) -> Status {
     if (!are_users_shown) {
       SC_TRY(ShowRoles(transaction, access, users.obstacles));
       SC_TRY(ShowGrants(transaction, access, state, users.obstacles));
       SC_TRY(ShowPolicies(transaction, access));
     }
-    SC_TRY(RetireShared(transaction, access));
-    SC_TRY(ShowShared(transaction, access, shared.obstacles));
+    SC_TRY(RetireShared(transaction, access, parts));
+    const bool may_put_off =
+        admitted_ && admitted_ != access.serial() && admitted_ >= cluster::WithdrawalSerial(access);
+    is_filling = SC_TRY(ShowShared(transaction, access, parts, may_put_off, shared.obstacles));
     if (!transaction.has_changed() && admitted_ == access.serial()) return {};
     any_set_aside_ = true;
-    return transaction.Change(Admission(access));
+    return transaction.Change(Admission(access, is_filling));
   };
-  const Status shown = SqlTransaction::Run(session, show).and_then([&] {
+  const auto fill = [&](SqlTransaction& transaction) -> Status {
+    SC_TRY(ShowShared(transaction, access, parts, /*may_put_off=*/false, shared.obstacles));
+    return transaction.Change(Admission(access, /*is_filling=*/false));
+  };
+  const auto show_all = [&]() -> Status {
+    SC_TRY(SqlTransaction::Run(session, show));
+    if (is_filling) admitted_.reset();
+    if (!are_users_shown) SC_TRY(ClearAwayUsers(session));
+    if (is_filling) SC_TRY(SqlTransaction::Run(session, fill));
     admitted_ = access.serial();
-    return are_users_shown ? Status() : ClearAwayUsers(session);
-  });
+    return {};
+  };
+  const Status shown = show_all();
   if (!Note(users_.obstacles, kEveryone, shown)) return shown;
   users_ = std::move(users);
   shared_ = std::move(shared);

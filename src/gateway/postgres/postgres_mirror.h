@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "gateway/postgres/sql_transaction.h"
+#include "net/rpc.h"
 #include "proto/access.pb.h"
 #include "proto/state.pb.h"
 
@@ -26,10 +27,11 @@ class Mirror {
   Status ShowTables(PostgresSession& session, const pb::State& state);
 
   // Changes roles, memberships, grants, policies and what is shared in one transaction, which
-  // leaves nobody a right that `access` lacks. In it the serial becomes the foreign server's
+  // leaves nobody a right that the state lacks. In it the serial becomes the foreign server's
   // version, for which analysts' statements wait: see postgres/session/rights.h.
+  // So large tables are filled afterwards, unless they may have somebody who has been withdrawn.
   // Requires: ShowTables has had `state`.
-  Status ShowUsers(PostgresSession& session, const pb::Access& access, const pb::State& state);
+  Status ShowUsers(PostgresSession& session, net::Network& network, const pb::State& state);
 
   // Notes whether PostgreSQL refuses its files of settings. It then goes on with the earlier ones,
   // and would fail at its next start.

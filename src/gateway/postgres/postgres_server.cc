@@ -58,7 +58,7 @@ class Supervisor {
     }
     erasures_.known = snapshot->state.erasure_version();
     const Status tables = mirror_.ShowTables(*session_, snapshot->state);
-    if (users) users = mirror_.ShowUsers(*session_, snapshot->state.access(), snapshot->state);
+    if (users) users = mirror_.ShowUsers(*session_, cluster_.network(), snapshot->state);
     if (users) erasures_.shown = snapshot->state.erasure_version();
     if (session_->broken()) return Fail(code::kUnavailable, "PostgreSQL has ended the session");
     if (SC_TRY(process_.Configure())) settings_checked_ = false;

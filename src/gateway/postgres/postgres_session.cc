@@ -70,6 +70,18 @@ Result<PostgresSession::Rows> PostgresSession::Insist(const std::string& sql) {
   }
 }
 
+Status PostgresSession::Copy(const std::string& sql, std::string_view text) {
+  PGconn* connection = connection_.get();
+  SC_TRY(Run(sql));
+  PQputCopyData(connection, text.data(), static_cast<int>(text.size()));
+  PQputCopyEnd(connection, nullptr);
+  Status outcome;
+  while (PGresult* result = PQgetResult(connection)) {
+    if (const Result<Rows> rows = RowsOf(result); !rows) outcome = std::unexpected(rows.error());
+  }
+  return outcome;
+}
+
 Status PostgresSession::EndBlockers() const {
   std::uint32_t port = 0;
   SC_CHECK(absl::SimpleAtoi(PQport(connection_.get()), &port));

@@ -28,6 +28,9 @@ class PostgresSession {
   // That includes mere readers, if `sql` takes a lock that they hold.
   Result<Rows> Insist(const std::string& sql);
 
+  // Runs a COPY FROM STDIN with that text.
+  Status Copy(const std::string& sql, std::string_view text);
+
   [[nodiscard]] bool broken() const { return PQstatus(connection_.get()) != CONNECTION_OK; }
 
   // Quoted for SQL.

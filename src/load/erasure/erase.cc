@@ -145,9 +145,10 @@ Result<Erased> Apply(const Erasure& erasure, const cluster::Marking& marking, Ep
   return erased;
 }
 
-Status ApplyToShared(net::Network& network, const Erasure& erasure, TableId id, pb::State& state) {
+Status ApplyToShared(net::Network& network, std::uint64_t change, const Erasure& erasure,
+                     TableId id, pb::State& state) {
   if (erasure.listed.empty()) return {};
-  return cluster::ForgetWithdrawn(network, state, SC_TRY(TableIn(state, id))->schema(),
+  return cluster::ForgetWithdrawn(network, change, state, SC_TRY(TableIn(state, id))->schema(),
                                   erasure.listed, erasure.leaving == Leaving::kEveryTable);
 }
 
@@ -166,7 +167,8 @@ Result<Erased> TryErase(const Session& session, const cluster::ChangeOptions& op
     } else {
       SC_TRY(change->Commit([&](pb::State& state) -> Result<cluster::Effect> {
         cluster::AppendFiles(*SC_TRY(TableIn(state, options.table)), erasure.additions);
-        SC_TRY(ApplyToShared(session.cluster.network(), erasure, options.table, state));
+        SC_TRY(
+            ApplyToShared(session.cluster.network(), change->id(), erasure, options.table, state));
         return cluster::Effect::kNewLayout;
       }));
     }
@@ -177,7 +179,7 @@ Result<Erased> TryErase(const Session& session, const cluster::ChangeOptions& op
   Erased erased;
   SC_TRY(change->Commit([&](pb::State& state) -> Result<cluster::Effect> {
     erased = SC_TRY(Apply(erasure, marking, Epoch{state.epoch() + 1}, options.table, state));
-    SC_TRY(ApplyToShared(session.cluster.network(), erasure, options.table, state));
+    SC_TRY(ApplyToShared(session.cluster.network(), change->id(), erasure, options.table, state));
     return cluster::Effect::kErasure;
   }));
   return erased;

@@ -96,7 +96,8 @@ void StorageService::ServeFiles() {
   });
   network_.Handle<pb::PutFileRequest>(Committers(), [this](auto request, auto call) {
     const bool is_state = request.shard().kind() == pb::SHARD_KIND_STATE;
-    if (call->role() == Role::kGateway && !is_state) {
+    const bool is_shared = request.shard().kind() == pb::SHARD_KIND_SHARED;
+    if (call->role() == Role::kGateway && !is_state && !is_shared) {
       return call->Fail(
           Fail(code::kDenied, "the role gateway may not send a table's files").error());
     }

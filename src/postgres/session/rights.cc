@@ -32,11 +32,19 @@ std::uint64_t ShownSerial() {
   return version != nullptr ? strtou64(version, nullptr, 10) : 0;
 }
 
-// A word after the serial says so.
-bool AreRightsUnconfirmed() {
+// It comes after the serial.
+bool IsShownWith(std::string_view word) {
   const ForeignServer* server = GetForeignServerByName("shellcube", /*missing_ok=*/true);
   return server != nullptr && server->serverversion != nullptr &&
-         std::string_view(server->serverversion).ends_with("unconfirmed");
+         std::string_view(server->serverversion).contains(word);
+}
+
+void PauseForGateway() {
+  static const std::uint32_t kWaitEvent = WaitEventExtensionNew("ShellcubeGrants");
+  WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kMirrorPollMs, kWaitEvent);
+  ResetLatch(MyLatch);
+  CHECK_FOR_INTERRUPTS();
+  AcceptInvalidationMessages();
 }
 
 bool StillExists(Oid relation) {
@@ -144,7 +152,7 @@ void CheckLogin() {
   LatestPolicies();
   if (IsRemoved(GetSessionUserId()))
     Raise(ERRCODE_INSUFFICIENT_PRIVILEGE, "your user has been removed");
-  if (AreRightsUnconfirmed()) {
+  if (IsShownWith("unconfirmed")) {
     Raise(ERRCODE_INSUFFICIENT_PRIVILEGE,
           "analysts can read nothing, since a recovery may have undone changes of rights",
           "Ask the operator to check them, and to run `shellcube user confirm`.");
@@ -266,18 +274,19 @@ void CatchUpAsAnalyst(Snapshot::Clock::time_point since) {
 
 }  // namespace
 
+void AwaitSharedTables(std::uint64_t serial) {
+  AwaitSerial(serial);
+  while (IsShownWith("filling")) PauseForGateway();
+}
+
 void AwaitSerial(std::uint64_t serial) {
-  static const std::uint32_t kWaitEvent = WaitEventExtensionNew("ShellcubeGrants");
   const auto deadline = Snapshot::Clock::now() + kMirrorPatience;
   while (ShownSerial() < serial) {
     if (Snapshot::Clock::now() > deadline) {
       Raise(ERRCODE_CONNECTION_FAILURE, "this gateway has not taken up the last change of grants",
             "Use another gateway. `shellcube status` and this one's log say what is in its way.");
     }
-    WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kMirrorPollMs, kWaitEvent);
-    ResetLatch(MyLatch);
-    CHECK_FOR_INTERRUPTS();
-    AcceptInvalidationMessages();
+    PauseForGateway();
   }
 }
 

@@ -17,6 +17,8 @@ void CatchUpWithRights(Snapshot::Clock::time_point since);
 
 // Returns once this gateway shows the users as of that serial, or raises.
 void AwaitSerial(std::uint64_t serial);
+// The same, and then waits for it to fill large shared tables.
+void AwaitSharedTables(std::uint64_t serial);
 
 // Raises unless every relation in the plan still exists, and `user` may still read what the plan
 // reads of it. Gives the policies that go with those rights, and raises if a statement that runs

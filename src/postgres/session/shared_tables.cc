@@ -15,7 +15,8 @@ bool IsSharedTable(const RTEPermissionInfo* read) {
   return get_rel_relkind(read->relid) == RELKIND_RELATION && IsShared(read->relid);
 }
 
-// The gateway changes it in the transaction that changes the shared tables.
+// The gateway changes it in the transaction that changes the shared tables. Large ones may be as
+// they were at an earlier serial.
 std::uint64_t SerialSeenBy(::Snapshot snapshot) {
   const Oid server = get_foreign_server_oid("shellcube", false);
   Relation servers = table_open(ForeignServerRelationId, AccessShareLock);
@@ -25,8 +26,10 @@ std::uint64_t SerialSeenBy(::Snapshot snapshot) {
     bool is_null = false;
     const Datum version =
         heap_getattr(row, Anum_pg_foreign_server_srvversion, RelationGetDescr(servers), &is_null);
-    if (reinterpret_cast<Form_pg_foreign_server>(GETSTRUCT(row))->oid == server && !is_null)
-      serial = strtou64(CString(TextOf(version)), nullptr, 10);
+    if (reinterpret_cast<Form_pg_foreign_server>(GETSTRUCT(row))->oid == server && !is_null) {
+      const std::string_view text = TextOf(version);
+      serial = strtou64(CString(text), nullptr, 10) - (text.contains("filling") ? 1 : 0);
+    }
   }
   systable_endscan(scan);
   table_close(servers, AccessShareLock);
@@ -76,7 +79,7 @@ bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew) {
   }
   epoch.PinVersion();
   const bool is_behind = SerialSeenBy(query.snapshot) < epoch.erasure_serial();
-  if (is_behind) AwaitSerial(epoch.erasure_serial());
+  if (is_behind) AwaitSharedTables(epoch.erasure_serial());
   if (is_behind && may_renew) Renew(query);
   for (const auto* read : reads) {
     if (IsSharedTable(read)) CheckSnapshotHas(read->relid, query.snapshot);

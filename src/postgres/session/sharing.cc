@@ -16,8 +16,9 @@ extern "C" {
 namespace shellcube::postgres {
 namespace {
 
-// Far more than compresses to what a shared table may take, and less than a request may be.
-constexpr std::size_t kMostBytes = 24 << 20;
+// A withdrawal rewrites whole parts. With a long row, one is still less than a request may be.
+constexpr std::size_t kPartBytes = 4 << 20;
+constexpr std::size_t kMostPartBytes = 24 << 20;
 constexpr int kRowsAtOnce = 1000;
 
 [[noreturn]] void Refuse(const char* what) {
@@ -102,8 +103,17 @@ void CheckReadsBack(const FormData_pg_attribute& column, char* text) {
   OidInputFunctionCall(input, text, parameter, column.atttypmod);
 }
 
-// The caller's own SELECT, so that it gets only what the caller may read.
-void ReadRows(Relation relation, pb::SharingRequest& request) {
+const pb::BackendReply& Send(const pb::BackendRequest& request) {
+  StatementSnapshot();  // It makes sure of the connection, and of the audit record.
+  const pb::BackendReply& reply = *Call(request).message;
+  RaiseAnyFailure(reply);
+  return reply;
+}
+
+// The caller's own SELECT, so that it gets only what the caller may read. It sends all parts but
+// the last, and gives the number of rows.
+std::uint64_t ReadRows(Relation relation, pb::BackendRequest& whole) {
+  pb::SharingRequest& request = *whole.mutable_sharing();
   SPI_connect();
   const char* name = quote_qualified_identifier(get_namespace_name(RelationGetNamespace(relation)),
                                                 RelationGetRelationName(relation));
@@ -119,27 +129,44 @@ void ReadRows(Relation relation, pb::SharingRequest& request) {
     column.set_type(type);
   }
   std::size_t bytes = 0;
+  std::uint64_t rows = 0;
+  MemoryContext texts =
+      AllocSetContextCreate(CurrentMemoryContext, "shellcube shared rows", ALLOCSET_DEFAULT_SIZES);
+  const auto add = [&](HeapTuple tuple, TupleDesc described) {
+    if (bytes > kPartBytes) {
+      request.set_has_more(true);
+      Send(whole);
+      request.set_has_more(false);
+      request.set_part(request.part() + 1);
+      request.mutable_rows()->clear_rows();
+      bytes = 0;
+    }
+    pb::SharedRows::Row& row = *request.mutable_rows()->add_rows();
+    for (int i = 0; i < columns->natts; ++i) {
+      char* value = SPI_getvalue(tuple, described, i + 1);
+      if (value == nullptr) row.add_null_at(static_cast<std::uint32_t>(i));
+      const std::string_view text = value != nullptr ? value : "";
+      bytes += text.size() + 8;
+      if (bytes > kMostPartBytes) {
+        Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED, psprintf("a row of %s is too large to share", name),
+              "Leave out its longest values.");
+      }
+      if (value != nullptr) CheckReadsBack(*TupleDescAttr(columns, i), value);
+      row.add_values(text);
+    }
+    return ++rows;
+  };
   for (SPI_cursor_fetch(cursor, true, kRowsAtOnce); SPI_processed != 0;
        SPI_cursor_fetch(cursor, true, kRowsAtOnce)) {
-    for (HeapTuple tuple : std::span(SPI_tuptable->vals, SPI_processed)) {
-      pb::SharedRows::Row& row = *request.mutable_rows()->add_rows();
-      for (int i = 0; i < columns->natts; ++i) {
-        char* value = SPI_getvalue(tuple, SPI_tuptable->tupdesc, i + 1);
-        if (value == nullptr) row.add_null_at(static_cast<std::uint32_t>(i));
-        const std::string_view text = value != nullptr ? value : "";
-        bytes += text.size() + 8;
-        if (bytes > kMostBytes) {
-          Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED, psprintf("%s is too large to share", name),
-                "Share a view that selects the rows, or have an operator load them as a table.");
-        }
-        if (value != nullptr) CheckReadsBack(*TupleDescAttr(columns, i), value);
-        row.add_values(text);
-      }
-    }
-    SPI_freetuptable(SPI_tuptable);
+    SPITupleTable* fetched = SPI_tuptable;
+    for (HeapTuple tuple : std::span(fetched->vals, SPI_processed))
+      InContext(texts, [&] { return add(tuple, fetched->tupdesc); });
+    SPI_freetuptable(fetched);
+    MemoryContextReset(texts);
   }
   SPI_cursor_close(cursor);
   SPI_finish();
+  return rows;
 }
 
 void ReadIds(Jsonb* json, pb::SharedIds& ids) {
@@ -172,16 +199,8 @@ pb::SharingRequest& NewRequest(pb::BackendRequest& request, const char* name, co
   return *request.mutable_sharing();
 }
 
-void Send(const pb::BackendRequest& request) {
-  StatementSnapshot();  // It makes sure of the connection, and of the audit record.
-  const pb::BackendReply& reply = *Call(request).message;
-  RaiseAnyFailure(reply);
-  AwaitSerial(reply.pin().access_serial());
-}
-
-const char* Summary(const pb::SharingRequest& request) {
+const char* Summary(const pb::SharingRequest& request, std::uint64_t rows) {
   if (!request.shared().query().empty()) return "a view";
-  const int rows = request.rows().rows_size();
   const auto holds_ids = [&](const std::string& column) {
     if (request.shared().has_ids())
       return std::ranges::contains(request.shared().ids().columns(), column, &pb::IdColumn::name);
@@ -196,8 +215,8 @@ const char* Summary(const pb::SharingRequest& request) {
       names = names == nullptr ? name : psprintf("%s or %s", names, name);
   }
   return names == nullptr
-             ? psprintf("a list of %d rows with no ids, so no withdrawal will reach it", rows)
-             : psprintf("a cohort of %d rows, less any whose %s is withdrawn", rows, names);
+             ? psprintf("a list of %zu rows with no ids, so no withdrawal will reach it", rows)
+             : psprintf("a cohort of %zu rows, less any whose %s is withdrawn", rows, names);
 }
 
 }  // namespace
@@ -210,6 +229,7 @@ const char* Share(Oid relation, const char* group, std::optional<Datum> ids) {
   auto& request = NewMessage<pb::BackendRequest>(NewArena());
   pb::SharingRequest& sharing = NewRequest(request, name, group);
   const int level = UseStandardSpelling();
+  std::uint64_t rows = 0;
   if (source->rd_rel->relkind == RELKIND_VIEW) {
     if (ids) Raise(ERRCODE_INVALID_PARAMETER_VALUE, "a view stores no rows, so it takes no ids");
     Query* query = Copy(get_view_query(source));
@@ -219,18 +239,18 @@ const char* Share(Oid relation, const char* group, std::optional<Datum> ids) {
         TextOf(DirectFunctionCall1(pg_get_viewdef, ObjectIdGetDatum(relation))));
   } else {
     if (ids) ReadIds(DatumGetJsonbP(*ids), *sharing.mutable_shared()->mutable_ids());
-    ReadRows(source, sharing);
+    rows = ReadRows(source, request);
   }
   AtEOXact_GUC(true, level);
   table_close(source, NoLock);
-  Send(request);
-  return psprintf("%s is %s", quote_qualified_identifier(group, name), Summary(sharing));
+  AwaitSharedTables(Send(request).pin().access_serial());
+  return psprintf("%s is %s", quote_qualified_identifier(group, name), Summary(sharing, rows));
 }
 
 void Unshare(const char* name, const char* group) {
   auto& request = NewMessage<pb::BackendRequest>(NewArena());
   NewRequest(request, name, group).set_unshare(true);
-  Send(request);
+  AwaitSerial(Send(request).pin().access_serial());
 }
 
 }  // namespace shellcube::postgres
