@@ -35,7 +35,8 @@ def share(cluster, connect, name, who, mark):
     """Neither the statements nor the author's own table keep the mark."""
     with connect() as ana:
         ana.execute(f"CREATE TEMP TABLE {name} AS {ROWS.format(who=who, kram=mark[::-1])}")
-        ana.execute(f"SELECT shellcube.share('{name}', 'team'); DROP TABLE {name}")
+        ids = '{"participant_id": "visits"}'
+        ana.execute(f"SELECT shellcube.share('{name}', 'team', ids => '{ids}'); DROP TABLE {name}")
     with cluster.connect() as admin:
         admin.execute(f"ANALYZE team.{name}")
         admin.execute("CHECKPOINT")

@@ -162,7 +162,8 @@ def test_a_recovery_undoes_no_change_of_rights_and_passes_on_no_grant(make_clust
     cluster.create(SCHEMA.replace("visits", "parking"))
     add_to_study("income")
     cluster.up()
-    assert not may_read(ana, "region, sex FROM study")
+    with pytest.raises(psycopg.OperationalError, match="not permitted to log in"):
+        ana()
     cluster.run("user confirm")
     assert cluster.run("user list").stdout == (
         "ana: study (region, sex); as one of cardio: nothing\nother (external): nothing\n"
