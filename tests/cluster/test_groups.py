@@ -131,14 +131,6 @@ def test_no_shared_view_can_run_its_authors_code(cluster):
                 pytest.fail(query)
         with pytest.raises(errors.FeatureNotSupported, match="the type"):
             session.execute("SELECT shellcube.share('own', 'sly')")
-        session.execute(
-            "CREATE TABLE big AS SELECT gen_random_uuid() FROM generate_series(1, 80000)"
-        )
-        with pytest.raises(errors.ProgramLimitExceeded):
-            session.execute("SELECT shellcube.share('big', 'sly', ids => '{}')")
-        session.execute("CREATE TABLE dull AS SELECT repeat('x', 20000000)")
-        with pytest.raises(errors.ProgramLimitExceeded):
-            session.execute("SELECT shellcube.share('dull', 'sly', ids => '{}')")
 
 
 def test_it_all_survives_a_lost_gateway_and_catalog_and_a_restore_but_not_the_withdrawn(

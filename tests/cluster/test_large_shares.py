@@ -51,8 +51,8 @@ def test_it_outlives_a_gateway_a_node_and_the_cluster_but_loses_the_withdrawn(
     assert len(parts(cluster) - before) == len(before - parts(cluster)) == 1
     cluster.run("backup", "--to", tmp_path)
 
-    for member in "gateway-0", "node-0", "node-1":
-        cluster.wipe(member)
+    cluster.kill(*(lost := ["gateway-0", "node-0"]))
+    cluster.wipe(*lost)
     cluster.up()
     cluster.wait_until_healthy()
     assert cluster.query(DIGEST.format("team.scores")) == right

@@ -173,12 +173,12 @@ Status Sharing::Store(net::Network& network, std::uint64_t change, pb::State& st
   };
   if (parts_.size() == 1) {
     shared.set_rows(SC_TRY(left_of(parts_.front())));
-    // Half of that room is kept for views and small lists.
-    const Room half{.of_one = kMostRecordBytes,
-                    .of_author = kInState.of_author / 2,
-                    .in_all = kInState.in_all / 2};
+    // Some of that room is kept for views, small lists, and the records of large tables.
+    const Room most{.of_one = kMostRecordBytes,
+                    .of_author = kInState.of_author - kMostRecordBytes,
+                    .in_all = kInState.in_all - (2 * kMostRecordBytes)};
     if (BytesInState(shared) == kLeastBytesCounted ||
-        CheckRoom(state.access(), shared, half, BytesInState))
+        CheckRoom(state.access(), shared, most, BytesInState))
       return {};
     shared.clear_rows();
   }
