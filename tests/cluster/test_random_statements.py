@@ -131,6 +131,17 @@ def test_the_judge_excuses_a_spelling_only_if_a_part_shows_both(judge):
     assert kinds == [OTHER_SPELLING.kind, "wrong answer", "wrong answer"]
 
 
+def test_the_judge_lets_either_side_of_an_intersection_come_first(judge):
+    none = node("query", "SELECT days FROM facts WHERE false")
+    failing = node("query", "SELECT 1 / (days - days) FROM facts")
+    got = judge.ordinary.run("SELECT 1 / 0")
+    kinds = []
+    for operator in "INTERSECT", "EXCEPT":
+        statement = node("query", "(", none, f") {operator} (", failing, ")")
+        kinds.append(judge.compare(statement, got, judge.ordinary.run(statement.sql())).kind)
+    assert kinds == [POSSIBLE_ERROR.kind, "false error 22012"]
+
+
 def test_the_judge_sorts_an_outer_key_that_subtotals_make_null(judge):
     key = as_outer_key(node("int", "o.k"), node("id", "f.pid"))
     statement = phrase(

@@ -8,8 +8,9 @@ An outcome that differs from the ordinary table's is excused only by PostgreSQL'
   statement or for a part of it. A hash table's order can make all its runs choose alike.
 - An outer query's column as a key of grouping sets is NULL in subtotals, but PostgreSQL sorts and
   compares it as a constant. So it is asked again with a key that seems to depend on the row.
-- An error must be one that PostgreSQL raises under some plan or order. If PostgreSQL fails too,
-  it may be any error that the statement holds.
+- An error must be one that PostgreSQL raises under some plan or order, or with the other side of
+  an INTERSECT first, which its estimates choose. If PostgreSQL fails too, it may be any error that
+  the statement holds.
 - An error may be missing only if no value that fails is needed: the answer must be PostgreSQL's
   both with NULL and with a constant in place of each such value.
 
@@ -253,7 +254,8 @@ class Judge:
             for name in tables.LOADED
             if re.search(rf"\b{name}\b", sql)
         )
-        runs = itertools.chain(self._runs(sql), enlarged)
+        forced = map(self.ordinary.run, _with_sides_forced(statement))
+        runs = itertools.chain(self._runs(sql), enlarged, forced)
         if fails:
             lenient = statement.sql(lenient=True)
             others = (
@@ -283,6 +285,16 @@ class Judge:
             yield outcome
             if outcome.error == TIMED_OUT:
                 return
+
+
+def _with_sides_forced(statement):
+    """Spellings in which one side of an INTERSECT is read even if the other is empty."""
+    sql = statement.sql()
+    for part in statement.walk():
+        if any(piece in (") INTERSECT (", ") INTERSECT ALL (") for piece in part.parts):
+            for side in part.children():
+                own = f"({side.sql()}) EXCEPT ALL ({side.sql()}) UNION ALL ({part.sql()})"
+                yield sql.replace(part.sql(), own)
 
 
 def _leniency(stand_in, raised=""):
