@@ -307,6 +307,8 @@ AGGREGATES = {
         numeric="""sum({numeric} - {numeric} / 7); avg({numeric} / 3 + {int} / 365.25)
             sum({numeric} * ({numeric} - 1 / 3.0)); var_pop({numeric} - {numeric} / 3)
             avg(({numeric} - 2 / 3.0) * ({again} - 2 / 3.0) * {numeric})
+            sum(power({numeric}, 2)); avg({numeric} ^ 3); var_pop(power({numeric} - {int}, 2))
+            sum(pow({numeric} * 7, 3.0) - {numeric}); sum(power({numeric}, 4))
             avg(abs({numeric} - {int} / 3.0)); sum(abs({numeric} / 7 - {numeric} / 3))
             sum({numeric} - {numeric}); avg({numeric} * {numeric}); stddev({numeric} + {numeric})"""
     ),

@@ -1,6 +1,7 @@
 #include "postgres/compile/polynomial.h"
 
 #include "postgres/compile/compiler.h"
+#include "postgres/compile/powers.h"
 #include "postgres/compile/spread.h"
 
 namespace shellcube::postgres {
@@ -197,6 +198,11 @@ std::optional<Polynomial> Compiler::PolynomialOf(Node* node) {
                                    : std::nullopt;
     if (!value || !is_negative) return std::nullopt;
     return Absolute(terms_, *value, *is_negative);
+  }
+  if (const List* args = PowerArguments(node)) {
+    if (options_.cautious || has_overflowed() || OnlyLevel(node) != nullptr) return std::nullopt;
+    const std::optional<Operand> base = WithoutProbes([&] { return ValueOf(Nth(args, 0)); });
+    return base ? PowerOf(terms_, *base, Nth(args, 1)) : std::nullopt;
   }
   const OpExpr* operation = BinaryOperation(node);
   const Oid function = operation != nullptr ? operation->opfuncid : InvalidOid;

@@ -36,3 +36,8 @@ SELECT regr_avgx(cost, age), regr_avgy(cost, age), regr_sxx(cost, age), regr_sxy
   age) FROM visits;
 SELECT sum(minutes * interval '1 minute'), avg(make_interval(mins => minutes)) FROM visits;
 SELECT avg(age(date '2026-01-01', day)), avg(timestamp '2026-01-01' - day) FROM visits;
+SELECT pid, sum(power(cost, 2)), sum(cost ^ 3), avg(pow(cost * 13 - 4000, 3.0)), sum(power(cost - minutes, 4)),
+  stddev(power(cost, 2) - cost) FROM visits GROUP BY 1;
+SELECT cost, sum(power(cost * 20, 3)), sum(power(-cost * 0.01, 3)), sum(power(cost - cost, 2.00)) FROM visits GROUP BY 1;
+SELECT sex, sum(power(big::numeric, 3)), sum(power(cost, 2.5)) FILTER (WHERE cost > 0), sum(power(cost, 5))
+  FROM visits GROUP BY 1;
