@@ -22,7 +22,8 @@ EXCHANGED = [
          ON b.day = a.day + 1 AND b.dose = a.dose AND b.smoker""",
     """SELECT count(a.pid), count(b.pid) FROM visits a FULL JOIN visits b
          ON a.minutes = b.age AND a.lab = b.lab""",
-    "SELECT count(*), sum(b.pid) FROM visits a JOIN visits b ON a.odd = b.odd AND a.cost = b.lab::numeric AND a.day = b.day",
+    """SELECT count(*), sum(b.pid) FROM visits a JOIN visits b
+         ON a.odd = b.odd AND a.cost = b.lab::numeric AND a.day = b.day""",
     """SELECT count(DISTINCT b.pid) FROM visits a
          JOIN (SELECT pid FROM visits GROUP BY 1 HAVING count(*) > 3) c USING (pid)
          JOIN visits b ON b.day = a.day AND b.dx = a.dx

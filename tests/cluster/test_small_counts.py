@@ -195,7 +195,8 @@ def test_a_share_of_the_total_comes_from_a_window(wards):
         "cost > 600",
         "pid NOT IN (SELECT pid FROM (SELECT DISTINCT pid FROM visits WHERE lab > 245) s)",
         """pid IN (SELECT pid FROM visits a WHERE cost > 500 AND EXISTS (
-             SELECT 1 FROM visits b WHERE b.pid = a.pid AND b.day BETWEEN a.day + 1 AND a.day + 90))""",
+             SELECT 1 FROM visits b WHERE b.pid = a.pid
+               AND b.day BETWEEN a.day + 1 AND a.day + 90))""",
     ],
 )
 def test_a_cohort_is_broken_down_without_its_small_groups(cluster, guest, condition):

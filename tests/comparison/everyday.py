@@ -138,7 +138,7 @@ ACROSS = {
     "all contacts": """SELECT count(DISTINCT b.person) FROM visits a JOIN visits b
         ON a.site = b.site AND a.seen = b.seen AND a.person <> b.person""",
     "matched controls": """SELECT a.sex, count(*) FROM visits a WHERE a.minutes > 120 AND EXISTS (
-        SELECT FROM visits b WHERE b.born = a.born AND b.site = a.site AND b.sex = a.sex
+        SELECT 1 FROM visits b WHERE b.born = a.born AND b.site = a.site AND b.sex = a.sex
           AND b.person <> a.person AND b.minutes <= 120) GROUP BY 1""",
     "gaps at each site": """SELECT max(gap), count(*) FILTER (WHERE gap > 0) FROM (SELECT seen -
         lag(seen) OVER (PARTITION BY site ORDER BY seen) AS gap FROM visits) g""",
