@@ -71,10 +71,22 @@ task, and the format is unchanged. By the limits in `shared_chunks.cc`, a night 
 
 About 5 MB of each is the dictionary. Without clients, only the turns to start applied. The chunks' cost grows with the square of the nodes.
 
+## Small parts hand their facts to part 1
+
+With shared chunks, each further node still cost every small part a handshake and two chunks. From 32 parts on, a part that has sent nothing and is within its share of 192 MiB puts its encoded facts in its report.
+1,000 facts are 130 KiB, so 400 such parts hand over about 52 MB. Part 1 then stops resting for queries: all wait for it, and paced it would take seven times as long.
+
+96 nodes and 96 parts of 1,000 facts, with no clients, on four shared cores. One run each, in which starting the parts took half of the time:
+
+| | From the plan until all is staged, s | Core-seconds: a part, part 1 | MB sent for each node |
+|---|---|---|---|
+| Each part stages | 6.3 | 0.34, 0.48 | 9.9 |
+| Handed over | 3.2 | 0.25, 0.65 | 9.1 |
+
+Most of those bytes are the dictionary, which each part still fetches. Asking part 1 for every label instead would put all that work on one core. The aim of 10 s for 400 parts is not shown.
+
 ## Not built
 
 | Change | Why, and what it would take |
 |---|---|
 | Staging each fact once, with feeders keeping their chunks | It would save about 14 s of a night, by estimate. But a machine takes its loader and its node down together. Any two lost machines would lose the chunk that one had sent the other, and the load would wait for an operator. Today only a slice's two builders together do that. Two parity chunks for each feeder would be as safe, but a stand-in must then read from every builder |
-| Small parts handing their facts to part 1 | With shared chunks, a part of 400 sends about 5 MB and makes 400 handshakes. Part 1 would instead feed a whole night's part, on one paced core. Both come to about 10 s by arithmetic. If that misses the aim, hand facts to every twentieth part, and have small parts skip the dictionary |
-| Parts sharing what they know of silent nodes | Feeders wait out a paused builder's silence, which is up to 20 s, and the builders of cubes may do so again. The receipts already name it |

@@ -62,12 +62,23 @@ At 38 GB a node, repair outlasts the ten minutes by estimate, and new homes woul
 any awaited shard has repair copies planned. The rule covers all of them, because giving up one node changes its neighbours' homes too.
 Copies that keep failing therefore prolong the wait, until the node is removed.
 
+## Who goes first
+
+Compaction, splits and purges of files now start nothing while repair copies are planned, and moves wait too. They go by the plan, since `under_replicated` stays above zero while a rack restarts. Copies to a node
+whose last one failed don't count, or a repair that lacks room would keep a purge from making any. Copies of a last copy get a quarter of a busy core in place of a twelfth. That was not timed.
+
+**A `create` once stalled for a minute** beside a rack's repair and builds of cuboids. On 400 machines it didn't recur: it took 1 s, before any of this. Reading showed two ways in which it could.
+
+| Cause | Fix |
+|---|---|
+| Commits race, and the controller makes one after another. A writer whose try takes longer than the gap loses every time, which `ChangeTest` reproduces | After a lost race it claims the next turn in its staging record. A lock on commits would cost every writer two more writes, and let a paused one stop the rest |
+| A state was written by the same low-priority threads as copies and builds, and queued behind them | States have threads of their own |
+
+Which it was is not known.
+
 ## Left
 
-- **The goal of 40 s** is not shown. The two changes are estimated to give 57 s. The rest needs a last holder to shed its other parcels' queries, and to give rescues a quarter of a core.
-  That takes a field in `CopyFileRequest` and `GetPartRequest`.
-- **Repair should outrank other upkeep.** Compaction and learning should start nothing while repair copies are planned. They must go by the plan, since `under_replicated` stays above zero while a rack restarts.
-- **A `create` stalled** for a minute beside a rack's repair. It wasn't reproduced.
+- **The goal of 40 s** is not shown. By estimate the changes give 32 to 57 s. A last holder still doesn't shed its other parcels' queries.
 - **Every planned receiver counts as a rescuer,** even one that its source won't reach in this round. Counting only the first few of each lane would free more third copies in rings of under a hundred.
 - **A file of one part or less** isn't charged to its source.
 - **Rings of under 32** await no node, so a rack that leaves such a ring gets new homes at once.
