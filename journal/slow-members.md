@@ -27,7 +27,9 @@ Six nodes on four shared cores, and 250,000 facts, with `FAULT` in `experiments/
 
 The last row misses "twice as slow" for so short a load: the verdict takes about four seconds, and with one builder for each slice the files are then read again. Staging everything twice
 would close that, at a cost to every load of a small cluster. From 32 nodes on, and with parts, there are second builders, which race a late one without any verdict. Only slices are raced,
-since fragments of cubes are too unlike for lateness to mean anything. No lossy link was tried on real processes.
+since fragments of cubes are too unlike for lateness to mean anything.
+
+A node that lost 15% of its inbound packets was named after 62 s, and taken back 28 s after that ended, in one run. One heartbeat a second is few samples.
 
 A slow node's shards get stand-ins once it lacks a new file, so a slow spell during a load copies all that the node holds. That is the price of three copies that can answer.
 
