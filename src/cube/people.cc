@@ -58,10 +58,12 @@ class PeopleCounter::Pass {
     if (numbers_.size() < rows_) {
       numbers_.resize(rows_);
       entry_of_.resize(rows_);
+      earlier_.resize(rows_);
       chosen_.resize(rows_);
     }
     FindEntries(visits.is_first().data() + begin);
-    ChooseRows();
+    if (unsorted_ != nullptr || !unproven_.empty()) NumberEntries();
+    if (unsorted_ != nullptr) ChooseLatestRows();
     for (const auto [id, level] : unproven_) {
       if (Varies(*level)) return id;
     }
@@ -97,16 +99,17 @@ class PeopleCounter::Pass {
     levels_.clear();
     apart_.clear();
     unproven_.clear();
+    unsorted_ = nullptr;
     combinations_ = 1;
     for (const std::uint32_t id : cuboid_.levels()) {
       const Visits::Level* level = levels_.emplace_back(&visits.levels().at(id));
+      if (level->is_constant) continue;
       if (id == people.latest()) {
-        latest_ = level;
-      } else if (level->is_constant) {
-        continue;
+        if (id != visits.sorted_by()) unsorted_ = level;
       } else if (std::ranges::contains(people.apart(), id)) {
         combinations_ *= apart_.emplace_back(level)->labels.size();
-      } else {
+      } else if (std::ranges::find_first_of(level->follows, people.apart()) ==
+                 level->follows.end()) {
         unproven_.emplace_back(id, level);
       }
     }
@@ -131,43 +134,49 @@ class PeopleCounter::Pass {
     if (slots_.size() < slots) slots_.resize(slots);
   }
 
-  // Whether a row begins an entry is as good as random, so nothing here branches on it.
+  // Chooses each entry's first row. Whether a row is one is as good as random, so nothing here
+  // branches on that, and no row waits for what an earlier one has read.
   void FindEntries(const std::uint8_t* is_first) {
     NumberCombinations();
     const std::uint64_t* const numbers = numbers_.data();
     std::uint32_t* const slots = slots_.data();
-    std::uint32_t* const entry_of = entry_of_.data();
-    const std::uint32_t base = next_entry_;
-    std::uint32_t next = base;
-    std::uint32_t own = base;  // The entity's first entry.
-    for (std::size_t row = 0, rows = rows_; row < rows; ++row) {
-      own = std::max(own, next & -std::uint32_t{is_first[row]});
-      const std::uint32_t last = slots[numbers[row]];
-      const auto is_new = static_cast<std::uint32_t>(last < own);
-      const std::uint32_t entry = std::max(last, next & -is_new);
-      slots[numbers[row]] = entry;
-      entry_of[row] = entry - base;
-      next += is_new;
+    std::uint32_t* const earlier = earlier_.data();
+    std::uint64_t* chosen = chosen_.data();
+    const std::uint32_t base = next_row_;
+    std::uint32_t own = base;  // The entity's first row.
+    for (std::uint32_t row = 0, rows = rows_; row < rows; ++row) {
+      own = std::max(own, (base + row) & -std::uint32_t{is_first[row]});
+      const std::uint32_t last = std::exchange(slots[numbers[row]], base + row);
+      earlier[row] = last - base;
+      *chosen = row;
+      chosen += static_cast<std::size_t>(last < own);
     }
-    entries_ = next - base;
-    next_entry_ = next;
+    entries_ = chosen - chosen_.data();
+    next_row_ += rows_;
   }
 
-  void ChooseRows() {
-    std::uint64_t* const chosen = chosen_.data();
-    const std::span entry_of(entry_of_.data(), rows_);
-    if (latest_ == nullptr) {
-      for (std::size_t row = 0; row < entry_of.size(); ++row) chosen[entry_of[row]] = row;
-      return;
+  void NumberEntries() {
+    std::uint32_t* const earlier = earlier_.data();
+    std::uint32_t* const entry_of = entry_of_.data();
+    for (std::uint32_t entry = 0; const std::uint64_t row : std::span(chosen_).first(entries_)) {
+      earlier[row] = row;
+      entry_of[row] = entry++;
     }
-    std::fill_n(chosen, entries_, 0);
-    WithCodes(*latest_, begin_, [chosen, entry_of](const auto* codes) {
+    for (std::size_t row = 0, rows = rows_; row < rows; ++row)
+      entry_of[row] = entry_of[earlier[row]];
+  }
+
+  void ChooseLatestRows() {
+    const std::span chosen(chosen_.data(), entries_);
+    const std::span entry_of(entry_of_.data(), rows_);
+    std::ranges::fill(chosen, 0);
+    WithCodes(*unsorted_, begin_, [chosen, entry_of](const auto* codes) {
       for (std::size_t row = 0; row < entry_of.size(); ++row) {
         std::uint64_t& best = chosen[entry_of[row]];
         best = std::max(best, (std::uint64_t{codes[row]} << 32) | row);
       }
     });
-    for (std::uint64_t& best : std::span(chosen, entries_)) best = static_cast<std::uint32_t>(best);
+    for (std::uint64_t& best : chosen) best = static_cast<std::uint32_t>(best);
   }
 
   [[nodiscard]] bool Varies(const Visits::Level& level) const {
@@ -209,18 +218,20 @@ class PeopleCounter::Pass {
   std::vector<const Visits::Level*> levels_;
   std::vector<const Visits::Level*> apart_;  // Those that tell an entity's rows apart.
   std::vector<std::pair<std::uint32_t, const Visits::Level*>> unproven_;
-  const Visits::Level* latest_ = nullptr;
+  const Visits::Level* unsorted_ = nullptr;  // The latest level, unless the rows descend by it.
   std::uint64_t combinations_ = 1;
 
-  // Entries are numbered on from block to block, so `slots_` is never cleared.
-  std::uint32_t next_entry_ = 1;
-  std::vector<std::uint32_t> slots_;  // Each combination's last entry.
+  // Here rows are numbered on from block to block, so that it is never cleared.
+  std::vector<std::uint32_t> slots_;  // Each combination's last row.
+  std::uint32_t next_row_ = 1;
   absl::flat_hash_map<std::uint64_t, std::uint32_t> renumbered_;
 
   std::size_t begin_ = 0;
   std::size_t rows_ = 0;
   std::size_t entries_ = 0;
   std::vector<std::uint64_t> numbers_;  // Of each row's combination, and then of each entry's cell.
+  std::vector<std::uint32_t>
+      earlier_;  // For each row but an entry's first, the entry's last before.
   std::vector<std::uint32_t> entry_of_;  // For each row, from 0.
   std::vector<std::uint64_t> chosen_;    // For each entry, its row.
 };

@@ -1,7 +1,7 @@
 #include "cube/visits.h"
 
 #include <algorithm>
-#include <limits>
+#include <numeric>
 #include <ranges>
 
 namespace shellcube::cube {
@@ -25,40 +25,10 @@ Stored Find(const fragment::Facts& facts, ColumnId id) {
   return {};
 }
 
-}  // namespace
-
-Visits::Visits(std::span<const fragment::Facts> parts, std::span<const ColumnId> levels, Sign sign)
-    : sign_(sign) {
-  const std::vector<std::uint32_t> places = Arrange(parts);
-  memory_bytes_ = places.size();
-  for (const ColumnId id : levels) AddLevel(parts, id, places);
-}
-
-std::vector<std::uint32_t> Visits::Arrange(std::span<const fragment::Facts> parts) {
-  absl::flat_hash_map<std::int64_t, std::uint32_t> numbers;
-  std::vector<std::uint32_t> places;  // First each row's entity.
-  std::vector<std::uint32_t> next;    // First each entity's rows.
-  for (const fragment::Facts& part : parts) {
-    SC_CHECK(part.entities.size() == part.rows);
-    for (const std::int64_t entity : part.entities) {
-      const auto [known, is_new] = numbers.try_emplace(entity, next.size());
-      if (is_new) next.push_back(0);
-      ++next[places.emplace_back(known->second)];
-    }
-  }
-  is_first_.resize(places.size());
-  for (std::uint32_t end = 0, block = 0; std::uint32_t& start : next) {
-    is_first_[end] = 1;
-    end += std::exchange(start, end);
-    if (end - block >= kBlockRows || end == places.size()) block_ends_.push_back(block = end);
-  }
-  for (std::uint32_t& place : places) place = next[place]++;
-  return places;
-}
-
-void Visits::AddLevel(std::span<const fragment::Facts> parts, ColumnId id,
-                      std::span<const std::uint32_t> places) {
-  Level& level = levels_[std::to_underlying(id)];
+// With each row's code at its place.
+Visits::Level Encode(std::span<const fragment::Facts> parts, ColumnId id,
+                     std::span<const std::uint32_t> places) {
+  Visits::Level level;
   absl::flat_hash_map<Value, std::uint32_t> code_of;
   for (const fragment::Facts& part : parts) {
     const Column* labels = Find(part, id).labels;
@@ -81,20 +51,91 @@ void Visits::AddLevel(std::span<const fragment::Facts> parts, ColumnId id,
         std::vector<Code> table(labels->size());
         for (std::size_t i = 0; i < table.size(); ++i) table[i] = code_of.at((*labels)[i]);
         const Code* const of_member = table.data();
-        for (const auto [to, member] : std::views::zip(std::span(place, part.rows), *members)) {
-          codes[to] = of_member[member];
-        }
+        const std::uint32_t* const member = members->data();
+        for (std::size_t row = 0, rows = part.rows; row < rows; ++row)
+          codes[place[row]] = of_member[member[row]];
       }
       place += part.rows;
     }
-    std::uint8_t changes = 0;
-    for (std::size_t row = 1; row < all.size(); ++row) {
-      changes |= static_cast<std::uint8_t>(codes[row] != codes[row - 1]) & (is_first_[row] ^ 1);
-    }
-    level.is_constant = changes == 0;
-    memory_bytes_ += (all.size() * sizeof(Code)) + (2 * level.labels.size() * sizeof(Value));
   };
   std::visit(fill, level.codes);
+  return level;
+}
+
+// The parts' rows, descending by the level.
+std::vector<std::uint32_t> LatestFirst(std::span<const fragment::Facts> parts, ColumnId id,
+                                       std::size_t rows) {
+  std::vector<std::uint32_t> order(rows);
+  std::ranges::iota(order, 0);
+  const Visits::Level level = Encode(parts, id, order);
+  const auto sort = [&](const auto& codes) {
+    std::vector<std::uint32_t> next(level.labels.size());
+    for (const auto code : codes) ++next[code];
+    std::exclusive_scan(next.rbegin(), next.rend(), next.rbegin(), 0U);
+    for (std::uint32_t row = 0; row < rows; ++row) order[next[codes[row]]++] = row;
+  };
+  std::visit(sort, level.codes);
+  return order;
+}
+
+// It looks only at members, and so may miss that the rows agree.
+bool Follows(std::span<const fragment::Facts> parts, ColumnId id, ColumnId finer) {
+  absl::flat_hash_map<Value, Value> label_of;
+  return std::ranges::all_of(parts, [&](const fragment::Facts& part) {
+    const Stored own = Find(part, id);
+    const Stored other = Find(part, finer);
+    const bool is_above =
+        own.members != nullptr && own.members == other.members && own.labels < other.labels;
+    return is_above &&
+           std::ranges::all_of(std::views::iota(0UZ, own.labels->size()), [&](std::size_t member) {
+             const Value label = (*own.labels)[member];
+             return label_of.try_emplace((*other.labels)[member], label).first->second == label;
+           });
+  });
+}
+
+}  // namespace
+
+Visits::Visits(std::span<const fragment::Facts> parts, std::uint32_t sorted_by, Sign sign)
+    : sign_(sign), sorted_by_(sorted_by) {
+  absl::flat_hash_map<std::int64_t, std::uint32_t> numbers;
+  std::vector<std::uint32_t> next;  // First each entity's rows. `places_` has first each row's.
+  for (const fragment::Facts& part : parts) {
+    SC_CHECK(part.entities.size() == part.rows);
+    for (const std::int64_t entity : part.entities) {
+      const auto [known, is_new] = numbers.try_emplace(entity, next.size());
+      if (is_new) next.push_back(0);
+      ++next[places_.emplace_back(known->second)];
+    }
+  }
+  memory_bytes_ = places_.size();
+  is_first_.resize(places_.size());
+  for (std::uint32_t end = 0, block = 0; std::uint32_t& start : next) {
+    is_first_[end] = 1;
+    end += std::exchange(start, end);
+    if (end - block >= kBlockRows || end == rows()) block_ends_.push_back(block = end);
+  }
+  for (const std::uint32_t row : LatestFirst(parts, ColumnId{sorted_by}, rows()))
+    places_[row] = next[places_[row]]++;
+}
+
+void Visits::AddLevels(std::span<const fragment::Facts> parts, std::span<const ColumnId> levels) {
+  for (const ColumnId id : levels) {
+    Level& level = levels_[std::to_underlying(id)] = Encode(parts, id, places_);
+    const auto study = [&]<class Code>(const std::vector<Code>& codes) {
+      std::uint8_t changes = 0;
+      for (std::size_t row = 1; row < codes.size(); ++row) {
+        changes |= static_cast<std::uint8_t>(codes[row] != codes[row - 1]) & (is_first_[row] ^ 1);
+      }
+      level.is_constant = changes == 0;
+      memory_bytes_ += (codes.size() * sizeof(Code)) + (2 * level.labels.size() * sizeof(Value));
+    };
+    std::visit(study, level.codes);
+    for (const ColumnId finer : levels) {
+      if (!level.is_constant && Follows(parts, id, finer))
+        level.follows.push_back(std::to_underlying(finer));
+    }
+  }
 }
 
 }  // namespace shellcube::cube

@@ -23,14 +23,21 @@ class Visits {
     // Each row's place in those.
     std::variant<std::vector<std::uint8_t>, std::vector<std::uint16_t>, std::vector<std::uint32_t>>
         codes;
-    bool is_constant = true;  // No entity has two labels.
+    bool is_constant = true;             // No entity has two labels.
+    std::vector<std::uint32_t> follows;  // Finer levels, each of whose labels has only one of its.
   };
 
-  // A level that a part lacks is NULL in its rows.
-  // Requires: the parts have entities, and all the facts of each.
-  Visits(std::span<const fragment::Facts> parts, std::span<const ColumnId> levels, Sign sign);
+  // Takes only the parts' entities, and the order of their rows. Each entity's will descend by the
+  // level `sorted_by`, unless that is 0. Requires: they have entities, and all the facts of each.
+  Visits(std::span<const fragment::Facts> parts, std::uint32_t sorted_by, Sign sign);
+
+  // A level that a part lacks is NULL in its rows. The levels of a dimension should come together.
+  // Requires: the parts have the same rows as those, and it isn't finished.
+  void AddLevels(std::span<const fragment::Facts> parts, std::span<const ColumnId> levels);
+  void Finish() { places_ = std::vector<std::uint32_t>(); }
 
   [[nodiscard]] std::size_t rows() const { return is_first_.size(); }
+  [[nodiscard]] std::uint32_t sorted_by() const { return sorted_by_; }
   [[nodiscard]] Sign sign() const { return sign_; }
   [[nodiscard]] std::uint64_t memory_bytes() const { return memory_bytes_; }
   // For each row, 1 if it is its entity's first.
@@ -40,12 +47,9 @@ class Visits {
   [[nodiscard]] const absl::flat_hash_map<std::uint32_t, Level>& levels() const { return levels_; }
 
  private:
-  // Returns the new place of each of the parts' rows.
-  std::vector<std::uint32_t> Arrange(std::span<const fragment::Facts> parts);
-  void AddLevel(std::span<const fragment::Facts> parts, ColumnId id,
-                std::span<const std::uint32_t> places);
-
   Sign sign_;
+  std::uint32_t sorted_by_;
+  std::vector<std::uint32_t> places_;  // Of each of the parts' rows.
   std::uint64_t memory_bytes_ = 0;
   std::vector<std::uint8_t> is_first_;
   std::vector<std::uint32_t> block_ends_;

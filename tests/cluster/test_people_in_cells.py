@@ -289,6 +289,26 @@ def test_removals_while_they_catch_up_are_taken_from_them(visits, load, removals
     visits.compare_once_caught_up()
 
 
+def test_a_round_is_scanned_again_if_a_cuboids_builder_dies(visits):
+    def is_scanned_again_without(node):
+        visits.night()
+        optimize = visits.start_optimize()
+        assert reaches(optimize, "chose builders")
+        with held(optimize):
+            visits.cluster.kill(node)
+        is_again = reaches(optimize, "scanning for learned cuboids again")
+        finish(optimize)
+        visits.compare()
+        visits.cluster.start(node)
+        return is_again
+
+    # Only the loss of a fragment's builder takes that, and not every node is one.
+    with visits.without_controllers():
+        assert any(is_scanned_again_without(f"node-{i % 4}") for i in range(8))
+    visits.cluster.wait_until_healthy()
+    visits.compare_once_caught_up()
+
+
 def test_one_changed_constant_gives_up_only_the_cuboids_that_relied_on_it(visits):
     def relying(cuboids):
         return {one for one in cuboids if "consent" in one[0] and "consent" not in one[1]}

@@ -410,6 +410,7 @@ Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, c
     }
     Peers peers(network, plan.nodes());
     const absl::Cleanup unstage = [&] { Unstage(peers, change); };
+    spdlog::info("chose builders for {} cube fragments", plan.cubes_size());
     BuildOutcome merged = SC_TRY(ScanForCuboids(peers, plan, work, table.erasing().rows(), whole));
     BuiltCuboids built{.sizes = std::move(merged.sizes), .varying = std::move(merged.varying)};
     AddFragments(plan, merged.shards, built.shards);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <mutex>
 #include <ranges>
 #include <set>
@@ -22,6 +23,10 @@ namespace {
 constexpr std::uint64_t kHeldShare = 2;
 // A PeopleCounter takes fewer than 2^31.
 constexpr std::uint64_t kMostHeldRows = 1 << 28;
+
+// Decoded, a dimension takes three times the memory that it is held in. Each turn decodes the
+// entities again.
+constexpr std::size_t kLevelsAtOnce = 32;
 
 // When a row is among the cuboids' facts.
 enum Presence : std::uint8_t { kNever = 0, kBefore = 1, kAfter = 2, kThroughout = 3 };
@@ -43,13 +48,22 @@ class PeopleFeed {
         gained_(job, request_.gained()),
         dropped_(job, request_.drop()),
         wanted_(WantedCuboids(request_)) {
-    std::set<ColumnId> levels;
+    std::set<std::uint32_t> levels;
+    std::map<std::uint32_t, int> latest = {{0, 0}};
     for (const WantedCuboid& one : wanted_) {
-      for (const std::uint32_t level : one.cuboid->levels()) levels.insert(ColumnId{level});
+      levels.insert(one.cuboid->levels().begin(), one.cuboid->levels().end());
+      if (const std::uint32_t level = one.cuboid->people().latest()) ++latest[level];
     }
-    levels_.assign(levels.begin(), levels.end());
-    levels.insert(kEntityColumn);
-    columns_.assign(levels.begin(), levels.end());
+    sorted_by_ =
+        std::ranges::max_element(latest, {}, [](const auto& tally) { return tally.second; })->first;
+    levels_ = levels.size();
+    for (const pb::DimensionSchema& dimension : request_.plan().schema().dimensions()) {
+      if (turns_.empty() || turns_.back().size() >= kLevelsAtOnce) turns_.emplace_back();
+      for (const pb::ColumnSchema& level : dimension.levels()) {
+        if (levels.contains(level.id())) turns_.back().push_back(ColumnId{level.id()});
+      }
+    }
+    std::erase_if(turns_, [](const auto& turn) { return turn.empty(); });
   }
 
   Result<pb::BuildResponse> Run() {
@@ -121,8 +135,9 @@ class PeopleFeed {
     std::uint64_t open_bytes = 0;
     for (const pb::File& file : task.inputs())
       open_bytes += file.bytes() + (kOpenBytesPerRow * file.rows());
-    // A member for each dimension, a copy of that for one side of a change, and a code.
-    const std::uint64_t row_bytes = 32 + (levels_.size() * (is_from_the_start() ? 6 : 12));
+    // A code for each level, and a member for each of a turn's. A change has two sides.
+    const std::uint64_t row_bytes =
+        (32 + (2 * levels_) + (4 * kLevelsAtOnce)) * (is_from_the_start() ? 1 : 2);
     BuildGate& gate = job_.gate();
     const std::uint64_t most_rows = std::max<std::uint64_t>(gate.budget_bytes() / 2 / row_bytes, 1);
     std::uint64_t rows = 0;
@@ -141,36 +156,56 @@ class PeopleFeed {
     return {};
   }
 
+  // Some of the runs' rows, as they were before a change, and as they are after it.
+  using Sides = std::array<std::vector<fragment::Facts>, 2>;
+
+  [[nodiscard]] Result<Sides> Decode(std::span<const OpenRun> runs,
+                                     std::span<const RowNumbers> some,
+                                     std::span<const ColumnId> columns) const {
+    Sides sides;
+    for (const auto& [open, rows] : std::views::zip(runs, some)) {
+      SC_TRY(job_.Continue());
+      if (rows.empty()) continue;
+      const auto chosen = std::span(rows).first(rows.size() < open.rows.size() ? rows.size() : 0);
+      fragment::Facts facts = SC_TRY(open.run->Decode(1, chosen, columns));
+      if (is_from_the_start()) {
+        sides[1].push_back(std::move(facts));
+        continue;
+      }
+      for (auto [presence, side] : std::views::zip(std::array{kBefore, kAfter}, sides)) {
+        RowNumbers its;
+        for (std::uint32_t place = 0; place < rows.size(); ++place) {
+          if ((open.rows[rows[place]] & presence) != 0) its.push_back(place);
+        }
+        if (!its.empty()) side.push_back(fragment::Take(facts, its));
+      }
+    }
+    return sides;
+  }
+
   // Each entity is in one of the parts.
   Status AddPart(std::span<const OpenRun> runs, std::uint64_t part, std::uint64_t parts) {
-    std::vector<fragment::Facts> before;
-    std::vector<fragment::Facts> after;
+    std::vector<RowNumbers> some;
     for (const OpenRun& open : runs) {
-      SC_TRY(job_.Continue());
-      RowNumbers rows;
+      RowNumbers& rows = some.emplace_back();
       for (std::uint32_t row = 0; row < open.rows.size(); ++row) {
         // The slice was chosen by a hash of the entity, so this must be another.
         if (open.rows[row] != kNever && (parts == 1 || Mix(~open.entities[row]) % parts == part))
           rows.push_back(row);
       }
-      if (rows.empty()) continue;
-      const auto some =
-          rows.size() < open.rows.size() ? std::span(rows) : std::span<std::uint32_t>();
-      fragment::Facts facts = SC_TRY(open.run->Decode(1, some, columns_));
-      if (is_from_the_start()) {
-        after.push_back(std::move(facts));
-        continue;
-      }
-      for (const auto& [side, all] : {std::pair(kBefore, &before), {kAfter, &after}}) {
-        RowNumbers its;
-        for (std::uint32_t place = 0; place < rows.size(); ++place) {
-          if ((open.rows[rows[place]] & side) != 0) its.push_back(place);
-        }
-        if (!its.empty()) all->push_back(fragment::Take(facts, its));
-      }
     }
-    if (!before.empty()) Hold(cube::Visits(before, levels_, cube::Sign::kRemove));
-    if (!after.empty()) Hold(cube::Visits(after, levels_, cube::Sign::kAdd));
+    Sides sides = SC_TRY(Decode(runs, some, std::array{kEntityColumn, ColumnId{sorted_by_}}));
+    std::array both = {cube::Visits(sides[0], sorted_by_, cube::Sign::kRemove),
+                       cube::Visits(sides[1], sorted_by_, cube::Sign::kAdd)};
+    for (const std::vector<ColumnId>& levels : turns_) {
+      sides = {};
+      sides = SC_TRY(Decode(runs, some, levels));
+      for (auto [visits, side] : std::views::zip(both, sides)) visits.AddLevels(side, levels);
+    }
+    for (cube::Visits& visits : both) {
+      visits.Finish();
+      if (visits.rows() > 0) Hold(std::move(visits));
+    }
     return {};
   }
 
@@ -223,8 +258,9 @@ class PeopleFeed {
   const MarkedRows marked_;
   const MarkedRows gained_;
   const MarkedRows dropped_;
-  std::vector<ColumnId> levels_;   // Of all the cuboids.
-  std::vector<ColumnId> columns_;  // Those, and the entity.
+  std::size_t levels_ = 0;                    // Of all the cuboids.
+  std::vector<std::vector<ColumnId>> turns_;  // Those, as they are decoded.
+  std::uint32_t sorted_by_ = 0;
   // Held during a flush, so that other threads don't pile up more meanwhile.
   std::mutex flushing_ ABSL_ACQUIRED_BEFORE(mutex_);
   std::vector<WantedCuboid> wanted_ ABSL_GUARDED_BY(flushing_);

@@ -24,7 +24,12 @@ class PeopleTable : public testing::LearnedTable {
     pb::People& people = *added.cuboid.mutable_people();
     for (const pb::DimensionSchema& dimension : table.schema().dimensions()) {
       if (source.Below(2) == 0) continue;
-      const std::uint32_t level = dimension.levels(source.Below(dimension.levels_size())).id();
+      const auto depth = static_cast<int>(source.Below(dimension.levels_size()));
+      if (depth > 0 && source.Below(3) == 0) {  // It may follow from the next.
+        added.cuboid.add_levels(dimension.levels(depth - 1).id());
+        levels_.push_back(ColumnId{dimension.levels(depth - 1).id()});
+      }
+      const std::uint32_t level = dimension.levels(depth).id();
       added.cuboid.add_levels(level);
       levels_.push_back(ColumnId{level});
       const std::size_t role = source.Below(5);
@@ -50,7 +55,9 @@ class PeopleTable : public testing::LearnedTable {
           }
           if (!some.empty()) parts.push_back(fragment::Take(batch, some));
         }
-        if (!parts.empty()) visits.emplace_back(parts, levels_, sign);
+        if (parts.empty()) continue;
+        visits.emplace_back(parts, parity * cuboid().people().latest(), sign)
+            .AddLevels(parts, levels_);
       }
     }
     batches = std::move(next);
