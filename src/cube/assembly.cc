@@ -1,6 +1,7 @@
 #include "cube/assembly.h"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 
 #include "base/work.h"
@@ -16,8 +17,9 @@ using pb::Aggregate;
 using pb::Expr;
 
 // Past these, the scan that is left and the cells together cost nearly as much as the whole scan.
-constexpr double kMostExcludedShare = 0.2;  // Of the table's facts.
-constexpr double kMostEdgeShare = 0.6;      // Of those in the range.
+constexpr double kMostExcludedShare = 0.2;   // Of the table's facts.
+constexpr double kMostEdgeShare = 0.6;       // Of those in the range.
+constexpr double kMostLaterShare = 1.0 / 3;  // Of the table's, which is half of a release's.
 // Of a scan's cost. Cells that give only part of an answer must be cheap, since a scan follows.
 constexpr double kMostReadShare = 0.4;
 // Each query goes through a census, in about 10 ns for each of its rows.
@@ -74,6 +76,14 @@ pb::Cuboid WithTests(pb::Cuboid cuboid, std::span<const Expr* const> tests) {
   return cuboid;
 }
 
+// That test goes first, so that no other column of the other batches' runs is read.
+pb::Cuboid InBatches(const pb::Cuboid& cuboid, std::int64_t first, std::int64_t last) {
+  const Expr is_among = query::IsWithin(ColumnOf(std::to_underlying(kBatchColumn)), first, last);
+  std::vector<const Expr*> tests = TestsOf(cuboid);
+  tests.insert(tests.begin(), &is_among);
+  return WithTests(cuboid, tests);
+}
+
 // The place in the set of the count of those inputs.
 std::optional<std::size_t> FindCount(const pb::Cuboid& cuboid, const pb::GroupingSet& set,
                                      const Aggregate& inputs) {
@@ -103,11 +113,32 @@ void AddCounts(pb::Cuboid& cuboid) {
 Assembly WithLackedBatches(CellPlan plan, const pb::Cuboid& cuboid) {
   Assembly assembly{.plan = std::move(plan), .of_cells = cuboid};
   if (!assembly.plan.lags()) return assembly;
-  const Expr is_newer = query::IsAtLeast(ColumnOf(std::to_underlying(kBatchColumn)),
-                                         assembly.plan.totals->first_lacked_batch);
-  std::vector<const Expr*> tests = TestsOf(cuboid);
-  tests.insert(tests.begin(), &is_newer);  // So that no other column of an older run is read.
-  assembly.of_facts = WithTests(cuboid, tests);
+  assembly.of_facts = InBatches(cuboid, assembly.plan.totals->first_lacked_batch,
+                                std::numeric_limits<std::int64_t>::max());
+  return assembly;
+}
+
+std::optional<Assembly> UpToBatch(const Router& router, const pb::Cuboid& cuboid,
+                                  std::uint32_t last) {
+  if (CanFail(cuboid)) return std::nullopt;
+  pb::Cuboid counted = cuboid;
+  AddCounts(counted);
+  const auto route = router.Route(counted, kMostReadShare);
+  if (!route) return std::nullopt;
+  const std::uint32_t has =
+      route->first_lacked_batch != 0 ? route->first_lacked_batch - 1 : router.table().batches();
+  Assembly assembly{.plan = {.totals = route}, .of_cells = cuboid, .subtracts = has > last};
+  if (has == last) return assembly;
+  const auto [before, end] = std::minmax(has, last);
+  double facts = 0;
+  for (const pb::Batch& batch : router.table().batch_log()) {
+    if (before < batch.number() && batch.number() <= end && batch.retracted_epoch() == 0)
+      facts += static_cast<double>(batch.rows());
+  }
+  if (facts > kMostLaterShare * static_cast<double>(router.facts())) return std::nullopt;
+  if (assembly.subtracts && HasExtremes(cuboid)) return std::nullopt;
+  if (assembly.subtracts) assembly.of_cells = std::move(counted);
+  assembly.of_facts = InBatches(assembly.of_cells, before + 1, end);
   return assembly;
 }
 

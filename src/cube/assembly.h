@@ -1,5 +1,6 @@
-// Answers a query from cells and one scan of a few facts together. There are three ways:
+// Answers a query from cells and one scan of a few facts together. There are four ways:
 //   - A cuboid that lags has the earlier batches, and the newer ones are scanned.
+//   - A release is the present, less a scan of the later batches.
 //   - A range of days is its whole months, from cells, plus a scan of the days at its edges.
 //   - A test that keeps nearly every fact is the cells' total, less a scan of those that it
 //     excludes.
@@ -28,6 +29,11 @@ struct Assembly {
 
 // The plan's cells, and if it lags a scan of the newer batches.
 Assembly WithLackedBatches(CellPlan plan, const pb::Cuboid& cuboid);
+
+// For only the facts of the batches up to `last`, as a release has them. Gives nothing unless that
+// is likely to cost well under a scan. Requires: `cuboid` came from query::Lower.
+std::optional<Assembly> UpToBatch(const Router& router, const pb::Cuboid& cuboid,
+                                  std::uint32_t last);
 
 // What a scan for `whole` would give. Gives nothing if the facts' sums aren't finite, and so can't
 // be taken away.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <format>
 
-#include "cluster/erasure/marks.h"
 #include "cluster/runtime/metrics.h"
 #include "cube/learned.h"
 #include "gateway/joined_tables.h"
@@ -70,8 +69,6 @@ Result<Bytes> Coordinator::Run(const ViewPtr& view, pb::RunRequest request, Wait
   QueryLog::Entry entry(log_, request.backend_pid(), table->table->schema().name(), epoch);
   if (!request.cuboid().steps().empty()) {
     table = SC_TRY(PrepareSteps(*view, *table, *request.mutable_cuboid()));
-    request.set_avoid_cubes(true);
-  } else if (!cluster::HasCubes(*table->table)) {
     request.set_avoid_cubes(true);
   }
   const auto execute = [&](const pb::Cuboid& cuboid) {

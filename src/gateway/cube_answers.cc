@@ -50,11 +50,16 @@ Result<std::optional<query::Partial>> Execution::FromCells(const pb::Cuboid& cub
     assembly = table_->assembler->Plan(cuboid, std::bind_front(&Execution::AskCube, this));
   }
   if (!assembly || (assembly->of_facts && !may_scan)) return std::nullopt;
-  Result<query::Partial> cells = ReadCells(assembly->plan, assembly->of_cells);
+  return FromAssembly(cuboid, *assembly);
+}
+
+Result<std::optional<query::Partial>> Execution::FromAssembly(const pb::Cuboid& cuboid,
+                                                              const cube::Assembly& assembly) {
+  Result<query::Partial> cells = ReadCells(assembly.plan, assembly.of_cells);
   if (!cells && cells.error().Is(code::kUnavailable)) return std::nullopt;
   if (!cells) return std::unexpected(cells.error());
-  query::Partial facts = assembly->of_facts ? SC_TRY(Scan(*assembly->of_facts)) : query::Partial();
-  return cube::Combine(cuboid, *assembly, *std::move(cells), std::move(facts));
+  query::Partial facts = assembly.of_facts ? SC_TRY(Scan(*assembly.of_facts)) : query::Partial();
+  return cube::Combine(cuboid, assembly, *std::move(cells), std::move(facts));
 }
 
 // Without its other aggregates a count of entities reads no measure, and may read no fact at all.
@@ -75,7 +80,25 @@ Result<query::Partial> Execution::ScanWhatCubesLack(const pb::Cuboid& cuboid) {
   return *std::move(whole);
 }
 
+Execution Execution::OfThePresent() {
+  Execution present(commons_, present_, *present_->FindTable(table_->table->id()), waiter_, entry_,
+                    reply_);
+  present.most_merge_bytes_ = most_merge_bytes_;
+  return present;
+}
+
+Result<query::Partial> Execution::FromCubesOfThePresent(const pb::Cuboid& cuboid) {
+  Execution present = OfThePresent();
+  const std::uint32_t last = pinned_->FindTable(table_->table->id())->last_batch;
+  const auto assembly = cube::UpToBatch(*present.table_->router, cuboid, last);
+  auto whole = assembly ? SC_TRY(present.FromAssembly(cuboid, *assembly)) : std::nullopt;
+  if (!whole) return Scan(cuboid);
+  reply_.set_cubes_helped(true);
+  return *std::move(whole);
+}
+
 void Execution::LogShape(const pb::Cuboid& cuboid, const pb::WorkStats& before) {
+  if (present_) return OfThePresent().LogShape(cuboid, before);
   const auto facts = static_cast<double>(table_->router->facts());
   if (facts == 0 || !cluster::HasCubes(*table_->table)) return;
   const pb::WorkStats& work = reply_.work();

@@ -5,6 +5,7 @@
 
 #include "base/random_id.h"
 #include "base/work.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/runtime/metrics.h"
 #include "gateway/slice_ranges.h"
 #include "query/merge/finish.h"
@@ -43,6 +44,8 @@ std::string DescribeParcel(const pb::State& state, const pb::Parcel& parcel) {
 }  // namespace
 
 Result<Bytes> Execution::Run(pb::RunRequest request) {
+  if (!request.avoid_cubes() && !request.has_slices()) present_ = table_->present.lock();
+  if (!cluster::HasCubes(*table_->table)) request.set_avoid_cubes(true);
   request.mutable_cuboid()->set_use_cells(!request.avoid_cubes());
   if (request.has_slices()) {
     *confinement_.mutable_slices() = request.slices();
@@ -95,8 +98,10 @@ Result<query::Answer> Execution::Assemble(const query::Lowered& lowered,
   const auto scan_within = [&](std::uint64_t most_merge_bytes) {
     return [&, most_merge_bytes](const pb::Cuboid& cuboid) {
       most_merge_bytes_ = most_merge_bytes;
-      const bool only_facts = request.avoid_cubes() || cuboid.has_screen();
-      Result<query::Partial> partial = only_facts ? Scan(cuboid) : ScanWhatCubesLack(cuboid);
+      const bool only_facts = (request.avoid_cubes() && !present_) || cuboid.has_screen();
+      Result<query::Partial> partial = only_facts ? Scan(cuboid)
+                                       : present_ ? FromCubesOfThePresent(cuboid)
+                                                  : ScanWhatCubesLack(cuboid);
       if (!FailedWith(partial, {cluster::kTooLargeToMerge})) return partial;
       return Result<query::Partial>(Fail(code::kOutOfMemory, partial.error().cause));
     };

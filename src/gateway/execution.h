@@ -63,6 +63,11 @@ class Execution {
   Result<query::Partial> ReadCells(const cube::CellPlan& plan, const pb::Cuboid& cuboid);
   Result<query::Partial> ScanWhatCubesLack(const pb::Cuboid& cuboid);
   Result<std::optional<query::Partial>> FromCells(const pb::Cuboid& cuboid, bool may_scan);
+  Result<std::optional<query::Partial>> FromAssembly(const pb::Cuboid& cuboid,
+                                                     const cube::Assembly& assembly);
+  Result<query::Partial> FromCubesOfThePresent(const pb::Cuboid& cuboid);
+  // For the table that a release has the first batches of. Requires: `present_` is set.
+  Execution OfThePresent();
   void LogShape(const pb::Cuboid& cuboid, const pb::WorkStats& before);
   Result<query::Partial> Scan(const pb::Cuboid& cuboid);
   Result<std::vector<query::Answer>> ScanInShares(const pb::Cuboid& request,
@@ -88,6 +93,7 @@ class Execution {
   const ViewPtr pinned_;  // Every scan reads its layout.
   ViewPtr view_;          // That one, perhaps with more holders.
   const TableView* table_;
+  ViewPtr present_;  // As in TableView, if the request may use its cubes.
   Waiter& waiter_;
   QueryLog::Entry& entry_;
   pb::RunReply& reply_;

@@ -161,8 +161,13 @@ Result<ViewPtr> View::OfRelease(const std::string& name) const {
   const auto view = std::make_shared<View>(released, network_, tree_from_nodes_);
   for (const pb::Table& table : state().tables()) {
     if (!std::ranges::contains(table.releases(), name, &pb::ReleasedBatches::release)) continue;
-    view->tables_.at(table.origin() != 0 ? table.origin() : table.id()).dictionary =
-        tables_.at(table.id()).dictionary;
+    TableView& its = view->tables_.at(table.origin() != 0 ? table.origin() : table.id());
+    its.dictionary = tables_.at(table.id()).dictionary;
+    if (!cluster::HasCubes(table) || cluster::HasCubes(*its.table)) continue;
+    if (const auto last = cluster::LastOfPresentBatches(state(), table, name)) {
+      its.present = weak_from_this();
+      its.last_batch = *last;
+    }
   }
   view->Announce(this);
   return releases_[name] = view;

@@ -33,6 +33,8 @@ Source OneByOne(const pb::State& state, const Source& source);
 std::optional<Source> FewOfSample(const pb::State& state, const Source& source,
                                   const pb::Sample& sample);
 
+class View;
+
 struct TableView {
   const pb::Table* table = nullptr;         // Its slices have their marks.
   std::unique_ptr<const pb::Table> marked;  // Owns that, unless it is the state's own.
@@ -42,12 +44,15 @@ struct TableView {
   absl::flat_hash_map<std::uint32_t, Source> cubes;  // By fragment.
   std::unique_ptr<const cube::Router> router;
   std::unique_ptr<cube::Assembler> assembler;
+  // Set in a release that has no cubes of its own, if it is that view's table up to `last_batch`.
+  std::weak_ptr<const View> present;
+  std::uint32_t last_batch = 0;
   // Unless empty, it has only `table`, `slices` and this: see View::Join.
   std::vector<std::uint32_t> joined;
 };
 
 // It pins its version. Thread-safety: any thread.
-class View {
+class View : public std::enable_shared_from_this<View> {
  public:
   // Blocks while it fetches dictionaries. A table gets a merge tree once it is spread over
   // `tree_from_nodes`. The nodes are sent the parcels that they didn't have in `earlier`, if any.

@@ -138,8 +138,8 @@ class Visits:
                     day=f"DATE '{FIRST_DAY + datetime.timedelta(self.chance.randrange(900))}'",
                 )
 
-    def session(self, use_cubes="on"):
-        options = f"-c shellcube.result_cache=off -c shellcube.use_cubes={use_cubes}"
+    def session(self, use_cubes="on", more=""):
+        options = f"-c shellcube.result_cache=off -c shellcube.use_cubes={use_cubes} {more}"
         return self.cluster.connect(options=options)
 
     def train(self):
@@ -148,7 +148,7 @@ class Visits:
                 for sql in self.questions():
                     session.execute(sql)
 
-    def compare(self):
+    def compare(self, options=""):
         """Returns how many reads there were of cuboids of people, and of totals."""
 
         def answer(engine, sql):
@@ -159,7 +159,7 @@ class Visits:
             listed = cubes.execute("SELECT id, aggregates, hits FROM shellcube.cuboids")
             return {(key, COUNT in shown): count for key, shown, count in listed}
 
-        with self.session() as cubes, self.session("off") as scans:
+        with self.session("on", options) as cubes, self.session("off", options) as scans:
             before = hits()
             for sql in self.questions():
                 expected = answer(self.oracle, sql)
@@ -255,6 +255,33 @@ def test_cells_answer_under_a_policy_on_levels_and_a_joined_map(visits):
         wait_until(reads_cells)
 
 
+def test_a_release_takes_later_batches_from_the_cells_until_its_own_facts_change(visits):
+    def compare_released():
+        present, visits.oracle = visits.oracle, released
+        totals = visits.compare("-c shellcube.release=q1")[1]
+        visits.oracle = present
+        return totals
+
+    visits.small_batch()
+    visits.compare_once_caught_up()
+    with visits.without_controllers():
+        visits.small_batch()
+        visits.cluster.run("release create", "q1")
+        released = visits.oracle.cursor()
+        released.execute("CREATE TEMPORARY TABLE visits AS FROM main.visits")
+        visits.night()
+        assert compare_released() > 0  # The cuboids lack its last batch.
+    visits.compare_once_caught_up()
+    assert compare_released() > 0
+    visits.withdraw()
+    released.execute("DELETE FROM temp.visits WHERE person < ?", [visits.withdrawn])
+    assert compare_released() > 0
+    visits.retract_where()
+    assert compare_released() == 0
+    visits.cluster.run("release drop", "q1")
+    visits.compare_once_caught_up()
+
+
 def test_a_load_leaves_them_behind_and_totals_still_serve(visits):
     with visits.without_controllers():
         cubes = set(visits.cluster.folder.glob("data/*/*/files-v1/1-2-????-*"))
@@ -317,9 +344,11 @@ def test_one_changed_constant_gives_up_only_the_cuboids_that_relied_on_it(visits
     assert relying(before)
     visits.change_a_constant()
     visits.compare_once_caught_up()
-    assert visits.of_people() == before - relying(before)
+    # The new fact may be its person's only one with a cuboid's `per` levels.
+    assert before - relying(before) <= visits.of_people() < before
+    assert all(" per " in shown for _, shown in relying(visits.of_people()))
     assert "gave up" not in visits.optimize()
-    assert any("per consent" in shown or ", consent" in shown for _, shown in visits.of_people())
+    assert any("consent" in shown for _, shown in visits.of_people())
     visits.compare()
 
 

@@ -265,6 +265,18 @@ Result<pb::State> AsReleased(const pb::State& state, std::string_view name) {
   return released;
 }
 
+std::optional<std::uint32_t> LastOfPresentBatches(const pb::State& state, const pb::Table& table,
+                                                  std::string_view name) {
+  const pb::ReleasedBatches* part = PartOf(table, name);
+  if (part == nullptr || table.origin() != 0) return std::nullopt;
+  const std::uint64_t epoch = FindRelease(state, name).value()->epoch();
+  const auto keeps_facts = [&](const pb::Mark& mark) {
+    return mark.epoch() > epoch && std::cmp_less_equal(mark.first_batch(), part->last_batch());
+  };
+  if (std::ranges::any_of(table.erasing().rows().marks(), keeps_facts)) return std::nullopt;
+  return part->last_batch();
+}
+
 std::vector<pb::ReleaseReport> ReportReleases(const pb::State& state) {
   std::vector<pb::ReleaseReport> reports;
   for (const pb::Release& release : state.releases()) {

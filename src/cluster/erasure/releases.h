@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -46,6 +47,11 @@ void NoteDrop(pb::State& state, const pb::Table& table, Epoch epoch);
 // later batches.
 // A frozen copy's shards keep their own keys.
 Result<pb::State> AsReleased(const pb::State& state, std::string_view name);
+
+// The release's last batch of the table, if it has just the present facts of those up to that one.
+// Requires: the state has the release.
+std::optional<std::uint32_t> LastOfPresentBatches(const pb::State& state, const pb::Table& table,
+                                                  std::string_view name);
 
 std::vector<pb::ReleaseReport> ReportReleases(const pb::State& state);
 
