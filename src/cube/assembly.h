@@ -1,8 +1,9 @@
-// Answers a query from cells and a few facts together, when no mini-cube has one of the levels that
-// it filters by. There are two ways:
+// Answers a query from cells and one scan of a few facts together. There are four ways:
+//   - A cuboid that lags has the earlier batches, and the newer ones are scanned.
+//   - A release is the present, less a scan of the later batches.
 //   - A range of days is its whole months, from cells, plus a scan of the days at its edges.
 //   - A test that keeps nearly every fact is the cells' total, less a scan of those that it
-//   excludes.
+//     excludes.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -25,6 +26,14 @@ struct Assembly {
   std::optional<pb::Cuboid> of_facts;  // Absent if there are no such facts.
   bool subtracts = false;
 };
+
+// The plan's cells, and if it lags a scan of the newer batches.
+Assembly WithLackedBatches(CellPlan plan, const pb::Cuboid& cuboid);
+
+// For only the facts of the batches up to `last`, as a release has them. Gives nothing unless that
+// is likely to cost well under a scan. Requires: `cuboid` came from query::Lower.
+std::optional<Assembly> UpToBatch(const Router& router, const pb::Cuboid& cuboid,
+                                  std::uint32_t last);
 
 // What a scan for `whole` would give. Gives nothing if the facts' sums aren't finite, and so can't
 // be taken away.

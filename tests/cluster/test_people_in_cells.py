@@ -37,6 +37,8 @@ TILES = [
     ("ROLLUP (class, sex)", f"{COUNT}, avg(cost)", ["payer = 'p1'"]),
     ("month", f"{COUNT}, count(*)", ["sex = {sex}"]),
     ("consent, decade", COUNT, ["class = 'k0'"]),
+    ("site, class, decade", "sum(cost), max(cost), count(*)", ["payer = 'p1'"]),
+    ("dose, payer, consent", "avg(cost)", ["region = {region}"]),
     # A person may be in several of these regions, so cells must refuse.
     ("sex", f"{COUNT}, count(cost)", ["region <> {region}"]),
 ]
@@ -136,8 +138,8 @@ class Visits:
                     day=f"DATE '{FIRST_DAY + datetime.timedelta(self.chance.randrange(900))}'",
                 )
 
-    def session(self, use_cubes="on"):
-        options = f"-c shellcube.result_cache=off -c shellcube.use_cubes={use_cubes}"
+    def session(self, use_cubes="on", more=""):
+        options = f"-c shellcube.result_cache=off -c shellcube.use_cubes={use_cubes} {more}"
         return self.cluster.connect(options=options)
 
     def train(self):
@@ -146,7 +148,7 @@ class Visits:
                 for sql in self.questions():
                     session.execute(sql)
 
-    def compare(self):
+    def compare(self, options=""):
         """Returns how many reads there were of cuboids of people, and of totals."""
 
         def answer(engine, sql):
@@ -157,7 +159,7 @@ class Visits:
             listed = cubes.execute("SELECT id, aggregates, hits FROM shellcube.cuboids")
             return {(key, COUNT in shown): count for key, shown, count in listed}
 
-        with self.session() as cubes, self.session("off") as scans:
+        with self.session("on", options) as cubes, self.session("off", options) as scans:
             before = hits()
             for sql in self.questions():
                 expected = answer(self.oracle, sql)
@@ -228,6 +230,58 @@ def test_cells_alone_answer_only_what_adds_up(visits):
             assert "Path: cube" not in explained(session, SINCE.replace("year >= 2023", other))
 
 
+def test_cells_answer_under_a_policy_on_levels_and_a_joined_map(visits):
+    cluster = visits.cluster
+    password = cluster.run("user add", "ana").stdout.strip()
+    cluster.run("grant", "--user", "ana", "--table", "visits")
+    cluster.run("policy add", "r1", "--user", "ana", "--table", "visits", "--where", "region=r1")
+    names = "(VALUES ('F', 'women'), ('M', 'men')) names (sex, name)"
+    sql = (
+        f"SELECT name, {COUNT}, count(*) FROM visits JOIN {names} USING (sex) GROUP BY 1 ORDER BY 1"
+    )
+    narrowed = sql.replace("GROUP BY", "WHERE region = 'r1' GROUP BY")
+    with cluster.connect(user="ana", password=password) as ana:
+        ana.execute("SET shellcube.result_cache = off")
+
+        def reads_cells():
+            hits = f"SELECT sum(hits) FROM shellcube.cuboids WHERE aggregates LIKE '{COUNT}%'"
+            before = cluster.query(hits)
+            assert ana.execute(sql).fetchall() == visits.oracle.execute(narrowed).fetchall()
+            return cluster.query(hits) > before
+
+        for _ in range(10):
+            ana.execute(sql)
+        visits.optimize()
+        wait_until(reads_cells)
+
+
+def test_a_release_takes_later_batches_from_the_cells_until_its_own_facts_change(visits):
+    def compare_released():
+        present, visits.oracle = visits.oracle, released
+        totals = visits.compare("-c shellcube.release=q1")[1]
+        visits.oracle = present
+        return totals
+
+    visits.small_batch()
+    visits.compare_once_caught_up()
+    with visits.without_controllers():
+        visits.small_batch()
+        visits.cluster.run("release create", "q1")
+        released = visits.oracle.cursor()
+        released.execute("CREATE TEMPORARY TABLE visits AS FROM main.visits")
+        visits.night()
+        assert compare_released() > 0  # The cuboids lack its last batch.
+    visits.compare_once_caught_up()
+    assert compare_released() > 0
+    visits.withdraw()
+    released.execute("DELETE FROM temp.visits WHERE person < ?", [visits.withdrawn])
+    assert compare_released() > 0
+    visits.retract_where()
+    assert compare_released() == 0
+    visits.cluster.run("release drop", "q1")
+    visits.compare_once_caught_up()
+
+
 def test_a_load_leaves_them_behind_and_totals_still_serve(visits):
     with visits.without_controllers():
         cubes = set(visits.cluster.folder.glob("data/*/*/files-v1/1-2-????-*"))
@@ -262,6 +316,26 @@ def test_removals_while_they_catch_up_are_taken_from_them(visits, load, removals
     visits.compare_once_caught_up()
 
 
+def test_a_round_is_scanned_again_if_a_cuboids_builder_dies(visits):
+    def is_scanned_again_without(node):
+        visits.night()
+        optimize = visits.start_optimize()
+        assert reaches(optimize, "chose builders")
+        with held(optimize):
+            visits.cluster.kill(node)
+        is_again = reaches(optimize, "scanning for learned cuboids again")
+        finish(optimize)
+        visits.compare()
+        visits.cluster.start(node)
+        return is_again
+
+    # Only the loss of a fragment's builder takes that, and not every node is one.
+    with visits.without_controllers():
+        assert any(is_scanned_again_without(f"node-{i % 4}") for i in range(8))
+    visits.cluster.wait_until_healthy()
+    visits.compare_once_caught_up()
+
+
 def test_one_changed_constant_gives_up_only_the_cuboids_that_relied_on_it(visits):
     def relying(cuboids):
         return {one for one in cuboids if "consent" in one[0] and "consent" not in one[1]}
@@ -270,9 +344,11 @@ def test_one_changed_constant_gives_up_only_the_cuboids_that_relied_on_it(visits
     assert relying(before)
     visits.change_a_constant()
     visits.compare_once_caught_up()
-    assert visits.of_people() == before - relying(before)
+    # The new fact may be its person's only one with a cuboid's `per` levels.
+    assert before - relying(before) <= visits.of_people() < before
+    assert all(" per " in shown for _, shown in relying(visits.of_people()))
     assert "gave up" not in visits.optimize()
-    assert any("per consent" in shown or ", consent" in shown for _, shown in visits.of_people())
+    assert any("consent" in shown for _, shown in visits.of_people())
     visits.compare()
 
 
