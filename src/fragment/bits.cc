@@ -44,10 +44,12 @@ std::size_t CountBits(const Word* bits, std::size_t words) {
   const Lanes<Word> d;
   auto counts = hn::Zero(d);
   std::size_t w = 0;
-  for (; HWY_TARGET <= HWY_AVX2 && w + hn::Lanes(d) <= words; w += hn::Lanes(d)) {
+  // Elsewhere a vector's count takes a dozen instructions.
+  for (; HWY_TARGET <= HWY_AVX3_DL && w + hn::Lanes(d) <= words; w += hn::Lanes(d)) {
     counts = hn::Add(counts, hn::PopulationCount(hn::LoadU(d, bits + w)));
   }
   std::size_t count = hn::ReduceSum(d, counts);
+#pragma GCC unroll 4
   for (; w < words; ++w) count += hwy::PopCount(bits[w]);
   return count;
 }

@@ -46,7 +46,7 @@ class Scanner::Impl {
       : plan_(std::move(plan)),
         cuboid_(plan_->main.cuboid),
         memory_limit_bytes_(memory_limit_bytes),
-        grouper_(cuboid_),
+        grouper_(cuboid_, plan_->statistics.subsets().empty()),
         aggregator_(plan_->main.aggregates),
         statistics_(plan_->statistics, grouper_),
         may_outgrow_(plan_->many_groups && key_values.empty()) {
@@ -124,6 +124,7 @@ class Scanner::Impl {
       GroupTable& table = partial.tables.emplace_back(groups);
       table.aggregates = statistics_.Finish(set, groups, aggregator_.Finish(set, groups));
       table.keys = grouper_.Keys(set);
+      grouper_.DropEmpty(set, table);
     }
     return partial;
   }

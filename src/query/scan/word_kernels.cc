@@ -36,14 +36,14 @@ using Bytes = hn::Vec<Lanes<std::uint8_t>>;
 // Calls use(i, elements) for each word. A list has gaps, so the processor can't foresee its lines.
 template <class T, class Use>
 HWY_INLINE void ForEachWord(const ArrayWords& array, Use use) {
-  constexpr std::size_t kAhead = 96 / sizeof(T);
+  constexpr std::size_t kAhead = 64 / sizeof(T);
   const auto at = [data = static_cast<const T*>(array.data), words = array.words,
                    first = array.first_word](std::size_t i) {
     return data + (64UZ * (words[i] - first));
   };
   const auto fetch = [at](std::size_t i) {
     for (std::size_t line = 0; line < sizeof(T); ++line) {
-      __builtin_prefetch(at(i) + (64 / sizeof(T) * line), 0, 2);
+      __builtin_prefetch(at(i) + (64 / sizeof(T) * line));
     }
   };
   const std::size_t size = array.size;
@@ -117,19 +117,35 @@ HWY_INLINE Bytes BitOf(Bytes bytes) {
   return hn::TableLookupBytes(bits, hn::And(bytes, hn::Set(kBytes, 7)));
 }
 
-// The rows whose byte has its bit set among the 256 of `set`.
-HWY_INLINE Word RowsInSet(const std::uint8_t* elements, const Word* set) {
+// The lanes whose byte has its bit set among the 256 of `set`.
+HWY_INLINE auto InSet(Bytes some, const Word* set) {
   const auto* table = reinterpret_cast<const std::uint8_t*>(set);
-  const Bytes low = hn::LoadDup128(kBytes, table);
-  const Bytes high = hn::LoadDup128(kBytes, table + 16);
-  return RowsWhere(elements, [&](Bytes some) HWY_ATTR {
-    const Bytes at = hn::And(hn::ShiftRight<3>(some), hn::Set(kBytes, 15));
-    const hn::RebindToSigned<decltype(kBytes)> d;
-    const auto byte =
-        hn::IfNegativeThenElse(hn::BitCast(d, some), hn::BitCast(d, hn::TableLookupBytes(high, at)),
-                               hn::BitCast(d, hn::TableLookupBytes(low, at)));
-    return hn::TestBit(hn::BitCast(kBytes, byte), BitOf(some));
-  });
+  const Bytes at = hn::And(hn::ShiftRight<3>(some), hn::Set(kBytes, 15));
+  const hn::RebindToSigned<decltype(kBytes)> d;
+  const auto half = [&](std::size_t first) HWY_ATTR {
+    return hn::BitCast(d, hn::TableLookupBytes(hn::LoadDup128(kBytes, table + first), at));
+  };
+  const auto byte = hn::IfNegativeThenElse(hn::BitCast(d, some), half(16), half(0));
+  return hn::TestBit(hn::BitCast(kBytes, byte), BitOf(some));
+}
+
+HWY_INLINE Word RowsInSet(const std::uint8_t* elements, const Word* set) {
+  return RowsWhere(elements, [set](Bytes some) HWY_ATTR { return InSet(some, set); });
+}
+
+HWY_INLINE Word RowsInScreens(const std::uint16_t* elements, const Word* screens) {
+  Word rows = 0;
+  for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(kBytes)) {
+    const auto first = hn::LoadU(kHalves, elements + lane);
+    const auto second = hn::LoadU(kHalves, elements + lane + hn::Lanes(kHalves));
+    const auto mixed = [](auto codes) HWY_ATTR {
+      return hn::BitCast(kBytes, hn::Mul(codes, hn::Set(kHalves, CodeBits::kMixer)));
+    };
+    const Bytes low = hn::ConcatEven(kBytes, hn::BitCast(kBytes, second), hn::BitCast(kBytes, first));
+    const Bytes high = hn::ConcatOdd(kBytes, mixed(second), mixed(first));
+    rows |= WordFromMask(kBytes, hn::And(InSet(low, screens), InSet(high, screens + 4))) << lane;
+  }
+  return rows;
 }
 
 void MatchEntities(const ArrayWords& array, const Word* entities, Word* HWY_RESTRICT masks) {
@@ -161,15 +177,19 @@ HWY_INLINE Word RowsInPages(const std::uint16_t* elements, const CodeBits& codes
   return WordFromMask(kBytes, hn::TestBit(found, BitOf(bytes_after(0))));
 }
 
+// It may give rows that aren't wanted.
 template <class T>
 HWY_INLINE Word RowsInBits(const T* elements, Word wanted, const Word* bits) {
-  constexpr int kFewRows = 12;  // More are quicker gathered.
+  constexpr int kFewRows = 24;
   Word rows = 0;
   if (std::popcount(wanted) <= kFewRows) {
-    for (; wanted != 0; wanted &= wanted - 1) {
-      const int row = std::countr_zero(wanted);
-      rows |= Word{fragment::TestBit(bits, elements[row])} << row;
-    }
+    do {  // Whole steps make for fewer different lengths of the loop.
+#pragma GCC unroll 4
+      for (int step = 0; step < 4; ++step, wanted &= wanted - 1) {
+        const int row = std::countr_zero(wanted) % 64;
+        rows |= Word{fragment::TestBit(bits, elements[row])} << row;
+      }
+    } while (wanted != 0);
     return rows;
   }
   const hn::RebindToSigned<decltype(kNumbers)> d;
@@ -187,14 +207,21 @@ void MatchCodes(const ArrayWords& array, const CodeBits& set, bool invert,
                 Word* HWY_RESTRICT masks) {
   const Word flip = invert ? ~Word{0} : 0;
   const CodeBits codes = set;
+  // No store to a mask can change these, so they stay in registers.
+  std::array<Word, 8> small{};
+  std::copy_n(array.width == 1 || set.screens == nullptr ? set.bits : set.screens, 8, small.begin());
   ByNarrowWidth(array.width, [&]<class T>(T) HWY_ATTR {
     ForEachWord<T>(array, [=](std::size_t i, const T* elements) HWY_ATTR {
       if constexpr (sizeof(T) == 1) {
-        masks[i] &= RowsInSet(elements, codes.bits) ^ flip;
+        masks[i] &= RowsInSet(elements, small.data()) ^ flip;
       } else if constexpr (sizeof(T) == 2 && kPermutesBytes) {
         masks[i] &= RowsInPages(elements, codes) ^ flip;
       } else {
-        masks[i] &= RowsInBits(elements, masks[i], codes.bits) ^ flip;
+        Word likely = masks[i];
+        if constexpr (sizeof(T) == 2) {
+          if (codes.screens != nullptr) likely &= RowsInScreens(elements, small.data());
+        }
+        masks[i] &= RowsInBits(elements, likely, codes.bits) ^ flip;
       }
     });
   });
@@ -332,7 +359,7 @@ std::size_t ChooseByEntity(const ArrayWords& array, const Word* masks, const voi
 
 bool CanChooseByEntity(std::size_t width) { return kPermutesBytes && width <= 2; }
 
-std::size_t FewRowsAWord() { return kPermutesBytes ? 3 : 10; }
+std::size_t FewRowsAWord() { return kPermutesBytes ? 3 : 6; }
 
 void Scale(const std::uint32_t* elements, std::size_t n, std::int64_t base, std::int64_t step,
            std::int64_t* out) {

@@ -33,6 +33,11 @@ struct CodeBits {
 
   const Word* bits = nullptr;            // Whole pages, for every code that a row has.
   std::span<const std::uint32_t> pages;  // Those that have a bit.
+  // Null, or 256 bits for its codes' low bytes and 256 for their MixedByte, which rule most rows out.
+  const Word* screens = nullptr;
+
+  static constexpr std::uint16_t kMixer = 0x9e37;
+  static constexpr std::uint8_t MixedByte(std::uint32_t code) { return (code * kMixer) >> 8; }
 };
 
 // Each of these clears the bits of the rows that are outside the set, or with `invert` inside it.

@@ -16,6 +16,8 @@ constexpr std::size_t kPageWords = CodeBits::kPageWords;
 constexpr std::size_t kTestsALookUp = 48;
 // Comparing with more is slower than looking a code up.
 constexpr std::size_t kMostRanges = 6;
+// With more codes, the screens let a third of the rows through.
+constexpr double kMostScreened = 200;
 // A fragment of more members is too seldom spared to repay going through them.
 constexpr std::size_t kMostJudgedMembers = 2048;
 
@@ -82,7 +84,17 @@ void CodeSet::Summarize() {
       }
     }
   }
-  if (edges_seen > 2 * kMostRanges) ranges_.clear();
+  if (edges_seen <= 2 * kMostRanges) return;
+  ranges_.clear();
+  if (size_ <= 256 || std::min(share_, 1 - share_) * size_ > kMostScreened) return;
+  Word* screens = screens_.emplace().data();
+  for (std::size_t w = 0; w < used.size(); ++w) {
+    for (Word word = used[w]; word != 0; word &= word - 1) {
+      const std::uint32_t code = (64 * w) + std::countr_zero(word);
+      fragment::SetBit(screens, code % 256);
+      fragment::SetBit(screens + 4, CodeBits::MixedByte(code));
+    }
+  }
 }
 
 Verdict CodeSet::On(std::span<const std::uint32_t> codes) const {
@@ -99,7 +111,7 @@ Verdict CodeSet::On(std::span<const std::uint32_t> codes) const {
 void CodeSet::Match(const ArrayWords& array, Word* masks) const {
   // The codebook may have outgrown a run's bytes, for which ranges would wrap.
   if (array.width == 1 || ranges_.empty()) {
-    MatchCodes(array, {.bits = bits_.data(), .pages = pages_}, is_inverted_, masks);
+    MatchCodes(array, {.bits = bits_.data(), .pages = pages_, .screens = screens_ ? screens_->data() : nullptr}, is_inverted_, masks);
   } else {
     MatchRanges(array, ranges_, is_inverted_, masks);
   }

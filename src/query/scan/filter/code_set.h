@@ -3,7 +3,9 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "base/work_vector.h"
@@ -45,6 +47,7 @@ class CodeSet {
   bool is_inverted_ = false;  // The rest is then of the codes that fail.
   WorkVector<Word> bits_;
   absl::InlinedVector<std::uint32_t, 8> pages_;
+  std::optional<std::array<Word, 8>> screens_;
   absl::InlinedVector<ElementRange, 4> ranges_;  // Empty if they are many.
 };
 

@@ -7,8 +7,24 @@
 #include <set>
 
 #include "base/work.h"
+#include "query/aggregate/states.h"
+#include "query/merge/grouping.h"
 
 namespace shellcube::query::scan {
+
+namespace {
+
+// More would miss the first-level cache, where the groups that have rows might not.
+constexpr std::size_t kMostCellsNumbered = 4096;
+// Each empty group takes time at the end, and room in each band's distinct counts.
+constexpr std::size_t kCellsAGroup = 4;
+
+bool CountsEveryRow(const pb::Aggregate& aggregate) {
+  return (aggregate.function() == pb::Aggregate::COUNT || aggregate.function() == pb::Aggregate::COUNT_ENTITIES) &&
+         aggregate.args().empty() && !aggregate.has_filter();
+}
+
+}  // namespace
 
 Groups Groups::Where(const Word* bits, std::size_t kept, bool invert) const {
   Groups some = *this;
@@ -31,7 +47,7 @@ Groups Groups::At(std::span<const std::uint16_t> listed) const {
   return some;
 }
 
-Grouper::Grouper(const pb::Cuboid& cuboid) : groups_(cuboid.sets_size()) {
+Grouper::Grouper(const pb::Cuboid& cuboid, bool may_number_all) : groups_(cuboid.sets_size()), may_number_all_(may_number_all) {
   std::set<std::uint32_t> alone;
   for (const pb::GroupingSet& set : cuboid.sets()) {
     if (set.keys_size() == 1) alone.insert(set.keys(0));
@@ -48,6 +64,10 @@ Grouper::Grouper(const pb::Cuboid& cuboid) : groups_(cuboid.sets_size()) {
       set.keys.push_back(reader->second);
     }
     if (set.keys.size() > 1) set.tuples.emplace(set.keys.size());
+    for (const auto [position, index] : std::views::enumerate(asked.aggregates())) {
+      if (CountsEveryRow(cuboid.aggregates(static_cast<int>(index)))) set.count = position;
+    }
+    may_number_all_ = may_number_all_ && (set.keys.empty() || set.count);
   }
   digits_.resize(keys_.size());
 }
@@ -56,7 +76,56 @@ void Grouper::Bind(Source& source) {
   for (KeyReader& key : keys_) key.Bind(source);
 }
 
+bool Grouper::IsDense(const Set& set, Selection& selection) const {
+  std::size_t cells = 1;
+  for (const std::size_t key : set.keys) {
+    const SliceColumn* level = keys_[key].bare_level();
+    if (level == nullptr || (cells *= level->labels.size) > kMostCellsNumbered) return false;
+  }
+  // A slice that has only a few rows doesn't repay the look.
+  const std::size_t rows = selection.size();
+  if (set.keys.empty() || rows < std::max<std::size_t>(cells, 512)) return false;
+  const ScratchFrame frame;
+  auto* joined = Take<std::uint32_t>(rows);
+  auto* codes = Take<std::uint32_t>(rows);
+  for (const std::size_t key : set.keys) {
+    SliceColumn& level = *keys_[key].bare_level();
+    selection.ReadCodes(level, codes);
+    JoinIndexes({.low = codes, .high = key == set.keys[0] ? nullptr : joined, .stride = level.labels.size}, rows, joined);
+  }
+  auto* seen = Take<std::uint8_t>(cells);
+  std::fill_n(seen, cells, 0);
+  for (const std::uint32_t cell : std::span(joined, rows)) seen[cell] = 1;
+  return kCellsAGroup * std::reduce(seen, seen + cells, 0U) >= cells;
+}
+
+void Grouper::ChooseDenseSets(Selection& selection) {
+  for (Set& set : sets_) {
+    Checkpoint();
+    set.numbers_all = IsDense(set, selection);
+    if (!set.numbers_all) continue;
+    has_empty_groups_ = true;
+    for (const std::size_t key : set.keys) keys_[key].NumberAllCodes();
+  }
+}
+
+void Grouper::DropEmpty(std::size_t set, GroupTable& table) const {
+  if (!has_empty_groups_ || sets_[set].keys.empty()) return;
+  const std::int64_t* counts = table.aggregates[*sets_[set].count].column.values.data();
+  WorkVector<std::uint32_t> kept(table.rows + 1);
+  std::size_t size = 0;
+  for (std::uint32_t group = 0; group < table.rows; ++group) {
+    kept[size] = group;
+    size += counts[group] != 0 ? 1 : 0;
+  }
+  if (std::exchange(table.rows, size) == size) return;
+  kept.resize(size);
+  for (Column& key : table.keys) key = Gather(key, kept);
+  for (States& states : table.aggregates) states = Gather(states, kept);
+}
+
 Result<std::span<const Groups>> Grouper::Read(Selection& selection) {
+  if (std::exchange(may_number_all_, false)) ChooseDenseSets(selection);
   for (auto [key, digits] : std::views::zip(keys_, digits_)) {
     digits.numbers = SC_TRY(key.Read(selection));
     digits.count = key.count();
@@ -72,6 +141,7 @@ Result<std::span<const Groups>> Grouper::Read(Selection& selection) {
     }
     if (set.tuples) {
       auto* ids = Take<std::uint32_t>(selection.size());
+      if (set.numbers_all && set.tuples->size() == 0) set.tuples->NumberAllCells(digits);
       set.tuples->NumberAll(digits, selection.size(), ids);
       groups.ids = ids;
     }
@@ -82,7 +152,8 @@ Result<std::span<const Groups>> Grouper::Read(Selection& selection) {
 }
 
 std::size_t Grouper::GroupCount(std::size_t set) const {
-  const auto& [keys, tuples] = sets_[set];
+  const auto& keys = sets_[set].keys;
+  const auto& tuples = sets_[set].tuples;
   if (tuples) return tuples->size();
   return keys.empty() ? 1 : keys_[keys[0]].count();
 }
@@ -94,7 +165,8 @@ std::vector<Column> Grouper::Keys(std::size_t set, std::uint32_t first) const {
 }
 
 std::vector<Column> Grouper::Keys(std::size_t set, std::span<const std::uint32_t> groups) const {
-  const auto& [keys, tuples] = sets_[set];
+  const auto& keys = sets_[set].keys;
+  const auto& tuples = sets_[set].tuples;
   std::vector<Column> columns;
   WorkVector<std::uint32_t> numbers(groups.begin(), groups.end());
   for (std::size_t position = 0; position < keys.size(); ++position) {

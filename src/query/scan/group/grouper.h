@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "proto/cuboid.pb.h"
+#include "query/merge/partial.h"
 #include "query/scan/group/key_reader.h"
 #include "query/scan/group/tuple_numbering.h"
 #include "query/scan/selection.h"
@@ -27,8 +28,9 @@ struct Groups {
 
 class Grouper {
  public:
-  // `cuboid` must outlive this.
-  explicit Grouper(const pb::Cuboid& cuboid);
+  // `cuboid` must outlive this. If `may_number_all`, a set that has rows for a fair share of its
+  // keys' combinations numbers them all by arithmetic. The caller must then call DropEmpty.
+  explicit Grouper(const pb::Cuboid& cuboid, bool may_number_all = false);
 
   void Bind(Source& source);
 
@@ -40,6 +42,8 @@ class Grouper {
   [[nodiscard]] std::vector<Column> Keys(std::size_t set, std::uint32_t first = 0) const;
   [[nodiscard]] std::vector<Column> Keys(std::size_t set,
                                          std::span<const std::uint32_t> groups) const;
+  // Drops the groups that no row had from the set's table, which has just the cuboid's aggregates.
+  void DropEmpty(std::size_t set, GroupTable& table) const;
   // The set's groups, if they are found by hashing, and otherwise 0.
   [[nodiscard]] std::size_t HashedGroups(std::size_t set) const;
   // How many values each of the set's keys has had.
@@ -50,12 +54,19 @@ class Grouper {
   struct Set {
     std::vector<std::size_t> keys;
     std::optional<TupleNumbering> tuples;  // For several keys.
+    std::optional<std::size_t> count;      // The position of an aggregate that any row raises.
+    bool numbers_all = false;
   };
+
+  [[nodiscard]] bool IsDense(const Set& set, Selection& selection) const;
+  void ChooseDenseSets(Selection& selection);
 
   std::vector<KeyReader> keys_;
   std::vector<Digits> digits_;  // Of each key, in the present block.
   std::vector<Set> sets_;
   std::vector<Groups> groups_;
+  bool may_number_all_;  // Until the first rows have come.
+  bool has_empty_groups_ = false;
 };
 
 }  // namespace shellcube::query::scan

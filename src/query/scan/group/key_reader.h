@@ -22,6 +22,10 @@ class KeyReader {
   void Bind(Source& source);
   Result<const std::uint32_t*> Read(Selection& selection);
 
+  // As LevelKey's.
+  [[nodiscard]] SliceColumn* bare_level() const { return is_of_level_ ? level_.bare_level() : nullptr; }
+  void NumberAllCodes() { level_.NumberAllCodes(); }
+
   // More than any number so far.
   [[nodiscard]] std::size_t count() const { return numbering_.values().size(); }
   [[nodiscard]] Column ValuesOf(std::span<const std::uint32_t> numbers) const;

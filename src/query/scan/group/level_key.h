@@ -19,6 +19,13 @@ class LevelKey {
   bool Bind(Source& source);
   void Read(Selection& selection, ValueNumbering& numbering, std::uint32_t* out);
 
+  // Null unless the key is the bound level itself, and its codes are the node's.
+  [[nodiscard]] SliceColumn* bare_level() const {
+    return leaf_ == &expr_ && codebook_ != nullptr ? level_ : nullptr;
+  }
+  // From now on every code is numbered, whether or not a row has it, and is its own number.
+  void NumberAllCodes() { numbers_all_ = true; }
+
  private:
   [[gnu::noinline]] std::uint32_t Learn(std::uint32_t code, ValueNumbering& numbering) const;
 
@@ -28,6 +35,7 @@ class LevelKey {
   // The numbers hold for every slice that has this codebook.
   const fragment::LevelCodebook* codebook_ = nullptr;
   WorkVector<std::uint32_t> of_code_;
+  bool numbers_all_ = false;
   std::size_t same_codes_ = 0;  // So many first codes are their own numbers.
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <numeric>
 #include <ranges>
 
 #include "query/scan/group/numbering.h"
@@ -111,10 +112,26 @@ std::uint32_t TupleNumbering::AddCell(std::uint32_t cell) {
   return size() - 1;
 }
 
+void TupleNumbering::NumberAllCells(std::span<const Digits> keys) {
+  std::ranges::transform(keys, radices_.begin(), &Digits::count);
+  radix_ = MixedRadix(std::span(radices_).first(keys.size() - 1));
+  cells_.resize(std::ranges::fold_left(radices_, 1UZ, std::multiplies()));
+  std::ranges::iota(cells_, 0);
+  for (std::size_t stride = cells_.size(); auto [column, radix] : std::views::zip(columns_, radices_)) {
+    stride /= radix;
+    column.resize(cells_.size());
+    for (std::uint32_t* at = column.data(); at != column.data() + column.size();) {
+      for (std::uint32_t digit = 0; digit < radix; ++digit) at = std::fill_n(at, stride, digit);
+    }
+  }
+  are_cells_numbers_ = true;
+}
+
 void TupleNumbering::NumberAll(std::span<const Digits> keys, std::size_t rows, std::uint32_t* out) {
   rows_ += rows;
   const ScratchFrame frame;
-  if (FitCells(keys)) {
+  are_cells_numbers_ = are_cells_numbers_ && std::ranges::equal(keys, radices_, {}, &Digits::count);
+  if (are_cells_numbers_ || FitCells(keys)) {
     Indexes cells{.low = keys.back().numbers,
                   .high = keys[0].numbers,
                   .stride = static_cast<std::uint32_t>(radices_.back())};
@@ -123,6 +140,7 @@ void TupleNumbering::NumberAll(std::span<const Digits> keys, std::size_t rows, s
       radix_.Join(keys, rows, high);
       cells.high = high;
     }
+    if (are_cells_numbers_) return JoinIndexes(cells, rows, out);
     return Translate(cells_, cells, {out, rows},
                      [this](std::uint32_t cell) { return AddCell(cell); });
   }

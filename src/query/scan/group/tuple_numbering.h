@@ -25,6 +25,10 @@ class TupleNumbering {
   // Requires: no key's count is less than last time, and `out` came from Take.
   void NumberAll(std::span<const Digits> keys, std::size_t rows, std::uint32_t* out);
 
+  // Numbers every combination in order, so that until a key has more, a row's cell is its number.
+  // Requires: none has been numbered.
+  void NumberAllCells(std::span<const Digits> keys);
+
   [[nodiscard]] bool hashes() const { return table_.has_value(); }
   [[nodiscard]] std::size_t size() const { return columns_[0].size(); }
   // That key's number in each combination.
@@ -49,6 +53,7 @@ class TupleNumbering {
   Radices radices_;
   MixedRadix radix_;  // With cells, of all the keys but the last.
   WorkVector<std::uint32_t> cells_;
+  bool are_cells_numbers_ = false;
   std::optional<KeyTable> table_;
   // Once codes would pass 64 bits, it numbers all the keys but the last, to make one digit of them.
   std::unique_ptr<TupleNumbering> head_;
