@@ -5,6 +5,8 @@ namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
+// Making a mask takes as long as one use. A condition that comes only twice gains nothing by one.
+constexpr std::size_t kUsesBeforeMask = 2;
 constexpr double kLineNs = 3;
 constexpr double kFirstLineNs = 500;
 
@@ -31,8 +33,7 @@ void MaskSlot::Note(std::uint64_t hash, std::size_t words, double bytes_a_row) {
 std::shared_ptr<const KeptMask> MaskSlot::MakeIfDue(std::uint64_t hash, std::size_t words,
                                                     absl::FunctionRef<KeptMask()> make) {
   const std::size_t bytes = sizeof(KeptMask) + (sizeof(Word) * words);
-  if (hash_.load(kRelaxed) != hash ||
-      words_.load(kRelaxed) < words * atof(getenv("DUE") ? getenv("DUE") : "1.2") ||
+  if (hash_.load(kRelaxed) != hash || words_.load(kRelaxed) < kUsesBeforeMask * words ||
       slot_.is_full() || !slot_.MakeRoom(bytes)) {
     return nullptr;
   }

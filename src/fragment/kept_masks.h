@@ -41,8 +41,8 @@ class MaskSlot {
                                                      std::uint64_t hash);
   // Notes that the condition was applied to so many words, with its mask or without.
   void Note(std::uint64_t hash, std::size_t words, double bytes_a_row);
-  // Gives null unless the condition has cost more than applying it to `words` once would, and the
-  // cache has room for them.
+  // Gives null unless the condition has already cost more than applying it to `words` would, and
+  // the cache has room for them.
   std::shared_ptr<const KeptMask> MakeIfDue(std::uint64_t hash, std::size_t words,
                                             absl::FunctionRef<KeptMask()> make);
 

@@ -69,8 +69,9 @@ void Selection::ReadElements(SliceColumn& column, const Strip& strip, std::size_
       out += Choose(array, mask_ + at, out);
       return;
     }
-    const std::size_t end = at + array.size == strip.end ? strip_ends_[&strip - block_.strips.data()]
-                                                         : first + CountBits(mask_ + at, array.size);
+    const std::size_t end = at + array.size == strip.end
+                                ? strip_ends_[&strip - block_.strips.data()]
+                                : first + CountBits(mask_ + at, array.size);
     const std::span rows(rows_ + first, end - first);
     if constexpr (sizeof(Out) == 8) {
       Pick(array.data, rows, 64 * array.first_word, out);

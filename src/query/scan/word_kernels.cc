@@ -141,7 +141,8 @@ HWY_INLINE Word RowsInScreens(const std::uint16_t* elements, const Word* screens
     const auto mixed = [](auto codes) HWY_ATTR {
       return hn::BitCast(kBytes, hn::Mul(codes, hn::Set(kHalves, CodeBits::kMixer)));
     };
-    const Bytes low = hn::ConcatEven(kBytes, hn::BitCast(kBytes, second), hn::BitCast(kBytes, first));
+    const Bytes low =
+        hn::ConcatEven(kBytes, hn::BitCast(kBytes, second), hn::BitCast(kBytes, first));
     const Bytes high = hn::ConcatOdd(kBytes, mixed(second), mixed(first));
     rows |= WordFromMask(kBytes, hn::And(InSet(low, screens), InSet(high, screens + 4))) << lane;
   }
@@ -209,7 +210,8 @@ void MatchCodes(const ArrayWords& array, const CodeBits& set, bool invert,
   const CodeBits codes = set;
   // No store to a mask can change these, so they stay in registers.
   std::array<Word, 8> small{};
-  std::copy_n(array.width == 1 || set.screens == nullptr ? set.bits : set.screens, 8, small.begin());
+  std::copy_n(array.width == 1 || set.screens == nullptr ? set.bits : set.screens, 8,
+              small.begin());
   ByNarrowWidth(array.width, [&]<class T>(T) HWY_ATTR {
     ForEachWord<T>(array, [=](std::size_t i, const T* elements) HWY_ATTR {
       if constexpr (sizeof(T) == 1) {

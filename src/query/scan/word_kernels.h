@@ -33,7 +33,8 @@ struct CodeBits {
 
   const Word* bits = nullptr;            // Whole pages, for every code that a row has.
   std::span<const std::uint32_t> pages;  // Those that have a bit.
-  // Null, or 256 bits for its codes' low bytes and 256 for their MixedByte, which rule most rows out.
+  // Null, or 256 bits for its codes' low bytes and 256 for their MixedByte, which rule most rows
+  // out.
   const Word* screens = nullptr;
 
   static constexpr std::uint16_t kMixer = 0x9e37;

@@ -111,7 +111,10 @@ Verdict CodeSet::On(std::span<const std::uint32_t> codes) const {
 void CodeSet::Match(const ArrayWords& array, Word* masks) const {
   // The codebook may have outgrown a run's bytes, for which ranges would wrap.
   if (array.width == 1 || ranges_.empty()) {
-    MatchCodes(array, {.bits = bits_.data(), .pages = pages_, .screens = screens_ ? screens_->data() : nullptr}, is_inverted_, masks);
+    MatchCodes(
+        array,
+        {.bits = bits_.data(), .pages = pages_, .screens = screens_ ? screens_->data() : nullptr},
+        is_inverted_, masks);
   } else {
     MatchRanges(array, ranges_, is_inverted_, masks);
   }

@@ -52,7 +52,7 @@ Condition::Condition(const pb::Expr* expr, bool is_conjunct) : expr(expr) {
       parts.emplace_back(&part, is_conjunct && kind == Kind::kAnd);
   }
   if (is_conjunct && kind != Kind::kAnd && kind != Kind::kOfEntity && !CanFail(*expr) &&
-      !ReadsAggregate(*expr) && expr->ByteSizeLong() <= kMostNameBytes && !getenv("NOMASK")) {
+      !ReadsAggregate(*expr) && expr->ByteSizeLong() <= kMostNameBytes) {
     name = expr->SerializeAsString();
     hash = Checksum(name);
   }

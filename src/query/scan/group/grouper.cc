@@ -20,7 +20,8 @@ constexpr std::size_t kMostCellsNumbered = 4096;
 constexpr std::size_t kCellsAGroup = 4;
 
 bool CountsEveryRow(const pb::Aggregate& aggregate) {
-  return (aggregate.function() == pb::Aggregate::COUNT || aggregate.function() == pb::Aggregate::COUNT_ENTITIES) &&
+  return (aggregate.function() == pb::Aggregate::COUNT ||
+          aggregate.function() == pb::Aggregate::COUNT_ENTITIES) &&
          aggregate.args().empty() && !aggregate.has_filter();
 }
 
@@ -47,7 +48,8 @@ Groups Groups::At(std::span<const std::uint16_t> listed) const {
   return some;
 }
 
-Grouper::Grouper(const pb::Cuboid& cuboid, bool may_number_all) : groups_(cuboid.sets_size()), may_number_all_(may_number_all) {
+Grouper::Grouper(const pb::Cuboid& cuboid, bool may_number_all)
+    : groups_(cuboid.sets_size()), may_number_all_(may_number_all) {
   std::set<std::uint32_t> alone;
   for (const pb::GroupingSet& set : cuboid.sets()) {
     if (set.keys_size() == 1) alone.insert(set.keys(0));
@@ -91,7 +93,9 @@ bool Grouper::IsDense(const Set& set, Selection& selection) const {
   for (const std::size_t key : set.keys) {
     SliceColumn& level = *keys_[key].bare_level();
     selection.ReadCodes(level, codes);
-    JoinIndexes({.low = codes, .high = key == set.keys[0] ? nullptr : joined, .stride = level.labels.size}, rows, joined);
+    JoinIndexes(
+        {.low = codes, .high = key == set.keys[0] ? nullptr : joined, .stride = level.labels.size},
+        rows, joined);
   }
   auto* seen = Take<std::uint8_t>(cells);
   std::fill_n(seen, cells, 0);

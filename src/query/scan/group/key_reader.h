@@ -23,7 +23,9 @@ class KeyReader {
   Result<const std::uint32_t*> Read(Selection& selection);
 
   // As LevelKey's.
-  [[nodiscard]] SliceColumn* bare_level() const { return is_of_level_ ? level_.bare_level() : nullptr; }
+  [[nodiscard]] SliceColumn* bare_level() const {
+    return is_of_level_ ? level_.bare_level() : nullptr;
+  }
   void NumberAllCodes() { level_.NumberAllCodes(); }
 
   // More than any number so far.

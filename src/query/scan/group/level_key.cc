@@ -33,7 +33,8 @@ bool LevelKey::Bind(Source& source) {
 
 void LevelKey::Read(Selection& selection, ValueNumbering& numbering, std::uint32_t* out) {
   const std::size_t codes = level_->labels.size;
-  if (bare_level() != nullptr && (numbers_all_ || (numbering.may_be_needless() && codes <= kFewCodes))) {
+  if (bare_level() != nullptr &&
+      (numbers_all_ || (numbering.may_be_needless() && codes <= kFewCodes))) {
     for (; same_codes_ < codes; ++same_codes_) {
       std::uint32_t& number = of_code_[same_codes_];
       if (number == kUnnumbered) number = Learn(same_codes_, numbering);

@@ -117,7 +117,8 @@ void TupleNumbering::NumberAllCells(std::span<const Digits> keys) {
   radix_ = MixedRadix(std::span(radices_).first(keys.size() - 1));
   cells_.resize(std::ranges::fold_left(radices_, 1UZ, std::multiplies()));
   std::ranges::iota(cells_, 0);
-  for (std::size_t stride = cells_.size(); auto [column, radix] : std::views::zip(columns_, radices_)) {
+  for (std::size_t stride = cells_.size();
+       auto [column, radix] : std::views::zip(columns_, radices_)) {
     stride /= radix;
     column.resize(cells_.size());
     for (std::uint32_t* at = column.data(); at != column.data() + column.size();) {
