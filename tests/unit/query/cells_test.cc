@@ -51,6 +51,7 @@ class History {
     facts = fragment::Concatenate(schema, {&facts, 1});
     const std::string run = BuildRun(schema, lacks_dimension ? pb::Layout() : table_.layout, facts);
     runs_.push_back(fragment::Run::Open(Bytes::Own(run)).value());
+    SC_CHECK(Slice::Align(runs_));
     rows_.push_back(testing::RowsOf(fragment::Concatenate(table_.schema, {&facts, 1})));
     removed_.emplace_back();
   }

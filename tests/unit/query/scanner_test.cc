@@ -37,11 +37,11 @@ Sample MakeSample(RandomTable& table, std::size_t most_rows, bool has_marks = fa
       const auto facts = fragment::Concatenate(table.schema, {&made, 1});
       runs.push_back(
           fragment::Run::Open(Bytes::Own(BuildRun(table.schema, table.layout, facts))).value());
-      if (has_marks) {
-        removed.push_back(testing::RemoveSome(table, *runs.back(), sample.rows));
-      } else {
-        std::ranges::move(testing::RowsOf(facts), std::back_inserter(sample.rows));
-      }
+      if (!has_marks) std::ranges::move(testing::RowsOf(facts), std::back_inserter(sample.rows));
+    }
+    if (has_marks) {
+      SC_CHECK(Slice::Align(runs));
+      for (const auto& run : runs) removed.push_back(testing::RemoveSome(table, *run, sample.rows));
     }
     sample.slices.push_back(Slice::Open(runs, SliceId{1}, nullptr, removed).value());
   }
@@ -163,6 +163,36 @@ TEST_P(ScannerTest, DrillsDownAlikeWithTheCacheAndWithout) {
     }
   }
   EXPECT_GT(compared, 50);
+}
+
+TEST_P(ScannerTest, ARepeatedFilterIsAnsweredFromMasksThatTheCacheMayDrop) {
+  const std::uint64_t first = (GetParam() + GTEST_FLAG_GET(random_seed)) * 100;
+  int with_masks = 0;
+  for (std::uint64_t seed = first; seed < first + 100 && with_masks < 12; ++seed) {
+    RandomTable table(seed);
+    Sample sample = MakeSample(table, 40000, seed % 2 == 1);
+    const auto has_masks = [](const Slice::Part& part) { return part.run->masks() != nullptr; };
+    if (std::ranges::none_of(sample.slices[0]->parts(), has_masks)) continue;
+    std::ranges::reverse(sample.slices);  // The statistics are of the last, and largest.
+    for (std::uint64_t query = 0; query < 12; ++query) {
+      const pb::Cuboid request = RandomRequest(Mix(seed) + query, table, sample);
+      const auto expected = testing::NaiveAnswer(request, sample.rows);
+      if (!expected) continue;
+      const testing::CacheLimit room;
+      const Lowered lowered = Lower(request).value();
+      std::vector<std::uint64_t> bytes_read;
+      for (int use = 0; use < 6; ++use) {
+        if (use == 5) cache::Evict(SIZE_MAX);
+        ScanStats stats;
+        Partial partial = ScanAll(lowered.cuboid, sample.slices, 1 << 30, &stats).value();
+        ASSERT_TRUE(testing::CanonicalOf(Finish(lowered, std::move(partial)).value()) == *expected)
+            << "seed " << seed << ", use " << use << ": " << request.ShortDebugString();
+        bytes_read.push_back(stats.bytes_read);
+      }
+      with_masks += bytes_read[4] < bytes_read[0] && bytes_read[4] < bytes_read[5] ? 1 : 0;
+    }
+  }
+  EXPECT_GE(with_masks, 12);
 }
 
 TEST(ScannerShortOfMemory, AnswersTheSameWithNoCache) {
