@@ -54,9 +54,9 @@ void MemoryWatch::Review(std::uint64_t stored_bytes, bool is_cold) {
   cache::Age((now - std::exchange(reviewed_, now)) / (is_idle ? kIdleHalfLife : kBusyHalfLife));
   query::cells::Store::Review();
   // A busy process may need the memory again, but not as much as the files do.
-  if (is_idle || HeldBytes() > options_.limit_bytes / 8 * 7 || IsPaging()) {
-    ReturnFreedMemory();
-  } else if (cache::HeldBytes() > kLeastJoinedBytes && HeldBytes() < options_.limit_bytes / 4 * 3) {
+  const std::uint64_t held = HeldBytes();
+  if (is_idle || held > options_.limit_bytes / 8 * 7 || IsPaging()) ReturnFreedMemory();
+  if (!is_idle && cache::HeldBytes() > kLeastJoinedBytes && held < options_.limit_bytes / 6 * 5) {
     pages_.Join(kJoiningTime);
   }
 }
