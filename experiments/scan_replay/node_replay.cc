@@ -33,6 +33,7 @@ struct Options {
   std::filesystem::path rebuild_into;
   std::vector<std::string> fragment_by;
   int cut = 1;
+  std::size_t one_removed_in = 0;
   bool joins_pages = true;
 };
 
@@ -92,7 +93,18 @@ Result<Slices> OpenSlices(const Options& options) {
   std::map<SliceId, std::vector<std::shared_ptr<const fragment::Run>>> runs;
   for (const auto& path : options.runs) runs[SliceOf(path)].push_back(SC_TRY(MapRun(path)));
   Slices slices;
-  for (const auto& [id, own] : runs) slices.push_back(SC_TRY(query::Slice::Open(own, id)));
+  for (auto& [id, own] : runs) {
+    SC_TRY(query::Slice::Align(own));
+    std::vector<query::RemovedRows> removed;
+    for (std::size_t i = 0; i < own.size() && options.one_removed_in != 0; ++i) {
+      std::vector<fragment::Word> bits(fragment::WordsFor(own[i]->rows()));
+      for (std::size_t row = 0; row < own[i]->rows(); ++row) {
+        if (Mix(row + 1) % options.one_removed_in == 0) fragment::SetBit(bits.data(), row);
+      }
+      removed.push_back(std::make_shared<const std::vector<fragment::Word>>(std::move(bits)));
+    }
+    slices.push_back(SC_TRY(query::Slice::Open(own, id, nullptr, removed)));
+  }
   return slices;
 }
 
@@ -146,6 +158,7 @@ int main(int argc, char** argv) {
       ->needs(app.add_option("--schema", options.schema));
   app.add_option("--fragment-by", options.fragment_by)->delimiter(',')->allow_extra_args(false);
   app.add_option("--cut", options.cut, "Rebuild each run as so many");
+  app.add_option("--remove", options.one_removed_in, "Mark one in so many rows as removed");
   app.add_flag("!--small-pages", options.joins_pages, "Make no huge pages, unlike a node");
   app.add_option("runs", options.runs)->required();
   CLI11_PARSE(app, argc, argv);

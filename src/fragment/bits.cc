@@ -63,60 +63,6 @@ void Unite(const Word* HWY_RESTRICT bits, std::size_t words, Word* HWY_RESTRICT 
   for (std::size_t w = 0; w < words; ++w) out[w] |= bits[w];
 }
 
-#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX3_DL
-// Two registers hold a page of the table. Up to so many, going through them all beats a gather.
-constexpr std::size_t kPageWords = 16;
-constexpr std::size_t kMostPages = 32;
-
-HWY_INLINE Word LookUpInPages(const Word* table, std::size_t pages, const std::uint16_t* places) {
-  const Lanes<std::uint8_t> d;
-  const auto first = hn::LoadU(Lanes<std::uint16_t>(), places);
-  const auto second = hn::LoadU(Lanes<std::uint16_t>(), places + 32);
-  const auto from_bit = [&](int bit) HWY_ATTR {
-    return hn::OrderedTruncate2To(d, hn::ShiftRightSame(first, bit),
-                                  hn::ShiftRightSame(second, bit));
-  };
-  const auto page_of = from_bit(10);
-  const auto byte_of = hn::IndicesFromVec(d, hn::And(from_bit(3), hn::Set(d, 127)));
-  auto found = hn::Zero(d);
-  for (std::size_t page = 0; page < pages; ++page) {
-    const auto* bytes = reinterpret_cast<const std::uint8_t*>(table + (kPageWords * page));
-    const auto own =
-        hn::TwoTablesLookupLanes(d, hn::LoadU(d, bytes), hn::LoadU(d, bytes + 64), byte_of);
-    found = hn::IfThenElse(hn::Eq(page_of, hn::Set(d, page)), own, found);
-  }
-  const auto powers = hn::BitCast(d, hn::Set(Lanes<Word>(), 0x8040201008040201));
-  const auto bit = hn::TableLookupBytes(powers, hn::And(from_bit(0), hn::Set(d, 7)));
-  return WordFromMask(d, hn::TestBit(found, bit));
-}
-#endif
-
-void LookUpBits(std::span<const Word> table, const std::uint16_t* places, std::size_t words,
-                Word* out) {
-#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX3_DL
-  const std::size_t pages = (table.size() - kWriteAhead + kPageWords - 1) / kPageWords;
-  if (pages <= kMostPages) {
-    for (std::size_t w = 0; w < words; ++w) {
-      out[w] = LookUpInPages(table.data(), pages, places + (64 * w));
-    }
-    return;
-  }
-#endif
-  const Lanes<std::int32_t> d;
-  const auto* halves = reinterpret_cast<const std::int32_t*>(table.data());
-  for (std::size_t w = 0; w < words; ++w) {
-    Word hits = 0;
-    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
-      const auto place =
-          hn::BitCast(d, LoadWidened(Lanes<std::uint32_t>(), places + (64 * w) + lane));
-      const auto found = hn::GatherIndex(d, halves, hn::ShiftRight<5>(place));
-      const auto bit = hn::Shl(hn::Set(d, 1), hn::And(place, hn::Set(d, 31)));
-      hits |= WordFromMask(d, hn::TestBit(found, bit)) << lane;
-    }
-    out[w] = hits;
-  }
-}
-
 bool HasBits(const Word* bits, std::size_t words) {
   const Lanes<Word> d;
   for (std::size_t w = 0; w < words; w += hn::Lanes(d)) {
@@ -148,19 +94,6 @@ void Deposit(const Word* packed, std::size_t skip, const Word* where, std::size_
     const Word places = where[w];
     out[w] = DepositWord(BitsFrom(packed, skip), places);
     skip += hwy::PopCount(places);
-  }
-}
-
-void Spread(const Word* packed, std::size_t skip, bool before, const Word* starts,
-            std::size_t words, Word* HWY_RESTRICT out) {
-  Word carry = before ? 1 : 0;
-  for (std::size_t w = 0; w < words; ++w) {
-    const Word heads = DepositWord(BitsFrom(packed, skip), starts[w]);
-    skip += hwy::PopCount(starts[w]);
-    // Adding one at the start of a gap carries through all of it.
-    const Word gaps = ~starts[w];
-    out[w] = heads | (~(gaps + (heads << 1 | carry)) & gaps);
-    carry = out[w] >> 63;
   }
 }
 
@@ -214,20 +147,6 @@ void Positions(const Word* bits, std::size_t words, std::size_t count,
   }
 }
 
-void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, std::size_t n,
-           std::uint16_t first, std::uint16_t* HWY_RESTRICT out) {
-  std::array<std::uint16_t, 1024> before;  // NOLINT(*-member-init)
-#pragma GCC unroll 4
-  for (std::size_t w = 0; w < words; ++w) {
-    before[w] = first;
-    first += hwy::PopCount(bits[w]);
-  }
-  for (std::size_t i = 0; i < n; ++i) {
-    const std::size_t at = positions[i];
-    out[i] = before[at / 64] + hwy::PopCount(bits[at / 64] << (~at % 64));
-  }
-}
-
 std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, bool invert,
                  std::uint32_t* out) {
   const Lanes<std::uint32_t> d;
@@ -240,31 +159,6 @@ std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, b
     for (std::size_t lane = 0; lane < 64; lane += lanes) {
       kept += StoreChosen(d, hn::LoadU(d, values + first + lane), word >> lane, out + kept);
     }
-  }
-  return kept;
-}
-
-std::size_t KeepNarrow(const std::uint16_t* values, const Word* bits, std::size_t words,
-                       std::uint32_t* out) {
-  // Where 16-bit lanes compress quickly, they are widened only once the unchosen ones are gone.
-  using Lane = std::conditional_t<HWY_TARGET <= HWY_AVX3_DL, std::uint16_t, std::uint32_t>;
-  const Lanes<Lane> d;
-  const Lanes<std::uint32_t> wide;
-  constexpr std::size_t kStep = 32;
-  HWY_ALIGN std::array<Lane, 64 * (kStep + 1)> some;  // NOLINT(*-member-init)
-  std::size_t kept = 0;
-  for (std::size_t begin = 0; begin < words; begin += kStep) {
-    FetchSome();
-    std::size_t n = 0;
-    for (std::size_t w = begin; w < std::min(words, begin + kStep); ++w) {
-      for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
-        n += StoreChosen(d, LoadWidened(d, values + 64 * w + lane), bits[w] >> lane, &some[n]);
-      }
-    }
-    for (std::size_t i = 0; i < n; i += hn::Lanes(wide)) {
-      hn::StoreU(LoadWidened(wide, &some[i]), wide, out + kept + i);
-    }
-    kept += n;
   }
   return kept;
 }
@@ -312,19 +206,6 @@ void Expand(const std::uint32_t* values, const Word* bits, std::size_t n,
   }
 }
 
-void FirstChosen(const Word* chosen, const Word* starts, std::size_t words,
-                 Word* HWY_RESTRICT out) {
-  // One is added at each stretch's start. It carries through unchosen bits, but not past the end.
-  Word carry = ~starts[0] & 1;
-  for (std::size_t w = 0; w < words; ++w) {
-    const Word ends = starts[w] >> 1 | (w + 1 < words ? starts[w + 1] : 1) << 63;
-    const Word passed = ~(chosen[w] | ends);
-    Word sum = 0;
-    carry = __builtin_add_overflow(passed, starts[w] | carry, &sum) ? 1 : 0;
-    out[w] = sum & ~passed;
-  }
-}
-
 }  // namespace shellcube::fragment::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -334,17 +215,12 @@ namespace {
 HWY_EXPORT(CountBits);
 HWY_EXPORT(Intersect);
 HWY_EXPORT(Unite);
-HWY_EXPORT(LookUpBits);
 HWY_EXPORT(Extract);
 HWY_EXPORT(Deposit);
-HWY_EXPORT(Spread);
 HWY_EXPORT(Positions);
-HWY_EXPORT(Ranks);
 HWY_EXPORT(Keep);
-HWY_EXPORT(KeepNarrow);
 HWY_EXPORT(HasBits);
 HWY_EXPORT(Expand);
-HWY_EXPORT(FirstChosen);
 }  // namespace
 
 bool HasBits(const Word* bits, std::size_t words) {
@@ -363,12 +239,6 @@ void Unite(const Word* bits, std::size_t words, Word* out) {
   HWY_DYNAMIC_DISPATCH(Unite)(bits, words, out);
 }
 
-void LookUpBits(std::span<const Word> table, const std::uint16_t* places, std::size_t words,
-                Word* out) {
-  FetchSome();
-  HWY_DYNAMIC_DISPATCH(LookUpBits)(table, places, words, out);
-}
-
 std::size_t Extract(const Word* bits, const Word* where, std::size_t words, std::size_t skip,
                     Word* out) {
   FetchSome();
@@ -381,21 +251,9 @@ void Deposit(const Word* packed, std::size_t skip, const Word* where, std::size_
   HWY_DYNAMIC_DISPATCH(Deposit)(packed, skip, where, words, out);
 }
 
-void Spread(const Word* packed, std::size_t skip, bool before, const Word* starts,
-            std::size_t words, Word* out) {
-  FetchSome();
-  HWY_DYNAMIC_DISPATCH(Spread)(packed, skip, before, starts, words, out);
-}
-
 void Positions(const Word* bits, std::size_t words, std::size_t count, std::uint16_t* out) {
   FetchSome();
   HWY_DYNAMIC_DISPATCH(Positions)(bits, words, count, out);
-}
-
-void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, std::size_t n,
-           std::uint16_t first, std::uint16_t* out) {
-  FetchSome();
-  HWY_DYNAMIC_DISPATCH(Ranks)(bits, words, positions, n, first, out);
 }
 
 std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, bool invert,
@@ -403,19 +261,9 @@ std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, b
   return HWY_DYNAMIC_DISPATCH(Keep)(values, n, bits, invert, out);
 }
 
-std::size_t KeepNarrow(const std::uint16_t* values, const Word* bits, std::size_t words,
-                       std::uint32_t* out) {
-  return HWY_DYNAMIC_DISPATCH(KeepNarrow)(values, bits, words, out);
-}
-
 void Expand(const std::uint32_t* values, const Word* bits, std::size_t n,
             std::optional<std::uint32_t> gap, std::uint32_t* out) {
   HWY_DYNAMIC_DISPATCH(Expand)(values, bits, n, gap, out);
-}
-
-void FirstChosen(const Word* chosen, const Word* starts, std::size_t words, Word* out) {
-  FetchSome();
-  HWY_DYNAMIC_DISPATCH(FirstChosen)(chosen, starts, words, out);
 }
 
 }  // namespace shellcube::fragment

@@ -29,10 +29,6 @@ void Intersect(const Word* a, const Word* b, bool invert, std::size_t words, Wor
 // Adds `bits` to `out`.
 void Unite(const Word* bits, std::size_t words, Word* out);
 
-// Bit i of `out` becomes bit places[i] of `table`, whose last kWriteAhead words are spare.
-void LookUpBits(std::span<const Word> table, const std::uint16_t* places, std::size_t words,
-                Word* out);
-
 // Packs together the bits of `bits` where `where` is set, after `skip` zeros (fewer than 64).
 // Returns the length of the result, whose last word ends in zeros.
 std::size_t Extract(const Word* bits, const Word* where, std::size_t words, std::size_t skip,
@@ -41,32 +37,16 @@ std::size_t Extract(const Word* bits, const Word* where, std::size_t words, std:
 // The inverse: puts `packed`, from its bit `skip` on, where `where` is set, and zeros elsewhere.
 void Deposit(const Word* packed, std::size_t skip, const Word* where, std::size_t words, Word* out);
 
-// Like Deposit, but each bit also fills the gap after it. `before` fills the first gap.
-void Spread(const Word* packed, std::size_t skip, bool before, const Word* starts,
-            std::size_t words, Word* out);
-
 // Lists the set bits, of which there are `count`. Requires: at most 1,024 words.
 void Positions(const Word* bits, std::size_t words, std::size_t count, std::uint16_t* out);
-
-// For each position, `first` plus the number of set bits up to it, itself included.
-void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, std::size_t n,
-           std::uint16_t first, std::uint16_t* out);
 
 // Keeps values[i] where bit i is set, or clear if `invert`, and returns how many.
 std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, bool invert,
                  std::uint32_t* out);
 
-// The same for whole words of narrow values, which it widens.
-std::size_t KeepNarrow(const std::uint16_t* values, const Word* bits, std::size_t words,
-                       std::uint32_t* out);
-
 // The inverse: writes n values, taking the next of `values` at each set bit. At a clear bit it
 // writes `gap`, or without one repeats the last, which before any set bit is values[-1].
 void Expand(const std::uint32_t* values, const Word* bits, std::size_t n,
             std::optional<std::uint32_t> gap, std::uint32_t* out);
-
-// `starts` cuts the bits into stretches, of which the first may have begun earlier. Sets one bit
-// in each stretch: its first chosen one, or its last if none is chosen.
-void FirstChosen(const Word* chosen, const Word* starts, std::size_t words, Word* out);
 
 }  // namespace shellcube::fragment

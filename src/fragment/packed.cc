@@ -142,67 +142,6 @@ void Unpack(const PackedInts& ints, std::size_t first, std::size_t n, std::int64
   Read(ints, first + done, n - done, std::identity(), out + done);
 }
 
-template <class Reader>
-HWY_INLINE void SelectWith(const PackedInts& ints, std::size_t first, const std::uint64_t* chosen,
-                           std::size_t words, std::int64_t* out) {
-  const Reader reader(ints);
-  const typename Reader::D d;
-  const std::int64_t base = ints.packing.base;
-  constexpr std::size_t kStep = 16;
-  HWY_ALIGN std::array<hn::TFromD<decltype(d)>, 64 * (kStep + 1)> kept;  // NOLINT(*-member-init)
-  for (std::size_t begin = 0; begin < words; begin += kStep) {
-    FetchSome();
-    std::size_t n = 0;
-    for (std::size_t w = begin; w < std::min(words, begin + kStep); ++w) {
-      const std::uint64_t word = chosen[w];
-      for (std::size_t lane = 0; lane < 64; lane += Reader::kLanes) {
-        n += StoreChosen(d, reader.Distances(first + 64 * w + lane), word >> lane, &kept[n]);
-      }
-    }
-    const Lanes<std::uint64_t> wide;
-    for (std::size_t i = 0; i < n; i += hn::Lanes(wide)) {
-      StoreValues(LoadWidened(wide, &kept[i]), base, out + i);
-    }
-    out += n;
-  }
-}
-
-bool Select(const PackedInts& ints, std::size_t first, const std::uint64_t* chosen,
-            std::size_t words, std::int64_t* out) {
-  if (HWY_TARGET <= HWY_AVX3_DL && TinyReader::Suits(ints.packing.width)) {
-    SelectWith<TinyReader>(ints, first, chosen, words, out);
-  } else if (NarrowReader::Suits(ints.packing.width)) {
-    SelectWith<NarrowReader>(ints, first, chosen, words, out);
-  } else if (WideReader::Suits(ints.packing.width)) {
-    SelectWith<WideReader>(ints, first, chosen, words, out);
-  } else {
-    return false;
-  }
-  return true;
-}
-
-bool Match(const PackedInts& ints, std::size_t first, std::uint32_t low, std::uint32_t span,
-           std::size_t words, std::uint64_t* HWY_RESTRICT marks) {
-  if (!NarrowReader::Suits(ints.packing.width)) return false;
-  const NarrowReader reader(ints);
-  const NarrowReader::D d;
-  for (std::size_t w = 0; w < words; ++w) {
-    if (w % 32 == 0) FetchSome();
-    std::uint64_t word = 0;
-    for (std::size_t lane = 0; lane < 64; lane += NarrowReader::kLanes) {
-      const auto past_low = hn::Sub(reader.Distances(first + 64 * w + lane), hn::Set(d, low));
-      word |= WordFromMask(d, hn::Le(past_low, hn::Set(d, span))) << lane;
-    }
-    marks[w] = word;
-  }
-  return true;
-}
-
-void Gather(const PackedInts& ints, std::size_t first, const std::uint16_t* positions,
-            std::size_t n, std::int64_t* out) {
-  Read(ints, first, n, [positions](std::size_t i) { return positions[i]; }, out);
-}
-
 // Each write waits for the one before, so kGroup values share it. Requires: they fit in 56 bits.
 template <std::size_t kGroup, class T>
 HWY_INLINE void PackGroups(const T* values, std::size_t n, std::uint64_t base, std::uint32_t width,
@@ -271,9 +210,6 @@ namespace shellcube::fragment {
 namespace {
 
 HWY_EXPORT(Unpack);
-HWY_EXPORT(Gather);
-HWY_EXPORT(Select);
-HWY_EXPORT(Match);
 HWY_EXPORT(Pack64);
 HWY_EXPORT(Pack32);
 
@@ -294,26 +230,6 @@ std::int64_t UnusedValue(const Column& column) {
 
 void PackedInts::Unpack(std::size_t first, std::size_t n, std::int64_t* out) const {
   HWY_DYNAMIC_DISPATCH(Unpack)(*this, first, n, out);
-}
-
-void PackedInts::Gather(std::size_t first, std::span<const std::uint16_t> positions,
-                        std::int64_t* out) const {
-  HWY_DYNAMIC_DISPATCH(Gather)(*this, first, positions.data(), positions.size(), out);
-}
-
-bool PackedInts::Select(std::size_t first, const std::uint64_t* chosen, std::size_t words,
-                        std::int64_t* out) const {
-  return HWY_DYNAMIC_DISPATCH(Select)(*this, first, chosen, words, out);
-}
-
-bool PackedInts::Match(std::size_t first, std::int64_t low, std::int64_t high, std::size_t words,
-                       std::uint64_t* marks) const {
-  if (packing.width == 64) return false;  // Such values may wrap round, to below the base.
-  const Int128 from = std::max<Int128>(Int128{low} - packing.base, 0);
-  const Int128 to = std::min<Int128>(Int128{high} - packing.base, packing.Mask());
-  if (from <= to) return HWY_DYNAMIC_DISPATCH(Match)(*this, first, from, to - from, words, marks);
-  std::fill_n(marks, words, 0);
-  return true;
 }
 
 Column PackedInts::ToColumn() const {

@@ -47,18 +47,6 @@ struct PackedInts {
 
   // out[i] = (*this)[first + i].
   void Unpack(std::size_t first, std::size_t n, std::int64_t* out) const;
-  // out[i] = (*this)[first + positions[i]].
-  void Gather(std::size_t first, std::span<const std::uint16_t> positions, std::int64_t* out) const;
-
-  // These two work on whole words of values, and return false, having done nothing, if this
-  // processor's vectors don't suit the width. Requires: `first` is a multiple of 64.
-
-  // Like Gather for the bits set in `chosen`. It may write 64 values too many.
-  [[nodiscard]] bool Select(std::size_t first, const std::uint64_t* chosen, std::size_t words,
-                            std::int64_t* out) const;
-  // Bit i of `marks` becomes whether (*this)[first + i] is from `low` to `high`.
-  [[nodiscard]] bool Match(std::size_t first, std::int64_t low, std::int64_t high,
-                           std::size_t words, std::uint64_t* marks) const;
 
   [[nodiscard]] Column ToColumn() const;
 };

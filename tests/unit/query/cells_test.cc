@@ -49,9 +49,9 @@ class History {
     const bool lacks_dimension = bare != dimensions.end();
     if (lacks_dimension) dimensions.erase(bare);
     facts = fragment::Concatenate(schema, {&facts, 1});
-    const std::string run = BuildRun(schema, lacks_dimension ? pb::Layout() : table_.layout, facts);
+    const std::string run = BuildRun(schema, lacks_dimension ? pb::Layout() : table_.layout, facts,
+                                     [this](auto ids) { return numbering_.Add(ids); });
     runs_.push_back(fragment::Run::Open(Bytes::Own(run)).value());
-    SC_CHECK(Slice::Align(runs_));
     rows_.push_back(testing::RowsOf(fragment::Concatenate(table_.schema, {&facts, 1})));
     removed_.emplace_back();
   }
@@ -86,6 +86,7 @@ class History {
   std::shared_ptr<Store> store_ = std::make_shared<Store>();
   std::vector<RunPtr> runs_;
   std::vector<RemovedRows> removed_;
+  fragment::Numbering numbering_;
   std::vector<std::vector<testing::Row>> rows_;
 };
 

@@ -14,6 +14,15 @@ Value Mapped(const pb::Expr& expr, Value leaf) {
 // look-up. More would multiply the cells of few groups.
 constexpr std::size_t kFewCodes = 256;
 
+// Whether the first rows have so many codes that later ones will have most of the others.
+bool AreMany(std::span<const std::uint32_t> rows, std::size_t codes) {
+  constexpr std::size_t kCodesForOneSeen = 8;
+  if (kCodesForOneSeen * rows.size() < codes) return false;
+  WorkVector<Word> seen(fragment::WordsFor(codes));
+  SetBits(rows.data(), rows.size(), seen.data());
+  return kCodesForOneSeen * fragment::CountBits(seen.data(), seen.size()) >= codes;
+}
+
 }  // namespace
 
 LevelKey::LevelKey(const pb::Expr& expr) : expr_(expr) {
@@ -33,15 +42,17 @@ bool LevelKey::Bind(Source& source) {
 
 void LevelKey::Read(Selection& selection, ValueNumbering& numbering, std::uint32_t* out) {
   const std::size_t codes = level_->labels.size;
-  if (bare_level() != nullptr &&
-      (numbers_all_ || (numbering.may_be_needless() && codes <= kFewCodes))) {
+  selection.ReadCodes(*level_, out);
+  if (numbering.may_be_needless() && numbering.values().size() == 0 && bare_level() != nullptr) {
+    numbers_all_ = numbers_all_ || codes <= kFewCodes || AreMany({out, selection.size()}, codes);
+  }
+  if (numbers_all_ && bare_level() != nullptr) {
     for (; same_codes_ < codes; ++same_codes_) {
       std::uint32_t& number = of_code_[same_codes_];
       if (number == kUnnumbered) number = Learn(same_codes_, numbering);
       if (number != same_codes_) break;
     }
   }
-  selection.ReadCodes(*level_, out);
   if (same_codes_ >= codes) return;
   Translate(of_code_, {out, selection.size()},
             [&](std::uint32_t code) { return Learn(code, numbering); });
