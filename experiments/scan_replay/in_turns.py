@@ -9,7 +9,9 @@ import sys
 from collections import Counter, defaultdict
 
 TURN = 40  # Cuboids. A shared machine's speed drifts within seconds.
-PASSES = int(os.environ.get("PASSES", 3))  # Its host also takes milliseconds at random, so the quickest of these counts.
+# Its host also takes milliseconds at random, so the quickest of several counts. But a build may
+# learn from the statements that it repeats.
+PASSES = int(os.environ.get("PASSES", "1"))
 
 
 def start(command: str) -> subprocess.Popen[str]:
