@@ -195,6 +195,48 @@ TEST_P(ScannerTest, ARepeatedFilterIsAnsweredFromMasksThatTheCacheMayDrop) {
   EXPECT_GE(with_masks, 12);
 }
 
+// The first run has the node's codes, and the others have their own.
+TEST_P(ScannerTest, JoinsRunsWhoseLevelHasTooManyLabelsForSharedCodes) {
+  pb::TableSchema schema;
+  schema.mutable_entity()->set_type(pb::TYPE_BIGINT);
+  schema.add_dimensions()->add_levels()->set_id(2);
+  const auto codebook = std::make_shared<fragment::Codebook>();
+  Slice::Runs runs;
+  std::vector<testing::Row> rows;
+  for (const std::int64_t labels : {300, 70000, 66000}) {
+    fragment::Facts facts{.rows = static_cast<std::size_t>(labels)};
+    auto& level = facts.dimensions.emplace_back(std::vector{ColumnId{2}}, std::vector<Column>(1));
+    for (std::int64_t row = 0; row < labels; ++row) {
+      level.paths[0].push_back(row == 7 ? Value() : (labels % 7) + (2 * row));
+      level.members.push_back(row);
+      facts.entities.push_back((row + labels) % 900);
+    }
+    std::ranges::move(testing::RowsOf(facts), std::back_inserter(rows));
+    runs.push_back(fragment::Run::Open(Bytes::Own(BuildRun(schema, {}, facts)), codebook).value());
+  }
+  pb::Cuboid request;
+  request.add_keys()->set_op(Expr::COLUMN);
+  request.mutable_keys(0)->set_value(2);
+  Expr& filter = *request.mutable_filter();
+  filter.set_op(Expr::IN_SET);
+  *filter.add_args() = request.keys(0);
+  filter.mutable_set()->set_has_null(true);
+  for (std::int64_t low = 0; low < 150000; low += 5000) {
+    filter.mutable_set()->add_bounds(low);
+    filter.mutable_set()->add_bounds(low + 40);
+  }
+  request.add_aggregates()->set_function(Aggregate::COUNT_DISTINCT);
+  request.mutable_aggregates(0)->add_args()->set_op(Expr::COLUMN);
+  request.mutable_aggregates(0)->mutable_args(0)->set_value(std::to_underlying(kEntityColumn));
+  request.add_sets()->add_keys(0);
+  request.mutable_sets(0)->add_aggregates(0);
+  const Lowered lowered = Lower(request).value();
+  const std::vector slices{Slice::Open(runs).value()};
+  const auto answer = Finish(lowered, ScanAll(lowered.cuboid, slices, 1 << 30).value());
+  EXPECT_TRUE(testing::CanonicalOf(answer.value()) == testing::NaiveAnswer(request, rows).value());
+  EXPECT_GT(answer->tables[0].rows, 500);
+}
+
 TEST(ScannerShortOfMemory, AnswersTheSameWithNoCache) {
   int compared = 0;
   for (std::uint64_t seed = 0; seed < 60; ++seed) {
@@ -239,7 +281,7 @@ TEST(ScannerOnAFailingDisk, StaysInBoundsWhenAVerifiedFileTurnsToZeros) {
 
 class OneDimension : public ::testing::Test {
  protected:
-  static constexpr std::int64_t kRows = 100000;
+  static constexpr std::int64_t kRows = 400000;
 
   // Member m has the rows whose number leaves m when divided by ten.
   OneDimension() {
@@ -290,7 +332,7 @@ TEST_F(OneDimension, AFilterOnWholeFragmentsSkipsTheOthersAndReadsNoPlane) {
   cuboid_.add_sets()->add_aggregates(0);
   ScanStats stats;
   EXPECT_EQ(ScanAll(cuboid_, sample_.slices, 1 << 20, &stats)->tables[0].aggregates[0].column[0],
-            20000);
+            kRows / 5);
   EXPECT_EQ(stats.fragments_read, 2U);
   EXPECT_EQ(stats.fragments_skipped, 8U);
   EXPECT_EQ(stats.bytes_read, 0U);
