@@ -316,9 +316,12 @@ HWY_INLINE std::size_t ChooseEntitiesAs(const ArrayWords& array, const Word* mas
 }
 
 std::size_t ChooseEntities(const ArrayWords& array, const Word* masks, std::uint32_t* out) {
-  const bool are_narrow = array.tiles[array.size - 1] < (1 << 16) / kTileEntities;
-  return are_narrow ? ChooseEntitiesAs<Chosen<std::uint16_t>>(array, masks, out)
-                    : ChooseEntitiesAs<std::uint32_t>(array, masks, out);
+  if constexpr (kPermutesBytes) {
+    if (array.tiles[array.size - 1] < (1 << 16) / kTileEntities) {
+      return ChooseEntitiesAs<Chosen<std::uint16_t>>(array, masks, out);
+    }
+  }
+  return ChooseEntitiesAs<std::uint32_t>(array, masks, out);
 }
 
 // Looks places up among a tile's elements. Requires: vectors of 64 bytes.
