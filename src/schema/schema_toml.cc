@@ -126,8 +126,15 @@ Result<std::string> ReadNull(const toml::node& node) {
   return ReadText(node);
 }
 
+// They are kept in the column's format, which has been read by now.
 Status SetNulls(const toml::node& node, pb::ColumnSchema& column) {
-  return ReadList(node, ReadNull, *column.mutable_nulls());
+  SC_TRY(ReadList(node, ReadNull, *column.mutable_nulls()));
+  for (int at = 0; const toml::node& null : *node.as_array()) {
+    std::string& text = *column.mutable_nulls(at++);
+    if (null.is_floating_point() && column.format() == "comma")
+      std::ranges::replace(text, '.', ',');
+  }
+  return {};
 }
 
 std::string QuoteIfAny(const std::string& text) { return text.empty() ? "" : Quote(text); }

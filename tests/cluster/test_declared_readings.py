@@ -3,6 +3,7 @@
 import tomllib
 
 import pandas as pd
+import pyarrow as pa
 import test_misread_files as misread
 from test_misread_files import infer
 
@@ -28,6 +29,20 @@ def test_a_columns_own_nulls_are_null_in_no_other(table, file):
             (2, None, 2, "a", None),
             (3, None, 3, "-1", None),
         ]
+
+
+def test_nulls_are_read_in_the_columns_format(shared_cluster, file):
+    shared_cluster.create("""
+        table = 'coded'
+        measures = ['v double precision']
+        dimensions.seen = ['seen date']
+        formats = { v = 'comma', seen = 'dmy' }
+        nulls = { v = ['9,999', -99.9, 0], seen = ['01/02/1900'] }""")
+    written = file("seen;v\n1/2/1900;9,999\n;9999\n;-99,90\n;-0\n", "a")
+    narrow = file({"seen": [None], "v": pa.array([-99.9], pa.float32())}, "b")
+    shared_cluster.load("coded", "a", written, narrow)
+    rows = shared_cluster.query("SELECT * FROM coded ORDER BY v")
+    assert rows == [(None, 9999), *[(None, None)] * 4]
 
 
 def test_one_instant_has_one_label(table, file):
