@@ -13,6 +13,7 @@ from small_disks import cluster_on_small_disks, leave_room
 SCHEMA = (
     'table = "t"\nentity = "pid text"\nmeasures = ["n integer"]\n[dimensions]\ns = ["s text"]\n'
 )
+NO_RESERVE = "no room is kept for rewriting a large shared table's parts"
 REASON = "the ids of one withdrawal take more room than a disk's reserve"
 
 
@@ -111,6 +112,28 @@ def long_withdrawal(cluster, disks):
     cluster.run("withdraw", "--table", "t", "--file", write_ids(cluster, "N"), "--timeout", 20)
 
 
+def share_a_large_cohort(cluster, disks):
+    cluster.create(SCHEMA)
+    cluster.run("group add", "cardio")
+    rows = "SELECT 'N' || n AS pid FROM generate_series(1, 600000) n ORDER BY random()"
+    with cluster.connect() as session:
+        session.execute(f"CREATE TABLE large AS {rows}")
+        session.execute("SELECT shellcube.share('large', 'cardio')")
+    fill_disks(cluster, disks, 1)
+
+
+def large_share(cluster, disks):
+    share_a_large_cohort(cluster, disks)
+    cluster.run("withdraw", "--table", "t", "N1", "--timeout", 20)
+
+
+def large_share_taken_back(cluster, disks):
+    share_a_large_cohort(cluster, disks)
+    assert "unshare" in cluster.refusal("withdraw", "--table", "t", "N1", "--timeout", 20)
+    cluster.query("SELECT shellcube.unshare('large', 'cardio')")
+    cluster.run("withdraw", "--table", "t", "N1", "--timeout", 20)
+
+
 def on_full_disks(folder):
     with cluster_on_small_disks(folder, 80) as (cluster, disks):
         globals()[os.environ["SCENARIO"]](cluster, disks)
@@ -123,6 +146,8 @@ def on_full_disks(folder):
         "drop_with_little_room",
         "drop_after_the_reserve_was_used",
         "changes_of_rights",
+        "large_share_taken_back",
+        pytest.param("large_share", marks=pytest.mark.xfail(strict=True, reason=NO_RESERVE)),
         pytest.param("long_withdrawal", marks=pytest.mark.xfail(strict=True, reason=REASON)),
     ],
 )

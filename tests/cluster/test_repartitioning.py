@@ -66,6 +66,14 @@ def test_it_equals_an_ordinary_table(cluster, sql):
         assert exchanged(session, sql) == ordinary(cluster, sql)
 
 
+def test_a_full_join_of_lists_is_not_above_an_exchange(cluster):
+    ones = "(SELECT 1 FROM visits GROUP BY 1)"
+    sql = f"SELECT FROM visits LEFT JOIN {ones} a FULL JOIN {ones} b ON true ON true"
+    with cluster.connect() as session:
+        session.execute("SET shellcube.repartition_rows = 0")
+        assert session.execute(sql).rowcount == len(ordinary(cluster, sql))
+
+
 def test_ties_fall_alike_in_every_request(cluster):
     sql = """SELECT sum(n * pid) FROM (
                SELECT pid, row_number() OVER (PARTITION BY sex ORDER BY age) n FROM visits) r"""

@@ -114,11 +114,17 @@ Result<bool> DeleteRows(net::Network& network, std::uint64_t change, pb::State& 
   pb::Shard& shard = *FindShard(state, KeyOf(shared));
   std::vector<std::optional<pb::File>> rewritten(shard.files().size());
   Files files(network, state.nodes());
-  SC_TRY(ParallelFor(rewritten.size(), kPartsAtOnce, [&](std::size_t part) -> Status {
+  Status status = ParallelFor(rewritten.size(), kPartsAtOnce, [&](std::size_t part) -> Status {
     auto left = SC_TRY(filter.Apply(SC_TRY(files.Get(shard.files(static_cast<int>(part)))).view));
     if (left) rewritten[part] = SC_TRY(files.Put(change, shard, Bytes::Own(*std::move(left))));
     return {};
-  }));
+  });
+  if (!status && status.error().Is(code::kDiskFull)) {
+    status.error().remedy =
+        std::format("Free some space to rewrite {}, or take it back with shellcube.unshare.",
+                    SharedSubject(shared));
+  }
+  SC_TRY(status);
   for (auto [file, part] : std::views::zip(*shard.mutable_files(), rewritten))
     file = part.value_or(file);
   return std::ranges::any_of(rewritten, &std::optional<pb::File>::has_value);

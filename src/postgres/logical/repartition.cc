@@ -212,6 +212,8 @@ class Repartitioning {
       return HasFacts(*column->As<Subquery>()->rows);
     });
     if (local_.parts.empty() || (IsPart(*plan_.root) && !has_other_facts)) return false;
+    if (std::ranges::any_of(plan_.rels(), [&](Rel* rel) { return AddsEntities(*rel); }))
+      return false;
     const Vector<Key*> keys = FindKeys(may_span);
     if (keys.empty() && (has_other_facts || !OnlyRanks(*plan_.root))) return false;
     if (Burden(keys) < least_rows_) return false;
@@ -237,6 +239,12 @@ class Repartitioning {
  private:
   [[nodiscard]] bool IsPart(const Rel& rel) const {
     return std::ranges::contains(local_.parts, &rel, &LocalPart::rel);
+  }
+  // A list's unmatched rows come in as entities of their own, so only below an exchange.
+  [[nodiscard]] bool AddsEntities(Rel& rel) const {
+    return rel.As<FullJoin>() != nullptr && !HasFacts(rel) &&
+           std::ranges::none_of(local_.parts,
+                                [&](const LocalPart& part) { return Holds(*part.rel, &rel); });
   }
   double RowsOf(Rel& rel) const { return estimates_.SizeOf(rel).rows(); }
 

@@ -177,7 +177,39 @@ class Formula::Chunk {
       result.present = ~result.present;
       return result;
     }
+    const pb::ValueMap& map = part.expr->map();
+    if (map.from().empty() && !map.to().empty() && !map.has_null_to())
+      return Index(map, arg, active, room);
     return Search(part, arg, active, room);
+  }
+
+  // For a map whose values are listed from 0. With no branches, the reads of memory overlap.
+  Operand Index(const pb::ValueMap& map, const Operand& arg, const Bits& active,
+                std::int64_t* room) const {
+    const scan::ScratchFrame frame;
+    const std::span<const std::int64_t> to = map.to();
+    const Bits wanted = active & arg.present;
+    std::int64_t* at = Room();
+    Operand result{{room}};
+    for (std::size_t w = 0; w < words_; ++w) {
+      Word found = 0;
+      for (std::size_t bit = 0; bit < 64; ++bit) {
+        const std::uint64_t value = arg.rows[(64 * w) + bit];
+        const Word is_listed = Word{value < to.size()} & (wanted.words[w] >> bit);
+        at[(64 * w) + bit] = static_cast<std::int64_t>(value & -is_listed);
+        found |= is_listed << bit;
+      }
+      result.present.words[w] = found;
+    }
+    for (std::size_t row = 0; row < rows(); ++row) room[row] = to[at[row]];
+    if (const std::span<const std::uint32_t> nulls = map.null_at(); !nulls.empty()) {
+      auto* places = scan::Take<std::uint32_t>(rows());
+      FindPlaces(nulls, {at, rows()}, places);
+      for (std::size_t row = 0; row < rows(); ++row) {
+        if (nulls[places[row]] == at[row]) result.present.words[row / 64] &= ~(Word{1} << row % 64);
+      }
+    }
+    return result;
   }
 
   // The rows' binary searches go in step, so that their reads of memory overlap.

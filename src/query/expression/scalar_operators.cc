@@ -62,6 +62,15 @@ std::size_t CountBelow(std::span<const T> sorted, T value) {
   return low + static_cast<std::size_t>(sorted[low] < value);
 }
 
+// The same. A level's members are sought in order, so the last answer or the next is often right.
+std::size_t CountBelowInTurn(std::span<const std::int64_t> sorted, std::int64_t value) {
+  thread_local std::size_t last = 0;
+  if (last + 1 < sorted.size() && sorted[last] < value && value <= sorted[last + 1]) return ++last;
+  if (last > 0 && last < sorted.size() && sorted[last - 1] < value && value <= sorted[last])
+    return last;
+  return last = CountBelow(sorted, value);
+}
+
 Outcome Checked(double result, bool overflows, bool may_be_zero = true) {
   if (overflows) return {.fault = Fault::kOverflow};
   if (result == 0 && !may_be_zero) return {.fault = Fault::kUnderflow};
@@ -172,7 +181,7 @@ Value LookUp(const pb::ValueMap& map, Value value) {
   const bool has_gaps =
       !from.empty() && static_cast<std::uint64_t>(from.back()) - first >= from.size();
   const std::size_t at =
-      has_gaps ? CountBelow(from, *value) : static_cast<std::uint64_t>(*value) - first;
+      has_gaps ? CountBelowInTurn(from, *value) : static_cast<std::uint64_t>(*value) - first;
   if (std::cmp_greater_equal(at, map.to_size()) || (has_gaps && from[at] != *value) ||
       std::ranges::binary_search(map.null_at(), at)) {
     return {};
