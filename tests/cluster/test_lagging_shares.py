@@ -156,13 +156,14 @@ def test_a_deletion_that_makes_no_epoch_is_seen_though_the_table_is_shared_again
     with cluster.connect(1) as author, cluster.connect(0) as reader:
         share(author, "cohort", "SELECT generate_series(1, 3) AS pid", ids={"pid": "main"})
         cluster.run("withdraw", "--table", "pilot", "--only", 2)
-        cluster.run("withdraw", "--table", "main", "--only", 3)
-        wait_until(lambda: ask(reader, "SELECT count(*) FROM team.cohort") == (2,))
+        cluster.run("drop", "--table", "main")
+        wait_until(lambda: cluster.status()["purged"], timeout=120)
+        assert ask(reader, "SELECT count(*) FROM team.cohort") == (3,)
         reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         cluster.pause("gateway-0")
         try:
-            cluster.run("withdraw", "--table", "pilot", 2)
-            author.execute("""SELECT shellcube.share('cohort', 'team', '{"pid": "main"}')""")
+            assert "withdrew" not in cluster.run("withdraw", "--table", "pilot", 2).stdout
+            author.execute("SELECT shellcube.share('cohort', 'team')")
         finally:
             cluster.resume("gateway-0")
         with pytest.raises(psycopg.errors.SerializationFailure):
