@@ -52,6 +52,12 @@ void AppendDigits(std::span<std::uint32_t> codes, std::uint32_t radix,
   }
 }
 
+template <class Digit>
+void AppendExactly(std::span<std::uint32_t> codes, std::uint32_t radix,
+                   const Digit* HWY_RESTRICT digits) {
+  for (std::size_t i = 0; i < codes.size(); ++i) codes[i] = (codes[i] * radix) + digits[i];
+}
+
 }  // namespace shellcube::cube::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -70,6 +76,14 @@ void AppendDigits(std::span<std::uint32_t> codes, std::uint32_t radix,
                   const std::uint32_t* digits) {
   HWY_DYNAMIC_DISPATCH(AppendDigits)(codes, radix, digits);
 }
+
+template <class Digit>
+void AppendExactly(std::span<std::uint32_t> codes, std::uint32_t radix, const Digit* digits) {
+  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(AppendExactly<Digit>)(codes, radix, digits);
+}
+template void AppendExactly(std::span<std::uint32_t>, std::uint32_t, const std::uint8_t*);
+template void AppendExactly(std::span<std::uint32_t>, std::uint32_t, const std::uint16_t*);
+template void AppendExactly(std::span<std::uint32_t>, std::uint32_t, const std::uint32_t*);
 
 }  // namespace shellcube::cube
 #endif

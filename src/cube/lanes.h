@@ -27,5 +27,8 @@ void FoldRecords(RecordShape shape, const Line* records, std::span<const std::ui
 
 // codes[i] = codes[i] * radix + digits[i]. Requires: both have room for a multiple of 16.
 void AppendDigits(std::span<std::uint32_t> codes, std::uint32_t radix, const std::uint32_t* digits);
+// The same for digits of 8, 16 or 32 bits. It touches nothing past the codes' number.
+template <class Digit>
+void AppendExactly(std::span<std::uint32_t> codes, std::uint32_t radix, const Digit* digits);
 
 }  // namespace shellcube::cube

@@ -4,6 +4,7 @@
 #include <array>
 #include <ranges>
 
+#include "cube/lanes.h"
 #include "cube/learned.h"
 
 namespace shellcube::cube {
@@ -33,15 +34,15 @@ bool AddsUp(const pb::People& people, const pb::PeopleForm& form) {
 }
 
 // One cuboid's count, a block of rows at a time. An *entry* is an entity with one combination of
-// the `apart` levels, and one of its rows stands for it. A cell's number is its labels' places in
-// mixed radix.
+// the `apart` levels, and one of its rows stands for it. A cell's number is its codes in mixed
+// radix. Whether a row begins an entry is as good as random, so nothing branches on that.
 class PeopleCounter::Pass {
  public:
   Pass(const PeopleCounter& counter, const pb::LearnedCuboid& cuboid, std::uint64_t most_cells)
-      : counter_(counter), cuboid_(cuboid) {
+      : cuboid_(cuboid) {
     for (const std::uint32_t id : cuboid.levels()) {
-      const Labels& labels = *labels_.emplace_back(&counter.labels_.at(id));
-      overflows_ |= __builtin_mul_overflow(cells_, labels.all.size(), &cells_);
+      const std::vector<Value>& labels = *labels_.emplace_back(&counter.labels_.at(id));
+      overflows_ |= __builtin_mul_overflow(cells_, labels.size(), &cells_);
     }
     if (!overflows_ && cells_ <= std::min(kMostListed, most_cells)) listed_.resize(cells_);
   }
@@ -50,24 +51,22 @@ class PeopleCounter::Pass {
   [[nodiscard]] std::size_t hashed_cells() const { return hashed_.size(); }
 
   // Returns a level that varies, if there is one.
-  std::optional<std::uint32_t> AddBlock(std::size_t index, std::uint32_t begin, std::uint32_t end) {
-    const Visits& visits = counter_.visits_[index];
+  std::optional<std::uint32_t> AddBlock(const Visits& visits, std::uint32_t begin,
+                                        std::uint32_t end) {
     if (begin == 0) Start(visits);
     begin_ = begin;
-    rows_ = end - begin;
-    if (numbers_.size() < rows_) {
-      numbers_.resize(rows_);
-      entry_of_.resize(rows_);
-      earlier_.resize(rows_);
-      chosen_.resize(rows_);
+    const std::span is_first = visits.is_first().subspan(begin, end - begin);
+    const std::int32_t step = visits.sign() == Sign::kAdd ? 1 : -1;
+    if (unsorted_ == nullptr && unproven_.empty() && combinations_ <= kMostListed &&
+        std::in_range<std::uint32_t>(cells_)) {
+      Add(CellsOfFirstRows(is_first), step);
+      return std::nullopt;
     }
-    FindEntries(visits.is_first().data() + begin);
-    if (unsorted_ != nullptr || !unproven_.empty()) NumberEntries();
-    if (unsorted_ != nullptr) ChooseLatestRows();
+    ChooseRows(NumberEntries(is_first));
     for (const auto [id, level] : unproven_) {
       if (Varies(*level)) return id;
     }
-    AddEntries(index, visits.sign() == Sign::kAdd ? 1 : -1);
+    Add(CellsOfChosenRows(), step);
     return std::nullopt;
   }
 
@@ -84,8 +83,8 @@ class PeopleCounter::Pass {
     query::GroupTable table{.rows = counts.size(), .keys = std::vector<Column>(labels_.size())};
     for (auto [key, labels] : std::views::zip(table.keys, labels_) | std::views::reverse) {
       for (std::uint64_t& cell : counts | std::views::keys) {
-        key.push_back(labels->all[cell % labels->all.size()]);
-        cell /= labels->all.size();
+        key.push_back((*labels)[cell % labels->size()]);
+        cell /= labels->size();
       }
     }
     Column& people = table.aggregates.emplace_back().column;
@@ -94,144 +93,161 @@ class PeopleCounter::Pass {
   }
 
  private:
+  struct Digit {
+    const Visits::Level* level = nullptr;
+    std::uint32_t radix = 0;
+  };
+
   void Start(const Visits& visits) {
     const pb::People& people = cuboid_.people();
-    levels_.clear();
+    all_.clear();
     apart_.clear();
     unproven_.clear();
     unsorted_ = nullptr;
     combinations_ = 1;
-    for (const std::uint32_t id : cuboid_.levels()) {
-      const Visits::Level* level = levels_.emplace_back(&visits.levels().at(id));
+    for (const auto [id, labels] : std::views::zip(cuboid_.levels(), labels_)) {
+      const Visits::Level* level = &visits.levels().at(id);
+      all_.emplace_back(level, labels->size());
       if (level->is_constant) continue;
       if (id == people.latest()) {
         if (id != visits.sorted_by()) unsorted_ = level;
       } else if (std::ranges::contains(people.apart(), id)) {
-        combinations_ *= apart_.emplace_back(level)->labels.size();
+        combinations_ *= apart_.emplace_back(all_.back()).radix;
       } else if (std::ranges::find_first_of(level->follows, people.apart()) ==
                  level->follows.end()) {
         unproven_.emplace_back(id, level);
       }
     }
+    if (combinations_ <= kMostListed) slots_.resize(std::max(slots_.size(), combinations_));
   }
 
-  void NumberCombinations() {
-    const std::span numbers(numbers_.data(), rows_);
-    std::ranges::fill(numbers, 0);
-    for (const Visits::Level* level : apart_) {
-      WithCodes(*level, begin_, [numbers, radix = level->labels.size()](const auto* codes) {
+  // The usual case, in which an entry's first row will do, and numbers fit in 32 bits.
+  std::span<const std::uint32_t> CellsOfFirstRows(std::span<const std::uint8_t> is_first) {
+    for (const auto& [digits, numbers] :
+         {std::pair(&apart_, &narrow_combinations_), {&all_, &narrow_cells_}}) {
+      numbers->assign(is_first.size(), 0);
+      for (const Digit digit : *digits) {
+        WithCodes(*digit.level, begin_,
+                  [&](const auto* codes) { AppendExactly(*numbers, digit.radix, codes); });
+      }
+    }
+    const std::uint32_t* const combinations = narrow_combinations_.data();
+    std::uint32_t* const cells = narrow_cells_.data();
+    std::uint32_t* const slots = slots_.data();
+    std::uint32_t entity = last_stamp_;
+    std::size_t entries = 0;
+    for (std::size_t row = 0; row < is_first.size(); ++row) {
+      entity += is_first[row];
+      const std::uint32_t last = std::exchange(slots[combinations[row]], entity);
+      cells[entries] = cells[row];
+      entries += static_cast<std::size_t>(last < entity);
+    }
+    last_stamp_ = entity;
+    return {cells, entries};
+  }
+
+  // Returns how many there are.
+  std::size_t NumberEntries(std::span<const std::uint8_t> is_first) {
+    numbers_.assign(is_first.size(), 0);
+    for (const Digit digit : apart_) {
+      WithCodes(*digit.level, begin_, [numbers = std::span(numbers_), digit](const auto* codes) {
         for (std::size_t row = 0; row < numbers.size(); ++row)
-          numbers[row] = (numbers[row] * radix) + codes[row];
+          numbers[row] = (numbers[row] * digit.radix) + codes[row];
       });
     }
-    std::uint64_t slots = combinations_;
     if (combinations_ > kMostListed) {
       renumbered_.erase(renumbered_.begin(), renumbered_.end());
-      for (std::uint64_t& number : numbers)
+      for (std::uint64_t& number : numbers_)
         number = renumbered_.try_emplace(number, renumbered_.size()).first->second;
-      slots = renumbered_.size();
+      slots_.resize(std::max(slots_.size(), renumbered_.size()));
     }
-    if (slots_.size() < slots) slots_.resize(slots);
+    entry_of_.resize(is_first.size());
+    const std::uint32_t base = last_stamp_ + 1;
+    std::uint32_t next = base;
+    std::uint32_t own = base;  // The entity's first entry.
+    for (auto [begins, number, entry] : std::views::zip(is_first, numbers_, entry_of_)) {
+      own = std::max(own, next & -std::uint32_t{begins});
+      std::uint32_t& slot = slots_[number];
+      const auto is_new = static_cast<std::uint32_t>(slot < own);
+      slot = std::max(slot, next & -is_new);
+      entry = slot - base;
+      next += is_new;
+    }
+    last_stamp_ = next - 1;
+    return next - base;
   }
 
-  // Chooses each entry's first row. Whether a row is one is as good as random, so nothing here
-  // branches on that, and no row waits for what an earlier one has read.
-  void FindEntries(const std::uint8_t* is_first) {
-    NumberCombinations();
-    const std::uint64_t* const numbers = numbers_.data();
-    std::uint32_t* const slots = slots_.data();
-    std::uint32_t* const earlier = earlier_.data();
-    std::uint64_t* chosen = chosen_.data();
-    const std::uint32_t base = next_row_;
-    std::uint32_t own = base;  // The entity's first row.
-    for (std::uint32_t row = 0, rows = rows_; row < rows; ++row) {
-      own = std::max(own, (base + row) & -std::uint32_t{is_first[row]});
-      const std::uint32_t last = std::exchange(slots[numbers[row]], base + row);
-      earlier[row] = last - base;
-      *chosen = row;
-      chosen += static_cast<std::size_t>(last < own);
-    }
-    entries_ = chosen - chosen_.data();
-    next_row_ += rows_;
-  }
-
-  void NumberEntries() {
-    std::uint32_t* const earlier = earlier_.data();
-    std::uint32_t* const entry_of = entry_of_.data();
-    for (std::uint32_t entry = 0; const std::uint64_t row : std::span(chosen_).first(entries_)) {
-      earlier[row] = row;
-      entry_of[row] = entry++;
-    }
-    for (std::size_t row = 0, rows = rows_; row < rows; ++row)
-      entry_of[row] = entry_of[earlier[row]];
-  }
-
-  void ChooseLatestRows() {
-    const std::span chosen(chosen_.data(), entries_);
-    const std::span entry_of(entry_of_.data(), rows_);
-    std::ranges::fill(chosen, 0);
-    WithCodes(*unsorted_, begin_, [chosen, entry_of](const auto* codes) {
-      for (std::size_t row = 0; row < entry_of.size(); ++row) {
-        std::uint64_t& best = chosen[entry_of[row]];
-        best = std::max(best, (std::uint64_t{codes[row]} << 32) | row);
+  // Each entry's first, or else its first with the greatest of the latest level.
+  void ChooseRows(std::size_t entries) {
+    chosen_.assign(entries, 0);
+    const auto choose = [&](const auto& code_of) {
+      for (std::uint32_t row = 0; row < entry_of_.size(); ++row) {
+        std::uint64_t& best = chosen_[entry_of_[row]];
+        best = std::max(best, (std::uint64_t{code_of(row)} << 32) | ~row);
       }
-    });
-    for (std::uint64_t& best : chosen) best = static_cast<std::uint32_t>(best);
+    };
+    if (unsorted_ == nullptr) {
+      choose([](std::uint32_t /*row*/) { return 0U; });
+    } else {
+      WithCodes(*unsorted_, begin_, [&](const auto* codes) {
+        choose([codes](std::uint32_t row) { return codes[row]; });
+      });
+    }
+    for (std::uint64_t& best : chosen_) best = ~static_cast<std::uint32_t>(best);
   }
 
   [[nodiscard]] bool Varies(const Visits::Level& level) const {
     std::uint32_t differences = 0;
     WithCodes(level, begin_, [&](const auto* codes) {
-      for (std::size_t row = 0; row < rows_; ++row)
+      for (std::size_t row = 0; row < entry_of_.size(); ++row)
         differences |= codes[row] ^ codes[chosen_[entry_of_[row]]];
     });
     return differences != 0;
   }
 
-  void AddEntries(std::size_t index, std::int32_t step) {
-    const std::span cells(numbers_.data(), entries_);
-    const std::uint64_t* const chosen = chosen_.data();
-    std::ranges::fill(cells, 0);
-    for (const auto [level, labels] : std::views::zip(levels_, labels_)) {
-      const std::uint32_t* const places = labels->places[index].data();
-      WithCodes(*level, begin_, [=, radix = labels->all.size()](const auto* codes) {
-        for (std::size_t entry = 0; entry < cells.size(); ++entry)
-          cells[entry] = (cells[entry] * radix) + places[codes[chosen[entry]]];
+  std::span<const std::uint64_t> CellsOfChosenRows() {
+    numbers_.assign(chosen_.size(), 0);
+    for (const Digit digit : all_) {
+      WithCodes(*digit.level, begin_, [&](const auto* codes) {
+        for (auto [cell, row] : std::views::zip(numbers_, chosen_))
+          cell = (cell * digit.radix) + codes[row];
       });
     }
+    return numbers_;
+  }
+
+  void Add(const auto& cells, std::int32_t step) {
     if (listed_.empty()) {
-      for (const std::uint64_t cell : cells) hashed_[cell] += step;
+      for (const auto cell : cells) hashed_[cell] += step;
     } else {
-      for (const std::uint64_t cell : cells) listed_[cell] += step;
+      for (const auto cell : cells) listed_[cell] += step;
     }
   }
 
-  const PeopleCounter& counter_;
   const pb::LearnedCuboid& cuboid_;
-  std::vector<const Labels*> labels_;  // For each of the cuboid's levels.
-  std::uint64_t cells_ = 1;            // That there could be.
+  std::vector<const std::vector<Value>*> labels_;  // For each of the cuboid's levels.
+  std::uint64_t cells_ = 1;                        // That there could be.
   bool overflows_ = false;
   std::vector<std::int32_t> listed_;  // The counts are in one of these two.
   absl::flat_hash_map<std::uint64_t, std::int32_t> hashed_;
 
   // Of the visits that the block is in.
-  std::vector<const Visits::Level*> levels_;
-  std::vector<const Visits::Level*> apart_;  // Those that tell an entity's rows apart.
+  std::vector<Digit> all_;
+  std::vector<Digit> apart_;  // Those that tell an entity's rows apart.
   std::vector<std::pair<std::uint32_t, const Visits::Level*>> unproven_;
   const Visits::Level* unsorted_ = nullptr;  // The latest level, unless the rows descend by it.
-  std::uint64_t combinations_ = 1;
+  std::size_t combinations_ = 1;
 
-  // Here rows are numbered on from block to block, so that it is never cleared.
-  std::vector<std::uint32_t> slots_;  // Each combination's last row.
-  std::uint32_t next_row_ = 1;
+  // For each combination, the stamp of the last entity or entry that had it. Stamps only grow, so
+  // it is never cleared.
+  std::vector<std::uint32_t> slots_;
+  std::uint32_t last_stamp_ = 0;
   absl::flat_hash_map<std::uint64_t, std::uint32_t> renumbered_;
 
-  std::size_t begin_ = 0;
-  std::size_t rows_ = 0;
-  std::size_t entries_ = 0;
+  std::size_t begin_ = 0;  // Of the block.
+  std::vector<std::uint32_t> narrow_combinations_;
+  std::vector<std::uint32_t> narrow_cells_;
   std::vector<std::uint64_t> numbers_;  // Of each row's combination, and then of each entry's cell.
-  std::vector<std::uint32_t>
-      earlier_;  // For each row but an entry's first, the entry's last before.
   std::vector<std::uint32_t> entry_of_;  // For each row, from 0.
   std::vector<std::uint64_t> chosen_;    // For each entry, its row.
 };
@@ -241,26 +257,20 @@ PeopleCounter::PeopleCounter(std::vector<Visits> all) : visits_(std::move(all)) 
     rows_ += visits.rows();
     for (const auto& [id, level] : visits.levels()) {
       std::vector<Value> joined;
-      std::ranges::set_union(labels_[id].all, level.labels, std::back_inserter(joined));
-      labels_[id].all = std::move(joined);
+      std::ranges::set_union(labels_[id], level.labels, std::back_inserter(joined));
+      labels_[id] = std::move(joined);
     }
   }
   SC_CHECK(std::in_range<std::int32_t>(rows_));
-  for (auto& [id, labels] : labels_) {
-    for (const Visits& visits : visits_) {
-      std::vector<std::uint32_t>& places = labels.places.emplace_back();
-      for (std::uint32_t place = 0; const Value& label : visits.levels().at(id).labels) {
-        while (labels.all[place] != label) ++place;
-        places.push_back(place);
-      }
-    }
+  for (Visits& visits : visits_) {
+    for (const auto& [id, labels] : labels_) visits.Recode(id, labels);
   }
 }
 
 std::uint64_t PeopleCounter::MostBytes(const pb::LearnedCuboid& cuboid) const {
   auto cells = 1.0;
   for (const std::uint32_t id : cuboid.levels())
-    cells *= static_cast<double>(labels_.at(id).all.size());
+    cells *= static_cast<double>(labels_.at(id).size());
   return BytesOfCell(cuboid) *
          static_cast<std::uint64_t>(std::min(cells, 2 * static_cast<double>(rows_)));
 }
@@ -277,9 +287,9 @@ Result<std::optional<std::uint32_t>> PeopleCounter::Count(
   Pass pass(*this, cuboid, most_cells);
   if (pass.overflows()) return give_up({});
   std::int64_t facts = 0;
-  for (const auto [index, visits] : std::views::enumerate(visits_)) {
+  for (const Visits& visits : visits_) {
     for (std::uint32_t begin = 0; const std::uint32_t end : visits.block_ends()) {
-      if (const auto varying = pass.AddBlock(index, begin, end)) return give_up(varying);
+      if (const auto varying = pass.AddBlock(visits, begin, end)) return give_up(varying);
       const std::int64_t rows = end - std::exchange(begin, end);
       facts += visits.sign() == Sign::kAdd ? rows : -rows;
       const bool is_last = &visits == &visits_.back() && end == visits.rows();

@@ -41,15 +41,10 @@ class PeopleCounter {
  private:
   class Pass;
 
-  // One level in all the visits.
-  struct Labels {
-    std::vector<Value> all;                          // Ascending.
-    std::vector<std::vector<std::uint32_t>> places;  // In those, by visits and then by their code.
-  };
-
   std::vector<Visits> visits_;
   std::uint64_t rows_ = 0;
-  absl::flat_hash_map<std::uint32_t, Labels> labels_;  // By column id.
+  // By column id, and ascending. The visits' codes are places in these.
+  absl::flat_hash_map<std::uint32_t, std::vector<Value>> labels_;
 };
 
 }  // namespace shellcube::cube

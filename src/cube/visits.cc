@@ -25,6 +25,13 @@ Stored Find(const fragment::Facts& facts, ColumnId id) {
   return {};
 }
 
+// Of the least width that will do.
+decltype(Visits::Level::codes) CodesFor(std::size_t labels) {
+  if (labels <= 1 << 8) return std::vector<std::uint8_t>();
+  if (labels <= 1 << 16) return std::vector<std::uint16_t>();
+  return std::vector<std::uint32_t>();
+}
+
 // With each row's code at its place.
 Visits::Level Encode(std::span<const fragment::Facts> parts, ColumnId id,
                      std::span<const std::uint32_t> places) {
@@ -40,8 +47,7 @@ Visits::Level Encode(std::span<const fragment::Facts> parts, ColumnId id,
   level.labels = code_of | std::views::keys | std::ranges::to<std::vector>();
   std::ranges::sort(level.labels);
   for (const auto [code, label] : std::views::enumerate(level.labels)) code_of[label] = code;
-  if (level.labels.size() > 1 << 8) level.codes.emplace<1>();
-  if (level.labels.size() > 1 << 16) level.codes.emplace<2>();
+  level.codes = CodesFor(level.labels.size());
 
   const auto fill = [&]<class Code>(std::vector<Code>& all) {
     all.resize(places.size());  // A part that lacks the level leaves NULL's code, which is 0.
@@ -136,6 +142,24 @@ void Visits::AddLevels(std::span<const fragment::Facts> parts, std::span<const C
         level.follows.push_back(std::to_underlying(finer));
     }
   }
+}
+
+void Visits::Recode(std::uint32_t id, std::span<const Value> all) {
+  Level& level = levels_.at(id);
+  const std::vector<Value> own = std::exchange(level.labels, {});
+  if (own.size() == all.size()) return;
+  std::vector<std::uint32_t> places;
+  for (std::uint32_t place = 0; const Value& label : own) {
+    while (all[place] != label) ++place;
+    places.push_back(place);
+  }
+  const auto recode = [&](const auto& from, auto& to) {
+    to.resize(from.size());
+    std::ranges::transform(from, to.begin(),
+                           [table = places.data()](auto code) { return table[code]; });
+  };
+  const auto old = std::exchange(level.codes, CodesFor(all.size()));
+  std::visit(recode, old, level.codes);
 }
 
 }  // namespace shellcube::cube

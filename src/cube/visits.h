@@ -36,6 +36,10 @@ class Visits {
   void AddLevels(std::span<const fragment::Facts> parts, std::span<const ColumnId> levels);
   void Finish() { places_ = std::vector<std::uint32_t>(); }
 
+  // Makes the level's codes places in `all`, and frees its own labels.
+  // Requires: `all` ascends, and has those.
+  void Recode(std::uint32_t id, std::span<const Value> all);
+
   [[nodiscard]] std::size_t rows() const { return is_first_.size(); }
   [[nodiscard]] std::uint32_t sorted_by() const { return sorted_by_; }
   [[nodiscard]] Sign sign() const { return sign_; }
