@@ -1,10 +1,14 @@
 // The parts of an Execution that use mini-cubes, and that teach the table which ones it needs.
+#include <algorithm>
 #include <functional>
+#include <limits>
 
+#include "base/work.h"
 #include "cluster/erasure/marks.h"
 #include "cube/cell_plan.h"
 #include "cube/file.h"
 #include "cube/kinds.h"
+#include "cube/needs.h"
 #include "gateway/execution.h"
 #include "query/cuboid/split.h"
 
@@ -16,7 +20,30 @@ constexpr std::chrono::milliseconds kCubePatience{50};
 // The CPU time that asking one node takes, at both ends, beyond the scan that the node reports.
 constexpr double kAskingNs = 50'000;
 
+void OpenRangesIn(pb::Expr& test, const schema::Dictionary& dictionary) {
+  if (test.op() == pb::Expr::AND) {
+    for (pb::Expr& part : *test.mutable_args()) OpenRangesIn(part, dictionary);
+  }
+  const auto& bounds = test.set().bounds();
+  if (!cube::TestsColumn(test) || bounds.size() != 2 || bounds[0] == bounds[1]) return;
+  const auto& level = dictionary.column(ColumnId{static_cast<std::uint32_t>(test.args(0).value())});
+  const bool is_text = level.size() != 0;
+  if (const auto values = level.values(); !is_text && !values.empty() && values.back() <= bounds[1])
+    test.mutable_set()->set_bounds(1, std::numeric_limits<std::int64_t>::max());
+}
+
 }  // namespace
+
+// Cells count people since a day, but not between two. A range that ends today is of the first
+// kind.
+Status Execution::OpenRanges(pb::Cuboid& cuboid) const {
+  if (!cuboid.has_filter() || std::ranges::none_of(cuboid.aggregates(), cube::CountsEntities))
+    return {};
+  return Attempt([&] {
+    OpenRangesIn(*cuboid.mutable_filter(), table_->dictionary->dictionary);
+    return Status();
+  });
+}
 
 Result<query::Partial> Execution::AskCube(const cube::CubeRoute& route, const pb::Cuboid& cuboid) {
   const Source& fragment = table_->cubes.at(route.fragment);

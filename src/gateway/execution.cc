@@ -52,7 +52,8 @@ Result<Bytes> Execution::Run(pb::RunRequest request) {
     request.set_avoid_cubes(true);
     if (request.plan_only()) ListStartsFor(request.cuboid());
   }
-  const query::Lowered lowered = SC_TRY(query::Lower(std::move(*request.mutable_cuboid())));
+  query::Lowered lowered = SC_TRY(query::Lower(std::move(*request.mutable_cuboid())));
+  if (!request.avoid_cubes()) SC_TRY(OpenRanges(lowered.cuboid));
   auto route = request.avoid_cubes() ? std::nullopt : table_->router->Plan(lowered.cuboid);
   if (route && route->lags()) route.reset();  // A scan is needed too, so a strategy must be chosen.
   reply_.set_path(route ? pb::QUERY_PATH_CUBE : pb::QUERY_PATH_ASSEMBLY);

@@ -59,6 +59,7 @@ class Execution {
  private:
   Result<query::Answer> Assemble(const query::Lowered& lowered, const query::TableEstimates& table,
                                  const pb::RunRequest& request);
+  Status OpenRanges(pb::Cuboid& cuboid) const;
   Result<query::Partial> AskCube(const cube::CubeRoute& route, const pb::Cuboid& cuboid);
   Result<query::Partial> ReadCells(const cube::CellPlan& plan, const pb::Cuboid& cuboid);
   Result<query::Partial> ScanWhatCubesLack(const pb::Cuboid& cuboid);

@@ -42,7 +42,9 @@ TILES = [
     # A person may be in several of these regions, so cells must refuse.
     ("sex", f"{COUNT}, count(cost)", ["region <> {region}"]),
 ]
-PERIODS = ["true", "year = {year}", "year >= {year}", "day BETWEEN {day} AND {day} + 700"]
+# The last is as good as the one before it, until a batch brings 2025.
+PERIODS = ["true", "year = {year}", "day BETWEEN {day} AND {day} + 700", "year >= {year}"]
+PERIODS += ["year BETWEEN {year} - 1 AND 2024"]
 
 
 class Visits:
@@ -226,6 +228,8 @@ def test_cells_alone_answer_only_what_adds_up(visits):
     with visits.session() as session:
         wait_until(lambda: "Path: cube" in explained(session, SINCE))
         wait_until(lambda: "Cubes Helped: true" in explained(session, f"{BY_MONTH} GROUP BY 1"))
+        to_date = SINCE.replace(">= 2023", "BETWEEN 2023 AND 2025")
+        wait_until(lambda: "Path: cube" in explained(session, to_date))
         for other in "year BETWEEN 2022 AND 2023", "(year >= 2023 OR year IS NULL)":
             assert "Path: cube" not in explained(session, SINCE.replace("year >= 2023", other))
 
