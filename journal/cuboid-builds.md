@@ -36,6 +36,8 @@ the same size add up to the right number of facts, and to wrong cells.
 
 ## No waiting
 
+[Cuboids that lag](lagging-cuboids.md) have since replaced this design.
+
 | Option | Verdict |
 |---|---|
 | Hold the lock for each round | a round is about a minute beside queries, and grows with the table |
@@ -67,6 +69,4 @@ small while they fit in memory, and will not be after a year. A round should the
 - **`create` took over a minute with a rack down, and the cause is unknown.** It takes no table's lock, so it did not queue behind the build.
   On 0.3.1, with 4 of 40 nodes paused, queries running and `optimize` started, five of them ended in 8 to 33 s on four overloaded cores. One suspect is that a
   commit which loses a race starts again with no priority, while repair commits every few seconds. Another is that the build had left the state's holders short of memory.
-- The chooser and the router don't know that a group was given up, so no learned cuboid takes its place.
-- A batch's own deltas still delay its acknowledgement. A cuboid could instead say which batches it has, and a scan add the rest.
 - None of this has run at 1.5 billion facts. Districts were run only in unit tests.

@@ -37,7 +37,7 @@ The guess was that build work would, since it is the budget that binds on a larg
 | Scanning saved | 22.5% | 23.3% | 24.3% | 24.8% | 24.3% |
 
 It is the log that runs out. Past a thousand or two, the next cuboids serve forms that were seen once.
-The budget was 14 µs, and is 8, since on 400 machines cuboids were half of a night's work on the nodes (the figures at 10 million facts are at 14). What did matter was the largest cuboid allowed, since the dearest statements need large ones.
+The budget was 14 µs, and then 8 ([now 16](people-in-cells.md#what-cells-save)), since on 400 machines cuboids were half of a night's work on the nodes (the figures at 10 million facts are at 14). What did matter was the largest cuboid allowed, since the dearest statements need large ones.
 The first version sent every node's pieces straight to the fragment's builder, which capped a cuboid at 60
 million sent cells. A cap of 200 million gave 25.4% for 23.3%, so cuboids now merge by districts, as groups do.
 
