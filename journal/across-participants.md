@@ -41,10 +41,14 @@ printed digits, took its backend from 4.2 s to 2.3. Those are single runs, and t
 At 100 million facts, on three nodes of 2 GiB, 45 of the 46 questions were answered, in at most 11 s. Those answers were not checked. The top people of each year
 were refused: a sum was guessed to have 200 values, so its ties seemed too many to cut. A computed key is now taken not to tie, and that question takes 8 s.
 
+Squares, cubes and fourth powers were later moved to the nodes, which took that question to 376 to 561 ms, against DuckDB's 549 to 681. PostgreSQL rounds a power to a scale that depends on
+the base's size, so the compiler asks it where that scale changes. Indexing a dense look-up without branches took skewness to 4.1 times DuckDB. The logarithm is still 12 to 16 times,
+the deviation of a ratio 7 to 9, and age from days 3.
+
 ## Left
 
 - Each piece of a quotient is computed again by every aggregate that reads it, about 19 times for a deviation. A scan should evaluate a shared expression once.
 - `avg(cost / expected)` and `avg(power(cost - expected, 2))` are still refused past 2 million different inputs. They need an operator that evaluates a numeric expression
   in 256 bits, with PostgreSQL's rules for scale. A numeric logarithm can be proved equal only by following PostgreSQL's own algorithm.
 - A limited rank beside another kind of window function is not cut, and `LATERAL (... LIMIT 3)` still takes requests for each outer row.
-- Matching controls by `row_number` in strata brings the gateway a row for each person. It needs repartitioning on the exchange.
+- A sum of a long look-up sorts its values for nothing, which is about a third of skewness's time in the backend.

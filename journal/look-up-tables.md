@@ -46,6 +46,7 @@ most of three runs. The machine's load was about 200 on 32 cores, which inflates
 - With only a count of members, a label that no fact has seemed common, and a fallback ran the side of a join that an ordinary table skips. Short dictionaries are now listed whole.
 - The judge of random statements now also tries joins in their written order, since two errors were PostgreSQL's own under that order.
   One difference is left in the last 12,000, and 0.3.1 has it too: seed 11880250837 raises an error from one side of an `INTERSECT ALL` whose answer is empty.
+  PostgreSQL orders those sides by its estimates, so the judge now tries each first.
 
 ## Left
 

@@ -14,9 +14,24 @@ brought PostgreSQL a row for each fact or person, and were refused past its limi
 | How many exchanges? | One level. The pass looks for keys that every join, window and group above it has | A chain needs the shares' results kept between rounds |
 | When? | If PostgreSQL would otherwise get 100,000 rows, and no side is a small table | Always: a small join is quicker without a second round |
 
+## Numbers
+
+CPU ms at 12 million facts, the least and most of three runs, [taken as before](look-up-tables.md#numbers) under a load of about 200. Every answer agreed.
+
+| Question | Ours | DuckDB |
+|---|---|---|
+| All contacts by site and day | 8,730 to 10,584 | 6,256 to 7,511 |
+| Matched controls, by `EXISTS` | 4,955 to 6,525 | 3,138 to 3,785 |
+| Gaps between a site's visits | 4,442 to 6,005 | 2,370 to 2,745 |
+| Ranks of all 400,000 people | 370 to 525 | 1,325 to 2,179 |
+
+In another round the gaps took 2.2 times DuckDB's. A quarter of the contacts' time is gathering rows into the order of their hashes. Nothing was run at 100 million facts.
+
 ## What went wrong
 
 A share was first cut into 32 steps, for fairness. The scheduler gave those to several lanes at once, and counts were wrong. It is now one step.
+
+Random statements found that a full join of two lists could lie above an exchange. Its unmatched rows come in as participants of their own, so the pass now leaves such a plan to others.
 
 ## Left
 

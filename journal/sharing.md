@@ -22,6 +22,14 @@ gateway's polling. A gateway used to list all the users each second, and now rea
 
 At first only compressed bytes were counted. A table of one repeated letter would then have cost each gateway 24 MB for 4 KiB of the allowance.
 
+## Large tables
+
+Past 1 MiB, the rows are the files of a shard that belongs to no fact table. Placement, repair, the purge and backups already go by shards, and the gateway gains
+only the right to send that kind. The files are parts of 4 MiB as text, so a withdrawal rewrites only those that held the participant, and a gateway replaces only their rows.
+
+In single runs on a crowded machine, with three nodes and 5 million rows of an id and a date: sharing took 11 s, a withdrawal of one person 2.5 s and of 100 people 13 s,
+and a wiped gateway was back in 9 s. The first join to 12 million facts took 1.7 s. Every withdrawal still reads all the parts.
+
 ## Sharing by a call, not by DDL
 
 `CREATE TABLE cardio.codes` would read better. But then every `INSERT`, `ALTER` and rollback on any gateway would have to reach the
