@@ -10,20 +10,21 @@ These were weighed, and only the last was built.
 | Marks as | For | Against |
 |---|---|---|
 | A file of row positions for each slice | A scan clears bits | A retraction writes 16,384 files three times, which a full disk can't. Every merge, split and new format has to carry positions over, for each release |
-| **Conditions in the state:** entities and batches | They outlast any rewrite, fit in a disk's reserve, and are what 0.3.1 stored, so nothing is migrated | Scans pay for a filter until the purge, and a long list goes with every request |
+| **Conditions in the state:** entities and batches | They outlast any rewrite, fit in a disk's reserve, and are what 0.3.1 stored, so nothing is migrated | A node must work out the rows once for each run |
 
 `marked_rows` counts the marked rows that runs still have. Learned cuboids vouch for themselves by the table's number of facts, so that must stay exact. A state without
 it, as all earlier ones are, has given up its cubes.
 
 ## Choices
 
-- **The filter is added where a request leaves for the slices.** It used to be added first, which hid every query from the cubes.
+- **Marks travel with a parcel,** whose name covers them, and the node keeps a bitmap for each run. A load shares the older runs' bitmaps, so their participant sets stay.
+  At first the gateway added them to each request's filter, at the cost that is measured below.
 - **Marks overlap.** A withdrawn person's rows in a marked batch were subtracted already, so every build is told the marks. Somebody with no facts left may still have rows, and is marked too.
 - **Entities and batches are apart.** An entity's mark comes off with its slice. Those slices go first, and the labels straight after them.
   The first version purged labels only when no mark was left, and took slices in order. The log of a random test showed each retraction sending it back to the first slices.
 - **Labels follow the runs, not the facts.** A marked row keeps its labels, so no scan meets a value that the dictionary lacks.
 - **Slices are rewritten under the lock of compaction,** so loads go on. Labels need the lock that stops loads, since a load may take up one that seems unused.
-- **A run is skimmed,** with `MADV_RANDOM` and its sections' checksums, on the disk's tether. A node still hashes a run that it hasn't opened since it started.
+- **A run is skimmed,** with `MADV_RANDOM` and its sections' checksums, on the disk's tether.
 - **Every backup finishes a pending purge.** Otherwise one that is made just after a withdrawal would hold the person, which 0.3.1's didn't unless disks were full.
 
 ## What it gains and costs
@@ -44,22 +45,63 @@ The new build had other changes too, and no larger table was tried.
 | A count and a sum | 1.7 to 1.8 | 2.5 to 2.6 | 2.6 to 3.0 |
 | People by region | 2.6 to 2.9 | 3.1 to 3.4 | 3.3 to 3.8 |
 
-So until the purge the filter costs these scans 17 to 67%, where the aim is 5%. That needs the bitmaps below.
+So the filter cost these scans 17 to 67%, where the aim is 5%. A marked batch also kept scans from participant sets.
 
-A marked batch keeps scans from participant sets until its last slice is done. Labels count towards limits until the purge. An older test caught that: after a retraction of 13 million labels, `max(site)` is still refused until then. A load finishes
-the purge and tries again, but [a replacement can't](bugs/replaced-labels-still-count.md).
+## Bitmaps, conditions and keys
+
+A `Mark` is a range of batches, with tests of levels' values or with keys. The survey that counts its facts also narrows it to the batches and slices that have any, so other slices are not even opened again.
+
+`--replace-by` needed somewhere to keep its keys, for as long as a release keeps the old rows. Only the last of these was built.
+
+| Keys are | Against it |
+|---|---|
+| In the state | A nightly load with the option may replace millions of facts |
+| In a file of the table | Nodes would fetch it while a query waits, and a withdrawal would have to find the ids in it |
+| The new batch's own rows | They can be retracted and purged while the mark stands. With no entity they are in other slices |
+| **Rows of the same slice, under the negative of the batch's number** | A small run for each slice that loses facts. A table with no entity can't be split while it has any |
+
+As rows, they are repaired, split, backed up and purged of the withdrawn by the code that was there. Only keys that matched are stored. At first they stayed as long as their mark, so a key could
+keep a label of a purged fact that no release had. A purge now takes those that match no row which it leaves.
+
+A condition is stored as ranges of values and label numbers. A restore can't use those, since after an earlier restore the same number may be another label. So the table logs the condition's text too.
+
+A load now builds its batch first, and marks afterwards. A refused file used to cost the whole retraction.
+
+The same script ran on 6 million full-width facts and three nodes of one thread, with three seeds, on four cores of a machine at a load of 100 to 250. It checked every count. Loading a night of 2% took 0.9 to 1.7 CPU seconds.
+
+| Seconds | To the exit | Its CPU | CPU to `purged` |
+|---|---|---|---|
+| Withdrawing one | 0.3 to 0.5 | 0.3 to 0.4 | 1.3 to 1.5 |
+| Withdrawing 200 | 1.1 to 2.0 | 2.0 to 2.3 | 13 to 16 |
+| Correcting 1,000 rows | 1.4 to 2.6 | 2.1 to 3.3 | 13 to 19 |
+| Retracting a night | 0.6 to 1.1 | 0.9 to 1.3 | 2.3 to 2.9 |
+| Retracting a year of 4% | 1.4 to 2.1 | 2.7 to 3.2 | 13 to 17 |
+
+Here 200 people touch every slice, as they wouldn't among thousands. No table of 365 nights was tried.
+
+Then about 1% of the facts were marked, by scattered dates, and a release without those marks took turns with the present on the same runs. These are from two seeds, with the scan of 0.3.1.
+
+| Scan | More CPU with the marks |
+|---|---|
+| One year, by clinic | -2 to 2% |
+| A cohort (one seed) | 1 to 2% |
+| People by region | 4 to 7% |
+| A count and a sum, with no filter | 11 to 32%, since no block is whole any more |
+
+## The cubes at the commit
+
+Negative deltas were considered, so that a commit would write only what it takes away. They were not built. A table's groups have at most a million cells by plan, whatever its history, and the purge would
+have to merge the deltas at once anyway. Withdrawing one from 6 million facts takes 0.3 CPU seconds in all. What did follow the history was the rebuilding of the groups once a sixteenth of the facts
+went. A large table now subtracts those too, and gets its minima and maxima back from a new layout, which is built beside loads.
+
+A retraction still decodes every fact that it takes. So an expired year costs a year's facts at the commit, while loads wait. Giving up the cubes would acknowledge it in seconds, but
+would send every query to the scans until they were built again.
 
 ## What is left
 
-1. **Bitmaps on the nodes.** A parcel names its table's marks. The node derives a bitmap for each run, as `MarkedRows` does, keeps it in the cache, and clears it from a block's first mask.
-   Participant sets are made without those rows. The gateway's filter then goes, and a long list travels once.
-2. **Cubes lose rows by a negative delta.** The commit still rewrites every cube file, and rebuilds the groups if over a sixteenth of the facts go. The purge would merge the deltas instead.
-3. **`retract --where` and `--replace-by`** are further kinds of mark: a condition, or a file of keys, each with the last batch that it applies to.
-4. **Releases share runs.** A release sees the batches up to its last that weren't retracted by its epoch, which `batch_log` already says. The purge moves a kept batch's rows into runs of their own
-   in the same slice, which the present's parcels leave out and compaction keeps apart. So the present pays no filter, a correction costs one batch, and dropping a release deletes whole files.
-   One dictionary serves all. It needs step 1 first, and releases lose the frozen copy's cubes.
-   To migrate, decode from each frozen copy only the batches that its origin has retracted, and feed them to the origin's slices as kept runs. Labels must go by their text, since the origin may have purged one
-   and given it a new number. Until then, a withdrawal gives up each frozen copy's cubes, and reads the copy to build them again.
+- A few rows are taken from a run by decoding all of it, which is most of what a withdrawal or a correction costs at its commit.
+- The purge rewrites a run for one corrected row, and the next backup copies it. Leaving corrections to compaction would be far cheaper, but `purged` would then mean less.
+- A query's limits count [removed labels](bugs/replaced-labels-still-count.md) until the purge.
 
 ## A purge is no withdrawal
 

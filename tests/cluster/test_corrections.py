@@ -4,6 +4,7 @@ import itertools
 import random
 
 import pytest
+from test_releases import holds
 
 from harness import wait_until
 
@@ -128,6 +129,9 @@ def test_a_condition_that_is_not_understood_removes_nothing(shared):
         "day < 2020-01-01": "needs AND at",
         "day < 2020": "not a value of day",
         "day < '01/02/2020'": "not a value of day",
+        "region < DATE '2020-01-01'": "not a value of region",
+        "region < '2020-01-01'::date": "not a value of region",
+        "day < '2020-01-01'::text": "not a value of day",
         "year = ''": "not a value of year",
         "region = North": "needs a value",
         "region = 'North": "closing quote",
@@ -176,6 +180,7 @@ def test_a_load_replaces_the_facts_with_its_keys(shared, has_entity):
     bad = table.file([facts[0], {**facts[1], "cost": "seven"}])
     assert "seven" in table.refusal("load", "--batch", "bad", "--replace-by", "visit", bad)
     assert "visit" in table.refusal("load", "--batch", "bad", "--replace-by", "vist", bad)
+    assert "no column" in table.refusal("load", "--batch", "bad", "--replace-by", "", bad)
 
     # The facts that a batch replaced stay gone without it.
     table.run("retract", "--batch", step)
@@ -186,6 +191,35 @@ def test_a_load_replaces_the_facts_with_its_keys(shared, has_entity):
         if release:
             shared.run("release drop", release)
             del releases[release]
+
+
+def test_the_keys_of_purged_facts_leave_with_them(shared):
+    table = Table(shared)
+    old = [{**table.row(), "id": one, "region": "kept"} for one in (1, 2)]
+    wrong = {**old[0], "region": "secret-label"}
+    table.run("load", "--batch", "old", table.file(old))
+    shared.run("release create", table.name)
+    table.run("load", "--batch", "wrong", table.file([wrong]))
+    table.run("load", "--batch", "fix", "--replace-by", "region", table.file([wrong, old[1]]))
+    table.run("retract", "--batch", "fix")
+    wait_until(lambda: shared.status()["purged"])
+    assert not holds(shared, "secret-label")
+    assert table.totals() == (1, old[0]["cost"])
+    assert table.totals(release=table.name)[0] == 2
+
+
+def test_parts_agree_on_what_they_replace(shared):
+    table = Table(shared)
+    rows = [{**table.row(), "visit": visit} for visit in range(40)]
+    table.run("load", "--batch", "old", table.file(rows))
+    load, by = ("load", "--batch", "new", "--part"), ("--replace-by", "visit")
+    first, second = table.file(rows[:10]), table.file(rows[10:30])
+    with shared.spawn(*load, "1/2", "--table", table.name, *by, first) as writer:
+        refusals = [table.refusal(*load, "2/2", *words, second) for words in ((), (by[0], "site"))]
+        assert "in place of 30 earlier rows" in table.run(*load, "2/2", *by, second)
+        writer.communicate()
+    assert all("part 1 differs" in told for told in refusals)
+    assert table.totals()[0] == 40
 
 
 def test_a_restore_repeats_a_later_retraction(make_cluster, tmp_path):

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import re
 import signal
 from collections import Counter, defaultdict
 from functools import partial
@@ -24,6 +25,7 @@ note = ["note text"]
 """
 PEOPLE = [f"person-{number:04}" for number in range(1500)]
 COLUMNS = ["person", "site", "drug", "note"]
+ALTER = "new layout|change of schema"
 TOTALS = "SELECT {}, count(*), sum(cost) FROM visits GROUP BY 1"
 VISITS = "SELECT n, count(*) FROM (SELECT count(*) AS n FROM visits GROUP BY person) p GROUP BY 1"
 
@@ -221,9 +223,9 @@ def test_loads_and_removals_go_on_beside_new_layouts_and_splits(make_cluster):
             altering.send_signal(signal.SIGSTOP)
             try:
                 # A second change would be that of its last step, which has the lock.
-                is_building = str(cluster.status()["changes"]).count("new layout") == 1
+                is_building = len(re.findall(ALTER, str(cluster.status()["changes"]))) == 1
                 change()
-                assert not is_building or "new layout" not in visits.stderr
+                assert not (is_building and re.search(ALTER, visits.stderr))
             finally:
                 altering.send_signal(signal.SIGCONT)
             told = altering.communicate()[1]

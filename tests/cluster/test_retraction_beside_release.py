@@ -46,6 +46,10 @@ def retract(cluster, disks):
     cluster.run("withdraw", "--table", "visits", *range(300))
     wait_until(lambda: cluster.status()["purged"], 300)
     assert (count(cluster), count(cluster, "q1")) == (4699 * 81 + 30_000 - 300 * 8, 4699 * 102)
+    left = count(cluster)
+    cluster.run("release drop", "q1")
+    wait_until(lambda: cluster.status()["purged"], 300)
+    assert count(cluster) == left
 
 
 def on_small_disks(folder):

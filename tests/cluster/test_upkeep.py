@@ -6,6 +6,7 @@ import subprocess
 
 import duckdb
 import pytest
+from test_lost_disks import CONTROLLERS
 
 from harness import wait_until
 
@@ -104,3 +105,23 @@ def test_releases_with_corrections_take_little_room(large):
         assert count == 300_000
         sums.add(total)
     assert len(sums) == 10
+
+
+def test_a_large_retraction_is_subtracted_and_its_extremes_come_back(large):
+    def ask(aggregates):
+        sql = f"SELECT site, {aggregates} FROM visits GROUP BY 1 ORDER BY 1"
+        with large.connect(options="-c shellcube.result_cache=off") as session:
+            rows = session.execute(sql).fetchall()
+            plan = str(session.execute(f"EXPLAIN ANALYZE {sql}").fetchall())
+            session.execute("SET shellcube.use_cubes = off")
+            assert session.execute(sql).fetchall() == rows
+        return "Path: cube" in plan
+
+    load(large, "wrong", 60_000)
+    large.kill(*CONTROLLERS)
+    large.run("retract", "--table", "visits", "--batch", "wrong")
+    wait_until(lambda: ask("sum(m0)"))
+    extremes = ", ".join(f"max({name})" for name in MEASURES[:8])
+    assert not ask(extremes)
+    large.start(*CONTROLLERS)
+    wait_until(lambda: ask(extremes), 120)

@@ -111,12 +111,14 @@ const Command kLoad(
           ->required();
       app.add_option("--replace", request.replace, "Retract this batch in the same epoch")
           ->type_name("NAME");
-      app.add_option("--replace-by", request.replace_by,
-                     "In the same epoch, remove each earlier fact that equals one of the batch's "
-                     "rows in the entity and these columns")
+      app.add_option_function<std::string>(
+             "--replace-by",
+             [&request](const std::string& names) {
+               request.replace_by = absl::StrSplit(names, ',');
+             },
+             "In the same epoch, remove each earlier fact that equals one of the batch's "
+             "rows in the entity and these columns")
           ->type_name("COLUMN[,COLUMN]")
-          ->delimiter(',')
-          ->allow_extra_args(false)
           ->excludes("--replace");
       app.add_option("FILE", request.paths, "Files, or folders of them")->required();
       app.add_option_function<std::string>(

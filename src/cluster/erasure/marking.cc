@@ -19,6 +19,8 @@ namespace {
 
 // Past one row in so many, groups would lose most of their minima and maxima, so they are rebuilt.
 constexpr std::uint64_t kRowsPerSubtracted = 16;
+// That takes about a CPU second. With more facts left, it is done after the commit.
+constexpr std::uint64_t kMostRebuiltAtOnce = 1 << 18;
 
 bool HasRoomForCubes(net::Network& network, const Nodes& nodes, const pb::Table& table) {
   Room room = Room::Measure(network, nodes);
@@ -58,14 +60,17 @@ Result<Marking::Cubes> CubesWithout(net::Network& network, const Change& change,
   pb::Table marked = table;
   MarkRuns(marking, marking.rows, marked);
   const std::vector<pb::Shard> holding = SlicesHolding(marked, marking.rows);
+  const bool is_large = marking.facts > RowsOf(table) / kRowsPerSubtracted;
+  bool is_worn = false;
   const auto groups = [&]() -> Result<std::vector<pb::Shard>> {
-    if (marking.facts <= RowsOf(table) / kRowsPerSubtracted) {
+    if (!is_large || RowsOf(marked) > std::max(marking.facts, kMostRebuiltAtOnce)) {
       const CuboidWork work{.fragments = std::views::iota(0U, table.layout().cube_fragments()) |
                                          std::ranges::to<std::set>(),
                             .slices = holding,
                             .drop = marking.rows,
                             .facts = RowsOf(table) - marking.facts};
       auto left = BuildCuboids(network, change.id(), nodes, table, work);
+      is_worn = left && is_large;
       if (left) return std::move(left->shards);
       if (left.error().Is(code::kDiskFull)) return std::unexpected(left.error());
       spdlog::info("can't subtract from the cubes: {}", left.error().cause);
@@ -73,6 +78,7 @@ Result<Marking::Cubes> CubesWithout(net::Network& network, const Change& change,
     return Rebuild(network, change.id(), nodes, marked);
   };
   Marking::Cubes cubes{.groups = SC_TRY(groups())};
+  cubes.is_worn = is_worn;
   const Removal removal{.rows = marking.rows, .slices = holding, .facts = marking.facts};
   for (const cube::Kind kind : cube::kKinds) {
     cubes.learned.push_back(
@@ -96,6 +102,7 @@ void Marking::ApplyTo(pb::State& state, TableId id, Epoch epoch) const {
   }
   MarkRuns(*this, dated, table);
   ReplaceFiles(table, cubes->groups);
+  if (cubes->is_worn) AskForNewLayout(table);
   for (const CuboidSet& set : cubes->learned) set.ApplyTo(table);
 }
 

@@ -19,6 +19,7 @@ struct Marking {
   struct Cubes {
     std::vector<pb::Shard> groups;  // The fragments that change, each with all its files.
     std::vector<CuboidSet> learned;
+    bool is_worn = false;  // The groups have lost most of their minima and maxima.
   };
   std::optional<Cubes> cubes;  // Nothing, if they are given up.
 

@@ -6,7 +6,7 @@
 // for as long as it has kept rows. See journal/mark-then-purge.md.
 //
 // A mark with keys finds them in *key rows*, which lie in the same slices under a negative batch
-// number. A second mark hides those, and they stay for as long as the first does.
+// number. A second mark hides those, and each stays for as long as a kept row has its key.
 //
 // marking.h adds marks, and purge.h works them off.
 #pragma once

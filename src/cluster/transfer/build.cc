@@ -329,6 +329,7 @@ Result<std::vector<pb::Shard>> DropRows(net::Network& network, std::uint64_t cha
                                         std::uint32_t pieces) {
   pb::BuildRequest request;
   *request.mutable_drop() = drop;
+  *request.mutable_marked() = table.erasing().rows();
   request.set_keep_unchanged(true);
   return SC_TRY(RunOnSlices(network, change, nodes, table, slices, request, pieces)).shards;
 }

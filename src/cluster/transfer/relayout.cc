@@ -144,6 +144,12 @@ bool Outgrows(const pb::Table& table, std::uint64_t rows) {
   return planned == 0 ? rows > 0 : rows >= std::max(kLeastRows, kGrowthFactor * planned);
 }
 
+// Planners' estimates are then as far off as they are just before any new layout.
+void AskForNewLayout(pb::Table& table) {
+  pb::Layout& layout = *table.mutable_layout();
+  layout.set_planned_rows(std::min(layout.planned_rows(), RowsOf(table) / kGrowthFactor));
+}
+
 // Each slice is a fair sample of the table, so the first few are enough.
 Result<fragment::Facts> SampleRuns(const pb::Table& table, Files& files, std::size_t wanted_rows,
                                    std::size_t from_rows) {

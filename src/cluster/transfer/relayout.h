@@ -20,6 +20,9 @@ bool HasOnlyGained(const pb::Table& before, const pb::Table& after);
 // Whether `rows` is so far past what the layout was chosen for that it should be chosen again.
 bool Outgrows(const pb::Table& table, std::uint64_t rows);
 
+// Makes the table outgrow its layout, so that the controller builds a new one beside loads.
+void AskForNewLayout(pb::Table& table);
+
 // About `wanted_rows` of the stored facts, at random from slices that have `from_rows` in all.
 Result<fragment::Facts> SampleRuns(const pb::Table& table, Files& files, std::size_t wanted_rows,
                                    std::size_t from_rows);

@@ -92,6 +92,13 @@ class Follower {
                               writer_.parts(), part_.request.parts),
                   "Give every part the same N in --part I/N.");
     }
+    const std::string& replace = part_.request.replace;
+    if (!std::ranges::equal(writer_.replace_by(), part_.key) ||
+        (!replace.empty() && writer_.replaces() != replace)) {
+      return Fail(code::kInvalid,
+                  std::format("part 1 differs on what batch '{}' replaces", writer_.batch()),
+                  "Give every part the same --replace or --replace-by.");
+    }
     return std::nullopt;
   }
 

@@ -135,6 +135,8 @@ class Attempt {
     server_->Open(std::move(theirs), labels_);
     pb::WriterRecord record;
     record.set_batch(part_.request.batch);
+    record.set_replaces(part_.request.replace);
+    record.mutable_replace_by()->Assign(part_.key.begin(), part_.key.end());
     record.set_parts(part_.request.parts);
     record.set_address(server_->address());
     record.set_change(change_.id());

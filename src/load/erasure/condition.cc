@@ -110,8 +110,12 @@ class Parser {
     }
     const bool is_date = TakeWord("date");
     if (Take("'")) {
-      Literal literal{.kind = Literal::Kind::kQuoted, .text = SC_TRY(Quoted('\''))};
-      if (Take("::") && !TakeWord("date") && !TakeWord("text")) return Expected("date or text");
+      Literal literal{.kind = is_date ? Literal::Kind::kDate : Literal::Kind::kQuoted,
+                      .text = SC_TRY(Quoted('\''))};
+      if (is_date || !Take("::")) return literal;
+      literal.kind = TakeWord("text") ? Literal::Kind::kText : Literal::Kind::kDate;
+      if (literal.kind == Literal::Kind::kDate && !TakeWord("date"))
+        return Expected("date or text");
       return literal;
     }
     std::string number = Take("-") ? "-" : "";

@@ -12,7 +12,13 @@
 namespace shellcube::load {
 
 struct Literal {
-  enum class Kind : std::uint8_t { kQuoted, kNumber, kBoolean };
+  enum class Kind : std::uint8_t {
+    kQuoted,
+    kNumber,
+    kBoolean,
+    kDate,
+    kText
+  };  // kQuoted has no type yet.
   Kind kind{};
   std::string text;
 };

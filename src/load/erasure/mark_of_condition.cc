@@ -7,6 +7,7 @@
 #include <limits>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "cluster/erasure/marks.h"
 #include "cluster/transfer/deltas.h"
@@ -34,11 +35,25 @@ void AddRange(std::int64_t least, std::int64_t greatest, pb::Mark::Test& test) {
   }
 }
 
+bool Suits(Literal::Kind kind, pb::Type type) {
+  switch (kind) {
+    case Literal::Kind::kQuoted:
+      return true;
+    case Literal::Kind::kNumber:
+      return type == pb::TYPE_INTEGER || type == pb::TYPE_BIGINT;
+    case Literal::Kind::kBoolean:
+      return type == pb::TYPE_BOOLEAN;
+    case Literal::Kind::kDate:
+      return type == pb::TYPE_DATE;
+    case Literal::Kind::kText:
+      return type == pb::TYPE_TEXT;
+  }
+  std::unreachable();
+}
+
+// It is 0 for text.
 Result<std::int64_t> ValueOf(const Literal& literal, const pb::ColumnSchema& level) {
-  const bool is_whole = level.type() == pb::TYPE_INTEGER || level.type() == pb::TYPE_BIGINT;
-  const bool suits =
-      literal.kind == Literal::Kind::kQuoted ||
-      (literal.kind == Literal::Kind::kNumber ? is_whole : level.type() == pb::TYPE_BOOLEAN);
+  const bool suits = Suits(literal.kind, level.type());
   if (suits && level.type() == pb::TYPE_TEXT) return 0;
   if (const Value value = suits ? ParseValue(literal.text, level, {}).value_or(Value()) : Value()) {
     return *value;
@@ -46,7 +61,7 @@ Result<std::int64_t> ValueOf(const Literal& literal, const pb::ColumnSchema& lev
   return Fail(code::kInvalid,
               std::format("{} is not a value of {} ({})", Excerpt(literal.text), level.name(),
                           schema::SqlTypeName(level)),
-              "Put text in single quotes, and write a date as '2020-01-31'.");
+              "Put text in single quotes, with no type, and write a date as '2020-01-31'.");
 }
 
 Status AddValues(const Term& term, const pb::ColumnSchema& level, pb::Mark::Test& test) {

@@ -13,6 +13,7 @@
 #include "node/build/build_job.h"
 #include "node/build/cube_feed.h"
 #include "node/build/marked_rows.h"
+#include "node/build/spare_keys.h"
 
 namespace shellcube::node {
 namespace {
@@ -102,7 +103,7 @@ class SliceBuilder {
   Status Build(Unit& unit) {
     SC_TRY(job_.Continue());
     RowNumbers left_out;
-    if (!unit.files.empty()) left_out = SC_TRY(left_out_.In(*unit.files.front()));
+    if (!unit.files.empty()) left_out = SC_TRY(LeftOut(unit, *unit.files.front()));
     const bool loses_rows = cluster::DropsRows(request_) && !left_out.empty();
     const bool is_kept = !loses_rows && KeepIfWanted(unit);
     if (is_kept && !cubes_) return {};
@@ -120,6 +121,12 @@ class SliceBuilder {
     if (rows == unit.rows && left_out.empty()) return emit(SC_TRY(Read(unit)));
     const pb::File& run = *unit.files.front();
     return DecodeInParts(job_, run, OtherRows(run, left_out), rows, unit.threads, emit);
+  }
+
+  Result<RowNumbers> LeftOut(const Unit& unit, const pb::File& run) const {
+    if (!cluster::DropsRows(request_) || run.period() != fragment::kKeysPeriod)
+      return left_out_.In(run);
+    return SpareKeyRows(job_, left_out_, request_.tasks(unit.task), run);
   }
 
   bool KeepIfWanted(Unit& unit) const {
