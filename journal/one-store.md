@@ -3,8 +3,8 @@
 The nodes are the limit, so p99 follows what a statement costs them. On 400 machines, 17 to 22% of their CPU went to copying and hashing, which
 the benchmark couldn't see. The aim is half of 0.3.1's CPU for `hard`, at both [densities](../docs/benchmarks.md#method).
 
-**That aim is not met.** The cache and the other quick gains are built, and save about a tenth. This entry has their numbers, fixes the stored form of the next
-run format, which isn't built, and lists what is left.
+**That aim is not met.** The cache and the other quick gains came first, and save about a tenth. Then came [runs in tiles](#runs-in-tiles), with
+[the scan that reads them](one-scan.md). Against the build before them, scans take 0.87 on day one, and 1.11 at the year's end.
 
 ## How it was measured
 
@@ -99,55 +99,58 @@ The guess was that a few kernels would give another fifth. The profile is flat: 
 `experiments/scan_replay/gathers.patch` has the last four. Row lists are hardly worth their code, and can go with the old scan. The rest needs fewer steps for each chosen row, which is what tiles and node-wide codes give.
 A prototype of those took 0.6 to 0.75 of 0.3.1's time with the same memory, so half also needs the wide tops.
 
-## The next run format
+## Runs in tiles
 
-`SCRUN002` keeps the frame of `SCRUN001`: the version, sections, a directory, and its length and checksum. It keeps each run's own hierarchy codes, labels, starts and zones, so nothing
-is agreed across the cluster. In the prototype, table-wide codes took 117 to 302 bytes a fact against 71, and gained 1% with a cache.
+[The format](../docs/run-format.md) keeps each run's own hierarchy codes, so nothing is agreed across the cluster. In a prototype, table-wide codes took 117 to 302 bytes a fact
+against 71, and gained 1% with a cache.
 
-| Matter | Stored form |
+These figures are from a virtual EPYC with AVX-512, at a load of 130 to 230 on 32 cores, where **equal builds differed by up to 5%.** Most are one pass of 400 to 800 recorded scans, after 1,600 or more.
+*Day one* is 5.6 million facts in 16 runs, with 119 bytes of cache a fact. *Year end* is as many of the shuffled shape in 32, with 51. Every answer had the earlier build's digest.
+
+| `blocks`, with no cache | |
 |---|---|
-| Order of rows | by fragment, then tile, then the whole code of the first fragmentation dimension, which is normally the date |
-| Fragments | by `fragment_by`, as now, but a cut is made only while each tile keeps about 1,000 rows of a fragment. Neighbouring members of the first dimension share one |
-| Participants | numbered by arrival in their slice, 256 to a tile. A run lists its ids in order, and the number of each. Opening a slice checks that its runs agree. A purge leaves a number unused, and a split or a whole rewrite numbers afresh |
-| Tiles | for each fragment, the end of each tile's rows, in 32 bits. Each row has a byte for its participant within the tile. There are no segments |
-| Blocks | up to 4,096 rows, ending with their fragment. All columns are cut at the same rows |
-| A level's section | its blocks in order. A block has the planes that the level adds, so a roll-up still reads only a prefix, and neighbouring blocks are one read |
-| Sparse blocks | where one code has most of a block, the first level's block begins with that code and a bitmap of the other rows, and the planes have only those. A block of one code has no planes |
-| A participant's dimensions | one that is constant for each participant of the run has one code for each, in the order of their numbers |
-| A measure's block | a bitmap of the rows that aren't NULL, if any is, and packed integers with the block's own base and width |
-| Checksums | each section has a table of its blocks' ends and XXH3 checksums, 12 bytes for each. The directory has that table's checksum, so opening reads no table. They add 1.1 bytes a fact at 380 columns |
-| Timestamps | a measure of microseconds, which needs nothing new in either version. Whole seconds would waste 20 bits, so a measure has a `step`: the greatest common divisor of its distances from the base |
-| Old runs | a `File` in the state gets the run's version, where 0 is `SCRUN001`. A node converts such a run through `Decode` when it opens it, and compaction rewrites them, oldest slice first |
+| Bytes a fact | 71 to 72, against 86 before on day one and 75 at the year's end. Cut into runs of 44,000 rows, 82 |
+| Building | 400 ns a fact, and 710 in those small runs |
+| Converting a `SCRUN001` | 510 to 790 ns a fact |
+| Copying, checking and unpacking codes of up to 8 bits; longer ones | 0.08; 0.20 to 0.26 ns a row |
+| Measures of 1, 2, 4 and 8 bytes | 0.08, 0.15, 0.32 and 1.0 ns a row |
+| A level's members | 21 µs, of which half is finding their node-wide codes |
 
-A builder needs the slice's present numbers, which no load needs today. If fetching them slows loads, the way out is tiles by a hash of the id: in the prototype, with eight runs, that cost 5%.
+### Choices
 
-### Removal marks
+| Matter | Chosen | Instead of |
+|---|---|---|
+| The order of a plane's bits | strided, so that eight planes become bytes in 9 to 18 operations for 64 rows. One codec then serves levels, measures and places | row order, which takes AVX2 8 operations for each plane, and packed integers beside it |
+| Checksums | inside each block, keyed by its place and its stream's salt | a table for each stream, which would itself need copying, checking and caching |
+| Participants' numbers | a builder reads the lists of the slice's runs. A slice whose runs disagree renumbers a copy of the smaller, as it does for an old run | tiles by a hash, which cost the prototype 5%; or refusing such a slice, which would make every concurrent change a risk to answers |
+| Free numbers | are used again, so a slice has no more than it ever had entities | always a new one |
+| Node-wide codes | bounded by a sixteenth of the memory, since they can't be evicted | no bound: statements over 140 levels of 52,000 labels then failed on nodes of 128 MiB |
+| Removal marks | stay conditions in the state. A node derives each run's bitmap once it has aligned the runs, since renumbering moves rows | |
 
-Marks take no room in a run, so they work on either version. The first proposal stored them as row positions, in a file for each slice. They are stored as *conditions* instead: entities, batches, and later keys.
-Those survive a merge, a split and a new format, so releases can share runs with nothing carried over, and a retraction writes no file for each slice.
+### What each change gained
 
-For now they reach a scan as part of its filter. To make them cost under 5%, a node derives a bitmap of each run's removed rows once, and keeps it in the cache.
-
-| Place | Would do |
+| Change | CPU, over without it |
 |---|---|
-| `SourceScan::ScanBlock` | clear those bits from a block's first mask, before the filter. No expression then fails on a removed row, and nothing behind `Selection` knows of marks |
-| `Slice::Open` | mark the entities that have no row left, for scans of entities |
-| `Roster`, `MakeCells` | leave marked rows out themselves, since they read runs without a mask. Cells fit a slice only if they were made with its marks |
+| Fetching a stream's next block while this one is used | 0.6 to 0.7 of the unpacking |
+| One list of a column's kept fragments, and counting one use in eight | opening them fell from 5.5% of the profile to 1%, which is within the noise of the total |
+| Huge pages, by `MADV_COLLAPSE` on what is half resident | 0.83 on day one, for 3% more memory. Advising the whole heap gave 0.84, but the kernel would then bring back what is freed |
+| The same, only where no 64 KiB had been returned | 0.95. That reached 58% of the heap |
+| Fragments of 32,768 rows at the year's end, not about 7,000 | 0.89. With 65,536 it was 0.88, and with one a run 0.88 |
+| One fragment a run on day one, not eight | 0.97, which isn't worth the pruning |
+
+### What failed
+
+At the year's end, 30% of the fragments that scans open aren't in the cache, and reading those is 18% of the time. The earlier format's planes were a quarter of the size, so nearly all of them fitted.
+With 68 bytes of cache a fact, which is what the smaller files leave free, scans take 1.04 of the earlier build's time. In another run, 100 bytes took 0.86 of the time of 51, and 400 gained no more.
+
+| Tried | Year end | Day one |
+|---|---|---|
+| Keeping nibbles and sparse arrays in the cache (`compact_cache.patch`). Misses fell only to 25%, since the tail is flat | 1.00 | 1.11 |
+| Only nibbles; only sparse arrays | 1.00; 1.01 | 1.01; 1.06 |
+| Prefetching all of a pass's views together | | 1.00, and 0.99 with eight runs |
 
 ## What is left
 
-Parts with the same number can be built at the same time, and share no file. Check each against `naive.h`, `tests/stored` and `in_turns.py`. Parts 1a, 1b, 2a and 2b are slower by themselves, so they land together with 3.
-
-| | Part | Files |
-|---|---|---|
-| 1a | Write and read `SCRUN002`, as far as `Decode` and one verified block. Fuzz the reader | `fragment/run*`, `splitter`, `run.proto` |
-| 1b | Node-wide codes for each level of up to 65,536 members, only appended to. A run's table of translations is an item of the cache. Groups are numbered by arithmetic on them | a new `fragment/node_codes`, `scan/group/` |
-| 1c | Twelve disks at once. Before a request's first slice, judge the zones of all its runs, list the sections that the cache lacks, and queue them for each disk. `Source::Describe` and `Load` are already apart | `base/paging`, `node/query/` |
-| 1d | Wide tops, at 13 to 20% of the scanning. A census takes 12 to 20 ns a row, and its second scan 10 more. Hash a participant's keys once, join small keys in one table, keep 16 bits of each row's slot for the second scan, and bound the number of scans | `scan/census`, `group/slots`, `plan/prune` |
-| 1e | Prefer a slice's first holder while queues are about even. It would give a node three times the cache for each fact that it reads, but needs a test of the tail on many machines | `cluster/gather` |
-| 2a | `Selection` and the filters read unpacked blocks. A slot is one column of one fragment, since a block's own would cost 40 bytes for 500. A miss goes through a small ring. Then `stretches`, `read_ahead`, `planes_match` and `row_lists` go | `scan/selection`, `source`, `pass`, `filter/` |
-| 2b | `ReadEntities` in place of segments, and participants' numbers from the runs | `aggregator`, `entity_cells`, `make_cells`, `relation/reader`, `roster`, `slice` |
-| 3 | Loads number their participants and write the new format, and old runs are rewritten | `node/build`, `controller` |
-| 4a | Aggregates take one tile across all runs, so a distinct count or a cohort needs 256 bits a group. Scans with distinct counts are half of the time | `accumulate/distinct`, `entity/` |
-| 4b | Counts and sums share 64-bit lanes | `accumulate/sums` |
-| 5 | Tune for both instruction sets. Measure eight runs against one, and take the manual's figures again | |
+- **Eight equal runs in a slice cost 33 to 37% more than one**, where the aim is 10%. Scans that choose under 1% cost 80% more. Each run has its own views, zones, masks and participants' dimensions, and no one of those is over 4%.
+- Preferring a slice's first holder would give a node three times the cache for each fact that it reads. That is the largest gain left at the year's end.
+- Rows are in date order within a tile, but a period is still found by reading the date's column.
