@@ -254,6 +254,24 @@ def test_merging_a_large_cuboid_stays_within_memory(small_nodes):
         assert session.execute(sql).fetchall() == oracle.execute(sql).fetchall()
 
 
+def test_people_are_counted_within_memory_in_slices_that_must_be_cut(make_cluster):
+    options = ["--memory-mib", MEMORY_MIB, "--threads", 1]
+    cluster = make_cluster(nodes=3, disks=1, options=options)
+    declare(cluster, "t", "id bigint", ["pad bigint"], ["a integer", "b integer", "c integer"])
+    # Half of the facts are of one person, and so in one slice.
+    columns = """CASE WHEN i % 2 = 0 THEN 7 ELSE hash(i) % 30000 END::bigint AS id,
+        (hash(i) >> 1)::bigint AS pad, (hash(i || 'a') % 300)::int AS a,
+        (hash(i || 'b') % 20)::int AS b, (hash(i || 'c') % 5)::int AS c"""
+    oracle = draw(cluster, "t", 1_200_000, columns)
+    sql = "SELECT a, b, count(DISTINCT id) FROM t WHERE c >= 3 GROUP BY 1, 2 ORDER BY 1, 2"
+    with cluster.connect(options="-c shellcube.result_cache=off") as session:
+        for _ in range(5):
+            session.execute(sql)
+        assert peak_mib(cluster, "optimize", "--table", "t") <= MEMORY_MIB
+        wait_until(lambda: "Path: cube" in str(session.execute(f"EXPLAIN {sql}").fetchall()))
+        assert session.execute(sql).fetchall() == oracle.execute(sql).fetchall()
+
+
 def test_a_batch_that_multiplies_the_cells_of_groups_fills_no_memory_or_disk(small_nodes, tmp_path):
     levels, measures = [f"d{k}" for k in range(12)], [f"m{k}" for k in range(10)]
     declare(
