@@ -44,13 +44,6 @@ Result<std::vector<pb::Shard>> RunMerges(net::Network& network, const cluster::C
   return cluster::MergeFiles(network, change.id(), change.base()->state.nodes(), table, merges);
 }
 
-// Such a build ends by taking the removed facts from its cells, for which it needs their rows. Its
-// change keeps them on the disks until then anyway.
-bool IsOvertakingCuboids(const View& view, const pb::Table& table) {
-  const cluster::OpenChange* build = view.Holder(table, pb::TABLE_LOCK_LEARN);
-  return build != nullptr && build->record.seen_version() < view.snapshot->state.erasure_version();
-}
-
 class TableRound {
  public:
   TableRound(cluster::Cluster& cluster, Office& office, const View& view, const Liveness& liveness,
@@ -65,7 +58,6 @@ class TableRound {
   Result<bool> Run(const pb::Table& seen, cluster::PurgeRounds& purge) {
     if (seen.origin() != 0 && Thaw(seen)) return true;
     if (!cluster::AwaitsPurge(seen)) return Compact(seen);
-    if (IsOvertakingCuboids(view_, seen)) return false;
     if (!SC_TRY(purge.Run(cluster_, OptionsFor("purge", seen, pb::TABLE_LOCK_REWRITE))))
       return false;
     office_.Observe(SC_TRY(cluster_.Latest()));

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import random
+import re
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -179,10 +180,20 @@ def test_a_removal_during_every_round_loses_none_of_them(make_cluster):
     facts = Facts(make_cluster(nodes=3, disks=1), seed=5)
     asked = facts.new_questions()
     optimize, removals = facts.start_optimize(), [facts.withdraw, facts.replace, facts.withdraw] * 2
-    while reaches(optimize, "scanning version"):
+
+    def purges():
+        logs = "".join(facts.cluster.log(f"controller-{i}") for i in range(3))
+        return len(re.findall(r"waits for a round of cuboids|purged \d+ slices", logs))
+
+    for line in optimize.stderr:
+        assert "was lost" not in line
+        if "scanning version" not in line:
+            continue
         assert removals, "the rounds don't end"
         with held(optimize):
+            before = purges()
             removals.pop()()
+            wait_until(lambda before=before: purges() > before, what="the purge to act")
             facts.compare(asked[:4])
     finish(optimize)
     assert len(facts.cuboids()) > 8

@@ -7,6 +7,7 @@
 #include <ranges>
 #include <set>
 
+#include "cluster/catalog/records.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/deltas.h"
@@ -126,6 +127,7 @@ Result<bool> PurgeRounds::Run(Cluster& cluster, ChangeOptions options) {
   const bool is_due = labels_due_.erase(options.table) > 0;
   const Step step = is_due ? Step::kDictionary : NextStep(*table);
   if (step == Step::kNone) return false;
+  if (step == Step::kSlices && SC_TRY(WaitsForCuboids(cluster, seen->state, options))) return false;
   seen.reset();
 
   options.lock = LockFor(step);
@@ -135,11 +137,32 @@ Result<bool> PurgeRounds::Run(Cluster& cluster, ChangeOptions options) {
   if (table == nullptr) return false;
   const bool is_next = NextStep(*table) == step;
   if (!is_next && step != Step::kDictionary) return false;
-  if (step == Step::kSlices) return RewriteSlices(network, *change, *table);
+  if (step == Step::kSlices) {
+    // It may have waited for the lock behind another removal.
+    if (SC_TRY(WaitsForCuboids(cluster, base, options))) return false;
+    return RewriteSlices(network, *change, *table);
+  }
   SC_TRY(step == Step::kDictionary ? PurgeLabels(network, *change, *table, is_next)
                                    : RestoreCubes(network, *change, *table));
   last_round_ = Clock::now();
   if (is_next) most_slices_ = kAnyNumber;
+  return true;
+}
+
+// A round that began before a removal ends by taking those facts from its cells, for which it needs
+// their rows. Its change keeps them on the disks until then anyway.
+Result<bool> PurgeRounds::WaitsForCuboids(Cluster& cluster, const pb::State& state,
+                                          const ChangeOptions& options) {
+  if (!options.fence) return false;
+  const auto changes = SC_TRY(ChangesIn(SC_TRY(cluster.catalog().List(kChangesPrefix))));
+  const auto build = std::ranges::find_if(changes, [&](const OpenChange& change) {
+    return TableId{change.record.table()} == options.table &&
+           change.record.lock() == pb::TABLE_LOCK_LEARN;
+  });
+  if (build == changes.end() || build->record.seen_version() >= state.erasure_version())
+    return false;
+  if (std::exchange(awaited_change_, build->id()) != build->id())
+    spdlog::info("the {} waits for a round of cuboids", options.purpose);
   return true;
 }
 

@@ -20,7 +20,8 @@ inline constexpr std::chrono::seconds kCleanUpTime{12};
 class PurgeRounds {
  public:
   // One round, as a whole change with the lock that it needs. False if nothing is left, or nothing
-  // fits for now. After code::kDiskFull, wait for clean-up. Requires: `options` has a table.
+  // fits for now. After code::kDiskFull, wait for clean-up. The controller's rounds, which have a
+  // fence, also wait for a build of cuboids. Requires: `options` has a table.
   Result<bool> Run(Cluster& cluster, ChangeOptions options);
 
  private:
@@ -28,7 +29,10 @@ class PurgeRounds {
   static constexpr std::size_t kAnyNumber = std::numeric_limits<std::size_t>::max();
 
   Result<bool> RewriteSlices(net::Network& network, Change& change, const pb::Table& table);
+  Result<bool> WaitsForCuboids(Cluster& cluster, const pb::State& state,
+                               const ChangeOptions& options);
 
+  std::uint64_t awaited_change_ = 0;  // The last that was logged.
   Clock::time_point last_round_ = Clock::now();
   // Halved whenever a disk had less room than it reported, as under a quota. It then grows by one a
   // round.
