@@ -3,6 +3,7 @@
 import contextlib
 import math
 import random
+import re
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -179,10 +180,20 @@ def test_a_removal_during_every_round_loses_none_of_them(make_cluster):
     facts = Facts(make_cluster(nodes=3, disks=1), seed=5)
     asked = facts.new_questions()
     optimize, removals = facts.start_optimize(), [facts.withdraw, facts.replace, facts.withdraw] * 2
-    while reaches(optimize, "scanning version"):
+
+    def purges():
+        logs = "".join(facts.cluster.log(f"controller-{i}") for i in range(3))
+        return len(re.findall(r"waits for a round of cuboids|purged \d+ slices", logs))
+
+    for line in optimize.stderr:
+        assert "was lost" not in line
+        if "scanning version" not in line:
+            continue
         assert removals, "the rounds don't end"
         with held(optimize):
+            before = purges()
             removals.pop()()
+            wait_until(lambda before=before: purges() > before, what="the purge to act")
             facts.compare(asked[:4])
     finish(optimize)
     assert len(facts.cuboids()) > 8
@@ -251,6 +262,24 @@ def test_merging_a_large_cuboid_stays_within_memory(small_nodes):
             session.execute(sql)
         assert peak_mib(small_nodes, "optimize", "--table", "t") <= MEMORY_MIB
         assert session.execute("SELECT max(cells) FROM shellcube.cuboids").fetchone() == (12**5,)
+        assert session.execute(sql).fetchall() == oracle.execute(sql).fetchall()
+
+
+def test_people_are_counted_within_memory_in_slices_that_must_be_cut(make_cluster):
+    options = ["--memory-mib", MEMORY_MIB, "--threads", 1]
+    cluster = make_cluster(nodes=3, disks=1, options=options)
+    declare(cluster, "t", "id bigint", ["pad bigint"], ["a integer", "b integer", "c integer"])
+    # Half of the facts are of one person, and so in one slice.
+    columns = """CASE WHEN i % 2 = 0 THEN 7 ELSE hash(i) % 30000 END::bigint AS id,
+        (hash(i) >> 1)::bigint AS pad, (hash(i || 'a') % 300)::int AS a,
+        (hash(i || 'b') % 20)::int AS b, (hash(i || 'c') % 5)::int AS c"""
+    oracle = draw(cluster, "t", 1_200_000, columns)
+    sql = "SELECT a, b, count(DISTINCT id) FROM t WHERE c >= 3 GROUP BY 1, 2 ORDER BY 1, 2"
+    with cluster.connect(options="-c shellcube.result_cache=off") as session:
+        for _ in range(5):
+            session.execute(sql)
+        assert peak_mib(cluster, "optimize", "--table", "t") <= MEMORY_MIB
+        wait_until(lambda: "Path: cube" in str(session.execute(f"EXPLAIN {sql}").fetchall()))
         assert session.execute(sql).fetchall() == oracle.execute(sql).fetchall()
 
 
