@@ -27,6 +27,8 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [short-memory](short-memory.md) | Why did a real limit on memory collapse throughput? | |
 | [rereads](rereads.md) | What if an evicted page comes back different? | Its guard: scans now read [checked copies](bugs/mapped-pages-trusted.md) |
 | [one-store](one-store.md) | How are runs and removal marks stored, and what does a node cache? | |
+| [disk-queues](disk-queues.md) | How does one thread keep twelve disks busy? | |
+| [upkeep](upkeep.md) | How do starts, backups and splits cost what changed, and not the table? | |
 | [reading-files](reading-files.md) | How are Parquet and CSV read quickly? | That a tokenizer of our own would gain little, further down the entry |
 | [misread-files](misread-files.md) | Which files loaded as other facts? | That sentinels and totals with no word can't be told, further down the entry |
 | [judging-a-batch](judging-a-batch.md) | Who judges a batch's formats, and where do guesses go? | |
@@ -35,7 +37,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [staging](staging.md) | How does each row reach its builder exactly once? | |
 | [load-speed-on-the-nodes](load-speed-on-the-nodes.md) | Where did a load's time go? | |
 | [pacing](pacing.md) | How do loads and repairs keep out of queries' way? | The price of 4 ns, further down the entry. A niceness of 10 for builds, and that all repair waits for last copies: [its later section](pacing.md#hurrying-the-last-builders) |
-| [load-budget](load-budget.md) | Why did loads mostly sleep, and how are they paced? | |
+| [load-budget](load-budget.md) | Why did loads mostly sleep, and how are they paced? | That a byte costs at most 10 ns: [tail-at-400](tail-at-400.md) |
 
 ## SQL
 
@@ -48,6 +50,8 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [sql-expressions](sql-expressions.md) | How does any expression run on nodes that know only integers? | |
 | [look-up-tables](look-up-tables.md) | Which side of a join of loaded tables is gathered, and by what estimates? | |
 | [across-participants](across-participants.md) | How are groups' first rows, correlated subqueries and long numerics computed with no new executor? | |
+| [repartitioning](repartitioning.md) | How do joins and windows run on other keys than the participant? | |
+| [timestamps](timestamps.md) | How do nodes compute with times in a session's zone? | |
 | [forms](forms.md) | What does each form cost beside a plain `GROUP BY`? | Its figures for tops: [top-n](top-n.md). Those for parts of participants: [cohort-steps](cohort-steps.md) |
 | [false-errors](false-errors.md) | What if the nodes meet a bad value that PostgreSQL would skip? | |
 | [extracts](extracts.md) | How do any number of rows leave the cluster? | |
@@ -59,7 +63,8 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 
 | Entry | Asks | Withdrawn |
 |---|---|---|
-| [row-sets](row-sets.md) | Planes, or lists of rows? | |
+| [row-sets](row-sets.md) | Planes, or lists of rows? | Row lists: [one-scan](one-scan.md) |
+| [one-scan](one-scan.md) | What does a scan of unpacked tiles gain, and where does it lose? | |
 | [scan-kernels](scan-kernels.md) | Which kernels paid? | |
 | [moments](moments.md) | How can a variance be exact at the price of a sum? | |
 | [many-groups](many-groups.md) | How are millions of groups made and merged? | |
@@ -69,8 +74,9 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [shares](shares.md) | How do nodes merge an answer too large for a gateway? | |
 | [cube-groups](cube-groups.md) | Which mini-cubes are built? | That a log of queries isn't worth having, and that cubes can win only 7 to 10%: [learned cuboids](learned-cuboids.md) |
 | [learned-cuboids](learned-cuboids.md) | What can cuboids that are chosen from the queries save, and what limits that? | |
-| [cuboid-builds](cuboid-builds.md) | How are cuboids built in bounded memory, with no writer waiting? | |
-| [people-in-cells](people-in-cells.md) | How could cells count distinct participants? | |
+| [cuboid-builds](cuboid-builds.md) | How are cuboids built in bounded memory, with no writer waiting? | Its section "No waiting": [lagging-cuboids](lagging-cuboids.md) |
+| [people-in-cells](people-in-cells.md) | How do cells count participants exactly, and what does that save? | |
+| [lagging-cuboids](lagging-cuboids.md) | How do cuboids stay out of a load, and outlast removals? | |
 | [participant-sets](participant-sets.md) | Are sets of participants stored, or derived? | |
 | [query-path](query-path.md) | What does a query cost outside its scans? | That messages gain nothing by waiting for one another: [around-the-scan](around-the-scan.md) |
 | [around-the-scan](around-the-scan.md) | How are large results sent, many replies merged, and packets shared? What grows with the nodes? | |
@@ -90,6 +96,8 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [copies-of-a-cluster](copies-of-a-cluster.md) | How does a cluster tell its own members from a copy's? | |
 | [controller](controller.md) | How are moves, repairs and clean-up planned? | |
 | [repair](repair.md) | How is repair spread and paced, and what does a restarting rack copy? | |
+| [slow-members](slow-members.md) | How is a slow node, disk or link found and avoided? | |
+| [failover](failover.md) | How do clients leave a gateway, and which racks are vital? | |
 | [recovery](recovery.md) | What becomes of users, keys and backups after a loss? | That matching tables by id finds every later withdrawal: [what-stays-erased](what-stays-erased.md) |
 | [whole-rights](whole-rights.md) | Whose rights hold after a restore or a recovery? | |
 | [what-stays-erased](what-stays-erased.md) | How do withdrawn people stay gone, and files count once? | |
@@ -117,6 +125,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes for the bugs of 0.3.0 cost in speed? | |
 | [scale](scale.md) | What happened on up to 400 machines? | |
 | [hard-mix-at-400](hard-mix-at-400.md) | What holds the hard mix back on 400 machines? | |
+| [tail-at-400](tail-at-400.md) | What do the slowest scans wait for on 400 machines? | |
 | [fault-check](fault-check.md) | What did recorded clients see under faults? | Its runs found no lost batch, but directed restarts later did: [witnesses](witnesses.md#quorum-intersection) |
 | [random-statements](random-statements.md) | What do random statements find, beside an ordinary table? | |
 | [quick-check](quick-check.md) | Where does a build's time go, and what is checked before a commit? | |

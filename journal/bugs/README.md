@@ -5,16 +5,15 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 ## Open, in whole or in part
 
 - [One dead disk keeps a cluster down at the first start after an upgrade](dead-disk-without-roster.md)
-- [The explorer waits for a gateway that is paused in the middle of a request](explorer-waits-for-paused-gateway.md)
 - [A statement can raise an error for a value that PostgreSQL would never compute](false-errors-without-fallback.md)
+- [A withdrawal from a large shared table needs free space](large-share-on-full-disks.md)
 - [A loader takes several times the size of a file's labels](loader-outside-the-account.md)
+- [A root that outgrew its block could not be written on full disks](long-root-on-full-disks.md)
 - [One withdrawal of very many ids needs free space](long-withdrawal-on-full-disks.md)
 - [`min` and `max` are refused over some 12 million live labels](max-of-millions-of-labels.md)
 - [The labels of a replaced batch count towards a level's limit](replaced-labels-still-count.md)
 - [Small nodes can't answer under a policy of millions of scattered participants](scattered-consent-refused.md)
 - [Small nodes pass their memory, and keep statements waiting, while they build](small-nodes-pass-their-memory.md)
-- [A total from another `SELECT` reveals a masked cell](total-from-another-select.md)
-- [On nearly full disks, a purge doesn't end behind a retracted batch that a release keeps](withdrawal-behind-kept-batch.md)
 
 ## Fixed
 
@@ -86,6 +85,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A uuid with odd hyphens that 0.3.0 withdrew stayed in a shared `uuid` column](earlier-uuid-with-odd-hyphens.md)
 - [With ties, `a[1]` wasn't the first element of `a`](element-and-whole-array.md)
 - [An emptied witness and an emptied catalog waited for each other](empty-witness-and-empty-catalog.md)
+- [The explorer waited for a gateway that was paused in the middle of a request](explorer-waits-for-paused-gateway.md)
 - [An export through a pooler took the timeout from later clients](export-lifts-a-poolers-timeout.md)
 - [An export beside `policy add` wrote a file that was right under neither policy](export-mixes-policies.md)
 - [`export` failed on a file system without hard links](export-needs-hard-links.md)
@@ -155,7 +155,6 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [While a batch loaded, statements that fitted failed with 53200](load-refuses-statements.md)
 - [`drop` failed on full disks once the list of the withdrawn was long](long-list-on-full-disks.md)
 - [A participant's list of some hundreds of codes fails with 08006](long-lists-drop-the-connection.md)
-- [A root that outgrew its block could not be written on full disks](long-root-on-full-disks.md)
 - [A look-up by participant lost a sorted subquery's order](lookup-loses-order.md)
 - [A look-up for a list's rows lost its own ORDER BY](lookup-loses-own-order.md)
 - [A page that changed after it was verified could reach an answer](mapped-pages-trusted.md)
@@ -289,6 +288,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A cube gave NULL for a sum of doubles when another cell held a NaN](tail-read-as-nulls.md)
 - [A top by `round(aggregate, (correlated subquery))` gave the wrong groups](top-by-correlated-scale.md)
 - [A top-N by a long CASE spun for ever in the gateway](top-spins-on-infinite-estimate.md)
+- [A total from another `SELECT` reveals a masked cell](total-from-another-select.md)
 - [A trigger that joined facts to its transition table failed with XX000](transition-table-not-found.md)
 - [A trial's withdrawal deleted real participants from restored cohorts](trial-takes-shared-rows.md)
 - [After TRUNCATE, a join still used the gateway's kept copy](truncate-left-a-kept-cohort.md)
@@ -312,6 +312,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`SELECT * ... LIMIT 5` of a wide table failed with 53200](wide-run-copied-whole.md)
 - [A chain of WITH queries doubled the backend's memory at each link](with-chain-doubled-memory.md)
 - [`withdraw` missed a table that was made while it waited](withdraw-missed-a-new-table.md)
+- [On nearly full disks, a purge doesn't end behind a retracted batch that a release keeps](withdrawal-behind-kept-batch.md)
 - [A withdrawal deleted other people's rows from a shared cohort](withdrawal-deleted-others-shared-rows.md)
 - [A withdrawal missed shared ids inside arrays, JSON, XML, `tsvector` and `bytea`, and in some uuids](withdrawal-missed-ids-inside-values.md)
 - [A withdrawal missed shared ids of type `char(n)`, `real` or `double precision`](withdrawal-missed-shared-ids.md)
