@@ -27,7 +27,7 @@ A release is the same with the other sign: the present's cells, less a scan of t
 | **Subtract the newer marks as the round commits** | chosen. It costs what that removal did |
 
 That needs the marked rows, so the controller holds back a purge while a round that began earlier is open. A lock would have done it too, but withdrawals would
-queue behind the waiting purge. If a command's own purge overtakes a round, the facts don't add up, and the round is lost as before.
+queue behind the waiting purge. It asks again once it has its own lock, since it may have queued behind a removal. If a command's own purge overtakes a round, the facts don't add up, and the round is lost as before.
 
 ## Figures
 
