@@ -71,6 +71,13 @@ The chooser's guesses were checked on 5,100 statements of `hard` and 10 million 
 Over all of those the nodes saved 27%, and on another seed 18%. [A last run](../docs/cubes.md#what-they-save), on the other shape, saved 21%. Beside 250 clients its answers from cells had a p99 of 417 ms,
 where the aim is 100. The cluster and all the clients shared four cores, so that says little.
 
+| That run, and one like it before these changes | Before | Now |
+|---|---|---|
+| Statements wholly from cells | 13.3% | 20.0% |
+| The nodes' CPU time saved | 16.1% | 20.8% |
+| Dashboards and drill-downs are cheaper by | 1.44x | 1.67x |
+| A night of a million: core-s to its acknowledgement, and after it | 12.9, 3.8 | 4.8, 42.5 |
+
 These are **estimates** for 1.5 billion facts on 400 nodes, from `experiments/cubes/choose.cc`, scored on another seed.
 
 | Log | Build, µs a fact | Cuboids, and those of people | MB | Wholly from cells | Scanning saved |
