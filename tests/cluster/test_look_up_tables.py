@@ -122,6 +122,15 @@ def test_a_prepared_join_follows_a_map_that_gains_repeats(cluster, table):
                 assert ask(session, sql, table, prepare=True) == right(cluster, sql, rows)
 
 
+def test_a_condition_that_folds_away_empties_every_map(cluster, table):
+    replace(cluster, table, OVERLAPPING)
+    sql = """SELECT FROM (SELECT to_char(n, '9') AS shown, lower(NULL) AS nothing
+                          FROM (SELECT count(*) AS n FROM visits GROUP BY id) p) v
+             JOIN {0} a ON true JOIN {0} b ON v.nothing = b.code
+             GROUP BY coalesce(v.shown, b.kind)"""
+    assert cluster.query(sql.format(table)) == []
+
+
 def test_lateral_look_ups_follow_a_sorted_map(cluster, table):
     sql = f"""SELECT m.code FROM (SELECT code FROM {table} ORDER BY 1 DESC) m,
         LATERAL (SELECT FROM visits v WHERE v.code = m.code AND id < 9 ORDER BY days) v"""

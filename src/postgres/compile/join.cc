@@ -137,6 +137,8 @@ Vector<JoinPass> PlanJoin(Compiler& compiler, const JoinedTable& table, Request&
     const bool is_own = OnlyJoinedTable(condition) == table.varno || !DependsOnFacts(condition);
     List*& list = is_own && !table.is_lookup ? own : request.filter;
     list = lappend(list, condition);
+    // Those may be the keys of a later table.
+    if (&list == &own && IsA(condition, Const)) request.filter = lappend(request.filter, condition);
   }
   Vector<Value> codes;
   rows.Filter(codes, table.is_outer ? table.conditions : own);
