@@ -148,6 +148,25 @@ def test_a_member_of_many_groups_can_be_removed(cluster):
     assert "busy" not in cluster.run("group list").stdout
 
 
+def test_no_author_takes_all_the_room_in_the_state(cluster):
+    connect = add_analyst(cluster, "wordy")
+    cluster.run("group add", "prose", "wordy")
+    with connect() as session:
+
+        def share_view(name, size):
+            session.execute(f"CREATE VIEW {name} AS SELECT '{'x' * size}'::text AS words")
+            session.execute(f"SELECT shellcube.share('{name}', 'prose')")
+
+        with pytest.raises(errors.ProgramLimitExceeded, match="long would take over 1 MiB"):
+            share_view("long", 1 << 20)
+        for n in range(4):
+            share_view(f"page{n}", 900_000)
+        with pytest.raises(errors.ProgramLimitExceeded, match="you share would take over 4 MiB"):
+            share_view("more", 900_000)
+        for n in range(4):
+            session.execute(f"SELECT shellcube.unshare('page{n}', 'prose')")
+
+
 def test_everything_works_with_more_shared_than_the_state_has_room_for(cluster, tmp_path):
     add_table(cluster, "filled")
     authors = [add_analyst(cluster, f"author{n}", "filled") for n in range(2)]
