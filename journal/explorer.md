@@ -69,9 +69,8 @@ were cut short. Their medians reached 356 ms for a search and 327 for a drill-do
 
 ## What is left
 
-- A gateway that is paused in the middle of a statement holds that view until the analyst changes or reloads it. A probe beside a long statement would notice.
 - Large cross-tabs should fetch their rows' totals first, and cells only for the rows in sight. The check of epochs that a top N uses would serve.
-- Guests can't break a cohort down, since masking refuses groups under a subquery.
+- Guests can't count a cohort's days by a timestamp, since masking refuses the cast to a date.
 - A saved cohort that isn't shared stays on one gateway. A shared one has no comment, so only its author can edit its steps.
 - Fields can't be dragged, and columns can't be resized. Only Chromium was tried, and no screen reader.
 - The systemd unit passes `systemd-analyze verify`, apart from the uninstalled program, but `make test-systemd` doesn't start it.

@@ -136,6 +136,22 @@ def test_a_cohort_is_compared_with_everyone_else(page, facts):
         assert row[2:7] == [*shares, f"{math.copysign(size, difference.expected):+.3f}"]
 
 
+def test_two_cohorts_are_compared(page, cluster, analyst, facts):
+    with cluster.connect(**analyst) as session:
+        session.execute("""CREATE VIEW southern AS
+            SELECT DISTINCT participant_id FROM visits WHERE region = 'south'""")
+    page.open(page="compare", cohort=STATIN_COHORT)
+    page.choose("Cohort B", f"{analyst['user']}.southern")
+    a, b = who(facts, drug="statin"), who(facts, region="south")
+    page.shows(f"A has {len(a):,} people, and B has {len(b):,} people")
+    wanted = differences(facts, a, b)
+    rows = page.rows("Comparison")[1:]
+    assert rows[0][:2] == ["statin", "drug"]
+    for member, level, in_a, _, in_b, _, difference, _ in rows:
+        *people, size = wanted[level, member]
+        assert [in_a, in_b, difference] == [*map(shown, people), f"{size.expected:+.3f}"]
+
+
 def test_a_null_id_in_a_saved_table_leaves_everyone_else(page, cluster, analyst, facts):
     with cluster.connect(**analyst) as own:
         own.execute("CREATE TABLE picks (participant_id) AS VALUES (1::bigint), (2), (NULL)")
@@ -189,6 +205,34 @@ def test_a_guest_saves_breaks_down_and_compares_a_cohort(page_of, cluster, facts
     levels = {level for level, _ in found}
     assert "sex" in levels and "region" not in levels
     assert found == differences(facts, a, who(facts) - a, levels)
+
+    page.open(page="cohorts", draft=STATIN_COHORT)
+    page.click("Compare with everyone else")
+    page.shows("Levels that have a member of too few people are left out")
+    rows = page.rows("Comparison")[1:]
+    assert {row[1] for row in rows} == levels
+    for member, level, in_a, _, in_b, *_ in rows:
+        assert [in_a, in_b] == [shown(people) for people in found[level, member][:2]]
+
+
+def test_a_guest_sees_no_small_count_of_a_cohort(page_of, cluster, facts):
+    account = new_analyst(cluster)
+    cluster.run("policy add", "few", "--user", account["user"], "--min-participants", 10)
+    page = page_of(account)
+    island = {"kind": "keep", "column": "region", "members": ["island"]}
+    step = {"kind": "event", "never": False, "event": {"table": "visits", "conditions": [island]}}
+    page.open(page="cohorts", draft={"name": "", "steps": [step]})
+    page.expect(lambda: page.texts("li strong"), [shown(len(who(facts))), "masked"])
+
+    # The cohort has some of the island's three people.
+    assert who(facts, drug="statin") & who(facts, region="island")
+    page.open(within=STATIN_COHORT, rows=["region"])
+    _, *regions = lines(cluster, "region", where=STATINS)
+    expect_body(page, [["Total", "masked"], *(row for row in regions if row[0] != "island")])
+    page.shows("Groups of fewer than 10 participants are left out")
+
+    page.open(within={"name": "", "steps": [step]}, rows=["sex"])
+    page.shows("No group is large enough to show")
 
 
 def test_a_comparison_covers_all_140_dimensions(cluster, tmp_path):

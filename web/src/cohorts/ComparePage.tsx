@@ -42,7 +42,7 @@ function toSheet({ rows }: Comparison): Sheet {
   ];
 }
 
-function Differences({ sizes, rows }: Comparison): ReactNode {
+function Differences({ sizes, rows, isMasked }: Comparison & { isMasked: boolean }): ReactNode {
   const { table } = useScope();
   if (sizes.includes("0")) {
     return (
@@ -82,7 +82,7 @@ function Differences({ sizes, rows }: Comparison): ReactNode {
       <p className="note">
         A has <b>{counted(sizes[0], table.size)}</b>, and B has{" "}
         <b>{counted(sizes[1], table.size)}</b>. A person counts for each member that any of their
-        facts has.
+        facts has.{isMasked && " Levels that have a member of too few people are left out."}
       </p>
       <Grid
         label="Comparison"
@@ -118,7 +118,7 @@ FROM shellcube.compare(${[table.name, ...tests.slice(0, other ? 2 : 1)].map(quot
   );
   return (
     <Outcome name="comparison" asked={asked} sheet={toSheet}>
-      {(comparison) => <Differences {...comparison} />}
+      {(comparison) => <Differences {...comparison} isMasked={!!asked.data?.masking} />}
     </Outcome>
   );
 }

@@ -31,6 +31,8 @@ export interface Measure extends Described {
   accumulates: boolean;
   /** The column that it is a plain statistic of. */
   of?: string;
+  /** Its values are timestamps, which are shown and sorted but not computed with. */
+  isTime?: boolean;
 }
 
 export interface Table extends Described {
@@ -101,13 +103,16 @@ function statisticsOf(column: Column): Measure[] {
     Minimum: `min(${sql})`,
     Maximum: `max(${sql})`,
   };
-  return Object.entries(isNumeric(column) ? calls : {}).map(([statistic, call]) => ({
+  const isTime = isTimestamp(column);
+  const ofTimes = isTime ? { Earliest: calls.Minimum, Latest: calls.Maximum } : {};
+  return Object.entries(isNumeric(column) ? calls : ofTimes).map(([statistic, call]) => ({
     name: `${statistic} ${column.name}`,
     sql: call,
     unit,
     description,
     accumulates: statistic === "Total",
     of: column.name,
+    isTime,
   }));
 }
 

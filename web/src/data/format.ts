@@ -13,6 +13,9 @@ const OPTIONS = {
 
 export type Style = keyof typeof OPTIONS;
 
+/** The characters in a timestamp with microseconds and an offset in hours. */
+export const TIME_LENGTH = 29;
+
 const formats = new Map<string, Intl.NumberFormat>();
 
 /** Given as text, a number keeps digits that a double would lose. */

@@ -75,11 +75,12 @@ function conditionSql(table: Table, condition: Condition): string[] {
   if (condition.kind !== "range") {
     return [(condition.kind === "keep" ? isAmong : isNotAmong)(column, condition.members)];
   }
-  // A range of times is one of whole days, so that it includes all of its last.
-  const subject = isTimestamp(column) ? `${column.sql}::date` : column.sql;
-  return Object.entries({ ">=": condition.from, "<=": condition.to })
+  const { from, to } = condition;
+  // A range of times includes all of its last day. A cast to date would be refused to a guest.
+  const end = isTimestamp(column) ? { "<": to && `${to} 24:00` } : { "<=": to };
+  return Object.entries({ ">=": from, ...end })
     .filter(([, bound]) => bound)
-    .map(([sign, bound]) => `${subject} ${sign} ${literal(column, bound)}`);
+    .map(([sign, bound]) => `${column.sql} ${sign} ${literal(column, bound)}`);
 }
 
 export function conditionsSql(table: Table, conditions: Condition[]): string[] {
@@ -94,14 +95,15 @@ export function entityOf(table: Table): string {
   return table.entity?.sql ?? unreadable(`the participants of ${table.name}`);
 }
 
-export function datesOf(table: Table): Column[] {
-  return table.columns.filter((column) => column.type === "date");
+/** The columns that can give a fact its day, with dates before timestamps. */
+export function datesOf({ columns }: Table): Column[] {
+  return [...columns.filter(({ type }) => type === "date"), ...columns.filter(isTimestamp)];
 }
 
 function dateOf(table: Table, event: Event): string {
   const date = event.date ? named(datesOf(table), event.date) : datesOf(table)[0];
   if (!date) throw new Failure("42703", `you can read no date in ${table.name}`);
-  return date.sql;
+  return isTimestamp(date) ? `${date.sql}::date` : date.sql;
 }
 
 function stepSql(scope: Scope, step: Step): string {

@@ -110,11 +110,6 @@ function Source({ name, answer, sheet }: SourceProps): ReactNode {
     <>
       <span className="epoch">Epoch {answer.epoch}</span>
       <span className="muted">{formatNumber(Math.ceil(answer.milliseconds))} ms</span>
-      {answer.masking && (
-        <span className="masking">
-          <EyeOff /> {sentence(answer.masking)}
-        </span>
-      )}
       <span className="grow danger">{saving.error && <Reason error={saving.error} />}</span>
       <Button className="button quiet" onPress={askAgain}>
         <RotateCw /> Refresh
@@ -155,6 +150,11 @@ export function Outcome<T>({ name, asked, sheet, children }: OutcomeProps<T>): R
         {error ? <Failed error={error} /> : data && children(data.value)}
       </div>
       {isFetching && <Waiting />}
+      {data?.masking && !error && (
+        <p className="masking">
+          <EyeOff /> {sentence(data.masking)}
+        </p>
+      )}
       <footer className="bar source">
         {data && !error && <Source name={name} answer={data} sheet={() => sheet(data.value)} />}
       </footer>

@@ -110,7 +110,9 @@ export default function Chart({ layout, kind }: { layout: Layout; kind: Kind }):
     if (!element) return;
     const redraw = (): void =>
       element.replaceChildren(
-        ...layout.pivot.measures.map((measure) => draw(layout, kind, measure, element.clientWidth)),
+        ...layout.pivot.measures
+          .filter(({ isTime }) => !isTime)
+          .map((measure) => draw(layout, kind, measure, element.clientWidth)),
       );
     redraw();
     addEventListener("resize", redraw);
@@ -128,6 +130,9 @@ export default function Chart({ layout, kind }: { layout: Layout; kind: Kind }):
   return (
     <div className="chart">
       {cuts && <p className="muted">{cuts}Sort or filter to choose which.</p>}
+      {layout.pivot.measures.some(({ isTime }) => isTime) && (
+        <p className="muted">Times aren't charted. The table has them.</p>
+      )}
       <div ref={frame} />
     </div>
   );

@@ -1,8 +1,8 @@
 // The facts behind a cell or a total.
 import type { ReactNode } from "react";
 import { type Row, useAnswer } from "../data/api";
-import { type Column, isNumeric, named, toMember, useScope } from "../data/catalog";
-import { formatNumber } from "../data/format";
+import { type Column, isNumeric, isTimestamp, named, toMember, useScope } from "../data/catalog";
+import { formatNumber, TIME_LENGTH } from "../data/format";
 import { where } from "../data/sql";
 import { numberCell, type Sheet } from "../data/workbook";
 import { Window } from "../parts/controls";
@@ -54,7 +54,7 @@ function FactGrid({ columns, rows, count }: Found): ReactNode {
         rows={rows.length}
         columns={columns.length - 1}
         firstWidth={140}
-        width={150}
+        width={columns.some(isTimestamp) ? 8 * TIME_LENGTH + 16 : 150}
         cell={cell}
       />
     </>

@@ -2,7 +2,7 @@
 import { ArrowDown, ArrowUp } from "lucide-react";
 import { type CSSProperties, type ReactNode, useMemo, useState } from "react";
 import { type Measure, useScope } from "../data/catalog";
-import { labelOf, titleOf } from "../data/format";
+import { labelOf, TIME_LENGTH, titleOf } from "../data/format";
 import { isUnder } from "../data/sql";
 import { go, useView } from "../data/view";
 import type { Actions } from "../parts/controls";
@@ -45,7 +45,7 @@ function widthOf(layout: Layout): number {
     ...layout.columns.slice(1, 100).map((node) => labelOf(memberOf(node)).length),
   ];
   const longest = Math.min(Math.max(...lengths, layout.show === "change" ? 12 : 8), 24);
-  return 32 + 8 * longest;
+  return 32 + 8 * (measures.some(({ isTime }) => isTime) ? TIME_LENGTH : longest);
 }
 
 function ancestorOf(node: Node, depth: number): Node {

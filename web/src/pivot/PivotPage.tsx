@@ -57,7 +57,11 @@ function Figures({ layout }: { layout: Layout }): ReactNode {
   const { rows, columns } = layout.pivot;
   const hasLevels = rows.chain.length + columns.chain.length > 0;
   if (hasLevels && !rows.root.children.size && !columns.root.children.size) {
-    return (
+    return layout.masking ? (
+      <Message title="No group is large enough to show">
+        <p>Any facts that pass the filters are of too few people. Try a coarser level.</p>
+      </Message>
+    ) : (
       <Message title="No facts match">
         <p>None of the facts that you may read passes all the filters.</p>
       </Message>

@@ -8,7 +8,7 @@ import type { Node, Pivot, Tree } from "./query";
 export type Side = "rows" | "columns";
 
 export interface Figure {
-  /** Undefined if there is none, or if it is masked. */
+  /** Undefined if there is none, or if it is masked or a time. */
   value?: string | number;
   text: string;
   isPercent?: boolean;
@@ -45,6 +45,14 @@ function calendarOf({ rows, columns }: Pivot): Column | undefined {
   return levels.findLast(({ calendar }) => calendar === "dates") ?? levels.at(-1);
 }
 
+/** Of a timestamp as SQL writes it. One with no offset is taken as UTC, whose clocks never change. */
+function millisecondsOf(time: string): number {
+  if (time.endsWith("infinity")) return time.startsWith("-") ? -Number.MAX_VALUE : Number.MAX_VALUE;
+  const [, day, clock, hours = "+00", minutes = ":00"] =
+    time.match(/^(\S+) ([\d:.]+)([+-]\d\d)?(:\d\d)?/) ?? [];
+  return Date.parse(`${day}T${clock}${hours}${minutes}`);
+}
+
 export class Layout {
   /** Each total comes before its parts. */
   readonly rows: Node[] = [];
@@ -60,7 +68,7 @@ export class Layout {
     readonly pivot: Pivot,
     readonly show: View["show"],
     sort: View["sort"],
-    private readonly masking: string | undefined,
+    readonly masking: string | undefined,
   ) {
     const { rows, columns, measures, top } = pivot;
     this.calendar = calendarOf(pivot);
@@ -98,8 +106,9 @@ export class Layout {
     const column = this.columns.find(({ path }) => sort && isSame(path, sort.column));
     const place = this.pivot.measures.findIndex(({ name }) => name === sort?.measure);
     if (!sort || !column || place < 0) return (nodes) => nodes;
+    const parse = this.pivot.measures[place]?.isTime ? millisecondsOf : Number;
     const key = (node: Node): number => {
-      const value = Number(node.cells.get(column)?.[place] ?? Number.NaN);
+      const value = parse(node.cells.get(column)?.[place] ?? "NaN");
       return Number.isNaN(value) ? Infinity : sort.descending ? -value : value;
     };
     return (nodes) =>
@@ -150,6 +159,7 @@ export class Layout {
     // Undefined where there are no facts, and null where SQL gave NULL.
     const own = row.cells.get(column)?.[place];
     if (own === null && masking) return masked;
+    if (measure.isTime) return { text: own ?? "", hint: own ?? "" };
     if (show === "values" || (!isChange && !measure.accumulates)) {
       return own ? { value: own, text: formatNumber(own, style), hint: own } : BLANK;
     }
