@@ -195,6 +195,7 @@ def test_a_guest_saves_breaks_down_and_compares_a_cohort(page_of, cluster, facts
     cluster.run("policy add", "few", "--user", account["user"], "--min-participants", 10)
     page = page_of(account)
     page.open(page="cohorts", draft=STATIN_COHORT, rows=["sex"])
+    page.shows("After step 1")
     page.find("Name", "input").send_keys("Treated", Keys.ENTER)
     page.shows("Saved.")
     page.click("Treated", "Explore in the pivot")
