@@ -41,8 +41,8 @@ These are on day one with AVX-512, unless a row says otherwise. Each compares bu
 | All fetching ahead, against none; the same with huge pages | 1.18; 0.96 | 1.07; 0.95 |
 | Fetching into the first-level cache, not the second | 1.07 | 1.04 |
 | Blocks of 4,096 chosen rows and bands of 16,384, not half of each | 1.14 | 1.09 |
-| One list of a column's cached fragments, not a counted reference to each | 1.10 | 1.09 |
-| Huge pages | 1.07 | 0.95 |
+| One list of a column's cached fragments, not a counted reference to each. These two come from different runs | 1.10 | 1.09 |
+| Huge pages, with the whole heap advised so | 1.07 | 0.95 |
 | Masks of repeated conditions | 1.09 | 1.07 |
 | Groups by arithmetic; with AVX2; for small year-end slices | 0.92; 0.99; 1.27 | 0.92; 0.95; 1.23 |
 
