@@ -52,7 +52,7 @@ class Scanner::Impl {
         may_outgrow_(plan_->many_groups && key_values.empty()) {
     if (cuboid_.has_row_limit()) listed_.keys.resize(cuboid_.keys_size());
     if (plan_->census) census_.emplace(*plan_->census, *plan_->slots);
-    if (plan_->slots && !census_) screened_.emplace(plan_->slots->Hasher());
+    if (plan_->slots && !census_) screened_.emplace(cuboid_.screen());
     if (cuboid_.sample().most_groups() != 0) sample_.emplace(cuboid_);
     if (key_values.empty() || !plan_->many_groups) return;
     if (const auto widths = plan_->many_groups->WidthsFor(key_values)) {

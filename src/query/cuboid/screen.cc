@@ -33,6 +33,14 @@ WorkVector<std::uint32_t> SpareDigits(std::span<const ScreenKey> keys,
   }
 }
 
+WorkVector<std::uint64_t> RadicesOf(const pb::Screen& screen) {
+  WorkVector<std::uint64_t> radices;
+  for (const pb::Screen::Key& key : screen.keys()) {
+    radices.push_back(key.listed_size() + std::uint64_t{key.spare()});
+  }
+  return radices;
+}
+
 // The keys' positions, from the highest digit of a packed code to the lowest.
 std::vector<int> PackedOrder(const pb::Screen& screen) {
   std::vector<int> order(screen.keys_size());
@@ -174,10 +182,7 @@ WorkVector<std::uint64_t> CandidateHashes(const pb::Screen& screen) {
     for (std::uint64_t& hash : hashes) hash <<= screen.dropped_bits();
     return hashes;
   }
-  const WorkVector<std::uint64_t> radices = RadicesOf(screen);
-  WorkVector<std::uint64_t> weights(radices.size());
-  std::exclusive_scan(radices.rbegin(), radices.rend(), weights.rbegin(), kHashFactor,
-                      std::multiplies());
+  const WorkVector<std::uint64_t> weights = WeightsOf(screen);
   WorkVector<std::uint64_t> hashes(screen.candidates_size());
   ForEachDigit(screen, [&](int position, std::span<const std::uint32_t> digits) {
     for (auto [hash, digit] : std::views::zip(hashes, digits)) hash += weights[position] * digit;
@@ -217,12 +222,12 @@ pb::ValueSet FirstSlots(std::int64_t count) {
   return slots;
 }
 
-WorkVector<std::uint64_t> RadicesOf(const pb::Screen& screen) {
-  WorkVector<std::uint64_t> radices;
-  for (const pb::Screen::Key& key : screen.keys()) {
-    radices.push_back(key.listed_size() + std::uint64_t{key.spare()});
-  }
-  return radices;
+WorkVector<std::uint64_t> WeightsOf(const pb::Screen& screen) {
+  const WorkVector<std::uint64_t> radices = RadicesOf(screen);
+  WorkVector<std::uint64_t> weights(radices.size());
+  std::exclusive_scan(radices.rbegin(), radices.rend(), weights.rbegin(), kHashFactor,
+                      std::multiplies());
+  return weights;
 }
 
 std::int64_t SizeOf(const pb::ValueSet& slots) {

@@ -66,7 +66,8 @@ pb::ValueSet FirstSlots(std::int64_t count);
 inline std::uint32_t SpareDigit(Value value, std::uint32_t spare) {
   return (static_cast<std::uint64_t>(value.value_or(-1)) + 1) % spare;
 }
-WorkVector<std::uint64_t> RadicesOf(const pb::Screen& screen);
+// What each key's digit is multiplied by, in a hash.
+WorkVector<std::uint64_t> WeightsOf(const pb::Screen& screen);
 inline std::int64_t SlotsOf(const pb::Screen& screen) {
   return screen.candidates_size() + (std::int64_t{1} << screen.bucket_bits());
 }

@@ -42,7 +42,7 @@ CensusPlan::CensusPlan(const pb::Cuboid& census)
 Census::Census(const CensusPlan& plan, const SlotPlan& slots)
     : plan_(plan),
       slots_(slots),
-      hashes_(slots.Hasher()),
+      hashes_(plan.screen),
       candidates_(plan.of_candidates),
       rest_(plan.of_rest) {
   if (plan.screen.has_repeats()) return;

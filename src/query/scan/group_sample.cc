@@ -7,23 +7,14 @@
 
 #include "query/merge/grouping.h"
 #include "query/merge/top.h"
+#include "query/scan/group/mixed_radix.h"
+#include "query/scan/values.h"
 
 namespace shellcube::query::scan {
 namespace {
 
-// It is odd, and two fit a word. Larger numbers only make a few more groups share a hash.
-constexpr std::uint64_t kRadix = 65'521;
 constexpr std::size_t kTracesForARow = 2;
 constexpr std::size_t kMostTraces = 1 << 23;
-
-RowHashes HasherOf(const pb::Cuboid& cuboid) {
-  std::vector<KeyReader> keys;
-  for (const std::uint32_t key : cuboid.sets(0).keys()) {
-    keys.emplace_back(cuboid.keys(static_cast<int>(key)), ValueNumbering::OfDigits());
-  }
-  const std::vector radices(keys.size(), kRadix);
-  return {std::move(keys), radices};
-}
 
 // It is neither 0 nor odd.
 std::uint8_t TraceOf(std::uint64_t hash) { return ((hash >> 32) & 0x7e) | 0x80; }
@@ -31,9 +22,7 @@ std::uint8_t TraceOf(std::uint64_t hash) { return ((hash >> 32) & 0x7e) | 0x80; 
 }  // namespace
 
 GroupSample::GroupSample(const pb::Cuboid& cuboid)
-    : most_groups_(cuboid.sample().most_groups()),
-      hashes_(HasherOf(cuboid)),
-      numbers_(hashes_.keys().size()) {}
+    : cuboid_(cuboid), hashes_(cuboid), keys_(cuboid.sets(0).keys_size()) {}
 
 void GroupSample::Bind(Source& source) {
   hashes_.Bind(source);
@@ -73,51 +62,62 @@ Status GroupSample::Add(Selection& selection) {
   }
 
   const Flagged again = Flagged::Of(found, hashes);
-  auto* groups = Take<std::uint32_t>(MixedRadix::kMostRows);
+  auto* groups = Take<std::uint32_t>(again.rows.size());
   auto* fresh = Take<std::uint16_t>(MixedRadix::kMostRows);
   for (std::size_t first = 0; first < again.rows.size(); first += MixedRadix::kMostRows) {
-    const auto rows =
-        again.rows.subspan(first, std::min(MixedRadix::kMostRows, again.rows.size() - first));
+    const std::size_t some = std::min(MixedRadix::kMostRows, again.rows.size() - first);
     const std::size_t count =
-        table_.NumberAll(again.hashes.subspan(first, rows.size()), groups, fresh);
+        table_.NumberAll(again.hashes.subspan(first, some), groups + first, fresh);
     counts_.resize(table_.size());
-    for (std::uint16_t& at : std::span(fresh, count)) {
-      const std::uint32_t group = groups[at];
-      at = rows[at];
-      counts_[group][found[at] & 1] = (found[at] & ~1) == TraceOf(hashes[at]) ? 1 : 0;
+    for (const std::size_t at : std::span(fresh, count)) {
+      const std::size_t row = again.rows[first + at];
+      counts_[groups[first + at]][found[row] & 1] = (found[row] & ~1) == (own[row] & ~1) ? 1 : 0;
     }
-    for (auto [numbers, digits] : std::views::zip(numbers_, hashes_.digits())) {
-      numbers.resize(table_.size());
-      std::transform(fresh, fresh + count, numbers.end() - static_cast<std::ptrdiff_t>(count),
-                     [all = digits.numbers](std::size_t row) { return all[row]; });
-    }
-    for (std::size_t at = 0; at < rows.size(); ++at) ++counts_[groups[at]][halves[rows[at]] & 1];
+  }
+  std::uint8_t* is_second = found;
+  std::uint32_t* named = groups;
+  for (const std::uint32_t* next = groups; const std::size_t row : again.rows) {
+    const std::uint32_t group = *named = *next++;
+    std::array<std::int64_t, 2>& counts = counts_[group];
+    is_second[row] = counts[0] + counts[1] == 1 ? 1 : 0;
+    named += is_second[row];
+    ++counts[own[row] & 1];
+  }
+  named_.insert(named_.end(), groups, named);
+  return named == groups ? Status() : Name(selection, is_second);
+}
+
+Status GroupSample::Name(Selection& selection, const std::uint8_t* flags) {
+  Word* bits = Take<Word>(fragment::WordsFor(selection.size()));
+  FlagsToBits(flags, selection.size(), bits);
+  Selection flagged(selection.block(), selection.MaskWhere(bits));
+  for (auto [key, values] : std::views::zip(cuboid_.sets(0).keys(), keys_)) {
+    Append(values, SC_TRY(EvaluateRows(cuboid_.keys(static_cast<int>(key)), flagged)));
   }
   return {};
 }
 
 Partial GroupSample::Finish() const {
-  WorkVector<std::int64_t> rows(counts_.size());
-  std::ranges::transform(counts_, rows.begin(), [](auto& both) { return both[0] + both[1]; });
-  const std::size_t repeated = std::ranges::count_if(rows, [](auto some) { return some > 1; });
-  const WorkVector<std::uint32_t> largest = RowsWithMost(rows, std::min(repeated, most_groups_));
+  const auto both = Gather(counts_, named_);
+  WorkVector<std::int64_t> rows(both.size());
+  std::ranges::transform(both, rows.begin(), [](auto& halves) { return halves[0] + halves[1]; });
+  const WorkVector<std::uint32_t> largest = RowsWithMost(rows, cuboid_.sample().most_groups());
 
   Partial partial{.tables = {{.rows = largest.size()}, {.rows = 1}}};
-  for (const auto& [key, numbers] : std::views::zip(hashes_.keys(), numbers_)) {
-    partial.tables[0].keys.push_back(key.ValuesOf(Gather(numbers, largest)));
-  }
+  for (const Column& key : keys_) partial.tables[0].keys.push_back(Gather(key, largest));
   for (const int half : {0, 1}) {
     Column& counts = partial.tables[0].aggregates.emplace_back().column;
     counts.resize(largest.size());
     std::ranges::transform(largest, counts.values.begin(),
-                           [&](std::uint32_t group) { return counts_[group][half]; });
+                           [&](std::uint32_t group) { return both[group][half]; });
   }
   partial.tables[1].aggregates.emplace_back().column.push_back(rows_);
   return partial;
 }
 
 std::size_t GroupSample::memory_bytes() const {
-  return traces_.size() + table_.memory_bytes() + (table_.size() * (16 + (4 * numbers_.size())));
+  return traces_.size() + table_.memory_bytes() + (16 * counts_.size()) +
+         (named_.size() * (4 + (9 * keys_.size())));
 }
 
 }  // namespace shellcube::query::scan

@@ -26,18 +26,21 @@ class GroupSample {
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
+  // Notes the keys of the chosen rows that have a flag.
+  Status Name(Selection& selection, const std::uint8_t* flags);
   // For each chosen row, a number whose lowest bit is its half.
   const std::uint32_t* ReadHalves(Selection& selection) const;
 
-  std::size_t most_groups_;
+  const pb::Cuboid& cuboid_;
   RowHashes hashes_;
   bool has_entity_ = false;
   std::int64_t rows_ = 0;
   // By a hash's top bits, 0 or else a trace of the first row: some more of its hash, and its half.
   WorkVector<std::uint8_t> traces_;
   KeyTable table_;                                  // Of the rows that found a trace.
-  std::vector<WorkVector<std::uint32_t>> numbers_;  // Of each key, by group.
   WorkVector<std::array<std::int64_t, 2>> counts_;  // By group and half.
+  WorkVector<std::uint32_t> named_;  // The groups that have two rows.
+  std::vector<Column> keys_;         // Of those.
 };
 
 }  // namespace shellcube::query::scan

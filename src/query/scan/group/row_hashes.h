@@ -3,12 +3,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/error.h"
 #include "query/scan/group/key_reader.h"
-#include "query/scan/group/mixed_radix.h"
 
 namespace shellcube::query::scan {
 
@@ -25,25 +25,47 @@ struct Flagged {
   std::span<const std::uint64_t> hashes;
 };
 
+// A hash is the sum of a term for each key's value. A level's terms are in a table by code, and
+// small levels share one, by their codes in mixed radix. So a row takes about four loads.
 class RowHashes {
  public:
-  // A hash is the keys' numbers in those radices, times kHashFactor, less its lowest bits.
-  RowHashes(std::vector<KeyReader> keys, std::span<const std::uint64_t> radices,
-            std::uint32_t dropped_bits = 0);
+  // Its hashes are that screen's, which must outlive it.
+  explicit RowHashes(const pb::Screen& screen);
+  // Its hashes are of the first set's keys, and only seldom the same for two groups. The cuboid
+  // must outlive it.
+  explicit RowHashes(const pb::Cuboid& cuboid);
 
   void Bind(Source& source);
   // One for each chosen row, in scratch memory.
   Result<std::span<const std::uint64_t>> Read(Selection& selection);
 
-  [[nodiscard]] std::span<const KeyReader> keys() const { return keys_; }
-  // The keys' numbers, in the rows of the last Read.
-  [[nodiscard]] std::span<const Digits> digits() const { return digits_; }
-
  private:
-  std::vector<KeyReader> keys_;
-  std::vector<Digits> digits_;
-  MixedRadix radix_;
-  std::uint32_t dropped_bits_;
+  struct Key {
+    const pb::Expr* expr = nullptr;
+    const pb::Screen::Key* digits = nullptr;  // If null, a term is the value's own hash.
+    std::uint64_t weight = 0;
+
+    SliceColumn* level = nullptr;  // Null unless it is one in this slice.
+    const fragment::LevelCodebook* codebook = nullptr;
+    WorkVector<std::uint64_t> terms;  // By code.
+    std::optional<ValueNumbering> numbering;
+    std::optional<KeyReader> reader;  // For the digits of any other key.
+
+    [[nodiscard]] std::uint64_t TermOf(Value value);
+    // Returns whether its terms have changed.
+    bool Bind(Source& source);
+    Status AddTo(std::span<std::uint64_t> hashes, Selection& selection);
+  };
+  struct Table {
+    std::vector<Key*> keys;           // The highest digit first.
+    WorkVector<std::uint64_t> terms;  // Empty for one key, whose own will do.
+  };
+
+  void MakeTables();
+
+  std::vector<Key> keys_;
+  std::vector<Table> tables_;
+  std::uint32_t dropped_bits_ = 0;
 };
 
 }  // namespace shellcube::query::scan

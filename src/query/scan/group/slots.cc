@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "query/cuboid/screen.h"
+#include "query/scan/group/mixed_radix.h"
 
 namespace shellcube::query::scan {
 
@@ -37,13 +38,6 @@ void SlotPlan::Want(const pb::ValueSet& slots) {
       }
     }
   }
-}
-
-RowHashes SlotPlan::Hasher() const {
-  std::vector<KeyReader> keys;
-  for (const pb::Screen::Key& key : screen_.keys())
-    keys.emplace_back(key.expr(), ValueNumbering(key));
-  return {std::move(keys), RadicesOf(screen_), screen_.dropped_bits()};
 }
 
 std::uint32_t* SlotPlan::SlotsOf(std::span<const std::uint64_t> hashes) const {

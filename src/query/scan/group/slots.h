@@ -19,7 +19,6 @@ class SlotPlan {
   explicit SlotPlan(const pb::Screen& screen);
 
   [[nodiscard]] std::span<const std::uint64_t> candidates() const { return hashes_; }
-  [[nodiscard]] RowHashes Hasher() const;
   // Requires: the hashes came from Take.
   [[nodiscard]] std::uint32_t* SlotsOf(std::span<const std::uint64_t> hashes) const;
   // A bit for each hash, which is set if its slot is wanted, or for a census of repeats, if it is a
