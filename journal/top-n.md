@@ -126,6 +126,49 @@ no candidate. A sixteenth is already dear there. At 1.5 billion, one slice is a 
 **A bit for each likely hash**, tested before a second scan looks for a row's slot, took those steps from 17.8% of `wide_top` to 15.4%. That is not worth its 25 lines
 (`experiments/scan_replay/likely_hashes.patch`).
 
+## Floors
+
+On 400 machines, tops' replies were half of all reply bytes, and a byte cost about 30 ns at each end. A census sent every bucket, at two or three bits each, though nearly all were far below the last group.
+
+| Design | Verdict |
+|---|---|
+| Fewer buckets | It saves bytes only until the noise nears the last group, and then costs a scan |
+| Each node sends only its fullest bucket | Enough where the last group has hundreds of rows on each node. One participant's rows spoil it for the rest |
+| **Each reply leaves out what is under its share of two fifths of the last group** | Chosen. It is the same when the share is 0, and the merge is still an addition |
+| Keeping each row's hash on the node for the second scan | Not built. By the profile it saves a tenth on three nodes, and on 400 most tops have no second scan |
+| No sample, and always two scans | Not built. The second scan costs three times the sample |
+
+`experiments/scan_replay/wide_tops.cc` solves unfiltered tops over 120 million facts of 35 dimensions, as 32 nodes and two mergers would. These are kB for one of 20 statements, whose answers were the same.
+
+| | A request | A node's replies | Of those, the census | A merger's |
+|---|---|---|---|---|
+| Before | 166 | 1,644 | 535 | 18,632 |
+| Floors and lists, 4 L candidates in place of 6 L, packed as steps between codes | 51 | 324 | 281 | 915 |
+| And a bitmap of the used cells before the planes, and a surer sample | 50 | 236 | 182 | 900 |
+
+One statement that had exchanged hashes made 1,085 and 17,364 of the first line. On 11 million facts, floors alone took a census from 426 kB to 255. Two statements of the 20 still sent 1.6 and 2.1 MB:
+their last groups have under one row in 500,000, so a node's share of the floor is 0. Any proof needs at least that many buckets, and each node must say which of them its rows are in.
+
+**A floor needs a last group that isn't overrated.** The sample's count was, whenever a few participants made it. So it now counts two halves of the participants, and goes by the smaller.
+
+**More candidates don't spare the second scan on a small table.** With 10 L + 6,000 and with 4 L + 1,500, 60% and 62% of tops took one. The groups that it finds were never in the sample.
+
+## Coarse hashes
+
+The worst seconds on 400 machines came from the one wide top in sixty that went on to exchange hashes, for 150 to 620 core-seconds. Of 600 wide tops on 11 million facts, seven had a last group of under one row in 1.2 million.
+At 1.5 billion facts, by proportion, those have 30 to 1,000 rows, and a bucket of the largest census has 180.
+
+| Design | Verdict, by arithmetic at 30 ns a byte at each end |
+|---|---|
+| A census of 2^25 buckets, through the tree | 70 core-seconds, but each merger takes in 100 MB, and it still fails under 130 rows |
+| A second census among the first one's suspects | It helps only above 250 rows. Refining more rows, in an exchange, serves those |
+| **Hashes of 29 bits in place of 54, sorted, and cut by range** | Chosen. About 10 bits a row at the first hop, which a unit test checks, and 6 at the second, against 54 at each |
+
+This was not run at that size. Fine hashes are sorted too, and with the cheaper sample eight `unique_top` statements took 539 ms of the nodes' CPU each, against 798 and 847.
+
+**A census for every flat top was a wrong guess.** It took the place of hashes for most small wide tops, but `unique_top` then paid a census and up to three scans before its hashes. Pairs in the sample
+can't tell many groups of two from a few of ten. Groups with three rows can.
+
 ## Where the time is
 
 A census costs about 7.5 ns a row on that busy machine:

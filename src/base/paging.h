@@ -9,6 +9,7 @@
 
 #include <atomic>
 #include <string_view>
+#include <vector>
 
 namespace shellcube {
 
@@ -25,6 +26,14 @@ inline bool IsPaging() { return internal::is_paging.load(std::memory_order_relax
 inline void WillRead(std::string_view bytes) {
   if (IsPaging()) internal::StartReading(bytes);
 }
+
+// These take parts of mapped files, in any order.
+// Those that have a page which isn't in memory, ascending. It never waits for a disk. It counts as
+// a use of the others.
+std::vector<std::string_view> Absent(std::vector<std::string_view> ranges);
+// Reads them all at once, and waits. Neighbours become one read, with any short gap between them.
+// A page that can't be read raises SIGBUS. Requires: they are of one mapping.
+void ReadIn(std::vector<std::string_view> ranges);
 
 // Marks a mapping whose readers announce what they read. While the process is paging, a fault on it
 // reads only its own page. Requires: `mapping` starts on a page, and outlives this object.

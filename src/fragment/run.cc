@@ -1,6 +1,7 @@
 #include "fragment/run.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <mutex>
 #include <ranges>
@@ -286,14 +287,39 @@ std::optional<ColumnView> Run::Places() const {
   return plain_.back().View();
 }
 
-void Run::ListMissing(ColumnId column, std::vector<std::string_view>& ranges) const {
+void Run::ListMissing(ColumnId column, std::span<const std::uint32_t> fragments,
+                      std::vector<std::string_view>& ranges) const {
+  const auto list = [&](const StoredColumn& stored) {
+    for (const std::uint32_t fragment : fragments) stored.ListMissing(fragment, ranges);
+  };
+  if (column == kEntityColumn && directory().has_entities()) return list(plain_.back().column);
+  if (const auto measure = measures_.find(column); measure != measures_.end()) {
+    return list(plain_[measure->second].column);
+  }
   const auto found = levels_.find(column);
-  if (found == levels_.end() || found->second->held.is_full()) return;
-  const pb::RunDimension& dimension = directory().dimensions(found->second->dimension);
-  const pb::RunLevel& level = dimension.levels(found->second->depth);
+  if (found == levels_.end()) return;
+  const LevelSlots& slots = *found->second;
+  const pb::RunDimension& dimension = directory().dimensions(slots.dimension);
+  static constexpr std::array<std::uint32_t, 1> kOfEntities{};
+  if (dimension.is_by_entity()) fragments = kOfEntities;
+  if (const auto held = slots.held.Get()) return list(held->column);
+  const pb::RunLevel& level = dimension.levels(slots.depth);
   for (const auto section :
        {dimension.zones().section(), level.starts(), level.labels().section()}) {
     ranges.push_back(file_.Stored(section));
+  }
+  // Damage is left for the scan to find.
+  const std::uint32_t any = 0;
+  const auto rows =
+      StoredColumn::OfLevel(file_, FragmentsOf(dimension), dimension, slots.depth, {&any, 1});
+  if (rows) list(*rows);
+}
+
+void Run::ListEntities(std::vector<std::string_view>& ranges) const {
+  if (is_old()) return ranges.push_back(file_.body());
+  if (!directory().has_entities()) return;
+  for (const pb::PackedSection* packed : {&directory().entities(), &directory().entity_numbers()}) {
+    ranges.push_back(file_.Stored(packed->section()));
   }
 }
 

@@ -81,8 +81,13 @@ class Run {
   // Null if it has too few rows for them.
   [[nodiscard]] KeptMasks* masks() const { return masks_.get(); }
 
-  // Appends the parts of the file that Level would read, since the cache lacks them.
-  void ListMissing(ColumnId column, std::vector<std::string_view>& ranges) const;
+  // Each appends the parts of the file that would be read, since the cache lacks them, and reads
+  // nothing itself. The first is for a view of the column, and its rows in those fragments.
+  // A level that is stored by entity is always listed whole. kEntityColumn stands for Places.
+  void ListMissing(ColumnId column, std::span<const std::uint32_t> fragments,
+                   std::vector<std::string_view>& ranges) const;
+  // The same for Entities. If the run is old, it is all of it.
+  void ListEntities(std::vector<std::string_view>& ranges) const;
 
   // Verifies every block, which maps its pages, and counts one use of each level that has been
   // used in `like`, unless that is null.

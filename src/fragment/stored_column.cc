@@ -288,7 +288,6 @@ BlockReader StoredColumn::Open(std::size_t fragment) const {
 }
 
 void StoredColumn::ListMissing(std::size_t fragment, std::vector<std::string_view>& ranges) const {
-  if (is_by_entity_) fragment = 0;
   if (kept_ != nullptr && kept_->slot(fragment).is_full()) return;
   for (const Stream& stream : streams_) ranges.push_back(stream.Of(fragment));
 }
@@ -337,10 +336,6 @@ BlockReader ColumnView::Open(std::size_t fragment) const {
   reader.whole_ = {std::shared_ptr<void>(), arrays.get()[fragment]};
   reader.width_ = width;
   return reader;
-}
-
-void ColumnView::ListMissing(std::size_t fragment, std::vector<std::string_view>& ranges) const {
-  if (stored) stored->ListMissing(fragment, ranges);
 }
 
 ColumnView ColumnView::OfBytes(std::span<const std::uint8_t> bytes) {

@@ -74,8 +74,6 @@ struct ColumnView {
 
   // It counts as a use for the cache, and may fill that. It throws as BlockReader::Read does.
   [[nodiscard]] BlockReader Open(std::size_t fragment) const;
-  // Appends the parts of the file that reading the fragment would need, since the cache lacks it.
-  void ListMissing(std::size_t fragment, std::vector<std::string_view>& ranges) const;
 
   // For one fragment of rows that were computed.
   static ColumnView OfBytes(std::span<const std::uint8_t> bytes);

@@ -215,12 +215,14 @@ bool Scanner::Wants(SliceId slice) const {
          (sample.halvings() == 0 || scan::HalfOf(sample, slice) != 0);
 }
 
-Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& cancelled) {
+Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& cancelled,
+                                const HasParts* has_parts) {
   if (steps_) {
     const std::shared_ptr<const Slice> borrowed(std::shared_ptr<void>(), &slice);
     return Scan({.id = slice.id(), .slices = {{borrowed}}}, cancelled);
   }
-  return slice.rows() != 0 && Wants(slice.id()) ? ScanFacts(slice, cancelled) : ScanStats();
+  return slice.rows() != 0 && Wants(slice.id()) ? ScanFacts(slice, cancelled, has_parts)
+                                                : ScanStats();
 }
 
 Result<ScanStats> Scanner::Scan(const relation::Sources& sources,
@@ -235,7 +237,8 @@ Result<ScanStats> Scanner::Scan(const relation::Sources& sources,
   return stats;
 }
 
-Result<ScanStats> Scanner::ScanFacts(const Slice& slice, const std::atomic<bool>& cancelled) {
+Result<ScanStats> Scanner::ScanFacts(const Slice& slice, const std::atomic<bool>& cancelled,
+                                     const HasParts* has_parts) {
   ScanStats stats;
   const auto has_no_entity = [](const Slice::Part& part) {
     return part.run && !part.run->directory().has_entities();
@@ -243,8 +246,8 @@ Result<ScanStats> Scanner::ScanFacts(const Slice& slice, const std::atomic<bool>
   if (plan_->needs_entity && std::ranges::any_of(slice.parts(), has_no_entity)) {
     return Fail(code::kProtocol, "a cuboid asks for the entity of a table that has none");
   }
-  scan::Entities entities =
-      SC_TRY(plan_->entity_passes.Run(slice, finder_.get(), cancelled, stats));
+  scan::Entities entities{.slice = slice, .has_parts = has_parts};
+  SC_TRY(plan_->entity_passes.Run(entities, finder_.get(), cancelled, stats));
   const auto scan = [&] {
     return plan_->entity_top ? ScanBestEntities(*plan_->entity_top, entities, cancelled, stats)
                              : ScanRows(entities, cancelled, stats);
@@ -253,13 +256,14 @@ Result<ScanStats> Scanner::ScanFacts(const Slice& slice, const std::atomic<bool>
   return stats;
 }
 
-Status Scanner::ScanRows(const scan::Entities& entities, const std::atomic<bool>& cancelled,
+Status Scanner::ScanRows(scan::Entities& entities, const std::atomic<bool>& cancelled,
                          ScanStats& stats) {
   const ScanStats before = stats;
   for (bool is_scanned = false; !is_scanned;) {
     if (impl_->is_outgrown()) Regroup();
     stats = before;
     is_scanned = SC_TRY(impl_->Scan(entities, cancelled, stats));
+    entities.has_parts = nullptr;  // It is too late to start the slice again.
   }
   // Groups that belong to one entity are complete, so those that can't matter go at once.
   if (DropsGroups(plan_->outputs)) {

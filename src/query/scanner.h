@@ -3,8 +3,10 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "base/error.h"
@@ -41,6 +43,9 @@ struct ScanStats {
 // A hash table of more groups misses the cache, so they are found a partition at a time.
 inline constexpr std::size_t kMostHashedGroups = 1 << 17;
 
+// Whether these parts of a slice's files can be read without waiting for a disk.
+using HasParts = std::function<bool(std::vector<std::string_view>)>;
+
 // A lowered cuboid, validated and prepared once for all the threads that scan for it.
 class ScanPlan;
 Result<std::shared_ptr<const ScanPlan>> PlanScan(
@@ -56,7 +61,10 @@ class Scanner {
 
   // Looks at `cancelled` every few thousand rows. After an error the scanner holds part of a
   // slice, so it must be dropped with everything in it.
-  Result<ScanStats> Scan(const Slice& slice, const std::atomic<bool>& cancelled);
+  // But if it fails because `has_parts` said no, it holds none of the slice, and may try again.
+  // It doesn't ask about what steps read, nor what participant sets are made from.
+  Result<ScanStats> Scan(const Slice& slice, const std::atomic<bool>& cancelled,
+                         const HasParts* has_parts = nullptr);
   // The same, for a cuboid whose steps read more than its own table. Requires: it has steps.
   Result<ScanStats> Scan(const relation::Sources& sources, const std::atomic<bool>& cancelled);
 
@@ -72,9 +80,9 @@ class Scanner {
   class Impl;
 
   [[nodiscard]] bool Wants(SliceId slice) const;
-  Result<ScanStats> ScanFacts(const Slice& slice, const std::atomic<bool>& cancelled);
-  Status ScanRows(const scan::Entities& entities, const std::atomic<bool>& cancelled,
-                  ScanStats& stats);
+  Result<ScanStats> ScanFacts(const Slice& slice, const std::atomic<bool>& cancelled,
+                              const HasParts* has_parts = nullptr);
+  Status ScanRows(scan::Entities& entities, const std::atomic<bool>& cancelled, ScanStats& stats);
   void Regroup();
   void KeepShortcut();
   Status ScanBestEntities(const scan::EntityTopPlan& top, scan::Entities& entities,

@@ -36,6 +36,13 @@ std::unexpected<Error> NoDisk() {
   return Fail(code::kIo, "the node has no working disk", "See `shellcube status`.");
 }
 
+// Every format begins with its version and ends with its directory.
+void WillReadEnds(const OpenFile& file) {
+  const std::string_view bytes = file.mapping->view();
+  WillRead(bytes.substr(0, 1));
+  WillRead(bytes.substr(bytes.size() - std::min(bytes.size(), kDirectoryBytes)));
+}
+
 }  // namespace
 
 class Store::Impl {
@@ -241,17 +248,30 @@ Result<OpenFile> Store::Open(const Digest& digest) {
   OpenFile file = SC_TRY(impl_->OnHolder(digest, [&](std::size_t disk) -> Result<OpenFile> {
     return OpenFile{.mapping = SC_TRY(impl_->disks[disk]->Map(digest)), .disk = disk};
   }));
-  // Every format begins with its version and ends with its directory.
-  const std::string_view bytes = file.mapping->view();
-  WillRead(bytes.substr(0, 1));
-  WillRead(bytes.substr(bytes.size() - std::min(bytes.size(), kDirectoryBytes)));
+  WillReadEnds(file);
   return file;
 }
 
 Result<OpenFile> Store::OpenIdentified(const pb::File& named) {
-  OpenFile file = SC_TRY(Open(DigestOf(named)));
-  SC_TRY(impl_->Identify(named, file));
-  return file;
+  return impl_->OnHolder(DigestOf(named), [&](std::size_t number) {
+    Disk* disk = impl_->disks[number].get();
+    return disk->tether().Await([=, impl = impl_.get()]() -> Result<OpenFile> {
+      OpenFile file{.mapping = SC_TRY(disk->Map(DigestOf(named))), .disk = number};
+      WillReadEnds(file);
+      SC_TRY(impl->Identify(named, file));
+      return file;
+    });
+  });
+}
+
+std::optional<std::size_t> Store::DiskOf(const Digest& digest) const {
+  const auto disk =
+      impl_->OnHolder(digest, [](std::size_t number) { return Result<std::size_t>(number); });
+  return disk ? std::optional(*disk) : std::nullopt;
+}
+
+Status Store::OnDisk(std::size_t disk, std::function<Status()> work) {
+  return impl_->disks[disk]->tether().Await(std::move(work));
 }
 
 Status Store::Skim(const pb::File& named, const std::function<Status(Bytes)>& read) {

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -51,6 +52,12 @@ class Store {
   // Open, and verify every byte. A damaged file is set aside, and is code::kCorrupt.
   Result<OpenFile> OpenVerified(const Digest& digest);
   Result<Bytes> Read(const Digest& digest);
+
+  // The disk that has the file, unless none in use does.
+  [[nodiscard]] std::optional<std::size_t> DiskOf(const Digest& digest) const;
+  // Runs something that touches the disk, and fails if that is given up first.
+  // Requires: `work` owns what it uses, as for a Tether.
+  Status OnDisk(std::size_t disk, std::function<Status()> work);
 
   // Gives `read` a file as OpenIdentified does, but the disk reads only the pages that it touches.
   // It fails unless the file stayed intact. Requires: `read` owns what it uses, as for a Tether.

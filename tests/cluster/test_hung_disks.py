@@ -12,6 +12,7 @@ from conftest import cluster_factory
 from harness import wait_until
 from needs import require
 from own_network import run_scenario, run_script
+from query_facts import metric
 from small_table import ROWS, TOTALS, fill, load_small, totals
 
 LARGE_ROWS = 10_000_000
@@ -131,7 +132,22 @@ def exchange_without_a_merger_whose_scans_are_stuck(make):
         assert connection.execute(top).fetchall() == [("c0", 250)]
 
 
+def scan_beside_reads_that_wait_for_it(make):
+    cluster = fill(make(options=("--threads", 1)))
+    cluster.restart("node-2")  # So that it has yet to open its files.
+    cluster.wait_until_healthy()
+    with hanging(cluster.paths("node-2")[0]), cluster.connect() as connection:
+        connection.execute("SET shellcube.result_cache = off; SET shellcube.use_cubes = off")
+        for _ in range(20):
+            assert connection.execute(TOTALS).fetchall() == totals()
+        # Its one scanning thread ends the cancelled requests, before the disk is given up.
+        wait_until(lambda: metric(cluster, "node-2", "node_query_queue_parcels") == 0, 30)
+        assert metric(cluster, "node-2", "node_query_requests_total") > 0
+        assert "it hangs" not in str(cluster.status()["problems"])
+
+
 CASES = [
+    scan_beside_reads_that_wait_for_it,
     repair_while_reads_wait_for_it,
     withdraw_beside_it,
     withdraw_with_a_copy_on_the_other_disk,

@@ -10,6 +10,7 @@
 #include "node/query/effort.h"
 #include "node/query/joint_reader.h"
 #include "node/query/query_metrics.h"
+#include "node/query/shard_fetch.h"
 #include "query/expression/expression.h"
 #include "query/scan/slice_range.h"
 #include "query/scanner.h"
@@ -45,20 +46,32 @@ class ScanJob final : public QueryJob {
         slices_(std::move(slices)),
         joint_(std::move(joint)),
         memory_limit_bytes_(limits.memory_bytes),
-        lanes_(std::min(limits.lanes, slices_.size() + joint_.slices.size())) {}
+        lanes_(std::min(limits.lanes, slices_.size() + joint_.slices.size())) {
+    for (const auto& slice : slices_)
+      fetches_.emplace_back(query_.disks, CachedShards{slice}, query_.asker);
+    for (const auto& slice : joint_.slices)
+      fetches_.emplace_back(query_.disks, slice->shards, query_.asker);
+  }
 
   [[nodiscard]] bool cancelled() const override { return query_.asker->cancelled(); }
 
   bool Step(std::size_t step, std::size_t lane_index, Work& work) override {
     Lane& lane = lanes_.at(lane_index);
     const auto started = Clock::now();
-    if (step == 0) lane.work.set_queue_us((started - query_.received) / 1us);
-    Note(Scan(step, lane, work));
+    if (step == 0 && !std::exchange(has_begun_, true))
+      lane.work.set_queue_us((started - query_.received) / 1us);
+    const Status scanned = Scan(step, lane, work);
+    if (!fetches_[step].must_wait()) {
+      Note(scanned);
+      fetches_[step].Reset();
+    }
     const Clock::duration took = Clock::now() - started;
     lane.spent += took;
     Effort::CountScanning(took);
     return !has_failed_;
   }
+
+  Wait TakeWait(std::size_t step) override { return fetches_[step].TakeWait(); }
 
   void CloseLane(std::size_t lane_index, Work& work) override {
     if (!has_failed_) Note(work.Run([&] { return Close(lanes_.at(lane_index)); }));
@@ -84,6 +97,7 @@ class ScanJob final : public QueryJob {
       return true;
     }
     lanes_ = std::vector<Lane>(1);
+    for (ShardFetch& fetch : fetches_) fetch.Reset();
     has_failed_ = false;
     return false;
   }
@@ -135,33 +149,41 @@ class ScanJob final : public QueryJob {
     });
     if (!plan_) return std::unexpected(plan_.error());
     SC_TRY(Unless(query_.asker->cancelled()));
+    SC_TRY(work.status());
+    ShardFetch& fetch = fetches_[step];
+    SC_TRY(fetch.Open());
     SC_TRY(slices_.empty() ? ScanJoint(*joint_.slices[step], lane, work)
-                           : ScanShard(*slices_[step], lane, work));
+                           : ScanShard(*slices_[step], fetch, lane, work));
     return query_.asker->CheckProgress(lane.scanner->memory_bytes());
   }
 
-  Status ScanShard(CachedShard& shard, Lane& lane, Work& work) {
-    const auto open = SC_TRY(shard.Open());
+  Status ScanShard(CachedShard& shard, ShardFetch& fetch, Lane& lane, Work& work) {
+    const ShardReading open = SC_TRY(fetch.first());
     if (!open->slice) return Fail(code::kProtocol, "a cube fragment was named as a slice");
-    return shard.Vouch(*open,
-                       Read(*open->slice, open->slice->id(), shard.key(), &*open, lane, work));
+    const query::HasParts has_parts = std::bind_front(&ShardFetch::Has, &fetch);
+    const auto scan = [&, asked = fetch.IsResident() ? nullptr : &has_parts](query::Scanner& own) {
+      return own.Scan(*open->slice, query_.asker->cancelled(), asked);
+    };
+    return shard.Vouch(*open, Read(scan, open->slice->id(), shard.key(), &*open, lane, work));
   }
 
   Status ScanJoint(const JointSlice& joint, Lane& lane, Work& work) {
     if (!lane.reader) lane.reader.emplace(*joint_.network);
     const auto sources = SC_TRY(lane.reader->Open(joint, source_names_, joint_.supplied));
-    return lane.reader->Vouch(Read(sources, sources.id, joint.description.shards(0).key(),
+    const auto scan = [&](query::Scanner& own) {
+      return own.Scan(sources, query_.asker->cancelled());
+    };
+    return lane.reader->Vouch(Read(scan, sources.id, joint.description.shards(0).key(),
                                    lane.reader->first_held(), lane, work));
   }
 
   // `held` tells which disk was read, if any.
-  template <class Facts>
-  Status Read(const Facts& facts, SliceId id, const pb::ShardKey& key, const OpenShard* held,
-              Lane& lane, Work& work) {
+  Status Read(absl::FunctionRef<Result<query::ScanStats>(query::Scanner&)> scan, SliceId id,
+              const pb::ShardKey& key, const OpenShard* held, Lane& lane, Work& work) {
     const auto started = Clock::now();
     const query::ScanStats stats = SC_TRY(work.Run([&] {
       if (!lane.scanner) lane.scanner.emplace(*plan_, memory_limit_bytes_);
-      return lane.scanner->Scan(facts, query_.asker->cancelled());
+      return scan(*lane.scanner);
     }));
     if (held != nullptr && !held->files.empty()) {
       store_.CountScan(key, held->files.front().disk, stats.bytes_read, stats.rows_scanned);
@@ -195,22 +217,30 @@ class ScanJob final : public QueryJob {
   std::vector<query::relation::SourceName> source_names_;
   Result<std::shared_ptr<const query::ScanPlan>> plan_;
   std::vector<Lane> lanes_;
+  std::vector<ShardFetch> fetches_;  // By step.
+  bool has_begun_ = false;
   std::atomic<bool> has_failed_ = false;
   Error failure_;  // The first.
 };
 
 class OneStepJob final : public QueryJob {
  public:
-  using Compute = std::move_only_function<Result<query::Partial>(const pb::Cuboid&, Work&)>;
+  using Compute =
+      std::move_only_function<Result<query::Partial>(const pb::Cuboid&, const ShardFetch&, Work&)>;
 
-  OneStepJob(QueryCall query, pb::ScanReply reply, Compute compute)
-      : query_(std::move(query)), reply_(std::move(reply)), compute_(std::move(compute)) {}
+  // It opens the shards first.
+  OneStepJob(QueryCall query, pb::ScanReply reply, Compute compute, const CachedShards& shards = {})
+      : query_(std::move(query)),
+        reply_(std::move(reply)),
+        compute_(std::move(compute)),
+        fetch_(query_.disks, shards, query_.asker) {}
 
   [[nodiscard]] bool cancelled() const override { return query_.asker->cancelled(); }
 
   bool Step(std::size_t /*step*/, std::size_t /*lane*/, Work& work) override {
     const auto started = Clock::now();
     partial_ = Solve(work);
+    if (fetch_.must_wait()) return true;
     pb::WorkStats stats;
     stats.set_queue_us((started - query_.received) / 1us);
     stats.set_scan_us((Clock::now() - started) / 1us);
@@ -218,6 +248,8 @@ class OneStepJob final : public QueryJob {
     reply_.set_step_us(stats.scan_us());
     return true;
   }
+
+  Wait TakeWait(std::size_t /*step*/) override { return fetch_.TakeWait(); }
 
   bool Finish(Work& work) override {
     const Status sent = Respond(query_, reply_, cuboid_, work, [&] { return std::move(partial_); });
@@ -228,13 +260,16 @@ class OneStepJob final : public QueryJob {
  private:
   Result<query::Partial> Solve(Work& work) {
     SC_TRY(Unless(query_.asker->cancelled()));
+    SC_TRY(work.status());
+    SC_TRY(fetch_.Open());
     cuboid_ = SC_TRY(work.Run([this] { return ParseCuboid(query_.asker->cuboid()); }));
-    return std::exchange(compute_, nullptr)(cuboid_, work);  // Its inputs aren't needed after this.
+    return std::exchange(compute_, nullptr)(cuboid_, fetch_, work);  // Its inputs go with it.
   }
 
   const QueryCall query_;
   pb::ScanReply reply_;
   Compute compute_;
+  ShardFetch fetch_;
   pb::Cuboid cuboid_;
   Result<query::Partial> partial_;
 };
@@ -290,13 +325,14 @@ std::shared_ptr<QueryJob> MakeCubeJob(QueryCall call, std::shared_ptr<CachedShar
                                       std::uint32_t group, std::uint64_t facts) {
   return std::make_shared<OneStepJob>(
       std::move(call), pb::ScanReply(),
-      [fragment = std::move(fragment), group, facts](const pb::Cuboid& cuboid,
-                                                     Work& work) -> Result<query::Partial> {
-        const auto open = SC_TRY(fragment->Open());
+      [fragment, group, facts](const pb::Cuboid& cuboid, const ShardFetch& fetch,
+                               Work& work) -> Result<query::Partial> {
+        const auto open = SC_TRY(fetch.first());
         auto partial = work.Run([&] { return cube::Answer(open->cubes, group, facts, cuboid); });
         SC_TRY(fragment->Vouch(*open, partial.transform([](const query::Partial&) {})));
         return partial;
-      });
+      },
+      CachedShards{fragment});
 }
 
 std::shared_ptr<QueryJob> MakeExchangeJob(QueryCall call,
@@ -305,7 +341,8 @@ std::shared_ptr<QueryJob> MakeExchangeJob(QueryCall call,
                                           std::size_t memory_bytes) {
   *reply.mutable_work() = gathered.work;
   auto compute = [plan = std::move(plan), gathered = std::move(gathered), memory_bytes,
-                  asker = call.asker](const pb::Cuboid& /*whole*/, Work& work) {
+                  asker = call.asker](const pb::Cuboid& /*whole*/, const ShardFetch& /*fetch*/,
+                                      Work& work) {
     return work.Run([&]() -> Result<query::Partial> {
       query::Partial listed = SC_TRY(gathered.Merge(plan->sending, 1));
       const auto share =
@@ -327,7 +364,8 @@ std::shared_ptr<QueryJob> MakeMergeJob(QueryCall call, cluster::Gathered gathere
   reply.mutable_last_stays()->Assign(gathered.last_stays.begin(), gathered.last_stays.end());
   return std::make_shared<OneStepJob>(
       std::move(call), std::move(reply),
-      [gathered = std::move(gathered)](const pb::Cuboid& cuboid, Work& work) {
+      [gathered = std::move(gathered)](const pb::Cuboid& cuboid, const ShardFetch& /*fetch*/,
+                                       Work& work) {
         const auto started = Clock::now();
         auto merged = work.Run([&] {
           return query::Validate(cuboid).and_then([&] { return gathered.Merge(cuboid, 1); });

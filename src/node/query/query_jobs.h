@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "cluster/gather/dispatcher.h"
+#include "node/query/disk_queues.h"
 #include "node/query/query_asker.h"
 #include "node/query/query_parcels.h"
 #include "node/query/query_scheduler.h"
@@ -19,6 +20,7 @@ namespace shellcube::node {
 struct QueryCall {
   AskerPtr asker;
   const QueryScheduler& scheduler;
+  DiskQueues& disks;
   QueryScheduler::Clock::time_point received = QueryScheduler::Clock::now();
 };
 

@@ -1,5 +1,6 @@
 #include "node/query/query_parcels.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
 #include <sys/resource.h>
 
@@ -34,6 +35,26 @@ std::shared_ptr<const query::Slice> Charged(const std::shared_ptr<const query::S
   return {slice.get(), [slice, room, bytes](const query::Slice*) { room->bytes += bytes; }};
 }
 
+// The part of opening a shard that waits for one file's disk, and may be left behind there.
+struct FileRead {
+  Status ReadCube() {
+    cube = SC_TRY(cube::CubeFile::Open(bytes));
+    return {};
+  }
+  Status ReadRun() {
+    run = SC_TRY(fragment::Run::Open(bytes, codebook));
+    std::vector<std::string_view> ranges;
+    run->ListEntities(ranges);
+    ReadIn(std::move(ranges));
+    return {};
+  }
+
+  Bytes bytes;
+  std::shared_ptr<fragment::Codebook> codebook;
+  std::shared_ptr<const cube::CubeFile> cube;
+  std::shared_ptr<const fragment::Run> run;
+};
+
 auto KeyOf(const pb::ShardKey& key) { return std::tuple(key.table(), int{key.kind()}, key.id()); }
 
 }  // namespace
@@ -55,12 +76,15 @@ CachedShard::CachedShard(store::Store& store, pb::Shard shard, std::shared_ptr<L
       room_(std::move(room)),
       codebook_(std::move(codebook)) {}
 
-Result<ShardReading> CachedShard::Open() {
+Result<ShardReading> CachedShard::IfOpen() {
   used_ = std::chrono::steady_clock::now();
-  if (auto open = open_.load()) {
-    SC_TRY(Vouch(*open, {}));
-    return open;
-  }
+  ShardReading open = open_.load();
+  if (open) SC_TRY(Vouch(*open, {}));
+  return open;
+}
+
+Result<ShardReading> CachedShard::Open() {
+  if (ShardReading open = SC_TRY(IfOpen())) return open;
   std::unique_lock lock(opening_);
   if (auto open = open_.load()) return open;
   auto open = std::make_shared<OpenShard>();
@@ -110,14 +134,23 @@ Status CachedShard::MapFiles(OpenShard& open, const OpenShard* last) const {
 
 Status CachedShard::Read(OpenShard& open, const OpenShard* last) const {
   for (std::size_t i = 0; i < files_.size(); ++i) {
-    const Bytes bytes = open.files[i].bytes();
-    if (is_cube_ && !open.cubes[i]) {
-      open.cubes[i] = SC_TRY(cube::CubeFile::Open(bytes));
-    } else if (!is_cube_ && !open.runs[i]) {
-      open.runs[i] = SC_TRY(fragment::Run::Open(bytes, codebook_));
+    if (is_cube_ ? open.cubes[i] != nullptr : open.runs[i] != nullptr) continue;
+    const auto file = std::make_shared<FileRead>(open.files[i].bytes(), codebook_);
+    SC_TRY(store_.OnDisk(open.files[i].disk, [file, is_cube = is_cube_] {
+      return is_cube ? file->ReadCube() : file->ReadRun();
+    }));
+    if (is_cube_) {
+      open.cubes[i] = file->cube;
+    } else {
+      open.runs[i] = file->run;
     }
   }
   if (is_cube_) return {};
+  const bool converts = std::ranges::any_of(open.runs, &fragment::Run::is_old);
+  if (converts) room_->conversions.acquire();
+  const absl::Cleanup release = [&] {
+    if (converts) room_->conversions.release();
+  };
   // The next list of files takes over any copies that this makes.
   SC_TRY(query::Slice::Align(open.runs,
                              [this](std::string file) { return store_.Spill(std::move(file)); }));

@@ -9,6 +9,7 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <semaphore>
 #include <tuple>
 #include <vector>
 
@@ -25,13 +26,21 @@ namespace shellcube::node {
 
 // What open shards may still take. Each is below 0 while more than those are being read.
 struct Room {
+  Room(std::int64_t bytes, std::int64_t files, int threads)
+      : bytes(bytes), files(files), conversions(threads) {}
+
   std::atomic<std::int64_t> bytes;
   std::atomic<std::int64_t> files;
+  // Converting old runs takes a build's memory and time, and every disk may be opening one.
+  std::counting_semaphore<> conversions;
 };
 using OpenRoom = std::shared_ptr<Room>;
 
 // Each has a descriptor and a mapping. It leaves as many again for connections and builds.
 std::uint64_t MostOpenFiles();
+
+// Whether all of a shard's files are known to be in the page cache.
+enum class Residence : std::uint8_t { kUnknown, kFilling, kResident };
 
 // It has runs if it is a slice.
 struct OpenShard : MarkedRuns {
@@ -41,6 +50,7 @@ struct OpenShard : MarkedRuns {
   std::list<SparselyRead> sparse;
   std::shared_ptr<const query::Slice> slice;
   std::shared_ptr<void> charge;  // Gives its files back to the room.
+  mutable std::atomic<Residence> residence = Residence::kUnknown;
 };
 
 // Whichever of a shard's lists of files was opened last. The next takes over the files that they
@@ -58,8 +68,11 @@ class CachedShard {
   CachedShard(store::Store& store, pb::Shard shard, std::shared_ptr<LastOpened> last, OpenRoom room,
               std::shared_ptr<fragment::Codebook> codebook);
 
-  // Fails unless every file is here. Touches the disk. It stays open only if there is room.
+  // Fails unless every file is here. It waits for the disks, until one is given up. It stays open
+  // only if there is room.
   Result<ShardReading> Open();
+  // The same if it is open already, and otherwise null.
+  Result<ShardReading> IfOpen();
 
   // Passes on the outcome of reading `open`, unless a file is damaged or has changed. Then the
   // store is told, and the outcome is code::kCorrupt.
@@ -113,10 +126,10 @@ class ParcelCache {
   // Slices that stay open take up to `open_bytes`. With more than half of the memory, they would
   // leave none for large queries.
   explicit ParcelCache(store::Store& store, std::uint64_t open_bytes = memory::Limit() / 2,
-                       std::uint64_t open_files = MostOpenFiles())
+                       std::uint64_t open_files = MostOpenFiles(), int threads = 1)
       : store_(store),
         spare_files_(static_cast<std::int64_t>(open_files / 8)),
-        room_(std::make_shared<Room>(open_bytes, open_files)) {}
+        room_(std::make_shared<Room>(open_bytes, open_files, threads)) {}
 
   void Prepare(const pb::PrepareRequest& request);
 

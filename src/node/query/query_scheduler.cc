@@ -38,15 +38,19 @@ QueryScheduler::Clock::duration QueryScheduler::Entry::StepCost() const {
   return spent / std::max<std::int64_t>(static_cast<std::int64_t>(steps_timed), 1);
 }
 
+std::size_t QueryScheduler::Entry::ReadySteps() const {
+  return ticket.steps - next_step + resumed.size();
+}
+
 bool QueryScheduler::Entry::CanTakeThread() const {
-  return next_step < ticket.steps && (running == 0 || !has_one_lane);
+  return ReadySteps() != 0 && (running == 0 || !has_one_lane);
 }
 
 bool QueryScheduler::Entry::WantsThread(bool has_idle_core) const {
   if (!CanTakeThread()) return false;
   if (running == 0 || (has_idle_core && (ticket.spread || !resting_lanes.empty()))) return true;
   const Clock::duration least_share = has_idle_core ? kLeastShareWhenIdle : kLeastShareWhenBusy;
-  const auto left = static_cast<std::int64_t>(ticket.steps - next_step);
+  const auto left = static_cast<std::int64_t>(ReadySteps());
   return StepCost() * left > least_share * static_cast<std::int64_t>(running);
 }
 
@@ -65,6 +69,7 @@ bool QueryScheduler::Submit(std::shared_ptr<QueryJob> job, const Ticket& ticket)
                                 .on_heavy = [this, entry] { MakeHeavy(entry); }});
   Lock lock(mutex_);
   if (entries_.size() + heavy_.size() >= options_.max_jobs) return false;
+  entry->serial = ++submitted_;
   const Clock::duration head_start = HeadStartOf(ticket.owner.user);
   entry->queued = Clock::now() - head_start;
   entry->turn = ticket.arrival - (ticket.goes_first ? kHeadStartOfFirst : head_start);
@@ -137,7 +142,12 @@ void QueryScheduler::Serve() {
       break;  // It was started for a heavy job.
     } else {
       ++idle_threads_;
-      wake_.wait(lock);
+      // Nothing tells of a job that is stopped while its steps wait.
+      if (entries_.empty() && heavy_.empty()) {
+        wake_.wait(lock);
+      } else {
+        wake_.wait_for(lock, kBetweenLooksForStopped);
+      }
       --idle_threads_;
     }
   }
@@ -165,13 +175,30 @@ void QueryScheduler::HurryStopped() {
   const auto now = Clock::now();
   if (now < next_look_for_stopped_) return;
   next_look_for_stopped_ = now + kBetweenLooksForStopped;
+  const auto hurries = [](Entry& entry) {
+    if (entry.ReadySteps() + entry.waiting.size() == 0 ||
+        !(entry.job->cancelled() || entry.work->is_stopped())) {
+      return false;
+    }
+    std::ranges::copy(std::exchange(entry.waiting, {}), std::back_inserter(entry.resumed));
+    return true;
+  };
+  std::ranges::for_each(heavy_, hurries);
   for (auto next = entries_.begin(); next != entries_.end();) {
-    const auto entry = next++;
-    if (entry->next_step < entry->ticket.steps &&
-        (entry->job->cancelled() || entry->work->is_stopped())) {
+    if (const auto entry = next++; hurries(*entry)) {
       entry->turn = Clock::time_point::min();
       entries_.splice(entries_.begin(), entries_, entry);
     }
+  }
+}
+
+void QueryScheduler::Resume(std::uint64_t serial, std::size_t step) {
+  const std::scoped_lock lock(mutex_);
+  for (Entries* some : {&entries_, &heavy_}) {
+    const auto entry = std::ranges::find(*some, serial, &Entry::serial);
+    if (entry == some->end() || std::erase(entry->waiting, step) == 0) continue;
+    entry->resumed.push_back(step);
+    if (!stopping_) WakeIfWanted();
   }
 }
 
@@ -211,15 +238,18 @@ std::size_t& QueryScheduler::RunningLike(const Entry& entry) {
   return entry.is_heavy ? running_heavy_ : running_;
 }
 
-// Returns whether the job has steps that haven't begun.
+// Returns whether the job has steps that are ready.
 bool QueryScheduler::RunStep(Entries::iterator entry, Lock& lock) {
   const auto started = entry->last_step_began = Clock::now();
-  const std::size_t step = entry->next_step++;
-  if (step == 0 && !entry->ticket.goes_first) {
+  // The disks should hear of every step before any is scanned.
+  const bool is_new = entry->next_step < entry->ticket.steps;
+  const std::size_t step = is_new ? entry->next_step++ : entry->resumed.back();
+  if (!is_new) entry->resumed.pop_back();
+  if (is_new && step == 0 && !entry->ticket.goes_first) {
     usual_wait_ += (started - entry->queued - usual_wait_) / kWaitsRemembered;
   }
-  entry->work->SetProgress(static_cast<double>(step + 1) /
-                           static_cast<double>(entry->ticket.steps));
+  const std::size_t begun = entry->next_step - entry->waiting.size() - entry->resumed.size();
+  entry->work->SetProgress(static_cast<double>(begun) / static_cast<double>(entry->ticket.steps));
   ++entry->running;
   ++RunningLike(*entry);
   if (entry->resting_lanes.empty()) entry->resting_lanes.push_back(entry->lanes++);
@@ -229,25 +259,40 @@ bool QueryScheduler::RunStep(Entries::iterator entry, Lock& lock) {
   lock.unlock();
 
   const bool goes_on = entry->job->Step(step, lane, *entry->work);
+  QueryJob::Wait wait = goes_on ? entry->job->TakeWait(step) : nullptr;
   const auto took = Clock::now() - started;
 
   lock.lock();
   entry->spent += took;
-  ++entry->steps_timed;
   if (!entry->is_heavy) Recede(entry);
-  if (!goes_on) entry->next_step = entry->ticket.steps;
-  if (entry->next_step < entry->ticket.steps) {
+  const bool waits = wait != nullptr;
+  if (waits) {
+    entry->waiting.push_back(step);
+    entry->resting_lanes.push_back(lane);  // Another thread may resume it at once.
+    lock.unlock();
+    std::exchange(wait, nullptr)([this, serial = entry->serial, step] { Resume(serial, step); });
+    lock.lock();
+  } else {
+    ++entry->steps_timed;
+  }
+  entry->is_failed |= !goes_on;
+  if (entry->is_failed) {
+    entry->next_step = entry->ticket.steps;
+    entry->waiting.clear();
+    entry->resumed.clear();
+  }
+  const auto has_more = [&] { return entry->ReadySteps() + entry->waiting.size() != 0; };
+  if (!waits && has_more()) {
     entry->resting_lanes.push_back(lane);
-  } else if (entry->running > 1) {
+  } else if (!waits && entry->running > 1) {
     lock.unlock();
     entry->job->CloseLane(lane, *entry->work);
     lock.lock();
   }
-  const bool has_more = entry->next_step < entry->ticket.steps;
-  if (entry->running == 1 && !has_more) return !Finish(entry, lock);
+  if (entry->running == 1 && !has_more()) return !Finish(entry, lock);
   --entry->running;
   --RunningLike(*entry);
-  return has_more;
+  return entry->ReadySteps() != 0;
 }
 
 // Returns whether the job has ended.
@@ -259,6 +304,7 @@ bool QueryScheduler::Finish(Entries::iterator entry, Lock& lock) {
     backlog_ += entry->ticket.parcels;
     --RunningLike(*entry);
     entry->has_one_lane = true;
+    entry->is_failed = false;
     entry->next_step = entry->running = entry->lanes = 0;
     entry->resting_lanes.clear();
     return false;

@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <list>
 #include <memory>
 #include <mutex>
@@ -23,11 +24,19 @@ namespace shellcube::node {
 // memory runs inside the job's Work.
 class QueryJob {
  public:
+  using Resume = std::function<void()>;
+  // Starts what a step waits for. Any thread may then call Resume, while the scheduler lives.
+  // It owns what it uses, since a job that is stopped doesn't wait for it.
+  using Wait = std::move_only_function<void(const Resume&)>;
+
   virtual ~QueryJob() = default;
 
   [[nodiscard]] virtual bool cancelled() const = 0;
   // False skips the steps that haven't begun.
   virtual bool Step(std::size_t step, std::size_t lane, Work& work) = 0;
+  // Called after a step that gave true. Unless this is null, the step isn't done, and holds no
+  // thread until it is resumed or the job is stopped. It then runs again, perhaps in another lane.
+  virtual Wait TakeWait(std::size_t /*step*/) { return nullptr; }
   // The lane will get no more steps. It isn't called for a lane that was resting at the end.
   virtual void CloseLane(std::size_t /*lane*/, Work& /*work*/) {}
   // Called after every step that began has ended. False asks to start again in one lane, which
@@ -81,13 +90,17 @@ class QueryScheduler {
   struct Entry {
     std::shared_ptr<QueryJob> job;
     Ticket ticket;
+    std::uint64_t serial = 0;
     std::unique_ptr<Work> work;
     Clock::time_point queued;  // When it came, less its user's head start.
     Clock::time_point turn;
     Clock::time_point last_step_began;
     bool is_heavy = false;
     bool has_one_lane = false;
+    bool is_failed = false;  // A step gave false.
     std::size_t next_step = 0;
+    std::vector<std::size_t> waiting;  // Earlier steps that must run again, once resumed,
+    std::vector<std::size_t> resumed;  // and those that have been.
     std::size_t steps_timed = 0;
     Clock::duration spent{};
     Clock::duration excess{};  // Of the whole node's time, past its allowance.
@@ -96,6 +109,7 @@ class QueryScheduler {
     std::vector<std::size_t> resting_lanes;
 
     [[nodiscard]] Clock::duration StepCost() const;
+    [[nodiscard]] std::size_t ReadySteps() const;
     [[nodiscard]] bool CanTakeThread() const;
     [[nodiscard]] bool WantsThread(bool has_idle_core) const;
   };
@@ -107,6 +121,7 @@ class QueryScheduler {
   void WakeIfWanted();
   std::optional<Entries::iterator> Pick();
   void HurryStopped();
+  void Resume(std::uint64_t serial, std::size_t step);
   Clock::duration HeadStartOf(std::uint64_t user);
   void EndOrdinary(const Entry& entry);
   void Recede(Entries::iterator entry);
@@ -125,6 +140,7 @@ class QueryScheduler {
   absl::flat_hash_map<std::uint64_t, std::size_t> jobs_of_users_;  // In `entries_`.
   Clock::duration usual_wait_{};                                   // Of the user with the most.
   int receding_ = 0;  // Those in `entries_` that have an excess.
+  std::uint64_t submitted_ = 0;
   std::size_t threads_ = 0;
   std::size_t idle_threads_ = 0;
   std::size_t running_ = 0;  // Threads at work for `entries_`.

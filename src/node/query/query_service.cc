@@ -61,11 +61,12 @@ QueryService::QueryService(net::Network& network, store::Store& store, int threa
       store_(store),
       threads_(static_cast<std::size_t>(threads)),
       query_memory_bytes_(memory_bytes / 4),
-      parcels_(std::make_shared<ParcelCache>(store)),
+      parcels_(std::make_shared<ParcelCache>(store, memory::Limit() / 2, MostOpenFiles(), threads)),
       warmer_(std::make_shared<Workers>("warm", 1, Priority::kBackground)),
       shelf_(memory_bytes / 8),
       dispatcher_(network, memory_bytes / 4),
       supplied_(network, threads_, memory_bytes / 8),
+      disks_(store),
       scheduler_({.threads = threads_}) {
   network.LimitReceiving(std::max(memory_bytes / 4, kLeastReceivingBytes));
   store.OnDrop([parcels = parcels_](const Digest& file) { parcels->OnDrop(file); });
@@ -112,6 +113,7 @@ QueryService::QueryService(net::Network& network, store::Store& store, int threa
 QueryService::~QueryService() {
   MemoryShares::OfProcess().SetGiveWay(nullptr);
   supplied_.Stop();  // Its threads submit jobs, which use it.
+  disks_.Stop();     // Its threads resume them.
 }
 
 void QueryService::GiveWay(std::uint64_t bytes) {
@@ -194,7 +196,7 @@ void QueryService::Scan(const pb::ScanRequest& request, const AskerPtr& asker) {
   if (shards.empty() || !joints.empty() || (request.has_cube_group() && shards.size() > 1)) {
     return asker->Decline(Fail(code::kProtocol, "a scan names the wrong number of shards"));
   }
-  const QueryCall query{.asker = asker, .scheduler = scheduler_};
+  const QueryCall query{.asker = asker, .scheduler = scheduler_, .disks = disks_};
   if (request.has_cube_group()) {
     // It costs less than the step that it may have to wait for, so it goes first.
     return Submit(MakeCubeJob(query, shards.front(), request.cube_group(), request.cube_facts()),
@@ -215,7 +217,7 @@ void QueryService::ScanJoints(const pb::ScanRequest& request, JointSlices joints
   const QueryScheduler::Ticket ticket = TicketToScan(request, joints.size());
   auto scan = [this, joints = std::move(joints), asker, ticket](Result<SuppliedSlices> supplied) {
     if (!supplied) return asker->Decline(std::unexpected(supplied.error()));
-    Submit(MakeScanJob({.asker = asker, .scheduler = scheduler_}, store_,
+    Submit(MakeScanJob({.asker = asker, .scheduler = scheduler_, .disks = disks_}, store_,
                        {.network = &network_, .slices = joints, .supplied = *std::move(supplied)},
                        {.lanes = threads_, .memory_bytes = query_memory_bytes_}),
            ticket, *asker);
@@ -256,7 +258,7 @@ void QueryService::Gather(cluster::Routes from, pb::ScanRequest request, const A
       reply.set_outcome(pb::ScanReply::STUCK);
       return asker->Decline(reply);
     }
-    const QueryCall query{.asker = asker, .scheduler = scheduler_};
+    const QueryCall query{.asker = asker, .scheduler = scheduler_, .disks = disks_};
     Submit(exchange
                ? MakeExchangeJob(query, exchange, *std::move(gathered), reply, query_memory_bytes_)
                : MakeMergeJob(query, *std::move(gathered), reply),

@@ -7,6 +7,7 @@
 
 #include "cluster/gather/dispatcher.h"
 #include "net/rpc.h"
+#include "node/query/disk_queues.h"
 #include "node/query/exchange_gate.h"
 #include "node/query/query_parcels.h"
 #include "node/query/query_scheduler.h"
@@ -57,6 +58,7 @@ class QueryService {
   PieceShelf shelf_;
   cluster::Dispatcher dispatcher_;
   SuppliedShelf supplied_;
+  DiskQueues disks_;
   QueryScheduler scheduler_;
 };
 

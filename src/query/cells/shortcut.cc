@@ -114,11 +114,11 @@ Status Shortcut::Scan(Finder& finder, const scan::Entities& entities,
   std::optional<Counter>& counter = spares_scan ? whole_ : entities_;
   if (!counter)
     counter.emplace(spares_scan ? plan_.whole_ : plan_.parts().split.entities, question);
-  counter->Add(found, *choice, entities, spares_scan && plan_.has_others_);
   if (!spares_scan) {
     if (!others_) others_.emplace(SC_TRY(auto(plan_.parts().others)), memory_limit_bytes_);
-    stats += SC_TRY(others_->Scan(slice, cancelled));
+    stats += SC_TRY(others_->Scan(slice, cancelled, entities.has_parts));
   }
+  counter->Add(found, *choice, entities, spares_scan && plan_.has_others_);
   if (memory_bytes() > memory_limit_bytes_) return scan::OutOfMemory(memory_limit_bytes_);
   return {};
 }

@@ -39,8 +39,8 @@ class GroupSample {
   WorkVector<std::uint8_t> traces_;
   KeyTable table_;                                  // Of the rows that found a trace.
   WorkVector<std::array<std::int64_t, 2>> counts_;  // By group and half.
-  WorkVector<std::uint32_t> named_;  // The groups that have two rows.
-  std::vector<Column> keys_;         // Of those.
+  WorkVector<std::uint32_t> named_;                 // The groups that have two rows.
+  std::vector<Column> keys_;                        // Of those.
 };
 
 }  // namespace shellcube::query::scan

@@ -42,12 +42,49 @@ void ExcludeOtherParts(Source& source, std::span<const std::uint32_t> pieces) {
   }
 }
 
+Status Await(const HasParts& has_parts, std::vector<std::string_view> ranges) {
+  if (has_parts(std::move(ranges))) return {};
+  return Fail(code::kUnavailable, "a slice has yet to be read from its disk");
+}
+
+// What it takes to judge the zones.
+Status AwaitZones(const PassPlan& plan, const Entities& entities) {
+  std::vector<ColumnId> columns;
+  FindColumns(plan.cuboid.filter(), columns);
+  std::vector<std::string_view> ranges;
+  for (const Slice::Part& part : entities.slice.parts()) {
+    for (const ColumnId column : columns) part.run->ListMissing(column, {}, ranges);
+  }
+  return Await(*entities.has_parts, std::move(ranges));
+}
+
+Status AwaitRows(const PassPlan& plan, const Source& source,
+                 std::span<const std::uint32_t> pieces) {
+  std::vector<ColumnId> columns = ColumnsOf(plan.cuboid);
+  columns.push_back(kEntityColumn);  // So many scans need it that it is seldom missing.
+  const auto are_of_one_part = [&](std::uint32_t a, std::uint32_t b) {
+    return source.pieces()[a].part == source.pieces()[b].part;
+  };
+  std::vector<std::string_view> ranges;
+  std::vector<std::uint32_t> fragments;
+  for (const auto own : pieces | std::views::chunk_by(are_of_one_part)) {
+    fragments.clear();
+    for (const std::uint32_t piece : own) fragments.push_back(source.pieces()[piece].fragment);
+    const fragment::Run& run = *source.entities.slice.parts()[source.pieces()[own[0]].part].run;
+    for (const ColumnId column : columns) run.ListMissing(column, fragments, ranges);
+  }
+  return Await(*source.entities.has_parts, std::move(ranges));
+}
+
 Status Scan(const PassPlan& plan, Source& source, const std::atomic<bool>& cancelled,
             const Consumer& consumer, std::size_t first_part) {
   if (source.pieces().empty()) return {};
+  const bool asks = source.entities.has_parts != nullptr && !source.is_of_entities;
+  if (asks) SC_TRY(AwaitZones(plan, source.entities));
   const Filter filter(plan.filter, source);
   const std::vector<std::uint32_t> pieces = Prune(source, filter, first_part);
   if (pieces.empty()) return {};
+  if (asks) SC_TRY(AwaitRows(plan, source, pieces));
   ExcludeOtherParts(source, pieces);
   bool is_bound = false;
   const auto take = [&](Selection& selection) {

@@ -28,8 +28,9 @@ inline constexpr std::size_t kBlockWords = 1024;
 // What one scan of a slice knows of each entity.
 struct Entities {
   const Slice& slice;
-  std::vector<Column> aggregates;   // Those computed so far.
-  WorkVector<std::int64_t> listed;  // The values of every LIST: see ListPlace.
+  std::vector<Column> aggregates;       // Those computed so far.
+  WorkVector<std::int64_t> listed;      // The values of every LIST: see ListPlace.
+  const HasParts* has_parts = nullptr;  // Unless null, each pass asks before it reads.
 
   [[nodiscard]] const Column& ids() const { return slice.entities(); }
   [[nodiscard]] std::size_t size() const { return ids().size(); }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <format>
 #include <fstream>
@@ -45,6 +46,24 @@ TEST(Paging, FaultsReadOnePageOnlyWhilePaging) {
   sparse.reset();
   SetPaging(false);
   munmap(start, kBytes);
+}
+
+// Shared memory has no page until one is touched.
+TEST(Paging, ReadsNeighboursWithTheShortGapsBetweenThem) {
+  const std::size_t page = getpagesize();
+  void* start = mmap(nullptr, 100 * page, PROT_READ, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  const std::string_view mapping(static_cast<const char*>(start), 100 * page);
+  const auto pages = [&](std::size_t first, std::size_t end) {
+    return mapping.substr((first * page) + 7, ((end - first) * page) - 9);
+  };
+  const std::vector wanted = {pages(70, 71), pages(21, 40), pages(0, 20), pages(10, 12)};
+  EXPECT_EQ(Absent(wanted).size(), 3);
+  ReadIn(wanted);
+  EXPECT_TRUE(Absent({pages(0, 40), pages(70, 71)}).empty());
+  const std::vector<std::string_view> absent = Absent({pages(0, 70)});
+  ASSERT_EQ(absent.size(), 1);
+  EXPECT_EQ(absent[0].data(), &mapping[40 * page]);
+  munmap(start, mapping.size());
 }
 
 }  // namespace

@@ -254,8 +254,7 @@ TEST(RunFile, KeepsCopiesOnlyWhileThereIsRoom) {
     for (int pass = 0; pass < 2; ++pass) EXPECT_TRUE(Scanned(*run).value() == expected);
     const ColumnId id{table.schema.dimensions(0).levels(0).id()};
     std::vector<std::string_view> missing;
-    run->ListMissing(id, missing);
-    run->Level(id).value().value().ListMissing(0, missing);
+    run->ListMissing(id, std::array{0U}, missing);
     if (limit == 0 || limit == SIZE_MAX) EXPECT_EQ(missing.empty(), limit != 0);
     return cache::HeldBytes();
   };

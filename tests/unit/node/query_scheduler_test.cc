@@ -7,6 +7,8 @@
 #include <latch>
 #include <random>
 
+#include "node/workers.h"
+
 namespace shellcube::node {
 namespace {
 
@@ -22,12 +24,14 @@ class FakeJob final : public QueryJob {
   bool Step(std::size_t step, std::size_t lane, Work& work) override {
     return work.Run([&] { return Result<bool>(step_(step, lane)); }).value_or(false);
   }
+  Wait TakeWait(std::size_t step) override { return wait_of ? wait_of(step) : nullptr; }
   bool Finish(Work& /*work*/) override {
     finish_();
     return true;
   }
 
-  bool is_cancelled = false;
+  std::atomic<bool> is_cancelled = false;
+  std::function<Wait(std::size_t step)> wait_of;
 
  private:
   std::function<bool(std::size_t, std::size_t)> step_;
@@ -65,6 +69,62 @@ TEST(QueryScheduler, EveryStepRunsOnceAndNoLaneIsShared) {
   }
   finished.wait();
   EXPECT_EQ(scheduler.backlog(), 0);
+}
+
+TEST(QueryScheduler, AStepThatWaitsRunsAgainInALaneOfItsOwn) {
+  constexpr std::size_t kJobs = 500;
+  constexpr std::size_t kThreads = 4;
+  struct Record {
+    std::array<std::atomic<std::size_t>, 8> runs{};
+    std::array<std::atomic<bool>, kThreads> busy{};
+  };
+  std::latch finished(kJobs);
+  QueryScheduler scheduler({.threads = kThreads});
+  Workers disk("disk", 2, Priority::kNormal);
+  for (std::size_t i = 0; i < kJobs; ++i) {
+    const auto record = std::make_shared<Record>();
+    const std::size_t steps = 1 + (i % record->runs.size());
+    const auto waits_of = [i](std::size_t step) { return (i + step) % 3; };
+    const auto step = [record, steps](std::size_t index, std::size_t lane) {
+      EXPECT_LT(lane, steps);
+      EXPECT_FALSE(record->busy.at(lane).exchange(true));
+      ++record->runs.at(index);
+      std::this_thread::yield();
+      record->busy.at(lane) = false;
+      return true;
+    };
+    const auto job = std::make_shared<FakeJob>(step, [record, steps, waits_of, &finished] {
+      for (std::size_t at = 0; at < steps; ++at) EXPECT_EQ(record->runs.at(at), 1 + waits_of(at));
+      finished.count_down();
+    });
+    job->wait_of = [record, waits_of, i, &disk](std::size_t index) -> QueryJob::Wait {
+      if (record->runs.at(index) > waits_of(index)) return nullptr;
+      return
+          [i, &disk](const QueryJob::Resume& resume) { i % 5 == 0 ? resume() : disk.Post(resume); };
+    };
+    ASSERT_TRUE(scheduler.Submit(job, {.steps = steps, .parcels = 3, .spread = i % 2 == 0}));
+  }
+  finished.wait();
+  EXPECT_EQ(scheduler.backlog(), 0);
+}
+
+TEST(QueryScheduler, AJobThatWaitsForEverHoldsNoThreadAndEndsWhenCancelled) {
+  std::latch ended(1);
+  std::latch overtaken(1);
+  QueryScheduler scheduler({.threads = 1});
+  const auto goes_on = [](std::size_t, std::size_t) { return true; };
+  const auto stuck = std::make_shared<FakeJob>(goes_on, [&] { ended.count_down(); });
+  stuck->wait_of = [job = stuck.get()](std::size_t) -> QueryJob::Wait {
+    if (job->is_cancelled) return nullptr;
+    return [](const QueryJob::Resume&) {};
+  };
+  ASSERT_TRUE(scheduler.Submit(stuck, {.steps = 3}));
+  ASSERT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(goes_on, [&] { overtaken.count_down(); }),
+                               {.arrival = Clock::now()}));
+  overtaken.wait();
+  EXPECT_FALSE(ended.try_wait());
+  stuck->is_cancelled = true;
+  ended.wait();
 }
 
 TEST(QueryScheduler, ASpreadJobHasEveryThreadAtOnce) {

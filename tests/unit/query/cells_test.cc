@@ -12,6 +12,7 @@
 #include "query/random_cuboid.h"
 #include "query/removed_rows.h"
 #include "query/scanned.h"
+#include "query/slow_disk.h"
 
 namespace shellcube::query {
 namespace {
@@ -180,7 +181,7 @@ Result<testing::Canonical> AnswerOf(const pb::Cuboid& request, const testing::Sl
                                     ScanStats& stats) {
   const Lowered lowered = SC_TRY(Lower(request));
   Scanner scanner(SC_TRY(PlanScan(lowered.cuboid)), std::size_t{1} << 30);
-  for (const auto& slice : slices) stats += SC_TRY(scanner.Scan(*slice, std::atomic(false)));
+  for (const auto& slice : slices) stats += SC_TRY(testing::ScanAfterWaits(scanner, *slice));
   Partial partial = SC_TRY(DecodePartial(lowered.cuboid, Encode(std::move(scanner).Finish())));
   return testing::CanonicalOf(SC_TRY(Finish(lowered, std::move(partial))));
 }

@@ -11,6 +11,7 @@
 #include "query/naive.h"
 #include "query/random_cuboid.h"
 #include "query/removed_rows.h"
+#include "query/slow_disk.h"
 
 namespace shellcube::query {
 namespace {
@@ -95,9 +96,8 @@ Result<Partial> ScanAll(const pb::Cuboid& cuboid,
                         std::span<const std::shared_ptr<const Slice>> slices,
                         std::size_t memory_bytes, ScanStats* last = nullptr) {
   Scanner scanner(SC_TRY(PlanScan(cuboid)), memory_bytes);
-  const std::atomic<bool> cancelled = false;
   for (const auto& slice : slices) {
-    const ScanStats stats = SC_TRY(scanner.Scan(*slice, cancelled));
+    const ScanStats stats = SC_TRY(testing::ScanAfterWaits(scanner, *slice));
     if (last != nullptr) *last = stats;
   }
   return std::move(scanner).Finish();
@@ -137,6 +137,39 @@ TEST_P(ScannerTest, EqualsRowByRowEvaluation) {
     }
   }
   EXPECT_GT(compared, 50);
+}
+
+// The rest of the file is zeros, which fail their checksums.
+TEST(Scanner, ReadsOnlyWhatItHasAskedFor) {
+  const testing::CacheLimit none(0);
+  int compared = 0;
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    RandomTable table(seed);
+    const auto made = table.Make(seed % 3 == 0 ? 30000 : 2000, 40, 0);
+    const auto facts = fragment::Concatenate(table.schema, {&made, 1});
+    const std::string whole = BuildRun(table.schema, table.layout, facts);
+    std::string file = whole;
+    const Sample sample{
+        .slices = {Slice::Open({fragment::Run::Open({.view = file}).value()}).value()},
+        .rows = testing::RowsOf(facts)};
+    const HasParts read_in = [&](const std::vector<std::string_view>& ranges) {
+      for (const std::string_view range : ranges) {
+        const std::size_t offset = range.data() - file.data();
+        whole.copy(&file[offset], range.size(), offset);
+      }
+      return true;
+    };
+    for (std::uint64_t query = 0; query < 30; ++query) {
+      const pb::Cuboid cuboid =
+          Lower(RandomRequest(Mix(seed) + query, table, sample)).value().cuboid;
+      std::ranges::fill(file, 0);
+      Scanner scanner(PlanScan(cuboid).value(), 1 << 30);
+      const auto stats = scanner.Scan(*sample.slices[0], std::atomic(false), &read_in);
+      ASSERT_TRUE(stats || !stats.error().Is(code::kCorrupt)) << seed << cuboid.ShortDebugString();
+      compared += stats && stats->rows_selected != 0 ? 1 : 0;
+    }
+  }
+  EXPECT_GT(compared, 100);
 }
 
 TEST_P(ScannerTest, DrillsDownAlikeWithTheCacheAndWithout) {

@@ -106,9 +106,8 @@ EntityPasses::EntityPasses(const pb::Cuboid& cuboid) {
   }
 }
 
-Result<Entities> EntityPasses::Run(const Slice& slice, cells::Finder* finder,
-                                   const std::atomic<bool>& cancelled, ScanStats& stats) const {
-  Entities entities{.slice = slice};
+Status EntityPasses::Run(Entities& entities, cells::Finder* finder,
+                         const std::atomic<bool>& cancelled, ScanStats& stats) const {
   entities.aggregates.resize(aggregates_);
   for (const auto& [pass, question, positions] : std::views::zip(passes_, questions_, positions_)) {
     const auto run =
@@ -118,7 +117,7 @@ Result<Entities> EntityPasses::Run(const Slice& slice, cells::Finder* finder,
                ? cells::AnswerOfEach(pass, *question, positions, *finder, entities, stats, scan)
                : scan());
   }
-  return entities;
+  return {};
 }
 
 }  // namespace shellcube::query::scan

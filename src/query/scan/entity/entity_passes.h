@@ -18,9 +18,9 @@ class EntityPasses {
   // Requires: `cuboid` passed Validate.
   explicit EntityPasses(const pb::Cuboid& cuboid);
 
-  // Without a `finder`, it uses no cells.
-  Result<Entities> Run(const Slice& slice, cells::Finder* finder,
-                       const std::atomic<bool>& cancelled, ScanStats& stats) const;
+  // Sets their aggregates. Without a `finder`, it uses no cells.
+  Status Run(Entities& entities, cells::Finder* finder, const std::atomic<bool>& cancelled,
+             ScanStats& stats) const;
 
  private:
   std::size_t aggregates_ = 0;
