@@ -5,6 +5,7 @@
 #include <functional>
 #include <ranges>
 
+#include "fragment/fetch_queue.h"
 #include "query/cuboid/screen.h"
 
 namespace shellcube::query::scan {
@@ -79,14 +80,13 @@ Flagged Census::CountAll(std::span<const std::uint64_t> hashes) {
   std::uint8_t* cells = rows_.tally.bytes.data();
   const std::uint32_t shift = 64 - plan_.screen.bucket_bits();
   const std::uint64_t* in = hashes.data();
-#pragma GCC unroll 8
-  for (std::size_t row = 0; row < rows; ++row) {
+  fragment::WhileFetching(rows, [=](std::size_t row) {
     __builtin_prefetch(cells + (in[row + kRowsAhead] >> shift), 1);
     std::uint8_t& cell = cells[in[row] >> shift];
     const std::uint8_t before = cell;
     cell = before + kRow;
     seen[row] = before;
-  }
+  });
   auto* flags = Take<std::uint8_t>(rows);
   std::transform(seen, seen + rows, flags, [](auto cell) { return cell >= Tally::kCarry - kRow; });
   for (const std::uint64_t hash : Flagged::Of(flags, hashes).hashes) {

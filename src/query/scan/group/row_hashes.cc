@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/bytes.h"
+#include "fragment/fetch_queue.h"
 #include "query/cuboid/screen.h"
 #include "query/scan/values.h"
 
@@ -23,13 +24,12 @@ template <std::size_t kCount, bool kIsFirst>
 void AddTerms(const LookUp* look_ups, std::span<std::uint64_t> hashes) {
   std::array<LookUp, kCount> own{};
   std::copy_n(look_ups, kCount, own.begin());
-#pragma GCC unroll 4
-  for (std::size_t row = 0; row < hashes.size(); ++row) {
-    std::uint64_t hash = kIsFirst ? 0 : hashes[row];
+  fragment::WhileFetching(hashes.size(), [own, out = hashes.data()](std::size_t row) {
+    std::uint64_t hash = kIsFirst ? 0 : out[row];
     for (const auto [terms, indexes] : own) hash += terms[indexes[row]];
     asm("" : "+r"(hash));  // Vectors would only be filled and emptied a lane at a time.
-    hashes[row] = hash;
-  }
+    out[row] = hash;
+  });
 }
 
 template <bool kIsFirst>

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "fragment/fetch_queue.h"
 #include "query/cuboid/screen.h"
 #include "query/scan/group/mixed_radix.h"
 
@@ -53,8 +54,9 @@ const Word* SlotPlan::Mark(std::span<const std::uint64_t> hashes) const {
   auto* flags = Take<std::uint8_t>(hashes.size());
   const std::uint8_t* likely = likely_.data();
   const int shift = likely_shift_;
-#pragma GCC unroll 8
-  for (std::size_t row = 0; row < hashes.size(); ++row) flags[row] = likely[hashes[row] >> shift];
+  fragment::WhileFetching(hashes.size(), [=, in = hashes.data()](std::size_t row) {
+    flags[row] = likely[in[row] >> shift];
+  });
   const Flagged some = Flagged::Of(flags, hashes);
   const std::uint32_t* slot = SlotsOf(some.hashes);
   const Word* wanted = wanted_.data();
