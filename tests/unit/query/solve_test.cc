@@ -269,7 +269,7 @@ TEST(Census, AFloorBoundsEveryBucketAndEmptiesMost) {
     rest[0].bags[0].Sort();
     return rest;
   };
-  for (const auto [bucket_bits, floor] : {std::pair{13, 2}, {8, 20}, {3, 375}}) {
+  for (const auto& [bucket_bits, floor] : {std::pair{13, 2}, {8, 20}, {3, 375}}) {
     const ValueBag whole = rest_with(bucket_bits, 0)[0].bags[0];
     const std::vector<States> floored = rest_with(bucket_bits, 3000 / floor);
     EXPECT_EQ(whole.total(), 3000);
@@ -289,7 +289,7 @@ TEST(Census, AFloorBoundsEveryBucketAndEmptiesMost) {
 
 TEST(Census, PacksATallyInFewBytesAndRefusesOneThatIsCutShort) {
   std::mt19937_64 random(1);
-  for (const auto [mean, most_bits] :
+  for (const auto& [mean, most_bits] :
        {std::pair{0.0, 0.01}, {0.01, 0.2}, {0.5, 1.7}, {40.0, 7.2}}) {
     Tally tally;
     tally.Cover(-64, 100'000);
