@@ -97,7 +97,7 @@ void DiskQueues::Open(std::shared_ptr<CachedShard> shard, IsWanted is_wanted,
       shard->files().empty() ? std::nullopt : store_.DiskOf(shard->files().back());
   queues_[disk.value_or(queues_.size() - 1)]->Post(
       [shard = std::move(shard), is_wanted = std::move(is_wanted), done = std::move(done)] {
-        if (is_wanted()) done(shard->Open());
+        if (is_wanted()) done(shard->has_room() ? shard->Open() : nullptr);
       });
 }
 

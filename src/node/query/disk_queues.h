@@ -23,6 +23,7 @@ class DiskQueues {
   explicit DiskQueues(store::Store& store);
   ~DiskQueues();
 
+  // It gives null if the shard would not stay open, since all that wait would each hold a copy.
   void Open(std::shared_ptr<CachedShard> shard, IsWanted is_wanted,
             std::function<void(Result<ShardReading>)> done);
   // Brings these parts of the shard's files into the page cache. Those that an earlier call has

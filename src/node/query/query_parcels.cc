@@ -76,6 +76,10 @@ CachedShard::CachedShard(store::Store& store, pb::Shard shard, std::shared_ptr<L
       room_(std::move(room)),
       codebook_(std::move(codebook)) {}
 
+bool CachedShard::has_room() const {
+  return room_->files >= 0 && (is_cube_ || (room_->bytes >= 0 && !MemoryShares::IsShort(0)));
+}
+
 Result<ShardReading> CachedShard::IfOpen() {
   used_ = std::chrono::steady_clock::now();
   ShardReading open = open_.load();
@@ -99,8 +103,7 @@ Result<ShardReading> CachedShard::Open() {
   }
   const Status read = Read(*open, last.get());
   if (read) {
-    const bool has_bytes = is_cube_ || (room_->bytes >= 0 && !MemoryShares::IsShort(0));
-    if (has_bytes && room_->files >= 0) open_.store(open);
+    if (has_room()) open_.store(open);
     last_->shard.store(open);
     has_dropped_file_ = false;
   }

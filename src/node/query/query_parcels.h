@@ -83,6 +83,8 @@ class CachedShard {
   void OnDrop();
   // Frees what only this list of files needs, until it is next opened.
   void Rest() { open_ = nullptr; }
+  // Whether it would stay open.
+  [[nodiscard]] bool has_room() const;
   [[nodiscard]] bool is_open() const { return open_.load() != nullptr; }
   [[nodiscard]] std::chrono::steady_clock::time_point used() const { return used_; }
   [[nodiscard]] bool has_dropped_file() const { return has_dropped_file_; }

@@ -38,7 +38,10 @@ DiskQueues::IsWanted ShardFetch::IsWanted() const {
 Status ShardFetch::Open() {
   asked_ = 0;
   if (reading_.valid()) return reading_.get();
-  if (opening_.valid()) opened_.push_back(opening_.get());
+  if (opening_.valid()) {
+    Result<ShardReading> open = opening_.get();
+    opened_.push_back(open && *open == nullptr ? shards_[opened_.size()]->Open() : std::move(open));
+  }
   while (opened_.size() < shards_.size()) {
     const std::shared_ptr<CachedShard>& shard = shards_[opened_.size()];
     Result<ShardReading> open = shard->IfOpen();
