@@ -22,7 +22,8 @@ Four had six slices and the others five, so 10.7 disks is the most that can be b
 | Asking again after each wait | 4.9 | 7.8 | 69% |
 | And listing a participant's dimensions with the zones | 3.9 | 9.0 | 1% |
 
-FINAL
+The last build took 4.5 s in another run, with 7.6 disks busy on average, and 9.9 in the median tenth of a second. For four statements alone, that median was 9.6 to 10.7, and the average 6.6 to 8.1,
+since it includes the planning and the last scans.
 
 Six statements alone read 0.5 to 1.2 times the bytes that they copied and verified. Under 1 means that a block was copied twice. Eight copies of one statement at once read 69 MB and copied 394.
 

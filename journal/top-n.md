@@ -171,13 +171,23 @@ can't tell many groups of two from a few of ten. Groups with three rows can.
 
 ## Where the time is
 
-A census costs about 7.5 ns a row on that busy machine:
+The aim was a third of 0.3.1's CPU. **It is not met.** Three one-thread nodes with 11 million facts of the ordered shape took turns with 89a547e6, on a machine at a load of 110 to 160. Answers were the same.
 
-| Work | Share | Why |
+| Nodes' CPU, ms a statement | Before | With the above, and tiles |
 |---|---|---|
-| Decoding and numbering seven keys | 45% | A large level's code becomes a digit by one load from a table of 128 kB, at 0.7 ns |
-| Finding the slot | 16% | One load from a table of 0.5 to 2 MB, at 1 ns |
-| Counting the bucket | 7% | One scattered addition |
-| The sample, the second scan's filter, and aggregates | the rest | |
+| 60 `wide_top`, the first pass after a start | 141 | 149 |
+| Later passes | 130; 125; 149 | 97; 94; 112 |
+| 8 `unique_top` | 908; 955 | 758; 742 |
+| 30 `wide_groups` | 63; 66; 52 | **71; 72; 56** |
 
-So the limit is dependent loads from the second-level cache, of which a row needs about four. The planes themselves are 7 bytes a row, or 1 ns.
+A row's hash is now a sum of terms from tables by code, and small levels share a table. That took hashing from 21% of the profile to 15%. A row then adds to its bucket, whose lowest bit says whether
+to look for a candidate. Counting a candidate's rows there too, and taking them out at the end, was about a third quicker in a loop by itself than leaving them out. Blocks of 2,048 to 16,000 rows made no clear difference.
+
+| Work, before the scan fetched ahead | Share |
+|---|---|
+| Reading seven keys' codes | 22% |
+| Adding their terms | 15% |
+| Counting in the bucket, or testing it in the second scan | 11% |
+| Looking up the rows near a candidate | 6% |
+
+The rest is flat. Six tops in ten read their keys twice on so small a table, and every one pays for a sample of a sixteenth.
