@@ -4,6 +4,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 
 ## Open, in whole or in part
 
+- [A grouping key that folds to a constant, selected twice, differs from PostgreSQL](constant-key-selected-twice.md)
 - [One dead disk keeps a cluster down at the first start after an upgrade](dead-disk-without-roster.md)
 - [A statement can raise an error for a value that PostgreSQL would never compute](false-errors-without-fallback.md)
 - [A withdrawal from a large shared table needs free space](large-share-on-full-disks.md)

@@ -67,3 +67,11 @@ def test_a_large_table_raises_no_error_of_a_group_that_is_never_read(facts):
     sql = "SELECT d, sum(100 / (4 - d + 0 * n)) FROM large GROUP BY d ORDER BY d LIMIT 1"
     with facts.connect(options="-c enable_hashagg=off") as session:
         assert outcome(session, sql) == [(0, 25 * 220_000)]
+
+
+@pytest.mark.xfail(strict=True, reason="PostgreSQL takes only the first copy for the key")
+def test_a_grouping_key_that_folds_to_a_constant_is_selected_twice(facts):
+    sql = """SELECT coalesce(1::bigint, c), coalesce(1::bigint, c)
+             FROM (SELECT 1::bigint AS c FROM visits) s
+             GROUP BY CUBE (coalesce(1::bigint, c)) ORDER BY 1"""
+    alike(facts, lambda session: outcome(session, sql))
