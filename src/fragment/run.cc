@@ -104,8 +104,8 @@ Status Run::ReadColumns() {
       slots->depth = static_cast<int>(depth);
       slots->bytes = sizeof(HeldLevel) + 256 + (4 * members) + (2 * prefixes);
       slots->own_bytes = (8 * members) + (members < LevelCodebook::kMostCodes ? 0 : 2 * prefixes);
-      slots->making_ns =
-          (3 * CopyingNs(members)) + (kNsAMember * static_cast<double>(members + (prefixes / 4)));
+      slots->making_ns = (3 * CopyingNs(members)) +
+                         (kNsAMember * static_cast<double>((4 * members) + prefixes) / 4);
       levels_.try_emplace(ColumnId{level.column()}, &*slots++);
     }
   }
