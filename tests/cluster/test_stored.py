@@ -1,5 +1,6 @@
 """Clusters and backups that earlier releases wrote must still open, and take new batches."""
 
+import contextlib
 import re
 import socket
 import tarfile
@@ -78,6 +79,14 @@ def check_answers(cluster, folder, batches):
         check_release_and_policy(cluster, folder, oracle)
 
 
+def run_formats(cluster):
+    formats = set()
+    for path in cluster.folder.rglob("files-v1/*"):
+        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+            formats.add(file.read(8))
+    return {magic for magic in formats if magic.startswith(b"SCRUN")}
+
+
 @pytest.fixture
 def sole_use():
     """A stored cluster's ports are fixed, so test runs on one machine take turns."""
@@ -146,6 +155,10 @@ def test_a_stored_cluster_opens(archive, sole_use, make_cluster):
     restored = make_cluster(nodes=4)
     restored.run("restore", "--from", top / "backup")
     check_answers(restored, top, ["history", "night"])
+
+    if archive == ARCHIVES[-1]:
+        wait_until(lambda: run_formats(cluster) == {b"SCRUN002"}, timeout=120)
+        check_answers(cluster, top, ["history", "night", "history"])
     if (top / "has-release").exists():
         wait_for_migration(restored)
         check_answers(restored, top, ["history", "night"])
