@@ -486,6 +486,7 @@ TEST(Compaction, KeepsPeriodsApart) {
     pb::File& run = *slice.add_files();
     run.set_rows(200'000);
     run.set_period(period);
+    run.set_is_tiled(true);
   }
   EXPECT_TRUE(FilesToMerge({}, slice, {}).empty());
   slice.mutable_files(3)->set_period(2025);
