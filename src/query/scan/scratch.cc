@@ -11,7 +11,7 @@ namespace shellcube::query::scan {
 namespace {
 
 constexpr std::size_t kChunkBytes = 1 << 20;
-constexpr std::size_t kChunksKept = 8;  // Only hundreds of keys or grouping sets need more.
+constexpr std::size_t kChunksKept = 4;  // Only hundreds of keys or grouping sets need more.
 constexpr std::size_t kLineBytes = 64;
 
 struct alignas(kLineBytes) Chunk {
