@@ -52,3 +52,8 @@ Admission wasn't built: in the simulator it cost 9% of the throughput, and it do
 
 - The price of a byte counts the host's time, and may reach 40 ns. Replies pay the same price, and a heavy work sends each piece only when the one before is repaid.
 - Connections stay open for a day and not a minute, so a tree is warm for the first statement of the morning. No connection needed a flag for that, since those between all pairs of nodes end with their build.
+
+## Further questions
+
+5. Do the new prices, the tiles and the lagging cuboids lower p99 during a night? A hundred machines of the same density have the same load on each node, so both builds can take turns there.
+6. At the year's end's density, does a node gain from being asked mostly for the slices that it holds first? Its cache would then have three times the room for each fact. That needs nodes with their own memory, and about 24 of them.
