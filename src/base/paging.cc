@@ -104,7 +104,8 @@ void ReadIn(std::vector<std::string_view> ranges) {
   for (const std::string_view range : ranges) Announce(range);
   for (const std::string_view range : ranges) {
     for (std::size_t at = 0; at < range.size(); at += kPageBytes) {
-      *static_cast<const volatile char*>(&range[at]);
+      // The first page may begin before the file does, so each is touched at its end.
+      *static_cast<const volatile char*>(&range[std::min(at + kPageBytes, range.size()) - 1]);
     }
   }
 }
