@@ -28,7 +28,8 @@ void ReportNodes(const cluster::Snapshot& snapshot, const Liveness& liveness, pb
     *report.mutable_node() = node;
     *report.mutable_status() = seen.status;
     report.set_silent_ms(seen.silent.count());
-    if (seen.alive) {
+    // Loads learn of a verdict from the node, so it is shown only once the node has it.
+    if (seen.alive && seen.status.is_slow()) {
       report.set_has_slow_cpu(seen.slowness.of_cpu());
       report.set_has_slow_link(seen.slowness.of_link());
       for (const std::string& disk : seen.slowness.disks()) report.add_slow_disks(disk);
