@@ -81,3 +81,21 @@ Two more changes weren't timed by themselves: screening long lists of codes by t
 
 The year's end comes first. Match a filter against an uncached block's planes, as the old scan did, rather than unpacking and translating it. Then keep measures in three bytes, and small or sparse levels in fewer.
 For small runs, ask for all their columns' views at once, so that the misses overlap.
+
+## On a quiet machine
+
+Commit 0cb67954 and 0.3.1 took turns on idle Zen 3 cores, which have only AVX2, after a warm-up each. The benchmark had `--nodes 3 --seed 771305218 --sections cost --no-learning --statements 800`. Every answer was right.
+
+| Nodes' CPU, ms a statement | Day one, 0.3.1 | Now | Year end, 0.3.1 | Now |
+|---|---|---|---|---|
+| `hard` | 20.2, 20.5, 19.5 | 19.4, 18.8, 20.5 | 49.5, 54.2, 50.6 | 57.5, 55.2, 57.7 |
+| Dashboards | 14.9, 15.8, 13.6 | 11.4, 12.7, 11.8 | 46.0, 43.5, 43.0 | 55.7, 59.3, 57.3 |
+| Across visits | 23.5, 20.7, 22.6 | 25.2, 23.9, 24.3 | 53.5, 54.8, 56.5 | 65.0, 65.7, 64.0 |
+| Ad hoc | 28.7, 28.7, 27.5 | 28.1, 28.5, 30.0 | 59.7, 58.5, 58.8 | 82.0, 97.5, 84.2 |
+| Wide groups | 62, 57, 56 | 68, 67, 66 | 125, 122, 118 | 159, 155, 154 |
+| Wide tops | 327, 315, 307 | 349, 303, 301 | 508, 502, 498 | 493, 408, 418 |
+| Last week | 6.9, 7.2, 7.9 | 1.6, 1.3, 1.4 | 18.2, 21.8, 19.5 | 4.0, 2.8, 3.7 |
+| One load, s; bytes a fact | 24.0; 92 | 24.3; 73 | 56.3; 80 | 57.7; 73 |
+
+By medians, `hard` costs 0.96 and **1.13** of 0.3.1. [Before tiles](one-store.md#on-a-quiet-machine) it cost 0.85 and 0.81, on another seed. So with AVX2 whole statements have become dearer at both densities, by more than
+the replays on a crowded machine showed. The cause wasn't profiled there. The likeliest is that an uncached column must be unpacked before it is filtered, where the old scan matched its planes.

@@ -57,3 +57,27 @@ Admission wasn't built: in the simulator it cost 9% of the throughput, and it do
 
 5. Do the new prices, the tiles and the lagging cuboids lower p99 during a night? A hundred machines of the same density have the same load on each node, so both builds can take turns there.
 6. At the year's end's density, does a node gain from being asked mostly for the slices that it holds first? Its cache would then have three times the room for each fact. That needs nodes with their own memory, and about 24 of them.
+
+## A hundred machines
+
+0cb67954 ran first, and then 89a547e, on the same machines (Zen 4, where one was looked at) with 375 million facts of a fresh seed and 250 clients. A night began 50 s into a run of 230, and a node was paused 15 s later.
+Each is one run, no statement failed, and **the answers were not checked.**
+
+| | 89a547e | 0cb67954 |
+|---|---|---|
+| The first load | 84 s | 92 s |
+| A second with no cuboids, once warm | 188 to 231 | 176 to 204 |
+| A second after `optimize`, once warm | 207 to 250 | 218 to 264 |
+| The night is acknowledged in | 106 s | 52 s |
+| p99 of the whole run; of its worst ten seconds | 2.8 s; 4.2 s | 2.7 s; 3.2 s |
+| Wide tops: p99; the longest | 5.4 s; 10.0 s | 3.3 s; 5.3 s |
+| A second in the two minutes after the commit | 175 to 219 | **113 to 157** |
+
+So the bursts are lower, and the night is acknowledged in half the time, but p99 hardly moved. The cost went to after the commit. Cuboids then lag, people are counted by scans, and the catching up
+takes its share. That lasted about 150 s, after which the cluster served 195 to 250 a second. Many changes landed together, so none can be credited by itself.
+
+## The year's end
+
+24 machines had 8.75 million facts each, in five batches, with no learned cuboids. `experiments/scheduling/first_holder.patch` made the other two holders three times as dear, in turns of a minute.
+**That trial says nothing.** Only its last 80 s were kept, and the controller was building cuboids by their end. They had 49 to 50 a second with equal prices, and 31 to 50 with the patch.
+p99 was 6.4 to 9.9 s throughout, where the aim is 3.
