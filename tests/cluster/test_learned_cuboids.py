@@ -91,6 +91,13 @@ def check(cluster, seed, gateway=0):
         return hits() - before
 
 
+def check_until_caught_up(cluster, seed):
+    """As `check`, first while the cuboids may lag a change, when fewer answers can use them."""
+    assert check(cluster, seed) > 0
+    wait_until(lambda: cluster.status()["cuboids_behind"] == 0, what="the cuboids")
+    return check(cluster, seed)
+
+
 def ids(cluster):
     return {row[0] for row in cluster.query("SELECT id FROM shellcube.cuboids")}
 
@@ -142,12 +149,12 @@ def test_the_view_hides_columns_that_a_user_may_not_read(learned):
 def test_batches_columns_and_layouts_keep_them(learned):
     before = ids(learned)
     load(learned, "second", 9000)
-    assert check(learned, 3) > 50
+    assert check_until_caught_up(learned, 3) > 50
     path = learned.folder / "altered.toml"
     path.write_text(schema(', "extra integer"', 'fragment_by = ["drug"]'))
     learned.run("alter", path)
     load(learned, "third", 500, ["extra"])
-    assert check(learned, 4) > 50
+    assert check_until_caught_up(learned, 4) > 50
     assert ids(learned) == before
 
 
@@ -158,7 +165,7 @@ def test_erasures_reach_them_and_optimize_brings_back_extremes(learned):
     assert ids(learned) == before
     extremes = "SELECT count(*) FROM shellcube.cuboids WHERE aggregates LIKE '%min(%'"
     assert learned.query(extremes) == [(0,)]
-    assert check(learned, 5) > 30
+    assert check_until_caught_up(learned, 5) > 30
     optimize(learned)
     assert learned.query(extremes) != [(0,)]
     assert check(learned, 6) > 50
@@ -198,8 +205,7 @@ def test_a_batch_reaches_them_while_one_of_their_holders_is_dead(make_cluster):
     held = cluster.folder.glob("data/node-*/disk-0/files-v1/1-2-1???-*")
     cluster.kill(min(path.parts[-4] for path in held))
     load(cluster, "night", 3000)
-    assert check(cluster, 1) > 0  # While they lag, they answer only the plainest questions.
-    wait_until(lambda: cluster.status()["cuboids_behind"] == 0, what="the cuboids")
+    assert check_until_caught_up(cluster, 1) > 50
     assert check(cluster, 2) > 50
 
 
@@ -224,6 +230,5 @@ def test_an_upgrade_keeps_them_and_their_log(make_cluster):
     assert ids(cluster) == before
     assert optimize(cluster).stdout.endswith(logged)
     load(cluster, "night", 3000)
-    assert check(cluster, 1) > 0  # While they lag, they answer only the plainest questions.
-    wait_until(lambda: cluster.status()["cuboids_behind"] == 0, what="the cuboids")
+    assert check_until_caught_up(cluster, 1) > 50
     assert check(cluster, 2) > 50
