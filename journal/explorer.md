@@ -74,3 +74,14 @@ were cut short. Their medians reached 356 ms for a search and 327 for a drill-do
 - A saved cohort that isn't shared stays on one gateway. A shared one has no comment, so only its author can edit its steps.
 - Fields can't be dragged, and columns can't be resized. Only Chromium was tried, and no screen reader.
 - The systemd unit passes `systemd-analyze verify`, apart from the uninstalled program, but `make test-systemd` doesn't start it.
+
+## On a quiet machine
+
+`experiments/explorer/timings.py` ran with three seeds on e8b1092d, with 10 million facts on three nodes and 32 idle Zen 5 cores. The three aims are met at the median, and one search took 105 ms.
+
+| Milliseconds | Medians | Worst | Aim |
+|---|---|---|---|
+| A search | 53, 46, 45 | 105 | 100 |
+| A drill-down | 73, 66, 65 | 120 | 200 |
+| Two cohorts | 270, 283, 222 | 352 | 1,000 |
+| 40,000 members by 11 years | 1,412, 1,381, 1,123 | 1,548 | |
