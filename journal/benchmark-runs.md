@@ -63,7 +63,7 @@ each in ClickHouse with no time limit. Our own load and DuckDB's answers had tak
 suspect, but that was not confirmed. It left no time for `bench.study` on 5 million participants.
 
 The `study` section was run again after its check of ClickHouse's answers got a limit of 10 s a question. It then prepared in two and a half minutes. That run (seed 224813761, on
-a machine with AVX-512) is the only one, and [the manual](../docs/benchmarks.md#figures) has its figures.
+a machine with AVX-512) is the only one, and [the manual](../docs/reference/benchmarks.md#figures) has its figures.
 
 ### Commit 35450ef against 20ed675, seed 738215904
 

@@ -42,7 +42,7 @@ I didn't build the others, so the figures compare only with DuckDB. Two million 
 | DuckDB, from Parquet files | 125 |
 | DuckDB, from its own table in memory | 151 |
 
-[The manual](../docs/extracts.md#parquet) has six million. Ten million didn't fit the disk that I had, and no run had the machine to itself, so the wall times say little.
+[The manual](../docs/guide/extracts.md#parquet) has six million. Ten million didn't fit the disk that I had, and no run had the machine to itself, so the wall times say little.
 The command's largest costs are Arrow's encoding of NULL flags and of indices. A page writer of our own could take both from the packed bits.
 
 ## Estimates

@@ -133,7 +133,7 @@ and [scale](scale.md#faults-loads-and-moves) has repair and growth at full size.
 
 ## The check of 0.3.0
 
-It covered each promise of [promises.md](../docs/promises.md), and that no read which starts after `revoke` or `drop` has
+It covered each promise of [promises.md](../docs/reference/promises.md), and that no read which starts after `revoke` or `drop` has
 succeeded sees the table. All runs were on one busy machine, and each seed ran once. Two variants of `run` were not kept:
 
 - *Large* had eight nodes, so seven witnesses, and two tables of 150,000 facts. Its questions were for participant sets,
@@ -227,7 +227,7 @@ Its author, a model, had written none of the code.
 
 Two clusters of commit eab436e each ran once, on 16 virtual machines: 8 nodes and 3 gateways of 3 cores, and 5 catalog members of one. From another
 machine, 250 clients asked 40 questions for 17 minutes, of which ten had faults. The three tables had 382 columns, and began with 2 million,
-1 million and 300,000 facts. Each statement drew a [strategy](../docs/top.md), and a tenth came from an analyst whose policy and grant kept changing.
+1 million and 300,000 facts. Each statement drew a [strategy](../docs/internals/top.md), and a tenth came from an analyst whose policy and grant kept changing.
 `experiments/wide_history.patch` makes the checker do that.
 
 | | Seed 1101 | Seed 1102 |

@@ -1,7 +1,7 @@
 # One store and one scan
 
 The nodes are the limit, so p99 follows what a statement costs them. On 400 machines, 17 to 22% of their CPU went to copying and hashing, which
-the benchmark couldn't see. The aim is half of 0.3.1's CPU for `hard`, at both [densities](../docs/benchmarks.md#method).
+the benchmark couldn't see. The aim is half of 0.3.1's CPU for `hard`, at both [densities](../docs/reference/benchmarks.md#method).
 
 **That aim is not met.** The cache and the other quick gains came first, and save about a tenth. Then came [runs in tiles](#runs-in-tiles), with
 [the scan that reads them](one-scan.md). Against the build before them, scans take 0.87 on day one, and 1.11 at the year's end.
@@ -101,7 +101,7 @@ A prototype of those took 0.6 to 0.75 of 0.3.1's time with the same memory, so h
 
 ## Runs in tiles
 
-[The format](../docs/run-format.md) keeps each run's own hierarchy codes, so nothing is agreed across the cluster. In a prototype, table-wide codes took 117 to 302 bytes a fact
+[The format](../docs/internals/run-format.md) keeps each run's own hierarchy codes, so nothing is agreed across the cluster. In a prototype, table-wide codes took 117 to 302 bytes a fact
 against 71, and gained 1% with a cache.
 
 These figures are from a virtual EPYC with AVX-512, at a load of 130 to 230 on 32 cores, where **equal builds differed by up to 5%.** Most are one pass of 400 to 800 recorded scans, after 1,600 or more.

@@ -37,7 +37,7 @@ The first row is built, and gives way to counting again once a change has more f
 
 ## What was built
 
-A cuboid of people is [a cuboid of its own](../docs/cubes.md#counts-of-participants), and not a state beside the totals. It is rebuilt when those aren't, and
+A cuboid of people is [a cuboid of its own](../docs/internals/cubes.md#counts-of-participants), and not a state beside the totals. It is rebuilt when those aren't, and
 its counts stand where a cuboid's rows do, so neither the file nor the reader changed. A statement asks two cuboids, which cost the nodes 0.9 ms against 0.5.
 
 One rule covers constants, periods and hierarchies: a level is free if a participant and the *per* levels settle it. So `visit_year` is free beside `visit_month`,
@@ -68,7 +68,7 @@ The chooser's guesses were checked on 5,100 statements of `hard` and 10 million 
 | Totals from cells, and people scanned | 6% | 0.3 | 0.73 |
 | Both of those, in two scans | 3% | 0.5 | 0.84. It waits in the nodes' queues twice, and was removed |
 
-Over all of those the nodes saved 27%, and on another seed 18%. [A last run](../docs/cubes.md#what-they-save), on the other shape, saved 21%. Beside 250 clients its answers from cells had a p99 of 417 ms,
+Over all of those the nodes saved 27%, and on another seed 18%. [A last run](../docs/internals/cubes.md#what-they-save), on the other shape, saved 21%. Beside 250 clients its answers from cells had a p99 of 417 ms,
 where the aim is 100. The cluster and all the clients shared four cores, so that says little.
 
 | That run, and one like it before these changes | Before | Now |

@@ -94,7 +94,7 @@ still pay.
 ## More gateways
 
 One gateway had served 344 nodes as fast as four, which left open whether anything serialises them. Nothing
-does: with a core each, they scale until the nodes are full (`docs/queries.md`). A mini-cube query cost
+does: with a core each, they scale until the nodes are full (`docs/internals/queries.md`). A mini-cube query cost
 492 µs of a gateway with one, 520 with two and 626 with four, on a machine at a load of 70.
 
 A second profile of the coordinator, at 16 nodes, found nothing to take. It is 0.7 ms of a mixed query's

@@ -40,7 +40,7 @@ of those that read any:
 | Version | On | Share |
 |---|---|---|
 | Any shape, drawn freely | 0.2.0 | 50% |
-| Shapes mostly from `docs/sql.md`, and 10 to 15% of statements free to stray | 0.2.0 | 68% |
+| Shapes mostly from `docs/reference/sql.md`, and 10 to 15% of statements free to stray | 0.2.0 | 68% |
 | Fewer subqueries as values, and more of them uncorrelated | 0.2.0 | 78% |
 | Final | `bb346fe`, which streams aggregates with `ORDER BY` | 76% |
 

@@ -2,7 +2,7 @@
 
 In 0.2.0 the nodes computed only a participant's `count`, `sum`, `min` and `max`, and a planner of special cases bent other forms into those. Of the 75
 questions of `tools/bench/study`, 7 stayed on the nodes. The aim was one mechanism for everything that concerns one participant.
-[The manual](../docs/relations.md) describes the result.
+[The manual](../docs/internals/relations.md) describes the result.
 
 All figures are from a 32-core AMD EPYC that was shared with builds, at a load of 40 to 130. The same program's CPU time varied by up to a factor of two, so each comparison
 ran both programs at the same moment, and differences under 15% mean nothing.

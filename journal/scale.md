@@ -1,6 +1,6 @@
 # On separate machines
 
-`docs/scale.md` has the current figures, and [hard-mix-at-400.md](hard-mix-at-400.md) their story. This is how those of 0.2.0 were got, and what was wrong on the way.
+`docs/reference/scale.md` has the current figures, and [hard-mix-at-400.md](hard-mix-at-400.md) their story. This is how those of 0.2.0 were got, and what was wrong on the way.
 
 ## The first runs, on 106 machines
 
@@ -89,10 +89,10 @@ So the facts' skew is 4 to 7%. Evening out the nodes' rows would only idle the f
 
 ## 0.2.0's figures
 
-These are of the kinder `mixed` workload, and stood in `docs/scale.md` at that release. Its runs of 16, 64 and 1,000 nodes have not been repeated.
+These are of the kinder `mixed` workload, and stood in `docs/reference/scale.md` at that release. Its runs of 16, 64 and 1,000 nodes have not been repeated.
 
 Four hundred one-core machines serve 1.5 billion facts to 250 clients who never pause at 306 queries a
-second, with a p99 of 1.3 s. At 216 a second, p99 is 0.45 s. [Benchmarks](../docs/benchmarks.md) covers one machine.
+second, with a p99 of 1.3 s. At 216 a second, p99 is 0.45 s. [Benchmarks](../docs/reference/benchmarks.md) covers one machine.
 
 | Aim | Measured | |
 |---|---|---|
@@ -120,7 +120,7 @@ second, with a p99 of 1.3 s. At 216 a second, p99 is 0.45 s. [Benchmarks](../doc
 Each figure is from one run, of commit 6b19ffd unless it names another. Quiet periods last 15 to 40 s, so
 a class's p99.9 is near its maximum. Times are in milliseconds. No query of the mixed workload failed.
 
-DuckDB [answered 117 of the statements](../docs/benchmarks.md#checking-answers-at-full-size) over all the raw files, and 110 of
+DuckDB [answered 117 of the statements](../docs/reference/benchmarks.md#checking-answers-at-full-size) over all the raw files, and 110 of
 them again after the load. All 20,398 answers to those at 400 nodes matched, through every fault below. Each of the other
 statements gave one answer throughout each epoch. The other sizes were checked in the same way, and had no wrong answer.
 
@@ -170,7 +170,7 @@ facts. The catalog's members had under 60 MB.
 
 #### The merge tree and gateways
 
-Gateways [choose](../docs/queries.md#the-merge-tree) between a tree and asking every holder. In the closed loop they took the
+Gateways [choose](../docs/internals/queries.md#the-merge-tree) between a tree and asking every holder. In the closed loop they took the
 bold way for 99% of the scans or more.
 
 | Queries a second; p99 | Flat | Tree |
@@ -202,7 +202,7 @@ Each row is the queries that began in that window.
 | Four nodes join and another loses power for 25 s, until all has moved | 95 | 251 | 1,563 | 1,883 | 2,500 | 1.19 |
 | Quiet again, with 10% more facts | 30 | 262 | 1,483 | 1,870 | 2,354 | 1.13 |
 
-During the load, each class's p99 was between 2,038 and 2,080. A load [yields](../docs/loading.md#from-many-machines) to queries,
+During the load, each class's p99 was between 2,038 and 2,080. A load [yields](../docs/guide/loading.md#from-many-machines) to queries,
 which is why a tenth of the facts took longer than the first load.
 
 | 16 nodes, 208 queries a second (f14e2e2) | Lasted, s | p99 | p99.9 | Max |

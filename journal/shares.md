@@ -33,7 +33,7 @@ part of a limit, and a node that passes it fails at once. That wastes up to one 
 read the facts 1.2 to 2.1 times. My first rule gave each request a part by its parcels. But where every
 parcel has most of the groups, one parcel's reply is as large as three's, so a request now gets at least an equal part.
 
-`docs/queries.md` has timings, from a machine at a load of about 100. Shares cut the time of a distinct
+`docs/internals/queries.md` has timings, from a machine at a load of about 100. Shares cut the time of a distinct
 count to a third, and the gateway's CPU to under a tenth. Its peak memory after the top was 67 MB against 2.2 GB. They
 cost the whole cluster the same CPU for the count, 1.7 times for the mode and 2.9 times for the top. The goal is
 throughput, so they are used for memory and not for speed. A lower limit for an idle cluster was

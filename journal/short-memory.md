@@ -99,7 +99,7 @@ the peaks were:
 | after 30 s, or 100 ms once over 3/4 of the limit (chosen) | 538 to 600 |
 
 Returning it at once took the load 21 s against 10 to 12, on a busy machine. What remains above the
-limit is one run being built, which [can't be divided](../docs/building.md), and what is freed between
+limit is one run being built, which [can't be divided](../docs/internals/building.md), and what is freed between
 two reviews.
 
 ## Left as it is

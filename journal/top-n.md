@@ -1,6 +1,6 @@
 # Exact tops of very many groups
 
-This replaced the buckets of [narrowing.md](narrowing.md). `docs/top.md` describes what was built.
+This replaced the buckets of [narrowing.md](narrowing.md). `docs/internals/top.md` describes what was built.
 
 ## The problem
 

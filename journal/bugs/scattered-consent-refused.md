@@ -7,7 +7,7 @@ On 128 MiB the refusal took over a minute, which was [another bug](passes-crowde
 
 **Cause.** Each request carries a policy's participants as ranges of ids, at 16 bytes each. Four million take 61 MiB on every node, before the node makes its own copies.
 
-**Open.** Each node would have to be sent only its own slices' participants, as [saved cohorts](../../docs/joins.md#saved-cohorts) are. That puts a join into every
+**Open.** Each node would have to be sent only its own slices' participants, as [saved cohorts](../../docs/internals/joins.md#saved-cohorts) are. That puts a join into every
 statement under such a policy, which was too large a change to make safe in the time.
 
 **Cost.** None.

@@ -1,4 +1,5 @@
-// A process's one cache of what it can make again from its files: docs/storage.md#the-cache.
+// A process's one cache of what it can make again from its files:
+// docs/internals/storage.md#the-cache.
 //
 // Whatever may be kept has a slot, which its owner holds. A slot adds up the time that its contents
 // save or would have saved, and the slots that save most for each byte are the ones that are full.

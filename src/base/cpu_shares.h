@@ -1,5 +1,5 @@
 // Tells heavy work from ordinary work, and shares among the heavy what the ordinary leaves: see
-// docs/fairness.md. journal/fair-shares.md has the measurements behind its constants.
+// docs/internals/fairness.md. journal/fair-shares.md has the measurements behind its constants.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -1,4 +1,4 @@
-// Decides which Work gets memory when a process runs short: see docs/fairness.md.
+// Decides which Work gets memory when a process runs short: see docs/internals/fairness.md.
 #pragma once
 
 #include <atomic>

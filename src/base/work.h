@@ -1,5 +1,6 @@
 // What one process does for one statement. It is charged for the memory and the CPU time of the
-// threads that run inside it, and it can be paused or stopped in any stage: docs/fairness.md.
+// threads that run inside it, and it can be paused or stopped in any stage:
+// docs/internals/fairness.md.
 //
 // Both happen at checkpoints: each call of Checkpoint, and each sizeable allocation of a
 // WorkVector. Stopping unwinds the stack as far as Work::Run or Attempt, which return the error. So

@@ -1,4 +1,4 @@
-// The command that serves the explorer: see docs/explorer.md.
+// The command that serves the explorer: see docs/guide/explorer.md.
 #include <absl/strings/str_join.h>
 
 #include <cstdlib>

@@ -1,4 +1,4 @@
-// A process's handle on its cluster. docs/epochs.md explains the protocol.
+// A process's handle on its cluster. docs/internals/epochs.md explains the protocol.
 #pragma once
 
 #include <atomic>

@@ -12,7 +12,8 @@
 namespace shellcube::cube {
 namespace {
 
-// The last byte is the format's version. Each only adds to the one before: see docs/cubes.md.
+// The last byte is the format's version. Each only adds to the one before: see
+// docs/internals/cubes.md.
 constexpr std::string_view kFirstMagic = "SC-CUBE1";
 constexpr std::string_view kMagic = "SC-CUBE4";
 

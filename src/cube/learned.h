@@ -1,4 +1,4 @@
-// Builds and merges learned cuboids: see docs/cubes.md.
+// Builds and merges learned cuboids: see docs/internals/cubes.md.
 //
 // A cuboid's cells are the sum of those in its fragment's files. Each file says how many facts it
 // counts, so a cuboid that has missed any is never read.

@@ -1,4 +1,4 @@
-// Builds the cuboids whose cells count entities: see docs/cubes.md.
+// Builds the cuboids whose cells count entities: see docs/internals/cubes.md.
 //
 // An entity is in many cells of an ordinary cuboid, so its counts don't add up. Here it is counted
 // once for each combination of values of the `apart` levels that it has. A sum of cells is then a

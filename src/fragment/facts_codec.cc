@@ -1,4 +1,4 @@
-// docs/building.md has the format.
+// docs/internals/building.md has the format.
 #include <algorithm>
 #include <array>
 #include <numeric>

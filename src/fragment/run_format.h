@@ -1,4 +1,4 @@
-// What the writer and the reader of run files agree on. See docs/run-format.md.
+// What the writer and the reader of run files agree on. See docs/internals/run-format.md.
 #pragma once
 
 #include <array>

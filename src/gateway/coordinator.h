@@ -1,4 +1,4 @@
-// Answers a backend's requests: see docs/queries.md.
+// Answers a backend's requests: see docs/internals/queries.md.
 #pragma once
 
 #include <filesystem>

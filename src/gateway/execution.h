@@ -1,4 +1,4 @@
-// Works out one answer from the nodes: see docs/queries.md.
+// Works out one answer from the nodes: see docs/internals/queries.md.
 #pragma once
 
 #include <atomic>

@@ -1,4 +1,4 @@
-// Finds the tables that a cuboid's steps read: see docs/joins.md.
+// Finds the tables that a cuboid's steps read: see docs/internals/joins.md.
 #pragma once
 
 #include "gateway/view.h"

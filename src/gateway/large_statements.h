@@ -1,4 +1,5 @@
-// Runs a request inside a Work, and sees it through if memory runs short: see docs/fairness.md.
+// Runs a request inside a Work, and sees it through if memory runs short: see
+// docs/internals/fairness.md.
 #pragma once
 
 #include <chrono>

@@ -1,4 +1,4 @@
-// Turns a request's policies into conditions that the nodes apply: see docs/policies.md.
+// Turns a request's policies into conditions that the nodes apply: see docs/guide/policies.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

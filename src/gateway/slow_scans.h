@@ -1,4 +1,4 @@
-// Logs what the slowest scans waited for: see docs/queries.md.
+// Logs what the slowest scans waited for: see docs/internals/queries.md.
 #pragma once
 
 #include <atomic>

@@ -1,5 +1,5 @@
 // The rows that this gateway's backends have supplied, such as saved cohorts. Nodes fetch their own
-// slices' rows from here: see docs/joins.md.
+// slices' rows from here: see docs/internals/joins.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

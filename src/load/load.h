@@ -1,4 +1,4 @@
-// Loads files into a table as one batch. docs/loading.md explains the protocol.
+// Loads files into a table as one batch. docs/internals/building.md explains the protocol.
 #pragma once
 
 #include <atomic>

@@ -1,4 +1,4 @@
-// Turns messages into one stream of frames and back: see docs/network.md. It does no I/O.
+// Turns messages into one stream of frames and back: see docs/internals/network.md. It does no I/O.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -1,6 +1,7 @@
 // Which processes may work together. Protobuf skips a field that it doesn't know, so two that mean
 // different things by a message would go wrong in silence. Each connection therefore agrees on a
-// protocol in its TLS handshake, by ALPN, and carries nothing otherwise. See docs/network.md.
+// protocol in its TLS handshake, by ALPN, and carries nothing otherwise. See
+// docs/internals/network.md.
 #pragma once
 
 #include <string_view>

@@ -1,4 +1,4 @@
-// A node's disks, and the immutable files on them. docs/storage.md describes the folders.
+// A node's disks, and the immutable files on them. docs/internals/storage.md describes the folders.
 #pragma once
 
 #include <cstddef>

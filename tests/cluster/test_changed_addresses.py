@@ -1,4 +1,4 @@
-"""Nodes change their addresses as docs/cluster-folder.md says: edit, then `node add --name`."""
+"""Nodes change their addresses as docs/reference/cluster-folder.md says."""
 
 from harness import free_port
 from small_table import TOTALS, fill, load_small, totals

@@ -21,7 +21,7 @@ PUBLISHED = bytes([11 << 3, 1])  # That field of a Root, which 18 more bytes fol
 
 
 def framed(root):
-    """A witness's record, as docs/epochs.md gives its format."""
+    """A witness's record, as docs/internals/epochs.md gives its format."""
     printed = subprocess.check_output(Path(sys.executable).with_name("xxh3sum"), input=root)
     checksum = bytes.fromhex(printed.split()[0].removeprefix(b"XXH3_").decode())
     return b"SCROOT01" + checksum[::-1] + root

@@ -1,4 +1,4 @@
-"""Runs docs/tutorial.md in one shell. A text block is the output of the commands before it."""
+"""Runs the tutorial in one shell. A text block is the output of the commands before it."""
 
 import os
 import re
@@ -28,7 +28,7 @@ def lines(text):
     ids=["of today", "of 0.2.0", "of the last release"],
 )
 def test_the_tutorial_gives_the_output_that_it_shows(make_cluster, top):
-    blocks = BLOCKS.findall((top / "docs/tutorial.md").read_text())
+    blocks = BLOCKS.findall((top / "docs/guide/tutorial.md").read_text())
     assert sum(bool(shown) for _, shown in blocks) >= 5
     done = subprocess.run(
         ["sh", "-ec", f"echo '{DIVIDER}'\n".join(commands for commands, _ in blocks)],

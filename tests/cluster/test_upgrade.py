@@ -1,4 +1,4 @@
-"""The upgrade of docs/operations.md from each earlier release, and ways of getting it wrong."""
+"""The upgrade of docs/guide/upgrading.md from each earlier release, and its mistakes."""
 
 import shutil
 import subprocess

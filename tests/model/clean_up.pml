@@ -1,4 +1,4 @@
-/* Changes, commits, pins and clean-up (docs/epochs.md), on one node.
+/* Changes, commits, pins and clean-up (docs/internals/epochs.md), on one node.
  *
  * It checks that a version which can still be read has all its files, and that a batch is there
  * exactly once from when it is acknowledged. A loader, which is run again if it fails, races a

@@ -1,4 +1,4 @@
-/* What a node may say of its disks, and when a cluster may be founded (docs/epochs.md).
+/* What a node may say of its disks, and when a cluster may be founded (docs/internals/epochs.md).
  *
  * Node 0 keeps each root on those of its two disks that are in use. At any time a disk may go away,
  * come back or be emptied. It checks that an answer which counts gives the last root that the node

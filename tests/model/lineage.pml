@@ -1,4 +1,4 @@
-/* A catalog that has lost a commit gives its number to another (docs/epochs.md).
+/* A catalog that has lost a commit gives its number to another (docs/internals/epochs.md).
  *
  * It checks that at most one of two such rivals is ever published, while one of three witnesses
  * restarts with an old disk. A publisher stands for a rival's writer and for every reader that

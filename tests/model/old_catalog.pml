@@ -1,4 +1,4 @@
-/* A catalog that goes back under a writer that may pause anywhere (docs/epochs.md).
+/* A catalog that goes back under a writer that may pause anywhere (docs/internals/epochs.md).
  *
  * It checks that a published version has its file, and that no two changes have one id. The catalog
  * is copied at any moment, and restarts from that copy at any later one, in the copy's next term.

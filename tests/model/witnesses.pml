@@ -1,4 +1,5 @@
-/* Commit, publication, reads, witnesses that restart, and their replacement (docs/epochs.md).
+/* Commit, publication, reads, witnesses that restart, and their replacement
+ * (docs/internals/epochs.md).
  *
  * It checks that a read never gives a version older than one that was acknowledged, or read, before
  * it began. A visit to a witness stands for a request and its reply. Visits come in any order and

@@ -27,7 +27,7 @@ def _by_type(**texts):
 
 # The share of statements that may use each. A statement with few features uses them densely.
 FEATURES = {
-    "any_shape": 0.08,  # The others mostly keep to shapes that docs/sql.md says run on the nodes.
+    "any_shape": 0.08,  # The others mostly keep to shapes that run on the nodes.
     "subqueries": 0.3,
     "outer_anywhere": 0.15,  # Subqueries that read outer columns in any position, tied or not.
     "joins": 0.35,

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs as root at each of the guest's three boots: installs the units as docs/operations.md says,
+# Runs as root at each of the guest's three boots: installs the units as the manual says,
 # and checks them through crashes, restarts, a reset and a shutdown.
 set -Eeuo pipefail
 export SHELLCUBE_CLUSTER=/var/lib/shellcube

@@ -1,1 +1,1 @@
-"""Benchmarks of Shellcube beside DuckDB and ClickHouse. See docs/benchmarks.md."""
+"""Benchmarks of Shellcube beside DuckDB and ClickHouse. See docs/reference/benchmarks.md."""

@@ -1,4 +1,4 @@
-"""Measures what ruinous statements do to a cluster and its other clients: see docs/fairness.md."""
+"""Measures what ruinous statements do to a cluster and its other clients."""
 
 import argparse
 import operator

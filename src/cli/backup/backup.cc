@@ -73,7 +73,7 @@ Result<std::optional<pb::Backup>> ReadLast(const BackupFolder& folder,
   if (!last) {
     return Fail(last.error().sqlstate,
                 "the folder's last backup may not be this cluster's, since " + last.error().cause,
-                "Use a new folder, or see \"A damaged folder\" in docs/backup.md.");
+                "Use a new folder, or see \"A damaged folder\" in docs/guide/backup.md.");
   }
   if (last->cluster() != config.id) {
     return Fail(code::kInvalid, "the folder holds another cluster's backups", "Use a new folder.");

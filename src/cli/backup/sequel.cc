@@ -59,7 +59,7 @@ Result<Sequel> ReadSequel(const BackupFolder& folder, const pb::Backup& chosen,
               "what was withdrawn, retracted or revoked up to epoch {} is unknown, since {}",
               manifest.epoch, taken.error().cause),
           "Nothing was restored. Use another copy of the folder, or see \"A damaged folder\" in "
-          "docs/backup.md.");
+          "docs/guide/backup.md.");
     }
   }
   for (const pb::Table& table : cluster::LiveTables(chosen)) {

@@ -1,4 +1,4 @@
-// The command that writes a table or a query's rows to a Parquet file: see docs/extracts.md.
+// The command that writes a table or a query's rows to a Parquet file: see docs/guide/extracts.md.
 #include <parquet/exception.h>
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// The tables and views that analysts share with their groups: see docs/groups.md.
+// The tables and views that analysts share with their groups: see docs/guide/groups.md.
 #pragma once
 
 #include <span>

@@ -1,4 +1,4 @@
-// Which columns of a shared table hold whose ids: see docs/groups.md.
+// Which columns of a shared table hold whose ids: see docs/guide/groups.md.
 #pragma once
 
 #include <set>

@@ -1,4 +1,5 @@
-// Decides where the slices of several tables are scanned together: see docs/joins.md. No I/O.
+// Decides where the slices of several tables are scanned together: see docs/internals/joins.md. No
+// I/O.
 #pragma once
 
 #include <span>

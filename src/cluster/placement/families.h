@@ -1,5 +1,5 @@
 // Tables about the same people form a family, and are sliced and placed alike, so that one node has
-// all of a participant's facts. See docs/joins.md. No I/O.
+// all of a participant's facts. See docs/internals/joins.md. No I/O.
 #pragma once
 
 #include <cstdint>

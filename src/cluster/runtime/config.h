@@ -1,6 +1,6 @@
 // The cluster folder: who the members are, where they listen, and the credentials that they use.
 //
-//   cluster.toml    this configuration; docs/cluster-folder.md lists its keys
+//   cluster.toml    this configuration; docs/reference/cluster-folder.md lists its keys
 //   credentials/    the authorities, each role's certificate and key, the administrator's password
 //   data/NAME/      a member's own folder, and by default a node's disks
 //   run/, logs/     a lock and a log for each member that runs on this machine

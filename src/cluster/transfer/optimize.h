@@ -1,4 +1,4 @@
-// Gives a table the cuboids that its queries have asked for: see docs/cubes.md.
+// Gives a table the cuboids that its queries have asked for: see docs/internals/cubes.md.
 #pragma once
 
 #include <cstddef>

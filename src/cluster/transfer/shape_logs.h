@@ -1,4 +1,5 @@
-// Reaches the gateways' logs of queries, from which cuboids are chosen: see docs/cubes.md.
+// Reaches the gateways' logs of queries, from which cuboids are chosen: see
+// docs/internals/cubes.md.
 #pragma once
 
 #include <cstdint>

@@ -1,6 +1,6 @@
 // Every node keeps the latest published root, though only the witnesses' answers count in a read.
 // The others' copies are a second line of defence, for a mass restart in which more witnesses have
-// old disks than the quorums allow for. docs/epochs.md has the reasoning.
+// old disks than the quorums allow for. docs/internals/epochs.md has the reasoning.
 #pragma once
 
 #include <chrono>

@@ -1,5 +1,5 @@
-// The witness protocol's decisions, with no clock, socket or disk. docs/epochs.md gives the proof,
-// and tests/model/witnesses.pml checks it. Thread-safety: one owner at a time.
+// The witness protocol's decisions, with no clock, socket or disk. docs/internals/epochs.md gives
+// the proof, and tests/model/witnesses.pml checks it. Thread-safety: one owner at a time.
 #pragma once
 
 #include <algorithm>

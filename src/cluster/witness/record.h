@@ -1,4 +1,4 @@
-// A witness's root, as the node's disks keep it. docs/epochs.md has the reasoning.
+// A witness's root, as the node's disks keep it. docs/internals/epochs.md has the reasoning.
 #pragma once
 
 #include <cstddef>

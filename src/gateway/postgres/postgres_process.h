@@ -1,4 +1,5 @@
-// A gateway's PostgreSQL as files and a process. docs/cluster-folder.md gives its settings.
+// A gateway's PostgreSQL as files and a process. docs/reference/cluster-folder.md gives its
+// settings.
 #pragma once
 
 #include <sys/types.h>

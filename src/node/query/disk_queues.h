@@ -1,5 +1,5 @@
 // Reads for scans, through a queue for each disk, so that all the disks work at once and no
-// scanning thread waits for one: see docs/storage.md#reading.
+// scanning thread waits for one: see docs/internals/storage.md#reading.
 #pragma once
 
 #include <atomic>

@@ -1,4 +1,4 @@
-// Shares a node's cores between requests: see docs/fairness.md.
+// Shares a node's cores between requests: see docs/internals/fairness.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

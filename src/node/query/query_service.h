@@ -1,5 +1,5 @@
 // A node's side of queries: it scans slices, answers from cube fragments, and merges a branch of
-// the merge tree or a share of a large answer. docs/queries.md describes the whole path.
+// the merge tree or a share of a large answer. docs/internals/queries.md describes the whole path.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
-// This node's part of the rows that gateways supply, such as saved cohorts: see docs/joins.md. They
-// are kept only in memory, and fetched again when they are gone.
+// This node's part of the rows that gateways supply, such as saved cohorts: see
+// docs/internals/joins.md. They are kept only in memory, and fetched again when they are gone.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -1,4 +1,4 @@
-// How many rows one scan may bring to the gateway: see docs/extracts.md.
+// How many rows one scan may bring to the gateway: see docs/guide/extracts.md.
 #pragma once
 
 #include "postgres/server.h"

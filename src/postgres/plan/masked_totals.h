@@ -1,4 +1,4 @@
-// Keeps the totals of grouping sets from revealing a masked cell: see docs/small-counts.md.
+// Keeps the totals of grouping sets from revealing a masked cell: see docs/guide/small-counts.md.
 #pragma once
 
 #include "postgres/nodes.h"

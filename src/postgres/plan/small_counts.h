@@ -1,4 +1,4 @@
-// Limits a session to aggregates of enough participants: see docs/small-counts.md.
+// Limits a session to aggregates of enough participants: see docs/guide/small-counts.md.
 #pragma once
 
 #include "postgres/nodes.h"

@@ -1,4 +1,4 @@
-// The policies that a session is under: see docs/policies.md and journal/policies.md.
+// The policies that a session is under: see docs/guide/policies.md and journal/policies.md.
 //
 // They are those of the user who logged in, whatever view or function does the reading.
 // Snapshot::Run sends them with every request, so no path to the facts goes round them.

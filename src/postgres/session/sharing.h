@@ -1,5 +1,5 @@
-// The SQL functions share and unshare: see docs/groups.md. Each takes effect at once, whatever
-// becomes of the transaction, and returns when this gateway shows the change.
+// The SQL functions share and unshare: see docs/guide/groups.md. Each takes effect at once,
+// whatever becomes of the transaction, and returns when this gateway shows the change.
 #pragma once
 
 #include <optional>

@@ -1,7 +1,7 @@
 // Overwrites what PostgreSQL keeps of deleted shared rows, and of the statistics that quote them.
 //
 // VACUUM leaves their bytes in a page's free space, and VACUUM FULL would have to wait until nobody
-// reads the table. This holds up no reader. See docs/groups.md.
+// reads the table. This holds up no reader. See docs/guide/groups.md.
 #pragma once
 
 #include "postgres/server.h"

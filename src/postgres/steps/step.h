@@ -1,4 +1,4 @@
-// What a request computes for each entity, before it aggregates: see docs/cohorts.md.
+// What a request computes for each entity, before it aggregates: see docs/guide/cohorts.md.
 //
 // A step is a relational operator that the nodes apply to each entity by itself. Its expressions
 // are as in a Request. Their Vars have kStepVarno, and each is defined by one step. They may read

@@ -1,5 +1,5 @@
 // Brings rows that PostgreSQL computes, such as a saved cohort's, to the nodes that hold their
-// participants: see docs/joins.md.
+// participants: see docs/internals/joins.md.
 #pragma once
 
 #include "postgres/compile/operand.h"

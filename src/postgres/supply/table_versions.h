@@ -1,4 +1,5 @@
-// Tells whether one of PostgreSQL's own tables has changed, without reading it: see docs/joins.md.
+// Tells whether one of PostgreSQL's own tables has changed, without reading it: see
+// docs/internals/joins.md.
 #pragma once
 
 #include "postgres/server.h"

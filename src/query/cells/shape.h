@@ -1,4 +1,4 @@
-// What a slice's cells are divided by, and what they hold: docs/participant-sets.md.
+// What a slice's cells are divided by, and what they hold: docs/internals/participant-sets.md.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

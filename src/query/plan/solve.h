@@ -1,4 +1,5 @@
-// Chooses how a request's groups become its answer, and carries that out: see docs/top.md.
+// Chooses how a request's groups become its answer, and carries that out: see
+// docs/internals/top.md.
 #pragma once
 
 #include <string>

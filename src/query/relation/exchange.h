@@ -1,4 +1,4 @@
-// Runs steps that join or partition by keys other than the entity: see docs/relations.md.
+// Runs steps that join or partition by keys other than the entity: see docs/internals/relations.md.
 //
 // A cuboid that has Exchange steps is run as two. The first lists their rows, from the table's
 // slices. Its pieces meet in shares, where the second runs the later steps and aggregates.

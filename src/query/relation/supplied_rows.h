@@ -1,4 +1,5 @@
-// Rows that a request brings for its entities, such as a saved cohort's: see docs/joins.md.
+// Rows that a request brings for its entities, such as a saved cohort's: see
+// docs/internals/joins.md.
 #pragma once
 
 #include <cstdint>
