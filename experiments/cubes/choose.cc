@@ -10,7 +10,7 @@
 #include <random>
 
 #include "base/file.h"
-#include "cluster/catalog/records.h"
+#include "cluster/commit/records.h"
 #include "cluster/placement/placement.h"
 #include "cube/chooser.h"
 #include "cube/demand.h"

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/file_digest.h"
-#include "cluster/catalog/bootstrap.h"
+#include "cluster/commit/bootstrap.h"
 #include "cluster/gather/replica_choice.h"
 #include "cluster/gather/routes.h"
 #include "cluster/placement/placement.h"

@@ -7,7 +7,7 @@
 
 #include "cli/await_gateways.h"
 #include "cli/command.h"
-#include "cluster/catalog/users.h"
+#include "cluster/rights/users.h"
 
 namespace shellcube::cli {
 

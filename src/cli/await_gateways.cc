@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "base/parallel.h"
-#include "cluster/catalog/rights_lease.h"
 #include "cluster/placement/gateways.h"
+#include "cluster/rights/rights_lease.h"
 #include "cluster/runtime/health_endpoint.h"
 #include "proto/access.pb.h"
 #include "proto/node.pb.h"

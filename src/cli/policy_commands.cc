@@ -9,7 +9,7 @@
 #include <print>
 
 #include "cli/access_commands.h"
-#include "cluster/catalog/policies.h"
+#include "cluster/rights/policies.h"
 #include "load/cells.h"
 #include "load/erasure/erase.h"
 #include "schema/schema.h"

@@ -13,7 +13,7 @@
 
 #include "cli/access_commands.h"
 #include "cli/connection.h"
-#include "cluster/catalog/users.h"
+#include "cluster/rights/users.h"
 #include "net/certificates.h"
 #include "proto/sessions.pb.h"
 #include "schema/schema.h"

@@ -9,9 +9,9 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/catalog/bootstrap.h"
 #include "cluster/catalog/owned_catalog.h"
-#include "cluster/catalog/records.h"
+#include "cluster/commit/bootstrap.h"
+#include "cluster/commit/records.h"
 #include "cluster/snapshots.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/bystanders.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/catalog/records.h"
+#include "cluster/commit/records.h"
 #include "cluster/witness/lineage.h"
 
 namespace shellcube::cluster {

@@ -13,7 +13,7 @@
 
 #include "base/error.h"
 #include "cluster/catalog/catalog.h"
-#include "cluster/catalog/lease.h"
+#include "cluster/commit/lease.h"
 #include "cluster/runtime/config.h"
 #include "cluster/snapshot.h"
 #include "net/rpc.h"

@@ -1,7 +1,7 @@
 #include "controller/access_keeper.h"
 
-#include "cluster/catalog/shared.h"
-#include "cluster/catalog/spare_access.h"
+#include "cluster/rights/shared.h"
+#include "cluster/rights/spare_access.h"
 
 namespace shellcube::controller {
 

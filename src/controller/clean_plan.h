@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <span>
 
-#include "cluster/catalog/records.h"
+#include "cluster/commit/records.h"
 #include "controller/liveness.h"
 #include "proto/node.pb.h"
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/catalog/pulse.h"
+#include "cluster/commit/pulse.h"
 #include "cluster/placement/gateways.h"
 #include "cluster/placement/pinned_files.h"
 #include "cluster/runtime/metrics.h"

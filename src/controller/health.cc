@@ -5,9 +5,9 @@
 #include <set>
 
 #include "base/file_digest.h"
-#include "cluster/catalog/shared.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/holders.h"
+#include "cluster/rights/shared.h"
 #include "cluster/transfer/relayout.h"
 #include "controller/copy_plan.h"
 #include "controller/merge_plan.h"

@@ -6,7 +6,7 @@
 #include <tuple>
 #include <utility>
 
-#include "cluster/catalog/bootstrap.h"
+#include "cluster/commit/bootstrap.h"
 #include "cluster/witness/witness_client.h"
 
 namespace shellcube::controller {

@@ -10,9 +10,9 @@
 #include <string>
 #include <vector>
 
-#include "cluster/catalog/change.h"
-#include "cluster/catalog/lease.h"
-#include "cluster/catalog/records.h"
+#include "cluster/commit/change.h"
+#include "cluster/commit/lease.h"
+#include "cluster/commit/records.h"
 
 namespace shellcube::controller {
 

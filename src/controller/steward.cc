@@ -4,8 +4,8 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/catalog/change.h"
-#include "cluster/catalog/records.h"
+#include "cluster/commit/change.h"
+#include "cluster/commit/records.h"
 #include "cluster/witness/bystanders.h"
 #include "cluster/witness/witness_client.h"
 #include "controller/duty.h"

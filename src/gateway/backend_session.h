@@ -7,7 +7,7 @@
 #include <mutex>
 
 #include "base/file.h"
-#include "cluster/catalog/shared.h"
+#include "cluster/rights/shared.h"
 #include "gateway/backend_wire.h"
 #include "gateway/coordinator.h"
 

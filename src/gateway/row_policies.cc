@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/work.h"
-#include "cluster/catalog/policies.h"
+#include "cluster/rights/policies.h"
 #include "gateway/hidden_rows.h"
 #include "query/cuboid/answer.h"
 #include "query/cuboid/building.h"

@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <limits>
 
-#include "cluster/catalog/users.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/gather/joint_slices.h"
 #include "cluster/placement/heirs.h"
+#include "cluster/rights/users.h"
 #include "proto/node.pb.h"
 #include "query/scan/sample.h"
 

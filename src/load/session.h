@@ -8,8 +8,8 @@
 #include <string_view>
 #include <thread>
 
-#include "cluster/catalog/change.h"
 #include "cluster/cluster.h"
+#include "cluster/commit/change.h"
 
 namespace shellcube::load {
 

@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "cli/access_commands.h"
 #include "cli/backup/lineage.h"
-#include "cluster/catalog/users.h"
+#include "cluster/rights/users.h"
 #include "schema/schema.h"
 
 namespace shellcube::cli {

@@ -10,7 +10,7 @@
 #include "cli/command.h"
 #include "cli/connection.h"
 #include "cli/releases.h"
-#include "cluster/catalog/spare_access.h"
+#include "cluster/rights/spare_access.h"
 #include "cluster/witness/takeover.h"
 
 namespace shellcube::cli {

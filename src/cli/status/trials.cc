@@ -9,8 +9,8 @@
 
 #include "cli/await_gateways.h"
 #include "cli/connection.h"
-#include "cluster/catalog/change.h"
-#include "cluster/catalog/records.h"
+#include "cluster/commit/change.h"
+#include "cluster/commit/records.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/witness_client.h"
 

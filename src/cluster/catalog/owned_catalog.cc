@@ -5,8 +5,8 @@
 
 #include <format>
 
-#include "cluster/catalog/bootstrap.h"
-#include "cluster/catalog/records.h"
+#include "cluster/commit/bootstrap.h"
+#include "cluster/commit/records.h"
 #include "net/anchors.h"
 
 namespace shellcube::cluster {

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "cluster/catalog/change.h"
+#include "cluster/commit/change.h"
 #include "cluster/transfer/cuboid_upkeep.h"
 
 namespace shellcube::cluster {

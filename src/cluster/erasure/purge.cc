@@ -7,7 +7,7 @@
 #include <ranges>
 #include <set>
 
-#include "cluster/catalog/records.h"
+#include "cluster/commit/records.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/deltas.h"

@@ -9,7 +9,7 @@
 #include <limits>
 #include <set>
 
-#include "cluster/catalog/change.h"
+#include "cluster/commit/change.h"
 
 namespace shellcube::cluster {
 

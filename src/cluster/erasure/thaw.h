@@ -3,7 +3,7 @@
 // releases move there, and it is dropped. Until then it serves them, and withdrawals reach it.
 #pragma once
 
-#include "cluster/catalog/change.h"
+#include "cluster/commit/change.h"
 
 namespace shellcube::cluster {
 

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "cluster/catalog/bootstrap.h"
-#include "cluster/catalog/change.h"
+#include "cluster/commit/bootstrap.h"
+#include "cluster/commit/change.h"
 
 namespace shellcube::cluster {
 namespace {

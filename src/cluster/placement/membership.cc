@@ -4,8 +4,8 @@
 #include <format>
 #include <vector>
 
-#include "cluster/catalog/bootstrap.h"
-#include "cluster/catalog/change.h"
+#include "cluster/commit/bootstrap.h"
+#include "cluster/commit/change.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/transfer/files.h"

@@ -12,8 +12,8 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
-#include "cluster/catalog/records.h"
 #include "cluster/cluster.h"
+#include "cluster/commit/records.h"
 #include "proto/node.pb.h"
 
 namespace shellcube::cluster {

@@ -12,7 +12,7 @@
 #include <set>
 #include <span>
 
-#include "cluster/catalog/change.h"
+#include "cluster/commit/change.h"
 #include "cube/chooser.h"
 #include "cube/kinds.h"
 

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <functional>
 
-#include "cluster/catalog/change.h"
+#include "cluster/commit/change.h"
 #include "proto/shapes.pb.h"
 
 namespace shellcube::cluster {

@@ -5,7 +5,7 @@
 #include <functional>
 #include <span>
 
-#include "cluster/catalog/change.h"
+#include "cluster/commit/change.h"
 #include "cluster/transfer/files.h"
 #include "fragment/facts.h"
 

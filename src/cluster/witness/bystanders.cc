@@ -12,8 +12,8 @@
 #include <ranges>
 
 #include "base/random_id.h"
-#include "cluster/catalog/bootstrap.h"
-#include "cluster/catalog/records.h"
+#include "cluster/commit/bootstrap.h"
+#include "cluster/commit/records.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/transfer/peers.h"
 #include "cluster/witness/quorum.h"

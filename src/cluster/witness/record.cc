@@ -11,7 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/file.h"
-#include "cluster/catalog/records.h"
+#include "cluster/commit/records.h"
 #include "cluster/witness/lineage.h"
 
 namespace shellcube::cluster {

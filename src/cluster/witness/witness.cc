@@ -11,7 +11,7 @@
 #include <utility>
 
 #include "base/random_id.h"
-#include "cluster/catalog/records.h"
+#include "cluster/commit/records.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/bystanders.h"
 #include "cluster/witness/quorum.h"

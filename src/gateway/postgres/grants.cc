@@ -5,7 +5,7 @@
 #include <format>
 #include <set>
 
-#include "cluster/catalog/users.h"
+#include "cluster/rights/users.h"
 #include "gateway/postgres/foreign_tables.h"
 
 namespace shellcube::gateway {

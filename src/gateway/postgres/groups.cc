@@ -7,7 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/file_digest.h"
-#include "cluster/catalog/shared.h"
+#include "cluster/rights/shared.h"
 #include "gateway/postgres/set_aside.h"
 #include "gateway/postgres/shared_rows.h"
 

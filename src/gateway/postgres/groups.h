@@ -3,7 +3,7 @@
 // They belong to a role that has no rights and can't log in, and are made by that role too.
 #pragma once
 
-#include "cluster/catalog/shared_rows.h"
+#include "cluster/rights/shared_rows.h"
 #include "gateway/postgres/sql_transaction.h"
 #include "proto/access.pb.h"
 

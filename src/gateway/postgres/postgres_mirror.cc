@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <format>
 
-#include "cluster/catalog/users.h"
+#include "cluster/rights/users.h"
 #include "cluster/runtime/config.h"
 #include "cluster/witness/takeover.h"
 #include "gateway/postgres/foreign_tables.h"

@@ -8,8 +8,8 @@
 #include <mutex>
 #include <optional>
 
-#include "cluster/catalog/users.h"
 #include "cluster/placement/gateways.h"
+#include "cluster/rights/users.h"
 #include "cluster/runtime/metrics.h"
 #include "gateway/postgres/lock_hoarders.h"
 #include "gateway/postgres/postgres_mirror.h"

@@ -4,7 +4,7 @@
 #include <format>
 #include <set>
 
-#include "cluster/catalog/users.h"
+#include "cluster/rights/users.h"
 #include "gateway/postgres/removed_users.h"
 
 namespace shellcube::gateway {

@@ -2,7 +2,7 @@
 // parts that it has changed.
 #pragma once
 
-#include "cluster/catalog/shared_rows.h"
+#include "cluster/rights/shared_rows.h"
 #include "gateway/postgres/sql_transaction.h"
 
 namespace shellcube::gateway {

@@ -3,9 +3,9 @@
 #include <format>
 
 #include "base/random_id.h"
-#include "cluster/catalog/users.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
+#include "cluster/rights/users.h"
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
 #include "load/erasure/erase.h"

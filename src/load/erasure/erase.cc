@@ -6,11 +6,11 @@
 #include <map>
 
 #include "base/random_id.h"
-#include "cluster/catalog/shared.h"
 #include "cluster/erasure/marking.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
+#include "cluster/rights/shared.h"
 #include "load/commit/stored.h"
 #include "load/erasure/identity.h"
 #include "load/erasure/mark_of_condition.h"

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "cluster/catalog/shared_ids.h"
 #include "cluster/erasure/marking.h"
+#include "cluster/rights/shared_ids.h"
 #include "cluster/transfer/deltas.h"
 #include "load/erasure/withdrawn_lists.h"
 #include "load/session.h"

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cluster/catalog/policies.h"
+#include "cluster/rights/policies.h"
 
 extern "C" {
 #include <access/genam.h>

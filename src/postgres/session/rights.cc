@@ -1,6 +1,6 @@
 #include "postgres/session/rights.h"
 
-#include "cluster/catalog/rights_lease.h"
+#include "cluster/rights/rights_lease.h"
 #include "gateway/set_aside_name.h"
 #include "postgres/nodes.h"
 #include "postgres/plan/small_counts.h"

@@ -1,4 +1,4 @@
-#include "cluster/catalog/commit_rules.h"
+#include "cluster/commit/commit_rules.h"
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>

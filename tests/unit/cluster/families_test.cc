@@ -7,7 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/slice_hashes.h"
-#include "cluster/catalog/bootstrap.h"
+#include "cluster/commit/bootstrap.h"
 #include "cluster/placement/placement.h"
 #include "fragment/facts.h"
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "cluster/catalog/bootstrap.h"
+#include "cluster/commit/bootstrap.h"
 
 namespace shellcube::cluster {
 namespace {

@@ -7,7 +7,7 @@
 #include <numeric>
 #include <set>
 
-#include "cluster/catalog/bootstrap.h"
+#include "cluster/commit/bootstrap.h"
 #include "cluster/snapshot.h"
 
 namespace shellcube::cluster {

@@ -5,7 +5,7 @@
 
 #include <vector>
 
-#include "cluster/catalog/records.h"
+#include "cluster/commit/records.h"
 
 namespace shellcube::cluster {
 namespace {

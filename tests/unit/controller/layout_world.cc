@@ -5,7 +5,7 @@
 #include <bit>
 
 #include "base/file_digest.h"
-#include "cluster/catalog/bootstrap.h"
+#include "cluster/commit/bootstrap.h"
 #include "cluster/placement/placement.h"
 #include "controller/health.h"
 

@@ -8,7 +8,7 @@
 #include <set>
 #include <vector>
 
-#include "cluster/catalog/commit_rules.h"
+#include "cluster/commit/commit_rules.h"
 #include "cluster/simulation.h"
 #include "controller/liveness.h"
 

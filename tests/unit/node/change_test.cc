@@ -1,5 +1,5 @@
 // Races between commits, made to happen at an exact step, on real nodes.
-#include "cluster/catalog/change.h"
+#include "cluster/commit/change.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -9,9 +9,9 @@
 #include <thread>
 
 #include "base/file_digest.h"
-#include "cluster/catalog/bootstrap.h"
-#include "cluster/catalog/commit_rules.h"
-#include "cluster/catalog/records.h"
+#include "cluster/commit/bootstrap.h"
+#include "cluster/commit/commit_rules.h"
+#include "cluster/commit/records.h"
 #include "cluster/memory_catalog.h"
 #include "cluster/placement/holders.h"
 #include "cluster/placement/placement.h"

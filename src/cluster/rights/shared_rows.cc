@@ -1,4 +1,4 @@
-#include "cluster/catalog/shared_rows.h"
+#include "cluster/rights/shared_rows.h"
 
 #include <zstd.h>
 
@@ -7,8 +7,8 @@
 
 #include "base/file_digest.h"
 #include "base/parallel.h"
-#include "cluster/catalog/shared_ids.h"
-#include "cluster/catalog/users.h"
+#include "cluster/rights/shared_ids.h"
+#include "cluster/rights/users.h"
 #include "cluster/transfer/deltas.h"
 
 namespace shellcube::cluster {

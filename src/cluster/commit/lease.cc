@@ -1,10 +1,10 @@
-#include "cluster/catalog/lease.h"
+#include "cluster/commit/lease.h"
 
 #include <algorithm>
 #include <tuple>
 #include <utility>
 
-#include "cluster/catalog/records.h"
+#include "cluster/commit/records.h"
 #include "cluster/waiting.h"
 
 namespace shellcube::cluster {

@@ -1,4 +1,4 @@
-#include "cluster/catalog/spare_access.h"
+#include "cluster/rights/spare_access.h"
 
 #include <absl/strings/numbers.h>
 

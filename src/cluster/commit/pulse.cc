@@ -1,4 +1,4 @@
-#include "cluster/catalog/pulse.h"
+#include "cluster/commit/pulse.h"
 
 #include <tuple>
 

@@ -1,4 +1,4 @@
-#include "cluster/catalog/records.h"
+#include "cluster/commit/records.h"
 
 #include <algorithm>
 #include <array>

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "cluster/catalog/catalog.h"
-#include "cluster/catalog/records.h"
+#include "cluster/commit/records.h"
 
 namespace shellcube::cluster {
 

@@ -1,4 +1,4 @@
-#include "cluster/catalog/bootstrap.h"
+#include "cluster/commit/bootstrap.h"
 
 #include <algorithm>
 #include <format>
@@ -6,7 +6,7 @@
 
 #include "base/file.h"
 #include "base/random_id.h"
-#include "cluster/catalog/records.h"
+#include "cluster/commit/records.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/transfer/files.h"

@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
-#include "cluster/catalog/change.h"
-#include "cluster/catalog/records.h"
+#include "cluster/commit/change.h"
+#include "cluster/commit/records.h"
 
 namespace shellcube::cluster {
 

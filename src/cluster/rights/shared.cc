@@ -1,4 +1,4 @@
-#include "cluster/catalog/shared.h"
+#include "cluster/rights/shared.h"
 
 #include <format>
 #include <ranges>
@@ -6,9 +6,9 @@
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
-#include "cluster/catalog/change.h"
-#include "cluster/catalog/shared_ids.h"
+#include "cluster/commit/change.h"
 #include "cluster/placement/placement.h"
+#include "cluster/rights/shared_ids.h"
 #include "cluster/runtime/config.h"
 #include "schema/schema.h"
 

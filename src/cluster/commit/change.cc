@@ -1,4 +1,4 @@
-#include "cluster/catalog/change.h"
+#include "cluster/commit/change.h"
 
 #include <algorithm>
 #include <format>
@@ -13,10 +13,10 @@
 #include "base/file_digest.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
-#include "cluster/catalog/commit_rules.h"
-#include "cluster/catalog/lease.h"
-#include "cluster/catalog/pulse.h"
-#include "cluster/catalog/records.h"
+#include "cluster/commit/commit_rules.h"
+#include "cluster/commit/lease.h"
+#include "cluster/commit/pulse.h"
+#include "cluster/commit/records.h"
 #include "cluster/placement/holders.h"
 #include "cluster/snapshots.h"
 #include "cluster/transfer/ask_all.h"

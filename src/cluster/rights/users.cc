@@ -1,10 +1,10 @@
-#include "cluster/catalog/users.h"
+#include "cluster/rights/users.h"
 
 #include <algorithm>
 #include <tuple>
 
-#include "cluster/catalog/change.h"
-#include "cluster/catalog/spare_access.h"
+#include "cluster/commit/change.h"
+#include "cluster/rights/spare_access.h"
 #include "cluster/waiting.h"
 #include "schema/schema.h"
 

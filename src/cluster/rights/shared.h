@@ -3,9 +3,9 @@
 
 #include <span>
 
-#include "cluster/catalog/shared_ids.h"
-#include "cluster/catalog/shared_rows.h"
-#include "cluster/catalog/users.h"
+#include "cluster/rights/shared_ids.h"
+#include "cluster/rights/shared_rows.h"
+#include "cluster/rights/users.h"
 #include "proto/gateway.pb.h"
 
 namespace shellcube::cluster {

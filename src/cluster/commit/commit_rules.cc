@@ -1,4 +1,4 @@
-#include "cluster/catalog/commit_rules.h"
+#include "cluster/commit/commit_rules.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>

@@ -1,4 +1,4 @@
-#include "cluster/catalog/shared_ids.h"
+#include "cluster/rights/shared_ids.h"
 
 #include <absl/strings/numbers.h>
 
