@@ -1,7 +1,7 @@
 """Real clients, driven as their users drive them, get what an ordinary table gives them.
 
 Streaming is held to a few rows, so a statement that isn't pushed down fails. R, JDBC and Superset
-are tested where they are installed: see docs/guide/clients.md.
+are tested where they are installed: see docs/internals/testing.md.
 """
 
 import os

@@ -1,4 +1,4 @@
-"""The remedies that docs/guide/operations.md and docs/guide/security.md give for rare troubles."""
+"""The remedies that docs/guide/recovery.md and docs/guide/security.md give for rare troubles."""
 
 import contextlib
 import os

@@ -1,4 +1,4 @@
-"""python -m history record | disturb | run | check. docs/reference/promises.md explains them."""
+"""python -m history record | disturb | run | check. docs/internals/testing.md explains them."""
 
 import argparse
 import random

@@ -1,4 +1,4 @@
-// The list of hosts that `init` and `node add` read. docs/guide/operations.md describes it.
+// The list of hosts that `init` and `node add` read. docs/guide/installing.md describes it.
 #pragma once
 
 #include <string_view>
