@@ -18,12 +18,14 @@ using namespace shellcube;
 using namespace shellcube::cluster;
 using namespace std::chrono_literals;
 
-constexpr Duration kSetUp = 300us, kWire = 1ms;
+constexpr Duration kWire = 1ms;
 
 int nodes = 400, gateways = 4, pauses = 0, seconds = 8, third_holder = 2;
 int second_holder = 1, trade_distance = 0, trade_every = 1;
 double parcel_ms = 3.3, rate = 0, message_us = 140;
 double speed_sigma = 0.2, drift_sigma = 0.2, query_sigma = 1, request_sigma = 0.2;
+double uncached = 1, set_up_us = 300;
+std::uint32_t stand_in_price = 1;
 bool flat = false;
 std::uint64_t seed = 1;
 
@@ -54,6 +56,7 @@ struct Run {
   Time arrival;
   Duration parcel_cost;
   std::function<void()> done;
+  std::span<const Holders> parts;
   std::vector<std::pair<int, RequestPtr>> sent;
 };
 using RunPtr = std::shared_ptr<Run>;
@@ -68,12 +71,13 @@ struct Process {
   Duration cpu{};
   std::multimap<Time, RequestPtr> queue;
   std::size_t backlog = 0, scanned = 0;
+  std::map<NodeId, double> shares;  // Of its late scans, by the parcel's first holder.
 };
 std::vector<Process> all;
 std::vector<Holders> mergers;
 std::vector<std::vector<Holders>> leaves;
 struct {
-  double requests, probes, top_hedges, leaf_hedges;
+  double requests, probes, top_hedges, leaf_hedges, by_stand_ins;
 } count;
 
 void SpendOnMessage(Process& process) {
@@ -90,6 +94,14 @@ void Transmit(int from, int to, std::function<void()> arrive) {
   });
 }
 
+// A node's cache holds one parcel's columns, and is shared in proportion to use. A third of it
+// saves two thirds of what it all would.
+double CacheSlowdown(Process& node, NodeId parcel) {
+  constexpr double kWeight = 1.0 / 500;
+  for (auto& [other, share] : node.shares) share *= 1 - kWeight;
+  return std::lerp(uncached, 1.0, std::pow(node.shares[parcel] += kWeight, 0.37));
+}
+
 void Work(int id);
 void EndScan(int id, RequestPtr request) {
   Process& node = all[id];
@@ -102,6 +114,7 @@ void EndScan(int id, RequestPtr request) {
     node.backlog -= std::exchange(request->parcels, 0);
     request->reply({.backlog = node.backlog,
                     .pace = node.slowdown * request->luck,
+                    .stand_in_price = stand_in_price,
                     .scanning = Scaled(request->cost, node.slowdown * request->luck)});
   }
   Work(id);
@@ -141,14 +154,23 @@ void Advance(int id, RunPtr run, bool stop = false) {
     };
     Transmit(id, to, [=] {
       if (run->is_top) {
-        const auto reply = [=, reply = request->reply] { reply({.backlog = all[to].backlog}); };
+        const auto reply = [=, reply = request->reply] {
+          reply({.backlog = all[to].backlog, .stand_in_price = stand_in_price});
+        };
         const auto branch =
             Start(to, leaves[send.parts[0]], false, run->arrival, run->parcel_cost, reply);
         request->on_cancel = [=] { Advance(to, branch, true); };
         return;
       }
       request->parcels = send.parts.size();
-      request->cost = kSetUp + (run->parcel_cost * static_cast<int>(request->parcels));
+      double slowdowns = 0;
+      for (const std::uint32_t part : send.parts) {
+        slowdowns += CacheSlowdown(all[to], run->parts[part].front());
+        count.by_stand_ins += run->parts[part].front() == send.node ? 0 : 1;
+      }
+      request->luck *= slowdowns / static_cast<double>(request->parcels);
+      request->cost =
+          Scaled(1us, set_up_us) + (run->parcel_cost * static_cast<int>(request->parcels));
       all[to].backlog += request->parcels;
       all[to].queue.emplace(run->arrival, request);
       Work(to);
@@ -174,7 +196,7 @@ RunPtr Start(int id, std::span<const Holders> parts, bool is_top, Time arrival, 
                                 .patience = 1h,
                                 .seed = random_bits()};
   auto run = std::make_shared<Run>(std::make_unique<Gather>(parts, all[id].tracker, options),
-                                   is_top, arrival, cost, std::move(done));
+                                   is_top, arrival, cost, std::move(done), parts);
   all[id].runs.insert(run);
   Advance(id, run);
   return run;
@@ -233,6 +255,7 @@ void MakeCluster() {
   for (int id = 0; id < nodes; ++id) {
     all[id].usual_slowdown = Factor(speed_sigma, machine_bits);
     Drift(id);
+    all[id].shares[static_cast<NodeId>(id)] = 1;
     const auto holder = [&](int i) { return static_cast<NodeId>((id + i) % nodes); };
     mergers[id * branches / nodes].push_back(holder(0));
     leaves[id * branches / nodes].push_back(
@@ -268,11 +291,12 @@ void Report() {
   }
   std::printf(
       "%.0f/s, p50 %.0f p99 %.0f ms, busy %.2f, busiest by rows %.2f by CPU %.2f; a query: %.0f "
-      "requests, %.0f probes, hedges %.2f of branches and %.1f of leaves\n",
+      "requests, %.0f probes, hedges %.2f of branches and %.1f of leaves, %.0f parcels by "
+      "stand-ins\n",
       queries / seconds, latencies[latencies.size() / 2], latencies[latencies.size() * 99 / 100],
       cpu / nodes / seconds, most_rows * nodes / rows, most_cpu * nodes / cpu,
       count.requests / queries, count.probes / queries, count.top_hedges / queries,
-      count.leaf_hedges / queries);
+      count.leaf_hedges / queries, count.by_stand_ins / queries);
 }
 
 int main(int argc, char** argv) {
@@ -284,6 +308,9 @@ int main(int argc, char** argv) {
   app.add_option("--rate", rate, "Queries a second, or 0 for a closed loop of 250 clients");
   app.add_option("--parcel-ms", parcel_ms);
   app.add_option("--message-us", message_us, "CPU to send one, and again to receive it");
+  app.add_option("--set-up-us", set_up_us, "CPU for each request");
+  app.add_option("--uncached", uncached, "How many times as long a parcel takes with no cache");
+  app.add_option("--stand-in-price", stand_in_price);
   app.add_option("--speed-sigma", speed_sigma, "Between machines");
   app.add_option("--drift-sigma", drift_sigma, "Of one machine over time");
   app.add_option("--query-sigma", query_sigma);
@@ -304,7 +331,7 @@ int main(int argc, char** argv) {
   for (int client = 0; rate == 0 && client < 250; ++client) Ask(client);
   if (rate > 0) Arrive();
   Tick();
-  RunFor(5s);
+  RunFor(std::max(5, seconds) * 1s);
   latencies.clear();
   count = {};
   for (Process& process : all) {

@@ -1,6 +1,7 @@
 #include "node/memory_watch.h"
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "base/cache.h"
@@ -26,6 +27,14 @@ constexpr std::size_t kLeastJoinedBytes = 128 << 20;
 // Of each two seconds.
 constexpr std::chrono::milliseconds kJoiningTime{100};
 
+// Prices of a parcel of which the node isn't the first holder. See journal/first-holders.md.
+// It would be unpacked, and displace the node's own. This still lets a slow node shed its load.
+constexpr std::uint32_t kUncachedPrice = 2;
+// It would be read from the disks, which is worse than nearly any queue.
+constexpr std::uint32_t kOnDiskPrice = 128;
+
+constinit std::atomic<std::uint32_t> stand_in_price = 1;
+
 std::uint64_t HeldBytes() { return ReadFigure("/proc/self/status", "RssAnon:").value_or(0) << 10; }
 
 // What programs have left for files, whether or not it holds any yet.
@@ -40,6 +49,8 @@ std::uint64_t CacheableBytes() {
 
 bool IsShortOfMemory() { return IsPaging(); }
 
+std::uint32_t StandInPrice() { return stand_in_price; }
+
 MemoryWatch::MemoryWatch(const Options& options) : options_(options) {}
 
 void MemoryWatch::Review(std::uint64_t stored_bytes, bool is_cold) {
@@ -47,6 +58,7 @@ void MemoryWatch::Review(std::uint64_t stored_bytes, bool is_cold) {
   SetPaging(is_cold || stored_bytes > cacheable + cache::HeldBytes(cache::Kind::kColumns));
   // A byte of the cache spares the disk as one of the page cache does, and the processor too.
   cache::SetLimit(std::min(options_.limit_bytes / 8 * 5, (cache::HeldBytes() + cacheable) / 2));
+  stand_in_price = IsPaging() ? kOnDiskPrice : (stored_bytes > cache::Limit() ? kUncachedPrice : 1);
 
   const std::clock_t before = std::exchange(cpu_time_, std::clock());
   const bool is_idle = cpu_time_ - before < kIdleCpuTime;

@@ -13,6 +13,8 @@ namespace shellcube::node {
 // Whether the machine's nodes store more than it can cache, as of the last Review. It doesn't
 // depend on what is being read, so reading less doesn't end it. Thread-safety: any thread.
 bool IsShortOfMemory();
+// For ScanReply, as of the last Review. Nor does this depend on what is read.
+std::uint32_t StandInPrice();
 
 class MemoryWatch {
  public:

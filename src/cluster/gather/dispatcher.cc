@@ -65,7 +65,7 @@ Gather::Report ReportOf(const pb::ScanReply& reply) {
   constexpr std::uint64_t kLeastTellingUs = 200;
   const pb::WorkStats& work = reply.work();
   Gather::Report report{.backlog = reply.backlog(),
-                        .short_of_memory = reply.short_of_memory(),
+                        .stand_in_price = std::max(reply.stand_in_price(), 1U),
                         .merging = std::chrono::microseconds(reply.step_us()),
                         .scanning = std::chrono::microseconds(work.scan_us())};
   // A merger's work is its neighbours'.

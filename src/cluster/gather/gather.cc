@@ -20,6 +20,7 @@ constexpr std::size_t kPartsForAStraggler = 4;
 // A request is left behind once it has waited this much longer than most of its query's replies
 // took. Sooner gained no more, and made more requests. See journal/stragglers.md.
 constexpr double kLeftBehind = 1.5;
+constexpr double kLate = 3;  // Likewise for a hedge, which repeats work.
 // Where scanning is at most one part in so many of the latency, such a request has seldom begun.
 constexpr int kLatencyPerScanning = 8;
 // Where lateness says little: a branch's replacement asks the same nodes, and a node that is short
@@ -31,8 +32,6 @@ constexpr Duration kSoonestHedgeOfPieces = 30s;
 // a parcel takes, to half a second, at which waiting for a repair costs nothing.
 constexpr Duration kFirstPause = 2ms;
 constexpr int kMostDoublings = 8;
-// When memory is short only the first holder has a parcel cached, and the others read the disk.
-constexpr double kUncachedSlowness = 8;
 constexpr Duration kBranchMessages = 3ms;  // A merger's CPU for a dozen requests and replies.
 
 bool IsRing(std::span<const Holders> parts) {
@@ -68,7 +67,7 @@ bool Gather::OnAnswer(std::uint32_t attempt, const Report& report, Time now) {
   scanning_ += report.scanning;
   ++answers_;
   tracker_.OnAnswer(winner.node, report.backlog, now - winner.sent, now);
-  tracker_.OnMemory(report.short_of_memory);
+  tracker_.OnStandInPrice(report.stand_in_price);
   if (options_.kind == Kind::kBranches) tracker_.OnMerging(winner.node, report.merging, now);
   if (!bulk_latency_ || missing_ > parts_.size() / kPartsForAStraggler) {
     bulk_latency_ = std::max(bulk_latency_.value_or(Duration()), now - winner.sent);
@@ -183,14 +182,12 @@ void Gather::ForgiveLater(Part& part, Time now) {
 // their statements' ages, so another holder serves them at once. Unlike a hedge, a move repeats no
 // work. Each is moved at most once, and only hedged after that.
 void Gather::MoveQueued(Time now) {
-  if (options_.kind != Kind::kParcels || tracker_.short_of_memory() || !bulk_latency_ ||
+  if (options_.kind != Kind::kParcels || !bulk_latency_ ||
       missing_ > parts_.size() / kPartsForAStraggler || scanning_ == 0s ||
       scanning_ / answers_ * kLatencyPerScanning > *bulk_latency_) {
     return;
   }
-  const auto behind = std::max(
-      kSoonestHedge, std::chrono::duration_cast<Duration>(
-                         kLeftBehind * std::max(tracker_.typical_latency(), *bulk_latency_)));
+  const Duration behind = std::max(UsualLatencyTimes(kLeftBehind), WorthAStandIn());
   const auto has_other_holder = [&](std::uint32_t part) {
     return parts_[part].attempts.size() == 1 && !OffersFor(part, now).empty();
   };
@@ -236,18 +233,26 @@ void Gather::HedgeLate(Time now) {
 }
 
 // Parts are fair samples of the facts, so the other replies say how long this query should take.
-// A hedge is a last resort in four cases:
+Duration Gather::UsualLatencyTimes(double times) const {
+  const Duration usual = std::max(tracker_.typical_latency(), bulk_latency_.value_or(Duration()));
+  return std::max(kSoonestHedge, std::chrono::duration_cast<Duration>(times * usual));
+}
+
+// The wait at which a stand-in would have been chosen at the start, had it been foreseen.
+Duration Gather::WorthAStandIn() const {
+  return UsualLatencyTimes(tracker_.stand_in_price() - kRequestInParcels);
+}
+
+// A hedge is a last resort in three cases:
 //   - Until a reply has come, a slow request is more likely a heavy query than a slow node.
-//   - While parts keep to their first holders, queues differ, and a hedge would read from a disk.
 //   - A branch is late when its nodes are busy, and another merger would ask those same nodes.
 //   - Pieces are of work that takes seconds, all of which another holder would do again.
 Duration Gather::LateAfter() const {
-  const Duration late = std::max(
-      {kSoonestHedge, 3 * tracker_.typical_latency(), 3 * bulk_latency_.value_or(Duration())});
+  const Duration late = UsualLatencyTimes(kLate);
   if (options_.kind == Kind::kPieces) return std::max(kSoonestHedgeOfPieces, late);
-  const bool is_telling = (bulk_latency_ || parts_.size() == 1) &&
-                          options_.kind == Kind::kParcels && !tracker_.short_of_memory();
-  return is_telling ? late : std::max(kSoonestBlindHedge, 10 * late);
+  const bool is_telling = (bulk_latency_ || parts_.size() == 1) && options_.kind == Kind::kParcels;
+  const Duration at_last = std::max(kSoonestBlindHedge, 10 * late);
+  return is_telling ? std::clamp(WorthAStandIn(), late, at_last) : at_last;
 }
 
 // Pieces fill the links, which delays probes, and a false alarm would add a scan to the load.
@@ -274,11 +279,8 @@ double Gather::PriceOf(std::uint32_t index, NodeId node, Time now) const {
     return tracker_.FavoursMergers() ? tracker_.MergerPrice(node, now)
                                      : noise * tracker_.Price(node, now);
   }
-  if (!tracker_.short_of_memory()) return noise * tracker_.Price(node, now);
-  // Sharing a part among its holders keeps every copy of it in memory. Where they don't all fit,
-  // waiting in any queue is quicker than reading from disks.
   const bool is_first = node == holders_[index].front();
-  return noise * tracker_.Slowness(node, now) * (is_first ? 1 : kUncachedSlowness);
+  return noise * tracker_.Price(node, now) * (is_first ? 1 : tracker_.stand_in_price());
 }
 
 std::vector<NodeId> Gather::Choose(std::span<const std::uint32_t> parts, Time now) const {

@@ -42,7 +42,7 @@ class Gather {
   struct Report {
     std::size_t backlog = 0;
     double pace = 0;  // Time spent on each row, in any unit, or 0 if too little to tell.
-    bool short_of_memory = false;
+    std::uint32_t stand_in_price = 1;
     Duration merging{};
     Duration scanning{};
   };
@@ -103,6 +103,8 @@ class Gather {
   [[nodiscard]] bool Avoids(NodeId node, Time now) const;
   [[nodiscard]] Offers OffersFor(std::uint32_t part, Time now) const;
   [[nodiscard]] double PriceOf(std::uint32_t part, NodeId node, Time now) const;
+  [[nodiscard]] Duration UsualLatencyTimes(double times) const;
+  [[nodiscard]] Duration WorthAStandIn() const;
   [[nodiscard]] Duration LateAfter() const;
 
   std::span<const Holders> holders_;

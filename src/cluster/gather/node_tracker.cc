@@ -103,8 +103,9 @@ void NodeTracker::OnAnswer(NodeId node, std::size_t backlog, Duration latency, T
   Blend(latency_s_, Seconds(latency), 1 / std::min(++answers_, 64.0));
 }
 
-void NodeTracker::OnMemory(bool is_short) {
-  Blend(short_share_, is_short ? 1 : 0, 1 / std::clamp(answers_, 1.0, 64.0));
+// The mean is geometric, so that one node which reads its disks doesn't speak for all.
+void NodeTracker::OnStandInPrice(double price) {
+  stand_in_price_ *= std::pow(price / stand_in_price_, 1 / std::clamp(answers_, 1.0, 64.0));
 }
 
 void NodeTracker::OnPace(NodeId node, double ratio, Time now) {

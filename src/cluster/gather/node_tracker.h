@@ -40,8 +40,8 @@ class NodeTracker {
   void OnEnded(NodeId node, std::size_t parcels, Time sent);
   // After OnEnded. `backlog` counts the parcels that the node has yet to scan.
   void OnAnswer(NodeId node, std::size_t backlog, Duration latency, Time now);
-  // With each answer: whether that node stores more than it can cache.
-  void OnMemory(bool is_short);
+  // With each answer. Requires: it is at least 1.
+  void OnStandInPrice(double price);
   // It took `ratio` times as long for each row as the other nodes did in the same query.
   void OnPace(NodeId node, double ratio, Time now);
   // Gathering and merging a branch for this process takes that much more of its CPU.
@@ -79,8 +79,9 @@ class NodeTracker {
   [[nodiscard]] bool FavoursMergers() const;
   // The part of the price that isn't its queue: 1 for a sound node, and more for others.
   [[nodiscard]] double Slowness(NodeId node, Time now) const;
-  // Whether many of the nodes are. They are taken to be until one has answered.
-  [[nodiscard]] bool short_of_memory() const { return short_share_ > 0.25; }
+  // How many times dearer a parcel is on another holder than its first, as the nodes say. Sharing
+  // it among its holders keeps it in three caches, which is free only while they have room.
+  [[nodiscard]] double stand_in_price() const { return stand_in_price_; }
   [[nodiscard]] Duration typical_latency() const;
 
   // Each spends from its budget, if it can.
@@ -121,7 +122,7 @@ class NodeTracker {
   double answers_ = 0;
   double latency_s_ = 0.005;
   double others_ = 0;
-  double short_share_ = 1;
+  double stand_in_price_ = 1000;  // Until a node has answered.
   double probe_s_ = 0.005;
   double probe_deviation_s_ = 0.01;
   double false_alarm_s_ = 0;

@@ -7,10 +7,6 @@
 namespace shellcube::cluster {
 namespace {
 
-// What one more request costs. Lower asks more nodes, and higher evens out their queues less. See
-// journal/stragglers.md.
-constexpr double kRequestInParcels = 0.7;
-
 const Offer& Cheapest(const Offers& offers) {
   return *std::ranges::min_element(offers, {}, &Offer::price);
 }

@@ -10,6 +10,10 @@
 
 namespace shellcube::cluster {
 
+// What one more request costs. Lower asks more nodes, and higher evens out their queues less. See
+// journal/stragglers.md.
+inline constexpr double kRequestInParcels = 0.7;
+
 struct Offer {
   NodeId node{};
   double price = 0;

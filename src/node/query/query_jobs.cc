@@ -27,7 +27,7 @@ Status Respond(const QueryCall& query, pb::ScanReply reply, const pb::Cuboid& cu
   return work.Run([&]() -> Status {
     query::Partial partial = SC_TRY(compute());
     reply.set_backlog(query.scheduler.backlog());
-    reply.set_short_of_memory(IsShortOfMemory());
+    reply.set_stand_in_price(StandInPrice());
     return query.asker->Answer(std::move(reply), cuboid, std::move(partial));
   });
 }

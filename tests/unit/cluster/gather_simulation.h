@@ -87,7 +87,7 @@ class GatherSimulation {
   std::mt19937_64 random;
   Time now = Time() + 1h;
   Duration patience = 10s;
-  bool short_of_memory = false;
+  std::uint32_t stand_in_price = 1;
   double drop_chance = 0;
   double repeat_chance = 0;
   Duration jitter = 200us;
@@ -165,7 +165,7 @@ class GatherSimulation {
     std::size_t backlog = 0;
     for (const auto& queued : node.queue) backlog += queued.send.parts.size();
     const auto arrive = [this, request,
-                         report = Gather::Report{backlog, node.slowdown, short_of_memory}] {
+                         report = Gather::Report{backlog, node.slowdown, stand_in_price}] {
       Query& query = queries[request.query];
       if (query.gather->OnAnswer(request.send.attempt, report, now)) {
         for (const std::uint32_t part : request.send.parts) ++query.counted[part];

@@ -120,7 +120,7 @@ TEST(GatherSimulation, EqualNodesScanEquallyAtAnyLoad) {
 
 TEST(GatherSimulation, NodesShortOfMemoryReadOneCopyUnlessItsHolderFails) {
   Simulation simulation(16, 1);
-  simulation.short_of_memory = true;
+  simulation.stand_in_price = 128;
   simulation.nodes[7].slowdown = 1.3;
   simulation.on_query_end = [&] { simulation.StartQuery(1ms, simulation.Chance(0.5)); };
   for (int client = 0; client < 250; ++client) simulation.on_query_end();
