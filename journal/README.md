@@ -130,4 +130,5 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [fault-check](fault-check.md) | What did recorded clients see under faults? | Its runs found no lost batch, but directed restarts later did: [witnesses](witnesses.md#quorum-intersection) |
 | [random-statements](random-statements.md) | What do random statements find, beside an ordinary table? | |
 | [quick-check](quick-check.md) | Where does a build's time go, and what is checked before a commit? | |
+| [old-cases](old-cases.md) | Do the bugs of 0.3.0 and 0.3.1 stay mended? | |
 | [leads](leads.md) | What became of the defects and leads that 0.3.0 left, and which were never tried? | |

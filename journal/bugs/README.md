@@ -222,6 +222,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Once a cluster had been recovered, a column renamed in SQL lost its views](rename-after-a-recovery.md)
 - [An id in a renamed column, or before a colon, outlived its withdrawal](renamed-id-outlived-the-purge.md)
 - [A restore that `recover` had given up was repeated, and gave no grant](repeated-restore-silent-on-grants.md)
+- [The reserve claims the whole of a very small disk](reserve-claims-the-whole-disk.md)
 - [After the first nodes had been replaced, `reset-catalog` stopped every load for good](reset-catalog-after-nodes-were-replaced.md)
 - [After `reset-catalog`, clean-up deletes an open transaction's files](reset-catalog-drops-pins.md)
 - [After `reset-catalog` on only some hosts, nothing gives the remedy](reset-on-some-hosts.md)

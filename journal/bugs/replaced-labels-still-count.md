@@ -13,4 +13,4 @@ shared, the level stays a little over, and takes no new ones.
 
 **Still open.** A query's own limits count the removed labels until the purge, and those of rows that a release keeps.
 
-**Test.** `test_a_replaced_batchs_labels_no_longer_count` in `tests/cluster/test_extreme_tables.py`.
+**Test.** `test_a_replaced_batchs_labels_no_longer_count` in `tests/cluster/test_extreme_tables.py`. `test_retracted_labels_do_not_count_before_their_purge` there is expected to fail.

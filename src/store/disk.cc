@@ -108,11 +108,12 @@ bool Disk::Confirm() { return healthy() && Observe(CheckMarks()); }
 
 void Disk::Check() {
   Confirm();
+  FileSystem::Space space{.free_bytes = free_bytes_};
   (void)Observe(Exclusively([&]() -> Status {
     if (!healthy()) SC_TRY(Revive());
     if (!is_marked_) SC_TRY(Claim());
     SC_TRY(Reconcile());
-    const FileSystem::Space space = SC_TRY(file_system_.Measure(folder_));
+    space = SC_TRY(file_system_.Measure(folder_));
     free_bytes_ = space.free_bytes;
     device_ = space.device;
     Occupants::All().Enter(root_, space);  // Disks may have changed places.
@@ -128,7 +129,7 @@ void Disk::Check() {
     if (name.shard.kind == pb::SHARD_KIND_STATE) state_bytes = std::max(state_bytes, name.bytes);
     if (name.shard.kind == pb::SHARD_KIND_WITHDRAWN) list_bytes += name.bytes;
   }
-  reserve_.Restore(state_bytes, list_bytes, free_bytes_);
+  reserve_.Restore(state_bytes, list_bytes, space);
 }
 
 void Disk::GiveUp() {

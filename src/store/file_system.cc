@@ -98,7 +98,10 @@ class PosixFileSystem final : public FileSystem {
     if (error) return Failure("measure", folder, error.value());
     struct stat status = {};
     if (stat(folder.c_str(), &status) != 0) return Failure("measure", folder);
-    return Space{.free_bytes = space.available, .device = status.st_dev, .inode = status.st_ino};
+    return Space{.free_bytes = space.available,
+                 .total_bytes = space.capacity,
+                 .device = status.st_dev,
+                 .inode = status.st_ino};
   }
 
   Status Write(const Path& file, std::string_view bytes) override {

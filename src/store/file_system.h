@@ -50,6 +50,7 @@ class FileSystem {
 
   struct Space {
     std::uint64_t free_bytes = 0;
+    std::uint64_t total_bytes = UINT64_MAX;
     std::uint64_t device = 0;
     std::uint64_t inode = 0;  // The folder's, or 0 if that is unknown.
   };

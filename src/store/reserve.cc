@@ -32,15 +32,16 @@ std::string Noise(std::uint64_t bytes) {
 }  // namespace
 
 void Reserve::Restore(std::uint64_t state_bytes, std::uint64_t list_bytes,
-                      std::uint64_t free_bytes) {
+                      const FileSystem::Space& space) {
   const std::scoped_lock lock(mutex_);
   wanted_ = std::max({kLeastBytes, std::bit_ceil(kStates * state_bytes),
                       std::min(std::bit_ceil(kListCopies * list_bytes), kMostForLists)});
+  wanted_ = std::min(wanted_, space.total_bytes / 2);
   const auto entries = file_system_.List(root_).value_or(std::vector<FileSystem::Entry>());
   const auto file = std::ranges::find(entries, kName, &FileSystem::Entry::name);
   std::uint64_t held = file == entries.end() ? 0 : file->bytes;
   // One that can't be whole grows to half the room, unless that is of no use to a state.
-  const std::uint64_t room = held + free_bytes;
+  const std::uint64_t room = held + space.free_bytes;
   const std::uint64_t size = room >= wanted_ ? wanted_ : std::bit_floor(room / 2);
   if (held < size && size >= state_bytes)
     held = file_system_.Write(root_ / kName, Noise(size)) ? size : 0;

@@ -17,8 +17,9 @@ class Reserve {
       : root_(std::move(root)), file_system_(file_system) {}
 
   // Makes the file, or grows it if there is room. It suits the largest state that the disk holds,
-  // once drops have copied the disk's lists of the withdrawn into that.
-  void Restore(std::uint64_t state_bytes, std::uint64_t list_bytes, std::uint64_t free_bytes);
+  // once drops have copied the disk's lists of the withdrawn into that. Half of the disk is left
+  // for facts.
+  void Restore(std::uint64_t state_bytes, std::uint64_t list_bytes, const FileSystem::Space& space);
 
   // Deletes the file.
   void Release();

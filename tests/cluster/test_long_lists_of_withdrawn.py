@@ -134,9 +134,18 @@ def large_share_taken_back(cluster, disks):
     cluster.run("withdraw", "--table", "t", "N1", "--timeout", 20)
 
 
+def disks_of_the_reserves_size(cluster, disks):
+    make_table_with_long_list(cluster)
+    wait_until(lambda: all(reserve_of(disk) >= 4 << 20 for disk in disks))
+    (cluster.folder / "t.csv").write_text("pid,s,n\nnew,a,1\n")
+    cluster.load("t", "second", "--timeout", 20, cluster.folder / "t.csv")
+
+
 def on_full_disks(folder):
-    with cluster_on_small_disks(folder, 80) as (cluster, disks):
-        globals()[os.environ["SCENARIO"]](cluster, disks)
+    scenario = globals()[os.environ["SCENARIO"]]
+    mib = 32 if scenario is disks_of_the_reserves_size else 80
+    with cluster_on_small_disks(folder, mib) as (cluster, disks):
+        scenario(cluster, disks)
 
 
 @pytest.mark.parametrize(
@@ -146,6 +155,7 @@ def on_full_disks(folder):
         "drop_with_little_room",
         "drop_after_the_reserve_was_used",
         "changes_of_rights",
+        "disks_of_the_reserves_size",
         "large_share_taken_back",
         pytest.param("large_share", marks=pytest.mark.xfail(strict=True, reason=NO_RESERVE)),
         pytest.param("long_withdrawal", marks=pytest.mark.xfail(strict=True, reason=REASON)),

@@ -1,0 +1,15 @@
+# Do the earlier bugs stay mended?
+
+Testers of 0.3.0 and 0.3.1 left 207 scripts, each of which shows one bug through the commands and SQL. All were run on 99418689, on a busy machine. 194 gave the right behaviour, 35 of 0.3.1's 36 among them.
+
+| The other thirteen | Why | Then |
+|---|---|---|
+| `drop` on full disks | **A new bug:** [reserve-claims-the-whole-disk](bugs/reserve-claims-the-whole-disk.md) | Mended, and right |
+| A cancel drops a transaction's epoch | It needs 100 cancels in its time, and made 95 | Right in a second run, of 179 |
+| A reused serial of the rights; etcd's space alarm | They share a column of integers, which now needs `ids` | Right with `ids => '{}'` |
+| `recover` reuses ids | Analysts now wait for `user confirm` | Right with that command |
+| Merging on the nodes needs first holders | Its statement no longer needs an exchange | Right with `strategy = exchange` |
+| Three about ids in shared arrays, `char(8)` and doubles | Such tables are now [refused or set aside](shared-ids.md), so the scripts find no table | Obsolete |
+| A restore forgets a dropped table's withdrawn | It wants a warning where the people are now barred, as in 0.3.1 | Obsolete |
+| A short cut from the catalog loses a pin | Its gateway reaches the catalog through proxies, and so counts as a copy's | Obsolete. `test_pins_without_catalog.py` makes the same cut with a firewall |
+| An interrupted restore; `rekey` with old keys | They proved nothing on 0.3.1 either | |
