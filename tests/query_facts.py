@@ -122,7 +122,7 @@ def pause_each(cluster, names):
 
 def wait_for_clean_up(cluster, rounds):
     """Waits for that many whole rounds of clean-up, besides the one that may be under way."""
-    names = [member["name"] for member in cluster.status()["controllers"]]
+    names = [member["name"] for member in cluster.status()["controllers"] if member["pid"]]
 
     def finished():
         return sum(metric(cluster, name, "clean_up_rounds_total") for name in names)

@@ -1,10 +1,12 @@
 """One participant with very many facts, and a level that once had very many labels."""
 
 import duckdb
+import psycopg
 import pytest
 
 from harness import wait_until
 
+STILL_COUNT = "a query's limits count removed labels until they are purged"
 SCHEMA = """
 table = "{}"
 entity = "id bigint"
@@ -54,6 +56,20 @@ def test_the_labels_of_a_retracted_batch_no_longer_count(cluster):
         "SELECT upper(site) FROM visits GROUP BY 1 ORDER BY 1": [("",), ("\x017",), ("A",), ("Z",)],
     }.items():
         assert cluster.query(sql) == expected, sql
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.ProgramLimitExceeded, reason=STILL_COUNT)
+def test_retracted_labels_do_not_count_before_their_purge(cluster):
+    cluster.create(SCHEMA.format("tubes"))
+    load(cluster, "tubes", "first", "'a'", 10)
+    load(cluster, "tubes", "barcodes", "hex(n)", 13_000_000)
+    cluster.run("release create", "keeps-them")
+    try:
+        cluster.run("retract", "--table", "tubes", "--batch", "barcodes")
+        assert cluster.query("SELECT max(site) FROM tubes") == [("a",)]
+    finally:
+        cluster.run("release drop", "keeps-them")
+        cluster.run("drop", "--table", "tubes")
 
 
 def test_a_replaced_batchs_labels_no_longer_count(cluster):

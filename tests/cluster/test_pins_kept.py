@@ -7,6 +7,7 @@ from collections import Counter
 from test_controller import CATALOG, wait_until_settled
 
 from harness import wait_until
+from query_facts import wait_for_clean_up
 from small_table import TOTALS, fill, totals
 
 CONTROLLERS = ("controller-0", "controller-1", "controller-2")
@@ -54,7 +55,7 @@ def test_clean_up_waits_for_a_pinned_state_that_it_cannot_read(make_cluster):
         cluster.pause(*holders)
         time.sleep(8)
         cluster.resume(*holders)
-        time.sleep(8)
+        wait_for_clean_up(cluster, 1)
         assert session.execute(TOTALS).fetchall() == totals()
 
 

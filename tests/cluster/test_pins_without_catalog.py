@@ -8,6 +8,7 @@ from harness import BIN, Cluster
 from history.faults import _cut
 from history.lab import Lab
 from own_network import run_scenario, run_script
+from query_facts import wait_for_clean_up
 from small_table import TOTALS, fill, load_small, totals
 
 
@@ -30,7 +31,7 @@ def begin_while_cut_off(folder):
                 work = pool.submit(read_a_version_and_replace_it, cluster, session)
                 time.sleep(11)
             work.result()
-            time.sleep(3)
+            wait_for_clean_up(cluster, 1)
             assert session.execute(TOTALS).fetchall() == totals(2)
 
 
