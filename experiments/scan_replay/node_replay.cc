@@ -23,12 +23,11 @@
 namespace shellcube {
 namespace {
 
-constexpr std::size_t kCopies = 3;
-
 struct Options {
   std::string cuboids;
   std::vector<std::filesystem::path> runs;  // Named as on a node's disk.
   std::size_t cache_bytes_a_fact = 0;       // Of each copy.
+  std::size_t copies = 3;
   std::string schema;
   std::filesystem::path rebuild_into;
   std::vector<std::string> fragment_by;
@@ -108,13 +107,14 @@ Result<Slices> OpenSlices(const Options& options) {
   return slices;
 }
 
-Status Replay(const pb::Cuboid& cuboid, const Slices& slices, std::size_t copy) {
+Status Replay(const pb::Cuboid& cuboid, const Slices& slices, std::size_t copy,
+              std::size_t copies) {
   const std::atomic<bool> cancelled = false;
   const std::clock_t start = std::clock();
   query::Scanner scanner(SC_TRY(query::PlanScan(cuboid)), 1 << 30);
   query::ScanStats stats;
   std::size_t rows = 0;
-  for (std::size_t i = copy; i < slices.size(); i += kCopies) {
+  for (std::size_t i = copy; i < slices.size(); i += copies) {
     stats += SC_TRY(scanner.Scan(*slices[i], cancelled));
     rows += slices[i]->rows();
   }
@@ -140,7 +140,9 @@ Status Run(const Options& options) {
   cache::SetLimit(rows * options.cache_bytes_a_fact);
   PageJoiner joiner;
   for (std::size_t next = 0, end = 0; std::cin >> next >> end; std::fflush(stdout)) {
-    for (; next < end; ++next) SC_TRY(Replay(cuboids.at(next), slices, Mix(next) % kCopies));
+    for (; next < end; ++next) {
+      SC_TRY(Replay(cuboids.at(next), slices, Mix(next) % options.copies, options.copies));
+    }
     if (options.joins_pages) joiner.Join(std::chrono::milliseconds(200));
   }
   return {};
@@ -154,6 +156,7 @@ int main(int argc, char** argv) {
   CLI::App app("Replays cuboids against a node's run files");
   app.add_option("--cuboids", options.cuboids);
   app.add_option("--cache", options.cache_bytes_a_fact, "Bytes for each fact in the files");
+  app.add_option("--copies", options.copies, "Each cuboid reads one in so many slices");
   app.add_option("--rebuild-into", options.rebuild_into, "Only write the runs as this build would")
       ->needs(app.add_option("--schema", options.schema));
   app.add_option("--fragment-by", options.fragment_by)->delimiter(',')->allow_extra_args(false);
