@@ -6,7 +6,7 @@
 #include "fragment/numbers.h"
 #include "query/cells/cells.h"
 #include "query/cuboid/building.h"
-#include "query/scan/accumulate/sums.h"
+#include "query/scan/accumulate/totals.h"
 #include "query/scan/pass.h"
 
 namespace shellcube::query::cells {
@@ -201,21 +201,22 @@ class Maker {
   void AddByMarking() {
     const std::size_t words = cells_->words();
     WorkVector<Word> bits(combinations_ * words);
-    scan::IntegerSums counts;
+    scan::Totals counts;
     for (std::size_t first = 0; first < codes_.size(); first += scan::kBlockRows) {
       const scan::ScratchFrame frame;
       const std::size_t some = std::min(scan::kBlockRows, codes_.size() - first);
       auto* numbers = scan::Take<std::uint32_t>(some);
       std::copy_n(&codes_[first], some, numbers);
-      counts.AddEach({.ids = numbers, .rows = some, .count = combinations_}, 1);
+      counts.Count({.ids = numbers, .rows = some, .count = combinations_});
       std::transform(numbers, numbers + some, &entities_[first], numbers,
                      [stride = static_cast<std::uint32_t>(64 * words)](auto code, auto entity) {
                        return (code * stride) + entity;
                      });
       scan::SetBits(numbers, some, bits.data());
     }
+    const auto facts = counts.Of<std::int64_t>(0, combinations_);
     for (std::uint32_t code = 0; code < combinations_; ++code) {
-      facts_[code] += static_cast<std::uint32_t>(counts.Of(code));
+      facts_[code] += static_cast<std::uint32_t>(facts[code]);
       if (facts_[code] != 0) AddCell(code, &bits[code * words], {});
     }
   }

@@ -68,8 +68,7 @@ void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits) {
   }
 }
 
-void CountIds(const std::uint32_t* ids, std::size_t n, std::int64_t step,
-              std::span<std::int64_t> counts) {
+void CountIds(const std::uint32_t* ids, std::size_t n, std::span<std::int64_t> counts) {
   const Lanes<std::uint8_t> d;
   const Lanes<std::uint32_t> wide;
   const hn::Rebind<std::uint8_t, decltype(wide)> narrow;
@@ -81,17 +80,16 @@ void CountIds(const std::uint32_t* ids, std::size_t n, std::int64_t step,
       hn::StoreU(hn::TruncateTo(narrow, hn::LoadU(wide, ids + first + i)), narrow, &bytes[i]);
     }
     std::fill_n(&bytes[some], 256, 0xff);
-    const auto one = hn::Set(d, 1);
     for (std::size_t id = 0; id < counts.size(); ++id) {
       const auto wanted = hn::Set(d, id);
       auto even = hn::Zero(d);
       auto odd = hn::Zero(d);
       for (std::size_t i = 0; i < some; i += 2 * hn::Lanes(d)) {
-        even = hn::MaskedAddOr(even, hn::Eq(hn::Load(d, &bytes[i]), wanted), even, one);
-        odd = hn::MaskedAddOr(odd, hn::Eq(hn::Load(d, &bytes[i + hn::Lanes(d)]), wanted), odd, one);
+        even = hn::Sub(even, hn::VecFromMask(d, hn::Eq(hn::Load(d, &bytes[i]), wanted)));
+        odd = hn::Sub(odd, hn::VecFromMask(d, hn::Eq(hn::Load(d, &bytes[i + hn::Lanes(d)]), wanted)));
       }
       counts[id] +=
-          step * hn::ReduceSum(kInts, hn::BitCast(kInts, hn::SumsOf8(hn::Add(even, odd))));
+          hn::ReduceSum(kInts, hn::BitCast(kInts, hn::SumsOf8(hn::Add(even, odd))));
     }
   }
 }
@@ -285,12 +283,6 @@ Bounds BoundsOf(const std::int64_t* values, std::size_t n) {
   return {.low = hn::ReduceMin(kInts, low), .high = hn::ReduceMax(kInts, high)};
 }
 
-std::int64_t SumOf(const std::int64_t* values, std::size_t n) {
-  auto sum = hn::Zero(kInts);
-  ForEachVector(values, n, 0, [&](Ints some, std::size_t) HWY_ATTR { sum = hn::Add(sum, some); });
-  return hn::ReduceSum(kInts, sum);
-}
-
 void DivideToDoubles(std::int64_t* values, std::size_t n, double divisor) {
   const auto by = hn::Set(kDoubles, divisor);
   ForEachVector(values, n, 0, [&](Ints some, std::size_t at) HWY_ATTR {
@@ -332,67 +324,52 @@ bool TakeLimbs(double* rest, std::size_t n, int exponent, std::int64_t* limbs) {
   return !hn::AllBits0(kInts, hn::BitCast(kInts, left));
 }
 
-// Adds a row's two limbs, and one to the count, as one vector if there are such.
-HWY_INLINE void AddLimbs(const std::int64_t* limbs, LimbSums& sums) {
-  const hn::FixedTag<std::int64_t, 2> two;
-#if HWY_MAX_BYTES > 16
-  const hn::FixedTag<std::int64_t, 4> four;
-  const auto row = hn::Combine(four, hn::Set(two, 1), hn::Load(two, limbs));
-  hn::StoreU(hn::Add(hn::LoadU(four, &sums.high), row), four, &sums.high);
-#else
-  hn::StoreU(hn::Add(hn::LoadU(two, &sums.high), hn::Load(two, limbs)), two, &sums.high);
-  ++sums.count;
-#endif
+HWY_INLINE Ints LoadElements(const std::uint32_t* elements) {
+  return hn::BitCast(kInts, LoadWidened(Lanes<std::uint64_t>(), elements));
 }
 
-bool SumTwoLimbs(const std::int64_t* values, const std::uint32_t* ids, std::size_t n, int exponent,
-                 int bits, std::span<LimbSums> sums) {
+bool TakeTwoLimbs(const Numbers& doubles, std::size_t n, int exponent, int bits,
+                  std::int64_t* HWY_RESTRICT highs, std::int64_t* HWY_RESTRICT lows) {
   // Adding one of these rounds to a whole number of units, which shows in the low bits.
   const auto high_units = hn::Set(kDoubles, std::ldexp(0x1.8p52, exponent));
   const auto low_units = hn::Set(kDoubles, std::ldexp(0x1.8p52, exponent - bits));
   const auto too_large = hn::Set(kDoubles, std::ldexp(1.0, exponent + bits));
-  // Neighbouring rows add to different copies, so that they don't wait for each other.
-  constexpr std::size_t kCopies = 4;
-  constexpr std::size_t kStep = 256;
-  alignas(64) std::array<std::byte, sizeof(LimbSums) * kCopies * kMostLimbSums>
-      room;  // NOLINT(*-member-init)
-  auto* copies = reinterpret_cast<LimbSums*>(room.data());
-  std::uninitialized_value_construct_n(copies, kCopies * sums.size());
-  HWY_ALIGN std::array<std::int64_t, 2 * kStep> limbs;  // NOLINT(*-member-init)
-  for (std::size_t first = 0; first < n; first += kStep) {
-    fragment::FetchSome();
-    const std::size_t some = std::min(kStep, n - first);
-    auto unfit = hn::MaskFalse(kDoubles);
-    ForEachVector(values + first, some, 0, [&](Ints encoded, std::size_t at) HWY_ATTR {
-      const auto whole = Decode(encoded);
-      const auto high = hn::Add(whole, high_units);
-      const auto rest = hn::Sub(whole, hn::Sub(high, high_units));
-      const auto low = hn::Add(rest, low_units);
-      unfit = hn::Or(unfit, hn::Or(hn::Not(hn::Eq(hn::Sub(low, low_units), rest)),
-                                   hn::Ge(hn::Abs(whole), too_large)));
-      hn::StoreInterleaved2(hn::Sub(hn::BitCast(kInts, high), hn::BitCast(kInts, high_units)),
-                            hn::Sub(hn::BitCast(kInts, low), hn::BitCast(kInts, low_units)), kInts,
-                            &limbs[2 * at]);
-    });
-    if (!hn::AllFalse(kDoubles, unfit)) return false;
-    const std::uint32_t* of_rows = ids + first;
-    std::size_t row = 0;
-    for (; row + kCopies <= some; row += kCopies) {
-      for (std::size_t copy = 0; copy < kCopies; ++copy) {
-        AddLimbs(&limbs[2 * (row + copy)], copies[kCopies * of_rows[row + copy] + copy]);
-      }
+  const std::uint32_t* elements = doubles.elements;
+  auto fit = hn::Not(hn::MaskFalse(kDoubles));
+  ForEachVector(doubles.values, n, 0, [&](Ints encoded, std::size_t at) HWY_ATTR {
+    if (elements != nullptr) {
+      encoded = hn::IfThenZeroElse(hn::Eq(LoadElements(elements + at), hn::Zero(kInts)), encoded);
     }
-    for (; row < some; ++row) AddLimbs(&limbs[2 * row], copies[kCopies * of_rows[row]]);
+    const auto whole = Decode(encoded);
+    const auto high = hn::Add(whole, high_units);
+    const auto rest = hn::Sub(whole, hn::Sub(high, high_units));
+    const auto low = hn::Add(rest, low_units);
+    fit = hn::And(
+        fit, hn::And(hn::Eq(hn::Sub(low, low_units), rest), hn::Lt(hn::Abs(whole), too_large)));
+    hn::StoreU(hn::Sub(hn::BitCast(kInts, high), hn::BitCast(kInts, high_units)), kInts, highs + at);
+    hn::StoreU(hn::Sub(hn::BitCast(kInts, low), hn::BitCast(kInts, low_units)), kInts, lows + at);
+  });
+  return hn::AllTrue(kDoubles, fit);
+}
+
+void ValuesOr(const Numbers& numbers, std::size_t n, std::int64_t gap, std::int64_t* out) {
+  const auto [elements, values, base, bounds] = numbers;
+#pragma GCC unroll 4
+  for (std::size_t i = 0; i < n; i += hn::Lanes(kInts)) {
+    const Ints element = elements != nullptr ? LoadElements(elements + i) : hn::Set(kInts, 1);
+    const Ints value =
+        values != nullptr ? hn::LoadU(kInts, values + i) : hn::Add(element, hn::Set(kInts, base));
+    hn::StoreU(hn::IfThenElse(hn::Eq(element, hn::Zero(kInts)), hn::Set(kInts, gap), value), kInts,
+               out + i);
   }
-  for (std::size_t id = 0; id < sums.size(); ++id) {
-    sums[id] = {};
-    for (const LimbSums& copy : std::span(copies + (kCopies * id), kCopies)) {
-      sums[id].high += copy.high;
-      sums[id].low += copy.low;
-      sums[id].count += copy.count;
-    }
+}
+
+void BitsToNumbers(const Word* bits, std::size_t n, std::uint32_t* out) {
+  for (std::size_t i = 0; i < n; i += hn::Lanes(kNumbers)) {
+    const auto some = hn::Set(kNumbers, static_cast<std::uint32_t>(bits[i / 64] >> (i % 64)));
+    hn::StoreU(hn::And(hn::Shr(some, hn::Iota(kNumbers, 0)), hn::Set(kNumbers, 1)), kNumbers,
+               out + i);
   }
-  return true;
 }
 
 }  // namespace shellcube::query::scan::HWY_NAMESPACE
@@ -414,11 +391,12 @@ HWY_EXPORT(TakeBits);
 HWY_EXPORT(HashNarrow);
 HWY_EXPORT(HashWide);
 HWY_EXPORT(BoundsOf);
-HWY_EXPORT(SumOf);
 HWY_EXPORT(DivideToDoubles);
 HWY_EXPORT(DecodeDoubles);
 HWY_EXPORT(TakeLimbs);
-HWY_EXPORT(SumTwoLimbs);
+HWY_EXPORT(TakeTwoLimbs);
+HWY_EXPORT(ValuesOr);
+HWY_EXPORT(BitsToNumbers);
 }  // namespace
 
 void MarkWithin(const std::int64_t* values, std::size_t n, Bounds bounds, Word* bits) {
@@ -439,9 +417,8 @@ std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> tabl
   return HWY_DYNAMIC_DISPATCH(LookUpInRegisters)(table, indexes, n, out);
 }
 
-void CountIds(const std::uint32_t* ids, std::size_t n, std::int64_t step,
-              std::span<std::int64_t> counts) {
-  HWY_DYNAMIC_DISPATCH(CountIds)(ids, n, step, counts);
+void CountIds(const std::uint32_t* ids, std::size_t n, std::span<std::int64_t> counts) {
+  HWY_DYNAMIC_DISPATCH(CountIds)(ids, n, counts);
 }
 
 void SetBits(const std::uint32_t* positions, std::size_t n, Word* bits) {
@@ -478,10 +455,6 @@ Bounds BoundsOf(const std::int64_t* values, std::size_t n) {
   return HWY_DYNAMIC_DISPATCH(BoundsOf)(values, n);
 }
 
-std::int64_t SumOf(const std::int64_t* values, std::size_t n) {
-  return HWY_DYNAMIC_DISPATCH(SumOf)(values, n);
-}
-
 void DivideToDoubles(std::int64_t* values, std::size_t n, double divisor) {
   HWY_DYNAMIC_DISPATCH(DivideToDoubles)(values, n, divisor);
 }
@@ -494,9 +467,17 @@ bool TakeLimbs(double* rest, std::size_t n, int exponent, std::int64_t* limbs) {
   return HWY_DYNAMIC_DISPATCH(TakeLimbs)(rest, n, exponent, limbs);
 }
 
-bool SumTwoLimbs(const std::int64_t* values, const std::uint32_t* ids, std::size_t n, int exponent,
-                 int bits, std::span<LimbSums> sums) {
-  return HWY_DYNAMIC_DISPATCH(SumTwoLimbs)(values, ids, n, exponent, bits, sums);
+bool TakeTwoLimbs(const Numbers& doubles, std::size_t n, int exponent, int bits,
+                  std::int64_t* highs, std::int64_t* lows) {
+  return HWY_DYNAMIC_DISPATCH(TakeTwoLimbs)(doubles, n, exponent, bits, highs, lows);
+}
+
+void ValuesOr(const Numbers& numbers, std::size_t n, std::int64_t gap, std::int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(ValuesOr)(numbers, n, gap, out);
+}
+
+void BitsToNumbers(const Word* bits, std::size_t n, std::uint32_t* out) {
+  HWY_DYNAMIC_DISPATCH(BitsToNumbers)(bits, n, out);
 }
 
 }  // namespace shellcube::query::scan

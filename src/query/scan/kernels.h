@@ -17,6 +17,27 @@ struct Bounds {
   std::int64_t high = 0;
 };
 
+// The values of some rows, of which the NULL ones keep their places.
+struct Numbers {
+  const std::uint32_t* elements = nullptr;  // 0 for a row that is NULL. Without them none is.
+  const std::int64_t* values = nullptr;     // Without them, each is its element plus `base`.
+  std::int64_t base = 0;
+  std::optional<Bounds> bounds;
+
+  [[nodiscard]] Numbers From(std::size_t row) const {
+    return {.elements = elements == nullptr ? nullptr : elements + row,
+            .values = values == nullptr ? nullptr : values + row,
+            .base = base,
+            .bounds = bounds};
+  }
+};
+
+// Writes each row's value, or `gap` if it is NULL. `out` may be their values.
+void ValuesOr(const Numbers& numbers, std::size_t n, std::int64_t gap, std::int64_t* out);
+
+// Writes 1 for each bit that is set, and 0 for each other.
+void BitsToNumbers(const Word* bits, std::size_t n, std::uint32_t* out);
+
 // Sets bit i where values[i] is within the bounds. Bits past `n` are arbitrary.
 void MarkWithin(const std::int64_t* values, std::size_t n, Bounds bounds, Word* bits);
 
@@ -29,9 +50,8 @@ void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits);
 
 inline constexpr std::size_t kMostCountedIds = 24;
 
-// Adds `step` to counts[id] for each id, by comparing all the ids with each possible one.
-void CountIds(const std::uint32_t* ids, std::size_t n, std::int64_t step,
-              std::span<std::int64_t> counts);
+// Adds 1 to counts[id] for each id, by comparing all the ids with each possible one.
+void CountIds(const std::uint32_t* ids, std::size_t n, std::span<std::int64_t> counts);
 
 void SetBits(const std::uint32_t* positions, std::size_t n, Word* bits);
 
@@ -77,9 +97,6 @@ void JoinIndexes(Indexes indexes, std::size_t n, std::uint32_t* out);
 // Requires: n > 0.
 Bounds BoundsOf(const std::int64_t* values, std::size_t n);
 
-// Wraps around.
-std::int64_t SumOf(const std::int64_t* values, std::size_t n);
-
 // Each becomes EncodeDouble(value / divisor).
 void DivideToDoubles(std::int64_t* values, std::size_t n, double divisor);
 
@@ -90,20 +107,10 @@ double DecodeDoubles(const std::int64_t* values, std::size_t n, double* out);
 // whether anything is left. Requires: the multiples are below 2^51.
 bool TakeLimbs(double* rest, std::size_t n, int exponent, std::int64_t* limbs);
 
-// Two limbs' sums, and how many doubles they are of.
-struct LimbSums {
-  std::int64_t high = 0;
-  std::int64_t low = 0;
-  std::int64_t count = 0;
-  std::int64_t unused = 0;
-};
-
-inline constexpr std::size_t kMostLimbSums = 256;
-
-// Sums each group's doubles as multiples of 2^exponent and of 2^(exponent - bits), in one pass.
+// Cuts each double into multiples of 2^exponent and of 2^(exponent - bits), which are 0 for a NULL.
 // Returns false, and leaves nonsense, if some value needs other limbs or is not finite.
-// Requires: `sums` has one for each id, up to kMostLimbSums, and n * 2^bits is below 2^63.
-bool SumTwoLimbs(const std::int64_t* values, const std::uint32_t* ids, std::size_t n, int exponent,
-                 int bits, std::span<LimbSums> sums);
+// Requires: `doubles` has values.
+bool TakeTwoLimbs(const Numbers& doubles, std::size_t n, int exponent, int bits,
+                  std::int64_t* highs, std::int64_t* lows);
 
 }  // namespace shellcube::query::scan

@@ -15,6 +15,15 @@ using fragment::WordsFor;
 // While no more than one row in so many is NULL, listing those is quicker than dropping them.
 constexpr std::size_t kRowsABlank = 8;
 
+bool IsNarrow(const SliceColumn& measure) {
+  const auto is_wide = [](const SliceColumn::InPart& part) {
+    return part.measure && part.measure->width == 8;
+  };
+  const std::optional<Bounds>& bounds = measure.stored_bounds;
+  return bounds && Int128{bounds->high} - bounds->low < UINT32_MAX &&
+         std::ranges::none_of(measure.parts, is_wide);
+}
+
 }  // namespace
 
 std::span<const std::uint16_t> ListBits(const Word* bits, std::size_t length) {
@@ -137,42 +146,77 @@ void Selection::ReadCodes(SliceColumn& level, std::uint32_t* out) {
   });
 }
 
-Values Selection::ReadMeasure(SliceColumn& measure, Nulls nulls, bool as_stored) const {
-  const bool reads_values = nulls != Nulls::kOnlyFound;
-  if (!reads_values && !measure.has_nulls) return {};
-  as_stored &= measure.divisor != 0;
+Numbers Selection::ReadNarrow(SliceColumn& measure) const {
+  const std::uint64_t base = static_cast<std::uint64_t>(measure.stored_bounds->low) - 1;
+  auto* elements = Take<std::uint32_t>(size_);
+  ForEachStrip([&](const Strip& strip, std::size_t part, std::size_t first, std::size_t count) {
+    const std::optional<fragment::MeasureView>& view = measure.parts[part].measure;
+    if (!view || view->low > view->high) {
+      std::fill_n(elements + first, count, 0);
+      return;
+    }
+    ReadElements(measure, strip, first, elements + first);
+    if (const std::uint32_t offset = view->base - base; offset != 0 || view->step != 1) {
+      Rebase(elements + first, count, offset, view->step, view->has_nulls);
+    }
+  });
+  return {.elements = elements, .base = static_cast<std::int64_t>(base)};
+}
+
+Numbers Selection::ReadWide(SliceColumn& measure, bool as_stored) const {
   auto* values = Take<std::int64_t>(size_);
   auto* elements = Take<std::uint32_t>(size_);
-  auto* flags = Take<std::uint8_t>(size_);
   ForEachStrip([&](const Strip& strip, std::size_t part, std::size_t first, std::size_t count) {
     const std::optional<fragment::MeasureView>& view = measure.parts[part].measure;
     std::int64_t* out = values + first;
+    std::uint32_t* flags = elements + first;
     if (!view || view->low > view->high) {
-      std::fill_n(flags + first, count, 0);
+      std::fill_n(flags, count, 0);
       std::fill_n(out, count, 0);
       return;
     }
     if (view->width == 8) {
       ReadElements(measure, strip, first, out);
-      if (view->has_nulls) FlagPresent(out, count, view->null, flags + first);
+      if (view->has_nulls) FlagPresent(out, count, view->null, flags);
     } else {
-      ReadElements(measure, strip, first, elements);
-      if (view->has_nulls) FlagPresent(elements, count, flags + first);
-      if (reads_values) Scale(elements, count, view->base, view->step, out);
+      ReadElements(measure, strip, first, flags);
+      Scale(flags, count, view->base, view->step, out);
     }
-    if (measure.has_nulls && !view->has_nulls) std::fill_n(flags + first, count, 1);
-    if (reads_values && view->divisor != 0 && !as_stored) {
-      DivideToDoubles(out, count, view->divisor);
-    }
+    if (measure.has_nulls && !view->has_nulls) std::fill_n(flags, count, 1);
+    if (view->divisor != 0 && !as_stored) DivideToDoubles(out, count, view->divisor);
   });
+  return {.elements = measure.has_nulls ? elements : nullptr, .values = values};
+}
 
-  Values read{.values = {values, reads_values ? size_ : 0}};
-  if (as_stored || measure.divisor == 0) read.bounds = measure.stored_bounds;
+Numbers Selection::ReadNumbers(SliceColumn& measure, bool needs_values, bool as_stored) const {
+  if (!needs_values && !measure.has_nulls) return {};
+  as_stored = (as_stored && measure.divisor != 0) || !needs_values;
+  Numbers read = IsNarrow(measure) ? ReadNarrow(measure) : ReadWide(measure, as_stored);
+  if (as_stored || measure.divisor == 0) {
+    read.bounds = measure.stored_bounds;
+  } else if (read.values == nullptr) {
+    auto* values = Take<std::int64_t>(size_);
+    Scale(read.elements, size_, std::exchange(read.base, 0), 1, values);
+    DivideToDoubles(values, size_, measure.divisor);
+    read.values = values;
+  }
+  return read;
+}
+
+Values Selection::ReadMeasure(SliceColumn& measure, Nulls nulls, bool as_stored) const {
+  const bool reads_values = nulls != Nulls::kOnlyFound;
+  const Numbers numbers = ReadNumbers(measure, reads_values, as_stored);
+  auto* values = const_cast<std::int64_t*>(numbers.values);  // They are in scratch memory.
+  if (reads_values && values == nullptr) {
+    values = Take<std::int64_t>(size_);
+    Scale(numbers.elements, size_, numbers.base, 1, values);
+  }
+  Values read{.values = {values, reads_values ? size_ : 0}, .bounds = numbers.bounds};
   if (!measure.has_nulls) return read;
   const std::size_t words = WordsFor(size_);
   Word* present = Take<Word>(words);
-  std::fill_n(flags + size_, 64, 0);
-  FlagsToBits(flags, size_, present);
+  MarkNumbers(numbers.elements, size_, 1, UINT32_MAX, present);
+  if (words != 0) present[words - 1] &= ~Word{0} >> (-size_ % 64);
   const std::size_t absent = size_ - CountBits(present, words);
   if (absent == 0) return read;
   if (nulls != Nulls::kDropped && absent <= size_ / kRowsABlank) {

@@ -56,6 +56,9 @@ class Selection {
   // With `as_stored`, doubles are left as their multiples of the column's divisor, unless that is
   // 0.
   [[nodiscard]] Values ReadMeasure(SliceColumn& measure, Nulls nulls, bool as_stored = false) const;
+  // The same with no row dropped. Unless it `needs_values`, they may only tell which are NULL.
+  [[nodiscard]] Numbers ReadNumbers(SliceColumn& measure, bool needs_values,
+                                    bool as_stored = false) const;
 
  private:
   // Calls use(strip, part, first, count) for each strip that has chosen rows.
@@ -64,6 +67,9 @@ class Selection {
   // Writes a strip's elements. `first` is the number of its first chosen row.
   template <class Out>
   void ReadElements(SliceColumn& column, const Strip& strip, std::size_t first, Out* out) const;
+  // Requires: its values are within 32 bits of each other, and no part has them in 8 bytes.
+  [[nodiscard]] Numbers ReadNarrow(SliceColumn& measure) const;
+  [[nodiscard]] Numbers ReadWide(SliceColumn& measure, bool as_stored) const;
   void ReadByEntity(SliceColumn& level, const Strip& strip, std::size_t first, std::size_t count,
                     std::uint32_t* out);
 

@@ -55,11 +55,9 @@ Vector ReadLevel(const pb::Expr& expr, SliceColumn& level, Selection& selection)
   selection.ReadCodes(level, codes);
   if (expr.op() == pb::Expr::COLUMN) {
     Vector labels{.values = Take<std::int64_t>(rows)};
-    auto* flags = Take<std::uint8_t>(rows);
     Word* present = Take<Word>(fragment::WordsFor(rows));
     if (level.labels.size > 1) Pick(level.labels.values.get(), {codes, rows}, 0, labels.values);
-    FlagPresent(codes, rows, flags);
-    FlagsToBits(flags, rows, present);
+    MarkNumbers(codes, rows, 1, UINT32_MAX, present);
     labels.present = present;
     return labels;
   }
@@ -80,18 +78,14 @@ Vector ReadLevel(const pb::Expr& expr, SliceColumn& level, Selection& selection)
 }
 
 Vector ReadMeasure(SliceColumn& measure, Selection& selection) {
-  const Values read = selection.ReadMeasure(measure, Nulls::kKeptIfQuicker);
-  const std::size_t words = fragment::WordsFor(selection.size());
-  if (read.dropped != 0) {
-    auto* values = Take<std::int64_t>(selection.size());
-    SpreadValues(read.values.data(), read.present, words, values);
-    return {.values = values, .present = read.present};
-  }
-  if (read.blanks.empty()) return {.values = read.values.data()};
-  Word* present = Take<Word>(words);
-  std::fill_n(present, words, ~Word{0});
-  for (const std::size_t row : read.blanks) present[row / 64] ^= Word{1} << (row % 64);
-  return {.values = read.values.data(), .present = present};
+  const std::size_t rows = selection.size();
+  const Numbers read = selection.ReadNumbers(measure, true);
+  auto* values = Take<std::int64_t>(rows);
+  ValuesOr(read, rows, 0, values);
+  if (!measure.has_nulls) return {.values = values};
+  Word* present = Take<Word>(fragment::WordsFor(rows));
+  MarkNumbers(read.elements, rows, 1, UINT32_MAX, present);
+  return {.values = values, .present = present};
 }
 
 Vector ReadLeaf(const pb::Expr& leaf, Selection& selection) {
@@ -145,6 +139,30 @@ Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, Nulls null
   }
   if (nulls == Nulls::kOnlyFound) read.values = {};
   if (!read.values.empty() && !expr.is_double()) read.bounds = BoundsOf(all.values, count);
+  return read;
+}
+
+Result<Numbers> ReadNumbers(const pb::Expr& expr, Selection& selection, bool needs_values) {
+  const std::size_t rows = selection.size();
+  SliceColumn* column = selection.block().source.Find(expr);
+  Numbers read;
+  if (column != nullptr && column->is_measure) {
+    read = selection.ReadNumbers(*column, needs_values);
+  } else {
+    const Vector all = SC_TRY(EvaluateVector(FormulaFor(expr, selection), selection));
+    read.values = all.values;
+    if (fragment::CountBits(all.present, fragment::WordsFor(rows)) < rows) {
+      auto* flags = Take<std::uint32_t>(rows);
+      BitsToNumbers(all.present, rows, flags);
+      read.elements = flags;
+    }
+  }
+  if (needs_values && !read.bounds && !expr.is_double()) {
+    const ScratchFrame frame;
+    auto* values = Take<std::int64_t>(rows);
+    if (read.elements != nullptr) ValuesOr(read, rows, 0, values);
+    read.bounds = BoundsOf(read.elements != nullptr ? values : read.values, rows);
+  }
   return read;
 }
 

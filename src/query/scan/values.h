@@ -17,6 +17,8 @@ Result<Vector> EvaluateVector(const Formula& formula, Selection& selection);
 Result<Column> EvaluateRows(const pb::Expr& expr, Selection& selection);
 
 Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, Nulls nulls);
+// As Selection::ReadNumbers. The values of integers have bounds.
+Result<Numbers> ReadNumbers(const pb::Expr& expr, Selection& selection, bool needs_values);
 
 // Whether `expr` has one value for all of an entity's rows, and can't fail.
 bool IsOfEntity(const pb::Expr& expr);

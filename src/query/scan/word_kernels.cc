@@ -379,21 +379,21 @@ void Scale(const std::uint32_t* elements, std::size_t n, std::int64_t base, std:
   scale([&](auto some) HWY_ATTR { return hn::Mul(some, hn::Set(d, step)); });
 }
 
-template <class T>
-HWY_INLINE void FlagOthers(const T* HWY_RESTRICT elements, std::size_t n, T null,
-                           std::uint8_t* HWY_RESTRICT flags) {
-  for (std::size_t i = 0; i < n; i += 64) {
-    for (std::size_t k = 0; k < 64; ++k) flags[i + k] = elements[i + k] != null ? 1 : 0;
+void Rebase(std::uint32_t* elements, std::size_t n, std::uint32_t offset, std::uint32_t step,
+            bool keeps_zeros) {
+  for (std::size_t i = 0; i < n; i += hn::Lanes(kNumbers)) {
+    const auto some = hn::LoadU(kNumbers, elements + i);
+    auto moved = hn::MulAdd(some, hn::Set(kNumbers, step), hn::Set(kNumbers, offset));
+    if (keeps_zeros) moved = hn::IfThenZeroElse(hn::Eq(some, hn::Zero(kNumbers)), moved);
+    hn::StoreU(moved, kNumbers, elements + i);
   }
 }
 
-void FlagNumbers(const std::uint32_t* elements, std::size_t n, std::uint8_t* flags) {
-  FlagOthers(elements, n, 0U, flags);
-}
-
-void FlagValues(const std::int64_t* elements, std::size_t n, std::int64_t null,
-                std::uint8_t* flags) {
-  FlagOthers(elements, n, null, flags);
+void FlagPresent(const std::int64_t* HWY_RESTRICT values, std::size_t n, std::int64_t null,
+                 std::uint32_t* HWY_RESTRICT flags) {
+  for (std::size_t i = 0, end = (n + 15) / 16 * 16; i < end; ++i) {
+    flags[i] = values[i] != null ? ~0U : 0;
+  }
 }
 
 std::size_t ListWords(std::span<const std::uint32_t> tile_ends, std::size_t& next_row,
@@ -475,8 +475,8 @@ HWY_EXPORT(ChooseByEntity);
 HWY_EXPORT(CanChooseByEntity);
 HWY_EXPORT(FewRowsAWord);
 HWY_EXPORT(Scale);
-HWY_EXPORT(FlagNumbers);
-HWY_EXPORT(FlagValues);
+HWY_EXPORT(Rebase);
+HWY_EXPORT(FlagPresent);
 HWY_EXPORT(ListWords);
 HWY_EXPORT(DropEmptyWords);
 
@@ -547,13 +547,14 @@ void Scale(const std::uint32_t* elements, std::size_t n, std::int64_t base, std:
   HWY_DYNAMIC_DISPATCH(Scale)(elements, n, base, step, out);
 }
 
-void FlagPresent(const std::uint32_t* elements, std::size_t n, std::uint8_t* flags) {
-  HWY_DYNAMIC_DISPATCH(FlagNumbers)(elements, n, flags);
+void Rebase(std::uint32_t* elements, std::size_t n, std::uint32_t offset, std::uint32_t step,
+            bool keeps_zeros) {
+  HWY_DYNAMIC_DISPATCH(Rebase)(elements, n, offset, step, keeps_zeros);
 }
 
-void FlagPresent(const std::int64_t* elements, std::size_t n, std::int64_t null,
-                 std::uint8_t* flags) {
-  HWY_DYNAMIC_DISPATCH(FlagValues)(elements, n, null, flags);
+void FlagPresent(const std::int64_t* values, std::size_t n, std::int64_t null,
+                 std::uint32_t* flags) {
+  HWY_DYNAMIC_DISPATCH(FlagPresent)(values, n, null, flags);
 }
 
 std::size_t ListWords(std::span<const std::uint32_t> tile_ends, std::size_t& row, std::size_t most,

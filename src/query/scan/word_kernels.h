@@ -72,10 +72,12 @@ void Pick(const void* data, std::span<const std::uint32_t> rows, std::uint32_t f
 // out[i] = base + step * elements[i], and up to 64 more.
 void Scale(const std::uint32_t* elements, std::size_t n, std::int64_t base, std::int64_t step,
            std::int64_t* out);
-// flags[i] becomes whether elements[i] differs from `null`, and so for up to 64 more.
-void FlagPresent(const std::uint32_t* elements, std::size_t n, std::uint8_t* flags);
-void FlagPresent(const std::int64_t* elements, std::size_t n, std::int64_t null,
-                 std::uint8_t* flags);
+// Each becomes offset + step * itself, but stays 0 if `keeps_zeros`. So may up to 64 more.
+void Rebase(std::uint32_t* elements, std::size_t n, std::uint32_t offset, std::uint32_t step,
+            bool keeps_zeros);
+// flags[i] becomes whether values[i] differs from `null`, and so for up to 64 more.
+void FlagPresent(const std::int64_t* values, std::size_t n, std::int64_t null,
+                 std::uint32_t* flags);
 
 // Lists a fragment's words from `row` on, once for each tile that has rows in them, and up to 16
 // more. It moves `row` on, and returns how many there are: at most `most`.

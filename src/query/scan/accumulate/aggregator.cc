@@ -26,42 +26,52 @@ std::size_t FindOrAdd(std::vector<T>& items, Matches matches, Make make) {
   return index;
 }
 
-Nulls NullsFor(Aggregate::Function function) {
-  if (function == Aggregate::COUNT) return Nulls::kOnlyFound;
-  return function == Aggregate::COUNT_DISTINCT ? Nulls::kDropped : Nulls::kKeptIfQuicker;
-}
+std::size_t SumTotal(std::size_t use) { return 2 * use; }
+std::size_t CountTotal(std::size_t use) { return (2 * use) + 1; }
 
 // Whether some value may be one that, as a MIN or MAX, stands for there being none.
-bool ReachesLimits(const Values& read) {
-  const Bounds bounds =
-      read.bounds ? *read.bounds : BoundsOf(read.values.data(), read.values.size());
-  return bounds.low == Limits::min() || bounds.high == Limits::max();
+bool ReachesLimits(const Numbers& read) {
+  return !read.bounds || read.bounds->low == Limits::min() || read.bounds->high == Limits::max();
 }
 
 template <class Better>
-void KeepBest(const Groups& groups, std::span<const std::int64_t> values, std::int64_t worst,
+void KeepBest(const Groups& groups, const Numbers& read, std::int64_t worst,
               WorkVector<std::int64_t>& best, Better better) {
   if (best.size() < groups.count) best.resize(groups.count, worst);
+  constexpr std::size_t kStep = 512;  // They stay in the first-level cache.
   std::int64_t* cells = best.data();
-  if (groups.ids == nullptr) {
-    const Bounds bounds = BoundsOf(values.data(), values.size());
-    cells[0] = std::min({cells[0], bounds.low, bounds.high}, better);
-    return;
-  }
-  const std::uint32_t* ids = groups.ids;
-  fragment::WhileFetching(groups.rows, [=](std::size_t row) {
-    if (better(values[row], cells[ids[row]])) [[unlikely]] {
-      cells[ids[row]] = values[row];
+  const ScratchFrame frame;
+  auto* values = Take<std::int64_t>(kStep);
+  for (std::size_t first = 0; first < groups.rows; first += kStep) {
+    const std::size_t rows = std::min(kStep, groups.rows - first);
+    ValuesOr(read.From(first), rows, worst, values);
+    if (groups.ids == nullptr) {
+      const Bounds bounds = BoundsOf(values, rows);
+      cells[0] = std::min({cells[0], bounds.low, bounds.high}, better);
+      continue;
     }
-  });
+    fragment::WhileFetching(rows, [=, ids = groups.ids + first](std::size_t row) {
+      if (better(values[row], cells[ids[row]])) [[unlikely]] {
+        cells[ids[row]] = values[row];
+      }
+    });
+  }
 }
 
-void AddDistinctValues(const Groups& groups, std::span<const std::int64_t> values, bool are_doubles,
-                       Band band, ValueNumbering& numbering, DistinctCounts& distinct) {
-  auto* items = Take<std::uint32_t>(values.size());
-  std::ranges::transform(values, items, [&](std::int64_t value) {
-    return numbering.Number(are_doubles && value == EncodeDouble(-0.0) ? 0 : value);
-  });
+void AddDistinctValues(const Groups& all, const Numbers& read, bool are_doubles, Band band,
+                       ValueNumbering& numbering, DistinctCounts& distinct) {
+  const ScratchFrame frame;
+  auto* values = Take<std::int64_t>(all.rows);
+  auto* items = Take<std::uint32_t>(all.rows);
+  auto* ids = Take<std::uint32_t>(all.rows);
+  ValuesOr(read, all.rows, 0, values);
+  Groups groups{.ids = ids, .count = all.count};
+  for (std::size_t row = 0; row < all.rows; ++row) {
+    if (read.elements != nullptr && read.elements[row] == 0) continue;
+    const std::int64_t value = values[row];
+    items[groups.rows] = numbering.Number(are_doubles && value == EncodeDouble(-0.0) ? 0 : value);
+    ids[groups.rows++] = all.ids == nullptr ? 0 : all.ids[row];
+  }
   distinct.AddValues(groups, items, band);
 }
 
@@ -78,38 +88,18 @@ AggregatePlan::AggregatePlan(const pb::Cuboid& cuboid) : sets(cuboid.sets_size()
       Place& place = sets[set].emplace_back(&aggregate);
       place.subset = FindOrAdd(
           subsets, [&](const Subset& subset) { return SameOrBothNull(subset.filter.expr, filter); },
-          [&] {
-            Input rows;
-            for (std::size_t each = 0; each < sets.size(); ++each) rows.uses.push_back({each});
-            return Subset{.filter = Condition(filter), .inputs = {rows}};
-          });
-      std::vector<Input>& inputs = subsets[place.subset].inputs;
-      place.input = FindOrAdd(
-          inputs, [&](const Input& input) { return SameOrBothNull(input.arg, arg); },
+          [&] { return Subset{.filter = Condition(filter)}; });
+      Subset& subset = subsets[place.subset];
+      subset.uses.resize(set + 1);
+      const std::size_t input = FindOrAdd(
+          subset.inputs, [&](const Input& other) { return SameOrBothNull(other.arg, arg); },
           [&] { return Input{.arg = arg}; });
-      Input& input = inputs[place.input];
       place.use = FindOrAdd(
-          input.uses, [&](const Wanted& use) { return use.set == set; },
-          [&] { return Wanted{.set = set}; });
-      input.uses[place.use].functions |= 1U << aggregate.function();
-      input.nulls = std::max(input.nulls, NullsFor(aggregate.function()));
+          subset.uses[set], [&](const Use& use) { return use.input == input; },
+          [&] { return Use{.input = input}; });
+      subset.uses[set][place.use].functions |= 1U << aggregate.function();
+      subset.inputs[input].needs_values |= aggregate.function() != Aggregate::COUNT;
     }
-    HandOverRowCounts(sets[set]);
-  }
-}
-
-void AggregatePlan::HandOverRowCounts(std::vector<Place>& places) {
-  for (Place& count : places) {
-    if (count.aggregate->function() != Aggregate::COUNT || count.input != 0) continue;
-    const auto sum = std::ranges::find_if(places, [&](const Place& other) {
-      return other.subset == count.subset && other.aggregate->function() == Aggregate::SUM;
-    });
-    if (sum == places.end()) continue;
-    std::vector<Input>& inputs = subsets[count.subset].inputs;
-    inputs[0].uses[count.use].functions &= ~(1U << Aggregate::COUNT);
-    inputs[sum->input].uses[sum->use].counts_nulls = true;
-    count.input = sum->input;
-    count.use = sum->use;
   }
 }
 
@@ -117,7 +107,10 @@ Aggregator::Aggregator(const AggregatePlan& plan) : plan_(plan) {
   for (const AggregatePlan::Subset& subset : plan.subsets) {
     Checkpoint();
     SubsetCells& cells = cells_.emplace_back();
-    for (const AggregatePlan::Input& input : subset.inputs) cells.emplace_back(input.uses.size());
+    for (const auto& uses : subset.uses) {
+      cells.push_back(
+          {.uses = std::vector<UseCells>(uses.size()), .next_total = SumTotal(uses.size())});
+    }
   }
 }
 
@@ -150,121 +143,99 @@ Status Aggregator::Add(Selection& selection, std::span<const Groups> sets) {
 
 Status Aggregator::AddSubset(const AggregatePlan::Subset& subset, Selection& selection,
                              std::span<const Groups> sets, SubsetCells& cells) {
-  for (auto [use, cell] : std::views::zip(subset.inputs[0].uses, cells[0])) {
-    Checkpoint();
-    if (use.Has(Aggregate::COUNT)) cell.values.Count(sets[use.set], 1);
-    if (use.Has(Aggregate::COUNT_ENTITIES)) {
-      cell.distinct.AddEntities(sets[use.set], selection.entities(), selection.block().band);
-    }
+  const Band band = selection.block().band;
+  absl::InlinedVector<Numbers, 8> inputs(subset.inputs.size());
+  for (auto [input, read] : std::views::zip(subset.inputs, inputs)) {
+    if (input.arg != nullptr) read = SC_TRY(ReadNumbers(*input.arg, selection, input.needs_values));
   }
-  for (std::size_t index = 1; index < subset.inputs.size(); ++index) {
-    const AggregatePlan::Input& input = subset.inputs[index];
-    const Values read = SC_TRY(ReadValues(*input.arg, selection, input.nulls));
-    for (auto [use, cell] : std::views::zip(input.uses, cells[index])) {
+  for (auto [uses, groups, own] : std::views::zip(subset.uses, sets, cells)) {
+    const ScratchFrame frame;
+    Addends addends;
+    for (const auto [index, use] : std::views::enumerate(uses)) {
       Checkpoint();
-      AddValues(use, *input.arg, read, sets[use.set], selection.block().band, cell);
+      const pb::Expr* arg = subset.inputs[use.input].arg;
+      const Numbers& read = inputs[use.input];
+      UseCells& cell = own.uses[index];
+      if (use.Has(Aggregate::COUNT) || use.Has(Aggregate::SUM) ||
+          ((use.Has(Aggregate::MIN) || use.Has(Aggregate::MAX)) && ReachesLimits(read))) {
+        addends.push_back({.numbers = read, .count = CountTotal(index)});
+      }
+      if (use.Has(Aggregate::SUM) && arg->is_double()) {
+        cell.doubles.Cut(groups, read, own.next_total, addends);
+      } else if (use.Has(Aggregate::SUM)) {
+        addends.back().sum = SumTotal(index);
+      }
+      if (use.Has(Aggregate::MIN)) KeepBest(groups, read, Limits::max(), cell.lows, std::less());
+      if (use.Has(Aggregate::MAX)) {
+        KeepBest(groups, read, Limits::min(), cell.highs, std::greater());
+      }
+      if (use.Has(Aggregate::COUNT_DISTINCT)) {
+        AddDistinctValues(groups, read, arg->is_double(), band, cell.distinct_values,
+                          cell.distinct);
+      }
+      if (use.Has(Aggregate::COUNT_ENTITIES)) {
+        cell.distinct.AddEntities(groups, selection.entities(), band);
+      }
     }
+    own.totals.Add(groups, addends);
   }
   return {};
 }
 
-void Aggregator::AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg,
-                           const Values& read, const Groups& all, Band band, Cells& cell) {
-  const ScratchFrame frame;
-  const std::span<std::int64_t> values = read.values;
-  const Groups blanks = all.At(read.blanks);
-  if (use.counts_nulls) {
-    cell.nulls.AddEach(all.Where(read.present, read.dropped, true), 1);
-    cell.nulls.AddEach(blanks, 1);
-  }
-  const Groups groups = all.Where(read.present, all.rows - read.dropped);
-  if (groups.rows == 0) return;
-
-  if (use.Has(Aggregate::COUNT) || use.Has(Aggregate::SUM) || ReachesLimits(read)) {
-    if (!use.Has(Aggregate::SUM)) cell.values.Count(groups, 1);
-    cell.values.Count(blanks, -1);
-  }
-
-  // NULL rows that have a value are given one that changes nothing.
-  const auto blank_with = [&](std::int64_t neutral) {
-    for (const std::size_t row : read.blanks) values[row] = neutral;
-  };
-  if (use.Has(Aggregate::MIN)) {
-    blank_with(Limits::max());
-    KeepBest(groups, values, Limits::max(), cell.lows, std::less());
-  }
-  if (use.Has(Aggregate::MAX)) {
-    blank_with(Limits::min());
-    KeepBest(groups, values, Limits::min(), cell.highs, std::greater());
-  }
-  if (use.Has(Aggregate::COUNT_DISTINCT)) {
-    AddDistinctValues(groups, values, arg.is_double(), band, cell.distinct_values, cell.distinct);
-  }
-  if (!use.Has(Aggregate::SUM)) return;
-  blank_with(0);
-  if (arg.is_double()) {
-    cell.doubles.Add(groups, values.data(), cell.values);
-  } else {
-    cell.values.Add(groups, values.data(), read.bounds);
-  }
-}
-
 void Aggregator::EndSlice() {
-  for (Cells& cell : cells_ | std::views::join | std::views::join) cell.distinct.EndBand();
+  for (SetCells& own : cells_ | std::views::join) {
+    for (UseCells& cell : own.uses) cell.distinct.EndBand();
+  }
 }
 
-States Aggregator::StatesOf(const AggregatePlan::Place& place, std::size_t groups) const {
+States Aggregator::StatesOf(const AggregatePlan::Place& place, std::size_t set,
+                            std::size_t groups) const {
   Checkpoint();
-  const Cells& cell = cells_[place.subset][place.input][place.use];
-  const auto has_input = [&](std::size_t group) {
-    return cell.values.CountOf(group) != 0 ||
-           (group < cell.lows.size() && cell.lows[group] != Limits::max()) ||
-           (group < cell.highs.size() && cell.highs[group] != Limits::min());
-  };
-  States states;
-  states.column.resize(groups);
-  const auto for_each = [&](auto fill) {
-    for (std::size_t group = 0; group < groups; ++group) fill(group, states.column.values[group]);
-  };
-  const auto for_each_with_input = [&](auto fill) {
-    for_each([&](std::size_t group, std::int64_t& value) {
-      states.column.nulls[group] = has_input(group) ? 0 : 1;
-      if (states.column.nulls[group] == 0) fill(group, value);
-    });
-  };
+  const Totals& totals = cells_[place.subset][set].totals;
+  const UseCells& cell = cells_[place.subset][set].uses[place.use];
   const Aggregate::Function function = place.aggregate->function();
-  if (function == Aggregate::COUNT) {
-    for_each([&](auto group, auto& value) {
-      value = cell.values.CountOf(group);
-      if (place.aggregate->args().empty()) value += static_cast<std::int64_t>(cell.nulls.Of(group));
-    });
-  } else if (function == Aggregate::COUNT_ENTITIES || function == Aggregate::COUNT_DISTINCT) {
-    for_each([&](auto group, auto& value) { value = cell.distinct.Of(group); });
-  } else if (function == Aggregate::MIN || function == Aggregate::MAX) {
-    const auto& best = function == Aggregate::MIN ? cell.lows : cell.highs;
-    for_each_with_input([&](auto group, auto& value) { value = best[group]; });
-  } else if (function == Aggregate::SUM && !place.aggregate->args(0).is_double()) {
-    states.sums.resize(groups);
-    for_each_with_input([&](auto group, auto&) { states.sums[group] = cell.values.SumOf(group); });
+  States states;
+  auto& [values, nulls] = states.column;
+  nulls.resize(groups);
+  if (function == Aggregate::COUNT_ENTITIES || function == Aggregate::COUNT_DISTINCT) {
+    values.resize(groups);
+    for (std::size_t group = 0; group < groups; ++group) values[group] = cell.distinct.Of(group);
+    return states;
+  }
+  values = totals.Of<std::int64_t>(CountTotal(place.use), groups);
+  if (function == Aggregate::COUNT) return states;
+  std::ranges::transform(values, nulls.begin(), std::logical_not());
+  std::ranges::fill(values, 0);
+  if (function != Aggregate::SUM) {
+    const bool is_min = function == Aggregate::MIN;
+    const std::int64_t worst = is_min ? Limits::max() : Limits::min();
+    for (auto [best, value, is_null] :
+         std::views::zip(is_min ? cell.lows : cell.highs, values, nulls)) {
+      is_null &= best == worst ? 1 : 0;
+      value = is_null != 0 ? 0 : best;
+    }
+  } else if (place.aggregate->args(0).is_double()) {
+    states.exact = cell.doubles.Of(totals, groups);
   } else {
-    states.exact.resize(groups);
-    for_each_with_input([&](auto group, auto&) { states.exact[group] = cell.doubles.Of(group); });
+    states.sums = totals.Of<Int128>(SumTotal(place.use), groups);
   }
   return states;
 }
 
 std::vector<States> Aggregator::Finish(std::size_t set, std::size_t groups) const {
   std::vector<States> states;
-  for (const auto& place : plan_.sets[set]) states.push_back(StatesOf(place, groups));
+  for (const auto& place : plan_.sets[set]) states.push_back(StatesOf(place, set, groups));
   return states;
 }
 
 std::size_t Aggregator::memory_bytes() const {
   std::size_t bytes = 0;
-  for (const Cells& cell : cells_ | std::views::join | std::views::join) {
-    bytes += cell.values.memory_bytes() + cell.nulls.memory_bytes() + cell.doubles.memory_bytes() +
-             8 * (cell.lows.size() + cell.highs.size()) + cell.distinct.memory_bytes() +
-             cell.distinct_values.memory_bytes();
+  for (const SetCells& own : cells_ | std::views::join) {
+    bytes += own.totals.memory_bytes();
+    for (const UseCells& cell : own.uses) {
+      bytes += cell.doubles.memory_bytes() + (8 * (cell.lows.size() + cell.highs.size())) +
+               cell.distinct.memory_bytes() + cell.distinct_values.memory_bytes();
+    }
   }
   return bytes;
 }

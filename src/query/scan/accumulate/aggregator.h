@@ -9,7 +9,8 @@
 #include "proto/cuboid.pb.h"
 #include "query/merge/partial.h"
 #include "query/scan/accumulate/distinct.h"
-#include "query/scan/accumulate/sums.h"
+#include "query/scan/accumulate/double_sums.h"
+#include "query/scan/accumulate/totals.h"
 #include "query/scan/filter/condition.h"
 #include "query/scan/group/grouper.h"
 
@@ -18,30 +19,28 @@ namespace shellcube::query::scan {
 // Arranges aggregates so that each FILTER is applied once, and each argument is read once under
 // it, however many aggregates and sets use them. Immutable, and shared by all threads.
 struct AggregatePlan {
-  struct Wanted {
-    std::size_t set = 0;
+  struct Input {
+    const pb::Expr* arg = nullptr;  // Null for the rows themselves.
+    bool needs_values = false;
+  };
+  // Of one input by one set.
+  struct Use {
+    std::size_t input = 0;
     std::uint32_t functions = 0;  // A bit for each pb::Aggregate::Function.
-    // An input that is summed counts its rows anyway. Adding those without a value then counts all.
-    bool counts_nulls = false;
 
     [[nodiscard]] bool Has(pb::Aggregate::Function function) const {
       return ((functions >> function) & 1) != 0;
     }
   };
-  struct Input {
-    const pb::Expr* arg = nullptr;
-    std::vector<Wanted> uses;
-    Nulls nulls = Nulls::kOnlyFound;
-  };
   struct Subset {
     Condition filter;
-    std::vector<Input> inputs;  // The first has no argument, and a use for every set.
+    std::vector<Input> inputs;
+    std::vector<std::vector<Use>> uses;  // By set.
   };
   struct Place {
     const pb::Aggregate* aggregate;
     std::size_t subset;
-    std::size_t input;
-    std::size_t use;  // That of another input, for a count of rows that it takes over.
+    std::size_t use;
   };
 
   // `cuboid` must outlive this.
@@ -49,9 +48,6 @@ struct AggregatePlan {
 
   std::vector<Subset> subsets;
   std::vector<std::vector<Place>> sets;  // Where each set's aggregates are.
-
- private:
-  void HandOverRowCounts(std::vector<Place>& places);
 };
 
 class Aggregator {
@@ -66,26 +62,26 @@ class Aggregator {
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
-  // For one input and one set.
-  struct Cells {
-    // Counts the rows with a value, though for MIN and MAX alone only where that shows more than
-    // `lows` and `highs` do.
-    CountedSums values;
-    IntegerSums nulls;
+  struct UseCells {
     DoubleSums doubles;
     WorkVector<std::int64_t> lows;
     WorkVector<std::int64_t> highs;
     DistinctCounts distinct;
     ValueNumbering distinct_values;
   };
-  using InputCells = std::vector<Cells>;
-  using SubsetCells = std::vector<InputCells>;
+  struct SetCells {
+    std::vector<UseCells> uses;
+    // Each use has a sum and a count of the rows with a value, and then come the doubles' limbs.
+    // MIN and MAX alone count only where that shows more than `lows` and `highs` do.
+    Totals totals;
+    std::size_t next_total = 0;
+  };
+  using SubsetCells = std::vector<SetCells>;
 
   static Status AddSubset(const AggregatePlan::Subset& subset, Selection& selection,
                           std::span<const Groups> sets, SubsetCells& cells);
-  static void AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg, const Values& read,
-                        const Groups& all, Band band, Cells& cell);
-  [[nodiscard]] States StatesOf(const AggregatePlan::Place& place, std::size_t groups) const;
+  [[nodiscard]] States StatesOf(const AggregatePlan::Place& place, std::size_t set,
+                                std::size_t groups) const;
 
   const AggregatePlan& plan_;
   std::vector<SubsetCells> cells_;

@@ -154,8 +154,7 @@ Sieve::Passed Sieve::Add(const Groups& groups, const std::int64_t* values,
   auto* places = Take<std::uint32_t>(groups.rows);
   HWY_DYNAMIC_DISPATCH(PlaceRows)(edges_, groups, values, places);
   for (const std::size_t row : blanks) places[row] = stretches() - 1;
-  counts_.Add({.ids = places, .rows = groups.rows, .count = groups.count * stretches()}, nullptr,
-              1);
+  counts_.Count({.ids = places, .rows = groups.rows, .count = groups.count * stretches()});
 
   Word* within = Take<Word>(fragment::WordsFor(groups.rows));
   HWY_DYNAMIC_DISPATCH(MarkOdd)(places, groups.rows, within);
@@ -167,10 +166,11 @@ Sieve::Passed Sieve::Add(const Groups& groups, const std::int64_t* values,
 }
 
 void Sieve::PutGapsIn(std::span<ValueBag> bags) const {
+  const auto counts = counts_.Of<std::int64_t>(0, groups() * stretches());
   for (std::size_t group = 0; group < groups(); ++group) {
     const std::int64_t* edges = &edges_.by_group[group * edges_.stride];
     for (std::size_t stretch = 0; stretch <= edges_.stride; stretch += 2) {
-      const std::int64_t count = counts_.Of((group * stretches()) + stretch);
+      const std::int64_t count = counts[(group * stretches()) + stretch];
       if (count == 0) continue;
       bags[group].gaps.push_back({.low = stretch == 0 ? Limits::min() : edges[stretch - 1] + 1,
                                   .high = stretch == edges_.stride ? Limits::max() : edges[stretch],

@@ -9,7 +9,7 @@
 #include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/aggregate/value_bag.h"
-#include "query/scan/accumulate/sums.h"
+#include "query/scan/accumulate/totals.h"
 #include "query/scan/group/grouper.h"
 
 namespace shellcube::query::scan {
@@ -69,7 +69,7 @@ class Sieve {
 
   const SievePlan* plan_;
   SieveEdges edges_;
-  LanedCells counts_;  // For each group, then each stretch.
+  Totals counts_;  // For each group, then each stretch.
 };
 
 }  // namespace shellcube::query::scan
