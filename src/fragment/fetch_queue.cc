@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <span>
 
 namespace shellcube::fragment {
 namespace {
@@ -22,6 +23,15 @@ constinit thread_local Queue queue;
 template <std::size_t kWidth>
 void Fetch(const ChosenLines& lines, std::size_t words) {
   constexpr std::size_t kLineRows = 64 / kWidth;
+  if (lines.masks == nullptr || kWidth == 1) {
+#pragma GCC unroll 4
+    for (const std::size_t number : std::span(lines.words, words)) {
+      const char* word = static_cast<const char*>(lines.data) + (64 * kWidth * number);
+      for (std::size_t line = 0; line < kWidth; ++line) __builtin_prefetch(word + (64 * line));
+      asm("");  // The compiler would drop a loop that only prefetches.
+    }
+    return;
+  }
   for (std::size_t i = 0; i < words; ++i) {
     const char* word = static_cast<const char*>(lines.data) + (64 * kWidth * lines.words[i]);
     for (std::size_t line = 0; line < kWidth; ++line) {
@@ -65,7 +75,7 @@ void FetchSome() {
     FetchFirst(lines, words);
     left -= words * lines.width;
     lines.words += words;
-    lines.masks += words;
+    if (lines.masks != nullptr) lines.masks += words;
     lines.size -= words;
     own.next += lines.size == 0 ? 1 : 0;
   }

@@ -17,7 +17,7 @@ struct ChosenLines {
   const void* data = nullptr;  // It is never read, so it needn't stay mapped.
   std::size_t width = 1;
   const std::uint32_t* words = nullptr;  // Of 64 rows.
-  const Word* masks = nullptr;
+  const Word* masks = nullptr;           // If null, all of each word is wanted.
   std::size_t size = 0;
 };
 

@@ -20,6 +20,10 @@ namespace hn = hwy::HWY_NAMESPACE;
 template <class T>
 using Lanes = hn::CappedTag<T, 64 / sizeof(T)>;
 
+// As many as StoreChosen takes at its quickest.
+template <class T>
+using ChosenLanes = hn::CappedTag<T, HWY_TARGET == HWY_AVX2 ? 8 : 64 / sizeof(T)>;
+
 // Uses the low bits of `word`.
 template <class D>
 HWY_INLINE hn::Mask<D> MaskFromWord(D d, std::uint64_t word) {
@@ -29,7 +33,7 @@ HWY_INLINE hn::Mask<D> MaskFromWord(D d, std::uint64_t word) {
 // How many of the low bits of `word` that a vector uses are set.
 template <class D>
 HWY_INLINE std::size_t CountChosen(D d, std::uint64_t word) {
-  return hwy::PopCount(word << (64 - hn::Lanes(d)));
+  return hwy::PopCount(word & (~std::uint64_t{0} >> (64 - hn::Lanes(d))));
 }
 
 template <class D, class T>
@@ -77,6 +81,16 @@ template <class D>
 HWY_INLINE std::size_t StoreChosen(D d, hn::Vec<D> lanes, std::uint64_t word, hn::TFromD<D>* out) {
   if constexpr (kUsesByteTables<D>) {
     hn::StoreU(Rearrange(d, lanes, kByteTables.set_bits, word), d, out);
+  } else if constexpr (HWY_TARGET == HWY_AVX2 && hn::MaxLanes(d) == 8) {
+    const hn::Repartition<std::uint8_t, D> bytes;
+    const auto order =
+        hn::Load(bytes, sizeof(*out) == 1 ? kByteTables.set_bits[word & 255].data()
+                                          : kByteTables.set_pairs[word & 255].data());
+    hn::StoreU(hn::BitCast(d, hn::TableLookupBytes(hn::BitCast(bytes, lanes), order)), d, out);
+  } else if constexpr (HWY_TARGET == HWY_AVX2 && sizeof(*out) == 8 && hn::MaxLanes(d) == 4) {
+    const hn::Repartition<std::uint32_t, D> halves;
+    const auto order = hn::SetTableIndices(halves, kByteTables.wide_set_pairs[word & 15].data());
+    hn::StoreU(hn::BitCast(d, hn::TableLookupLanes(hn::BitCast(halves, lanes), order)), d, out);
   } else {
     hn::StoreU(Compressed(d, lanes, word), d, out);
   }

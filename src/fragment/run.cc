@@ -7,7 +7,7 @@
 #include <ranges>
 
 #include "base/checked_copy.h"
-#include "fragment/kept_masks.h"
+#include "fragment/row_index.h"
 #include "fragment/run_format.h"
 #include "fragment/simd.h"
 #include "fragment/stored_column.h"
@@ -53,8 +53,8 @@ struct Run::PlainColumn {
 Run::Run(RunFile file, std::shared_ptr<Codebook> codebook)
     : file_(std::move(file)),
       codebook_(std::move(codebook)),
-      masks_(!is_old() && rows() >= KeptMasks::kLeastRows ? std::make_unique<KeptMasks>()
-                                                          : nullptr) {}
+      indexes_(!is_old() && rows() >= RowIndexes::kLeastRows ? std::make_unique<RowIndexes>()
+                                                             : nullptr) {}
 
 Run::~Run() = default;
 

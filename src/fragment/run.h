@@ -20,7 +20,7 @@
 
 namespace shellcube::fragment {
 
-class KeptMasks;
+class RowIndexes;
 
 // Opening checks only the directory. All else is read from copies whose checksums were verified on
 // those copies, so the file may be mapped. A mismatch is a code::kCorrupt error. Reading may throw
@@ -79,7 +79,7 @@ class Run {
   [[nodiscard]] Result<std::optional<MeasureView>> LevelAsMeasure(ColumnId column) const;
 
   // Null if it has too few rows for them.
-  [[nodiscard]] KeptMasks* masks() const { return masks_.get(); }
+  [[nodiscard]] RowIndexes* indexes() const { return indexes_.get(); }
 
   // Each appends the parts of the file that would be read, since the cache lacks them, and reads
   // nothing itself. The first is for a view of the column, and its rows in those fragments.
@@ -106,7 +106,7 @@ class Run {
 
   const RunFile file_;
   const std::shared_ptr<Codebook> codebook_;
-  const std::unique_ptr<KeptMasks> masks_;
+  const std::unique_ptr<RowIndexes> indexes_;
   std::vector<Fragment> fragments_;
   Fragment of_entities_;  // It has a row for each number in the run's tiles.
   mutable std::vector<LevelSlots> level_slots_;

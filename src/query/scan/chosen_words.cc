@@ -156,13 +156,16 @@ std::vector<Block> ChosenWords::CutBlocks(std::size_t band_tiles,
       }
       Block& block = blocks.back();
       const std::size_t first = at;
-      for (const std::size_t last = std::min<std::size_t>(end, at + kBlockWords - block.words);
-           at < last && rows < kHandedRows; ++at) {
-        rows += std::popcount(masks[at]);
+      const std::size_t last = std::min<std::size_t>(end, at + kBlockWords - block.words);
+      while (at < last && rows < kHandedRows) {
+        const std::size_t words = std::min(last - at, ((kHandedRows - rows) / 64) + 8);
+        rows += fragment::CountBits(masks + at, words);
+        at += words;
       }
       strips.emplace_back(piece, block.words, block.words + at - first);
       block.strips = {block.strips.data(), block.strips.size() + 1};
       block.words += at - first;
+      block.rows = rows;
     }
   }
   for (std::size_t i = 1; i < blocks.size(); ++i) blocks[i - 1].next = &blocks[i];

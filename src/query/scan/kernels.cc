@@ -86,10 +86,10 @@ void CountIds(const std::uint32_t* ids, std::size_t n, std::span<std::int64_t> c
       auto odd = hn::Zero(d);
       for (std::size_t i = 0; i < some; i += 2 * hn::Lanes(d)) {
         even = hn::Sub(even, hn::VecFromMask(d, hn::Eq(hn::Load(d, &bytes[i]), wanted)));
-        odd = hn::Sub(odd, hn::VecFromMask(d, hn::Eq(hn::Load(d, &bytes[i + hn::Lanes(d)]), wanted)));
+        odd =
+            hn::Sub(odd, hn::VecFromMask(d, hn::Eq(hn::Load(d, &bytes[i + hn::Lanes(d)]), wanted)));
       }
-      counts[id] +=
-          hn::ReduceSum(kInts, hn::BitCast(kInts, hn::SumsOf8(hn::Add(even, odd))));
+      counts[id] += hn::ReduceSum(kInts, hn::BitCast(kInts, hn::SumsOf8(hn::Add(even, odd))));
     }
   }
 }
@@ -346,7 +346,8 @@ bool TakeTwoLimbs(const Numbers& doubles, std::size_t n, int exponent, int bits,
     const auto low = hn::Add(rest, low_units);
     fit = hn::And(
         fit, hn::And(hn::Eq(hn::Sub(low, low_units), rest), hn::Lt(hn::Abs(whole), too_large)));
-    hn::StoreU(hn::Sub(hn::BitCast(kInts, high), hn::BitCast(kInts, high_units)), kInts, highs + at);
+    hn::StoreU(hn::Sub(hn::BitCast(kInts, high), hn::BitCast(kInts, high_units)), kInts,
+               highs + at);
     hn::StoreU(hn::Sub(hn::BitCast(kInts, low), hn::BitCast(kInts, low_units)), kInts, lows + at);
   });
   return hn::AllTrue(kDoubles, fit);

@@ -9,7 +9,6 @@ namespace shellcube::query::scan {
 namespace {
 
 using fragment::CountBits;
-using fragment::kTileEntities;
 using fragment::WordsFor;
 
 // While no more than one row in so many is NULL, listing those is quicker than dropping them.
@@ -39,14 +38,18 @@ Selection::Selection(const Block& block, const Word* mask)
     *end++ = size_ += CountBits(mask + strip.begin, strip.end - strip.begin);
   }
   entities_ = Take<std::uint32_t>(size_);
-  if (size_ == 0 || (size_ >= FewRowsAWord() * block.words && !block.source.is_of_entities)) return;
-  auto* positions = Take<std::uint16_t>(size_);
-  fragment::Positions(mask, block.words, size_, positions);
-  positions_ = positions;
-  rows_ = Take<std::uint32_t>(size_);
-  std::transform(positions, positions + size_, rows_, [numbers = block.numbers](std::uint32_t at) {
-    return (64 * numbers[at / 64]) + (at % 64);
-  });
+  if (size_ == 0) return;
+  if (size_ < FewRowsAWord() * block.words || block.source.is_of_entities) {
+    rows_ = Take<std::uint32_t>(size_);
+    ListRows(block.numbers, block.tiles, mask, block.words, size_, rows_, entities_);
+  } else if (PaysToShuffle(size_ / block.words)) {
+    shuffles_ = Take<WordShuffle>(block.words);
+  }
+}
+
+const WordShuffle* Selection::Shuffles(std::size_t word) const {
+  if (!std::exchange(has_shuffles_, true)) MakeShuffles(mask_, block_.words, shuffles_);
+  return shuffles_ + word;
 }
 
 const Word* Selection::Among(const Word* bits) const {
@@ -74,6 +77,12 @@ template <class Out>
 void Selection::ReadElements(SliceColumn& column, const Strip& strip, std::size_t first,
                              Out* out) const {
   block_.source.Read(column, block_, strip, mask_, [&](const ArrayWords& array, std::size_t at) {
+    if constexpr (sizeof(Out) == 4) {
+      if (shuffles_ != nullptr && array.width <= 2) {
+        out += ChooseShuffled(array, Shuffles(at), false, out);
+        return;
+      }
+    }
     if (rows_ == nullptr) {
       out += Choose(array, mask_ + at, out);
       return;
@@ -96,19 +105,18 @@ const std::uint32_t* Selection::entities() {
   Source& source = block_.source;
   if (source.is_of_entities) return rows_;
   if (has_entities_) return entities_;
+  const ScratchFrame frame;
+  auto* places = Take<std::uint32_t>(size_);
   ForEachStrip([&](const Strip& strip, std::size_t, std::size_t first, std::size_t) {
+    if (rows_ != nullptr) return ReadElements(source.places(), strip, first, places + first);
     std::uint32_t* out = entities_ + first;
-    if (rows_ != nullptr) return ReadElements(source.places(), strip, first, out);
     source.Read(source.places(), block_, strip, mask_, [&](const ArrayWords& array, auto at) {
-      out += ChooseEntities(array, mask_ + at, out);
+      out += shuffles_ != nullptr && array.tiles[array.size - 1] <= UINT8_MAX
+                 ? ChooseShuffled(array, Shuffles(at), true, out)
+                 : ChooseEntities(array, mask_ + at, out);
     });
   });
-  if (rows_ != nullptr) {
-    std::transform(positions_, positions_ + size_, entities_, entities_,
-                   [tiles = block_.tiles](std::size_t at, std::uint32_t place) {
-                     return (kTileEntities * tiles[at / 64]) + place;
-                   });
-  }
+  if (rows_ != nullptr) AddAndMask(places, size_, UINT32_MAX, entities_);
   has_entities_ = true;
   return entities_;
 }

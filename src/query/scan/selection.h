@@ -64,6 +64,8 @@ class Selection {
   // Calls use(strip, part, first, count) for each strip that has chosen rows.
   template <class Use>
   void ForEachStrip(Use use) const;
+  // From that word of the block on.
+  [[nodiscard]] const WordShuffle* Shuffles(std::size_t word) const;
   // Writes a strip's elements. `first` is the number of its first chosen row.
   template <class Out>
   void ReadElements(SliceColumn& column, const Strip& strip, std::size_t first, Out* out) const;
@@ -77,11 +79,11 @@ class Selection {
   const Word* mask_;
   std::uint32_t* strip_ends_;  // How many rows are chosen up to the end of each.
   std::size_t size_ = 0;
-  // Only if the chosen rows are few: their positions in the block, and in their pieces.
-  const std::uint16_t* positions_ = nullptr;
-  std::uint32_t* rows_ = nullptr;
-  std::uint32_t* entities_ = nullptr;
+  std::uint32_t* rows_ = nullptr;      // In their pieces. Only if the chosen rows are few.
+  std::uint32_t* entities_ = nullptr;  // With `rows_`, at first those that begin their tiles.
   bool has_entities_ = false;
+  WordShuffle* shuffles_ = nullptr;  // Only where they pay. They are made when first needed.
+  mutable bool has_shuffles_ = false;
 };
 
 }  // namespace shellcube::query::scan

@@ -162,6 +162,7 @@ fragment::BlockReader& Source::ReaderOf(SliceColumn& column, const fragment::Col
 
 void Source::Fetch(SliceColumn& column, const Block& block,
                    void (*fetch)(const fragment::ChosenLines&)) {
+  const bool are_few = block.rows < FewRowsAWord() * block.words;
   for (const Strip& strip : block.strips) {
     const fragment::ColumnView* view = RowsOf(column, pieces_[strip.piece].part);
     const void* data = view == nullptr ? nullptr : ReaderOf(column, *view, strip.piece).whole();
@@ -169,7 +170,7 @@ void Source::Fetch(SliceColumn& column, const Block& block,
     fetch({.data = data,
            .width = view->width,
            .words = block.numbers + strip.begin,
-           .masks = block.chosen + strip.begin,
+           .masks = are_few ? block.chosen + strip.begin : nullptr,
            .size = strip.end - strip.begin});
   }
 }

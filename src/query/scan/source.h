@@ -113,6 +113,7 @@ struct Block {
   // The one that will follow, if that is known, and its chosen rows.
   const Block* next = nullptr;
   const Word* chosen = nullptr;
+  std::size_t rows = 0;
 };
 
 // Its methods throw Work::Stopped at damage, as fragment::BlockReader::Read does.
@@ -127,6 +128,7 @@ class Source {
   const Entities& entities;
   ScanStats& stats;
   const bool is_of_entities;
+  int bitmaps_left = 128;  // That indexes may yet fill, each for one run and the whole pass.
 
   [[nodiscard]] std::span<const Piece> pieces() const { return pieces_; }
   // From now on no row of the part is read, so columns needn't be viewed in it.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
 #include <type_traits>
 
 #include "fragment/unpacked.h"
@@ -18,7 +19,9 @@
 HWY_BEFORE_NAMESPACE();
 namespace shellcube::query::scan::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
+using fragment::kByteTables;
 using fragment::kTileEntities;
+using fragment::HWY_NAMESPACE::ChosenLanes;
 using fragment::HWY_NAMESPACE::Lanes;
 using fragment::HWY_NAMESPACE::LoadWidened;
 using fragment::HWY_NAMESPACE::StoreChosen;
@@ -87,9 +90,14 @@ HWY_NOINLINE void MatchRangesOf(const ArrayWords& array, std::span<const Element
                                 Word flip, Word* HWY_RESTRICT masks) {
   const auto within = [](const T* elements, ElementRange range) HWY_ATTR {
     const Lanes<T> d;
-    return RowsWhere(elements, [&](auto some) HWY_ATTR {
-      return hn::Le(hn::Sub(some, hn::Set(d, static_cast<T>(range.low))),
-                    hn::Set(d, static_cast<T>(range.span)));
+    return ~RowsWhere(elements, [&](auto some) HWY_ATTR {
+      // AVX2 compares only signed numbers.
+      const hn::RebindToSigned<Lanes<T>> as_signed;
+      constexpr T kSign = T{1} << ((8 * sizeof(T)) - 1);
+      const auto past_low = hn::Sub(some, hn::Set(d, static_cast<T>(range.low) ^ kSign));
+      const auto most = hn::Set(d, static_cast<T>(range.span) ^ kSign);
+      return hn::RebindMask(d,
+                            hn::Gt(hn::BitCast(as_signed, past_low), hn::BitCast(as_signed, most)));
     });
   };
   if (ranges.size() == 1) {
@@ -229,33 +237,46 @@ void MatchCodes(const ArrayWords& array, const CodeBits& set, bool invert,
   });
 }
 
-// Writes a word's chosen elements as `Out`, and returns where they end.
+// Calls step(lane, bits) for each vector of a word. Loading a byte is quicker than shifting it
+// down.
+template <class D, class Step>
+HWY_INLINE void ForEachPart(D d, const Word& mask, Step step) {
+  const Word whole = mask;
+#pragma GCC unroll 16
+  for (std::size_t lane = 0; lane < 64; lane += hn::MaxLanes(d)) {
+    step(lane, hn::MaxLanes(d) == 8 ? reinterpret_cast<const std::uint8_t*>(&mask)[lane / 8]
+                                    : whole >> lane);
+  }
+}
+
+// Writes a word's chosen elements plus `first` as `Out`, and returns where they end.
 template <class Out, class T>
-HWY_INLINE Out* ChooseWord(const T* elements, Word mask, Out* out) {
-  const Lanes<Out> d;
-  if (!kPermutesBytes && mask == ~Word{0}) {
+HWY_INLINE Out* ChooseWord(const T* elements, const Word& mask, Out* out, Out first = 0) {
+  if (const Lanes<Out> d; !kPermutesBytes && mask == ~Word{0}) {
     for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
-      hn::StoreU(LoadWidened(d, elements + lane), d, out + lane);
+      hn::StoreU(hn::Add(LoadWidened(d, elements + lane), hn::Set(d, first)), d, out + lane);
     }
     return out + 64;
   }
-#pragma GCC unroll 16
-  for (std::size_t lane = 0; lane < 64; lane += hn::MaxLanes(d)) {
-    out += StoreChosen(d, LoadWidened(d, elements + lane), mask >> lane, out);
-  }
+  const ChosenLanes<Out> d;
+  ForEachPart(d, mask, [&](std::size_t lane, Word bits) HWY_ATTR {
+    out += StoreChosen(d, hn::Add(LoadWidened(d, elements + lane), hn::Set(d, first)), bits, out);
+  });
   return out;
 }
 
 template <class T>
 HWY_INLINE void Widen(const T* narrow, std::size_t n, std::uint32_t* out) {
-  for (std::size_t i = 0; i < n; i += hn::Lanes(kNumbers)) {
-    hn::StoreU(LoadWidened(kNumbers, narrow + i), kNumbers, out + i);
+  for (std::size_t first = 0; first < n; first += 32) {
+    for (std::size_t i = 0; i < 32; i += hn::MaxLanes(kNumbers)) {
+      hn::StoreU(LoadWidened(kNumbers, narrow + first + i), kNumbers, out + first + i);
+    }
   }
 }
 
 // Where narrow elements can be compressed, only the chosen ones are widened.
 template <class T>
-using Chosen = std::conditional_t<kPermutesBytes, T, std::uint32_t>;
+using Chosen = std::conditional_t<kPermutesBytes || HWY_TARGET == HWY_AVX2, T, std::uint32_t>;
 
 // `choose` is given each word's number, its elements and where to write. It returns the new end.
 template <class Element, class Narrow, class ChooseOne>
@@ -303,23 +324,13 @@ HWY_INLINE std::size_t ChooseEntitiesAs(const ArrayWords& array, const Word* mas
                                         std::uint32_t* out) {
   return ChooseAll<std::uint8_t, Out>(
       array, out,
-      [masks, tiles = array.tiles](std::size_t i, const std::uint8_t* places, Out* to) HWY_ATTR {
-        const Lanes<Out> d;
-        const auto first = hn::Set(d, kTileEntities * tiles[i]);
-        const Word mask = masks[i];
-#pragma GCC unroll 16
-        for (std::size_t lane = 0; lane < 64; lane += hn::MaxLanes(d)) {
-          to += StoreChosen(d, hn::Or(first, LoadWidened(d, places + lane)), mask >> lane, to);
-        }
-        return to;
-      });
+      [masks, tiles = array.tiles](std::size_t i, const std::uint8_t* places, Out* to)
+          HWY_ATTR { return ChooseWord<Out>(places, masks[i], to, kTileEntities * tiles[i]); });
 }
 
 std::size_t ChooseEntities(const ArrayWords& array, const Word* masks, std::uint32_t* out) {
-  if constexpr (kPermutesBytes) {
-    if (array.tiles[array.size - 1] < (1 << 16) / kTileEntities) {
-      return ChooseEntitiesAs<Chosen<std::uint16_t>>(array, masks, out);
-    }
+  if (array.tiles[array.size - 1] < (1 << 16) / kTileEntities) {
+    return ChooseEntitiesAs<Chosen<std::uint16_t>>(array, masks, out);
   }
   return ChooseEntitiesAs<std::uint32_t>(array, masks, out);
 }
@@ -364,7 +375,120 @@ std::size_t ChooseByEntity(const ArrayWords& array, const Word* masks, const voi
 
 bool CanChooseByEntity(std::size_t width) { return kPermutesBytes && width <= 2; }
 
+bool PaysToShuffle(std::size_t rows_a_word) {
+  constexpr std::size_t kMostlyWhole = 56;  // Choose just copies a whole word.
+  return HWY_TARGET == HWY_AVX2 && rows_a_word < kMostlyWhole;
+}
+
+void MakeShuffles(const Word* masks, std::size_t words, WordShuffle* HWY_RESTRICT out) {
+  const auto* bytes = reinterpret_cast<const std::uint8_t*>(masks);
+  for (WordShuffle& shuffle : std::span(out, words)) {
+    std::size_t end = 0;
+    for (std::size_t part = 0; part < 4; ++part, bytes += 2) {
+      const unsigned low = bytes[0];
+      const unsigned high = bytes[1];
+      const Word later = std::bit_cast<Word>(kByteTables.set_bits[high]) + 0x0808080808080808;
+      std::memcpy(&shuffle.order[16 * part], kByteTables.set_bits[low].data(), 8);
+      std::memcpy(&shuffle.order[16 * part] + hwy::PopCount(low), &later, 8);
+      shuffle.ends[part] = end += hwy::PopCount(low) + hwy::PopCount(high);
+    }
+  }
+}
+
+// Stores the chosen ones of the word's bytes from `lane` on. `out` is where its first goes.
+HWY_INLINE void StoreShuffled(Bytes bytes, const WordShuffle& shuffle, std::size_t lane,
+                              std::uint8_t* out) {
+  const auto moved = hn::TableLookupBytes(bytes, hn::LoadU(kBytes, &shuffle.order[lane]));
+  [&]<int... kBlocks>(std::integer_sequence<int, kBlocks...>) HWY_ATTR {
+    const auto start = [&](std::size_t part) { return part == 0 ? 0UZ : shuffle.ends[part - 1]; };
+    (hn::StoreU(hn::ExtractBlock<kBlocks>(moved), hn::FixedTag<std::uint8_t, 16>(),
+                out + start((lane / 16) + kBlocks)),
+     ...);
+  }(std::make_integer_sequence<int, hn::MaxLanes(kBytes) / 16>());
+}
+
+// The low and the high bytes are chosen apart. split(i, elements) gives those of a vector of rows.
+template <class T, bool kHasHighs, class Split>
+HWY_INLINE std::size_t ShuffleAll(const ArrayWords& array, const WordShuffle* shuffles,
+                                  std::uint32_t* HWY_RESTRICT out, Split split) {
+  constexpr std::size_t kRoom = 2048;
+  HWY_ALIGN std::array<std::uint8_t, kRoom + 128> lows;   // NOLINT(*-member-init)
+  HWY_ALIGN std::array<std::uint8_t, kRoom + 128> highs;  // NOLINT(*-member-init)
+  std::size_t count = 0;
+  std::size_t held = 0;
+  const auto widen = [&]() HWY_ATTR {
+#pragma GCC unroll 4
+    for (std::size_t i = 0; i < held; i += hn::MaxLanes(kNumbers)) {
+      auto whole = LoadWidened(kNumbers, &lows[i]);
+      if (kHasHighs) whole = hn::Or(whole, hn::ShiftLeft<8>(LoadWidened(kNumbers, &highs[i])));
+      hn::StoreU(whole, kNumbers, out + count + i);
+    }
+    count += std::exchange(held, 0);
+  };
+  const ArrayWords own = array;
+  for (std::size_t i = 0; i < own.size; widen()) {
+    for (; i < own.size && held < kRoom; held += shuffles[i++].ends.back()) {
+      const T* elements =
+          static_cast<const T*>(own.data) + (64UZ * (own.words[i] - own.first_word));
+#pragma GCC unroll 4
+      for (std::size_t lane = 0; lane < 64; lane += hn::MaxLanes(kBytes)) {
+        const auto [low, high] = split(own, i, elements + lane);
+        StoreShuffled(low, shuffles[i], lane, &lows[held]);
+        if (kHasHighs) StoreShuffled(high, shuffles[i], lane, &highs[held]);
+      }
+    }
+  }
+  return count;
+}
+
+std::size_t ChooseShuffled(const ArrayWords& array, const WordShuffle* shuffles, bool as_entities,
+                           std::uint32_t* out) {
+  const auto with_tile =
+      [](const ArrayWords& own, std::size_t i, const std::uint8_t* some)
+          HWY_ATTR { return std::array{hn::LoadU(kBytes, some), hn::Set(kBytes, own.tiles[i])}; };
+  const auto halved = [](const ArrayWords&, std::size_t, const std::uint16_t* some) HWY_ATTR {
+    const Bytes first = hn::BitCast(kBytes, hn::LoadU(kHalves, some));
+    const Bytes second = hn::BitCast(kBytes, hn::LoadU(kHalves, some + hn::Lanes(kHalves)));
+    return std::array{hn::ConcatEven(kBytes, second, first), hn::ConcatOdd(kBytes, second, first)};
+  };
+  if (array.width == 2) return ShuffleAll<std::uint16_t, true>(array, shuffles, out, halved);
+  return as_entities ? ShuffleAll<std::uint8_t, true>(array, shuffles, out, with_tile)
+                     : ShuffleAll<std::uint8_t, false>(array, shuffles, out, with_tile);
+}
+
 std::size_t FewRowsAWord() { return kPermutesBytes ? 3 : 6; }
+
+// It lists so many at a time, needed or not, so that the end of a word is predictable.
+template <std::size_t kStep>
+HWY_INLINE void ListRowsBy(const std::uint32_t* words, const std::uint32_t* tiles,
+                           const Word* masks, std::size_t size, std::uint32_t* rows,
+                           std::uint32_t* entities) {
+  const hn::CappedTag<std::uint32_t, 4> d;
+  for (std::size_t i = 0, listed = 0; i < size; ++i) {
+    Word mask = masks[i];
+    const std::uint32_t first = 64 * words[i];
+    const auto entity = hn::Set(d, kTileEntities * tiles[i]);
+    std::size_t at = std::exchange(listed, listed + std::popcount(mask));
+    do {
+#pragma GCC unroll 16
+      for (std::size_t k = 0; k < kStep; ++k, mask &= mask - 1) {
+        std::uint32_t row = first + std::countr_zero(mask);
+        rows[at + k] = row;
+        asm("" ::: "memory");  // Vectors would only be filled a lane at a time.
+        if (k % hn::MaxLanes(d) == 0) hn::StoreU(entity, d, entities + at + k);
+      }
+      at += kStep;
+    } while (mask != 0);
+  }
+}
+
+void ListRows(const std::uint32_t* words, const std::uint32_t* tiles, const Word* masks,
+              std::size_t size, std::size_t count, std::uint32_t* rows, std::uint32_t* entities) {
+  if (4 * count <= 5 * size) return ListRowsBy<2>(words, tiles, masks, size, rows, entities);
+  if (count <= 2 * size) return ListRowsBy<4>(words, tiles, masks, size, rows, entities);
+  if (count <= 4 * size) return ListRowsBy<8>(words, tiles, masks, size, rows, entities);
+  ListRowsBy<12>(words, tiles, masks, size, rows, entities);
+}
 
 void Scale(const std::uint32_t* elements, std::size_t n, std::int64_t base, std::int64_t step,
            std::int64_t* out) {
@@ -437,15 +561,20 @@ std::size_t DropEmptyWords(std::uint32_t* words, std::uint32_t* tiles, Word* mas
     if (!hn::AllFalse(d, hn::Eq(hn::LoadU(d, masks + i), hn::Zero(d)))) break;
   }
   std::size_t kept = i;
-  if constexpr (HWY_TARGET <= HWY_AVX3) {
+  if constexpr (HWY_TARGET <= HWY_AVX2) {
     const Lanes<Word> d;
-    const hn::Rebind<std::uint32_t, decltype(d)> narrow;
-    for (; i + hn::Lanes(d) <= size; i += hn::Lanes(d)) {
-      const auto some = hn::LoadU(d, masks + i);
-      const Word used = WordFromMask(d, hn::Ne(some, hn::Zero(d)));
-      StoreChosen(narrow, hn::LoadU(narrow, words + i), used, words + kept);
-      StoreChosen(narrow, hn::LoadU(narrow, tiles + i), used, tiles + kept);
-      kept += StoreChosen(d, some, used, masks + kept);
+    const hn::CappedTag<std::uint32_t, 8> narrow;
+    for (; i + 8 <= size; i += 8) {
+      const std::size_t first = kept;
+      Word used = 0;
+      for (std::size_t lane = 0; lane < 8; lane += hn::MaxLanes(d)) {
+        const auto some = hn::LoadU(d, masks + i + lane);
+        const Word own = WordFromMask(d, hn::Ne(some, hn::Zero(d)));
+        kept += StoreChosen(d, some, own, masks + kept);
+        used |= own << lane;
+      }
+      StoreChosen(narrow, hn::LoadU(narrow, words + i), used, words + first);
+      StoreChosen(narrow, hn::LoadU(narrow, tiles + i), used, tiles + first);
     }
   }
   for (; i < size; ++i) {
@@ -474,6 +603,10 @@ HWY_EXPORT(ChooseEntities);
 HWY_EXPORT(ChooseByEntity);
 HWY_EXPORT(CanChooseByEntity);
 HWY_EXPORT(FewRowsAWord);
+HWY_EXPORT(ListRows);
+HWY_EXPORT(PaysToShuffle);
+HWY_EXPORT(MakeShuffles);
+HWY_EXPORT(ChooseShuffled);
 HWY_EXPORT(Scale);
 HWY_EXPORT(Rebase);
 HWY_EXPORT(FlagPresent);
@@ -528,7 +661,25 @@ std::size_t ChooseByEntity(const ArrayWords& places, const Word* masks, const vo
 
 bool CanChooseByEntity(std::size_t width) { return HWY_DYNAMIC_DISPATCH(CanChooseByEntity)(width); }
 
+bool PaysToShuffle(std::size_t rows_a_word) {
+  return HWY_DYNAMIC_DISPATCH(PaysToShuffle)(rows_a_word);
+}
+
+void MakeShuffles(const Word* masks, std::size_t words, WordShuffle* out) {
+  HWY_DYNAMIC_DISPATCH(MakeShuffles)(masks, words, out);
+}
+
+std::size_t ChooseShuffled(const ArrayWords& array, const WordShuffle* shuffles, bool as_entities,
+                           std::uint32_t* out) {
+  return HWY_DYNAMIC_DISPATCH(ChooseShuffled)(array, shuffles, as_entities, out);
+}
+
 std::size_t FewRowsAWord() { return HWY_DYNAMIC_DISPATCH(FewRowsAWord)(); }
+
+void ListRows(const std::uint32_t* words, const std::uint32_t* tiles, const Word* masks,
+              std::size_t size, std::size_t count, std::uint32_t* rows, std::uint32_t* entities) {
+  HWY_DYNAMIC_DISPATCH(ListRows)(words, tiles, masks, size, count, rows, entities);
+}
 
 void Pick(const void* data, std::size_t width, std::span<const std::uint32_t> rows,
           std::uint32_t first_row, std::uint32_t* out) {

@@ -1,6 +1,7 @@
 // Kernels that go through a list of words of 64 rows in one unpacked array. Each word has a mask.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -10,6 +11,13 @@
 namespace shellcube::query::scan {
 
 using fragment::Word;
+
+// How to move a word's chosen bytes together, 16 rows at a time. Processors that can't compress
+// bytes work it out once for all the columns.
+struct WordShuffle {
+  std::array<std::uint8_t, 64> order;
+  std::array<std::uint8_t, 4> ends;  // How many rows are chosen up to the end of each 16.
+};
 
 // Some words of one array. A word may be listed once for each tile that it has rows of.
 struct ArrayWords {
@@ -60,8 +68,21 @@ std::size_t ChooseByEntity(const ArrayWords& places, const Word* masks, const vo
 // Whether this processor can keep a tile's elements in its registers.
 bool CanChooseByEntity(std::size_t width);
 
+// Whether these are quicker than Choose, for so many rows in each word.
+bool PaysToShuffle(std::size_t rows_a_word);
+void MakeShuffles(const Word* masks, std::size_t words, WordShuffle* out);
+// Requires: the array is 1 or 2 bytes wide. With `as_entities`, it has places in the first 256
+// tiles.
+std::size_t ChooseShuffled(const ArrayWords& array, const WordShuffle* shuffles, bool as_entities,
+                           std::uint32_t* out);
+
 // With fewer chosen rows in each word than this, taking them one at a time is quicker.
 std::size_t FewRowsAWord();
+
+// Lists the rows of `size` words, and the first entity of each one's tile, and up to 64 more.
+// `count` is how many they are.
+void ListRows(const std::uint32_t* words, const std::uint32_t* tiles, const Word* masks,
+              std::size_t size, std::size_t count, std::uint32_t* rows, std::uint32_t* entities);
 
 // out[i] = data[rows[i] - first_row].
 void Pick(const void* data, std::size_t width, std::span<const std::uint32_t> rows,

@@ -198,34 +198,44 @@ TEST_P(ScannerTest, DrillsDownAlikeWithTheCacheAndWithout) {
   EXPECT_GT(compared, 50);
 }
 
-TEST_P(ScannerTest, ARepeatedFilterIsAnsweredFromMasksThatTheCacheMayDrop) {
+TEST_P(ScannerTest, OftenFilteredLevelsGetIndexesThatTheCacheMayDrop) {
+  constexpr int kUses = 80;
   const std::uint64_t first = (GetParam() + GTEST_FLAG_GET(random_seed)) * 100;
-  int with_masks = 0;
-  for (std::uint64_t seed = first; seed < first + 100 && with_masks < 12; ++seed) {
+  int with_indexes = 0;
+  for (std::uint64_t seed = first; seed < first + 200 && with_indexes < 12; ++seed) {
     RandomTable table(seed);
-    Sample sample = MakeSample(table, 40000, seed % 2 == 1);
-    const auto has_masks = [](const Slice::Part& part) { return part.run->masks() != nullptr; };
-    if (std::ranges::none_of(sample.slices[0]->parts(), has_masks)) continue;
+    Sample sample = MakeSample(table, 80000, seed % 2 == 1);
+    const auto is_large = [](const Slice::Part& part) { return part.run->rows() > 35000; };
+    if (std::ranges::none_of(sample.slices[0]->parts(), is_large)) continue;
     std::ranges::reverse(sample.slices);  // The statistics are of the last, and largest.
-    for (std::uint64_t query = 0; query < 12; ++query) {
+    for (std::uint64_t query = 0; query < 40; ++query) {
       const pb::Cuboid request = RandomRequest(Mix(seed) + query, table, sample);
+      const Lowered lowered = Lower(request).value();
+      pb::Cuboid count;
+      *count.mutable_filter() = request.filter();
+      count.add_aggregates()->set_function(Aggregate::COUNT);
+      count.add_sets()->add_aggregates(0);
+      if (!request.has_filter() || !request.entity_aggregates().empty()) continue;
+      const testing::CacheLimit room;
+      const auto bytes_read = [&] {
+        ScanStats stats;
+        return ScanAll(count, sample.slices, 1 << 30, &stats) ? stats.bytes_read : 0;
+      };
+      const std::uint64_t at_first = bytes_read();
+      int uses = 0;
+      while (uses < kUses && bytes_read() == at_first) ++uses;
+      if (uses == kUses) continue;
       const auto expected = testing::NaiveAnswer(request, sample.rows);
       if (!expected) continue;
-      const testing::CacheLimit room;
-      const Lowered lowered = Lower(request).value();
-      std::vector<std::uint64_t> bytes_read;
-      for (int use = 0; use < 6; ++use) {
-        if (use == 5) cache::Evict(SIZE_MAX);
-        ScanStats stats;
-        Partial partial = ScanAll(lowered.cuboid, sample.slices, 1 << 30, &stats).value();
-        ASSERT_TRUE(testing::CanonicalOf(Finish(lowered, std::move(partial)).value()) == *expected)
-            << "seed " << seed << ", use " << use << ": " << request.ShortDebugString();
-        bytes_read.push_back(stats.bytes_read);
-      }
-      with_masks += bytes_read[4] < bytes_read[0] && bytes_read[4] < bytes_read[5] ? 1 : 0;
+      Partial partial = ScanAll(lowered.cuboid, sample.slices, 1 << 30).value();
+      ASSERT_TRUE(testing::CanonicalOf(Finish(lowered, std::move(partial)).value()) == *expected)
+          << "seed " << seed << ": " << request.ShortDebugString();
+      cache::Evict(SIZE_MAX);
+      EXPECT_EQ(bytes_read(), at_first) << "seed " << seed;
+      ++with_indexes;
     }
   }
-  EXPECT_GE(with_masks, 12);
+  EXPECT_GE(with_indexes, 12);
 }
 
 // The first run has the node's codes, and the others have their own.

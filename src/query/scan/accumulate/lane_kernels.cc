@@ -21,7 +21,7 @@ using fragment::HWY_NAMESPACE::Lanes;
 using fragment::HWY_NAMESPACE::LoadWidened;
 
 // What so many rows add stays in the first-level cache.
-constexpr std::size_t kStepRows = 256;
+constexpr std::size_t kStepRows = 512;
 using LaneRows = std::array<std::uint64_t, kStepRows>;
 
 // Adds the term to `out`, or if there is a `start`, to that in its place.

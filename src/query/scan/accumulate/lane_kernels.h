@@ -13,8 +13,8 @@ inline constexpr std::size_t kMostLanes = 4;
 
 // An addition must wait for the last one to the same cell. The first groups are the likeliest to
 // repeat, so they have several cells each, side by side, which neighbouring rows take in turn.
-inline constexpr std::size_t kCopiedGroups = 256;
-inline constexpr std::size_t kCellCopies = 4;
+inline constexpr std::size_t kCopiedGroups = 128;
+inline constexpr std::size_t kCellCopies = 8;
 
 constexpr std::size_t CellsFor(std::size_t groups) {
   return groups + ((kCellCopies - 1) * std::min(groups, kCopiedGroups));

@@ -17,7 +17,8 @@ constexpr std::size_t kTestsALookUp = 48;
 // Comparing with more is slower than looking a code up.
 constexpr std::size_t kMostRanges = 6;
 // With more codes, the screens let a third of the rows through.
-constexpr double kMostScreened = 200;
+constexpr std::size_t kMostScreened = 200;
+constexpr std::size_t kMostListed = 2048;
 // A fragment of more members is too seldom spared to repay going through them.
 constexpr std::size_t kMostJudgedMembers = 2048;
 
@@ -84,17 +85,29 @@ void CodeSet::Summarize() {
       }
     }
   }
-  if (edges_seen <= 2 * kMostRanges) return;
-  ranges_.clear();
-  if (size_ <= 256 || std::min(share_, 1 - share_) * size_ > kMostScreened) return;
-  Word* screens = screens_.emplace().data();
-  for (std::size_t w = 0; w < used.size(); ++w) {
-    for (Word word = used[w]; word != 0; word &= word - 1) {
-      const std::uint32_t code = (64 * w) + std::countr_zero(word);
-      fragment::SetBit(screens, code % 256);
-      fragment::SetBit(screens + 4, CodeBits::MixedByte(code));
+  if (const std::size_t count = fragment::CountBits(used.data(), used.size());
+      count <= kMostListed) {
+    few_.reserve(count);
+    for (std::size_t w = 0; w < used.size(); ++w) {
+      for (Word word = used[w]; word != 0; word &= word - 1) {
+        few_.push_back((64 * w) + std::countr_zero(word));
+      }
     }
   }
+  if (edges_seen <= 2 * kMostRanges) return;
+  ranges_.clear();
+  if (size_ <= 256 || few_.empty() || few_.size() > kMostScreened) return;
+  Word* screens = screens_.emplace().data();
+  for (const std::uint32_t code : few_) {
+    fragment::SetBit(screens, code % 256);
+    fragment::SetBit(screens + 4, CodeBits::MixedByte(code));
+  }
+}
+
+double CodeSet::WordNs(std::size_t width) const {
+  constexpr double kLineNs = 4;
+  constexpr double kLookingUpNs = 16;
+  return (kLineNs * static_cast<double>(width)) + (width > 1 && ranges_.empty() ? kLookingUpNs : 0);
 }
 
 Verdict CodeSet::On(std::span<const std::uint32_t> codes) const {
@@ -110,7 +123,7 @@ Verdict CodeSet::On(std::span<const std::uint32_t> codes) const {
 
 void CodeSet::Match(const ArrayWords& array, Word* masks) const {
   // The codebook may have outgrown a run's bytes, for which ranges would wrap.
-  if (array.width == 1 || ranges_.empty()) {
+  if (ranges_.empty() || (array.width == 1 && (ranges_.size() > 1 || size_ > 256))) {
     MatchCodes(
         array,
         {.bits = bits_.data(), .pages = pages_, .screens = screens_ ? screens_->data() : nullptr},

@@ -29,6 +29,11 @@ class CodeSet {
   }
   // Of the codes.
   [[nodiscard]] double share() const { return share_; }
+  // Unless they are many, the codes that pass or, if it is inverted, those that fail.
+  [[nodiscard]] std::span<const std::uint32_t> few() const { return few_; }
+  [[nodiscard]] bool is_inverted() const { return is_inverted_; }
+  // About what Match takes for a word of elements so wide, with the wait for memory.
+  [[nodiscard]] double WordNs(std::size_t width) const;
 
   // For rows that have only these codes. It may give kSome without looking at them all.
   [[nodiscard]] Verdict On(std::span<const std::uint32_t> codes) const;
@@ -46,6 +51,7 @@ class CodeSet {
   double share_ = 0;
   bool is_inverted_ = false;  // The rest is then of the codes that fail.
   WorkVector<Word> bits_;
+  WorkVector<std::uint32_t> few_;
   absl::InlinedVector<std::uint32_t, 8> pages_;
   std::optional<std::array<Word, 8>> screens_;
   absl::InlinedVector<ElementRange, 4> ranges_;  // Empty if they are many.

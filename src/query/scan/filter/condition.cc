@@ -2,9 +2,7 @@
 
 #include <algorithm>
 
-#include "base/bytes.h"
 #include "base/work.h"
-#include "query/expression/expression.h"
 #include "query/scan/filter/run_filter.h"
 #include "query/scan/values.h"
 
@@ -12,14 +10,6 @@ namespace shellcube::query::scan {
 namespace {
 
 using Kind = Condition::Kind;
-
-// A longer condition is a list that is seldom given twice.
-constexpr std::size_t kMostNameBytes = 512;
-
-bool ReadsAggregate(const pb::Expr& expr) {
-  return expr.op() == pb::Expr::ENTITY_AGGREGATE ||
-         std::ranges::any_of(expr.args(), ReadsAggregate);
-}
 
 Kind KindOf(const pb::Expr& expr) {
   if (IsOfEntity(expr)) return Kind::kOfEntity;
@@ -39,7 +29,7 @@ Kind KindOf(const pb::Expr& expr) {
 
 }  // namespace
 
-Condition::Condition(const pb::Expr* expr, bool is_conjunct) : expr(expr) {
+Condition::Condition(const pb::Expr* expr) : expr(expr) {
   if (expr == nullptr) return;
   Checkpoint();
   kind = KindOf(*expr);
@@ -48,13 +38,7 @@ Condition::Condition(const pb::Expr* expr, bool is_conjunct) : expr(expr) {
     codes_ = std::make_shared<std::atomic<std::shared_ptr<const CodeSet>>>();
   }
   if (kind == Kind::kAnd || kind == Kind::kOr || kind == Kind::kNot) {
-    for (const pb::Expr& part : expr->args())
-      parts.emplace_back(&part, is_conjunct && kind == Kind::kAnd);
-  }
-  if (is_conjunct && kind != Kind::kAnd && kind != Kind::kOfEntity && !CanFail(*expr) &&
-      !ReadsAggregate(*expr) && expr->ByteSizeLong() <= kMostNameBytes) {
-    name = expr->SerializeAsString();
-    hash = Checksum(name);
+    for (const pb::Expr& part : expr->args()) parts.emplace_back(&part);
   }
 }
 
@@ -76,7 +60,10 @@ Filter& Filter::operator=(Filter&&) noexcept = default;
 Filter::~Filter() = default;
 
 const RunFilter& Filter::For(std::size_t part) const {
-  if (!parts_[part]) parts_[part] = std::make_unique<RunFilter>(*condition_, *source_, part);
+  if (!parts_[part]) {
+    parts_[part] = std::make_unique<RunFilter>(*condition_, *source_, part);
+    parts_[part]->UseIndexes(*source_, part, *parts_[part]);
+  }
   return *parts_[part];
 }
 

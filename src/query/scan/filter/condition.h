@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "base/error.h"
@@ -22,7 +21,7 @@ struct Condition {
   enum class Kind : std::uint8_t { kAnd, kOr, kNot, kColumnInSet, kOfEntity, kAny };
 
   // `expr` must outlive this. Null is always true.
-  explicit Condition(const pb::Expr* expr, bool is_conjunct = true);
+  explicit Condition(const pb::Expr* expr);
 
   // Of a kColumnInSet. They are found once for all the runs that share a codebook.
   [[nodiscard]] std::shared_ptr<const CodeSet> CodesOf(const fragment::LevelView& level) const;
@@ -31,9 +30,6 @@ struct Condition {
   Kind kind = Kind::kAnd;
   std::vector<Condition> parts;
   std::optional<ValueFilter> set;
-  // Empty unless runs may keep its mask. Only a short conjunct that the rows alone settle has them.
-  std::string name;
-  std::uint64_t hash = 0;
 
  private:
   std::shared_ptr<std::atomic<std::shared_ptr<const CodeSet>>> codes_;

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/work.h"
+#include "fragment/row_index.h"
 #include "query/scan/values.h"
 
 namespace shellcube::query::scan {
@@ -19,6 +20,14 @@ using Kind = Condition::Kind;
 // Each takes its own comparisons, so more are looked up by value.
 constexpr int kMostComparedRanges = 6;
 constexpr double kFormulaCost = 32;
+// What an index takes: to be found, for each listed row, for each word of a code's bitmap, and for
+// each word of the result.
+constexpr double kIndexNs = 1000;
+constexpr double kListedRowNs = 0.7;
+constexpr double kBitmapWordNs = 0.5;
+constexpr double kResultWordNs = 0.7;
+// The codes that are asked for have about so many times their share of the rows.
+constexpr double kUsualSkew = 4;
 
 Word* Copy(const Word* mask, std::size_t words) {
   Word* copy = Take<Word>(words);
@@ -27,10 +36,10 @@ Word* Copy(const Word* mask, std::size_t words) {
 }
 
 void MatchMask(const Word* __restrict passing, std::span<const std::uint32_t> numbers,
-               Word* __restrict masks) {
+               Word* __restrict masks, Word flip = 0) {
   const std::size_t count = numbers.size();
 #pragma GCC unroll 4
-  for (std::size_t i = 0; i < count; ++i) masks[i] &= passing[numbers[i]];
+  for (std::size_t i = 0; i < count; ++i) masks[i] &= passing[numbers[i]] ^ flip;
 }
 
 Verdict Opposite(Verdict verdict) { return static_cast<Verdict>(2 - std::to_underlying(verdict)); }
@@ -75,82 +84,6 @@ RunFilter::RunFilter(const Condition& condition, Source& source, std::size_t par
       verdicts_(source.is_of_entities ? 1 : source.entities.slice.parts()[part].fragments.size(),
                 Verdict::kSome) {
   CheckpointNowAndThen();
-  const fragment::Run* run =
-      source.is_of_entities ? nullptr : source.entities.slice.parts()[part].run.get();
-  if (condition.name.empty() || run == nullptr || run->masks() == nullptr) {
-    Bind(source, part);
-    return;
-  }
-  fragment::MaskSlot& slot = run->masks()->For(condition.hash);
-  std::shared_ptr<const fragment::KeptMask> mask = slot.Find(condition.name, condition.hash);
-  if (!mask) {
-    Bind(source, part);
-    std::size_t words = 0;
-    for (const auto& [verdict, fragment] : std::views::zip(verdicts_, run->fragments())) {
-      words += verdict == Verdict::kSome ? WordsFor(fragment.rows) : 0;
-    }
-    if (words != 0)
-      mask = slot.MakeIfDue(condition.hash, words, [&] { return MakeMask(source, part); });
-  }
-  if (mask) BindMask(std::move(mask), run->fragments());
-  slot_ = &slot;
-}
-
-fragment::KeptMask RunFilter::MakeMask(Source& source, std::size_t part) const {
-  fragment::KeptMask made{.condition = condition_->name, .bytes_a_row = cost_};
-  const ScratchFrame frame;
-  auto* numbers = Take<std::uint32_t>(kBlockWords);
-  auto* tiles = Take<std::uint32_t>(kBlockWords);
-  Word* masks = Take<Word>(kBlockWords);
-  Strip strip{
-      .piece = static_cast<std::uint32_t>(std::ranges::find(source.pieces(), part, &Piece::part) -
-                                          source.pieces().begin())};
-  for (const auto& [verdict, fragment] :
-       std::views::zip(verdicts_, source.entities.slice.parts()[part].fragments)) {
-    auto& own = made.fragments.emplace_back(verdict == Verdict::kAll ? fragment.rows : 0,
-                                            made.words.size());
-    if (verdict == Verdict::kSome) made.words.resize(own.first_word + WordsFor(fragment.rows));
-    for (std::size_t row = 0; verdict == Verdict::kSome && row < fragment.rows;) {
-      Checkpoint();
-      strip.end = ListWords(fragment.tile_ends, row, kBlockWords, numbers, tiles, masks);
-      SC_CHECK(Apply({.source = source,
-                      .strips = {&strip, 1},
-                      .numbers = numbers,
-                      .tiles = tiles,
-                      .words = strip.end},
-                     masks));
-      own.rows += fragment::CountBits(masks, strip.end);
-      for (std::size_t i = 0; i < strip.end; ++i)
-        made.words[own.first_word + numbers[i]] |= masks[i];
-    }
-    ++strip.piece;
-  }
-  return made;
-}
-
-void RunFilter::BindMask(std::shared_ptr<const fragment::KeptMask> mask,
-                         std::span<const fragment::Fragment> fragments) {
-  test_ = Test::kMask;
-  mask_ = std::move(mask);
-  double passing = 0;
-  double undecided = 1;
-  is_clustered_ = false;
-  for (auto [verdict, own, fragment] : std::views::zip(verdicts_, mask_->fragments, fragments)) {
-    verdict = own.rows == 0 ? Verdict::kNone
-                            : (own.rows == fragment.rows ? Verdict::kAll : Verdict::kSome);
-    is_clustered_ |= verdict == Verdict::kAll;
-    if (verdict != Verdict::kSome) continue;
-    __builtin_prefetch(&mask_->words[own.first_word]);
-    passing += own.rows;
-    undecided += fragment.rows;
-  }
-  cost_ = 1.0 / 8;
-  share_ = passing / undecided;
-  can_fail_ = false;
-}
-
-void RunFilter::Bind(Source& source, std::size_t part) {
-  const Condition& condition = *condition_;
   if (condition.kind == Kind::kColumnInSet) {
     BindColumn(source, part);
   } else if (condition.kind != Kind::kOfEntity && condition.kind != Kind::kAny) {
@@ -161,6 +94,57 @@ void RunFilter::Bind(Source& source, std::size_t part) {
     cost_ = kFormulaCost;
     can_fail_ = true;
   }
+}
+
+bool RunFilter::UseIndexes(Source& source, std::size_t part, const RunFilter& whole) {
+  if (test_ == Test::kCodes) return UseIndex(source, part, whole);
+  bool has_used = false;
+  for (RunFilter& each : parts_) has_used |= each.UseIndexes(source, part, whole);
+  if (has_used) OrderParts();
+  return has_used;
+}
+
+bool RunFilter::UseIndex(Source& source, std::size_t part, const RunFilter& whole) {
+  const fragment::Run& run = *source.entities.slice.parts()[part].run;
+  const fragment::LevelView& level = *column_->parts[part].level;
+  const std::span codes = codes_->few();
+  if (run.indexes() == nullptr || codes.empty() || source.bitmaps_left == 0) return false;
+
+  double words = 0;
+  double spared_ns = -kIndexNs;
+  for (const auto [number, fragment] : std::views::enumerate(run.fragments())) {
+    const bool is_read = On(number) == Verdict::kSome && whole.On(number) == Verdict::kSome;
+    const auto own = static_cast<double>(WordsFor(fragment.rows));
+    words += own;
+    spared_ns += own * ((is_read ? codes_->WordNs(level.width) : 0) - kResultWordNs);
+  }
+  const double likely_rows = kUsualSkew * std::min(share_, 1 - share_) * 64 * words;
+  const double likely_ns = std::min(kListedRowNs * likely_rows,
+                                    kBitmapWordNs * words * static_cast<double>(codes.size()));
+  if (likely_ns >= spared_ns) return false;
+  const auto index = run.indexes()->Get(column_->id, level, run.fragments(), spared_ns - likely_ns);
+  if (!index) return false;
+  const auto [rows, listed_rows, bitmaps] = index->Measure(codes);
+  const double marking_ns = (kListedRowNs * static_cast<double>(listed_rows)) +
+                            (kBitmapWordNs * words * static_cast<double>(bitmaps));
+  if (marking_ns >= spared_ns) return false;
+
+  --source.bitmaps_left;
+  test_ = Test::kBitmap;
+  is_inverted_ = codes_->is_inverted();
+  first_words_.reserve(verdicts_.size() + 1);
+  first_words_.push_back(0);
+  for (const fragment::Fragment& fragment : run.fragments()) {
+    first_words_.push_back(first_words_.back() + WordsFor(fragment.rows));
+  }
+  bitmap_.resize(first_words_.back());
+  index->Mark(codes, bitmap_.data());
+  source.stats.bytes_read += (4 * listed_rows) + (sizeof(Word) * bitmap_.size() * bitmaps);
+  if (rows == 0) std::ranges::fill(verdicts_, is_inverted_ ? Verdict::kAll : Verdict::kNone);
+  const double marked = static_cast<double>(rows) / static_cast<double>(run.rows());
+  share_ = is_inverted_ ? 1 - marked : marked;
+  cost_ = 1.0 / 8;
+  return true;
 }
 
 void RunFilter::BindParts(Source& source, std::size_t part) {
@@ -178,8 +162,12 @@ void RunFilter::BindParts(Source& source, std::size_t part) {
   }
   if (test_ == Test::kNot) std::ranges::transform(verdicts_, verdicts_.begin(), Opposite);
   JoinEntities(source.entities.size());
-  if (test_ == Test::kEntities) return;
+  if (test_ != Test::kEntities) OrderParts();
+}
 
+void RunFilter::OrderParts() {
+  const bool is_and = test_ == Test::kAll;
+  cost_ = 0;
   double all = 1;  // The share that passes every part of an AND, or fails every other kind's.
   for (const RunFilter& each : parts_) {
     cost_ += each.cost_;
@@ -327,14 +315,11 @@ Status RunFilter::Apply(const Block& block, Word* mask) const {
   const Verdict verdict = verdicts_[fragment];
   if (verdict == Verdict::kNone) std::fill_n(mask, block.words, 0);
   if (verdict != Verdict::kSome) return {};
-  if (slot_ != nullptr)
-    slot_->Note(condition_->hash, block.words, mask_ ? mask_->bytes_a_row : cost_);
   const ScratchFrame frame;
   switch (test_) {
-    case Test::kMask:
-      source.stats.bytes_read += sizeof(Word) * block.words;
-      MatchMask(&mask_->words[mask_->fragments[fragment].first_word], {block.numbers, block.words},
-                mask);
+    case Test::kBitmap:
+      MatchMask(&bitmap_[first_words_[fragment]], {block.numbers, block.words}, mask,
+                is_inverted_ ? ~Word{0} : 0);
       return {};
     case Test::kAll:
       for (const RunFilter& part : parts_) {

@@ -1,4 +1,4 @@
-// A condition as one run answers it: from its zones, from a mask that it keeps, once for each
+// A condition as one run answers it: from its zones, from an index, once for each
 // entity, or row by row.
 #pragma once
 
@@ -8,7 +8,6 @@
 #include <span>
 #include <vector>
 
-#include "fragment/kept_masks.h"
 #include "query/scan/filter/condition.h"
 
 namespace shellcube::query::scan {
@@ -17,6 +16,10 @@ class RunFilter {
  public:
   // Both must outlive this.
   RunFilter(const Condition& condition, Source& source, std::size_t part);
+
+  // Finds rows by the run's indexes where that is quicker than reading those that `whole`, of which
+  // this is a part, leaves undecided. Returns whether it used any.
+  bool UseIndexes(Source& source, std::size_t part, const RunFilter& whole);
 
   [[nodiscard]] Verdict On(std::size_t fragment) const { return verdicts_[fragment]; }
   // What must all hold, in the order in which to apply it.
@@ -35,14 +38,12 @@ class RunFilter {
     kValues,
     kEntities,
     kFormula,
-    kMask
+    kBitmap
   };
 
-  void Bind(Source& source, std::size_t part);
-  void BindMask(std::shared_ptr<const fragment::KeptMask> mask,
-                std::span<const fragment::Fragment> fragments);
-  fragment::KeptMask MakeMask(Source& source, std::size_t part) const;
   void BindParts(Source& source, std::size_t part);
+  void OrderParts();
+  bool UseIndex(Source& source, std::size_t part, const RunFilter& whole);
   void BindColumn(Source& source, std::size_t part);
   void BindLevel(Source& source, std::size_t part, const fragment::LevelView& level);
   void BindMeasure(const fragment::MeasureView& measure);
@@ -65,13 +66,13 @@ class RunFilter {
   bool can_fail_ = false;
 
   std::vector<RunFilter> parts_;
-  fragment::MaskSlot* slot_ = nullptr;  // Null unless the run may keep its mask.
-  std::shared_ptr<const fragment::KeptMask> mask_;
   SliceColumn* column_ = nullptr;
   std::shared_ptr<const CodeSet> codes_;
   absl::InlinedVector<ElementRange, 2> ranges_;
-  bool is_inverted_ = false;   // Rows pass that are outside the ranges.
-  WorkVector<Word> entities_;  // Whether each of whole tiles passes.
+  bool is_inverted_ = false;              // Rows pass that are outside the ranges, or the bitmap.
+  WorkVector<Word> entities_;             // Whether each of whole tiles passes.
+  WorkVector<Word> bitmap_;               // Of rows, as an index numbers them.
+  std::vector<std::size_t> first_words_;  // In that, of each fragment.
 };
 
 }  // namespace shellcube::query::scan
