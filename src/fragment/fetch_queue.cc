@@ -1,96 +1,64 @@
 #include "fragment/fetch_queue.h"
 
 #include <algorithm>
-#include <array>
-#include <bit>
-#include <span>
 
 namespace shellcube::fragment {
 namespace {
 
-struct Queue {
-  std::array<ChosenLines, 256> lists;
-  std::size_t next = 0;
-  std::size_t size = 0;
-  std::size_t lines = 0;  // At most so many were queued since the last FetchRest.
-  std::size_t calls = 0;
-  std::size_t calls_before = 0;
-  std::size_t lines_a_call = 0;
-};
+// More would not stay in the second-level cache until they are used.
+constexpr std::size_t kQueuedLines = 3072;
 
-constinit thread_local Queue queue;
+constinit thread_local std::array<const char*, kQueuedLines + Trickle::kMostLines> room{};
 
 template <std::size_t kWidth>
-void Fetch(const ChosenLines& lines, std::size_t words) {
+const char** ListAs(const ChosenLines lines, std::size_t most, const char** __restrict out) {
   constexpr std::size_t kLineRows = 64 / kWidth;
+  const std::size_t words = std::min(lines.size, most / kWidth);
+  const auto at = [&](std::size_t i, std::size_t line) {
+    return static_cast<const char*>(lines.data) + (64 * kWidth * lines.words[i]) + (64 * line);
+  };
   if (lines.masks == nullptr || kWidth == 1) {
-#pragma GCC unroll 4
-    for (const std::size_t number : std::span(lines.words, words)) {
-      const char* word = static_cast<const char*>(lines.data) + (64 * kWidth * number);
-      for (std::size_t line = 0; line < kWidth; ++line) __builtin_prefetch(word + (64 * line));
-      asm("");  // The compiler would drop a loop that only prefetches.
+    for (std::size_t i = 0; i < words; ++i) {
+      for (std::size_t line = 0; line < kWidth; ++line) *out++ = at(i, line);
     }
-    return;
+    return out;
   }
   for (std::size_t i = 0; i < words; ++i) {
-    const char* word = static_cast<const char*>(lines.data) + (64 * kWidth * lines.words[i]);
     for (std::size_t line = 0; line < kWidth; ++line) {
-      const void* at = word + (64 * line);
-      if constexpr (kWidth > 1) {
-        asm("" : "+r"(at));  // Keeps the compiler from a branch, which would be mispredicted.
-        at = (lines.masks[i] >> (kLineRows * line)) << (64 - kLineRows) != 0 ? at : &lines;
-        asm("" : "+r"(at));
-      }
-      __builtin_prefetch(at);
+      *out = at(i, line);
+      const Word rows = (lines.masks[i] >> (kLineRows * line)) & (~Word{0} >> (64 - kLineRows));
+      std::size_t is_wanted = rows != 0 ? 1 : 0;
+      asm("" : "+r"(is_wanted));  // Keeps the compiler from a branch, which would be mispredicted.
+      out += is_wanted;
     }
   }
+  return out;
 }
 
-void FetchFirst(const ChosenLines& lines, std::size_t words) {
-  if (lines.width == 1) return Fetch<1>(lines, words);
-  if (lines.width == 2) return Fetch<2>(lines, words);
-  lines.width == 4 ? Fetch<4>(lines, words) : Fetch<8>(lines, words);
+// Returns where the list ends.
+const char** List(const ChosenLines& lines, std::size_t most, const char** out) {
+  if (lines.width == 1) return ListAs<1>(lines, most, out);
+  if (lines.width == 2) return ListAs<2>(lines, most, out);
+  return lines.width == 4 ? ListAs<4>(lines, most, out) : ListAs<8>(lines, most, out);
 }
 
 }  // namespace
 
-void FetchNow(const ChosenLines& lines) { FetchFirst(lines, lines.size); }
-
-void FetchLater(const ChosenLines& lines) {
-  Queue& own = queue;
-  if (own.size == own.lists.size()) return FetchNow(lines);
-  own.lists[own.size++] = lines;
-  own.lines += lines.width * lines.size;
-  own.lines_a_call = 0;
-}
-
-void FetchSome() {
-  Queue& own = queue;
-  ++own.calls;
-  if (own.next == own.size) return;
-  if (own.lines_a_call == 0) own.lines_a_call = (own.lines / (own.calls_before + 1)) + 8;
-  for (std::size_t left = own.lines_a_call; left >= 8 && own.next < own.size;) {
-    ChosenLines& lines = own.lists[own.next];
-    const std::size_t words = std::min(left >> std::countr_zero(lines.width), lines.size);
-    FetchFirst(lines, words);
-    left -= words * lines.width;
-    lines.words += words;
-    if (lines.masks != nullptr) lines.masks += words;
-    lines.size -= words;
-    own.next += lines.size == 0 ? 1 : 0;
+void FetchNow(const ChosenLines& lines) {
+  std::array<const char*, 128> first;  // NOLINT(*-member-init)
+  const char** end = List(lines, first.size(), first.data());
+  for (const char** line = first.data(); line != std::min(end, &first[24]); ++line) {
+    __builtin_prefetch(*line);
+    asm("");  // The compiler would drop a loop that only prefetches.
   }
 }
 
-void FetchRest() {
-  Queue& own = queue;
-  for (; own.next < own.size; ++own.next) FetchNow(own.lists[own.next]);
-  own.calls_before = own.calls;
-  ForgetFetches();
+void FetchLater(const ChosenLines& lines) {
+  auto& [next, end] = Trickle::queued;
+  if (next >= end) ForgetFetches();
+  end = List(lines, &room[kQueuedLines] - end, end);
 }
 
-void ForgetFetches() {
-  Queue& own = queue;
-  own.next = own.size = own.lines = own.calls = 0;
-}
+void ForgetFetches() { Trickle::queued = {.next = room.data(), .end = room.data()}; }
 
 }  // namespace shellcube::fragment

@@ -1,10 +1,10 @@
-// Brings memory into the cache a few lines at a time, from inside other work.
+// Brings memory into the cache a line at a time, from inside other work.
 //
-// A core has only so many reads in flight. Asking for a block's worth at once stops it until they
-// have all arrived, whereas a trickle arrives while it computes.
+// A core has only a few dozen reads in flight, and waits or drops any more that it is asked for. A
+// trickle of one line in about 3 ns arrives while it computes.
 #pragma once
 
-#include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -21,28 +21,56 @@ struct ChosenLines {
   std::size_t size = 0;
 };
 
+// Fetches the first few.
 void FetchNow(const ChosenLines& lines);
-
-// Queues them for this thread. Their lists must last until FetchRest or ForgetFetches.
+// Queues them for this thread, as far as there is room.
 void FetchLater(const ChosenLines& lines);
-
-// Kernels call this about every tenth of a microsecond.
-void FetchSome();
-
-// Fetches all that is queued, and paces the calls that follow by those since it was last called.
-void FetchRest();
 void ForgetFetches();
 
-// Calls step(0) to step(count - 1), each of which takes about a cycle.
+// A kernel has one while it runs, which keeps the thread's place in its queue in registers.
+class Trickle {
+ public:
+  struct Queued {
+    const char** next;
+    const char** end;
+  };
+
+  Trickle() : own_(queued) {}
+  Trickle(const Trickle&) = delete;
+  Trickle& operator=(const Trickle&) = delete;
+  ~Trickle() { queued.next = own_.next; }
+
+  template <std::size_t kLines = 1>
+  [[gnu::always_inline]] void Fetch() {
+    static_assert(kLines <= kMostLines);
+    if (own_.next >= own_.end) return;
+#pragma GCC unroll 16
+    for (std::size_t line = 0; line < kLines; ++line) __builtin_prefetch(own_.next[line]);
+    own_.next += kLines;
+  }
+
+  static constexpr std::size_t kMostLines = 16;
+  static inline constinit thread_local Queued queued{};
+
+ private:
+  Queued own_;
+};
+
+// For other kernels, about every twentieth of a microsecond.
+inline void FetchSome() { Trickle().Fetch<Trickle::kMostLines>(); }
+
+// Calls step(0) to step(count - 1), each of which takes a cycle or two.
 template <class Step>
 [[gnu::always_inline]] inline void WhileFetching(std::size_t count, const Step step) {
-  constexpr std::size_t kSteps = 256;
-  for (std::size_t begin = 0; begin < count; begin += kSteps) {
-    FetchSome();
-    const std::size_t end = std::min(count, begin + kSteps);
+  Trickle trickle;
+  std::size_t done = 0;
+  for (; done + 8 <= count; done += 8) {
+    trickle.Fetch();
 #pragma GCC unroll 8
-    for (std::size_t i = begin; i < end; ++i) step(i);
+    for (std::size_t i = 0; i < 8; ++i) step(done + i);
   }
+#pragma GCC unroll 1
+  for (; done < count; ++done) step(done);
 }
 
 }  // namespace shellcube::fragment

@@ -1,13 +1,10 @@
 #include "query/scan/chosen_words.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <bit>
 #include <numeric>
 
 #include "base/work.h"
-#include "fragment/fetch_queue.h"
 
 namespace shellcube::query::scan {
 namespace {
@@ -17,6 +14,8 @@ using fragment::WordsFor;
 
 // Fewer would keep a block's arrays in the first-level cache, but each block has its set-up.
 constexpr std::size_t kHandedRows = 4096;
+// The lines of this block and the next then fit the second-level cache.
+constexpr std::size_t kHandedWords = 512;
 // A band's distinct counts then stay in the cache, while each piece still gives a few lines.
 constexpr std::size_t kBandRows = 16384;
 
@@ -134,7 +133,7 @@ void ChosenWords::PutInBands(std::size_t band_tiles) {
 std::vector<Block> ChosenWords::CutBlocks(std::size_t band_tiles,
                                           std::vector<Strip>& strips) const {
   // Each block adds at most one strip, and all but a band's last are full.
-  strips.reserve((2 * strips_.size()) + (rows_ / kHandedRows) + (size_ / kBlockWords) + 1);
+  strips.reserve((2 * strips_.size()) + (rows_ / kHandedRows) + (size_ / kHandedWords) + 1);
   std::vector<Block> blocks;
   blocks.reserve(strips.capacity());
   const Word* masks = masks_.get();
@@ -145,7 +144,7 @@ std::vector<Block> ChosenWords::CutBlocks(std::size_t band_tiles,
                     .size = size};
     for (std::size_t at = begin; at < end;) {
       if (blocks.empty() || blocks.back().band != band || rows >= kHandedRows ||
-          blocks.back().words == kBlockWords) {
+          blocks.back().words == kHandedWords) {
         blocks.push_back({.source = source_,
                           .strips = {strips.data() + strips.size(), 0},
                           .numbers = &numbers_[at],
@@ -156,7 +155,7 @@ std::vector<Block> ChosenWords::CutBlocks(std::size_t band_tiles,
       }
       Block& block = blocks.back();
       const std::size_t first = at;
-      const std::size_t last = std::min<std::size_t>(end, at + kBlockWords - block.words);
+      const std::size_t last = std::min<std::size_t>(end, at + kHandedWords - block.words);
       while (at < last && rows < kHandedRows) {
         const std::size_t words = std::min(last - at, ((kHandedRows - rows) / 64) + 8);
         rows += fragment::CountBits(masks + at, words);
@@ -183,7 +182,6 @@ Result<bool> ChosenWords::HandOn(bool in_bands, Take take) {
   const std::vector<Block> blocks = CutBlocks(band_tiles, strips);
   strips_.clear();
   size_ = rows_ = 0;
-  const absl::Cleanup forget = fragment::ForgetFetches;
   for (const Block& block : blocks) {
     SC_TRY(Check());
     source_.BeginBlock(block);

@@ -110,15 +110,13 @@ void SetBitsOfBytes(std::span<const std::uint32_t> positions, std::uint8_t* bits
   std::array<std::uint32_t, kStep> bytes;  // NOLINT(*-member-init)
   std::array<std::uint32_t, kStep> masks;  // NOLINT(*-member-init)
   for (std::size_t done = 0; done < positions.size(); done += kStep) {
-    fragment::FetchSome();
     const std::size_t some = std::min(kStep, positions.size() - done);
     const std::uint32_t* own = &positions[done];
     for (std::size_t i = 0; i < some; ++i) {
       bytes[i] = own[i] / 8;
       masks[i] = 1U << (own[i] % 8);
     }
-#pragma GCC unroll 8
-    for (std::size_t i = 0; i < some; ++i) bits[bytes[i]] |= masks[i];
+    fragment::WhileFetching(some, [&, bits](std::size_t i) { bits[bytes[i]] |= masks[i]; });
   }
 }
 
@@ -259,9 +257,14 @@ std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> tabl
 }
 
 void JoinIndexes(Indexes indexes, std::size_t n, std::uint32_t* out) {
-  for (std::size_t i = 0; i < n; i += hn::Lanes(kNumbers)) {
-    hn::StoreU(IndexesAt(indexes, i), kNumbers, out + i);
+  std::size_t i = 0;
+  for (fragment::Trickle trickle; i + 32 <= n; i += 32) {
+    trickle.Fetch();
+    for (std::size_t lane = 0; lane < 32; lane += hn::MaxLanes(kNumbers)) {
+      hn::StoreU(IndexesAt(indexes, i + lane), kNumbers, out + i + lane);
+    }
   }
+  for (; i < n; i += hn::Lanes(kNumbers)) hn::StoreU(IndexesAt(indexes, i), kNumbers, out + i);
 }
 
 // Calls `use` with each vector of values and its position. `pad` stands in past the end.
@@ -269,6 +272,13 @@ template <class Use>
 HWY_INLINE void ForEachVector(const std::int64_t* values, std::size_t n, std::int64_t pad,
                               Use use) {
   std::size_t i = 0;
+  for (fragment::Trickle trickle; i + 16 <= n; i += 16) {
+    trickle.Fetch();
+#pragma GCC unroll 8
+    for (std::size_t lane = 0; lane < 16; lane += hn::MaxLanes(kInts)) {
+      use(hn::LoadU(kInts, values + i + lane), i + lane);
+    }
+  }
   for (; i + hn::Lanes(kInts) <= n; i += hn::Lanes(kInts)) use(hn::LoadU(kInts, values + i), i);
   if (i < n) use(hn::LoadNOr(hn::Set(kInts, pad), kInts, values + i, n - i), i);
 }

@@ -176,7 +176,7 @@ void Source::Fetch(SliceColumn& column, const Block& block,
 }
 
 void Source::BeginBlock(const Block& block) {
-  fragment::FetchRest();
+  fragment::ForgetFetches();
   if (block.next == nullptr) return;
   for (SliceColumn* column : fetched_) Fetch(*column, *block.next, fragment::FetchLater);
 }

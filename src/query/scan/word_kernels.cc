@@ -6,6 +6,7 @@
 #include <cstring>
 #include <type_traits>
 
+#include "fragment/fetch_queue.h"
 #include "fragment/unpacked.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -63,8 +64,11 @@ HWY_INLINE void ForEachFetched(const ArrayWords& array, Use use) {
   const auto* data = static_cast<const T*>(array.data);
   const std::uint32_t* words = array.words;
   const std::uint32_t first = array.first_word;
-  for (std::size_t i = 0, size = array.size; i < size; ++i)
+  fragment::Trickle trickle;
+  for (std::size_t i = 0, size = array.size; i < size; ++i) {
+    trickle.Fetch<(sizeof(T) + 1) / 2>();
     use(i, data + (64UZ * (words[i] - first)));
+  }
 }
 
 template <class Use>
@@ -382,7 +386,8 @@ bool PaysToShuffle(std::size_t rows_a_word) {
 
 void MakeShuffles(const Word* masks, std::size_t words, WordShuffle* HWY_RESTRICT out) {
   const auto* bytes = reinterpret_cast<const std::uint8_t*>(masks);
-  for (WordShuffle& shuffle : std::span(out, words)) {
+  for (fragment::Trickle trickle; WordShuffle& shuffle : std::span(out, words)) {
+    trickle.Fetch();
     std::size_t end = 0;
     for (std::size_t part = 0; part < 4; ++part, bytes += 2) {
       const unsigned low = bytes[0];
@@ -426,8 +431,10 @@ HWY_INLINE std::size_t ShuffleAll(const ArrayWords& array, const WordShuffle* sh
     count += std::exchange(held, 0);
   };
   const ArrayWords own = array;
+  fragment::Trickle trickle;
   for (std::size_t i = 0; i < own.size; widen()) {
     for (; i < own.size && held < kRoom; held += shuffles[i++].ends.back()) {
+      trickle.Fetch();
       const T* elements =
           static_cast<const T*>(own.data) + (64UZ * (own.words[i] - own.first_word));
 #pragma GCC unroll 4
@@ -464,7 +471,9 @@ HWY_INLINE void ListRowsBy(const std::uint32_t* words, const std::uint32_t* tile
                            const Word* masks, std::size_t size, std::uint32_t* rows,
                            std::uint32_t* entities) {
   const hn::CappedTag<std::uint32_t, 4> d;
+  fragment::Trickle trickle;
   for (std::size_t i = 0, listed = 0; i < size; ++i) {
+    trickle.Fetch();
     Word mask = masks[i];
     const std::uint32_t first = 64 * words[i];
     const auto entity = hn::Set(d, kTileEntities * tiles[i]);
@@ -618,13 +627,11 @@ template <class T, class Out>
 void PickAs(const void* data, std::span<const std::uint32_t> rows, std::uint32_t first_row,
             Out* __restrict out) {
   const auto* elements = static_cast<const T*>(data);
-  const std::size_t count = rows.size();
-#pragma GCC unroll 8
-  for (std::size_t i = 0; i < count; ++i) {
-    Out element = elements[rows[i] - first_row];
+  fragment::WhileFetching(rows.size(), [=](std::size_t i) {
+    Out element = elements[std::size_t{rows[i]} - first_row];
     asm("" : "+r"(element));  // Keeps the compiler from making a gather of it.
     out[i] = element;
-  }
+  });
 }
 
 }  // namespace

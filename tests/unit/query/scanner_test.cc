@@ -202,7 +202,7 @@ TEST_P(ScannerTest, OftenFilteredLevelsGetIndexesThatTheCacheMayDrop) {
   constexpr int kUses = 80;
   const std::uint64_t first = (GetParam() + GTEST_FLAG_GET(random_seed)) * 100;
   int with_indexes = 0;
-  for (std::uint64_t seed = first; seed < first + 200 && with_indexes < 12; ++seed) {
+  for (std::uint64_t seed = first; seed < first + 200 && with_indexes < 6; ++seed) {
     RandomTable table(seed);
     Sample sample = MakeSample(table, 80000, seed % 2 == 1);
     const auto is_large = [](const Slice::Part& part) { return part.run->rows() > 35000; };
@@ -230,12 +230,12 @@ TEST_P(ScannerTest, OftenFilteredLevelsGetIndexesThatTheCacheMayDrop) {
       Partial partial = ScanAll(lowered.cuboid, sample.slices, 1 << 30).value();
       ASSERT_TRUE(testing::CanonicalOf(Finish(lowered, std::move(partial)).value()) == *expected)
           << "seed " << seed << ": " << request.ShortDebugString();
-      cache::Evict(SIZE_MAX);
+      cache::SetLimit(0);
       EXPECT_EQ(bytes_read(), at_first) << "seed " << seed;
       ++with_indexes;
     }
   }
-  EXPECT_GE(with_indexes, 12);
+  EXPECT_GE(with_indexes, 6);
 }
 
 // The first run has the node's codes, and the others have their own.

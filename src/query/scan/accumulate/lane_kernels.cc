@@ -37,7 +37,9 @@ HWY_INLINE void PutTerm(const LaneTerm& term, std::size_t first, std::size_t row
   };
   const auto moved = [&](auto some) HWY_ATTR { return hn::Add(hn::Shl(some, shift), constant); };
   const auto each_vector = [&](auto sum_at) HWY_ATTR {
+    fragment::Trickle trickle;
     for (std::size_t row = 0; row < rows; row += 32) {
+      trickle.Fetch();
 #pragma GCC unroll 16
       for (std::size_t i = 0; i < 32; i += hn::MaxLanes(d)) {
         hn::Store(sum_at(row + i), d, out + row + i);
@@ -118,7 +120,8 @@ HWY_INLINE void Scatter(const LaneRows* lanes, const std::uint32_t* ids, std::si
   const hn::CappedTag<std::uint64_t, kLanes> d;
   constexpr std::size_t kWidth = hn::MaxLanes(d);
   std::size_t row = 0;
-  for (; row + 8 <= rows; row += 8) {
+  for (fragment::Trickle trickle; row + 8 <= rows; row += 8) {
+    trickle.Fetch();
 #pragma GCC unroll 8
     for (std::size_t i = 0; i < 8; i += kWidth) {
       for (std::size_t lane = 0; lane < kLanes; lane += kWidth) {
@@ -146,7 +149,6 @@ HWY_NOINLINE void AddToLanesOf(std::span<const LaneTerm> terms, const std::uint3
   }
   HWY_ALIGN std::array<LaneRows, kLanes> lanes;  // NOLINT(*-member-init)
   for (std::size_t first = 0; first < rows; first += kStepRows) {
-    fragment::FetchSome();
     const std::size_t some = std::min(kStepRows, rows - first);
     auto starts = constants;
     for (const LaneTerm& term : terms) {
