@@ -24,7 +24,7 @@ struct alignas(64) BlockOf : std::array<T, kBlockRows + kSpareBytes> {};
 using Byte = std::uint8_t;
 
 constexpr bool kExpandsBytes = HWY_TARGET <= HWY_AVX3_DL;
-alignas(64) constexpr std::array<Byte, PlaneBytes(kBlockRows) + kSpareBytes> kZeros{};
+alignas(64) constexpr std::array<Byte, kBlockRows + kSpareBytes> kZeros{};
 
 // Bit b of in[p][j] becomes bit p of out[b][j]. The last vector goes first, so where the outputs
 // are side by side, what it writes past the end of one is then overwritten.
@@ -96,8 +96,7 @@ void Split64(const std::uint64_t* numbers, std::size_t n, unsigned low, unsigned
   Split(numbers, n, low, bits, out);
 }
 
-// The `index`th byte of each number, and then zeros.
-HWY_INLINE void JoinPlanes(const PackedBlock& block, std::size_t index, Byte* out) {
+void JoinPlanes(const PackedBlock& block, std::size_t index, Byte* out) {
   const std::size_t stride = PlaneBytes(block.count);
   std::array<const Byte*, 8> from;
   std::array<Byte*, 8> to;
@@ -160,15 +159,37 @@ HWY_INLINE void LookUpBytes(const Byte* table, std::size_t size, const Byte* in,
 template <class T>
 HWY_INLINE void JoinBytes(const BlockOf<Byte>* bytes, std::size_t count, T base, Word words,
                           T* HWY_RESTRICT out) {
-  const Lanes<T> d;
-  EachWord(words, [&](std::size_t row) HWY_ATTR {
-#pragma GCC unroll 4
-    for (std::size_t at = row; at < row + 64; at += hn::Lanes(d)) {
-      auto number = LoadWidened(d, &bytes[count - 1][at]);
-      for (std::size_t byte = count - 1; byte-- > 0;) {
-        number = hn::Or(hn::ShiftLeft<8>(number), LoadWidened(d, &bytes[byte][at]));
+  const Lanes<Byte> d;
+  std::array<const Byte*, sizeof(T)> from;
+  for (std::size_t byte = 0; byte < sizeof(T); ++byte) {
+    from[byte] = byte < count ? bytes[byte].data() : kZeros.data();
+  }
+  const auto join = [&](std::size_t row, std::size_t first, void* joined) HWY_ATTR {
+    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
+      const auto load = [&](std::size_t byte)
+                            HWY_ATTR { return hn::LoadU(d, from[first + byte] + row + lane); };
+      auto* to = static_cast<Byte*>(joined);
+      if constexpr (sizeof(T) == 2) {
+        hn::StoreInterleaved2(load(0), load(1), d, to + (2 * lane));
+      } else {
+        hn::StoreInterleaved4(load(0), load(1), load(2), load(3), d, to + (4 * lane));
       }
-      hn::StoreU(hn::Add(number, hn::Set(d, base)), d, out + at);
+    }
+  };
+  EachWord(words, [&](std::size_t row) HWY_ATTR {
+    if constexpr (sizeof(T) < 8) {
+      join(row, 0, out + row);
+    } else {
+      alignas(64) std::array<std::array<std::uint32_t, 64>, 2> halves;
+      join(row, 0, halves[0].data());
+      join(row, 4, halves[1].data());
+      const Lanes<T> wide;
+#pragma GCC unroll 8
+      for (std::size_t at = 0; at < 64; at += hn::Lanes(wide)) {
+        const auto number = hn::Or(LoadWidened(wide, &halves[0][at]),
+                                   hn::ShiftLeft<32>(LoadWidened(wide, &halves[1][at])));
+        hn::StoreU(hn::Add(number, hn::Set(wide, base)), wide, out + row + at);
+      }
     }
   });
 }
@@ -194,13 +215,14 @@ HWY_INLINE void Elements(const PackedBlock& block, Word words, T* HWY_RESTRICT o
   const std::size_t count = std::max(PlaneBytes(block.planes.size()), 1UZ);
   if constexpr (sizeof(T) == 1) {
     if (count == 1) {
-      JoinPlanes(block, 0, out);
+      HWY_NAMESPACE::JoinPlanes(block, 0, out);
       if (block.table == nullptr) return;
       return LookUpBytes(block.table_bytes, 1UZ << block.planes.size(), out, words, out);
     }
   }
   std::array<BlockOf<Byte>, std::max(sizeof(T), 3UZ)> bytes;
-  for (std::size_t byte = 0; byte < count; ++byte) JoinPlanes(block, byte, bytes[byte].data());
+  for (std::size_t byte = 0; byte < count; ++byte)
+    HWY_NAMESPACE::JoinPlanes(block, byte, bytes[byte].data());
   const auto* table = static_cast<const T*>(block.table);
   if (table != nullptr && count > 2) {
     return LookUpWide<std::uint32_t>(bytes.data(), count, table, words, out);
@@ -265,6 +287,22 @@ HWY_INLINE void ExpandWord(const T* in, Word present, T other, T* HWY_RESTRICT o
                                   hn::LoadU(bytes, kSpreads<T>[bits].data()));
       hn::StoreU(hn::Xor(hn::BitCast(d, spread), fill), d, out + lane);
       in += hwy::PopCount(bits);
+    }
+  } else if constexpr (HWY_TARGET == HWY_AVX2) {
+    const Lanes<T> d;
+    const hn::Repartition<std::uint32_t, decltype(d)> halves;
+    // Each of four bits, twice.
+    static constexpr std::array<Byte, 16> kDoubled{0x00, 0x03, 0x0c, 0x0f, 0x30, 0x33, 0x3c, 0x3f,
+                                                   0xc0, 0xc3, 0xcc, 0xcf, 0xf0, 0xf3, 0xfc, 0xff};
+#pragma GCC unroll 16
+    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
+      const Word bits = present >> lane;
+      const auto spread =
+          Rearrange(halves, hn::BitCast(halves, hn::LoadU(d, in)), kByteTables.set_before,
+                    sizeof(T) == 4 ? bits : kDoubled[bits % 16]);
+      hn::StoreU(hn::IfThenElse(MaskFromWord(d, bits), hn::BitCast(d, spread), hn::Set(d, other)),
+                 d, out + lane);
+      in += CountChosen(d, bits);
     }
   } else {
     ScatterWord(in, present, other, out);
@@ -344,6 +382,7 @@ namespace shellcube::fragment {
 namespace {
 HWY_EXPORT(Split32);
 HWY_EXPORT(Split64);
+HWY_EXPORT(JoinPlanes);
 HWY_EXPORT(UnpackBlock);
 HWY_EXPORT(PackBitmap);
 HWY_EXPORT(UnpackBitmap);
@@ -357,6 +396,10 @@ void ToPlanes(std::span<const std::uint32_t> numbers, unsigned low, unsigned bit
 void ToPlanes(std::span<const std::uint64_t> numbers, unsigned low, unsigned bits,
               std::uint8_t* out) {
   HWY_DYNAMIC_DISPATCH(Split64)(numbers.data(), numbers.size(), low, bits, out);
+}
+
+void JoinPlanes(const PackedBlock& block, std::size_t index, std::uint8_t* out) {
+  HWY_DYNAMIC_DISPATCH(JoinPlanes)(block, index, out);
 }
 
 Word UnpackBlock(const PackedBlock& block, Word words, std::size_t width, void* out) {

@@ -40,6 +40,9 @@ struct PackedBlock {
   std::uint64_t base = 0;  // Is added to elements of 8 bytes.
 };
 
+// Writes the `index`th byte of each number in the planes, and then a word's worth of zeros.
+void JoinPlanes(const PackedBlock& block, std::size_t index, std::uint8_t* out);
+
 // Writes an element of `width` bytes for each row of at least the `words` that have a bit, and
 // returns the words that it wrote. Requires: the planes fit the width, unless there is a table.
 Word UnpackBlock(const PackedBlock& block, Word words, std::size_t width, void* out);

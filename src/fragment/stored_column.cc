@@ -26,6 +26,10 @@ std::size_t ArrayBytes(std::size_t rows, std::size_t width) {
   return (64 * WordsFor(rows) * width) + kSpareBytes;
 }
 
+std::size_t RowsOf(const Fragment& fragment, std::size_t block) {
+  return std::min(kBlockRows, fragment.rows - (block * kBlockRows));
+}
+
 std::shared_ptr<char> MakeArray(std::size_t bytes) {
   std::size_t room = bytes + kLineBytes;
   auto block = MakeWorkArray<char>(room);
@@ -86,14 +90,16 @@ Result<StoredColumn> StoredColumn::OfLevel(const RunFile& file, std::span<const 
   }
 
   const std::size_t width = column.width_ = WidthFor(std::ranges::max(elements));
-  column.table_bytes_at_ = width == 1 ? 0 : width * elements.size();
-  column.table_.resize(std::max(column.table_bytes_at_ + (256 * width), elements.size()));
-  ByWidth(width, [&]<class T>(T) {
-    std::ranges::copy(elements, reinterpret_cast<T*>(column.table_.data()));
-  });
+  column.table_bytes_at_ = width == 1 ? 0 : width * 64 * WordsFor(elements.size());
+  const std::size_t bytes =
+      std::max(column.table_bytes_at_ + (256 * width), elements.size()) + kSpareBytes;
+  column.table_ = MakeArray(bytes);
+  char* table = column.table_.get();
+  std::fill(table + (width * elements.size()), table + bytes, 0);
+  ByWidth(width, [&]<class T>(T) { std::ranges::copy(elements, reinterpret_cast<T*>(table)); });
   for (std::size_t byte = 0; width > 1 && byte < width; ++byte) {
     std::ranges::transform(elements | std::views::take(256),
-                           &column.table_[column.table_bytes_at_ + (256 * byte)],
+                           table + column.table_bytes_at_ + (256 * byte),
                            [&](std::uint32_t element) { return element >> (8 * byte); });
   }
   return column;
@@ -108,6 +114,7 @@ Status StoredColumn::AddStream(const RunFile& file, const pb::RunStream& stream,
     return Damaged("a column is out of bounds");
   }
   file_ = body.data();
+  bits_ += bits;
   streams_.push_back(
       {.data = file_ + stream.offset(), .ends = ends.data(), .salt = stream.salt(), .bits = bits});
   return {};
@@ -181,23 +188,22 @@ Status StoredColumn::Verify() const {
   return {};
 }
 
-Word StoredColumn::Unpack(std::size_t fragment, std::size_t block, Word words, void* out) const {
-  // NOLINTBEGIN(*-member-init): they are written before they are read.
+struct StoredColumn::CheckedBlock {
+  CheckedBlock() {}  // NOLINT(*-member-init, *-equals-default): Load writes before it reads.
+
   alignas(kLineBytes) std::array<std::uint8_t, kMostBlockBytes + kSpareBytes> copy;
   std::array<Word, kBlockWords + 8> present;
   std::array<const std::uint8_t*, 64> planes;
-  // NOLINTEND(*-member-init)
-  PackedBlock packed{.rows = std::min(kBlockRows, fragments_[fragment].rows - (block * kBlockRows)),
+};
+
+PackedBlock StoredColumn::Load(std::size_t fragment, std::size_t block,
+                               CheckedBlock& checked) const {
+  auto& [copy, present, planes] = checked;
+  PackedBlock packed{.rows = RowsOf(fragments_[fragment], block),
                      .common = common_,
-                     .table = table_.empty() ? nullptr : table_.data(),
-                     .table_bytes = table_.data() + table_bytes_at_,
+                     .table = table_.get(),
+                     .table_bytes = reinterpret_cast<std::uint8_t*>(table_.get()) + table_bytes_at_,
                      .base = base_};
-  if (derive_) {
-    const Status derived =
-        derive_(fragment, block, {static_cast<std::int64_t*>(out), 64 * WordsFor(packed.rows)});
-    if (!derived) throw Work::Stopped(derived.error());
-    return ~Word{0};
-  }
   const auto check = [&](bool is_sound) {
     if (!is_sound) throw Work::Stopped(DamageAt(streams_[0], fragment));
   };
@@ -231,7 +237,24 @@ Word StoredColumn::Unpack(std::size_t fragment, std::size_t block, Word words, v
     skipped = 0;
   }
   packed.planes = std::span(planes).subspan(first);
-  return UnpackBlock(packed, words, width_, out);
+  return packed;
+}
+
+Word StoredColumn::Unpack(std::size_t fragment, std::size_t block, Word words, void* out) const {
+  if (derive_) {
+    const std::size_t rows = 64 * WordsFor(RowsOf(fragments_[fragment], block));
+    const Status derived = derive_(fragment, block, {static_cast<std::int64_t*>(out), rows});
+    if (!derived) throw Work::Stopped(derived.error());
+    return ~Word{0};
+  }
+  CheckedBlock checked;
+  return UnpackBlock(Load(fragment, block, checked), words, width_, out);
+}
+
+void StoredColumn::Match(std::size_t fragment, std::size_t block, const NumberSet& set,
+                         Word* out) const {
+  CheckedBlock checked;
+  MatchBlock(Load(fragment, block, checked), set, out);
 }
 
 std::shared_ptr<const char> StoredColumn::UnpackWhole(std::size_t fragment) const {
@@ -243,20 +266,44 @@ std::shared_ptr<const char> StoredColumn::UnpackWhole(std::size_t fragment) cons
   return array;
 }
 
+std::size_t StoredColumn::StoredBytes(std::size_t fragment) const {
+  std::size_t bytes = 0;
+  for (const Stream& stream : streams_) bytes += stream.Of(fragment).size();
+  return bytes;
+}
+
 void StoredColumn::Credit(std::size_t fragment, double uses) const {
   constexpr double kNsARow = 0.02;  // Against reading the unpacked array from memory.
   constexpr double kNsALookUp = 0.25;
-  std::size_t stored = 0;
-  unsigned bits = 0;
-  for (const Stream& stream : streams_) {
-    stored += stream.Of(fragment).size();
-    bits += stream.bits;
-  }
+  const std::size_t stored = StoredBytes(fragment);
   // Longer codes are translated one at a time.
-  const std::size_t look_ups = !table_.empty() && bits > 8 ? 8 * stored / bits : 0;
+  const std::size_t look_ups = table_ && bits_ > 8 ? 8 * stored / bits_ : 0;
   const double saving_ns = CopyingNs(stored) + (kNsARow * fragments_[fragment].rows) +
                            (kNsALookUp * static_cast<double>(look_ups));
   kept_->slot(fragment).Credit(cache::Worth(uses * saving_ns));
+}
+
+bool StoredColumn::IsWorthKeepingForMatches(std::size_t fragment) const {
+  constexpr double kNsAnUnpackedByte = 0.06;  // To bring it from memory and test it.
+  if (kept_ == nullptr) return false;
+  const std::size_t bytes = ArrayBytes(fragments_[fragment].rows, width_);
+  const double saving_ns =
+      CopyingNs(StoredBytes(fragment)) - (kNsAnUnpackedByte * static_cast<double>(bytes));
+  cache::AnySlot& slot = kept_->slot(fragment);
+  if (saving_ns <= 0 || slot.is_full()) return false;
+  slot.Credit(cache::Worth(saving_ns));
+  // It must first have lost about as much as unpacking it would take.
+  constexpr double kFillingNsAByte = 0.2;
+  return slot.worth() > cache::Worth(kFillingNsAByte * static_cast<double>(bytes)) &&
+         slot.MakeRoom(bytes);
+}
+
+void StoredColumn::Announce(std::size_t fragment) const {
+  for (const Stream& stream : streams_) {
+    const std::string_view stored = stream.Of(fragment);
+    WillRead(stored);
+    FetchLines(stored.data(), stored.size() / BlocksOf(fragment));
+  }
 }
 
 BlockReader StoredColumn::Open(std::size_t fragment) const {
@@ -278,11 +325,7 @@ BlockReader StoredColumn::Open(std::size_t fragment) const {
   if (is_by_entity_) {
     reader.whole_ = UnpackWhole(fragment);
   } else {
-    for (const Stream& stream : streams_) {
-      const std::string_view stored = stream.Of(fragment);
-      WillRead(stored);
-      FetchLines(stored.data(), stored.size() / BlocksOf(fragment));
-    }
+    Announce(fragment);
   }
   return reader;
 }
@@ -327,7 +370,7 @@ const void* BlockReader::Unpack(std::size_t block, Word words) {
 }
 
 BlockReader ColumnView::Open(std::size_t fragment) const {
-  if (!arrays || arrays.get()[fragment] == nullptr) return stored->Open(fragment);
+  if (!IsUnpacked(fragment)) return stored->Open(fragment);
   // Counting a use takes far longer than the rest of this, so only a random few count, for more.
   constexpr std::uint64_t kUsesACount = 8;
   static constinit thread_local std::uint64_t uses = 0;

@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "fragment/kept_fragments.h"
+#include "fragment/plane_match.h"
 #include "fragment/run_file.h"
 #include "fragment/unpacked.h"
 
@@ -45,8 +46,20 @@ class StoredColumn {
 
   [[nodiscard]] std::size_t width() const { return width_; }
 
-  // These two throw as BlockReader::Read does, and read the file whatever is kept.
+  // Of a stored number.
+  [[nodiscard]] unsigned bits() const { return bits_; }
+  // A level's element for each stored number, as an array of a BlockReader.
+  [[nodiscard]] const void* elements() const { return table_.get(); }
+
+  // Counts a use of a fragment that Match could serve. Returns whether the cache would now keep it.
+  [[nodiscard]] bool IsWorthKeepingForMatches(std::size_t fragment) const;
+  // Says that its blocks are about to be read.
+  void Announce(std::size_t fragment) const;
+
+  // These three throw as BlockReader::Read does, and read the file whatever is kept.
   [[nodiscard]] BlockReader Open(std::size_t fragment) const;
+  // As MatchBlock.
+  void Match(std::size_t fragment, std::size_t block, const NumberSet& set, Word* out) const;
   // Every row's element, from the first fragment to the last.
   template <class T>
   void ReadAll(T* out) const;
@@ -69,6 +82,8 @@ class StoredColumn {
     }
   };
 
+  struct CheckedBlock;
+
   Status AddStream(const RunFile& file, const pb::RunStream& stream, unsigned bits);
   [[nodiscard]] std::size_t BlocksOf(std::size_t fragment) const;
   // With its checksum. It is empty if the stream's list of blocks is wrong.
@@ -78,6 +93,8 @@ class StoredColumn {
   // Returns the bytes of `out` that the block has.
   std::size_t CopyChecked(const Stream& stream, std::size_t fragment, std::size_t block,
                           std::span<std::uint8_t> out) const;
+  [[nodiscard]] std::size_t StoredBytes(std::size_t fragment) const;
+  PackedBlock Load(std::size_t fragment, std::size_t block, CheckedBlock& checked) const;
   Word Unpack(std::size_t fragment, std::size_t block, Word words, void* out) const;
   [[nodiscard]] std::shared_ptr<const char> UnpackWhole(std::size_t fragment) const;
 
@@ -89,7 +106,8 @@ class StoredColumn {
   bool is_by_entity_ = false;
   std::uint64_t common_ = 0;
   std::uint64_t base_ = 0;
-  WorkVector<std::uint8_t> table_;  // As a PackedBlock's, and then its `table_bytes`.
+  unsigned bits_ = 0;
+  std::shared_ptr<char> table_;  // As a PackedBlock's, and then its `table_bytes`.
   std::size_t table_bytes_at_ = 0;
   Derive derive_;
 };

@@ -72,6 +72,9 @@ struct ColumnView {
   // Each fragment's array if that was in memory when the view was made. Null if none was.
   std::shared_ptr<const char* const> arrays;
 
+  [[nodiscard]] bool IsUnpacked(std::size_t fragment) const {
+    return arrays && arrays.get()[fragment] != nullptr;
+  }
   // It counts as a use for the cache, and may fill that. It throws as BlockReader::Read does.
   [[nodiscard]] BlockReader Open(std::size_t fragment) const;
 

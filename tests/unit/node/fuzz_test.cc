@@ -9,6 +9,7 @@
 #include "fragment/random_facts.h"
 #include "fragment/run.h"
 #include "fragment/run_builder.h"
+#include "fragment/stored_column.h"
 #include "net/frames.h"
 #include "query/merge/finish.h"
 #include "query/scanner.h"
@@ -60,14 +61,35 @@ pb::Expr ColumnExpr(const pb::ColumnSchema& column) {
   return expr;
 }
 
+// Whether each row's number is in a range, and in a list.
+std::string Matches(const fragment::StoredColumn& column, std::size_t fragment, std::size_t block,
+                    std::size_t rows) {
+  using fragment::NumberSet;
+  std::vector<NumberSet> sets;
+  if (column.bits() <= 32) sets.push_back({.ranges = {{.low = 1, .high = 1000}}});
+  if (column.bits() <= NumberSet::kMostListedBits) {
+    sets.push_back(NumberSet::Of(WorkVector<fragment::Word>(64, Mix(1)), column.bits()));
+  }
+  std::string all;
+  for (const NumberSet& set : sets) {
+    std::vector<fragment::Word> matches(fragment::WordsFor(fragment::kBlockRows) + 8);
+    column.Match(fragment, block, set, matches.data());
+    for (std::size_t row = 0; row < rows; ++row)
+      all += fragment::TestBit(matches.data(), row) ? '1' : '0';
+  }
+  return all;
+}
+
 Result<std::string> Elements(const fragment::Run& run) {
   std::string all;
   const auto add = [&](const fragment::ColumnView& view) {
     for (const auto& [index, fragment] : std::views::enumerate(run.fragments())) {
       fragment::BlockReader reader = view.Open(index);
       for (std::size_t row = 0; row < fragment.rows; row += fragment::kBlockRows) {
-        all.append(static_cast<const char*>(reader.Read(row / fragment::kBlockRows)),
-                   view.width * std::min(fragment::kBlockRows, fragment.rows - row));
+        const std::size_t block = row / fragment::kBlockRows;
+        const std::size_t rows = std::min(fragment::kBlockRows, fragment.rows - row);
+        all += Matches(*view.stored, index, block, rows);
+        all.append(static_cast<const char*>(reader.Read(block)), view.width * rows);
       }
     }
   };

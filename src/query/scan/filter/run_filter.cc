@@ -311,7 +311,7 @@ Status RunFilter::Apply(const Block& block, Word* mask) const {
   CheckpointNowAndThen();
   Source& source = block.source;
   const Strip& strip = block.strips[0];
-  const std::size_t fragment = source.pieces()[strip.piece].fragment;
+  const auto [run, fragment] = source.pieces()[strip.piece];
   const Verdict verdict = verdicts_[fragment];
   if (verdict == Verdict::kNone) std::fill_n(mask, block.words, 0);
   if (verdict != Verdict::kSome) return {};
@@ -335,11 +335,16 @@ Status RunFilter::Apply(const Block& block, Word* mask) const {
       fragment::Intersect(mask, failing, true, block.words, mask);
       return {};
     }
-    case Test::kCodes:
+    case Test::kCodes: {
+      const auto match = [&](const ArrayWords& array, Word* some) { codes_->Match(array, some); };
+      if (packed_.Apply(*column_->parts[run].level, match, block, mask)) return {};
       source.Read(*column_, block, strip, mask,
-                  [&](const ArrayWords& array, auto at) { codes_->Match(array, mask + at); });
+                  [&](const ArrayWords& array, auto at) { match(array, mask + at); });
       return {};
+    }
     case Test::kRanges:
+      if (packed_.Apply(*column_->parts[run].measure, ranges_, is_inverted_, block, mask))
+        return {};
       source.Read(*column_, block, strip, mask, [&](const ArrayWords& array, auto at) {
         MatchRanges(array, ranges_, is_inverted_, mask + at);
       });

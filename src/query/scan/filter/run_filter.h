@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "query/scan/filter/condition.h"
+#include "query/scan/filter/packed_filter.h"
 
 namespace shellcube::query::scan {
 
@@ -67,6 +68,7 @@ class RunFilter {
 
   std::vector<RunFilter> parts_;
   SliceColumn* column_ = nullptr;
+  mutable PackedFilter packed_;
   std::shared_ptr<const CodeSet> codes_;
   absl::InlinedVector<ElementRange, 2> ranges_;
   bool is_inverted_ = false;              // Rows pass that are outside the ranges, or the bitmap.
