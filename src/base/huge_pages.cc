@@ -1,5 +1,6 @@
 #include "base/huge_pages.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <sys/mman.h>
@@ -10,6 +11,7 @@
 #include <fstream>
 #include <ranges>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace shellcube {
@@ -20,9 +22,10 @@ constexpr std::uintptr_t kHugeBytes = 2 << 20;
 constexpr std::uintptr_t kLeastHeapBytes = 32 << 20;  // More than a stack.
 constexpr double kLeastShare = 0.5;
 
-// Where each of the heap's huge pages would begin.
-std::vector<std::uintptr_t> HeapPages() {
-  std::vector<std::uintptr_t> pages;
+using Mappings = std::vector<std::pair<std::uintptr_t, std::uintptr_t>>;
+
+Mappings HeapMappings() {
+  Mappings mappings;
   std::ifstream maps("/proc/self/maps");
   for (std::string line; std::getline(maps, line);) {
     // The bounds, rights, offset, device and inode.
@@ -36,6 +39,21 @@ std::vector<std::uintptr_t> HeapPages() {
         end - begin < kLeastHeapBytes || end - begin > kMostHeapBytes) {
       continue;
     }
+    mappings.emplace_back(begin, end);
+  }
+  return mappings;
+}
+
+void Advise(const Mappings& mappings, bool is_huge) {
+  for (const auto& [begin, end] : mappings) {
+    madvise(reinterpret_cast<void*>(begin), end - begin, is_huge ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+  }
+}
+
+// Where each of their huge pages would begin.
+std::vector<std::uintptr_t> PagesOf(const Mappings& mappings) {
+  std::vector<std::uintptr_t> pages;
+  for (auto [begin, end] : mappings) {
     for (begin += -begin % kHugeBytes; begin + kHugeBytes <= end; begin += kHugeBytes) {
       pages.push_back(begin);
     }
@@ -52,14 +70,22 @@ double ResidentShare(std::uintptr_t begin) {
 
 }  // namespace
 
+void PageJoiner::SetGrowing(bool is_growing) {
+  if (std::exchange(is_growing_, is_growing) || is_growing) Advise(HeapMappings(), is_growing);
+}
+
 void PageJoiner::Join(std::chrono::milliseconds time) {
   const auto deadline = std::chrono::steady_clock::now() + time;
+  const Mappings heap = HeapMappings();
   std::vector<std::uintptr_t> wanted;
-  for (const std::uintptr_t page : HeapPages()) {
+  for (const std::uintptr_t page : PagesOf(heap)) {
     const double share = ResidentShare(page);
     if (share < 1) joined_.erase(page);
     if (share >= kLeastShare && !joined_.contains(page)) wanted.push_back(page);
   }
+  if (wanted.empty()) return;
+  Advise(heap, true);  // The opposite advice forbids joining.
+  const absl::Cleanup restore = [&] { Advise(heap, is_growing_); };
   // Each call waits for every processor, so neighbours share one.
   constexpr std::uintptr_t kMostTogether = 16 * kHugeBytes;
   const auto go_together = [](std::uintptr_t a, std::uintptr_t b) {

@@ -9,16 +9,19 @@
 
 namespace shellcube {
 
-// Turns into huge pages those parts of the heap that are mostly in memory anyway. Advising the
-// whole heap would instead have the kernel bring back what is freed. Before Linux 6.1, or with no
-// huge page to spare, it changes nothing. Thread-safety: one owner.
+// Gives the heap huge pages. With none to spare it changes nothing. Thread-safety: one owner.
 class PageJoiner {
  public:
-  // Returns after about that long, and the next call goes on.
+  // While so, the heap's new memory begins as huge pages, which is far cheaper than joining it. But
+  // the kernel then also brings back what was freed, at a few megabytes a second.
+  void SetGrowing(bool is_growing);
+  // Turns into huge pages those parts that are mostly in memory anyway, from Linux 6.1 on. It
+  // returns after about that long, and the next call goes on.
   void Join(std::chrono::milliseconds time);
 
  private:
   absl::flat_hash_set<std::uintptr_t> joined_;
+  bool is_growing_ = false;
 };
 
 }  // namespace shellcube

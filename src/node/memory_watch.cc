@@ -24,6 +24,8 @@ constexpr std::chrono::duration<double> kIdleHalfLife = std::chrono::hours(4);
 
 // A smaller cache gains little from huge pages, and the node would no longer shrink when idle.
 constexpr std::size_t kLeastJoinedBytes = 128 << 20;
+// Between two looks. It is more than the kernel brings back meanwhile.
+constexpr std::size_t kLeastGrowthBytes = 4 << 20;
 // Of each two seconds.
 constexpr std::chrono::milliseconds kJoiningTime{100};
 
@@ -68,9 +70,11 @@ void MemoryWatch::Review(std::uint64_t stored_bytes, bool is_cold) {
   // A busy process may need the memory again, but not as much as the files do.
   const std::uint64_t held = HeldBytes();
   if (is_idle || held > options_.limit_bytes / 8 * 7 || IsPaging()) ReturnFreedMemory();
-  if (!is_idle && cache::HeldBytes() > kLeastJoinedBytes && held < options_.limit_bytes / 6 * 5) {
-    pages_.Join(kJoiningTime);
-  }
+  const bool may_spare = !is_idle && held < options_.limit_bytes / 6 * 5;
+  const std::size_t cached_before = std::exchange(cached_bytes_, cache::HeldBytes());
+  pages_.SetGrowing(may_spare && std::min(stored_bytes, cache::Limit() / 4) > kLeastJoinedBytes &&
+                    cached_bytes_ > cached_before + kLeastGrowthBytes);
+  if (may_spare && cached_bytes_ > kLeastJoinedBytes) pages_.Join(kJoiningTime);
 }
 
 }  // namespace shellcube::node

@@ -31,6 +31,7 @@ class MemoryWatch {
  private:
   const Options options_;
   std::clock_t cpu_time_ = 0;
+  std::size_t cached_bytes_ = 0;
   PageJoiner pages_;
   std::chrono::steady_clock::time_point reviewed_ = std::chrono::steady_clock::now();
 };
