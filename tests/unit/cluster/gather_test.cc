@@ -135,6 +135,24 @@ TEST(GatherSimulation, NodesShortOfMemoryReadOneCopyUnlessItsHolderFails) {
   EXPECT_THAT(simulation.queries[asked].counted, testing::Each(1));
 }
 
+TEST(GatherSimulation, NodesWithFullCachesMostlyScanTheirOwnYetASlowOneShedsLoad) {
+  Simulation simulation(16, 1);
+  simulation.stand_in_price = 2;
+  simulation.on_query_end = [&] { simulation.StartQuery(3ms); };
+  for (int client = 0; client < 250; ++client) simulation.on_query_end();
+  simulation.RunFor(5s);
+  for (std::uint32_t node = 0; node < 16; ++node) {
+    EXPECT_THAT(simulation.nodes[node].parts_read, testing::ElementsAre(node));
+  }
+
+  const std::size_t healthy = simulation.queries.size() - 250;
+  simulation.nodes[7].slowdown = 1.3;
+  simulation.RunFor(5s);
+  const std::size_t asked = simulation.queries.size();
+  simulation.RunFor(5s);
+  EXPECT_GT(simulation.queries.size() - asked, 0.95 * static_cast<double>(healthy));
+}
+
 TEST(Gather, AskersOfPiecesAllChooseTheFirstHolderThatAnswers) {
   const std::vector<Holders> parts = {{NodeId{0}, NodeId{1}}, {NodeId{1}, NodeId{2}}};
   const Time now = Time() + 1h;
