@@ -33,6 +33,7 @@ class CheckedCopy {
 
   // As Make, unless one is kept. Requires: `stored` is the same part each time.
   [[nodiscard]] std::shared_ptr<const char> Get(std::string_view stored, IsSound is_sound);
+  [[nodiscard]] bool is_kept() const { return slot_.is_full(); }
 
  private:
   cache::Slot<char> slot_;

@@ -164,23 +164,49 @@ Result<query::GroupTable> ReadCells(const CubeFile& file, std::uint32_t group,
   return table;
 }
 
+std::vector<std::pair<const CubeFile*, std::optional<int>>> PartsOf(
+    std::span<const std::shared_ptr<const CubeFile>> files, std::uint32_t group) {
+  std::vector<std::pair<const CubeFile*, std::optional<int>>> parts;
+  for (const auto& file : files) {
+    if (group < kFirstLearnedId) {
+      parts.emplace_back(file.get(), std::nullopt);
+    } else if (const auto stored = file->Group(group)) {
+      for (int part = 0; part < (*stored)->cuboids_size(); ++part)
+        parts.emplace_back(file.get(), part);
+    }
+  }
+  return parts;
+}
+
 }  // namespace
+
+std::vector<std::string_view> MissingParts(std::span<const std::shared_ptr<const CubeFile>> files,
+                                           std::uint32_t group, const pb::Cuboid& cuboid) {
+  std::vector<std::string_view> ranges;
+  if (!query::Validate(cuboid) || !IsOfCells(cuboid)) return ranges;
+  for (const auto& [file, part] : PartsOf(files, group)) {
+    const auto stored = file->Group(group);
+    if (!stored) continue;
+    const std::vector<std::uint32_t> levels = ColumnsOf((*stored)->axes());
+    const auto is_measure = [&](std::uint32_t id) { return !std::ranges::contains(levels, id); };
+    for (const pb::GroupingSet& set : cuboid.sets()) {
+      std::vector<std::uint32_t> keys;
+      AddKeyColumns(cuboid, set, is_measure, keys);
+      if (const auto range = file->Missing(group, keys, part); !range.empty())
+        ranges.push_back(range);
+    }
+  }
+  return ranges;
+}
 
 Result<query::Partial> Answer(std::span<const std::shared_ptr<const CubeFile>> files,
                               std::uint32_t group, std::uint64_t facts, const pb::Cuboid& cuboid) {
   SC_TRY(query::Validate(cuboid));
   if (!IsOfCells(cuboid)) return Fail(code::kProtocol, "a mini-cube can't answer this request");
-  std::vector<std::pair<const CubeFile*, std::optional<int>>> parts;
   std::int64_t counted = 0;
   for (const auto& file : files) {
     if (file->HasGivenUp(group)) return Fail(kLacking, "a mini-cube was given up for its size");
-    if (group < kFirstLearnedId) {
-      parts.emplace_back(file.get(), std::nullopt);
-    } else if (const auto stored = file->Group(group)) {
-      counted += (*stored)->facts();
-      for (int part = 0; part < (*stored)->cuboids_size(); ++part)
-        parts.emplace_back(file.get(), part);
-    }
+    if (const auto stored = file->Group(group)) counted += (*stored)->facts();
   }
   if (group >= kFirstLearnedId && std::cmp_not_equal(counted, facts)) {
     return Fail(kLacking, std::format("a cuboid counts {} of {} facts", counted, facts));
@@ -188,7 +214,7 @@ Result<query::Partial> Answer(std::span<const std::shared_ptr<const CubeFile>> f
   query::Partial partial;
   for (const pb::GroupingSet& set : cuboid.sets()) {
     std::vector<query::GroupTable> tables;
-    for (const auto& [file, part] : parts)
+    for (const auto& [file, part] : PartsOf(files, group))
       tables.push_back(SC_TRY(ReadCells(*file, group, part, cuboid, set)));
     partial.tables.push_back(
         query::MergeTables(set.keys().size(), query::KindsOf(cuboid, set), tables));

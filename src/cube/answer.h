@@ -18,4 +18,8 @@ namespace shellcube::cube {
 Result<query::Partial> Answer(std::span<const std::shared_ptr<const CubeFile>> files,
                               std::uint32_t group, std::uint64_t facts, const pb::Cuboid& cuboid);
 
+// The parts of the files that Answer would read, since the cache lacks them.
+std::vector<std::string_view> MissingParts(std::span<const std::shared_ptr<const CubeFile>> files,
+                                           std::uint32_t group, const pb::Cuboid& cuboid);
+
 }  // namespace shellcube::cube

@@ -212,6 +212,16 @@ Result<CuboidReader> CubeFile::Read(std::uint32_t group, std::span<const std::ui
   return reader;
 }
 
+std::string_view CubeFile::Missing(std::uint32_t group, std::span<const std::uint32_t> keys,
+                                   std::optional<int> part) const {
+  const auto& groups = directory_.groups();
+  const auto stored = std::ranges::find(groups, group, &pb::StoredGroup::group);
+  if (stored == groups.end()) return {};
+  if (!part) part = SmallestCovering(*stored, keys);
+  if (!part || copies_[stored - groups.begin()][*part].is_kept()) return {};
+  return file_.view.substr(stored->cuboids(*part).offset(), stored->cuboids(*part).bytes());
+}
+
 std::optional<int> SmallestCovering(const pb::StoredGroup& group,
                                     std::span<const std::uint32_t> keys) {
   std::optional<int> best;

@@ -91,6 +91,9 @@ class CubeFile {
   // cuboid.
   [[nodiscard]] Result<CuboidReader> Read(std::uint32_t group, std::span<const std::uint32_t> keys,
                                           std::optional<int> part = {}) const;
+  // What that would read of the file. It is empty if the cache has it, or Read would refuse.
+  [[nodiscard]] std::string_view Missing(std::uint32_t group, std::span<const std::uint32_t> keys,
+                                         std::optional<int> part) const;
 
  private:
   Bytes file_;

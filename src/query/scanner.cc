@@ -28,6 +28,22 @@ namespace shellcube::query {
 
 using scan::Selection;
 
+namespace {
+
+// Steps can't start again once they have given rows, so all their scans ask beforehand.
+Status AwaitSources(const relation::Plan& plan, const relation::Sources& sources,
+                    const HasParts& has_parts) {
+  for (const relation::StepPlan& step : plan.steps()) {
+    if (!step.pass || step.origin >= sources.slices.size()) continue;
+    for (const auto& slice : sources.slices[step.origin]) {
+      SC_TRY(scan::AwaitPass(*step.pass, {.slice = *slice, .has_parts = &has_parts}));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
 ScanStats& ScanStats::operator+=(const ScanStats& more) {
   fragments_read += more.fragments_read;
   fragments_skipped += more.fragments_skipped;
@@ -219,17 +235,18 @@ Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& can
                                 const HasParts* has_parts) {
   if (steps_) {
     const std::shared_ptr<const Slice> borrowed(std::shared_ptr<void>(), &slice);
-    return Scan({.id = slice.id(), .slices = {{borrowed}}}, cancelled);
+    return Scan({.id = slice.id(), .slices = {{borrowed}}}, cancelled, has_parts);
   }
   return slice.rows() != 0 && Wants(slice.id()) ? ScanFacts(slice, cancelled, has_parts)
                                                 : ScanStats();
 }
 
 Result<ScanStats> Scanner::Scan(const relation::Sources& sources,
-                                const std::atomic<bool>& cancelled) {
+                                const std::atomic<bool>& cancelled, const HasParts* has_parts) {
   SC_CHECK(steps_ != nullptr);
   ScanStats stats;
   if (!Wants(sources.id)) return stats;
+  if (has_parts != nullptr) SC_TRY(AwaitSources(*plan_->steps, sources, *has_parts));
   SC_TRY(steps_->Run(sources, cancelled, stats, [&](const Slice& rows) -> Result<bool> {
     SC_TRY(ScanFacts(rows, cancelled));
     return !impl_->is_full();

@@ -62,11 +62,11 @@ class Scanner {
   // Looks at `cancelled` every few thousand rows. After an error the scanner holds part of a
   // slice, so it must be dropped with everything in it.
   // But if it fails because `has_parts` said no, it holds none of the slice, and may try again.
-  // It doesn't ask about what steps read, nor what participant sets are made from.
   Result<ScanStats> Scan(const Slice& slice, const std::atomic<bool>& cancelled,
                          const HasParts* has_parts = nullptr);
   // The same, for a cuboid whose steps read more than its own table. Requires: it has steps.
-  Result<ScanStats> Scan(const relation::Sources& sources, const std::atomic<bool>& cancelled);
+  Result<ScanStats> Scan(const relation::Sources& sources, const std::atomic<bool>& cancelled,
+                         const HasParts* has_parts = nullptr);
 
   [[nodiscard]] std::size_t memory_bytes() const;
   Partial Finish() &&;

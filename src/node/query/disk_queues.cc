@@ -111,7 +111,7 @@ void DiskQueues::Read(const ShardReading& shard, const std::vector<std::string_v
     std::vector<std::string_view> own = PartsIn(file.mapping->view(), ranges);
     if (!own.empty()) by_disk[file.disk].push_back(std::move(own));
   }
-  if (by_disk.empty()) by_disk.try_emplace(shard->files.front().disk);  // They are of a spill.
+  SC_CHECK(!by_disk.empty());
   const auto outcome = std::make_shared<Outcome>(by_disk.size(), std::move(done));
   for (auto& [disk, files] : by_disk) {
     const auto read = [shard, files = std::move(files)] {

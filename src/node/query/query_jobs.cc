@@ -152,26 +152,28 @@ class ScanJob final : public QueryJob {
     SC_TRY(work.status());
     ShardFetch& fetch = fetches_[step];
     SC_TRY(fetch.Open());
-    SC_TRY(slices_.empty() ? ScanJoint(*joint_.slices[step], lane, work)
-                           : ScanShard(*slices_[step], fetch, lane, work));
+    const query::HasParts has_parts = std::bind_front(&ShardFetch::Has, &fetch);
+    const query::HasParts* asked = fetch.IsResident() ? nullptr : &has_parts;
+    SC_TRY(slices_.empty() ? ScanJoint(*joint_.slices[step], asked, lane, work)
+                           : ScanShard(*slices_[step], fetch, asked, lane, work));
     return query_.asker->CheckProgress(lane.scanner->memory_bytes());
   }
 
-  Status ScanShard(CachedShard& shard, ShardFetch& fetch, Lane& lane, Work& work) {
+  Status ScanShard(CachedShard& shard, const ShardFetch& fetch, const query::HasParts* asked,
+                   Lane& lane, Work& work) {
     const ShardReading open = SC_TRY(fetch.first());
     if (!open->slice) return Fail(code::kProtocol, "a cube fragment was named as a slice");
-    const query::HasParts has_parts = std::bind_front(&ShardFetch::Has, &fetch);
-    const auto scan = [&, asked = fetch.IsResident() ? nullptr : &has_parts](query::Scanner& own) {
+    const auto scan = [&](query::Scanner& own) {
       return own.Scan(*open->slice, query_.asker->cancelled(), asked);
     };
     return shard.Vouch(*open, Read(scan, open->slice->id(), shard.key(), &*open, lane, work));
   }
 
-  Status ScanJoint(const JointSlice& joint, Lane& lane, Work& work) {
+  Status ScanJoint(const JointSlice& joint, const query::HasParts* asked, Lane& lane, Work& work) {
     if (!lane.reader) lane.reader.emplace(*joint_.network);
     const auto sources = SC_TRY(lane.reader->Open(joint, source_names_, joint_.supplied));
     const auto scan = [&](query::Scanner& own) {
-      return own.Scan(sources, query_.asker->cancelled());
+      return own.Scan(sources, query_.asker->cancelled(), asked);
     };
     return lane.reader->Vouch(Read(scan, sources.id, joint.description.shards(0).key(),
                                    lane.reader->first_held(), lane, work));
@@ -226,7 +228,7 @@ class ScanJob final : public QueryJob {
 class OneStepJob final : public QueryJob {
  public:
   using Compute =
-      std::move_only_function<Result<query::Partial>(const pb::Cuboid&, const ShardFetch&, Work&)>;
+      std::move_only_function<Result<query::Partial>(const pb::Cuboid&, ShardFetch&, Work&)>;
 
   // It opens the shards first.
   OneStepJob(QueryCall query, pb::ScanReply reply, Compute compute, const CachedShards& shards = {})
@@ -263,7 +265,9 @@ class OneStepJob final : public QueryJob {
     SC_TRY(work.status());
     SC_TRY(fetch_.Open());
     cuboid_ = SC_TRY(work.Run([this] { return ParseCuboid(query_.asker->cuboid()); }));
-    return std::exchange(compute_, nullptr)(cuboid_, fetch_, work);  // Its inputs go with it.
+    Result<query::Partial> partial = compute_(cuboid_, fetch_, work);
+    if (!fetch_.must_wait()) compute_ = nullptr;  // Its inputs go with it.
+    return partial;
   }
 
   const QueryCall query_;
@@ -325,9 +329,12 @@ std::shared_ptr<QueryJob> MakeCubeJob(QueryCall call, std::shared_ptr<CachedShar
                                       std::uint32_t group, std::uint64_t facts) {
   return std::make_shared<OneStepJob>(
       std::move(call), pb::ScanReply(),
-      [fragment, group, facts](const pb::Cuboid& cuboid, const ShardFetch& fetch,
+      [fragment, group, facts](const pb::Cuboid& cuboid, ShardFetch& fetch,
                                Work& work) -> Result<query::Partial> {
         const auto open = SC_TRY(fetch.first());
+        if (!fetch.IsResident() && !fetch.Has(cube::MissingParts(open->cubes, group, cuboid))) {
+          return Fail(code::kUnavailable, "a cuboid has yet to be read from its disk");
+        }
         auto partial = work.Run([&] { return cube::Answer(open->cubes, group, facts, cuboid); });
         SC_TRY(fragment->Vouch(*open, partial.transform([](const query::Partial&) {})));
         return partial;
@@ -341,7 +348,7 @@ std::shared_ptr<QueryJob> MakeExchangeJob(QueryCall call,
                                           std::size_t memory_bytes) {
   *reply.mutable_work() = gathered.work;
   auto compute = [plan = std::move(plan), gathered = std::move(gathered), memory_bytes,
-                  asker = call.asker](const pb::Cuboid& /*whole*/, const ShardFetch& /*fetch*/,
+                  asker = call.asker](const pb::Cuboid& /*whole*/, ShardFetch& /*fetch*/,
                                       Work& work) {
     return work.Run([&]() -> Result<query::Partial> {
       query::Partial listed = SC_TRY(gathered.Merge(plan->sending, 1));
@@ -364,7 +371,7 @@ std::shared_ptr<QueryJob> MakeMergeJob(QueryCall call, cluster::Gathered gathere
   reply.mutable_last_stays()->Assign(gathered.last_stays.begin(), gathered.last_stays.end());
   return std::make_shared<OneStepJob>(
       std::move(call), std::move(reply),
-      [gathered = std::move(gathered)](const pb::Cuboid& cuboid, const ShardFetch& /*fetch*/,
+      [gathered = std::move(gathered)](const pb::Cuboid& cuboid, ShardFetch& /*fetch*/,
                                        Work& work) {
         const auto started = Clock::now();
         auto merged = work.Run([&] {

@@ -1,5 +1,6 @@
 #include "node/query/shard_fetch.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/paging.h"
@@ -19,6 +20,15 @@ auto Expect(std::future<T>& coming) {
       resume();
     };
   };
+}
+
+bool HasAny(const OpenShard& shard, std::span<const std::string_view> ranges) {
+  return std::ranges::any_of(shard.files, [&](const store::OpenFile& file) {
+    const std::string_view all = file.mapping->view();
+    return std::ranges::any_of(ranges, [&](std::string_view range) {
+      return range.begin() >= all.begin() && range.begin() < all.end();
+    });
+  });
 }
 
 }  // namespace
@@ -56,15 +66,18 @@ Status ShardFetch::Open() {
 }
 
 bool ShardFetch::IsResident() {
-  const ShardReading& open = *opened_.front();
-  auto resident = Residence::kResident;
-  if (IsPaging()) {
-    open->residence.compare_exchange_strong(resident, Residence::kUnknown);
-    return false;
+  bool are_all = true;
+  for (const Result<ShardReading>& open : opened_) {
+    auto resident = Residence::kResident;
+    if (!open || (!IsPaging() && (*open)->residence == resident)) continue;
+    are_all = false;
+    if (IsPaging()) {
+      (*open)->residence.compare_exchange_strong(resident, Residence::kUnknown);
+    } else {
+      disks_->Fill(*open);
+    }
   }
-  if (open->residence == resident) return true;
-  disks_->Fill(open);
-  return false;
+  return are_all;
 }
 
 bool ShardFetch::Has(std::vector<std::string_view> ranges) {
@@ -73,9 +86,12 @@ bool ShardFetch::Has(std::vector<std::string_view> ranges) {
   if (waits_ >= kWaitsForAQuestion * ++asked_) return true;
   ranges = Absent(std::move(ranges));
   if (ranges.empty()) return true;
+  const auto owner = std::ranges::find_if(
+      opened_, [&](const Result<ShardReading>& open) { return open && HasAny(**open, ranges); });
+  if (owner == opened_.end()) return true;  // They are of a spill or a loan.
   ++waits_;
-  wait_ = [disks = disks_, open = *opened_.front(), ranges = std::move(ranges),
-           is_wanted = IsWanted(), then = Expect(reading_)](const QueryJob::Resume& resume) {
+  wait_ = [disks = disks_, open = **owner, ranges = std::move(ranges), is_wanted = IsWanted(),
+           then = Expect(reading_)](const QueryJob::Resume& resume) {
     disks->Read(open, ranges, is_wanted, then(resume));
   };
   return false;

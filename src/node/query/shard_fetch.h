@@ -22,12 +22,12 @@ class ShardFetch {
 
   // Tries to open them all. It fails if it must wait, or if a disk failed in what Has waited for.
   Status Open();
-  // These require that it has, and are about the first shard.
+  // These require that it has.
   [[nodiscard]] Result<ShardReading> first() const { return opened_.front(); }
-  // Whether all of it is taken to be in memory, so that Has needn't be asked.
+  // Whether all that were opened are taken to be in memory, so that Has needn't be asked.
   bool IsResident();
-  // Whether these parts of its files are in memory. It says yes all the same once they have been
-  // evicted again several times, so that the step ends.
+  // Whether these parts of one shard's files are in memory. It says yes all the same once they have
+  // been evicted again several times, so that the step ends.
   bool Has(std::vector<std::string_view> ranges);
 
   [[nodiscard]] bool must_wait() const { return wait_ != nullptr; }

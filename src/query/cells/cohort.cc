@@ -122,7 +122,7 @@ Status AnswerOfEach(const scan::PassPlan& pass, const Question& question,
                     std::span<const std::size_t> positions, Finder& finder,
                     scan::Entities& entities, ScanStats& stats, absl::FunctionRef<Status()> scan) {
   const Slice& slice = entities.slice;
-  const Found found = SC_TRY(finder.Find(question, slice));
+  const Found found = SC_TRY(finder.Find(question, entities));
   if (!found.is_complete()) {
     const std::uint64_t before = stats.rows_selected;
     SC_TRY(scan());

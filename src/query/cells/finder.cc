@@ -11,7 +11,8 @@ constexpr double kCellsShare = 0.3;
 
 }  // namespace
 
-Result<Found> Finder::Find(const Question& question, const Slice& slice) {
+Result<Found> Finder::Find(const Question& question, const scan::Entities& entities) {
+  const Slice& slice = entities.slice;
   if (!SuitsCells(slice)) return Found();
   Store& store = slice.cell_store();
   auto entry = known_.find(&question);
@@ -27,12 +28,17 @@ Result<Found> Finder::Find(const Question& question, const Slice& slice) {
   if (has_changed) known.needs = NeedsOf(question, *known.uses, slice);
   if (!known.needs) return Found();
 
+  const auto await = [&](const Shape& shape) {
+    std::vector<ColumnId> levels(shape.detail.begin(), shape.detail.end());
+    for (const Levels& axis : shape.axes) levels.insert(levels.end(), axis.begin(), axis.end());
+    return scan::AwaitColumns(std::move(levels), entities);
+  };
   Found found{.needs = &*known.needs};
-  found.main = SC_TRY(store.Get(known.needs->main, slice, may_make_));
+  found.main = SC_TRY(store.Get(known.needs->main, slice, may_make_, await));
   // Most questions never get their main cells, without which the others save nothing.
   if (!found.main) return found;
   for (const Need& need : known.needs->constants) {
-    found.constants.push_back(SC_TRY(store.Get(need, slice, may_make_)));
+    found.constants.push_back(SC_TRY(store.Get(need, slice, may_make_, await)));
   }
   return found;
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "query/cells/question.h"
+#include "query/scan/pass.h"
 
 namespace shellcube::query::cells {
 
@@ -26,7 +27,7 @@ struct Found {
 class Finder {
  public:
   // The result is good until the next call. `question` must outlive this.
-  Result<Found> Find(const Question& question, const Slice& slice);
+  Result<Found> Find(const Question& question, const scan::Entities& entities);
 
   // Notes how long the facts take to answer, and how long the cells do, if they were complete.
   static void Settle(const Found& found, const Slice& slice, double facts_ns,

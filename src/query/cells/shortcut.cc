@@ -90,7 +90,7 @@ Status Shortcut::Scan(Finder& finder, const scan::Entities& entities,
   const Question& question = *plan_.question_;
   const bool may_spare_scan =
       !plan_.has_others_ || question.kind == Question::Kind::kEntitiesAndFacts;
-  const Found found = SC_TRY(finder.Find(question, slice));
+  const Found found = SC_TRY(finder.Find(question, entities));
   if (found.needs == nullptr) return scan();
   if (!found.is_complete()) {
     const std::uint64_t before = stats.rows_selected;

@@ -55,8 +55,8 @@ void Store::DropWhere(Test test) {
   for (const Kept& kept : kept_) signatures_.push_back(kept.shape.Signature());
 }
 
-Result<std::shared_ptr<const Cells>> Store::Get(const Need& need, const Slice& slice,
-                                                int& may_make) {
+Result<std::shared_ptr<const Cells>> Store::Get(const Need& need, const Slice& slice, int& may_make,
+                                                Await await) {
   // Cells outlast the statement, so it is neither charged for them nor stopped half way.
   const Work::Outside outside;
   std::unique_lock lock(mutex_);
@@ -64,7 +64,7 @@ Result<std::shared_ptr<const Cells>> Store::Get(const Need& need, const Slice& s
   std::shared_ptr<const Cells> best = Best(serving, slice);
   const Clock::time_point began = Clock::now();
   if (may_make == 0 || began < ThePool().rested.load()) return best;
-  std::optional<Task> task = TakeTask(need, serving, slice, best != nullptr);
+  std::optional<Task> task = SC_TRY(TakeTask(need, serving, slice, best != nullptr, await));
   if (!task) return best;
   lock.unlock();
   --may_make;
@@ -99,8 +99,9 @@ std::shared_ptr<const Cells> Store::Best(const Candidates& serving, const Slice&
   return nullptr;
 }
 
-std::optional<Store::Task> Store::TakeTask(const Need& need, const Candidates& serving,
-                                           const Slice& slice, bool is_served) {
+Result<std::optional<Store::Task>> Store::TakeTask(const Need& need, const Candidates& serving,
+                                                   const Slice& slice, bool is_served,
+                                                   Await await) {
   for (Kept* candidate : serving) {
     Kept& kept = *candidate;
     if (is_served && kept.shape.axes != need.shape.axes) continue;
@@ -109,6 +110,7 @@ std::optional<Store::Task> Store::TakeTask(const Need& need, const Candidates& s
     const Cells::Fit fit = cells ? cells->FitTo(slice) : Cells::Fit::kGone;
     if (fit == Cells::Fit::kSame) return std::nullopt;
     if (fit == Cells::Fit::kOther) continue;
+    SC_TRY(await(kept.shape));
     kept.is_being_made = true;
     return Task{.wanted = kept, .earlier = fit == Cells::Fit::kEarlier ? cells : nullptr};
   }
@@ -116,6 +118,7 @@ std::optional<Store::Task> Store::TakeTask(const Need& need, const Candidates& s
   const double price = kLeastPriceNs + (kPriceNsAFact * static_cast<double>(slice.rows())) +
                        (kPriceNsAByte * static_cast<double>(need.bytes));
   if (wished == wished_.end() || wished->second.unspent_ns < price) return std::nullopt;
+  SC_TRY(await(need.shape));
   wished->second.unspent_ns = 0;
   Task task{.wanted = {.shape = need.shape, .bytes = need.bytes}};
   task.wanted.slot->Credit(wished->second.worth);

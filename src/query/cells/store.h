@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <memory>
@@ -33,7 +34,10 @@ class Store {
 
   // Cells of exactly this slice's facts that serve the need, or null. While `may_make` isn't 0, it
   // takes one from that to make cells that are due, or to bring an earlier version's up to date.
-  Result<std::shared_ptr<const Cells>> Get(const Need& need, const Slice& slice, int& may_make);
+  // It first calls `await` with their shape. If that fails, so does this, and they stay due.
+  using Await = absl::FunctionRef<Status(const Shape&)>;
+  Result<std::shared_ptr<const Cells>> Get(const Need& need, const Slice& slice, int& may_make,
+                                           Await await);
 
   // Notes what these cells saved, or what cells of this shape would have.
   void Credit(const Cells& cells, double saving_ns);
@@ -74,8 +78,8 @@ class Store {
   // These require `mutex_`.
   Candidates Serving(const Need& need);  // Those with the fewest cells are first.
   static std::shared_ptr<const Cells> Best(const Candidates& serving, const Slice& slice);
-  std::optional<Task> TakeTask(const Need& need, const Candidates& serving, const Slice& slice,
-                               bool is_served);
+  Result<std::optional<Task>> TakeTask(const Need& need, const Candidates& serving,
+                                       const Slice& slice, bool is_served, Await await);
   void Put(Kept kept);
   template <class Test>
   void DropWhere(Test test);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <format>
+#include <numeric>
 #include <ranges>
 
 #include "base/work.h"
@@ -42,6 +43,11 @@ void ExcludeOtherParts(Source& source, std::span<const std::uint32_t> pieces) {
   }
 }
 
+bool Asks(const Entities& entities) {
+  return entities.has_parts != nullptr &&
+         !std::ranges::contains(entities.slice.parts(), nullptr, &Slice::Part::run);
+}
+
 Status Await(const HasParts& has_parts, std::vector<std::string_view> ranges) {
   if (has_parts(std::move(ranges))) return {};
   return Fail(code::kUnavailable, "a slice has yet to be read from its disk");
@@ -58,9 +64,8 @@ Status AwaitZones(const PassPlan& plan, const Entities& entities) {
   return Await(*entities.has_parts, std::move(ranges));
 }
 
-Status AwaitRows(const PassPlan& plan, const Source& source,
+Status AwaitRows(std::vector<ColumnId> columns, const Source& source,
                  std::span<const std::uint32_t> pieces) {
-  std::vector<ColumnId> columns = ColumnsOf(plan.cuboid);
   columns.push_back(kEntityColumn);  // So many scans need it that it is seldom missing.
   const auto are_of_one_part = [&](std::uint32_t a, std::uint32_t b) {
     return source.pieces()[a].part == source.pieces()[b].part;
@@ -79,12 +84,12 @@ Status AwaitRows(const PassPlan& plan, const Source& source,
 Status Scan(const PassPlan& plan, Source& source, const std::atomic<bool>& cancelled,
             const Consumer& consumer, std::size_t first_part) {
   if (source.pieces().empty()) return {};
-  const bool asks = source.entities.has_parts != nullptr && !source.is_of_entities;
+  const bool asks = Asks(source.entities) && !source.is_of_entities;
   if (asks) SC_TRY(AwaitZones(plan, source.entities));
   const Filter filter(plan.filter, source);
   const std::vector<std::uint32_t> pieces = Prune(source, filter, first_part);
   if (pieces.empty()) return {};
-  if (asks) SC_TRY(AwaitRows(plan, source, pieces));
+  if (asks) SC_TRY(AwaitRows(ColumnsOf(plan.cuboid), source, pieces));
   ExcludeOtherParts(source, pieces);
   bool is_bound = false;
   const auto take = [&](Selection& selection) {
@@ -136,6 +141,25 @@ Status RunPass(const PassPlan& plan, const Entities& entities, const std::atomic
   ScanStats uncounted;
   Source source(entities, is_of_entities ? uncounted : stats, is_of_entities);
   return Attempt([&] { return Scan(plan, source, cancelled, consumer, first_part); });
+}
+
+Status AwaitPass(const PassPlan& plan, const Entities& entities) {
+  if (!Asks(entities) || entities.slice.rows() == 0) return {};
+  SC_TRY(AwaitZones(plan, entities));
+  ScanStats uncounted;
+  Source source(entities, uncounted, false);
+  return Attempt([&] {
+    return AwaitRows(ColumnsOf(plan.cuboid), source, Prune(source, Filter(plan.filter, source), 0));
+  });
+}
+
+Status AwaitColumns(std::vector<ColumnId> columns, const Entities& entities) {
+  if (!Asks(entities)) return {};
+  ScanStats uncounted;
+  const Source source(entities, uncounted, false);
+  std::vector<std::uint32_t> pieces(source.pieces().size());
+  std::ranges::iota(pieces, 0);
+  return AwaitRows(std::move(columns), source, pieces);
 }
 
 }  // namespace shellcube::query::scan

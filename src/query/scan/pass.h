@@ -41,4 +41,9 @@ std::unexpected<Error> OutOfMemory(std::size_t limit_bytes);
 Status RunPass(const PassPlan& plan, const Entities& entities, const std::atomic<bool>& cancelled,
                const Consumer& consumer, ScanStats& stats, std::size_t first_part = 0);
 
+// Each asks `has_parts`, unless that is null, and fails as a pass does if the answer is no. The
+// first asks about what that pass would read, and the second about all of these columns.
+Status AwaitPass(const PassPlan& plan, const Entities& entities);
+Status AwaitColumns(std::vector<ColumnId> columns, const Entities& entities);
+
 }  // namespace shellcube::query::scan

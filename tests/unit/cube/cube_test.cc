@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <list>
 #include <map>
 #include <ranges>
 
@@ -12,6 +13,7 @@
 #include "query/merge/finish.h"
 #include "query/random_cuboid.h"
 #include "query/scanned.h"
+#include "query/slow_disk.h"
 
 namespace shellcube::cube {
 namespace {
@@ -89,9 +91,14 @@ class CubedTable {
 
   [[nodiscard]] Result<testing::Canonical> Ask(const pb::Cuboid& request, CubeRoute route) const {
     const query::Lowered lowered = SC_TRY(query::Lower(request));
+    std::list<testing::EvictedFile> stored;
     std::vector<std::shared_ptr<const CubeFile>> files;
-    for (const Bytes& bytes : deltas[route.fragment])
-      files.push_back(SC_TRY(CubeFile::Open(bytes)));
+    for (const Bytes& bytes : deltas[route.fragment]) {
+      testing::EvictedFile& file = stored.emplace_back(bytes.view);
+      files.push_back(SC_TRY(CubeFile::Open(file.bytes())));
+      file.Evict();
+      file.Reader()(MissingParts({&files.back(), 1}, route.group, lowered.cuboid));
+    }
     const std::string sent =
         query::Encode(SC_TRY(Answer(files, route.group, rows.size(), lowered.cuboid)));
     return testing::CanonicalOf(

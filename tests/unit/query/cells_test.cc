@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
+#include <list>
 #include <thread>
 
 #include "base/cache_limit.h"
@@ -291,7 +292,7 @@ class Visits : public ::testing::Test {
       cost.push_back(static_cast<std::int64_t>(random_() % 100));
     }
     const auto run = BuildRun(schema_, {}, fragment::Concatenate(schema_, {&facts, 1}));
-    runs_.push_back(fragment::Run::Open(Bytes::Own(run)).value());
+    runs_.push_back(fragment::Run::Open(files_.emplace_back(run).bytes()).value());
     slices_ = {Slice::Open(runs_, SliceId{1}, store_).value()};
   }
 
@@ -327,6 +328,7 @@ class Visits : public ::testing::Test {
   testing::CacheLimit room_;
   pb::TableSchema schema_;
   std::mt19937_64 random_{1};
+  std::list<testing::EvictedFile> files_;
   std::shared_ptr<Store> store_ = std::make_shared<Store>();
   std::vector<RunPtr> runs_;
   testing::Slices slices_;
@@ -340,6 +342,19 @@ TEST_F(Visits, CellsAreMadeOnlyForWhatIsAskedAgain) {
   const ScanStats stats = Ask(request);
   EXPECT_EQ(stats.cells_read, 6);
   EXPECT_EQ(stats.rows_scanned, 0);
+}
+
+TEST_F(Visits, CellsAreMadeOnlyFromWhatHasBeenAskedFor) {
+  const auto plan = PlanScan(Lower(EntitiesBy({kSite})).value().cuboid).value();
+  const HasParts read_in = files_.back().Reader();
+  for (int i = 0; i < 50; ++i) {
+    cache::Evict(SIZE_MAX);
+    files_.back().Evict();
+    const auto stats = Scanner(plan, 1 << 30).Scan(*slices_[0], std::atomic(false), &read_in);
+    ASSERT_TRUE(stats) << stats.error().Text();
+    if (stats->cells_read != 0) return;
+  }
+  FAIL() << "no cells were made";
 }
 
 TEST_F(Visits, ARangeOfDaysIsFoundWithinCells) {

@@ -147,22 +147,15 @@ TEST(Scanner, ReadsOnlyWhatItHasAskedFor) {
     RandomTable table(seed);
     const auto made = table.Make(seed % 3 == 0 ? 30000 : 2000, 40, 0);
     const auto facts = fragment::Concatenate(table.schema, {&made, 1});
-    const std::string whole = BuildRun(table.schema, table.layout, facts);
-    std::string file = whole;
+    testing::EvictedFile file(BuildRun(table.schema, table.layout, facts));
     const Sample sample{
-        .slices = {Slice::Open({fragment::Run::Open({.view = file}).value()}).value()},
+        .slices = {Slice::Open({fragment::Run::Open(file.bytes()).value()}).value()},
         .rows = testing::RowsOf(facts)};
-    const HasParts read_in = [&](const std::vector<std::string_view>& ranges) {
-      for (const std::string_view range : ranges) {
-        const std::size_t offset = range.data() - file.data();
-        whole.copy(&file[offset], range.size(), offset);
-      }
-      return true;
-    };
+    const HasParts read_in = file.Reader();
     for (std::uint64_t query = 0; query < 30; ++query) {
       const pb::Cuboid cuboid =
           Lower(RandomRequest(Mix(seed) + query, table, sample)).value().cuboid;
-      std::ranges::fill(file, 0);
+      file.Evict();
       Scanner scanner(PlanScan(cuboid).value(), 1 << 30);
       const auto stats = scanner.Scan(*sample.slices[0], std::atomic(false), &read_in);
       ASSERT_TRUE(stats || !stats.error().Is(code::kCorrupt)) << seed << cuboid.ShortDebugString();

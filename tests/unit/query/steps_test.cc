@@ -11,6 +11,7 @@
 #include "query/relation/held_rows.h"
 #include "query/scan/scratch.h"
 #include "query/scanned.h"
+#include "query/slow_disk.h"
 
 namespace shellcube::testing {
 namespace {
@@ -64,7 +65,7 @@ class Tables {
       for (const auto& name : query::relation::SourcesOf(cuboid)) {
         sources.slices.push_back(slices_.at(name.table));
       }
-      SC_TRY(scanner.Scan(sources, std::atomic(false)));
+      SC_TRY(ScanAfterWaits(scanner, sources));
     }
     return std::move(scanner).Finish();
   }
@@ -186,6 +187,31 @@ TEST_P(StepsProperty, GiveRowsThatAreAggregatedAsFactsAre) {
       ASSERT_EQ(*answer, *expected) << request.DebugString();
     }
   }
+}
+
+TEST(StepsOnADisk, ReadOnlyWhatTheyHaveAskedFor) {
+  RandomSteps random(1, 12);
+  const pb::TableSchema schema = RandomSteps::Schema();
+  EvictedFile file(BuildRun(schema, {}, fragment::Concatenate(schema, {{random.Facts(60)}})));
+  const auto slice = query::Slice::Open({fragment::Run::Open(file.bytes()).value()}).value();
+  const query::HasParts read_in = file.Reader();
+  int having_read = 0;
+  for (int round = 0; round < 200; ++round) {
+    pb::Cuboid cuboid;
+    for (std::int64_t id = 2; const bool is_double : random.Fill(cuboid)) {
+      *cuboid.add_keys() = Leaf(Expr::COLUMN, id++, is_double);
+    }
+    *cuboid.add_keys() = Leaf(Expr::COLUMN, 0);
+    cuboid.set_row_limit(1 << 30);
+    Sources sources;
+    sources.slices.assign(query::relation::SourcesOf(cuboid).size(), {slice});
+    file.Evict();
+    query::Scanner scanner(query::PlanScan(cuboid).value(), kPlenty);
+    const auto stats = scanner.Scan(sources, std::atomic(false), &read_in);
+    ASSERT_TRUE(stats || !stats.error().Is(code::kCorrupt)) << cuboid.DebugString();
+    having_read += stats && stats->bytes_read != 0 ? 1 : 0;
+  }
+  EXPECT_GT(having_read, 50);
 }
 
 // Runs steps that are written as text. The first is given, and has one column: entity 1 has the
