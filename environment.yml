@@ -53,5 +53,6 @@ dependencies:
   - python-duckdb=1.5
   - rapidcheck=2023.4
   - ruff=0.16
+  - seaweedfs=4.18
   - selenium=4.51
   - sqlalchemy=2.1
