@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::uint8_t kRow = 2;
 constexpr std::int64_t kCarriedRows = Tally::kCarry / kRow;
+// The processor overlaps its misses in so few by itself.
+constexpr std::size_t kMostCachedBuckets = 1 << 18;
 
 pb::Cuboid SetsOf(const pb::Cuboid& census, int first, int last) {
   pb::Cuboid cuboid;
@@ -76,23 +78,30 @@ void Census::ListHashes(std::span<const std::uint64_t> hashes) {
 
 Flagged Census::CountAll(std::span<const std::uint64_t> hashes) {
   const std::size_t rows = hashes.size();
-  auto* seen = Take<std::uint8_t>(rows);
+  auto* flags = Take<std::uint8_t>(rows);
+  auto* const carried = Take<std::uint32_t>(rows);
+  std::uint32_t* end = carried;
   std::uint8_t* cells = rows_.tally.bytes.data();
   const std::uint32_t shift = 64 - plan_.screen.bucket_bits();
   const std::uint64_t* in = hashes.data();
-  fragment::WhileFetching(rows, [=](std::size_t row) {
-    __builtin_prefetch(cells + (in[row + kRowsAhead] >> shift), 1);
-    std::uint8_t& cell = cells[in[row] >> shift];
-    const std::uint8_t before = cell;
-    cell = before + kRow;
-    seen[row] = before;
-  });
-  auto* flags = Take<std::uint8_t>(rows);
-  std::transform(seen, seen + rows, flags, [](auto cell) { return cell >= Tally::kCarry - kRow; });
-  for (const std::uint64_t hash : Flagged::Of(flags, hashes).hashes) {
-    carried_.push_back(static_cast<std::int64_t>(hash >> shift));
+  const auto count = [=, &end](std::size_t row) {
+    const std::size_t bucket = in[row] >> shift;
+    std::uint8_t cell = 0;
+    if (__builtin_add_overflow(cells[bucket], kRow, &cell)) [[unlikely]] {
+      *end++ = bucket;
+    }
+    cells[bucket] = cell;
+    flags[row] = cell % kRow;
+  };
+  if (plan_.buckets <= kMostCachedBuckets) {
+    fragment::WhileFetching(rows, count);
+  } else {
+    fragment::WhileFetching(rows, [=](std::size_t row) {
+      __builtin_prefetch(cells + (in[row + kRowsAhead] >> shift), 1);
+      count(row);
+    });
   }
-  std::transform(seen, seen + rows, flags, [](auto cell) { return cell % kRow; });
+  carried_.insert(carried_.end(), carried, end);
   return Flagged::Of(flags, hashes);
 }
 

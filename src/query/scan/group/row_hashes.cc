@@ -1,42 +1,13 @@
 #include "query/scan/group/row_hashes.h"
 
 #include <algorithm>
-#include <array>
 #include <ranges>
 
 #include "base/bytes.h"
-#include "fragment/fetch_queue.h"
 #include "query/cuboid/screen.h"
 #include "query/scan/values.h"
 
 namespace shellcube::query::scan {
-namespace {
-
-// Rows crowd into a few of a table's lines, which then stay in the first-level cache.
-constexpr std::size_t kMostSharedTerms = 8192;
-
-struct LookUp {
-  const std::uint64_t* terms;
-  const std::uint32_t* indexes;
-};
-
-template <std::size_t kCount, bool kIsFirst>
-void AddTerms(const LookUp* look_ups, std::span<std::uint64_t> hashes) {
-  std::array<LookUp, kCount> own{};
-  std::copy_n(look_ups, kCount, own.begin());
-  fragment::WhileFetching(hashes.size(), [own, out = hashes.data()](std::size_t row) {
-    std::uint64_t hash = kIsFirst ? 0 : out[row];
-    for (const auto [terms, indexes] : own) hash += terms[indexes[row]];
-    asm("" : "+r"(hash));  // Vectors would only be filled and emptied a lane at a time.
-    out[row] = hash;
-  });
-}
-
-template <bool kIsFirst>
-constexpr std::array kAddTerms{AddTerms<0, kIsFirst>, AddTerms<1, kIsFirst>, AddTerms<2, kIsFirst>,
-                               AddTerms<3, kIsFirst>, AddTerms<4, kIsFirst>, AddTerms<5, kIsFirst>};
-
-}  // namespace
 
 Flagged Flagged::Of(const std::uint8_t* flags, std::span<const std::uint64_t> hashes) {
   const std::size_t chosen = hashes.size();
@@ -87,6 +58,13 @@ bool RowHashes::Key::Bind(Source& source) {
 }
 
 Status RowHashes::Key::AddTo(std::span<std::uint64_t> hashes, Selection& selection) {
+  if (level != nullptr) {
+    auto* codes = Take<std::uint32_t>(hashes.size());
+    selection.ReadCodes(*level, codes);
+    for (const std::uint64_t* own = terms.data(); std::uint64_t& hash : hashes)
+      hash += own[*codes++];
+    return {};
+  }
   if (!reader) {
     const Column values = SC_TRY(EvaluateRows(*expr, selection));
     for (std::size_t row = 0; row < hashes.size(); ++row) hashes[row] += TermOf(values[row]);
@@ -99,63 +77,20 @@ Status RowHashes::Key::AddTo(std::span<std::uint64_t> hashes, Selection& selecti
 
 void RowHashes::Bind(Source& source) {
   bool has_changed = false;
-  for (Key& key : keys_) has_changed |= key.Bind(source);
-  if (has_changed) MakeTables();
-}
-
-// Each key, from the largest down, joins the first table that has room for it.
-void RowHashes::MakeTables() {
-  std::vector<Key*> levels;
+  std::vector<TermSums<std::uint64_t>::Level> levels;
   for (Key& key : keys_) {
-    if (key.level != nullptr) levels.push_back(&key);
+    has_changed |= key.Bind(source);
+    key.is_summed = key.codebook != nullptr && levels.size() < kMostSummedLevels;
+    if (key.is_summed) levels.push_back({.column = key.level, .terms = key.terms});
   }
-  std::ranges::sort(levels, std::greater(), [](const Key* key) { return key->terms.size(); });
-  tables_.clear();
-  const auto terms_of = [](const Table& table) -> auto& {
-    return table.terms.empty() ? table.keys[0]->terms : table.terms;
-  };
-  for (Key* key : levels) {
-    const auto table = std::ranges::find_if(tables_, [&](const Table& other) {
-      return terms_of(other).size() * key->terms.size() <= kMostSharedTerms;
-    });
-    if (table == tables_.end()) {
-      tables_.push_back({.keys = {key}});
-      continue;
-    }
-    WorkVector<std::uint64_t> terms(terms_of(*table).size() * key->terms.size());
-    for (std::uint64_t* sum = terms.data(); const std::uint64_t high : terms_of(*table)) {
-      for (const std::uint64_t low : key->terms) *sum++ = high + low;
-    }
-    table->terms = std::move(terms);
-    table->keys.push_back(key);
-  }
+  sums_.Bind(std::move(levels), has_changed);
 }
 
 Result<std::span<const std::uint64_t>> RowHashes::Read(Selection& selection) {
-  const std::size_t rows = selection.size();
-  const std::span hashes(Take<std::uint64_t>(rows), rows);
-  {
-    const ScratchFrame frame;
-    auto* codes = Take<std::uint32_t>(rows);
-    std::span look_ups(Take<LookUp>(tables_.size()), tables_.size());
-    for (auto [table, look_up] : std::views::zip(tables_, look_ups)) {
-      auto* indexes = Take<std::uint32_t>(rows);
-      selection.ReadCodes(*table.keys[0]->level, indexes);
-      for (const Key* key : table.keys | std::views::drop(1)) {
-        selection.ReadCodes(*key->level, codes);
-        const auto radix = static_cast<std::uint32_t>(key->terms.size());
-        JoinIndexes({.low = codes, .high = indexes, .stride = radix}, rows, indexes);
-      }
-      look_up = {(table.terms.empty() ? table.keys[0]->terms : table.terms).data(), indexes};
-    }
-    for (bool is_first = true; is_first || !look_ups.empty(); is_first = false) {
-      const std::size_t count = std::min(look_ups.size(), kAddTerms<true>.size() - 1);
-      (is_first ? kAddTerms<true> : kAddTerms<false>)[count](look_ups.data(), hashes);
-      look_ups = look_ups.subspan(count);
-    }
-  }
+  const std::span hashes(Take<std::uint64_t>(selection.size()), selection.size());
+  sums_.Read(selection, hashes.data());
   for (Key& key : keys_) {
-    if (key.level == nullptr) SC_TRY(key.AddTo(hashes, selection));
+    if (!key.is_summed) SC_TRY(key.AddTo(hashes, selection));
   }
   if (dropped_bits_ == 0) return hashes;
   const std::uint64_t kept_bits = ~std::uint64_t{0} << dropped_bits_;

@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "query/scan/group/key_reader.h"
+#include "query/scan/group/term_sums.h"
 
 namespace shellcube::query::scan {
 
@@ -25,8 +26,7 @@ struct Flagged {
   std::span<const std::uint64_t> hashes;
 };
 
-// A hash is the sum of a term for each key's value. A level's terms are in a table by code, and
-// small levels share one, by their codes in mixed radix. So a row takes about four loads.
+// A hash is the sum of a term for each key's value.
 class RowHashes {
  public:
   // Its hashes are that screen's, which must outlive it.
@@ -48,6 +48,7 @@ class RowHashes {
     SliceColumn* level = nullptr;  // Null unless it is one in this slice.
     const fragment::LevelCodebook* codebook = nullptr;
     WorkVector<std::uint64_t> terms;  // By code.
+    bool is_summed = false;           // Whether `sums_` has it.
     std::optional<ValueNumbering> numbering;
     std::optional<KeyReader> reader;  // For the digits of any other key.
 
@@ -56,15 +57,9 @@ class RowHashes {
     bool Bind(Source& source);
     Status AddTo(std::span<std::uint64_t> hashes, Selection& selection);
   };
-  struct Table {
-    std::vector<Key*> keys;           // The highest digit first.
-    WorkVector<std::uint64_t> terms;  // Empty for one key, whose own will do.
-  };
-
-  void MakeTables();
 
   std::vector<Key> keys_;
-  std::vector<Table> tables_;
+  TermSums<std::uint64_t> sums_;
   std::uint32_t dropped_bits_ = 0;
 };
 
