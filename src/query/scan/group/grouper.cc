@@ -18,6 +18,8 @@ namespace {
 constexpr std::size_t kMostCellsNumbered = 4096;
 // Each empty group takes time at the end, and room in each band's distinct counts.
 constexpr std::size_t kCellsAGroup = 4;
+// Fewer are read as quickly one at a time.
+constexpr int kFewestJoinedLevels = 4;
 
 bool CountsEveryRow(const pb::Aggregate& aggregate) {
   return (aggregate.function() == pb::Aggregate::COUNT ||
@@ -76,6 +78,7 @@ Grouper::Grouper(const pb::Cuboid& cuboid, bool may_number_all)
 
 void Grouper::Bind(Source& source) {
   for (KeyReader& key : keys_) key.Bind(source);
+  joined_.BeginSource();
 }
 
 bool Grouper::IsDense(const Set& set, Selection& selection) const {
@@ -128,12 +131,50 @@ void Grouper::DropEmpty(std::size_t set, GroupTable& table) const {
   for (States& states : table.aggregates) states = Gather(states, kept);
 }
 
+bool Grouper::MayJoinLevels() const {
+  const auto is_joined = [](const KeyReader& key) { return key.numbered_level() != nullptr; };
+  return sets_.size() == 1 && sets_[0].keys.size() <= kMostSummedLevels &&
+         std::ranges::count_if(keys_, is_joined) >= kFewestJoinedLevels;
+}
+
+Status Grouper::ReadKey(std::size_t key, Selection& selection) {
+  digits_[key].numbers = SC_TRY(keys_[key].Read(selection));
+  digits_[key].count = keys_[key].count();
+  return {};
+}
+
+const std::uint32_t* Grouper::NumberJoined(Set& set, Selection& selection) {
+  absl::InlinedVector<Digits, kMostSummedLevels> counts;
+  absl::InlinedVector<LevelCells::Key, kMostSummedLevels> keys;
+  for (const std::size_t key : set.keys) {
+    counts.push_back({.count = keys_[key].count()});
+    keys.push_back({.level = keys_[key].numbered_level(), .digits = digits_[key].numbers});
+  }
+  const std::span radices = set.tuples->RadicesOfCells(counts);
+  if (radices.empty()) return nullptr;
+  auto* cells = Take<std::uint32_t>(selection.size());
+  joined_.Read(selection, keys, radices, cells);
+  set.tuples->NumberCells({cells, selection.size()});
+  return cells;
+}
+
 Result<std::span<const Groups>> Grouper::Read(Selection& selection) {
   if (std::exchange(may_number_all_, false)) ChooseDenseSets(selection);
-  for (auto [key, digits] : std::views::zip(keys_, digits_)) {
-    digits.numbers = SC_TRY(key.Read(selection));
-    digits.count = key.count();
+  const bool may_join = MayJoinLevels();
+  absl::InlinedVector<std::size_t, kMostSummedLevels> unread;
+  for (std::size_t key = 0; key < keys_.size(); ++key) {
+    if (may_join && keys_[key].numbered_level() != nullptr) {
+      unread.push_back(key);
+    } else {
+      SC_TRY(ReadKey(key, selection));
+    }
   }
+  if (const std::uint32_t* ids = may_join ? NumberJoined(sets_[0], selection) : nullptr) {
+    const std::size_t count = GroupCount(0);
+    groups_[0] = {.ids = count == 1 ? nullptr : ids, .rows = selection.size(), .count = count};
+    return groups_;
+  }
+  for (const std::size_t key : unread) SC_TRY(ReadKey(key, selection));
   for (std::size_t index = 0; index < sets_.size(); ++index) {
     Checkpoint();
     Set& set = sets_[index];

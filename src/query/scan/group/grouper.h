@@ -10,6 +10,7 @@
 #include "proto/cuboid.pb.h"
 #include "query/merge/partial.h"
 #include "query/scan/group/key_reader.h"
+#include "query/scan/group/level_cells.h"
 #include "query/scan/group/tuple_numbering.h"
 #include "query/scan/selection.h"
 
@@ -60,8 +61,13 @@ class Grouper {
 
   [[nodiscard]] bool IsDense(const Set& set, Selection& selection) const;
   void ChooseDenseSets(Selection& selection);
+  [[nodiscard]] bool MayJoinLevels() const;
+  Status ReadKey(std::size_t key, Selection& selection);
+  // Null if the set's rows must be hashed. Requires: the keys that aren't joined have been read.
+  const std::uint32_t* NumberJoined(Set& set, Selection& selection);
 
   std::vector<KeyReader> keys_;
+  LevelCells joined_;
   std::vector<Digits> digits_;  // Of each key, in the present block.
   std::vector<Set> sets_;
   std::vector<Groups> groups_;

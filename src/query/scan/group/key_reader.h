@@ -26,6 +26,9 @@ class KeyReader {
   [[nodiscard]] SliceColumn* bare_level() const {
     return is_of_level_ ? level_.bare_level() : nullptr;
   }
+  [[nodiscard]] SliceColumn* numbered_level() const {
+    return is_of_level_ ? level_.numbered_level() : nullptr;
+  }
   void NumberAllCodes() { level_.NumberAllCodes(); }
 
   // More than any number so far.

@@ -23,6 +23,10 @@ class LevelKey {
   [[nodiscard]] SliceColumn* bare_level() const {
     return leaf_ == &expr_ && codebook_ != nullptr ? level_ : nullptr;
   }
+  // The same, but only if each code is already its own number.
+  [[nodiscard]] SliceColumn* numbered_level() const {
+    return bare_level() != nullptr && same_codes_ >= level_->labels.size ? level_ : nullptr;
+  }
   // From now on every code is numbered, whether or not a row has it, and is its own number.
   void NumberAllCodes() { numbers_all_ = true; }
 

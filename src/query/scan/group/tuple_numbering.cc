@@ -128,11 +128,22 @@ void TupleNumbering::NumberAllCells(std::span<const Digits> keys) {
   are_cells_numbers_ = true;
 }
 
+std::span<const std::uint64_t> TupleNumbering::RadicesOfCells(std::span<const Digits> keys) {
+  are_cells_numbers_ = are_cells_numbers_ && std::ranges::equal(keys, radices_, {}, &Digits::count);
+  if (are_cells_numbers_ || FitCells(keys)) return radices_;
+  return {};
+}
+
+void TupleNumbering::NumberCells(std::span<std::uint32_t> cells) {
+  rows_ += cells.size();
+  if (are_cells_numbers_) return;
+  Translate(cells_, cells, [this](std::uint32_t cell) { return AddCell(cell); });
+}
+
 void TupleNumbering::NumberAll(std::span<const Digits> keys, std::size_t rows, std::uint32_t* out) {
   rows_ += rows;
   const ScratchFrame frame;
-  are_cells_numbers_ = are_cells_numbers_ && std::ranges::equal(keys, radices_, {}, &Digits::count);
-  if (are_cells_numbers_ || FitCells(keys)) {
+  if (!RadicesOfCells(keys).empty()) {
     Indexes cells{.low = keys.back().numbers,
                   .high = keys[0].numbers,
                   .stride = static_cast<std::uint32_t>(radices_.back())};

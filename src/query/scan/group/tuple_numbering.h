@@ -25,6 +25,11 @@ class TupleNumbering {
   // Requires: no key's count is less than last time, and `out` came from Take.
   void NumberAll(std::span<const Digits> keys, std::size_t rows, std::uint32_t* out);
 
+  // The same in two steps, for a caller that can join the digits itself. The first gives the
+  // radices of a cell, or none if rows must be hashed. It needs only the keys' counts.
+  std::span<const std::uint64_t> RadicesOfCells(std::span<const Digits> keys);
+  void NumberCells(std::span<std::uint32_t> cells);
+
   // Numbers every combination in order, so that until a key has more, a row's cell is its number.
   // Requires: none has been numbered.
   void NumberAllCells(std::span<const Digits> keys);
