@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 #include <span>
 
 #include "base/work.h"
@@ -87,6 +88,35 @@ void DistinctCounts::AddWide(const Groups& groups, const std::uint32_t* items) {
   }
 }
 
+void DistinctCounts::CountInOrder(std::span<const std::uint32_t> pairs) {
+  const std::uint32_t entities = 1U << entity_bits_;
+  met_.resize(counts_.size());
+  if (last_met_ > ~entities) {
+    for (std::int64_t* count = counts_.data(); Met& met : met_)
+      *count++ += std::exchange(met, {}).entities;
+    last_met_ = 0;
+  }
+  slots_.resize(std::max(slots_.size(), entities + pairs.size()));
+  std::uint32_t* places = slots_.data();
+  std::uint32_t* ordered = places + entities;
+  const std::uint32_t* in = pairs.data();
+  const std::uint32_t mask = entities - 1;
+  std::fill_n(places, entities, 0);
+  fragment::WhileFetching(pairs.size(), [=](std::size_t i) { ++places[in[i] & mask]; });
+  std::exclusive_scan(places, places + entities, places, 0U);
+  fragment::WhileFetching(pairs.size(), [=](std::size_t i) {
+    const std::uint32_t pair = in[i];
+    ordered[places[pair & mask]++] = pair;
+  });
+  fragment::WhileFetching(pairs.size(), [=, all = met_.data(), bits = entity_bits_,
+                                         first = last_met_ + 1](std::size_t i) {
+    const std::uint32_t entity = first + (ordered[i] & mask);
+    Met& met = all[ordered[i] >> bits];
+    met.entities += std::exchange(met.last, entity) < entity ? 1 : 0;
+  });
+  last_met_ += entities;
+}
+
 void DistinctCounts::EndBand() {
   if (!wide_pairs_.empty()) CountHashed(std::span(wide_pairs_), 32, slots_, counts_.data());
   wide_pairs_.clear();
@@ -104,7 +134,7 @@ void DistinctCounts::EndBand() {
     SetBitsOfBytes(pairs, marks_.data());
     TakeBits(marks_.data(), (1UZ << entity_bits_) / 8, counts_);
   } else {
-    CountHashed(pairs, entity_bits_, slots_, counts_.data());
+    CountInOrder(pairs);
   }
 }
 

@@ -11,7 +11,8 @@
 namespace shellcube::query::scan {
 
 // A band's pairs of a group and an item wait until it ends. As its groups multiply, they are then
-// marked with a byte for each possible pair, with a bit, or in a hash table.
+// marked with a byte for each possible pair, or with a bit. After that they are put in the order of
+// their entities.
 class DistinctCounts {
  public:
   // The entities are of that band.
@@ -23,18 +24,28 @@ class DistinctCounts {
   void EndBand();
 
   [[nodiscard]] std::int64_t Of(std::size_t group) const {
-    return group < counts_.size() ? counts_[group] : 0;
+    return (group < counts_.size() ? counts_[group] : 0) +
+           (group < met_.size() ? met_[group].entities : 0);
   }
   [[nodiscard]] std::size_t memory_bytes() const {
-    return (8 * (counts_.size() + wide_pairs_.size())) + (4 * (pairs_.size() + slots_.size())) +
-           marks_.size();
+    return (8 * (counts_.size() + met_.size() + wide_pairs_.size())) +
+           (4 * (pairs_.size() + slots_.size())) + marks_.size();
   }
 
  private:
+  // What a group has had of the entities that came in order.
+  struct Met {
+    std::uint32_t last = 0;
+    std::uint32_t entities = 0;
+  };
+
+  void CountInOrder(std::span<const std::uint32_t> pairs);
   void Begin(const Groups& groups, Band band);
   void AddWide(const Groups& groups, const std::uint32_t* items);
 
   WorkVector<std::int64_t> counts_;
+  WorkVector<Met> met_;
+  std::uint32_t last_met_ = 0;  // Those entities are numbered from 1, through all bands.
   Band band_;
   // A pair is its group, and then so many bits for its entity in the band. The array only grows.
   int entity_bits_ = 0;
