@@ -24,6 +24,7 @@ using fragment::HWY_NAMESPACE::WordFromMask;
 
 constexpr fragment::HWY_NAMESPACE::Lanes<std::uint8_t> kCells;
 constexpr std::size_t kCellLanes = hn::MaxLanes(kCells);
+constexpr hn::FixedTag<std::uint8_t, 8> kEightCells;
 
 // A bit for each of 64 cells that has any of `bits`.
 HWY_INLINE Word CellsWith(const std::uint8_t* cells, std::uint8_t bits) {
@@ -79,29 +80,35 @@ void ListCells(const Tally& tally, std::int64_t* integers, std::int64_t* counts)
   }
 }
 
+// Eight cells in the order that the table gives for a byte of a bitmap. Highway's own compressing
+// of bytes takes several times as long without AVX-512.
+HWY_INLINE auto InOrder(const std::uint8_t* cells, const fragment::ByteTables::Table& table,
+                        std::uint8_t bits) {
+  return hn::TableLookupBytes(hn::LoadU(kEightCells, cells),
+                              hn::LoadU(kEightCells, table[bits].data()));
+}
+
 // Writes a bit for each cell, and one less than each used cell. It may write a step more.
 void PeelCells(std::span<const std::uint8_t> cells, char* bits, std::uint8_t* rest) {
   for (std::size_t step = 0; step < cells.size(); step += 64) {
     const Word used = CellsWith(&cells[step], 255);
     std::memcpy(bits + (step / 8), &used, sizeof used);
-    for (std::size_t lane = 0; lane < 64; lane += kCellLanes) {
-      const auto some = hn::LoadU(kCells, &cells[step + lane]);
-      rest += hn::CompressStore(hn::Sub(some, hn::Set(kCells, 1)), hn::Ne(some, hn::Zero(kCells)),
-                                kCells, rest);
+    for (std::size_t lane = 0; lane < 64; lane += 8) {
+      const auto some = InOrder(&cells[step + lane], fragment::kByteTables.set_bits, used >> lane);
+      hn::StoreU(hn::Sub(some, hn::Set(kEightCells, 1)), kEightCells, rest);
+      rest += hwy::PopCount((used >> lane) & 255);
     }
   }
 }
 
 // The inverse. It may read a step more.
 void UnpeelCells(std::string_view bits, const std::uint8_t* rest, std::uint8_t* cells) {
-  for (std::size_t at = 0; at < bits.size(); at += sizeof(Word)) {
-    const Word used = fragment::LoadWord(&bits[at]);
-    for (std::size_t lane = 0; lane < 64; lane += kCellLanes, cells += kCellLanes) {
-      const auto mask = MaskFromWord(kCells, used >> lane);
-      const auto some = hn::Add(hn::LoadU(kCells, rest), hn::Set(kCells, 1));
-      hn::StoreU(hn::Expand(some, mask), kCells, cells);
-      rest += hn::CountTrue(kCells, mask);
-    }
+  for (const std::uint8_t used : bits) {
+    const auto some =
+        hn::Add(InOrder(rest, fragment::kByteTables.set_before, used), hn::Set(kEightCells, 1));
+    hn::StoreU(hn::IfThenElseZero(MaskFromWord(kEightCells, used), some), kEightCells, cells);
+    rest += hwy::PopCount(used);
+    cells += 8;
   }
 }
 
