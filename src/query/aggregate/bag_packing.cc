@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <ranges>
 
 #include "base/work.h"
 #include "query/aggregate/value_bag.h"
@@ -33,9 +34,15 @@ WorkVector<std::int64_t> UnpackSteps(std::size_t size, Unpacker& in) {
   return values;
 }
 
-// Twice their number, and one more if they are in order and so go as steps.
+// It goes by evenly spaced ones. A mistake costs a bit for each value.
+bool AreRoughlySorted(std::span<const std::int64_t> values) {
+  return values.size() > kPackedBlock &&
+         std::ranges::is_sorted(values | std::views::stride(values.size() / 16));
+}
+
+// Twice their number, and one more if they go as steps.
 void PackLoose(std::span<const std::int64_t> loose, Packer& out) {
-  const bool is_sorted = loose.size() > kPackedBlock && std::ranges::is_sorted(loose);
+  const bool is_sorted = AreRoughlySorted(loose);
   out.Number((2 * loose.size()) + (is_sorted ? 1 : 0));
   is_sorted ? PackSteps(loose, out) : out.Ints(loose);
 }

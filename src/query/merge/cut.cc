@@ -1,6 +1,6 @@
-#include <hwy/contrib/sort/vqsort.h>
-
 #include <algorithm>
+#include <bit>
+#include <numeric>
 #include <ranges>
 
 #include "base/bytes.h"
@@ -23,6 +23,45 @@ GroupTable Gather(const GroupTable& table, const Rows& rows) {
     taken.aggregates.push_back(query::Gather(states, rows));
   }
   return taken;
+}
+
+// Copies the values in the order of so many of their bits from `shift` up, and gives where each
+// number's values end.
+Rows CopyByBits(std::span<const std::int64_t> values, int shift, int bits, std::int64_t* out) {
+  Rows places(1UZ << bits);
+  const std::size_t mask = places.size() - 1;
+  for (const std::uint64_t value : values) ++places[(value >> shift) & mask];
+  std::exclusive_scan(places.begin(), places.end(), places.begin(), 0U);
+  for (const std::int64_t value : values) {
+    out[places[(static_cast<std::uint64_t>(value) >> shift) & mask]++] = value;
+  }
+  return places;
+}
+
+// Shows `use` the hashes a few at a time, in an order in which only near neighbours are out of
+// place. Their steps then pack almost as well as sorted ones.
+void InRoughOrder(std::span<const std::int64_t> hashes,
+                  absl::FunctionRef<void(std::span<const std::int64_t>)> use) {
+  constexpr std::size_t kCachedHashes = 16384;
+  std::uint64_t differences = 0;
+  for (const std::int64_t hash : hashes) differences |= hash ^ hashes[0];
+  const int width = std::bit_width(differences | 1);
+  const int high = std::min(std::bit_width((hashes.size() / kCachedHashes) | 1), width);
+  const auto all = MakeWorkArray<std::int64_t>(hashes.size());
+  WorkVector<std::int64_t> ordered;
+  for (std::size_t begin = 0;
+       const std::size_t end : CopyByBits(hashes, width - high, high, all.get())) {
+    const std::span some(all.get() + std::exchange(begin, end), all.get() + end);
+    if (some.size() > 2 * kCachedHashes && high < width) {
+      InRoughOrder(some, use);
+    } else if (!some.empty()) {
+      Checkpoint();
+      const int low = std::min(std::bit_width(some.size()), width - high);
+      ordered.resize(some.size());
+      CopyByBits(some, width - high - low, low, ordered.data());
+      use(ordered);
+    }
+  }
 }
 
 class Dealer {
@@ -99,13 +138,19 @@ class Dealer {
       piece_of[at] = (level_ == 0 ? (at - first) * pieces_ / stretches : at) % pieces_;
     }
     const std::uint32_t shift = 64 - kStretchBits - screen_.dropped_bits();
-    WorkVector<ValueBag> cut = CutBag(bag, pieces_, [&](std::int64_t hash) {
+    const auto piece = [&](std::int64_t hash) {
       return piece_of[(hash >> shift) & ((1 << kStretchBits) - 1)];
+    };
+    WorkVector<ValueBag> cut =
+        CutBag({.values = bag.values, .counts = bag.counts, .tally = bag.tally}, pieces_, piece);
+    const auto are_near = [shift](std::int64_t a, std::int64_t b) { return (a ^ b) >> shift == 0; };
+    for (ValueBag& own : cut) own.loose.reserve(bag.loose.size() / pieces_ * 17 / 16);
+    InRoughOrder(bag.loose, [&](std::span<const std::int64_t> some) {
+      for (const auto stretch : some | std::views::chunk_by(are_near)) {
+        WorkVector<std::int64_t>& own = cut[piece(stretch[0])].loose;
+        own.insert(own.end(), stretch.begin(), stretch.end());
+      }
     });
-    for (ValueBag& piece : cut) {
-      Checkpoint();
-      hwy::VQSort(piece.loose.data(), piece.loose.size(), hwy::SortAscending());
-    }
     return cut;
   }
 

@@ -1,6 +1,7 @@
 #include "query/merge/repeats.h"
 
 #include <algorithm>
+#include <bit>
 #include <functional>
 #include <ranges>
 
@@ -20,6 +21,30 @@ void Unlist(std::int64_t rows, Repeats& repeats) {
   });
 }
 
+// Takes out most of the hashes that occur once, which spares sorting them, and returns how many.
+std::int64_t DropSingles(ValueBag& bag) {
+  if (!bag.tally.empty() || !bag.values.empty() || bag.loose.empty()) return 0;
+  // A word's low half marks the places that some hash has, and its high half those that two have.
+  constexpr std::size_t kHashesAWord = 4;
+  const int bits = std::bit_width((bag.loose.size() / kHashesAWord) | 1);
+  WorkVector<std::uint64_t> words(1UZ << bits);
+  const auto place_of = [shift = 64 - 5 - bits](std::uint64_t hash) {
+    return (hash * kHashFactor) >> shift;
+  };
+  for (const std::uint64_t place : bag.loose | std::views::transform(place_of)) {
+    const std::uint64_t bit = std::uint64_t{1} << (place % 32);
+    words[place / 32] |= bit | ((words[place / 32] & bit) << 32);
+  }
+  std::size_t kept = 0;
+  for (std::int64_t* out = bag.loose.data(); const std::int64_t hash : bag.loose) {
+    out[kept] = hash;
+    kept += (words[place_of(hash) / 32] >> (32 + (place_of(hash) % 32))) & 1;
+  }
+  const auto singles = static_cast<std::int64_t>(bag.loose.size() - kept);
+  bag.loose.resize(kept);
+  return singles;
+}
+
 }  // namespace
 
 Answer FindRepeats(const pb::Cuboid& census, Partial partial) {
@@ -28,12 +53,13 @@ Answer FindRepeats(const pb::Cuboid& census, Partial partial) {
   if (GroupTable& rest = partial.tables[kRestSet]; rest.rows != 0) {
     bag = std::move(rest.aggregates[0].bags[0]);
   }
+  const std::int64_t singles = DropSingles(bag);
   bag.Sort();
   Repeats found;
   for (const auto [value, rows] : std::views::zip(bag.values, bag.counts)) {
     if (rows > 1) found.listed.push_back({.value = value, .rows = rows});
   }
-  found.ties = std::ssize(bag.values) - std::ssize(found.listed);
+  found.ties = singles + std::ssize(bag.values) - std::ssize(found.listed);
   found.rest_rows = found.ties == 0 ? 0 : 1;
   Unlist(static_cast<std::int64_t>(asked.least_rows()) - 1, found);
   if (found.listed.size() > asked.most_listed()) {
