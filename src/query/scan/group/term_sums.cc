@@ -31,7 +31,9 @@ void JoinDigit(const ArrayWords& array, std::uint16_t stride, std::uint32_t firs
   const auto for_width = [&]<class T>(T, auto join) HWY_ATTR {
     const T* data = static_cast<const T*>(array.data);
     const std::uint32_t first_word = array.first_word;
+    fragment::Trickle trickle;
     for (std::size_t i = 0; const std::size_t word : std::span(array.words, array.size)) {
+      trickle.Fetch<sizeof(T)>();
       const T* codes = data + (64 * (word - first_word));
 #pragma GCC unroll 8
       for (std::size_t lane = 0; lane < 64; lane += hn::MaxLanes(d)) {
