@@ -1,12 +1,59 @@
 #include "query/scan/group/numbering.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <utility>
 
+#include "fragment/fetch_queue.h"
 #include "query/cuboid/screen.h"
 
 namespace shellcube::query::scan {
+namespace {
+
+constexpr std::size_t kTranslatedAtOnce = 1024;
+
+// A loop that only loads keeps the most misses in flight, so the missing entries come afterwards.
+void TranslateSome(std::uint32_t* table, Indexes indexes, std::size_t count, std::uint32_t* out,
+                   LearnEntry learn) {
+  alignas(64) std::array<std::uint32_t, kTranslatedAtOnce + 64> room;  // NOLINT(*-member-init)
+  const std::uint32_t* joined = indexes.low;
+  if (indexes.high != nullptr || indexes.first != 0 || joined == out) {
+    JoinIndexes(indexes, count, room.data());
+    joined = room.data();
+  }
+  fragment::WhileFetching(count, [=](std::size_t i) {
+    std::uint32_t entry = table[joined[i]];
+    asm("" : "+r"(entry));  // Keeps the compiler from filling vectors a lane at a time.
+    out[i] = entry;
+  });
+  std::array<Word, kTranslatedAtOnce / 64> missing;  // NOLINT(*-member-init)
+  MarkNumbers(out, count, kUnnumbered, 1, missing.data());
+  const std::size_t words = fragment::WordsFor(count);
+  missing[words - 1] &= ~Word{0} >> (-count % 64);
+  for (std::size_t word = 0; word < words; ++word) {
+    for (Word bits = missing[word]; bits != 0; bits &= bits - 1) {
+      const std::size_t i = (64 * word) + std::countr_zero(bits);
+      if (table[joined[i]] == kUnnumbered) table[joined[i]] = learn(joined[i]);
+      out[i] = table[joined[i]];
+    }
+  }
+}
+
+}  // namespace
+
+void Translate(std::span<std::uint32_t> known, Indexes indexes, std::span<std::uint32_t> out,
+               LearnEntry learn) {
+  for (std::size_t done = 0; done < out.size();) {
+    const auto quickly =
+        LookUpInRegisters(known, indexes.From(done), out.size() - done, &out[done]);
+    done += quickly.value_or(0);
+    if (done >= out.size()) return;
+    const std::size_t some = std::min(out.size() - done, quickly ? 64 : kTranslatedAtOnce);
+    TranslateSome(known.data(), indexes.From(done), some, &out[done], learn);
+    done += some;
+  }
+}
 
 ValueNumbering::ValueNumbering(const pb::Screen::Key& key) : may_be_needless_(true) {
   for (int at = 0; at < key.listed_size(); ++at) {

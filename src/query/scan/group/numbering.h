@@ -2,45 +2,29 @@
 // their states stay dense however sparse their keys are.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <cstdint>
 #include <span>
 
 #include "base/column.h"
 #include "base/work_vector.h"
-#include "fragment/fetch_queue.h"
 #include "proto/cuboid.pb.h"
 #include "query/merge/code_table.h"
 #include "query/scan/kernels.h"
 
 namespace shellcube::query::scan {
 
+using LearnEntry = absl::FunctionRef<std::uint32_t(std::uint32_t index)>;
+
 // Writes each index's entry in `known`, having `learn` give the entries that are missing.
-template <class Learn>
 void Translate(std::span<std::uint32_t> known, Indexes indexes, std::span<std::uint32_t> out,
-               Learn learn) {
-  std::uint32_t* table = known.data();
-  std::uint32_t* at = out.data();
-  const std::size_t n = out.size();
-  for (std::size_t done = 0; done < n;) {
-    const auto quickly = LookUpInRegisters(known, indexes.From(done), n - done, at + done);
-    done += quickly.value_or(0);
-    const std::size_t end = quickly ? std::min(n, done + 64) : n;
-    if (indexes.low != at) JoinIndexes(indexes.From(done), end - done, at + done);
-    fragment::WhileFetching(end - done, [table, some = at + done, &learn](std::size_t i) {
-      std::uint32_t entry = table[some[i]];
-      if (entry == kUnnumbered) [[unlikely]] {
-        entry = table[some[i]] = learn(some[i]);
-      }
-      some[i] = entry;
-    });
-    done = end;
-  }
-}
+               LearnEntry learn);
 
 // The same, in place.
-template <class Learn>
-void Translate(std::span<std::uint32_t> known, std::span<std::uint32_t> indexes, Learn learn) {
+inline void Translate(std::span<std::uint32_t> known, std::span<std::uint32_t> indexes,
+                      LearnEntry learn) {
   Translate(known, {.low = indexes.data()}, indexes, learn);
 }
 
