@@ -70,9 +70,10 @@ class SharedAnswer {
 
 class Controller::Impl {
  public:
-  Impl(const cluster::Config& config, net::Network& network, std::string name)
+  Impl(const cluster::Config& config, net::Network& network,
+       std::shared_ptr<cluster::Catalog> catalog, std::string name)
       : name_(std::move(name)),
-        cluster_(config, network),
+        cluster_(config, network, std::move(catalog)),
         office_(cluster_, config, name_),
         survey_(network),
         gateways_(config, network),
@@ -244,8 +245,9 @@ class Controller::Impl {
   std::vector<std::jthread> threads_;
 };
 
-Controller::Controller(const cluster::Config& config, net::Network& network, std::string name)
-    : impl_(std::make_unique<Impl>(config, network, std::move(name))) {}
+Controller::Controller(const cluster::Config& config, net::Network& network,
+                       std::shared_ptr<cluster::Catalog> catalog, std::string name)
+    : impl_(std::make_unique<Impl>(config, network, std::move(catalog), std::move(name))) {}
 
 Controller::~Controller() = default;
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "cluster/catalog/catalog.h"
 #include "cluster/runtime/config.h"
 #include "net/rpc.h"
 
@@ -14,7 +15,8 @@ namespace shellcube::controller {
 class Controller {
  public:
   // Registers its handlers and starts work. Requires: `network` isn't listening yet.
-  Controller(const cluster::Config& config, net::Network& network, std::string name);
+  Controller(const cluster::Config& config, net::Network& network,
+             std::shared_ptr<cluster::Catalog> catalog, std::string name);
   ~Controller();  // Stops `network` too.
 
  private:

@@ -1,3 +1,4 @@
+#include "cluster/catalog/owned_catalog.h"
 #include "cluster/runtime/daemon.h"
 #include "controller/controller.h"
 
@@ -9,7 +10,10 @@ constexpr int kNetworkThreads = 2;
 
 Status Serve(cluster::Daemon& daemon) {
   const auto network = SC_TRY(net::Network::Create(daemon.credentials(), kNetworkThreads));
-  const controller::Controller controller(daemon.config(), *network, daemon.self().name);
+  const controller::Controller controller(
+      daemon.config(), *network,
+      std::make_shared<cluster::OwnedCatalog>(daemon.config(), daemon.credentials()),
+      daemon.self().name);
   SC_TRY(network->Listen(daemon.self().ListenAddress()));
   return daemon.WaitForStop();
 }

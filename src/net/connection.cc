@@ -7,6 +7,7 @@
 #include <asio/write.hpp>
 #include <format>
 
+#include "net/address.h"
 #include "proto/net.pb.h"
 
 namespace shellcube::net {
@@ -56,13 +57,6 @@ void Tune(tcp::socket& socket) {
 }  // namespace
 
 void SendFromThisThread() { sends_for_itself = true; }
-
-std::pair<std::string, std::string> SplitAddress(const std::string& address) {
-  const std::size_t colon = address.rfind(':');
-  if (colon == std::string::npos) return {address, ""};
-  const std::size_t bracket = address.starts_with('[') ? 1 : 0;
-  return {address.substr(bracket, colon - (2 * bracket)), address.substr(colon + 1)};
-}
 
 std::shared_ptr<Connection> Loop::FindClient(const Peer& server) {
   const std::scoped_lock lock(mutex);

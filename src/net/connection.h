@@ -32,9 +32,6 @@ struct Method {
 };
 using Methods = absl::flat_hash_map<std::string, Method>;
 
-// Splits host:port, where an IPv6 host is in brackets.
-std::pair<std::string, std::string> SplitAddress(const std::string& address);
-
 // A network thread.
 struct Loop {
   Loop(std::shared_ptr<InboxRoom> room, std::shared_ptr<Directory> nodes)

@@ -8,7 +8,7 @@
 #include "base/pace.h"
 #include "base/parallel.h"
 #include "cluster/waiting.h"
-#include "net/connection.h"
+#include "net/address.h"
 #include "proto/node.pb.h"
 
 namespace shellcube::cluster {

@@ -1,0 +1,10 @@
+# Its own objects come first, so they stand in for net/rpc.cc and for parts of the C library.
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+add_executable(shellcube-simulate ${sources})
+target_include_directories(shellcube-simulate PRIVATE ..)
+target_link_libraries(shellcube-simulate sc_node sc_controller sc_gateway sc_load ${CMAKE_DL_LIBS})
+target_precompile_headers(shellcube-simulate REUSE_FROM precompiled)
+set_target_properties(shellcube-simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+# A replaced function keeps its signature.
+set_source_files_properties(machine/small_files.cc machine/threads_and_clocks.cc
+                            PROPERTIES COMPILE_OPTIONS -Wno-unused-parameter)

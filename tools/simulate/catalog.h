@@ -1,0 +1,54 @@
+// A stand-in for etcd: revisions, transactions, leases and terms, behind simulated links.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "cluster/catalog/catalog.h"
+#include "simulate/machine/links.h"
+
+namespace shellcube::simulate {
+
+class CatalogServer {
+ public:
+  struct Lease {
+    Time lifetime;
+    Time end;
+  };
+  struct Data {
+    std::map<std::string, cluster::Entry> entries;
+    std::map<cluster::LeaseId, Lease> leases;
+    std::uint64_t revision = 1;
+    std::uint64_t term = 1;
+  };
+
+  CatalogServer() { Restart({}); }
+
+  // For the caller's process. As the real client does, it sends a request again after a time-out.
+  std::shared_ptr<cluster::Catalog> Connect();
+
+  [[nodiscard]] const Data& data() const { return data_; }
+  // With an election, which begins every lease anew.
+  void Restart(Data data);
+  void BeginOutage();
+  void EndOutage();
+
+  const Host host{.name = "catalog"};
+  // Told of each root that is about to be sent, on the sender's thread.
+  std::function<void(const std::string& root)> on_root;
+
+ private:
+  class Client;
+
+  Result<cluster::Outcome> Apply(const cluster::Transaction& transaction);
+  void Revoke(cluster::LeaseId lease);
+  void Expire();
+
+  EventLoop& loop_ = EventLoop::Start();
+  Data data_;
+  int outages_ = 0;
+};
+
+}  // namespace shellcube::simulate

@@ -1,0 +1,179 @@
+#include "simulate/referee.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/file_digest.h"
+#include "cluster/commit/records.h"
+#include "cluster/witness/lineage.h"
+#include "cluster/witness/quorum.h"
+#include "simulate/report.h"
+#include "store/file_name.h"
+
+namespace shellcube::simulate {
+namespace {
+
+std::optional<store::FileName> NameAt(std::string_view path) {
+  return store::FileName::Parse(path.substr(path.rfind('/') + 1));
+}
+
+// A new release has the facts as they are.
+void FollowReleases(const pb::State& state, Model& model) {
+  auto earlier = std::exchange(model.releases, {});
+  for (const pb::Release& release : state.releases()) {
+    model.releases.insert(*earlier.try_emplace(release.name(), model.facts).first);
+  }
+}
+
+}  // namespace
+
+Referee::Referee(World& world) : world_(world), records_(world.nodes.size()) {
+  for (Machine& node : world.nodes) {
+    node.disk.on_durable = std::bind_front(&Referee::OnDurable, this, node.member.id);
+  }
+  world.catalog.on_root = [this](const std::string& root) {
+    epochs_.try_emplace(cluster::DecodeRoot(root).value().epoch_lineage(),
+                        intents_[&Process::Current()]);
+  };
+}
+
+void Referee::NoteSeen(std::uint64_t epoch) {
+  Require(epoch <= latest().snapshot.root.epoch(), "epoch {} was acknowledged unpublished", epoch);
+  seen_epoch_ = std::max(seen_epoch_, epoch);
+}
+
+const Referee::Version& Referee::VersionOf(const pb::Root& root) const {
+  const auto found = versions_.find(root.version());
+  Require(found != versions_.end() && cluster::SameVersion(found->second.snapshot.root, root),
+          "version {} was read, but no write quorum has synced it", root.version());
+  return found->second;
+}
+
+std::function<void()> Referee::Pin(const Version& version, std::function<bool()> is_owed) {
+  holds_.emplace_front(version, std::move(is_owed));
+  return [this, hold = holds_.begin()] { holds_.erase(hold); };
+}
+
+void Referee::PutBack(Machine& node, const Disk::Files& copy, std::string_view prefix) {
+  const std::uint32_t id = node.member.id;
+  std::vector<Digest> held;
+  for (const auto& [file, copies] : copies_) {
+    if (Find(id, file) != nullptr) held.push_back(file);
+  }
+  node.disk.PutBack(copy, prefix);
+  for (const Digest& file : held) {
+    if (Find(id, file) == nullptr) copies_[file].destroyed.insert(id);
+  }
+}
+
+std::string Referee::Disorder() const {
+  const auto& [root, state] = latest().snapshot;
+  std::set<std::pair<std::uint32_t, Digest>> listed;
+  const auto list = [&](const pb::File& file) {
+    for (const std::uint32_t node : file.holders()) listed.emplace(node, DigestOf(file));
+  };
+  list(root.state());
+  for (const pb::Shard& shard : cluster::ShardsOf(state))
+    std::ranges::for_each(shard.files(), list);
+  for (const auto& [node, file] : listed) {
+    if (Find(node, file) == nullptr) return std::format("node-{} lacks {}", node, file.Hex());
+  }
+  for (const Machine& node : world_.nodes) {
+    for (const auto& [path, contents] : node.disk.durable()) {
+      const auto name = NameAt(path);
+      if (name && !listed.contains({node.member.id, name->digest})) return path + " is left over";
+    }
+  }
+  return {};
+}
+
+void Referee::OnDurable(std::uint32_t node, const std::string& path) {
+  const Disk::Files& files = world_.nodes[node].disk.durable();
+  const auto found = files.find(path);
+  if (path.ends_with("/witness") && found != files.end()) {
+    return OnRecord(node, cluster::DecodeRoot(found->second->bytes).value());
+  }
+  const auto name = NameAt(path);
+  if (!name) return;
+  spdlog::debug("{} has {}", path, found == files.end() ? "gone" : "come");
+  const Digest& file = name->digest;
+  copies_[file].names[node].insert(path);
+  if (found != files.end()) return;
+  if (latest().files.contains(file)) CheckCopies(latest(), file, "clean-up left the latest");
+  for (const Hold& hold : holds_) {
+    if (hold.version.files.contains(file) && hold.is_owed()) {
+      CheckCopies(hold.version, file, "clean-up left the pinned");
+    }
+  }
+}
+
+void Referee::OnRecord(std::uint32_t node, pb::Root root) {
+  spdlog::debug("node-{} has version {} ({:x}) in ballot {}, endorsed {}, published {}", node,
+                root.version(), cluster::IdOf(root), root.ballot(), root.endorsed(),
+                root.published());
+  const pb::Root& own = records_[node] = std::move(root);
+  const auto has_it = [&](std::uint32_t other) {
+    return cluster::SameVersion(records_[other], own) &&
+           records_[other].endorsed() >= own.endorsed();
+  };
+  if (own.endorsed() > 0 && cluster::HasWriteQuorum(own, has_it)) Publish(own);
+}
+
+void Referee::Publish(const pb::Root& root) {
+  if (const auto known = versions_.find(root.version()); known != versions_.end()) {
+    return Require(cluster::SameVersion(known->second.snapshot.root, root),
+                   "two versions {} were published", root.version());
+  }
+  const Version& parent = latest();
+  Require(root.version() == parent.snapshot.root.version() + 1 &&
+              cluster::Includes(root, parent.snapshot.root),
+          "version {} was published, and is no child of the last", root.version());
+  spdlog::info("version {} is published, at epoch {}", root.version(), root.epoch());
+  ++report->versions;
+
+  Version& version = versions_[root.version()] = {.snapshot = {root, ReadState(root)},
+                                                  .files = {DigestOf(root.state())},
+                                                  .model = parent.model};
+  for (const pb::Shard& shard : cluster::ShardsOf(version.snapshot.state)) {
+    for (const pb::File& file : shard.files()) version.files.insert(DigestOf(file));
+  }
+  for (const Digest& file : version.files) CheckCopies(version, file, "a commit published");
+  if (root.epoch() != parent.snapshot.root.epoch()) {
+    const Edit& edit = epochs_[root.epoch_lineage()];
+    Require(edit != nullptr, "no command asked for epoch {}", root.epoch());
+    edit(version.model);
+  }
+  FollowReleases(version.snapshot.state, version.model);
+}
+
+const Disk::Contents* Referee::Find(std::uint32_t node, const Digest& file) const {
+  const auto copies = copies_.find(file);
+  if (copies == copies_.end() || !copies->second.names.contains(node)) return nullptr;
+  const Disk::Files& files = world_.nodes[node].disk.durable();
+  for (const std::string& name : copies->second.names.at(node)) {
+    if (const auto found = files.find(name); found != files.end()) return found->second.get();
+  }
+  return nullptr;
+}
+
+pb::State Referee::ReadState(const pb::Root& root) const {
+  for (const std::uint32_t node : root.state().holders()) {
+    const Disk::Contents* contents = Find(node, DigestOf(root.state()));
+    if (contents != nullptr) return cluster::DecodeState(contents->bytes).value();
+  }
+  Stop(std::format("a commit published version {}, whose state no holder has", root.version()));
+}
+
+// A copy that a fault destroyed is one of the two whose loss must be survived.
+void Referee::CheckCopies(const Version& version, const Digest& file, std::string_view event) {
+  const auto count = std::ranges::count_if(world_.nodes, [&](const Machine& node) {
+    return Find(node.member.id, file) != nullptr ||
+           copies_[file].destroyed.contains(node.member.id);
+  });
+  if (count >= cluster::kCopies) return;
+  Stop(std::format("{} version {} with {} copies of {}", event, version.snapshot.root.version(),
+                   count, file.Hex()));
+}
+
+}  // namespace shellcube::simulate

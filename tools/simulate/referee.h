@@ -1,0 +1,76 @@
+// Watches the disks, and so knows what is published, what its facts must be, and where its files
+// really are. It stops the run as soon as a promise is broken. No method blocks.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <set>
+
+#include "base/bytes.h"
+#include "cluster/snapshot.h"
+#include "simulate/model.h"
+#include "simulate/world.h"
+
+namespace shellcube::simulate {
+
+class Referee {
+ public:
+  struct Version {
+    cluster::Snapshot snapshot;
+    std::set<Digest> files;
+    Model model;
+  };
+
+  explicit Referee(World& world);
+
+  // What any epoch does that the caller's process commits.
+  void Intend(Edit edit) { intents_[&Process::Current()] = std::move(edit); }
+
+  // No statement that begins from now on may read an earlier epoch.
+  void NoteSeen(std::uint64_t epoch);
+  [[nodiscard]] std::uint64_t seen_epoch() const { return seen_epoch_; }
+
+  // It must have been published.
+  [[nodiscard]] const Version& VersionOf(const pb::Root& root) const;
+  [[nodiscard]] const Version& latest() const { return versions_.rbegin()->second; }
+  // The last root that the node synced.
+  [[nodiscard]] const pb::Root& RecordOf(std::uint32_t node) const { return records_[node]; }
+
+  // Its files must stay while `is_owed`, until the returned function is called.
+  std::function<void()> Pin(const Version& version, std::function<bool()> is_owed);
+
+  // Makes what a stopped node has under `prefix` as it is in `copy`, and excuses what that loses.
+  void PutBack(Machine& node, const Disk::Files& copy, std::string_view prefix);
+
+  // How the disks differ from what the latest version says, or nothing.
+  [[nodiscard]] std::string Disorder() const;
+
+ private:
+  struct Copies {
+    std::map<std::uint32_t, std::set<std::string>> names;  // That it has ever had on each node.
+    std::set<std::uint32_t> destroyed;                     // By a fault.
+  };
+  struct Hold {
+    const Version& version;
+    std::function<bool()> is_owed;
+  };
+
+  void OnDurable(std::uint32_t node, const std::string& path);
+  void OnRecord(std::uint32_t node, pb::Root root);
+  void Publish(const pb::Root& root);
+  [[nodiscard]] const Disk::Contents* Find(std::uint32_t node, const Digest& file) const;
+  [[nodiscard]] pb::State ReadState(const pb::Root& root) const;
+  void CheckCopies(const Version& version, const Digest& file, std::string_view event);
+
+  World& world_;
+  std::map<const Process*, Edit> intents_;
+  std::map<std::uint64_t, Edit> epochs_;  // All that were proposed, by lineage.
+  std::vector<pb::Root> records_;
+  std::map<std::uint64_t, Version> versions_ = {{0, {}}};
+  std::map<Digest, Copies> copies_;
+  std::list<Hold> holds_;
+  std::uint64_t seen_epoch_ = 0;
+};
+
+}  // namespace shellcube::simulate
