@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <bit>
-#include <random>
+#include <cstring>
 #include <string>
 #include <tuple>
+
+#include "base/random_id.h"
 
 namespace shellcube::store {
 namespace {
@@ -24,8 +26,11 @@ constexpr std::uint64_t kMostForLists = 32 << 20;
 // No file system can compress it.
 std::string Noise(std::uint64_t bytes) {
   std::string noise(bytes, '\0');
-  std::ranges::generate(
-      noise, std::independent_bits_engine<std::minstd_rand, 8, unsigned>(std::random_device()()));
+  const std::uint64_t seed = RandomId();
+  for (std::size_t at = 0; at + sizeof seed <= bytes; at += sizeof seed) {
+    const std::uint64_t word = Mix(seed + at);
+    std::memcpy(&noise[at], &word, sizeof word);
+  }
   return noise;
 }
 

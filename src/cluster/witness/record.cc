@@ -43,10 +43,13 @@ bool Overwrite(const fs::path& path, std::string_view bytes) {
   return write_from(0) && ftruncate(file->get(), std::ssize(bytes)) == 0 && fsync(file->get()) == 0;
 }
 
-bool RemoveDurably(const fs::path& path) {
-  if (unlink(path.c_str()) != 0) return errno == ENOENT;
+bool SyncName(const fs::path& path) {
   const auto folder = Descriptor::Open(path.parent_path(), O_RDONLY | O_DIRECTORY);
   return folder && fsync(folder->get()) == 0;
+}
+
+bool RemoveDurably(const fs::path& path) {
+  return unlink(path.c_str()) == 0 ? SyncName(path) : errno == ENOENT;
 }
 
 }  // namespace
@@ -121,12 +124,15 @@ bool WitnessRecord::WriteDisk(std::size_t disk, const pb::Root& root, bool is_cu
   }
   if (!stored || Replaces(*stored, root) || Diverge(*stored, root)) return false;
   const bool has_it = !Outranks(root, *stored) && !Outranks(*stored, root);
-  return has_it || (Keep(disk, root) && is_usable_(disk));
+  // A process that was killed may have written it without syncing its name.
+  return (has_it ? SyncName(disks_[disk] / kFileName) : Keep(disk, root)) && is_usable_(disk);
 }
 
 // With no roster, every disk must be read, so removing it will do when there is no room for it.
-bool WitnessRecord::Enrol(const std::string& lines) const {
-  return ReadFile(roster_) == lines || ReplaceFile(roster_, lines) || RemoveDurably(roster_);
+bool WitnessRecord::Enrol(const std::string& lines) {
+  is_roster_synced_ = ReadFile(roster_) == lines ? is_roster_synced_ || SyncName(roster_)
+                                                 : ReplaceFile(roster_, lines).has_value();
+  return is_roster_synced_ || RemoveDurably(roster_);
 }
 
 bool WitnessRecord::Write(const pb::Root& root, bool is_current) {

@@ -46,12 +46,13 @@ class WitnessRecord {
   [[nodiscard]] bool WriteDisk(std::size_t disk, const pb::Root& root, bool is_current) const;
   [[nodiscard]] bool Keep(std::size_t disk, const pb::Root& root) const;
   [[nodiscard]] std::string LineOf(std::size_t disk) const;
-  [[nodiscard]] bool Enrol(const std::string& lines) const;
+  [[nodiscard]] bool Enrol(const std::string& lines);
 
   const std::vector<std::filesystem::path> disks_;
   const IsUsable is_usable_;
   const MakeRoom make_room_;
   const std::filesystem::path roster_;
+  bool is_roster_synced_ = false;          // By this process.
   std::vector<std::future<bool>> writes_;  // Valid while a disk's last write is unaccounted for.
 };
 
