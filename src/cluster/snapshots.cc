@@ -77,6 +77,12 @@ Status Snapshots::RecordPins() {
     lease_.reset();
     recorded_.clear();
   }
+  // An earlier write may have arrived late, or the catalog may have gone back. The stale record
+  // would hold up clean-up until the next version.
+  if (const auto now = std::chrono::steady_clock::now(); lease_ && now >= next_check_) {
+    next_check_ = now + kPinLifetime / 2;
+    recorded_ = SC_TRY(catalog_.Get(KeyUnder(kPinsPrefix, lease_->id()))).value_or(Entry()).value;
+  }
   std::string record = PinRecord();
   if (record == recorded_) return {};
   if (!lease_) {

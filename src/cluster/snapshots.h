@@ -72,6 +72,7 @@ class Snapshots {
 
   std::unique_ptr<Lease> lease_;
   std::string recorded_;
+  std::chrono::steady_clock::time_point next_check_;  // That the catalog still has it.
 };
 
 }  // namespace shellcube::cluster
