@@ -8,3 +8,10 @@ set_target_properties(shellcube-simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${C
 # A replaced function keeps its signature.
 set_source_files_properties(machine/small_files.cc machine/threads_and_clocks.cc
                             PROPERTIES COMPILE_OPTIONS -Wno-unused-parameter)
+
+foreach(first 1 51 101 151)
+  add_test(NAME simulate.Simulation.SeedsFrom${first} COMMAND shellcube-simulate --seed ${first} --seeds 50)
+endforeach()
+add_test(NAME simulate.Simulation.ASeedReplaysExactly COMMAND shellcube-simulate --seeds 10 --twice)
+# From 32 nodes on, homes are placed otherwise, and a lost node is awaited.
+add_test(NAME simulate.Simulation.FortyNodes COMMAND shellcube-simulate --seeds 3 --nodes 40)

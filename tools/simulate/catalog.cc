@@ -26,6 +26,8 @@ class CatalogServer::Client final : public cluster::Catalog {
       if (is_commit) server_.on_root(transaction.puts.front().value);
       Reach(is_commit ? Moment::kCommit : Moment::kCatalogWrite);
     }
+    if (std::ranges::contains(transaction.read_prefixes, cluster::kPinsPrefix))
+      Reach(Moment::kPinsRead);
     return Call<Outcome>(
         [transaction](CatalogServer& server) { return server.Apply(transaction); });
   }

@@ -27,10 +27,11 @@ Faults::Faults(World& world, Referee& referee) : world_(world), referee_(referee
     for (Machine& machine : *machines) machines_.push_back(&machine);
   }
   while (kinds_.size() < 2) {
-    for (const Kind kind : {&Faults::Kill, &Faults::Pause, &Faults::Isolate, &Faults::Partition,
-                            &Faults::SlowLinks, &Faults::SlowDisk, &Faults::KillNodes,
-                            &Faults::PauseNodes, &Faults::KillAll, &Faults::SpoilDisk,
-                            &Faults::StopCatalog, &Faults::RewindCatalog, &Faults::EmptyCatalog}) {
+    for (const Kind kind :
+         {&Faults::Kill, &Faults::Pause, &Faults::Isolate, &Faults::Partition, &Faults::SlowLinks,
+          &Faults::SlowDisk, &Faults::KillNodes, &Faults::PauseNodes, &Faults::KillAll,
+          &Faults::SpoilDisk, &Faults::StopCatalog, &Faults::RewindCatalog, &Faults::Revive,
+          &Faults::EmptyCatalog}) {
       if (OneIn(3)) kinds_.push_back(kind);
     }
   }
@@ -66,7 +67,7 @@ bool Faults::WasHindered(const Machine& machine, Time since) const {
 // Gives the machine that has come to it, which goes no further until the caller waits.
 Machine& Faults::AwaitMoment(Time deadline) {
   const auto wanted = static_cast<Moment>(Below(std::to_underlying(Moment::kCount) + 1));
-  int skips = Below(wanted == Moment::kCommit ? 2 : wanted == Moment::kCatalogWrite ? 5 : 40);
+  int skips = Below(wanted == Moment::kCommit ? 2 : wanted <= Moment::kPinsRead ? 4 : 40);
   Machine* found = &AnyMachine();
   at_moment = [&](Moment moment) {
     if (moment != wanted || skips-- != 0) return false;
@@ -232,11 +233,19 @@ Faults::Mend Faults::RewindCatalog(Machine& /*victim*/) {
   };
 }
 
+// The victim's leases end, and are back when it wakes.
+Faults::Mend Faults::Revive(Machine& victim) {
+  return Together({RewindCatalog(victim), Pause(victim)});
+}
+
 Faults::Mend Faults::EmptyCatalog(Machine& /*victim*/) {
-  return [this] {
+  const Mend empty = [this] {
     spdlog::warn("FAULT: the catalog is emptied");
     world_.catalog.Restart({});
   };
+  if (OneIn(2)) return empty;
+  empty();
+  return [] {};
 }
 
 }  // namespace shellcube::simulate

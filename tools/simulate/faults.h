@@ -53,6 +53,7 @@ class Faults {
   Mend SpoilDisk(Machine& victim);
   Mend StopCatalog(Machine& victim);
   Mend RewindCatalog(Machine& victim);
+  Mend Revive(Machine& victim);
   Mend EmptyCatalog(Machine& victim);
 
   World& world_;

@@ -1,5 +1,4 @@
 // shellcube-simulate: runs whole clusters of the real code from seeds. See journal/simulator.md.
-#include <google/protobuf/descriptor.h>
 #include <spdlog/sinks/callback_sink.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
@@ -36,6 +35,7 @@ struct Options {
   std::uint64_t first = 1;
   std::uint64_t count = 1;
   std::size_t jobs = 1;
+  int nodes = 0;
   int verbosity = 0;
   bool twice = false;
 };
@@ -68,10 +68,10 @@ void SetUpLog(int verbosity) {
 }
 
 // A new process has new static variables, and a new thread has a heap that nothing has used.
-[[noreturn]] void RunSeed(std::uint64_t seed) {
+[[noreturn]] void RunSeed(std::uint64_t seed, int nodes) {
   alarm(kLongestRunS);
-  const std::jthread thread([seed] {
-    report->hash = Simulate(seed, RunScenario);
+  const std::jthread thread([=] {
+    report->hash = Simulate(seed, [=] { RunScenario(nodes); });
     std::fflush(stdout);
     _exit(0);
   });
@@ -117,7 +117,7 @@ class Runner {
     SC_CHECK(child >= 0);
     if (child == 0) {
       std::filesystem::current_path(folder);
-      RunSeed(seed);
+      RunSeed(seed, options_.nodes);
     }
     running_[child] = {seed, folder, report};
   }
@@ -157,6 +157,8 @@ int Main(int count, char** arguments) {
   app.add_option("--seed", options.first, "The first seed");
   app.add_option("--seeds", options.count, "How many seeds to run");
   app.add_option("-j,--jobs", options.jobs, "How many to run at once")->check(CLI::PositiveNumber);
+  app.add_option("--nodes", options.nodes, "By default each seed chooses 3 to 8")
+      ->check(CLI::Range(3, 1000));
   app.add_flag("-v", options.verbosity,
                "Print the members' logs. Twice, also each request and file");
   app.add_flag("--twice", options.twice, "Run each seed twice, and fail if the runs differ");

@@ -44,9 +44,9 @@ void Await(Time deadline, const std::function<std::string()>& obstacle) {
 
 }  // namespace
 
-void RunScenario() {
+void RunScenario(int nodes) {
   // Other threads use these until the simulation ends, and no destructor may wait for those.
-  World& world = *new World;
+  World& world = *new World(nodes);
   Referee& referee = *new Referee(world);
   Faults& faults = *new Faults(world, referee);
   Operators& operators = *new Operators(world, referee);

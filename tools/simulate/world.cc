@@ -24,7 +24,7 @@ void Serve(net::Network& network, const cluster::Member& self) {
 
 }  // namespace
 
-World::World() : config{.folder = kSimulatedFolder, .id = "simulated"} {
+World::World(int node_count) : config{.folder = kSimulatedFolder, .id = "simulated"} {
   const int disks = 1 + Below(2);
   const int racks = OneIn(4) ? 3 : 0;
   const auto add = [&](std::deque<Machine>& machines, Role role, int count, bool is_listed) {
@@ -40,7 +40,7 @@ World::World() : config{.folder = kSimulatedFolder, .id = "simulated"} {
     }
   };
   constexpr std::array kSizes = {3, 4, 5, 5, 6, 7, 7, 8};
-  add(nodes, Role::kNode, AnyOf(kSizes), true);
+  add(nodes, Role::kNode, node_count > 0 ? node_count : AnyOf(kSizes), true);
   add(nodes, Role::kNode, OneIn(4) ? 1 + Below(2) : 0, false);
   add(controllers, Role::kController, 1 + Below(2), true);
   add(gateways, Role::kGateway, 1 + Below(2), true);

@@ -31,8 +31,8 @@ struct Machine {
 
 class World {
  public:
-  // The seed chooses how many members it has. None is started.
-  World();
+  // The seed chooses the other members, and the number of nodes if that is 0. None is started.
+  explicit World(int node_count);
 
   void Start(Machine& machine);
   // In a process of its own on an operator's machine, as `shellcube` would. It waits for the end.

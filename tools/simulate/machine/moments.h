@@ -11,6 +11,7 @@ namespace shellcube::simulate {
 enum class Moment : std::uint8_t {
   kCommit,        // A new root is about to be sent to the catalog.
   kCatalogWrite,  // Any other write is.
+  kPinsRead,      // The pins are about to be read.
   kRequest,       // A command or the controller is about to store, copy, build or delete files.
   kSync,          // A folder is about to be synced.
   kCount,
