@@ -12,19 +12,6 @@
 
 #include "base/error.h"
 
-#ifdef __SANITIZE_ADDRESS__
-#include <sanitizer/common_interface_defs.h>
-#define IF_ASAN(...) __VA_ARGS__
-#else
-#define IF_ASAN(...)
-#endif
-#ifdef __SANITIZE_THREAD__
-#include <sanitizer/tsan_interface.h>
-#define IF_TSAN(...) __VA_ARGS__
-#else
-#define IF_TSAN(...)
-#endif
-
 namespace shellcube::simulate {
 namespace {
 
@@ -33,10 +20,6 @@ constexpr std::size_t kGuardBytes = 128 << 10;
 
 // The real thread's own context.
 std::jmp_buf home;
-IF_ASAN(const void* home_stack; std::size_t home_stack_bytes;)
-IF_TSAN(void* home_fiber;)
-
-Context* entered = nullptr;
 
 // The program's thread-local variables. Those of shared libraries stay common to all contexts.
 struct Locals {
@@ -75,10 +58,6 @@ void* NewStack() {
 
 }  // namespace
 
-Context::Context(void (*body)()) : body_(body), stack_(NewStack()) {
-  IF_TSAN(sanitizer_fiber_ = __tsan_create_fiber(0);)
-}
-
 void Context::Resume() {
   auto& in_flight = *reinterpret_cast<decltype(exceptions_)*>(abi::__cxa_get_globals());
   std::swap(in_flight, exceptions_);
@@ -90,37 +69,17 @@ void Context::Resume() {
 
 // swapcontext would make a system call each time, for the signal mask.
 void Context::Jump() {
-  IF_ASAN(void* fake_stack = nullptr;)
-  if (_setjmp(home) == 0) {
-    static ucontext_t start;
-    const bool is_new = !std::exchange(has_started_, true);
-    if (is_new) {
-      getcontext(&start);
-      start.uc_stack = {.ss_sp = stack_, .ss_size = kStackBytes};
-      makecontext(&start, Enter, 0);
-      entered = this;
-    }
-    IF_ASAN(__sanitizer_start_switch_fiber(&fake_stack, stack_, kStackBytes);)
-    IF_TSAN(home_fiber = __tsan_get_current_fiber(); __tsan_switch_to_fiber(sanitizer_fiber_, 0);)
-    if (is_new) setcontext(&start);
-    _longjmp(registers_, 1);
-  }
-  IF_ASAN(__sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr);)
-}
-
-void Context::Enter() {
-  IF_ASAN(__sanitizer_finish_switch_fiber(nullptr, &home_stack, &home_stack_bytes);)
-  entered->body_();
+  if (_setjmp(home) != 0) return;
+  if (std::exchange(has_started_, true)) _longjmp(registers_, 1);
+  ucontext_t start{};
+  getcontext(&start);
+  start.uc_stack = {.ss_sp = NewStack(), .ss_size = kStackBytes};
+  makecontext(&start, body_, 0);
+  setcontext(&start);
 }
 
 void Context::Suspend() {
-  IF_ASAN(void* fake_stack = nullptr;)
-  if (_setjmp(registers_) == 0) {
-    IF_ASAN(__sanitizer_start_switch_fiber(&fake_stack, home_stack, home_stack_bytes);)
-    IF_TSAN(__tsan_switch_to_fiber(home_fiber, 0);)
-    _longjmp(home, 1);
-  }
-  IF_ASAN(__sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr);)
+  if (_setjmp(registers_) == 0) _longjmp(home, 1);
 }
 
 void Context::LoadLocals() {

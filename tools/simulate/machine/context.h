@@ -14,7 +14,7 @@ namespace shellcube::simulate {
 class Context {
  public:
   // Requires: `body` never returns.
-  explicit Context(void (*body)());
+  explicit Context(void (*body)()) : body_(body) {}
   Context(const Context&) = delete;
   Context& operator=(const Context&) = delete;
 
@@ -31,18 +31,15 @@ class Context {
     std::array<char, 512> bytes;
   };
 
-  static void Enter();
   void Jump();
   void LoadLocals();
   void SaveLocals();
 
   void (*const body_)();
-  void* const stack_;
   bool has_started_ = false;
   std::jmp_buf registers_{};
   std::vector<Piece> locals_;
   std::array<void*, 2> exceptions_{};  // The C++ ABI's __cxa_eh_globals.
-  [[maybe_unused]] void* sanitizer_fiber_ = nullptr;
 };
 
 }  // namespace shellcube::simulate

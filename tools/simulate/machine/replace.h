@@ -8,7 +8,7 @@
 // The body that follows serves simulated threads. Any other caller gets the library's own function.
 #define SC_REPLACE_IF(condition, Return, name, parameters, arguments)                           \
   static Return Simulated_##name parameters;                                                    \
-  [[gnu::visibility("default"), gnu::no_sanitize("address", "thread", "undefined")]]            \
+  [[gnu::visibility("default")]]                                                                \
   Return Replaced_##name parameters asm(#name);                                                 \
   Return Replaced_##name parameters {                                                           \
     if (::shellcube::simulate::IsSimulated() && (condition)) return Simulated_##name arguments; \

@@ -161,10 +161,7 @@ std::uint64_t Simulate(std::uint64_t seed, std::function<void()> main) {
   return scheduler.hash;
 }
 
-// The sanitizers call replaced functions as they start.
-[[gnu::no_sanitize("address", "thread", "undefined")]] bool IsSimulated() {
-  return current != nullptr;
-}
+bool IsSimulated() { return current != nullptr; }
 
 void AddToHash(std::uint64_t event) { scheduler.hash = Mix(scheduler.hash + event); }
 
