@@ -202,7 +202,8 @@ void Analysts::CheckEpochIsKnown() {
 // docs/internals/epochs.md has the one exception: a version that may or may not be published.
 bool Analysts::IsEpochOwed() const {
   const auto is_up = [&](std::uint32_t id) {
-    return world_.nodes[id].is_running() && auto(world_.nodes[id].is_ready)();
+    const Machine& node = world_.nodes[id];
+    return node.is_running() && !node.disk.is_slow() && auto(node.is_ready)();
   };
   const auto can_be_read = [&](const auto& witnesses) {
     return witnesses.empty() ||

@@ -171,8 +171,7 @@ Faults::Mend Faults::SlowLinks(Machine& victim) {
 Faults::Mend Faults::SlowDisk(Machine& /*victim*/) {
   Machine& node = AnyOf(world_.nodes);
   spdlog::warn("FAULT: {} has slow disks", node.host.name);
-  node.disk.longest_sync = Between(100ms, 20s);
-  return [&node] { node.disk.longest_sync = Disk::kUsualSync; };
+  return node.disk.SlowDown(Between(100ms, 20s));
 }
 
 Faults::Mend Faults::KillNodes(Machine& /*victim*/) {

@@ -47,6 +47,14 @@ void Disk::LosePower() {
   files_ = durable_;
 }
 
+std::function<void()> Disk::SlowDown(Time longest_sync) {
+  longest_sync_ = longest_sync;
+  return [this] {
+    longest_sync_ = kUsualSync;
+    Wake(this);
+  };
+}
+
 void Disk::PutBack(const Files& copy, std::string_view prefix) {
   const auto is_inside = [&](const auto& file) { return file.first.starts_with(prefix); };
   std::erase_if(durable_, is_inside);
@@ -71,7 +79,7 @@ std::shared_ptr<Disk::Contents> Disk::Create(std::string file) {
 }
 
 void Disk::Sync(Contents& contents) const {
-  Sleep(Between(longest_sync / 30, longest_sync));
+  AwaitSync();
   contents.is_synced = true;
 }
 
@@ -114,7 +122,7 @@ Status Disk::Remove(const Path& file) {
 
 Status Disk::SyncFolder(const Path& folder) {
   Reach(Moment::kSync);
-  Sleep(Between(longest_sync / 30, longest_sync));
+  AwaitSync();
   for (Edit& edit : std::exchange(unsynced_, {})) {
     if (IsIn(edit.from, folder.native()) || IsIn(edit.to, folder.native())) {
       MakeDurable(edit);

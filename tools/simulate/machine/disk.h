@@ -45,8 +45,10 @@ class Disk final : public store::FileSystem {
   Result<Digest> DigestOnDisk(const Path& file) override;
   Result<Bytes> Spill(const Path& folder, std::string_view bytes) override;
 
-  static constexpr Time kUsualSync = 3ms;
-  Time longest_sync = kUsualSync;
+  // Gives the function that ends that.
+  std::function<void()> SlowDown(Time longest_sync);
+  [[nodiscard]] bool is_slow() const { return longest_sync_ > kUsualSync; }
+
   // Told of each name that has durably come or gone.
   std::function<void(const std::string& file)> on_durable = [](const std::string&) {};
 
@@ -62,7 +64,10 @@ class Disk final : public store::FileSystem {
   [[nodiscard]] Result<std::shared_ptr<Contents>> Open(const Path& file) const;
   void Record(Edit edit) { unsynced_.emplace_back(std::move(edit)).ApplyTo(files_); }
   void MakeDurable(const Edit& edit);
+  void AwaitSync() const { Wait(this, Now() + Between(longest_sync_ / 30, longest_sync_)); }
 
+  static constexpr Time kUsualSync = 3ms;
+  Time longest_sync_ = kUsualSync;
   Files files_;
   Files durable_;
   std::vector<Edit> unsynced_;
