@@ -12,6 +12,7 @@
 #include "cluster/rights/policies.h"
 #include "load/cells.h"
 #include "load/erasure/erase.h"
+#include "schema/column_changes.h"
 #include "schema/schema.h"
 
 namespace shellcube::cli {
@@ -63,6 +64,8 @@ Status AddCondition(pb::Policy& policy, const pb::TableSchema& table,
   }
   pb::Policy::Members& members = *policy.add_where();
   members.set_level(name);
+  // An open transaction may read a version in which the name is another column's.
+  if (!table.changes().empty()) members.set_level_key(schema::KeyOf(*level->column));
   members.set_type(level->type());
   for (const std::string& member : SplitAtCommas(condition.substr(sign + 1))) {
     if (level->type() == pb::TYPE_TEXT && !member.empty()) {

@@ -153,10 +153,11 @@ Facts ConcatenateAndFree(const pb::TableSchema& schema, std::vector<Facts> parts
     const auto& levels = schema.dimensions(static_cast<int>(joined)).levels();
     for (Facts& part : parts) {
       for (DimensionFacts& dimension : part.dimensions) {
-        const std::uint32_t top = std::to_underlying(dimension.levels.front());
-        if (std::ranges::contains(levels, top, &pb::ColumnSchema::id)) {
-          dimension.members = std::vector<std::uint32_t>();
-        }
+        // A dropped level that a mark still reads is joined apart from its old dimension.
+        const bool is_spent = std::ranges::all_of(dimension.levels, [&](ColumnId id) {
+          return std::ranges::contains(levels, std::to_underlying(id), &pb::ColumnSchema::id);
+        });
+        if (is_spent) dimension.members = std::vector<std::uint32_t>();
       }
     }
   });

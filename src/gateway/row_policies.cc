@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/work.h"
+#include "cluster/rights/column_rights.h"
 #include "cluster/rights/policies.h"
 #include "gateway/hidden_rows.h"
 #include "query/cuboid/answer.h"
@@ -41,7 +42,7 @@ bool Suits(const pb::Policy::Members& members, pb::Type type) {
 
 Status AddMembers(const pb::Policy& policy, const TableView& table, Expr& all) {
   for (const pb::Policy::Members& members : policy.where()) {
-    const auto level = schema::FindColumn(table.table->schema(), members.level());
+    const auto level = cluster::LevelOf(members, table.table->schema());
     if (!level || level->role != schema::Role::kLevel || !Suits(members, level->type())) {
       return Unfit(policy);
     }

@@ -7,8 +7,10 @@
 #include <algorithm>
 #include <cstdlib>
 #include <memory>
+#include <ranges>
 
 #include "load/source.h"
+#include "schema/column_changes.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -40,6 +42,13 @@ ColumnNames::ColumnNames(const pb::TableSchema* schema) {
     columns_[ref.name()] = ref.column;
     const auto [entry, is_new] = by_loose_name_.try_emplace(LooseName(ref.name()), ref.name());
     if (!is_new) entry->second.clear();
+  }
+  // The last column to have given a name up answers to it. A dropped one leaves it to none.
+  for (const pb::ColumnChange& change : schema->changes() | std::views::reverse) {
+    std::string name = LooseName(change.from());
+    if (std::ranges::contains(schema->skipped(), name, LooseName)) continue;
+    const std::string present = schema::PresentName(*schema, change.to(), change.id());
+    by_loose_name_.try_emplace(std::move(name), columns_.contains(present) ? present : "");
   }
 }
 

@@ -21,7 +21,8 @@ class ColumnNames {
   // With no schema, no name is known. Requires: it outlives this.
   explicit ColumnNames(const pb::TableSchema* schema);
 
-  // FoldName(header), unless the table lacks that and has just one column of the same LooseName.
+  // FoldName(header), unless the table lacks that and has just one column of the same LooseName, or
+  // has renamed one that had it.
   [[nodiscard]] std::string Resolve(std::string_view header) const;
 
   // Null if the table has no such column.

@@ -17,6 +17,7 @@
 #include "load/column_names.h"
 #include "load/missing.h"
 #include "load/timestamps.h"
+#include "schema/column_changes.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -27,6 +28,8 @@ struct Constant {
   bool may_be_null = false;
   std::optional<std::string> normal;  // The same for every spelling of the value.
   std::uint32_t column_id = 0;
+  std::string first_name;       // The column's. Empty if no folder gives it a value.
+  std::size_t drop = SIZE_MAX;  // Its place among the table's dropped columns.
 };
 
 using Constants = std::vector<Constant>;
@@ -174,13 +177,19 @@ class PartitionSource : public Source {
   PartitionSource(std::unique_ptr<Source> file, std::vector<SourceColumn> all, Constants constants)
       : Source(*file), file_(std::move(file)), constants_(std::move(constants)) {
     columns = std::move(all);
-    // The table may have lacked its later columns, and release 0.3.0 went by the spelling.
+    // The table may have lacked its later columns, or still had those that it has dropped. Release
+    // 0.3.0 went by the spelling.
     partitions.clear();
     std::set<std::uint32_t, std::greater<>> newest;
-    for (const Constant& constant : constants_) newest.insert(constant.column_id);
-    for (const std::uint32_t id : newest) {
-      partitions.push_back(PartitionOf(&Constant::normal, id));
-      partitions.push_back(PartitionOf(&Constant::value, id));
+    std::set<std::size_t, std::greater<>> drops = {SIZE_MAX};
+    for (const Constant& constant : constants_) {
+      if (constant.first_name.empty()) continue;
+      newest.insert(constant.column_id);
+      drops.insert(constant.drop);
+    }
+    for (const auto [drop, id] : std::views::cartesian_product(drops, newest)) {
+      partitions.push_back(PartitionOf(&Constant::normal, id, drop));
+      partitions.push_back(PartitionOf(&Constant::value, id, drop));
     }
     partitions.emplace_back();
   }
@@ -198,12 +207,14 @@ class PartitionSource : public Source {
 
  private:
   [[nodiscard]] std::string PartitionOf(std::optional<std::string> Constant::* form,
-                                        std::uint32_t newest_column) const {
+                                        std::uint32_t newest_column, std::size_t next_drop) const {
     std::set<std::string> pairs;
-    for (const auto& [column, constant] :
-         std::views::zip(columns | std::views::drop(file_->columns.size()), constants_)) {
-      if (constant.column_id > newest_column) continue;
-      pairs.insert(column.name + (constant.*form ? "=" + *(constant.*form) : "") + '\0');
+    for (const Constant& constant : constants_) {
+      if (constant.first_name.empty() || constant.column_id > newest_column ||
+          constant.drop < next_drop) {
+        continue;
+      }
+      pairs.insert(constant.first_name + (constant.*form ? "=" + *(constant.*form) : "") + '\0');
     }
     return absl::StrJoin(pairs, "");
   }
@@ -216,16 +227,13 @@ class PartitionSource : public Source {
   const Constants constants_;
 };
 
-}  // namespace
-
-std::unique_ptr<Source> WithPartitionColumns(std::unique_ptr<Source> file,
-                                             const ReadOptions& options,
-                                             const pb::TableSchema* schema) {
-  if (!MayBePartitioned(file->path)) return file;
+// Adds a column for each.
+Constants ConstantsOfFolders(const std::filesystem::path& file, const ReadOptions& options,
+                             const pb::TableSchema* schema, std::vector<SourceColumn>& columns) {
+  if (!MayBePartitioned(file)) return {};
   const ColumnNames names(schema);
-  std::vector<SourceColumn> columns = file->columns;
   Constants constants;
-  const std::filesystem::path folders = file->path.parent_path().lexically_normal();
+  const std::filesystem::path folders = file.parent_path().lexically_normal();
   // Of two folders that name one column, the inner counts.
   for (const std::string folder : folders | std::views::reverse) {
     const std::size_t equals = folder.find('=');
@@ -242,10 +250,64 @@ std::unique_ptr<Source> WithPartitionColumns(std::unique_ptr<Source> file,
                        .is_spelled = true,
                        .is_from_folder = true});
     Constant& constant = constants.emplace_back(ConstantOf(folder.substr(equals + 1), options));
+    constant.first_name = name;
     if (const auto ref = schema != nullptr ? schema::FindColumn(*schema, name) : std::nullopt) {
       constant.normal = NormalForm(constant.value, *ref->column, options.SpellingOfPrograms());
       constant.column_id = ref->column->id();
+      constant.first_name = schema::FirstName(*ref->column);
     }
+  }
+  return constants;
+}
+
+// They only tell the file apart, as they did when it was loaded before the drop.
+void AddConstantsOfDropped(const Source& file, const ReadOptions& options,
+                           const pb::TableSchema& schema, Constants& constants) {
+  if (!MayBePartitioned(file.path)) return;
+  std::uint64_t before = 0;
+  for (const auto& [place, change] : std::views::enumerate(schema.changes())) {
+    const std::array seen{std::exchange(before, change.id())};
+    if (!change.has_dropped()) continue;
+    const pb::TableSchema then = schema::NamedAsOf(schema, seen);
+    const ColumnNames names(&then);
+    std::vector<SourceColumn> columns = file.columns;
+    for (SourceColumn& column : columns) column.name = names.Resolve(column.header);
+    for (Constant& constant : ConstantsOfFolders(file.path, options, &then, columns)) {
+      constant.drop = place;
+      if (constant.column_id == change.dropped().id()) constants.push_back(std::move(constant));
+    }
+  }
+}
+
+void AddMissing(const pb::TableSchema& schema, Source& file, std::vector<SourceColumn>& columns,
+                Constants& constants) {
+  std::vector<schema::ColumnRef> missing = schema::Columns(schema);
+  const auto take_out = [&](const std::vector<SourceColumn>& given) {
+    return std::erase_if(missing, [&](const schema::ColumnRef& ref) {
+      return std::ranges::contains(given, ref.name(), &SourceColumn::name);
+    });
+  };
+  // A file with none of the table's columns has no header, or is another table's.
+  if (take_out(file.columns) == 0) return;
+  take_out(columns);
+  for (const schema::ColumnRef& ref : missing) {
+    if (ref.role == schema::Role::kEntity) continue;
+    columns.push_back({.name = ref.name(), .is_spelled = true, .is_from_folder = true});
+    constants.emplace_back();
+    file.notes.push_back(std::format("Column '{}' is NULL where a file lacks it.", ref.name()));
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<Source> WithPartitionColumns(std::unique_ptr<Source> file,
+                                             const ReadOptions& options,
+                                             const pb::TableSchema* schema) {
+  std::vector<SourceColumn> columns = file->columns;
+  Constants constants = ConstantsOfFolders(file->path, options, schema, columns);
+  if (schema != nullptr) {
+    if (options.missing_null) AddMissing(*schema, *file, columns, constants);
+    AddConstantsOfDropped(*file, options, *schema, constants);
   }
   if (constants.empty()) {
     file->columns = std::move(columns);

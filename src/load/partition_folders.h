@@ -14,7 +14,8 @@ inline bool MayBePartitioned(const std::filesystem::path& file) {
 }
 
 // `file`, with each such column that it lacks and, if there is a `schema`, that the table has.
-// One that the file has too gets a FolderClaim.
+// One that the file has too gets a FolderClaim. With `missing_null`, the others that it lacks are
+// added too, as if from folders of NULLs.
 std::unique_ptr<Source> WithPartitionColumns(std::unique_ptr<Source> file,
                                              const ReadOptions& options,
                                              const pb::TableSchema* schema);

@@ -392,10 +392,7 @@ Result<ColumnPositions> MatchColumns(const pb::TableSchema& schema, const Source
   absl::flat_hash_map<std::string_view, std::size_t> unmatched;
   for (std::size_t i = 0; i < source.columns.size(); ++i) {
     const std::string& name = source.columns[i].name;
-    const auto is_it = [&](const std::string& other) {
-      return LooseName(other) == LooseName(name);
-    };
-    if (std::ranges::any_of(schema.skipped(), is_it) && !schema::FindColumn(schema, name)) continue;
+    if (source.columns[i].is_skipped) continue;
     if (!unmatched.emplace(name, i).second && !IsArtefact(name)) {
       return Fail(code::kBadData, std::format("{} has two columns named {}", file, Excerpt(name)),
                   "Remove or rename one.");
@@ -422,13 +419,14 @@ Result<ColumnPositions> MatchColumns(const pb::TableSchema& schema, const Source
         code::kBadData,
         std::format("{} has column {}, which table {} doesn't{}{}", file, Excerpt(column.name),
                     schema.name(), lack.empty() ? "" : ", and ", lack),
-        schema::Suggest(
-            column.name, missing,
-            "Remove it, or use `shellcube alter` to add it to the table or to its skip list."));
+        schema::Suggest(column.name, missing,
+                        "Remove it, pass --skip-unknown, or use `shellcube alter` to add it to the "
+                        "table or to its skip list."));
   }
   if (missing.empty()) return positions;
   return Fail(code::kBadData, std::format("{} {}", file, lack),
-              "Give every column of the table, even one that is empty.");
+              "Give every column of the table, even one that is empty. With --missing-null, only "
+              "the entity is needed.");
 }
 
 Result<Converted> ConvertPiece(const pb::TableSchema& schema, const Source& source,

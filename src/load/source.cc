@@ -13,6 +13,7 @@
 #include "fragment/facts.h"
 #include "fragment/simd.h"
 #include "load/arrow_result.h"
+#include "load/column_names.h"
 #include "load/csv/csv_source.h"
 #include "load/missing.h"
 #include "load/parquet/parquet_source.h"
@@ -46,6 +47,18 @@ Result<std::unique_ptr<Source>> OpenSource(const fs::path& path, const ReadOptio
   return OpenCsv(path, options, schema);
 }
 
+void MarkSkipped(const pb::TableSchema& schema, const ReadOptions& options, Source& source) {
+  const ColumnNames names(&schema);
+  for (SourceColumn& column : source.columns) {
+    if (names.Has(column.name)) continue;
+    column.is_skipped = std::ranges::contains(schema.skipped(), LooseName(column.name), LooseName);
+    if (column.is_skipped || !options.skip_unknown || IsArtefact(column.name)) continue;
+    column.is_skipped = true;
+    source.notes.push_back(
+        std::format("Column {} is skipped, since the table lacks it.", Excerpt(column.name)));
+  }
+}
+
 }  // namespace
 
 Result<Sources> OpenSources(std::span<const fs::path> files, const ReadOptions& options,
@@ -59,6 +72,7 @@ Result<Sources> OpenSources(std::span<const fs::path> files, const ReadOptions& 
   Sources sources(files.size());
   SC_TRY(ParallelFor(files.size(), CoreCount(), [&](std::size_t i) -> Status {
     sources[i] = WithPartitionColumns(SC_TRY(OpenSource(files[i], fitted, schema)), fitted, schema);
+    if (schema != nullptr) MarkSkipped(*schema, options, *sources[i]);
     return {};
   }));
   return sources;

@@ -33,6 +33,8 @@ struct ReadOptions {
   std::string bare_column;          // If set, each CSV line is a value of it, and none is a header.
   std::optional<bool> has_quotes;
   std::optional<bool> has_escapes;  // As in PostgreSQL's text format, which has no quotes.
+  bool missing_null = false;        // Whether a level or measure that a file lacks is NULL.
+  bool skip_unknown = false;        // Whether a column that the table lacks is passed over.
   std::size_t piece_rows = 1 << 17;
 
   // Those that a file may have.
@@ -83,6 +85,7 @@ struct SourceColumn {
   int precision = 0;        // Of a decimal, or the bits of an integer.
   bool is_spelled = false;  // Its text may stand for any type, as in CSV.
   bool is_from_folder = false;
+  bool is_skipped = false;
   std::optional<FolderClaim> claim;
 };
 

@@ -22,6 +22,7 @@
 #include "postgres/session/statement.h"
 #include "postgres/session/table_lists.h"
 #include "postgres/session/views.h"
+#include "postgres/session/widening.h"
 #include "postgres/session/wipe.h"
 #include "postgres/settings.h"
 #include "postgres/supply/table_versions.h"
@@ -47,6 +48,7 @@ void _PG_init() {
   InstallStatementHooks();
   InstallEstimates();
   InstallNewColumnsHooks();
+  InstallWideningHooks();
   InstallTableListHook();
   InstallCopyHook();
   InstallLockHooks();
@@ -121,6 +123,12 @@ SC_FUNCTION(shellcube_try_directory, TryDirectory)
 PG_FUNCTION_INFO_V1(shellcube_wipe_deleted);
 Datum shellcube_wipe_deleted(FunctionCallInfo fcinfo) {
   return Entered([&] { return TransactionIdGetDatum(WipeDeleted(PG_GETARG_TRANSACTIONID(0))); });
+}
+
+PG_FUNCTION_INFO_V1(shellcube_widen);
+Datum shellcube_widen(FunctionCallInfo fcinfo) {
+  Entered([&] { Widen(PG_GETARG_OID(0), PG_GETARG_INT16(1), PG_GETARG_CSTRING(2)); });
+  PG_RETURN_VOID();
 }
 
 #define SC_LISTING(name, function)             \

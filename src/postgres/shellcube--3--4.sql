@@ -147,3 +147,8 @@ BEGIN
 EXCEPTION WHEN duplicate_function THEN
 END
 $$;
+
+-- For the gateway: see postgres/session/widening.h.
+CREATE FUNCTION "shellcube private".widen(facts regclass, attribute smallint, type cstring)
+  RETURNS void AS 'MODULE_PATHNAME', 'shellcube_widen' LANGUAGE C STRICT;
+REVOKE ALL ON FUNCTION "shellcube private".widen FROM PUBLIC;

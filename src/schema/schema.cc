@@ -153,24 +153,6 @@ Status CheckOverrides(const pb::TableSchema& schema) {
   return {};
 }
 
-// Why `old` may not become what `wanted` makes of it, if it may not.
-std::optional<std::string> ForbiddenChange(const pb::TableSchema& current, const ColumnRef& old,
-                                           const pb::TableSchema& wanted) {
-  const std::optional<ColumnRef> kept = FindColumn(wanted, old.name());
-  if (!kept) return "removes it";
-  if (SqlTypeName(*kept->column) != SqlTypeName(*old.column)) return "changes its type";
-  if (kept->role != old.role) return "changes its role";
-  if (old.role != Role::kLevel) return std::nullopt;
-  const pb::DimensionSchema& dimension = current.dimensions(old.dimension);
-  if (wanted.dimensions(kept->dimension).name() != dimension.name()) {
-    return "moves it to another dimension";
-  }
-  if (old.position == 0) return std::nullopt;
-  const auto parent = FindColumn(wanted, dimension.levels(old.position - 1).name());
-  if (parent && parent->position > kept->position) return "puts it above its parent";
-  return std::nullopt;
-}
-
 template <class Key, class Projection>
 std::optional<ColumnRef> FindBy(const pb::TableSchema& schema, Key key, Projection projection) {
   const std::vector<ColumnRef> columns = Columns(schema);
@@ -193,40 +175,14 @@ Status Validate(const pb::TableSchema& schema) {
   return CheckOverrides(schema);
 }
 
-void AssignIds(pb::TableSchema& schema, const pb::TableSchema& earlier) {
+void AssignIds(pb::TableSchema& schema, const pb::TableSchema& /*earlier*/) {
   std::uint32_t next = std::to_underlying(kFirstUserColumn);
-  for (const ColumnRef& old : Columns(earlier)) next = std::max(next, old.column->id() + 1);
-  const auto assign = [&](pb::ColumnSchema& column) {
-    const std::optional<ColumnRef> old = FindColumn(earlier, column.name());
-    column.set_id(old ? old->column->id() : next++);
-  };
+  const auto assign = [&](pb::ColumnSchema& column) { column.set_id(next++); };
   if (schema.has_entity()) schema.mutable_entity()->set_id(std::to_underlying(kEntityColumn));
   for (pb::DimensionSchema& dimension : *schema.mutable_dimensions()) {
     std::ranges::for_each(*dimension.mutable_levels(), assign);
   }
   std::ranges::for_each(*schema.mutable_measures(), assign);
-}
-
-Result<pb::TableSchema> Extend(const pb::TableSchema& current, pb::TableSchema wanted) {
-  const std::string remedy =
-      "A table can only gain dimensions, levels and measures. For other changes, create a new one.";
-  for (const ColumnRef& old : Columns(current)) {
-    if (const auto change = ForbiddenChange(current, old, wanted)) {
-      return Fail(code::kUnsupported,
-                  std::format("table '{}' has column '{}', and the new schema {}", current.name(),
-                              old.name(), *change),
-                  remedy);
-    }
-  }
-  if (wanted.has_entity() && !current.has_entity()) {
-    return Fail(code::kUnsupported,
-                std::format("table '{}' has no entity, and can't gain one", current.name()),
-                remedy);
-  }
-  // An empty one tells gateways to remove the comments that the last one gave.
-  if (current.has_data_dictionary()) wanted.mutable_data_dictionary();
-  AssignIds(wanted, current);
-  return wanted;
 }
 
 std::vector<ColumnRef> Columns(const pb::TableSchema& schema) {

@@ -182,6 +182,26 @@ def test_a_backup_has_them_and_their_log(learned, make_cluster, tmp_path):
     assert check(other, 7) > 50
 
 
+def test_they_lose_only_the_columns_that_are_dropped(learned):
+    listed = "SELECT id, levels, aggregates FROM shellcube.cuboids"
+    before = learned.query(listed)
+    path = learned.folder / "altered.toml"
+    text = learned.run("schema", "--table", "visits").stdout
+    path.write_text(text.replace(', "reading double precision"', "").replace(', "site text"', ""))
+    learned.run("alter", path, "--drop", "reading", "--drop", "site")
+    assert set() < ids(learned) == {one for one, levels, _ in before if "site" not in levels}
+    assert all(name in str(before) for name in ("reading", "site"))
+    sql = "SELECT drug, sum(cost) FROM visits WHERE year >= 2021 AND payer <> 'p1' GROUP BY 1"
+    with learned.connect() as session:
+        session.execute("SET shellcube.result_cache = off")
+        hits = "SELECT sum(hits) FROM shellcube.cuboids"
+        used, found = session.execute(hits).fetchone(), sorted(session.execute(sql))
+        assert session.execute(hits).fetchone() > used
+        session.execute("SET shellcube.use_cubes = off")
+        assert sorted(session.execute(sql)) == found
+    optimize(learned)  # The log of queries still names both columns.
+
+
 def test_lost_files_stop_neither_a_query_nor_a_withdrawal(make_cluster):
     cluster = filled(make_cluster(nodes=3, disks=1))
     check(cluster, "training")

@@ -115,13 +115,16 @@ Status WarnOfWithdrawn(const BackupFolder& folder, const pb::Backup& latest) {
     SC_TRY(erasures->Add(latest));
     for (const auto& [index, table] : std::views::enumerate(earlier.tables())) {
       if (table.origin() != 0) continue;
-      const bool holds_withdrawn = !erasures->of(static_cast<int>(index)).Withdrawn().empty() ||
-                                   !Unpurged(earlier.tables(), table).empty();
+      const Removals& later = erasures->of(static_cast<int>(index));
+      const bool holds_withdrawn =
+          !later.Withdrawn().empty() || !Unpurged(earlier.tables(), table).empty() ||
+          std::ranges::any_of(later.column_changes, &pb::ColumnChange::has_dropped);
       if (!holds_withdrawn || !named.insert(table.schema().name()).second) continue;
       std::println(
           stderr,
-          "warning: the backup of epoch {} predates a withdrawal from {}, or a purge. A restore "
-          "repeats it, but the folder holds the facts until --keep deletes that epoch.",
+          "warning: the backup of epoch {} predates a withdrawal from {}, a column's drop or a "
+          "purge. "
+          "A restore repeats it, but the folder holds the facts until --keep deletes that epoch.",
           manifest.epoch, table.schema().name());
     }
   }

@@ -17,6 +17,7 @@
 #include "cli/command.h"
 #include "cli/tables/table_session.h"
 #include "cluster/commit/change.h"
+#include "cluster/erasure/dropped_columns.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
 #include "cluster/rights/shared.h"
@@ -24,6 +25,7 @@
 #include "cluster/transfer/shape_logs.h"
 #include "load/erasure/erase.h"
 #include "load/session.h"
+#include "schema/column_changes.h"
 
 namespace shellcube::cli {
 namespace {
@@ -173,8 +175,10 @@ void AddRecords(const pb::Backup& backup, const Sequel& sequel, pb::State& state
     };
     const auto is_known = [&](const auto& own) { return load::Supersedes(own, record); };
     if (record.dropped_epoch() == 0) {
-      if (record.withdrawn().empty() && record.retracted().empty() && record.retractions().empty())
+      if (record.withdrawn().empty() && record.retracted().empty() &&
+          record.retractions().empty() && record.column_changes().empty()) {
         continue;
+      }
       if (std::ranges::any_of(cluster::LiveTables(backup), is_back)) continue;
       record.set_dropped_epoch(state.epoch() + 1);
     }
@@ -202,6 +206,22 @@ Status StoreFiles(const BackupFolder& folder, cluster::Files& files, std::uint64
   });
 }
 
+// Later rights go by the later names. Returns whether a column had to go.
+Result<bool> AlterAgain(std::span<const pb::ColumnChange> changes, TableId id, pb::State& state) {
+  if (changes.empty()) return false;
+  pb::Table& table = *cluster::FindTable(state, id);
+  pb::TableSchema altered = table.schema();
+  for (const pb::ColumnChange& change : changes) schema::ApplyChange(change, altered);
+  if (altered.dimensions().empty()) {
+    return Fail(code::kInvalid,
+                std::format("every level that table {} had then has been dropped", altered.name()),
+                "Nothing was restored. Choose a later epoch.");
+  }
+  const bool has_dropped = cluster::SetSchema(state, id, altered, Epoch{state.epoch() + 1});
+  if (has_dropped && table.has_layout()) cluster::ForgetLearned(table);
+  return has_dropped;
+}
+
 // Returns whether anything had to go.
 Result<bool> EraseAgain(const Removals& removals, TableId id, cluster::Files& files,
                         std::uint64_t change, pb::State& state) {
@@ -209,8 +229,8 @@ Result<bool> EraseAgain(const Removals& removals, TableId id, cluster::Files& fi
   const auto erase = [&](const load::DueErasures& due) {
     return load::EraseInAdvance(files, change, epoch, due, id, state);
   };
-  bool has_erased =
-      SC_TRY(erase({.keys = removals.from_every_table | std::ranges::to<std::vector>()}));
+  bool has_erased = SC_TRY(AlterAgain(removals.column_changes, id, state));
+  has_erased |= SC_TRY(erase({.keys = removals.from_every_table | std::ranges::to<std::vector>()}));
   has_erased |= SC_TRY(erase({.keys = removals.from_this_table | std::ranges::to<std::vector>(),
                               .leaving = load::Leaving::kThisTable,
                               .batches = removals.retracted | std::ranges::to<std::vector>(),
@@ -312,6 +332,14 @@ void ReportRemovals(const pb::Backup& backup, const LaterErasures& erasures) {
     for (const pb::Retraction& retraction : removals.retractions) {
       std::println("retracted the facts of {} where {}, as was done after the backup", name,
                    retraction.condition());
+    }
+    for (pb::TableSchema altered = saved.schema(); const auto& change : removals.column_changes) {
+      if (schema::FindColumn(altered, change.from())) {
+        std::println("{} column {} of {}{}, as was done after the backup",
+                     change.to().empty() ? "dropped" : "renamed", change.from(), name,
+                     change.to().empty() ? "" : " to " + change.to());
+      }
+      schema::ApplyChange(change, altered);
     }
   }
 }

@@ -70,6 +70,15 @@ void TakeRetracted(const Record& record, std::span<const pb::Batch> known, const
   }
 }
 
+void TakeColumnChanges(const Record& record, const pb::Table& saved, Removals& removals) {
+  for (const pb::ColumnChange& change : record.column_changes()) {
+    if (!std::ranges::contains(saved.schema().changes(), change.id(), &pb::ColumnChange::id) &&
+        !std::ranges::contains(removals.column_changes, change.id(), &pb::ColumnChange::id)) {
+      removals.column_changes.push_back(change);
+    }
+  }
+}
+
 // One past the last record of that table, or 0.
 std::size_t EndOf(const Record& table, std::span<const std::shared_ptr<const Record>> records) {
   std::size_t end = records.size();
@@ -186,6 +195,7 @@ void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, c
                           Table& table) const {
   for (const auto& [index, record] : std::views::enumerate(records)) {
     if (record == own || load::IsSameTable(*record, table.then)) {
+      TakeColumnChanges(*record, *table.saved, table.removals);
       TakeRetracted(*record, table.retracted_before, *table.saved, table.removals);
       TakeWithdrawn(*record, true, table.then, {}, PeersOf(*record, records), table.removals);
       continue;

@@ -23,9 +23,10 @@ struct Removals {
   std::set<std::int64_t> from_this_table;
   // They left another table, and nothing stored says whether that was meant for this one.
   std::set<std::int64_t> doubtful;
-  std::set<std::uint32_t> retracted;        // Batches' numbers.
-  std::map<std::string, pb::Batch> unseen;  // Loaded later and retracted, by their names.
-  std::vector<pb::Retraction> retractions;  // Of conditions.
+  std::set<std::uint32_t> retracted;             // Batches' numbers.
+  std::map<std::string, pb::Batch> unseen;       // Loaded later and retracted, by their names.
+  std::vector<pb::Retraction> retractions;       // Of conditions.
+  std::vector<pb::ColumnChange> column_changes;  // Oldest first.
 
   // With the doubtful.
   [[nodiscard]] std::set<std::int64_t> Withdrawn() const;

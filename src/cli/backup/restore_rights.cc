@@ -8,6 +8,7 @@
 #include "cli/access_commands.h"
 #include "cli/backup/lineage.h"
 #include "cluster/rights/users.h"
+#include "schema/column_changes.h"
 #include "schema/schema.h"
 
 namespace shellcube::cli {
@@ -19,7 +20,9 @@ pb::Grant GrantOn(const pb::Table& table, const pb::Grant& old, const pb::Table&
   grant.set_table(table.id());
   grant.set_all_columns(old.all_columns());
   for (const std::string& name : cluster::GrantedColumns(old, successor.schema())) {
-    if (const auto column = schema::FindColumn(table.schema(), name))
+    const std::string present =
+        schema::PresentName(table.schema(), name, schema::LastChange(successor.schema()));
+    if (const auto column = schema::FindColumn(table.schema(), present))
       grant.add_columns(column->column->id());
   }
   return grant;
@@ -61,7 +64,10 @@ std::uint64_t DigestOfRights(const pb::Access& access) {
   *edited.mutable_groups() = access.groups();
   ForEachHolder(edited, [](auto& holder) {
     for (pb::Policy& policy : *holder.mutable_policies()) {
-      for (pb::Policy::Members& members : *policy.mutable_where()) members.clear_type();
+      for (pb::Policy::Members& members : *policy.mutable_where()) {
+        members.clear_type();
+        members.clear_level_key();
+      }
     }
   });
   std::string bytes = edited.SerializeAsString();

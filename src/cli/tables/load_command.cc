@@ -133,6 +133,10 @@ const Command kLoad(
       app.add_flag("--skip-withdrawn", request.skip_withdrawn,
                    "Leave out the rows of withdrawn entities, instead of refusing the batch");
       app.add_flag("--again", request.again, "Count files that are already loaded once more");
+      app.add_flag("--missing-null", request.read.missing_null,
+                   "Leave NULL each level or measure that a file lacks");
+      app.add_flag("--skip-unknown", request.read.skip_unknown,
+                   "Pass over the columns that the table lacks");
       AddReadOptions(app, request.read);
       return WithSession(
           app, [options](const auto& session) { return LoadAndRecord(session, *options); });

@@ -1,6 +1,7 @@
 // create, alter, schema and drop.
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 
 #include <print>
 
@@ -81,12 +82,42 @@ ClusterAction DeclareCreate(CLI::App& app) {
   })(app);
 }
 
-Status Alter(const load::Session& session, const pb::TableSchema& schema) {
-  const std::vector<std::string> added = SC_TRY(load::AlterTable(session, schema));
+Status Alter(const load::Session& session, const pb::TableSchema& schema,
+             const std::vector<pb::ColumnChange>& changes) {
+  const schema::Alteration done = SC_TRY(load::AlterTable(session, schema, changes));
   SC_TRY(AwaitGateways(session.config, session.cluster, {cluster::TableSubject(schema.name())}));
   std::println("table {} gained {}", schema.name(),
-               added.empty() ? "no column" : absl::StrJoin(added, ", "));
+               done.added.empty() ? "no column" : absl::StrJoin(done.added, ", "));
+  for (const std::string& column : done.renamed) std::println("renamed {}", column);
+  for (const std::string& column : done.widened) std::println("widened {}", column);
+  for (const std::string& column : done.dropped) std::println("dropped {}", column);
   return {};
+}
+
+ClusterAction DeclareAlter(CLI::App& app) {
+  auto changes = std::make_shared<std::vector<pb::ColumnChange>>();
+  const auto add = [changes](std::string_view from, std::string_view to) {
+    pb::ColumnChange& change = changes->emplace_back();
+    change.set_from(absl::AsciiStrToLower(absl::StripAsciiWhitespace(from)));
+    change.set_to(absl::AsciiStrToLower(absl::StripAsciiWhitespace(to)));
+    return change;
+  };
+  const auto rename = [add](const std::string& text) {
+    const std::pair<std::string, std::string> names = absl::StrSplit(text, absl::MaxSplits('=', 1));
+    if (add(names.first, names.second).to().empty())
+      throw CLI::ValidationError("write the old name and the new, as in site=clinic");
+  };
+  app.add_option("--rename", "A column that the file gives a new name; repeatable")
+      ->type_name("OLD=NEW")
+      ->take_all()
+      ->each(rename);
+  app.add_option("--drop", "A column that the file lacks, to be deleted for good; repeatable")
+      ->type_name("COLUMN")
+      ->take_all()
+      ->each([add](const std::string& name) { add(name, ""); });
+  return OnSchema([changes](const auto& session, const auto& schema) {
+    return Alter(session, schema, *changes);
+  })(app);
 }
 
 Status Show(const load::Session& session, const std::string& table) {
@@ -103,7 +134,7 @@ Status Drop(const load::Session& session, const std::string& table) {
 }
 
 const Command kCreate("create", "Declares a table", DeclareCreate);
-const Command kAlter("alter", "Adds dimensions, levels or measures to a table", OnSchema(Alter));
+const Command kAlter("alter", "Adds, renames, widens or drops a table's columns", DeclareAlter);
 const Command kSchema("schema", "Prints a table's schema", OnTable(Show));
 const Command kDrop("drop", "Removes a table and all its facts, for good", OnTable(Drop));
 

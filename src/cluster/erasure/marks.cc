@@ -8,6 +8,7 @@
 
 #include "cluster/placement/placement.h"
 #include "fragment/facts.h"
+#include "schema/column_changes.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -81,6 +82,11 @@ pb::Mark Bare(pb::Mark mark) {
   return mark;
 }
 
+bool Reads(const pb::Mark& mark, std::uint32_t column) {
+  return std::ranges::contains(mark.tests(), column, &pb::Mark::Test::column) ||
+         std::ranges::contains(mark.keys().columns(), column);
+}
+
 bool KeepsRows(const pb::Mark& mark) {
   return mark.first_batch() > 0 && std::cmp_less_equal(mark.first_batch(), mark.kept_through());
 }
@@ -94,6 +100,12 @@ std::int32_t LastKept(const pb::RowDrop& all, const pb::Mark& mark) {
     return other.has_keys() && other.keys().batch() == mark.first_batch() && KeepsRows(other);
   });
   return holds_keys ? mark.last_batch() : mark.first_batch() - 1;
+}
+
+bool ReadsDroppedColumn(const pb::Table& table) {
+  return std::ranges::any_of(table.erasing().rows().marks(), [&](const pb::Mark& mark) {
+    return DroppedColumnOf(mark, table.schema()) != nullptr;
+  });
 }
 
 pb::PendingErasure& AddMarks(pb::Table& table, const pb::RowDrop& rows) {
@@ -207,6 +219,28 @@ void MarkAndGiveUpCubes(pb::Table& table, const pb::RowDrop& rows) {
   }
 }
 
+const pb::ColumnSchema* DroppedColumnOf(const pb::Mark& mark, const pb::TableSchema& schema) {
+  for (const pb::ColumnSchema* column : schema::DroppedColumns(schema)) {
+    if (Reads(mark, column->id())) return column;
+  }
+  return nullptr;
+}
+
+pb::TableSchema StoredSchema(const pb::Table& table) {
+  pb::TableSchema stored = table.schema();
+  for (const pb::ColumnChange& change : table.schema().changes()) {
+    const auto reads_it = [&](const pb::Mark& mark) { return Reads(mark, change.dropped().id()); };
+    if (change.has_dropped() && std::ranges::any_of(table.erasing().rows().marks(), reads_it))
+      schema::AddDropped(change, stored);
+  }
+  return stored;
+}
+
+void AwaitPurgeOfColumns(pb::Table& table) {
+  if (!table.has_erasing()) table.mutable_erasing()->set_marked_rows(0);
+  if (!FilledSlices(table).empty()) AwaitPurgeOf(std::array{kRootSlice}, *table.mutable_erasing());
+}
+
 bool KeepLess(pb::Table& table, pb::Mark& mark, std::uint32_t kept_through) {
   const std::int32_t before = LastKept(table.erasing().rows(), mark);
   mark.set_kept_through(std::min(kept_through, mark.kept_through()));
@@ -226,10 +260,12 @@ void NotePurged(pb::Table& table, const SliceIds& slices, std::uint64_t rows) {
   JoinSiblings(*erasing.mutable_slices());
   if (pending.empty()) {
     all.clear_batches();
+    const bool has_kept_columns = ReadsDroppedColumn(table);
     for (pb::Mark& mark : *all.mutable_marks()) mark.set_last_batch(LastKept(all, mark));
     google::protobuf::erase_if(*all.mutable_marks(), [](const pb::Mark& mark) {
       return mark.last_batch() < mark.first_batch();
     });
+    if (has_kept_columns) AwaitPurgeOfColumns(table);
   }
   auto& left = *all.mutable_entities();
   left.Clear();

@@ -70,6 +70,14 @@ void Mark(pb::Table& table, const pb::RowDrop& rows, std::uint64_t marked_rows);
 // Needs no file to be written. The purge builds the cubes again.
 void MarkAndGiveUpCubes(pb::Table& table, const pb::RowDrop& rows);
 
+// One that the mark reads, or null. No such mark may keep rows.
+const pb::ColumnSchema* DroppedColumnOf(const pb::Mark& mark, const pb::TableSchema& schema);
+// What a run is written again with: the table's columns, and the dropped ones that a mark still
+// reads. Once those marks are worked off, the purge goes through the slices a second time.
+pb::TableSchema StoredSchema(const pb::Table& table);
+// The purge will write again each run that has any other column.
+void AwaitPurgeOfColumns(pb::Table& table);
+
 // Lowers the mark's `kept_through`, and says whether that leaves rows to purge.
 // Requires: the mark is one of the table's.
 bool KeepLess(pb::Table& table, pb::Mark& mark, std::uint32_t kept_through);

@@ -233,6 +233,24 @@ std::vector<std::string> ReleasesWith(const pb::State& state, TableId id, std::u
   return names;
 }
 
+Status CheckNoneNeedsDropped(const pb::State& state, const pb::Table& table) {
+  for (const pb::Mark& mark : table.erasing().rows().marks()) {
+    const pb::ColumnSchema* column = DroppedColumnOf(mark, table.schema());
+    if (column == nullptr) continue;
+    std::vector<std::string> keepers;
+    ForEachPart(state, TableId{table.id()}, [&](const pb::Release& release, std::uint32_t last) {
+      if (IsKeptFor(mark, release, last)) keepers.push_back(release.name());
+    });
+    if (keepers.empty()) continue;
+    return Fail(code::kInvalid,
+                std::format("facts that were retracted or replaced by column '{}' are kept for "
+                            "release {}, and only that column tells them from the others",
+                            column->name(), absl::StrJoin(keepers, " and ")),
+                "Drop the release first, or hide the column with `shellcube revoke`.");
+  }
+  return {};
+}
+
 void NoteLoss(pb::State& state, const pb::Table& table, Epoch epoch) {
   for (pb::Release& release : *state.mutable_releases()) {
     const pb::ReleasedBatches* part = PartOf(table, release.name());

@@ -37,6 +37,9 @@ std::uint32_t LastBatchReleased(const pb::State& state, TableId id, Epoch epoch)
 // The releases that have that batch of the table.
 std::vector<std::string> ReleasesWith(const pb::State& state, TableId id, std::uint32_t batch);
 
+// Fails if a release has facts that only a dropped column tells from the table's present ones.
+Status CheckNoneNeedsDropped(const pb::State& state, const pb::Table& table);
+
 // Records that the releases which read `table` lose facts at `epoch`.
 void NoteLoss(pb::State& state, const pb::Table& table, Epoch epoch);
 // The same for those that have it, even with no facts.

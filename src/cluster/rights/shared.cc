@@ -10,6 +10,7 @@
 #include "cluster/placement/placement.h"
 #include "cluster/rights/shared_ids.h"
 #include "cluster/runtime/config.h"
+#include "schema/column_changes.h"
 #include "schema/schema.h"
 
 namespace shellcube::cluster {
@@ -150,6 +151,10 @@ Result<std::uint64_t> Sharing::Commit(Cluster& cluster, const pb::SharingRequest
                                             std::uint64_t change) -> Status {
     pb::Shared shared = request.shared();
     shared.set_token(token);
+    for (const pb::Table& table : LiveTables(state)) {
+      if (!shared.query().empty() && !table.schema().changes().empty())
+        shared.add_last_changes(schema::LastChange(table.schema()));
+    }
     SC_TRY(MakeWay(access, shared, request.unshare()));
     if (request.unshare()) return {};
     if (shared.query().empty()) SC_TRY(Store(cluster.network(), change, state, shared));

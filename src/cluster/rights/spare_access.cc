@@ -6,6 +6,7 @@
 #include <format>
 
 #include "base/random_id.h"
+#include "schema/column_changes.h"
 #include "schema/schema.h"
 
 namespace shellcube::cluster {
@@ -114,7 +115,7 @@ pb::Grantable GrantableIn(const pb::State& state) {
   for (const pb::Table& table : LiveTables(state)) {
     names[GrantableKey(table.id())] = table.schema().name();
     for (const schema::ColumnRef& column : schema::Columns(table.schema()))
-      names[GrantableKey(table.id(), column.column->id())] = column.name();
+      names[GrantableKey(table.id(), column.column->id())] = schema::FirstName(*column.column);
   }
   return grantable;
 }

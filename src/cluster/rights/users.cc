@@ -77,29 +77,6 @@ std::uint64_t WithdrawalSerial(const pb::Access& access) {
   return access.has_withdrawal_serial() ? access.withdrawal_serial() : access.serial();
 }
 
-void NoteTypesInPolicies(pb::State& state, const pb::TableSchema& table) {
-  if (!state.access().settled()) return;
-  bool is_edited = false;
-  const auto note = [&](auto& holder) {
-    for (pb::Policy& policy : *holder.mutable_policies()) {
-      const bool is_indirect = !policy.participants_in().empty();
-      if ((is_indirect ? policy.participants_in() : policy.table()) != table.name()) continue;
-      for (pb::Policy::Members& members : *policy.mutable_where()) {
-        const auto level = schema::FindColumn(table, members.level());
-        if (members.type() != pb::TYPE_UNSPECIFIED || members.values().empty() || !level ||
-            level->type() == pb::TYPE_TEXT) {
-          continue;
-        }
-        members.set_type(level->type());
-        is_edited = true;
-      }
-    }
-  };
-  std::ranges::for_each(*state.mutable_access()->mutable_users(), note);
-  std::ranges::for_each(*state.mutable_access()->mutable_groups(), note);
-  if (is_edited) NoteEditOfAccess(state);
-}
-
 std::vector<std::string> GrantedColumns(const pb::Grant& grant, const pb::TableSchema& table) {
   std::vector<std::string> names;
   for (const schema::ColumnRef& column : schema::Columns(table)) {

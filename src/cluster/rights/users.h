@@ -24,10 +24,6 @@ void NoteEditOfAccess(pb::State& state);
 // Shared tables as of an earlier serial may have somebody who has been withdrawn.
 std::uint64_t WithdrawalSerial(const pb::Access& access);
 
-// Records the types of the table's levels in those policies that lack them, for when it is gone.
-// Requires: it is called by a Mutation.
-void NoteTypesInPolicies(pb::State& state, const pb::TableSchema& table);
-
 // The names of the columns that the grant lists.
 std::vector<std::string> GrantedColumns(const pb::Grant& grant, const pb::TableSchema& table);
 

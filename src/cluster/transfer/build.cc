@@ -204,6 +204,7 @@ Result<BuildOutcome> RunOnSlices(net::Network& network, std::uint64_t change, co
                                  const pb::Table& table, const auto& slices,
                                  pb::BuildRequest common, std::uint32_t pieces = 1) {
   *common.mutable_plan() = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
+  *common.mutable_plan()->mutable_schema() = StoredSchema(table);
   Peers peers(network, common.plan().nodes());
   std::vector<pb::BuildTask> tasks = RewritesOf(slices, peers.nodes());
   for (pb::BuildTask& task : tasks) task.set_pieces(pieces);
@@ -327,6 +328,7 @@ Result<std::vector<pb::Shard>> MergeFiles(net::Network& network, std::uint64_t c
                                           std::span<const Merge> merges) {
   pb::BuildRequest common;
   *common.mutable_plan() = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
+  *common.mutable_plan()->mutable_schema() = StoredSchema(table);
   BuilderChoice choice(common.plan().nodes());
   std::vector<pb::BuildTask> tasks;
   for (const Merge& merge : merges) {
@@ -351,7 +353,8 @@ Result<std::vector<pb::Shard>> DropRows(net::Network& network, std::uint64_t cha
                                         std::uint32_t pieces) {
   pb::BuildRequest request;
   *request.mutable_drop() = drop;
-  *request.mutable_marked() = table.erasing().rows();
+  // A build that drops nothing would leave out the marked rows, which releases may need.
+  if (!IsEmpty(drop)) *request.mutable_marked() = table.erasing().rows();
   request.set_keep_unchanged(true);
   return SC_TRY(RunOnSlices(network, change, nodes, table, slices, request, pieces)).shards;
 }

@@ -14,6 +14,7 @@
 #include "cluster/transfer/relayout.h"
 #include "cluster/transfer/room.h"
 #include "cube/learned.h"
+#include "schema/column_changes.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -137,6 +138,8 @@ class RoundBuilder {
     if (!set.lag) set.lag = cube::LagFrom(base_.batches() + 1, RowsOf(base_));
     outcome_.is_lost = !std::ranges::equal(latest.layout().learned(), base_.layout().learned(), {},
                                            &pb::LearnedCuboid::id, &pb::LearnedCuboid::id);
+    outcome_.is_lost |= schema::DroppedColumns(latest.schema()).size() !=
+                        schema::DroppedColumns(base_.schema()).size();
     if (outcome_.is_lost) return Effect::kNone;
     if (!HasOnlyGained(base_, latest)) {
       if (!subtracted_) subtracted_ = SC_TRY(WithoutRemoved(set, state.nodes(), latest));

@@ -76,7 +76,7 @@ void RecordRebuilt(const pb::Table& before, std::span<const pb::Shard> rebuilt, 
   }
 }
 
-// False if facts were removed, or columns added, meanwhile.
+// False if facts were removed, or the schema changed, meanwhile.
 Result<bool> TryRelayout(Cluster& cluster, const ChangeOptions& options,
                          const LayoutChooser& choose) {
   const auto change = SC_TRY(Change::Begin(cluster, options));
@@ -89,9 +89,10 @@ Result<bool> TryRelayout(Cluster& cluster, const ChangeOptions& options,
   const pb::Layout layout = SC_TRY(choose(*old, files));
   pb::Table planned = *old;
   AdoptLayout(base, layout, planned);
-  // That would lose marked rows. The runs then take the new layout only as they are merged.
-  const bool rewrite_all =
-      !HasMarks(*old) && !std::ranges::equal(old->layout().fragment_by(), layout.fragment_by());
+  // That would lose marked rows, or repeat a purge's work. The runs then take the new layout only
+  // as they are merged or purged.
+  const bool rewrite_all = !HasMarks(*old) && old->erasing().slices().empty() &&
+                           !std::ranges::equal(old->layout().fragment_by(), layout.fragment_by());
   const std::vector<pb::Shard> rebuilt =
       SC_TRY(Rebuild(cluster.network(), change->id(), base.nodes(), planned, rewrite_all));
 

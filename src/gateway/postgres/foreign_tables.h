@@ -3,7 +3,8 @@
 //
 // PostgreSQL's own ALTER and DROP wait for every transaction that has read the table, and hold up
 // all later readers meanwhile. These edit its catalogs instead, and wait for no reader. That is
-// safe because a foreign table has no storage, and its columns only grow. See journal/rights.md.
+// safe because a foreign table has no storage, and its columns keep their places. See
+// journal/rights.md.
 #pragma once
 
 #include <cstdint>
@@ -38,11 +39,6 @@ Status Identify(PostgresSession& session, ForeignTable& unknown, const pb::Table
 Result<std::vector<ForeignTable>> ListForeignTables(PostgresSession& session);
 
 Status CreateForeignTable(PostgresSession& session, const pb::Table& table);
-
-// Adds those that are missing. If the cluster `may_have_lost` some in a recovery, it first drops
-// those, with the views on them. Only for that does it end the transactions that have read the
-// table.
-Status ShowColumns(PostgresSession& session, const pb::Table& table, bool may_have_lost);
 
 // Frees its name, and makes it unreadable.
 Status SetAside(PostgresSession& session, const ForeignTable& table);

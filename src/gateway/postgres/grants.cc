@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cluster/rights/users.h"
+#include "gateway/postgres/foreign_columns.h"
 #include "gateway/postgres/foreign_tables.h"
 
 namespace shellcube::gateway {
@@ -33,13 +34,15 @@ struct Grantee {
       &pb::User::default_instance().grants();
 };
 
-Columns Wanted(const Grantee& grantee, const pb::Table& table) {
+Columns Wanted(const Grantee& grantee, const pb::Table& table,
+               const std::map<std::uint32_t, std::string>& names) {
   Columns columns;
   for (const pb::Grant& grant : *grantee.grants) {
     if (grant.table() != table.id()) continue;
     if (grant.all_columns()) return {kWhole};
-    for (std::string& name : cluster::GrantedColumns(grant, table.schema()))
-      columns.insert(std::move(name));
+    for (const std::uint32_t id : grant.columns()) {
+      if (names.contains(id)) columns.insert(names.at(id));
+    }
   }
   return columns;
 }
@@ -53,10 +56,11 @@ Status ShowOn(SqlTransaction& transaction, const pb::Table& table,
   for (const auto& row : SC_TRY(session.Run(std::format(kPresent, session.Literal(name)))))
     present[row[0]].merge(Columns(absl::StrSplit(row[1], '\n')));
 
+  const auto names = SC_TRY(ShownNames(session, table.schema()));
   std::vector<std::string> losers;
   std::map<Columns, std::vector<std::string>> gainers;
   for (const auto& [role, grantee] : grantees) {
-    const Columns wanted = Wanted(grantee, table);
+    const Columns wanted = Wanted(grantee, table, names);
     if (wanted == present[role]) continue;
     if (!present[role].empty()) losers.push_back(role);
     if (!wanted.empty()) gainers[wanted].push_back(role);

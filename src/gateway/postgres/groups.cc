@@ -8,8 +8,11 @@
 #include "base/bytes.h"
 #include "base/file_digest.h"
 #include "cluster/rights/shared.h"
+#include "gateway/postgres/foreign_columns.h"
+#include "gateway/postgres/foreign_tables.h"
 #include "gateway/postgres/set_aside.h"
 #include "gateway/postgres/shared_rows.h"
+#include "schema/column_changes.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -149,6 +152,30 @@ Status Show(SqlTransaction& transaction, const pb::Shared& shared, cluster::Shar
   });
 }
 
+// A view's text is read with the names that columns had when it was shared. No other session sees
+// those, since they don't outlast the transaction.
+Status ShowAsWritten(SqlTransaction& transaction, const pb::State& state, const pb::Shared& shared,
+                     cluster::SharedParts& parts, const Present* old) {
+  PostgresSession& session = transaction.session();
+  std::string there;
+  std::string back;
+  for (const pb::Table& table : cluster::LiveTables(state)) {
+    const std::uint64_t last = schema::LastChange(table.schema());
+    if (shared.query().empty() || last == 0 || std::ranges::contains(shared.last_changes(), last) ||
+        !std::ranges::contains(SC_TRY(ListForeignTables(session)), ForeignTable::For(table))) {
+      continue;
+    }
+    there += NamingColumns(session, schema::NamedAsOf(table.schema(), shared.last_changes()));
+    back += NamingColumns(session, table.schema());
+  }
+  if (there.empty()) return Show(transaction, shared, parts, old);
+  return transaction.Try([&]() -> Status {
+    SC_TRY(transaction.Change(there));
+    SC_TRY(Show(transaction, shared, parts, old));
+    return transaction.Change(back);
+  });
+}
+
 Status Close(SqlTransaction& transaction, const Present& view) {
   if (view.label == kClosed) return {};
   const PostgresSession& session = transaction.session();
@@ -178,8 +205,9 @@ Status RetireShared(SqlTransaction& transaction, const pb::Access& access,
   return {};
 }
 
-Result<bool> ShowShared(SqlTransaction& transaction, const pb::Access& access,
+Result<bool> ShowShared(SqlTransaction& transaction, const pb::State& state,
                         cluster::SharedParts& parts, bool may_put_off, Obstacles& obstacles) {
+  const pb::Access& access = state.access();
   bool has_put_off = false;
   const std::vector<pb::Shared> all = Shown(access);
   std::map<std::string, Present> present;
@@ -195,7 +223,9 @@ Result<bool> ShowShared(SqlTransaction& transaction, const pb::Access& access,
       if (old != nullptr && old->Is(shared, parts)) continue;
       const bool waits = may_put_off && shared.shard() != 0;
       has_put_off |= waits;
-      if (!waits) has_made_any |= Note(failed, subject, Show(transaction, shared, parts, old));
+      if (!waits)
+        has_made_any |=
+            Note(failed, subject, ShowAsWritten(transaction, state, shared, parts, old));
     }
   }
   for (const auto& [subject, old] : present) {

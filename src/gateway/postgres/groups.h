@@ -17,7 +17,7 @@ Status RetireShared(SqlTransaction& transaction, const pb::Access& access,
 // Makes what differs, and notes what fails. A view that can't be replaced yet, as while a
 // transaction holds it, is closed to the group. With `may_put_off` it leaves large tables as they
 // are, and says whether another call is needed for them. Requires: RetireShared has had `access`.
-Result<bool> ShowShared(SqlTransaction& transaction, const pb::Access& access,
+Result<bool> ShowShared(SqlTransaction& transaction, const pb::State& state,
                         cluster::SharedParts& parts, bool may_put_off, Obstacles& obstacles);
 
 }  // namespace shellcube::gateway

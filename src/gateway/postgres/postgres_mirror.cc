@@ -8,6 +8,7 @@
 #include "cluster/rights/users.h"
 #include "cluster/runtime/config.h"
 #include "cluster/witness/takeover.h"
+#include "gateway/postgres/foreign_columns.h"
 #include "gateway/postgres/foreign_tables.h"
 #include "gateway/postgres/grants.h"
 #include "gateway/postgres/groups.h"
@@ -82,9 +83,9 @@ Status Mirror::ShowTables(PostgresSession& session, const pb::State& state) {
       const bool exists = std::ranges::contains(present, ForeignTable::For(table));
       const std::string subject = cluster::TableSubject(table.schema().name());
       Note(next.obstacles, subject,
-           WithClashNamed(exists
-                              ? ShowColumns(session, table, state.epoch() >= cluster::kTakeoverLeap)
-                              : CreateForeignTable(session, table),
+           WithClashNamed(exists ? ShowColumns(session, table.schema(),
+                                               state.epoch() >= cluster::kTakeoverLeap)
+                                 : CreateForeignTable(session, table),
                           subject));
     }
     tables_ = std::move(next);
@@ -120,13 +121,13 @@ Status Mirror::ShowUsers(PostgresSession& session, net::Network& network, const 
     SC_TRY(RetireShared(transaction, access, parts));
     const bool may_put_off =
         admitted_ && admitted_ != access.serial() && admitted_ >= cluster::WithdrawalSerial(access);
-    is_filling = SC_TRY(ShowShared(transaction, access, parts, may_put_off, shared.obstacles));
+    is_filling = SC_TRY(ShowShared(transaction, state, parts, may_put_off, shared.obstacles));
     if (!transaction.has_changed() && admitted_ == access.serial()) return {};
     any_set_aside_ = true;
     return transaction.Change(Admission(access, is_filling));
   };
   const auto fill = [&](SqlTransaction& transaction) -> Status {
-    SC_TRY(ShowShared(transaction, access, parts, /*may_put_off=*/false, shared.obstacles));
+    SC_TRY(ShowShared(transaction, state, parts, /*may_put_off=*/false, shared.obstacles));
     return transaction.Change(Admission(access, /*is_filling=*/false));
   };
   const auto show_all = [&]() -> Status {

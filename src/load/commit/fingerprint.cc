@@ -124,6 +124,8 @@ std::uint32_t DigestOfOptions(const ReadOptions& options) {
   if (order != DateOrder::kUnknown) words.insert(order == DateOrder::kDayFirst ? "dmy" : "mdy");
   for (const std::string& null : options.nulls) words.insert("null=" + null);
   for (const std::string& label : options.labels) words.insert("label=" + label);
+  if (options.missing_null) words.insert("missing-null");
+  if (options.skip_unknown) words.insert("skip-unknown");
   if (options.trim) words.insert("trim");
   if (!options.may_have_totals) words.insert("no-totals");
   if (options.header_line > 0) words.insert(std::format("header={}", options.header_line));

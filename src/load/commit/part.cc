@@ -7,6 +7,7 @@
 #include "cluster/transfer/build.h"
 #include "load/commit/stored.h"
 #include "load/partition_folders.h"
+#include "schema/column_changes.h"
 
 namespace shellcube::load {
 namespace {
@@ -40,7 +41,14 @@ bool HasOptionsOf(const pb::Batch& batch, const LoadRequest& request) {
 }  // namespace
 
 Result<const Sources*> Part::Open(const pb::TableSchema& schema) {
-  if (!unread_) unread_ = SC_TRY(OpenSources(files_.paths(), request.read, &schema));
+  // The table may have been altered while the load waited for its lock.
+  if (!unread_ || schema.SerializeAsString() != schema_.SerializeAsString()) {
+    unread_.reset();
+    schema_ = schema;
+    unread_ = SC_TRY(OpenSources(files_.paths(), request.read, &schema_));
+  }
+  if (std::ranges::any_of(key, std::bind_front(schema::IsDropped, std::cref(schema))))
+    return Fail(code::kNotFound, "a column of --replace-by has been dropped meanwhile");
   SC_TRY(CheckColumns(schema, *unread_));
   sources_ = ListOf(*unread_, files_);
   return &*unread_;

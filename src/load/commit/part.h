@@ -63,6 +63,7 @@ class Part {
 
  private:
   HashedFiles files_;
+  pb::TableSchema schema_;  // As the files were last opened with it.
   std::optional<Sources> unread_;
   pb::SourceList sources_;
 };

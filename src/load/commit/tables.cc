@@ -3,8 +3,10 @@
 #include <format>
 
 #include "base/random_id.h"
+#include "cluster/erasure/dropped_columns.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
+#include "cluster/rights/column_rights.h"
 #include "cluster/rights/users.h"
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
@@ -83,9 +85,32 @@ Result<bool> TryCreate(const Session& session, const pb::TableSchema& schema) {
       return Effect::kNone;
     return Fail(code::kDuplicate,
                 std::format("table '{}' already exists, with another schema", schema.name()),
-                "Add columns with `shellcube alter`, or choose another name.");
+                "Change it with `shellcube alter`, or choose another name.");
   }));
   return is_new;
+}
+
+Result<schema::Alteration> TryAlter(const Session& session, TableId id,
+                                    const pb::TableSchema& wanted,
+                                    std::span<const pb::ColumnChange> changes) {
+  if (!changes.empty()) SC_TRY(cluster::PublishedWithAccess(session.cluster));
+  const auto change = SC_TRY(cluster::Change::Begin(
+      session.cluster, session.Options("change of schema", id, pb::TABLE_LOCK_REWRITE)));
+  schema::Alteration done;
+  SC_TRY(change->Commit([&](pb::State& state) -> Result<Effect> {
+    pb::Table& table = *SC_TRY(TableIn(state, id));
+    const pb::TableSchema old = table.schema();
+    done = SC_TRY(schema::Alter(old, wanted, changes));
+    if (schema::PrintSchema(old) == schema::PrintSchema(wanted)) return Effect::kNone;
+    if (done.schema.changes_size() != old.changes_size())
+      SC_TRY(cluster::AlterRights(state, old, done.schema));
+    if (!cluster::SetSchema(state, id, done.schema, Epoch{state.epoch() + 1}))
+      return Effect::kNewLayout;
+    SC_TRY(cluster::CheckNoneNeedsDropped(state, table));
+    cluster::PurgeLearned(session.cluster.network(), change->id(), state, table);
+    return Effect::kErasure;
+  }));
+  return done;
 }
 
 Result<Epoch> TryDrop(const Session& session, TableId id) {
@@ -100,7 +125,7 @@ Result<Epoch> TryDrop(const Session& session, TableId id) {
     };
     for (const pb::Table& table : state.tables()) {
       if (goes(table)) cluster::NoteDrop(state, table, Epoch{state.epoch() + 1});
-      if (TableId{table.id()} == id) cluster::NoteTypesInPolicies(state, table.schema());
+      if (TableId{table.id()} == id) cluster::DetachPoliciesFrom(state, table.schema());
     }
     if (google::protobuf::erase_if(*state.mutable_tables(), goes) == 0) return Effect::kNone;
     record.set_dropped_epoch(state.epoch() + 1);
@@ -118,28 +143,25 @@ Result<bool> CreateTable(const Session& session, const pb::TableSchema& schema) 
   return session.Persist<bool>([&] { return TryCreate(session, schema); });
 }
 
-Result<std::vector<std::string>> AlterTable(const Session& session, const pb::TableSchema& wanted) {
+Result<schema::Alteration> AlterTable(const Session& session, const pb::TableSchema& wanted,
+                                      std::vector<pb::ColumnChange> changes) {
   const TableId id{SC_TRY(session.FindTable(wanted.name())).id()};
-  const auto options = session.Options("change of schema", id, pb::TABLE_LOCK_REWRITE);
-  std::vector<std::string> added;
-  bool needs_layout = false;
-  SC_TRY(Commit(session, options, [&](pb::State& state) -> Result<Effect> {
-    pb::Table& table = *SC_TRY(TableIn(state, id));
-    const pb::TableSchema old = table.schema();
-    *table.mutable_schema() = SC_TRY(schema::Extend(old, wanted));
-    added.clear();
-    for (const schema::ColumnRef& column : schema::Columns(wanted)) {
-      if (!schema::FindColumn(old, column.name())) added.push_back(column.name());
-    }
-    needs_layout = table.has_layout() && !FollowsOverrides(table);
-    return schema::PrintSchema(old) == schema::PrintSchema(wanted) ? Effect::kNone
-                                                                   : Effect::kNewLayout;
-  }));
-  if (needs_layout) {
-    const auto beside_loads = session.Options("new layout", id, pb::TABLE_LOCK_NONE);
-    SC_TRY(session.Persist<void>([&] { return cluster::Relayout(session.cluster, beside_loads); }));
+  for (pb::ColumnChange& change : changes) change.set_id(RandomId());
+  schema::Alteration done = SC_TRY(
+      session.Persist<schema::Alteration>([&] { return TryAlter(session, id, wanted, changes); }));
+  const pb::Table table = SC_TRY(session.FindTable(wanted.name()));
+  const bool has_lost_groups =
+      table.layout().groups().empty() && std::ranges::contains(changes, "", &pb::ColumnChange::to);
+  if (!table.has_layout() || (FollowsOverrides(table) && !has_lost_groups)) return done;
+  const auto beside_loads = session.Options("new layout", id, pb::TABLE_LOCK_NONE);
+  const auto build = [&] { return cluster::Relayout(session.cluster, beside_loads); };
+  // A drop must succeed on full disks, where it may be what makes room.
+  if (!has_lost_groups) {
+    SC_TRY(session.Persist<void>(build));
+  } else if (const Status built = build(); !built) {
+    session.tell("warning: the mini-cubes are built after the purge, since " + built.error().cause);
   }
-  return added;
+  return done;
 }
 
 Result<pb::Release> CreateRelease(const Session& session, const std::string& name,

@@ -1,7 +1,8 @@
-// Declares, extends and drops tables. Each call may be repeated after a failure.
+// Declares, alters and drops tables. Each call may be repeated after a failure.
 #pragma once
 
 #include "load/session.h"
+#include "schema/alteration.h"
 
 namespace shellcube::load {
 
@@ -9,9 +10,10 @@ namespace shellcube::load {
 // False if the table was already there with the same schema.
 Result<bool> CreateTable(const Session& session, const pb::TableSchema& schema);
 
-// Makes `wanted` its table's schema, as schema::Extend allows. Earlier facts are NULL in the new
-// columns, and no file is rewritten unless the overrides differ. Returns the new columns' names.
-Result<std::vector<std::string>> AlterTable(const Session& session, const pb::TableSchema& wanted);
+// Makes `wanted` its table's schema, as schema::Alter allows. Only `from` and `to` of the changes
+// are set. No run is rewritten unless the overrides differ, or by the purge that follows a drop.
+Result<schema::Alteration> AlterTable(const Session& session, const pb::TableSchema& wanted,
+                                      std::vector<pb::ColumnChange> changes);
 
 // The state keeps a record of what the table had withdrawn and retracted, for a later restore.
 Result<Epoch> DropTable(const Session& session, std::string_view name);

@@ -15,6 +15,7 @@
 #include "load/erasure/identity.h"
 #include "load/erasure/mark_of_condition.h"
 #include "load/facts_reader.h"
+#include "schema/column_changes.h"
 #include "schema/labels.h"
 #include "schema/schema.h"
 
@@ -107,8 +108,11 @@ Result<Erasure> OfCondition(cluster::Files& files, const pb::Table& table,
                             const pb::Retraction& retraction, std::uint32_t last_batch) {
   Erasure erasure{.retraction = retraction};
   if (last_batch == 0) return erasure;
+  pb::Table as_named = table;
+  *as_named.mutable_schema() =
+      schema::NamedAsOf(table.schema(), std::array{retraction.last_change()});
   *erasure.drop.add_marks() = SC_TRY(
-      MarkOfCondition(files, table, SC_TRY(ParseCondition(retraction.condition())), last_batch));
+      MarkOfCondition(files, as_named, SC_TRY(ParseCondition(retraction.condition())), last_batch));
   return erasure;
 }
 
@@ -199,6 +203,7 @@ Result<Erasure> PlanRetraction(const Retractee& what, const pb::Table& table,
     pb::Retraction retraction;
     retraction.set_condition(what.condition);
     retraction.set_id(RandomId());
+    retraction.set_last_change(schema::LastChange(table.schema()));
     return OfCondition(files, table, retraction, table.batches());
   }
   const pb::Batch& found = *SC_TRY(BatchNamed(table, what.batch));
@@ -336,6 +341,7 @@ pb::ErasureRecord RecordOf(const pb::Table& table, const pb::DictionaryDelta& wi
     if (batch.retracted_epoch() != 0) *record.add_retracted() = batch;
   }
   *record.mutable_retractions() = table.retractions();
+  *record.mutable_column_changes() = table.schema().changes();
   return record;
 }
 

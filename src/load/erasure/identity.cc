@@ -65,7 +65,11 @@ bool HasRemovals(const pb::ErasureRecord& later, const pb::ErasureRecord& earlie
   const auto is_logged = [&](const pb::Retraction& retraction) {
     return std::ranges::contains(later.retractions(), retraction.id(), &pb::Retraction::id);
   };
+  const auto is_made = [&](const pb::ColumnChange& change) {
+    return std::ranges::contains(later.column_changes(), change.id(), &pb::ColumnChange::id);
+  };
   return std::ranges::all_of(earlier.withdrawn(), is_withdrawn) &&
+         std::ranges::all_of(earlier.column_changes(), is_made) &&
          std::ranges::all_of(earlier.retractions(), is_logged) &&
          std::ranges::all_of(earlier.retracted(), is_retracted);
 }

@@ -64,7 +64,9 @@ Result<std::int64_t> ValueOf(const Literal& literal, const pb::ColumnSchema& lev
               "Put text in single quotes, with no type, and write a date as '2020-01-31'.");
 }
 
-Status AddValues(const Term& term, const pb::ColumnSchema& level, pb::Mark::Test& test) {
+Status AddValues(const Term& term, pb::ColumnSchema level, pb::Mark::Test& test) {
+  // A restore may repeat a condition from after the level was widened.
+  if (level.type() == pb::TYPE_INTEGER) level.set_type(pb::TYPE_BIGINT);
   std::set<std::int64_t> values;
   for (const Literal& literal : term.values) values.insert(SC_TRY(ValueOf(literal, level)));
   // Each value, and each stretch between them, either passes or doesn't.

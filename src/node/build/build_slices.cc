@@ -15,6 +15,7 @@
 #include "node/build/marked_rows.h"
 #include "node/build/slice_numbers.h"
 #include "node/build/spare_keys.h"
+#include "schema/column_changes.h"
 
 namespace shellcube::node {
 namespace {
@@ -108,7 +109,7 @@ class SliceBuilder {
     RowNumbers left_out;
     if (!unit.files.empty()) left_out = SC_TRY(LeftOut(unit, *unit.files.front()));
     const bool loses_rows = cluster::DropsRows(request_) && !left_out.empty();
-    const bool is_kept = !loses_rows && KeepIfWanted(unit);
+    const bool is_kept = !loses_rows && !SC_TRY(LosesColumns(unit)) && KeepIfWanted(unit);
     if (is_kept && !cubes_) return {};
     const pb::BuildTask& task = request_.tasks(unit.task);
     const std::uint64_t rows =
@@ -130,6 +131,22 @@ class SliceBuilder {
     if (!cluster::DropsRows(request_) || run.period() != fragment::kKeysPeriod)
       return left_out_.In(run);
     return SpareKeyRows(job_, left_out_, request_.tasks(unit.task), run);
+  }
+
+  // Only in a purge. A build of cubes keeps its runs as they are.
+  Result<bool> LosesColumns(const Unit& unit) const {
+    if (!request_.keep_unchanged() || cubes_ || unit.files.empty()) return false;
+    std::vector<ColumnId> gone;
+    for (const pb::ColumnSchema* column : schema::DroppedColumns(schema_)) {
+      if (!schema::FindColumn(schema_, ColumnId{column->id()}))
+        gone.emplace_back(ColumnId{column->id()});
+    }
+    if (gone.empty()) return false;
+    return job_.Skim<bool>(*unit.files.front(), [gone](const fragment::Run& run) -> Result<bool> {
+      return std::ranges::any_of(gone, [&](ColumnId id) {
+        return run.DimensionOf(id) != nullptr || run.MeasureOf(id) != nullptr;
+      });
+    });
   }
 
   bool KeepIfWanted(Unit& unit) const {

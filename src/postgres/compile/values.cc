@@ -30,16 +30,23 @@ Operand OperandFor(const pb::ColumnSchema& column) {
   }
 }
 
-// Null if the snapshot's epoch lacks it. After `recover`, its name may have been given to another.
+// Null if the snapshot's epoch lacks it. It may have been widened since, in which case the same
+// values are read as the wider type.
 const schema::ColumnRef* ColumnOf(const FactTable& facts, Oid table, const Var& var) {
-  const char* name = get_attname(table, var.varattno, false);
-  const schema::ColumnRef* column = facts.Find(name);
-  if (column != nullptr && OperandFor(*column->column).type != get_atttype(table, var.varattno)) {
-    Raise(ERRCODE_T_R_SERIALIZATION_FAILURE,
-          psprintf("column \"%s\" has been declared again, with another type", name),
-          "Run the statement again in a new transaction.");
+  if (facts.IsDropped(table, var.varattno)) {
+    Raise(ERRCODE_UNDEFINED_COLUMN,
+          psprintf("a column that the statement reads has been dropped from \"%s\"",
+                   facts.name().c_str()),
+          "If a view reads it, make that view again without it.");
   }
-  return column;
+  const schema::ColumnRef* column = facts.Find(table, var.varattno);
+  if (column == nullptr) return nullptr;
+  const Oid type = OperandFor(*column->column).type;
+  if (type == var.vartype || (type == INT4OID && var.vartype == INT8OID)) return column;
+  Raise(ERRCODE_T_R_SERIALIZATION_FAILURE,
+        psprintf("column \"%s\" has been given another type", column->name().c_str()),
+        "Run the statement again in a new transaction. If it still fails, make again the view or "
+        "function that reads the column.");
 }
 
 bool IsCondition(Node* node) {
@@ -56,6 +63,7 @@ Operand Compiler::StoredValue(Oid table, const Var& var) {
   const schema::ColumnRef* column = ColumnOf(facts, table, var);
   if (column == nullptr) return Constant(NullLike(AsNode(Shallow(&var))));
   Operand operand = OperandFor(*column->column);
+  operand.type = var.vartype;
   operand.term = terms_.Leaf(pb::Expr::COLUMN, column->column->id(), operand.form == Form::kDouble);
   if (operand.form == Form::kLabel) operand.labels = &facts.Members(*column);
   return operand;

@@ -76,7 +76,8 @@ List* ColumnsRead(Oid table, Index index, List* expressions) {
   List* columns = NIL;
   for (int i = 0; i < RelationGetNumberOfAttributes(relation); ++i) {
     const FormData_pg_attribute& column = *TupleDescAttr(RelationGetDescr(relation), i);
-    if (column.attisdropped || !(is_read(column.attnum) || is_read(InvalidAttrNumber))) continue;
+    // A view may still name a dropped one, which the compiler refuses.
+    if (!is_read(column.attnum) && (column.attisdropped || !is_read(InvalidAttrNumber))) continue;
     columns = lappend(columns, makeVar(kFactsVarno, column.attnum, column.atttypid,
                                        column.atttypmod, column.attcollation, 0));
   }

@@ -109,7 +109,7 @@ class Source {
       return inner_->RoleOf(
           *As<Var>(get_tle_by_resno(inner_->query_.targetList, var.varattno)->expr));
     }
-    const schema::ColumnRef* column = Table().Find(get_attname(entry().relid, var.varattno, false));
+    const schema::ColumnRef* column = Table().Find(entry().relid, var.varattno);
     return column != nullptr ? column->role : schema::Role::kMeasure;
   }
 

@@ -43,7 +43,7 @@ const FactTable* Newest(Oid table) {
 std::pair<const FactTable*, const schema::ColumnRef*> NewestColumn(Oid table,
                                                                    AttrNumber attribute) {
   const FactTable* facts = Newest(table);
-  return {facts, facts != nullptr ? facts->Find(get_attname(table, attribute, false)) : nullptr};
+  return {facts, facts != nullptr ? facts->Find(table, attribute) : nullptr};
 }
 
 // Without an attribute, any will do. A grant may have come with a policy, so it is tested first.

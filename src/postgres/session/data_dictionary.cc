@@ -19,7 +19,7 @@ SqlValue OrderOf(const schema::Description& entry) {
 void ListTable(const Listing& listing, const FactTable& table) {
   const pb::TableSchema& schema = table.description().schema();
   const pb::DataDictionary& dictionary = schema.data_dictionary();
-  const auto may_read = std::bind_front(MayRead, RelationOf(table));
+  const auto may_read = std::bind_front(MayRead, std::cref(table), RelationOf(table));
   const auto add = [&](const char* kind, const std::string& name, const schema::Description& entry,
                        std::string_view sql = {}) {
     listing.Add({TextDatum(table.name()), TextDatum(kind), TextDatum(name),

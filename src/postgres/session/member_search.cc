@@ -43,7 +43,7 @@ class Search {
   explicit Search(Oid relation) : table_(StatementSnapshot().Table(relation)), relation_(relation) {
     const pb::TableSchema& schema = table_.description().schema();
     for (const auto& column : *Own<std::vector<schema::ColumnRef>>(schema::Columns(schema))) {
-      if (!MayRead(relation_, column.name())) continue;
+      if (!MayRead(table_, relation_, column.name())) continue;
       if (column.role == schema::Role::kEntity) {
         people_ = psprintf("DISTINCT %s", quote_identifier(column.name().c_str()));
       } else if (column.role == schema::Role::kLevel && column.type() == pb::TYPE_TEXT) {

@@ -68,22 +68,6 @@ void CheckPortable(Node* node, Oid group_schema) {
       QTW_EXAMINE_RTES_BEFORE | QTW_IGNORE_JOINALIASES);
 }
 
-// So that the text means the same in any session.
-int UseStandardSpelling() {
-  const int level = NewGUCNestLevel();
-  for (const auto& [name, value] : std::to_array<std::pair<const char*, const char*>>(
-           {{"search_path", "pg_catalog"},
-            {"datestyle", "ISO"},
-            {"intervalstyle", "postgres"},
-            {"extra_float_digits", "3"},
-            {"quote_all_identifiers", "off"},
-            {"xmloption", "content"},
-            {"standard_conforming_strings", "on"}})) {
-    set_config_option(name, value, PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
-  }
-  return level;
-}
-
 // As in a table's definition.
 const char* TypeOf(const FormData_pg_attribute& column) {
   CheckType(column.atttypid);
@@ -220,6 +204,21 @@ const char* Summary(const pb::SharingRequest& request, std::uint64_t rows) {
 }
 
 }  // namespace
+
+int UseStandardSpelling() {
+  const int level = NewGUCNestLevel();
+  for (const auto& [name, value] : std::to_array<std::pair<const char*, const char*>>(
+           {{"search_path", "pg_catalog"},
+            {"datestyle", "ISO"},
+            {"intervalstyle", "postgres"},
+            {"extra_float_digits", "3"},
+            {"quote_all_identifiers", "off"},
+            {"xmloption", "content"},
+            {"standard_conforming_strings", "on"}})) {
+    set_config_option(name, value, PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
+  }
+  return level;
+}
 
 const char* Share(Oid relation, const char* group, std::optional<Datum> ids) {
   if (!object_ownercheck(RelationRelationId, relation, GetUserId()))

@@ -12,4 +12,7 @@ namespace shellcube::postgres {
 const char* Share(Oid relation, const char* group, std::optional<Datum> ids);
 void Unshare(const char* name, const char* group);
 
+// So that a view's text means the same in any session. Gives the level for AtEOXact_GUC.
+int UseStandardSpelling();
+
 }  // namespace shellcube::postgres

@@ -9,6 +9,7 @@
 #include "postgres/session/coordinator.h"
 #include "postgres/session/statement.h"
 #include "postgres/settings.h"
+#include "schema/column_changes.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -46,17 +47,36 @@ std::shared_ptr<const FactTables> TablesOf(const pb::PinReply& reply) {
   return tables;
 }
 
+// See gateway/postgres/foreign_columns.h. Empty if it has none.
+std::string_view KeyOf(Oid relation, AttrNumber attribute) {
+  if (attribute <= 0) return {};
+  for (const auto* option : Each<DefElem>(GetForeignColumnOptions(relation, attribute))) {
+    if (strcmp(option->defname, "shellcube_id") == 0) return strVal(option->arg);
+  }
+  return {};
+}
+
 }  // namespace
 
 FactTable::FactTable(pb::PinnedTable table) : table_(std::move(table)) {
   for (const schema::ColumnRef& column : schema::Columns(table_.schema())) {
-    columns_.emplace(column.name(), column);
+    columns_.emplace(schema::KeyOf(*column.column), column);
   }
 }
 
-const schema::ColumnRef* FactTable::Find(std::string_view column) const {
-  const auto found = columns_.find(column);
+const schema::ColumnRef* FactTable::Find(Oid relation, AttrNumber attribute) const {
+  const auto found = columns_.find(KeyOf(relation, attribute));
   return found == columns_.end() ? nullptr : &found->second;
+}
+
+bool FactTable::IsDropped(Oid relation, AttrNumber attribute) const {
+  if (attribute <= 0) return false;
+  HeapTuple shown = SearchSysCacheAttNum(relation, attribute);
+  if (shown == nullptr) return true;
+  ReleaseSysCache(shown);
+  return !table_.schema().changes().empty() &&
+         schema::IsDropped(table_.schema(),
+                           std::to_underlying(schema::IdInKey(KeyOf(relation, attribute))));
 }
 
 const schema::ColumnDictionary& FactTable::Members(const schema::ColumnRef& column) const {

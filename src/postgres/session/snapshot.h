@@ -15,7 +15,10 @@ class FactTable {
 
   [[nodiscard]] const pb::PinnedTable& description() const { return table_; }
   [[nodiscard]] const std::string& name() const { return table_.schema().name(); }
-  [[nodiscard]] const schema::ColumnRef* Find(std::string_view column) const;
+  // The column behind a foreign table's, whatever its name in this version. Null if it has none.
+  [[nodiscard]] const schema::ColumnRef* Find(Oid relation, AttrNumber attribute) const;
+  // Here, or in the foreign table.
+  [[nodiscard]] bool IsDropped(Oid relation, AttrNumber attribute) const;
   // Maps the dictionary on first use, until the backend next has no pin. Requires: a version that
   // has this table is pinned.
   [[nodiscard]] const schema::ColumnDictionary& Members(const schema::ColumnRef& column) const;
@@ -25,7 +28,7 @@ class FactTable {
 
  private:
   pb::PinnedTable table_;
-  absl::flat_hash_map<std::string_view, schema::ColumnRef> columns_;
+  absl::flat_hash_map<std::string, schema::ColumnRef> columns_;  // By schema::KeyOf.
   mutable std::weak_ptr<const schema::Dictionary> dictionary_;
   mutable Shown shown_members_;
 };

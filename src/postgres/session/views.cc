@@ -67,9 +67,10 @@ Datum TimeDatum(std::int64_t unix_s) { return TimestampTzGetDatum(time_t_to_time
 
 }  // namespace
 
-bool MayRead(Oid relation, const std::string& column) {
+bool MayRead(const FactTable& table, Oid relation, const std::string& column) {
   const AttrNumber attribute = get_attnum(relation, column.c_str());
-  return attribute != InvalidAttrNumber &&
+  const schema::ColumnRef* shown = table.Find(relation, attribute);
+  return shown != nullptr && shown->name() == column &&
          (MayReadAll(relation) ||
           pg_attribute_aclcheck(relation, attribute, GetUserId(), ACL_SELECT) == ACLCHECK_OK);
 }
@@ -113,7 +114,7 @@ void ListColumns(const Listing& listing) {
     const Oid relation = RelationOf(*table);
     for (const schema::ColumnRef& column :
          *Own<std::vector<schema::ColumnRef>>(schema::Columns(schema))) {
-      if (!MayRead(relation, column.name())) continue;
+      if (!MayRead(*table, relation, column.name())) continue;
       const bool is_level = column.role == schema::Role::kLevel;
       const std::string_view dimension =
           is_level ? std::string_view(schema.dimensions(column.dimension).name()) : "";
@@ -146,7 +147,8 @@ void ListCuboids(const Listing& listing) {
     auto& readable = *Own<std::map<std::uint32_t, std::string>>();
     for (const schema::ColumnRef& column :
          *Own<std::vector<schema::ColumnRef>>(schema::Columns(table->description().schema()))) {
-      if (MayRead(RelationOf(*table), column.name())) readable[column.column->id()] = column.name();
+      if (MayRead(*table, RelationOf(*table), column.name()))
+        readable[column.column->id()] = column.name();
     }
     for (const auto& row : described.cuboids()) {
       const pb::LearnedCuboid& cuboid = row.cuboid();

@@ -8,7 +8,8 @@ namespace shellcube::postgres {
 
 // For the current user.
 Vector<const FactTable*> VisibleTables();
-bool MayRead(Oid relation, const std::string& column);
+// False if that version's column has since been renamed.
+bool MayRead(const FactTable& table, Oid relation, const std::string& column);
 
 // The result of a set-returning function.
 class Listing {

@@ -6,6 +6,9 @@
 
 #include <format>
 
+#include "schema/alteration.h"
+#include "schema/column_changes.h"
+
 namespace shellcube::schema {
 namespace {
 
@@ -69,22 +72,64 @@ TEST(Schema, RefusalsNameCauseAndRemedy) {
   EXPECT_THAT(Refusal(Edited("\"Visits\"", "Visits")), HasSubstr("visits.toml: line 1"));
 }
 
-TEST(Schema, ExtendKeepsIds) {
-  const pb::TableSchema current = ParseSchema(kVisits, "").value();
-  const auto extended = Extend(current, Edited("\"day", "\"month text\", \"day").value());
-  EXPECT_THAT(Describe(extended.value()),
-              testing::IsSupersetOf({"8 month: text", "3 day: date", "6 cost: numeric(12,2)"}));
+Result<pb::TableSchema> Altered(const pb::TableSchema& current, std::string_view from,
+                                std::string_view to, const std::string& column = "",
+                                const std::string& name = "") {
+  std::vector<pb::ColumnChange> changes(column.empty() ? 0 : 1);
+  for (pb::ColumnChange& change : changes) {
+    change.set_id(LastChange(current) + 1);
+    change.set_from(column);
+    change.set_to(name);
+  }
+  const std::string text = absl::StrReplaceAll(PrintSchema(current), {{from, to}});
+  return SC_TRY(Alter(current, ParseSchema(text, "").value(), changes)).schema;
 }
 
-TEST(Schema, ExtendOnlyAdds) {
-  const auto refusal = [](std::string_view from, std::string_view to) {
-    return Refusal(Extend(ParseSchema(kVisits, "").value(), Edited(from, to).value()));
+TEST(Alter, KeepsIdsAndNeverGivesOneTwice) {
+  pb::TableSchema table = ParseSchema(kVisits, "").value();
+  table = Altered(table, R"(, "lab value double precision")", "", "lab value").value();
+  table = Altered(table, "\"day", "\"month text\", \"day").value();
+  table = Altered(table, "cost numeric(12", "price numeric(14", "cost", "price").value();
+  table = Altered(table, "geography", "place").value();
+  EXPECT_THAT(Describe(table),
+              testing::IsSupersetOf({"8 month: text", "3 day: date", "6 price: numeric(14,2)"}));
+  EXPECT_EQ(KeyOf(table.measures(0)), "6 cost numeric(12,2)");
+}
+
+TEST(Alter, RefusesWhatWouldLoseOrMisreadValues) {
+  const auto refusal = [](auto... edit) {
+    return Refusal(Altered(ParseSchema(kVisits, "").value(), edit...));
   };
-  EXPECT_THAT(refusal("clinic", "site"), HasSubstr("removes it"));
-  EXPECT_THAT(refusal("12, 2", "12, 3"), HasSubstr("changes its type"));
-  EXPECT_THAT(refusal("geography", "place"), HasSubstr("another dimension"));
+  EXPECT_THAT(refusal("clinic", "site"), HasSubstr("--rename clinic="));
+  for (const char* type : {"numeric(14,3)", "numeric(11,2)", "bigint", "double precision"})
+    EXPECT_THAT(refusal("numeric(12,2)", type), HasSubstr("changes its type"));
+  EXPECT_THAT(refusal(", \"clinic", "]\nsite = [\"clinic"), HasSubstr("another dimension"));
+  EXPECT_THAT(refusal("]\ngeography = [", ", "), HasSubstr("another dimension"));
   EXPECT_THAT(refusal(R"("year integer", "day date")", R"("day date", "year integer")"),
               HasSubstr("above its parent"));
+  EXPECT_THAT(refusal("participant_id", "id", "participant_id", "id"), HasSubstr("the entity"));
+  EXPECT_THAT(refusal("day", "day", "day"), HasSubstr("still has a column 'day'"));
+  EXPECT_THAT(refusal(R"("region text", )", "", "region", "clinic"), HasSubstr("already has"));
+  EXPECT_THAT(refusal("clinic", "site", "clinik", "site"), HasSubstr("mean 'clinic'"));
+}
+
+TEST(Alter, KeepsWhatEachNameOnceMeant) {
+  std::vector history = {ParseSchema(kVisits, "").value()};
+  const auto alter = [&](auto... edit) {
+    history.push_back(Altered(history.back(), edit...).value());
+  };
+  alter("region", "spare", "region", "spare");
+  alter("clinic", "region", "clinic", "region");
+  alter(R"("spare text", )", "", "spare");
+  alter("\"region", "\"clinic text\", \"region");
+  alter("clinic", "spare", "clinic", "spare");
+  for (const pb::TableSchema& then : history) {
+    EXPECT_THAT(Describe(NamedAsOf(history.back(), std::array{LastChange(then)})),
+                testing::IsSupersetOf(Describe(then)));
+  }
+  EXPECT_EQ(PresentName(history.back(), "clinic", 0), "region");
+  EXPECT_EQ(PresentName(history.back(), "region", 0), "");
+  EXPECT_EQ(PresentName(history.back(), "clinic", 3), "spare");
 }
 
 }  // namespace

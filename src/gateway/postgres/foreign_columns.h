@@ -1,0 +1,35 @@
+// The columns of a foreign table. It has one for each that its table has ever had, in the order of
+// their ids, with its schema::KeyOf as an option. Views and grants hold on to their numbers, so
+// they follow a new name. As in foreign_tables.h, these edit the catalogs and wait for no reader.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+
+#include "base/error.h"
+#include "gateway/postgres/postgres_session.h"
+#include "proto/table.pb.h"
+
+namespace shellcube::gateway {
+
+// Whether the table has each column of the foreign table of its name.
+Result<bool> HasOnlyColumnsOf(PostgresSession& session, const pb::TableSchema& table);
+
+// The SQL that gives a foreign table with no columns all of the table's, and their comments.
+std::string AddingColumns(const PostgresSession& session, const pb::TableSchema& table);
+
+// Adds, renames, drops and widens. If the cluster `may_have_lost` some in a recovery, it first
+// drops those, with the views on them, and ends the transactions that have read the table. For what
+// widening waits for, see postgres/session/widening.h.
+Status ShowColumns(PostgresSession& session, const pb::TableSchema& table, bool may_have_lost);
+
+// By their ids, the names that the table's columns have here for now.
+Result<std::map<std::uint32_t, std::string>> ShownNames(PostgresSession& session,
+                                                        const pb::TableSchema& table);
+
+// The SQL that gives the columns their names in `named`, and hides those that it lacks. Nothing
+// else of them changes, so a transaction can go to other names and back.
+std::string NamingColumns(const PostgresSession& session, const pb::TableSchema& named);
+
+}  // namespace shellcube::gateway
