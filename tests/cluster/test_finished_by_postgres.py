@@ -69,7 +69,6 @@ def test_a_large_table_raises_no_error_of_a_group_that_is_never_read(facts):
         assert outcome(session, sql) == [(0, 25 * 220_000)]
 
 
-@pytest.mark.xfail(strict=True, reason="PostgreSQL takes only the first copy for the key")
 def test_a_grouping_key_that_folds_to_a_constant_is_selected_twice(facts):
     sql = """SELECT coalesce(1::bigint, c), coalesce(1::bigint, c)
              FROM (SELECT 1::bigint AS c FROM visits) s

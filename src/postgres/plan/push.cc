@@ -281,7 +281,8 @@ class Grouping {
         if (entry.rtekind != RTE_GROUP) return Refuse("a column that is not a key", node);
         // PostgreSQL may fold such a key into the expression, and then no subtotal makes it NULL.
         if (query_.groupingSets != NIL &&
-            !contain_vars_of_level(Nth(entry.groupexprs, var->varattno - 1), 0))
+            !contain_vars_of_level(
+                eval_const_expressions(nullptr, Nth(entry.groupexprs, var->varattno - 1)), 0))
           Refuse("an expression of a constant key of grouping sets");
         return ScanColumn(var->varattno - 1, node, depth);
       }
