@@ -52,7 +52,8 @@ TABLES = {
     ),
     "concepts": Table(
         """SELECT i::integer AS concept, 'concept ' || md5(i::text) AS title,
-               'domain ' || draw(i, 16, 30) AS area FROM range({facts} // 5) AS r(i)""",
+               'domain ' || draw(i, 16, 30) AS area
+           FROM range(least({facts} // 5, 8e6)::integer) AS r(i)""",
         "concept",
     ),
     "people": Table(

@@ -250,7 +250,9 @@ EXPRESSIONS = {
             ({numeric} / 3); ({numeric} % nullif({numeric}, 0)); round({numeric}, {int} % 4)
             trim_scale({numeric}); ({numeric})::numeric(30,3); coalesce({numeric}, 0)
             CASE WHEN {bool} THEN {numeric} ELSE 0 END; ({numeric} * 1.000); sign({numeric})
-            ({numeric} * 1e15); div({numeric}, 2.5); sqrt(abs({numeric}))""",
+            ({numeric} * 1e15); div({numeric}, 2.5); sqrt(abs({numeric}))
+            ln(abs({numeric}) + 0.5); log(abs({numeric}) + 1); exp({numeric} % 9)
+            power(abs({numeric}), 0.75); power({numeric} / 7, 3); ({numeric} / 3)::numeric(18,2)""",
         int="scale({numeric})",
         bool="""({numeric} / 3 {order} {numeric} / 7); ({numeric} - {int} / 3.0 {order} {numeric})
             (abs({numeric} - {numeric} / 3) {order} {numeric} / 7)
@@ -309,6 +311,7 @@ AGGREGATES = {
             avg(({numeric} - 2 / 3.0) * ({again} - 2 / 3.0) * {numeric})
             sum(power({numeric}, 2)); avg({numeric} ^ 3); var_pop(power({numeric} - {int}, 2))
             sum(pow({numeric} * 7, 3.0) - {numeric}); sum(power({numeric}, 4))
+            avg(ln(abs({numeric}) + 1)); stddev(sqrt(abs({numeric}))); max({numeric} / 7)
             avg(abs({numeric} - {int} / 3.0)); sum(abs({numeric} / 7 - {numeric} / 3))
             sum({numeric} - {numeric}); avg({numeric} * {numeric}); stddev({numeric} + {numeric})"""
     ),

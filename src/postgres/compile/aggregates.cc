@@ -2,6 +2,8 @@
 #include "postgres/compile/aggregates.h"
 
 #include "postgres/compile/batch.h"
+#include "postgres/compile/long_numeric.h"
+#include "postgres/session/statement.h"
 
 namespace shellcube::postgres {
 
@@ -44,9 +46,9 @@ Output Aggregates::Compile(const Call& call) {
     case kCount:
       return Count(call);
     case kMin:
-      return Pick(pb::Aggregate::MIN, compiler_.ValueOf(call.argument), call.filter);
+      return Extreme(pb::Aggregate::MIN, call);
     case kMax:
-      return Pick(pb::Aggregate::MAX, compiler_.ValueOf(call.argument), call.filter);
+      return Extreme(pb::Aggregate::MAX, call);
     case kBoolAnd:
     case kBoolOr:
       return Logic(call);
@@ -102,6 +104,34 @@ Output Aggregates::Logic(const Call& call) {
             if (row.IntegerAt(settled) > 0) return BoolGetDatum(decisive);
             return row.IntegerAt(other) > 0 ? BoolGetDatum(!decisive) : SqlValue();
           })};
+}
+
+// Each group's extreme is among the rows that have its extreme of `rough`.
+Term Aggregates::Finalists(pb::Aggregate::Function function, Term rough) {
+  Vector<Term> keys;
+  for (const pb::Expr& key : cuboid_.keys()) keys.push_back(&key);
+  pb::Cuboid& probe = compiler_.CountBy(keys);
+  probe.mutable_aggregates(0)->set_function(function);
+  probe.mutable_aggregates(0)->mutable_args()->UnsafeArenaAddAllocated(Shared(rough));
+  const query::AnswerTable* found = compiler_.Ask(probe);
+  Vector<Value> best;
+  for (std::size_t row = 0; found != nullptr && row < found->rows; ++row) {
+    if (const Value value = found->aggregates.front().column[row]) best.push_back(value);
+  }
+  return IsAmong(terms_, rough, best);
+}
+
+// PostgreSQL evaluates a long numeric only where its nearest double is the best.
+Output Aggregates::Extreme(pb::Aggregate::Function function, const Call& call) {
+  const auto number = LongNumeric::Of(compiler_, call.argument);
+  // Otherwise the request may have more groups than a probe could.
+  const bool fetches_all = !cuts_groups_ && !IsExtract();
+  const Term finalists = number && (fetches_all || compiler_.TakesSlowWay())
+                             ? Finalists(function, number->Part(query::decimal::kDouble))
+                             : terms_.Truth(true);
+  return compiler_.Assuming(finalists, [&] {
+    return Pick(function, compiler_.ValueOf(call.argument), terms_.Both(call.filter, finalists));
+  });
 }
 
 Output Aggregates::Pick(pb::Aggregate::Function function, const Operand& operand, Term filter) {

@@ -1,9 +1,9 @@
 // Arithmetic, casts and bins that the engine computes itself, exactly as PostgreSQL would. Where 64
 // bits aren't enough it reports an overflow, and the request is compiled again cautiously.
 #include "postgres/compile/compiler.h"
+#include "postgres/compile/long_numeric.h"
 #include "postgres/compile/spread.h"
 #include "postgres/numerics.h"
-#include "query/expression/quotient.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -265,8 +265,9 @@ std::optional<Operand> Compiler::Function(const FuncExpr& call) {
     if (scale == nullptr || scale->constisnull) return std::nullopt;
     return Round(first, *rounding, DatumGetInt32(scale->constvalue));
   }
-  if (const auto nearest = name == "float8" ? QuotientAsDouble(first) : std::nullopt)
-    return nearest;
+  if (const auto number = name == "float8" ? LongNumeric::Of(*this, first) : std::nullopt)
+    return DoubleOperand(number->Part(query::decimal::kDouble));
+  if (call.funcid == F_NUMERIC_NUMERIC_INT4) return WithModifier(first, Nth(call.args, 1));
   if (name == "float8" && (from == INT8OID || from == NUMERICOID)) {
     const Operand exact = ValueOf(first);
     if (exact.form == Form::kListed) return std::nullopt;
@@ -280,24 +281,16 @@ std::optional<Operand> Compiler::Function(const FuncExpr& call) {
   });
 }
 
-std::optional<Limbs> Compiler::QuotientOf(Node* node) {
-  const std::optional<Division> division = AsDivision(node);
-  if (!division || options_.cautious || OnlyLevel(node) != nullptr) return std::nullopt;
-  const std::array sides{ValueOf(division->dividend), ValueOf(division->divisor)};
-  const int flags = (division->is_spread ? query::QuotientForm::kIsSpread : 0) |
-                    (division->is_root ? query::QuotientForm::kIsRoot : 0);
-  for (const Operand& side : sides) {
-    if (side.form != Form::kNumeric || side.shown_scale != nullptr ||
-        side.scale > kMaxArithmeticScale)
-      return std::nullopt;
-  }
-  const auto part = [&](int number) {
-    const Term term = terms_.Apply(Op::QUOTIENT, {sides[0].term, sides[1].term});
-    Shared(term)->set_value(number | flags | (sides[0].scale << 8) | (sides[1].scale << 16));
-    return term;
-  };
-  return Limbs{
-      .terms = {part(0), part(1), part(2)}, .scale = 2 * kMaxArithmeticScale, .shown = part(3)};
+// A cast to numeric(p, s).
+std::optional<Operand> Compiler::WithModifier(Node* numeric, Node* modifier) {
+  if (!IsA(modifier, Const)) return std::nullopt;
+  const int both = DatumGetInt32(ConstantValue(modifier).value_or(0)) - VARHDRSZ;
+  const int precision = both >> 16;
+  if (precision < 1 || precision > kMaxArithmeticScale) return std::nullopt;
+  std::optional<Operand> rounded = Round(numeric, Rounding::kNearest, both & 0xffff);
+  const std::int64_t most = PowerOfTen(precision) - 1;
+  if (rounded) rounded->term = terms_.CheckRange(rounded->term, -most, most);
+  return rounded;
 }
 
 std::optional<Operand> Compiler::WhereGuarded(
@@ -312,34 +305,8 @@ std::optional<Operand> Compiler::WhereGuarded(
   return result;
 }
 
-std::optional<Operand> Compiler::QuotientAsDouble(Node* node) {
-  if (const auto nearest = WhereGuarded(node, [&](Node* value) { return QuotientAsDouble(value); }))
-    return nearest;
-  return QuotientOf(node).transform([&](const Limbs& limbs) {
-    const pb::Expr& whole = *limbs.terms.front();
-    pb::Expr* nearest = Shared(terms_.Apply(Op::QUOTIENT, {&whole.args(0), &whole.args(1)}));
-    nearest->set_value(whole.value() | query::QuotientForm::kDouble);
-    nearest->set_is_double(true);
-    return DoubleOperand(nearest);
-  });
-}
-
 // The numeric times 10^scale. It may be a quotient, which has no fixed scale of its own.
 std::optional<Compiler::Fraction> Compiler::FractionOf(Node* numeric, int scale) {
-  // One digit more, and a half if any later one isn't 0, rounds as the whole number does.
-  constexpr int kMostSpreadScale = 8;
-  const bool is_spread = IsA(numeric, CaseExpr) && scale >= 0 && scale <= kMostSpreadScale;
-  if (const std::optional<Limbs> limbs = is_spread ? QuotientOf(numeric) : std::nullopt) {
-    const Term unit = terms_.Constant(PowerOfTen(kMaxArithmeticScale - scale - 1));
-    const auto& parts = limbs->terms;
-    const Term rest = terms_.Apply(Op::ADD, {terms_.Apply(Op::MODULO, {parts[1], unit}), parts[2]});
-    const Term digits = terms_.Apply(Op::ADD, {terms_.Times(parts[0], PowerOfTen(scale + 1)),
-                                               terms_.Apply(Op::DIVIDE, {parts[1], unit})});
-    const Term is_more =
-        terms_.If(terms_.InSet(rest, RangeSet(0, 0)), terms_.Constant(0), terms_.Constant(1));
-    return Fraction{.numerator = terms_.Apply(Op::ADD, {terms_.Times(digits, 2), is_more}),
-                    .denominator = terms_.Constant(20)};
-  }
   const OpExpr* division = BinaryOperation(numeric);
   const bool is_quotient = division != nullptr && division->opfuncid == F_NUMERIC_DIV;
   const Operand top = ValueOf(is_quotient ? Nth(division->args, 0) : numeric);
@@ -365,7 +332,18 @@ std::optional<Operand> Compiler::Round(Node* numeric, Rounding rounding, int sca
       scale < -kMaxArithmeticScale || options_.cautious) {
     return std::nullopt;
   }
-  return FractionOf(numeric, scale).transform([&](const Fraction& fraction) {
+  auto quick = WithoutProbes([&] { return FractionOf(numeric, scale); }).value_or(std::nullopt);
+  const bool may_fit = scale >= 0 && options_.wide < Wide::kProducts;
+  if (const auto number = may_fit && (!quick || has_overflowed()) ? LongNumeric::Of(*this, numeric)
+                                                                  : std::nullopt) {
+    using Step = pb::DecimalStep;
+    constexpr std::array kSteps{Step::FLOOR, Step::CEILING, Step::TRUNCATE, Step::ROUND};
+    return NumericOperand(
+        number->Then(kSteps[std::to_underlying(rounding)], scale).Part(query::decimal::kDigits),
+        scale);
+  }
+  if (!quick) quick = FractionOf(numeric, scale);
+  return quick.transform([&](const Fraction& fraction) {
     const Term rounded = Divided(terms_, fraction.numerator, fraction.denominator, rounding);
     return NumericOperand(terms_.Times(rounded, PowerOfTen(std::max(-scale, 0))),
                           std::max(scale, 0));

@@ -130,6 +130,9 @@ const query::AnswerTable& Compiler::Probe(std::span<const Term> keys, const pb::
 }
 
 bool Compiler::Accept(const Outcome& outcome) {
+  const std::string_view state = outcome.reply->failure().sqlstate();
+  if (!retry_ && has_slow_way_ && (state == code::kLimit || state == code::kOutOfMemory))
+    retry_.emplace(options_).is_patient = true;
   if (!retry_) retry_ = RetryAfter(*outcome.reply, options_);
   return !retry_;
 }

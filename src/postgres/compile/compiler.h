@@ -45,6 +45,8 @@ struct CompileOptions {
   // an entity's aggregates only if one of its rows needs them. That costs more, so it follows an
   // error.
   bool guards_errors = false;
+  // Takes ways that are mostly slower than a probe, since one has found too many values.
+  bool is_patient = false;
   // Spends aggregates on telling -0 from 0. Without it, see Batch::MayMisplaceZero.
   bool signs_zeros = false;
   // If set, every request reads only these, as for an estimate.
@@ -83,9 +85,9 @@ class Compiler {
   // Whether the condition is `wanted`, as opposed to the opposite or NULL.
   Term Condition(Node* node, bool wanted = true);
   Operand ValueOf(Node* node);
-  // For a numeric quotient that the engine can compute.
-  std::optional<Limbs> QuotientOf(Node* node);
-  // For that too, and for the sums and products of numerics that ValueOf would take a probe for.
+  // If it is a LongNumeric.
+  std::optional<Limbs> LongLimbs(Node* node);
+  // For that too, and for the products of such numbers.
   std::optional<Polynomial> PolynomialOf(Node* node);
 
   // Only the rows that pass `guard` matter to what `body` compiles.
@@ -107,6 +109,32 @@ class Compiler {
     grain_ = grain;
     return result;
   }
+  // Nothing if `body` would have needed a probe.
+  template <class Body>
+  auto WithoutProbes(Body body) -> std::optional<decltype(body())> {
+    const bool may_probe = std::exchange(options_.may_probe, false);
+    const bool was_blocked = std::exchange(blocked_, false);
+    const std::size_t aggregates = entity_aggregates_.size();
+    const std::size_t known = known_aggregates_.size();
+    auto result = body();
+    options_.may_probe = may_probe;
+    if (!std::exchange(blocked_, was_blocked)) return result;
+    entity_aggregates_.resize(aggregates);
+    known_aggregates_.resize(known);
+    return std::nullopt;
+  }
+
+  // Whether PostgreSQL can evaluate it for each member of one level, or each row of a joined table.
+  [[nodiscard]] bool IsLookedUp(Node* node) const {
+    return OnlyLevel(node) != nullptr || OnlyTable(node) != nullptr;
+  }
+  // For a caller that can do without a probe, though slowly. If the answer is no, and then a probe
+  // finds too much, a retry is due.
+  bool TakesSlowWay() {
+    has_slow_way_ = !options_.is_patient;
+    return options_.is_patient;
+  }
+
   // Makes the rows those of the request's steps, if it has any.
   void AddSteps();
 
@@ -141,6 +169,7 @@ class Compiler {
   [[nodiscard]] Term weight() const { return weight_; }
   [[nodiscard]] bool may_probe() const { return options_.may_probe && !is_exhausted(); }
   [[nodiscard]] bool has_overflowed() const { return options_.wide != Wide::kNothing; }
+  [[nodiscard]] bool is_cautious() const { return options_.cautious || is_exhausted(); }
   [[nodiscard]] bool signs_zeros() const { return options_.signs_zeros; }
   [[nodiscard]] bool reads_every_slice() const { return options_.slices == nullptr; }
   [[nodiscard]] bool blocked() const { return blocked_; }
@@ -203,7 +232,6 @@ class Compiler {
   Operand Constant(Node* node);
   std::optional<Operand> AnyDirect(Node* node);
   std::optional<Operand> Choose(const List* conditions, const List* results, Node* whole);
-  std::optional<Operand> Coalesce(const CoalesceExpr& coalesce);
   std::optional<Operand> Extreme(const MinMaxExpr& extreme);
   Operand Merge(std::span<const Term> conditions, std::span<const Operand> results);
 
@@ -232,9 +260,9 @@ class Compiler {
   bool Overflows(const List* args, Term term);
   std::optional<Operand> Cast(const FuncExpr& call);
   std::optional<Operand> Function(const FuncExpr& call);
+  std::optional<Operand> WithModifier(Node* numeric, Node* modifier);
   std::optional<Operand> Bucket(const List* args);
   std::optional<Operand> Round(Node* numeric, Rounding rounding, int scale);
-  std::optional<Operand> QuotientAsDouble(Node* node);
   // For a quotient under a CASE that is otherwise NULL: what `of_quotient` gives, under the same.
   std::optional<Operand> WhereGuarded(Node* node,
                                       absl::FunctionRef<std::optional<Operand>(Node*)> of_quotient);
@@ -261,21 +289,6 @@ class Compiler {
   const query::AnswerTable& ProbeInputs(Node* node, std::span<const Term> keys);
   void CollectInputs(Node* node, bool is_lazy, List*& inputs, Vector<Operand>& operands);
 
-  // Nothing if `body` would have needed a probe.
-  template <class Body>
-  auto WithoutProbes(Body body) -> std::optional<decltype(body())> {
-    const bool may_probe = std::exchange(options_.may_probe, false);
-    const bool was_blocked = std::exchange(blocked_, false);
-    const std::size_t aggregates = entity_aggregates_.size();
-    const std::size_t known = known_aggregates_.size();
-    auto result = body();
-    options_.may_probe = may_probe;
-    if (!std::exchange(blocked_, was_blocked)) return result;
-    entity_aggregates_.resize(aggregates);
-    known_aggregates_.resize(known);
-    return std::nullopt;
-  }
-
   const Snapshot& snapshot_;
   const FactTable& table_;
   const Request& request_;
@@ -292,6 +305,7 @@ class Compiler {
   absl::flat_hash_map<const Node*, int>* visits_ = Own<absl::flat_hash_map<const Node*, int>>();
   std::size_t look_ups_ = 0;  // How often PostgreSQL has been given a part to evaluate.
   bool blocked_ = false;
+  bool has_slow_way_ = false;
   std::optional<CompileOptions> retry_;
   std::array<const JoinPass*, kMaxJoinedTables> passes_{};
   Term weight_ = nullptr;

@@ -1,6 +1,7 @@
 // Conditions. The engine has no third truth value, so each is asked for one of the other two.
 #include "postgres/compile/calendar.h"
 #include "postgres/compile/hashes.h"
+#include "postgres/compile/long_numeric.h"
 #include "postgres/compile/spread.h"
 #include "postgres/compile/wide_bounds.h"
 #include "postgres/numerics.h"
@@ -106,7 +107,9 @@ Term Compiler::Condition(Node* node, bool wanted) {
     return wanted ? TruthTest(*test) : terms_.Not(TruthTest(*test));
   }
   if (const auto* test = As<NullTest>(node); test != nullptr && !test->argisrow) {
-    const Term is_null = terms_.IsNull(ValueOf(AsNode(test->arg)).term);
+    const auto number = LongNumeric::Of(*this, AsNode(test->arg));
+    const Term is_null = terms_.IsNull(number ? number->Part(query::decimal::kSign)
+                                              : ValueOf(AsNode(test->arg)).term);
     return (test->nulltesttype == IS_NULL) == wanted ? is_null : terms_.Not(is_null);
   }
   Term term = nullptr;
@@ -257,6 +260,9 @@ Term Compiler::CompareWithConstant(Comparison comparison, Node* subject, Node* c
     return nullptr;  // See HashValue.
   if (IsQuotient(subject) && IsFinite(*value))
     operand = QuotientToCompare(subject, comparison, ScaleOf(*value));
+  if (const Term test =
+          !operand && IsQuotient(subject) ? CompareLong(comparison, subject, constant) : nullptr)
+    return test;
   if (!operand) operand = ValueOf(subject);
   if (!IsSearchable(*operand)) return nullptr;
   const pb::ValueSet set = Matching(*operand, comparison, *value, exprType(constant));

@@ -12,15 +12,6 @@ constexpr int kMostVisits = 4096;
 // A part that is looked up has few terms, but may take a probe and a large table each time.
 constexpr int kVisitsPerLookUp = 64;
 
-// It stops counting once past `most`.
-std::int64_t SizeOf(const pb::Expr& term, std::int64_t most) {
-  check_stack_depth();
-  std::int64_t size = 1;
-  for (int i = 0; i < term.args_size() && size <= most; ++i)
-    size += SizeOf(term.args(i), most - size);
-  return size;
-}
-
 }  // namespace
 
 std::optional<Operand> Compiler::WithinEffort(Node* node,

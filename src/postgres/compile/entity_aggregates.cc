@@ -85,7 +85,7 @@ Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
     return Assuming(when, [&] { return NewEntityValue(*narrowed, terms_.Both(filter, when)); });
   }
 
-  if (const auto limbs = statistic == Statistic::kSum ? QuotientOf(argument) : std::nullopt) {
+  if (const auto limbs = statistic == Statistic::kSum ? LongLimbs(argument) : std::nullopt) {
     return WideEntitySum(call, *limbs, filter);
   }
   Operand operand = ValueOf(argument);

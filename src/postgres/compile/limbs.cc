@@ -21,19 +21,15 @@ void Split(Datum number, int scale, int digits, Vector<std::int64_t>& pieces) {
   pfree(printed);
 }
 
-}  // namespace
-
-Limbs LimbsOf(Terms& terms, const Tabulation& table, int digits) {
-  Limbs limbs{.digits = digits};
-  for (const SqlValue& value : table.values) {
-    if (value && IsFinite(*value)) limbs.scale = std::max(limbs.scale, ScaleOf(*value));
-  }
+// With no `scale`, each number has its own.
+Limbs Cut(Terms& terms, const Tabulation& table, int digits, std::optional<int> scale) {
+  Limbs limbs{.digits = digits, .scale = scale.value_or(0)};
   Vector<std::int64_t> own;
   Vector<Entry> zeros;
   Vector<Vector<Entry>> lowest_first;
   for (const auto& [from, value] : std::views::zip(table.from, table.values)) {
     if (!value || !IsFinite(*value)) continue;
-    Split(*value, limbs.scale, digits, own);
+    Split(*value, scale.value_or(ScaleOf(*value)), digits, own);
     if (own.size() > lowest_first.size()) lowest_first.resize(own.size(), zeros);
     own.resize(lowest_first.size());
     for (const auto& [limb, digit] : std::views::zip(lowest_first, own))
@@ -53,6 +49,20 @@ Limbs LimbsOf(Terms& terms, const Tabulation& table, int digits) {
                : EncodeDouble(DatumGetFloat8(DirectFunctionCall1(numeric_float8, value)));
   });
   return limbs;
+}
+
+}  // namespace
+
+Limbs LimbsOf(Terms& terms, const Tabulation& table, int digits) {
+  int scale = 0;
+  for (const SqlValue& value : table.values) {
+    if (value && IsFinite(*value)) scale = std::max(scale, ScaleOf(*value));
+  }
+  return Cut(terms, table, digits, scale);
+}
+
+Limbs DigitsOf(Terms& terms, const Tabulation& table) {
+  return Cut(terms, table, kMaxArithmeticScale, std::nullopt);
 }
 
 Datum SpecialNumeric(std::int64_t encoded) {

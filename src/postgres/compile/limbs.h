@@ -25,6 +25,9 @@ struct Limbs {
 // No term of a finite number is NULL.
 Limbs LimbsOf(Terms& terms, const Tabulation& table, int digits = kMaxArithmeticScale);
 
+// The same for each number without its point, which `shown` then places.
+Limbs DigitsOf(Terms& terms, const Tabulation& table);
+
 // The numeric for a sum of Limbs::special.
 Datum SpecialNumeric(std::int64_t encoded);
 

@@ -1,5 +1,6 @@
 // Comparisons of numerics that are too long for one term, such as two averages or a z-score.
 #include "postgres/compile/compiler.h"
+#include "postgres/compile/long_numeric.h"
 #include "postgres/compile/spread.h"
 
 namespace shellcube::postgres {
@@ -7,8 +8,21 @@ namespace {
 
 constexpr std::array kNames{"<", "<=", "=", ">=", ">"};  // By Comparison.
 
-bool MayBeLong(Node* value) {
-  return BinaryOperation(value) != nullptr || IsQuotient(value) || UnderAbsolute(value) != nullptr;
+bool HasLongNumeric(const pb::Expr& term) {
+  return term.op() == pb::Expr::DECIMAL || std::ranges::any_of(term.args(), HasLongNumeric);
+}
+
+bool HasAbsolute(Node* value) {
+  const auto* call = As<FuncExpr>(value);
+  return (call != nullptr && call->funcid == F_ABS_NUMERIC) || AnyChild(value, HasAbsolute);
+}
+
+// The argument of abs(), or else null. It will be tested twice, so it mustn't have another.
+Node* UnderAbsolute(Node* value) {
+  const auto* call = As<FuncExpr>(value);
+  const bool is_one =
+      call != nullptr && call->funcid == F_ABS_NUMERIC && !HasAbsolute(AsNode(call->args));
+  return is_one ? Nth(call->args, 0) : nullptr;
 }
 
 // The same test with less on its left: abs(x - mean) > 2 * sd becomes two tests of x alone, against
@@ -72,35 +86,25 @@ Term Compiler::CompareLong(Comparison comparison, Node* left, Node* right) {
   };
   // Each part is compiled several times over, and so are its own parts.
   constexpr std::int64_t kMostNodes = 100;
-  if (exprType(left) != NUMERICOID || options_.wide >= Wide::kProducts ||
-      CountNodes(AsNode(ListOf(left, right))) > kMostNodes ||
-      !(MayBeLong(left) || MayBeLong(right)) || !(needs_probe(left) || needs_probe(right)))
+  if (exprType(left) != NUMERICOID || CountNodes(AsNode(ListOf(left, right))) > kMostNodes ||
+      !(needs_probe(left) || needs_probe(right)))
     return nullptr;
   const auto is_finite = [&](Node* side) {
     return WithoutProbes([&] { return PolynomialOf(side) || FromOperand(terms_, ValueOf(side)); })
         .value_or(false);
   };
   if (Node* simpler = Rearranged(comparison, left, right);
-      simpler != nullptr && (UnderAbsolute(left) != nullptr || is_finite(left)) &&
-      is_finite(right)) {
-    if (const auto quick = WithoutProbes([&] { return Condition(simpler); })) return *quick;
+      simpler != nullptr && !has_overflowed() &&
+      (UnderAbsolute(left) != nullptr || is_finite(left)) && is_finite(right)) {
+    const Term quick = WithoutProbes([&] { return Condition(simpler); }).value_or(nullptr);
+    if (quick != nullptr && !HasLongNumeric(*quick)) return quick;
   }
-  const auto test = [&](Node* a, Node* b, bool is_less) -> Term {
-    const auto difference =
-        WithoutProbes([&] { return PolynomialOf(Operator("-", a, b)); }).value_or(std::nullopt);
-    const Term floor = difference ? FloorOf(terms_, *difference) : nullptr;
-    if (!difference || floor == nullptr) return nullptr;
-    return terms_.Both(terms_.InSet(floor, is_less ? RangeSet(kLowest, -1) : RangeSet(0, kHighest)),
-                       difference->present);
-  };
-  if (comparison == kLess || comparison == kGreaterOrEqual)
-    return test(left, right, comparison == kLess);
-  if (comparison == kGreater || comparison == kLessOrEqual)
-    return test(right, left, comparison == kGreater);
-  const std::array both{test(left, right, comparison == kUnequal),
-                        test(right, left, comparison == kUnequal)};
-  if (std::ranges::contains(both, nullptr)) return nullptr;
-  return comparison == kEqual ? terms_.All(both) : terms_.Any(both);
+  const auto difference = LongNumeric::Of(*this, Operator("-", left, right));
+  if (!difference) return nullptr;
+  const Term sign = difference->Part(query::decimal::kSign);
+  if (comparison == kUnequal) return terms_.InSet(sign, Union(RangeSet(-1, -1), RangeSet(1, 1)));
+  return terms_.InSet(sign, RangeSet(comparison < kEqual ? -1 : int{comparison == kGreater},
+                                     comparison > kEqual ? 1 : -int{comparison == kLess}));
 }
 
 }  // namespace shellcube::postgres

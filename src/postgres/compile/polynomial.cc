@@ -1,8 +1,6 @@
 #include "postgres/compile/polynomial.h"
 
 #include "postgres/compile/compiler.h"
-#include "postgres/compile/powers.h"
-#include "postgres/compile/spread.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -27,7 +25,10 @@ Polynomial SumOf(Terms& terms, const Polynomial& a, const Polynomial& b) {
 
 Polynomial FromLimbs(Terms& terms, const Limbs& limbs) {
   Polynomial sum{.shown = {limbs.shown}, .present = terms.HasValue(limbs.shown)};
-  if (query::CanFail(*limbs.shown)) sum.checks = sum.shown;
+  // A long numeric itself fails only where it is present.
+  for (const pb::Expr& part : limbs.shown->args()) {
+    if (query::CanFail(part)) sum.checks.push_back(&part);
+  }
   for (int exponent = -limbs.scale; const Term limb : limbs.terms | std::views::reverse) {
     sum.monomials.push_back({.coefficient = Shifted(NumericOf(1), exponent), .limbs = {limb}});
     exponent += limbs.digits;
@@ -35,86 +36,7 @@ Polynomial FromLimbs(Terms& terms, const Limbs& limbs) {
   return sum;
 }
 
-// A sum in three places: the whole, the first 18 decimals and the next 18. Carries are made last.
-class Places {
- public:
-  static constexpr std::size_t kMostAddends = 9;  // Each adds less than 10^18 to a place.
-
-  explicit Places(Terms& terms) : terms_(terms) {}
-
-  bool Add(const Monomial& monomial) {
-    const Vector<Term> factors = Joined(monomial.numbers, monomial.limbs);
-    const int scale = ScaleOf(monomial.coefficient);
-    if (factors.size() > 1 || scale > 2 * kDigits) return false;
-    if (factors.empty()) return AddConstant(monomial.coefficient);
-    const std::int64_t sign = ScaledInteger(monomial.coefficient, scale).value_or(0);
-    if (sign != 1 && sign != -1) return false;
-    const Term term = terms_.Times(factors.front(), sign);
-    if (scale % kDigits == 0) {
-      AddAt(scale / kDigits, term);
-      return true;
-    }
-    const Term unit = terms_.Constant(PowerOfTen(scale % kDigits));
-    AddAt(scale / kDigits, terms_.Apply(pb::Expr::DIVIDE, {term, unit}));
-    AddAt((scale / kDigits) + 1, terms_.Times(terms_.Apply(pb::Expr::MODULO, {term, unit}),
-                                              PowerOfTen(kDigits - (scale % kDigits))));
-    return true;
-  }
-
-  Term Floor() {
-    const Term unit = terms_.Constant(PowerOfTen(kDigits));
-    for (const int place : {2, 1}) {
-      if (const Term sum = sums_[static_cast<std::size_t>(place)])
-        AddAt(place - 1, terms_.Apply(pb::Expr::FLOOR_DIVIDE, {sum, unit}));
-    }
-    return sums_.front();
-  }
-
- private:
-  static constexpr int kDigits = kMaxArithmeticScale;
-
-  void AddAt(int place, Term term) {
-    Term& sum = sums_[static_cast<std::size_t>(place)];
-    sum = sum == nullptr ? term : terms_.Apply(pb::Expr::ADD, {sum, term});
-  }
-
-  bool AddConstant(Datum rest) {
-    for (const int place : {0, 1, 2}) {
-      const Value digits = ScaledInteger(rest, 0);
-      if (!digits) return false;
-      AddAt(place, terms_.Constant(digits));
-      rest = Shifted(Minus(rest, NumericOf(*digits)), kDigits);
-    }
-    return true;
-  }
-
-  Terms& terms_;
-  std::array<Term, 3> sums_{};
-};
-
-// Each repeats its argument several times, so one inside another would multiply the work.
-bool HasAbsolute(Node* value) {
-  const auto* call = As<FuncExpr>(value);
-  return (call != nullptr && call->funcid == F_ABS_NUMERIC) || AnyChild(value, HasAbsolute);
-}
-
-Polynomial Absolute(Terms& terms, Polynomial value, Term is_negative) {
-  const Term sign = terms.If(is_negative, terms.Constant(-1), terms.Constant(1));
-  for (Monomial& monomial : value.monomials) {
-    Vector<Term>& own = monomial.limbs.empty() ? monomial.numbers : monomial.limbs;
-    own = {own.empty() ? sign : terms.Apply(pb::Expr::MULTIPLY, {own.front(), sign})};
-  }
-  return value;
-}
-
 }  // namespace
-
-Node* UnderAbsolute(Node* value) {
-  const auto* call = As<FuncExpr>(value);
-  const bool is_one =
-      call != nullptr && call->funcid == F_ABS_NUMERIC && !HasAbsolute(AsNode(call->args));
-  return is_one ? Nth(call->args, 0) : nullptr;
-}
 
 std::optional<Polynomial> FromOperand(Terms& terms, const Operand& operand) {
   if (operand.form == Form::kListed && !std::ranges::all_of(operand.listed, IsFinite))
@@ -190,37 +112,11 @@ Term FloorOf(Terms& terms, const Polynomial& polynomial) {
 }
 
 std::optional<Polynomial> Compiler::PolynomialOf(Node* node) {
-  if (Node* inner = UnderAbsolute(node)) {
-    const std::optional<Polynomial> value = PolynomialOf(inner);
-    const auto is_negative = value ? WithoutProbes([&] {
-      return Condition(Operator("<", inner, ConstantLike(inner, NumericOf(0))));
-    })
-                                   : std::nullopt;
-    if (!value || !is_negative) return std::nullopt;
-    return Absolute(terms_, *value, *is_negative);
-  }
-  if (const List* args = PowerArguments(node)) {
-    if (options_.cautious || has_overflowed() || OnlyLevel(node) != nullptr) return std::nullopt;
-    const std::optional<Operand> base = WithoutProbes([&] { return ValueOf(Nth(args, 0)); });
-    return base ? PowerOf(terms_, *base, Nth(args, 1)) : std::nullopt;
-  }
+  if (const std::optional<Limbs> limbs = LongLimbs(node)) return FromLimbs(terms_, *limbs);
   const OpExpr* operation = BinaryOperation(node);
   const Oid function = operation != nullptr ? operation->opfuncid : InvalidOid;
-  if (function != F_NUMERIC_ADD && function != F_NUMERIC_SUB && function != F_NUMERIC_MUL) {
-    if (const std::optional<Limbs> limbs = QuotientOf(node)) return FromLimbs(terms_, *limbs);
-    const std::optional<Filtered> guarded = IsQuotient(node) ? AsFiltered(node) : std::nullopt;
-    if (!guarded || guarded->zero != nullptr) return std::nullopt;
-    const Term when = Condition(guarded->condition);
-    std::optional<Polynomial> value = Assuming(when, [&] { return PolynomialOf(guarded->value); });
-    if (!value) return std::nullopt;
-    value->present = terms_.Both(when, value->present);
-    const auto guard = [&](Term& term) {
-      term = terms_.If(when, term, terms_.Constant(std::nullopt));
-    };
-    std::ranges::for_each(value->checks, guard);
-    for (Monomial& monomial : value->monomials) std::ranges::for_each(monomial.limbs, guard);
-    return value;
-  }
+  if (function != F_NUMERIC_ADD && function != F_NUMERIC_SUB && function != F_NUMERIC_MUL)
+    return std::nullopt;
   if (options_.cautious || std::cmp_greater(CountNodes(node), 8 * kMostMonomials) ||
       WithoutProbes([&] { return ValueOf(node); }))
     return std::nullopt;

@@ -1,4 +1,4 @@
-// Numeric arithmetic that is too long for one term, such as a measure less an average. PostgreSQL
+// Numeric arithmetic that is too long for a LongNumeric, such as a product of two. PostgreSQL
 // adds, subtracts and multiplies exactly, so it can be multiplied out and summed piece by piece.
 #pragma once
 
@@ -25,11 +25,4 @@ std::optional<Polynomial> ProductOf(Terms& terms, const Polynomial& a, const Pol
                                     bool may_overflow);
 // At most two terms, whose product is the monomial's.
 Vector<Term> FactorsOf(Terms& terms, const Polynomial::Monomial& monomial);
-// The greatest integer that isn't above it, where it is present. Null unless it only adds and
-// subtracts numbers of up to 36 decimals.
-Term FloorOf(Terms& terms, const Polynomial& polynomial);
-
-// The argument of a numeric's abs(), unless it has another. Otherwise null.
-Node* UnderAbsolute(Node* value);
-
 }  // namespace shellcube::postgres

@@ -1,6 +1,7 @@
 // Ungrouped requests, which bring raw rows to PostgreSQL.
 #include "postgres/compile/batch.h"
 #include "postgres/compile/group_limits.h"
+#include "postgres/compile/long_numeric.h"
 #include "postgres/compile/row_limits.h"
 
 namespace shellcube::postgres {
@@ -8,6 +9,18 @@ namespace {
 
 // The size of the first request, which is wasted if there turn out to be more rows.
 constexpr std::int64_t kFewValues = 20'000;
+
+bool IsSent(Node* key) { return !IsA(key, Const); }
+
+const Reader* LimbsReader(const Limbs& limbs, int shown_key, int first_key) {
+  return NewReader([=](const Row& row) {
+    const auto limb = [&](std::size_t i) {
+      return NumericOf(row.key(first_key + static_cast<int>(i)).values[row.index]);
+    };
+    return row.key(shown_key)[row.index].transform(
+        [&](std::int64_t shown) { return limbs.Join(limb, static_cast<int>(shown)); });
+  });
+}
 
 ChosenRows AllRows(Compiler& compiler) {
   const query::AnswerTable& total = compiler.Probe({});
@@ -25,9 +38,8 @@ Term AsGoodAsSample(Compiler& compiler, const Request& request, std::int64_t wan
   if (!IsA(key, Var) || As<Var>(key)->varno != kFactsVarno || exprType(key) == TEXTOID ||
       std::cmp_greater(wanted, sample.rows))
     return terms.Truth(true);
-  const auto is_sent = [](Node* earlier) { return !IsA(earlier, Const); };
   const Column& column = sample.keys[static_cast<std::size_t>(
-      std::ranges::count_if(Each(list_copy_head(request.keys, position)), is_sent))];
+      std::ranges::count_if(Each(list_copy_head(request.keys, position)), IsSent))];
   Vector<Value> values;
   for (std::size_t row = 0; row < sample.rows; ++row) values.push_back(column[row]);
   const auto bar = values.begin() + (wanted - 1);
@@ -47,9 +59,10 @@ ChosenRows LeadingRows(Compiler& compiler, const Request& request, std::int64_t 
   if (request.limits_ranks()) return FirstOfEachPartition(compiler, request, wanted);
   Terms& terms = compiler.terms();
   const auto& clause = *Nth<SortGroupClause>(request.order, 0);
-  const Operand operand =
-      compiler.ValueOf(Nth(request.keys, static_cast<int>(clause.tleSortGroupRef)));
-  const Term key = GroupingTerm(terms, Ordered(terms, operand));
+  Node* value = Nth(request.keys, static_cast<int>(clause.tleSortGroupRef));
+  const auto number = LongNumeric::Of(compiler, value);
+  const Term key = number ? number->Part(query::decimal::kDouble)
+                          : GroupingTerm(terms, Ordered(terms, compiler.ValueOf(value)));
   auto& top = *Own<pb::TopN>();
   AddOrder(top, wanted, clause);
   const query::AnswerTable& first = compiler.Probe({{key}}, &top);
@@ -89,8 +102,18 @@ Batch Columns(Compiler& compiler, const Request& request, std::int64_t rows) {
   pb::Cuboid& cuboid = compiler.NewCuboid();
   cuboid.set_row_limit(static_cast<std::uint64_t>(rows));
   Batch batch{.cuboid = &cuboid};
+  // Each column has one key in its own place. Limbs follow them all.
+  const auto sent = std::ranges::count_if(Each(request.keys), IsSent);
+  Vector<Term> limbs;
   for (Node* key : Each(request.keys)) {
-    if (IsA(key, Const)) {
+    if (const std::optional<Limbs> number = compiler.LongLimbs(key)) {
+      batch.readers.push_back(
+          LimbsReader(*number, cuboid.keys_size(), static_cast<int>(sent + std::ssize(limbs))));
+      cuboid.mutable_keys()->UnsafeArenaAddAllocated(Shared(number->shown));
+      std::ranges::copy(number->terms, std::back_inserter(limbs));
+      continue;
+    }
+    if (!IsSent(key)) {
       batch.readers.push_back(ConstantReader(ConstantValue(key)));
       continue;
     }
@@ -98,6 +121,7 @@ Batch Columns(Compiler& compiler, const Request& request, std::int64_t rows) {
     batch.readers.push_back(KeyReader(cuboid.keys_size(), operand));
     cuboid.mutable_keys()->UnsafeArenaAddAllocated(Shared(operand.term));
   }
+  for (const Term limb : limbs) cuboid.mutable_keys()->UnsafeArenaAddAllocated(Shared(limb));
   if (cuboid.keys().empty()) cuboid.add_keys()->set_op(pb::Expr::CONSTANT);
   return batch;
 }

@@ -150,10 +150,9 @@ Steps::Draft* Steps::Store(Draft* input, const List* columns) {
   return place_.step;
 }
 
-// A quotient sorts as its limbs do, since they all have its sign.
 void Steps::AddOrder(Node* key, const SortGroupClause& clause,
                      google::protobuf::RepeatedPtrField<pb::SortKey>& order) {
-  const std::optional<Limbs> limbs = compiler_.QuotientOf(key);
+  const std::optional<Limbs> limbs = compiler_.LongLimbs(key);
   const auto whole = [&] { return GroupingTerm(terms_, Ordered(terms_, compiler_.ValueOf(key))); };
   for (const Term term : limbs ? limbs->terms : Vector<Term>{whole()}) {
     pb::SortKey& added = *order.Add();

@@ -21,7 +21,7 @@ const Reader* Aggregates::MostDecimals(const Operand& operand, Term filter) {
 }
 
 Output Aggregates::Sum(const Call& call) {
-  if (const auto parts = call.distinct() ? std::nullopt : compiler_.QuotientOf(call.argument)) {
+  if (const auto parts = call.distinct() ? std::nullopt : compiler_.LongLimbs(call.argument)) {
     return LimbTotal(*parts, call.filter);
   }
   if (const auto polynomial = PolynomialOf(call)) return {.reader = PolynomialTotal(*polynomial)};
@@ -238,7 +238,7 @@ Output Aggregates::SumWithZeros(const Call& call, const Filtered& parts) {
 Output Aggregates::Average(const Call& call) {
   Output output;
   int count = 0;
-  if (const auto parts = call.distinct() ? std::nullopt : compiler_.QuotientOf(call.argument)) {
+  if (const auto parts = call.distinct() ? std::nullopt : compiler_.LongLimbs(call.argument)) {
     output = LimbTotal(*parts, call.filter);
     count = AddInputCount(parts->shown, call.filter);
   } else if (const auto polynomial = PolynomialOf(call)) {

@@ -196,6 +196,11 @@ const query::AnswerTable& Compiler::ProbeInputs(Node* node, std::span<const Term
   error_context_stack = &naming;
   const query::AnswerTable& found = Probe(keys);
   error_context_stack = naming.previous;
+  // Their look-ups may already fill a request.
+  if (has_slow_way_ && found.rows > kMaxProbedRows / 4) {
+    retry_.emplace(options_).is_patient = true;
+    return Probe(keys);
+  }
   if (found.rows > kMaxProbedRows) RefuseInputs(node, found.rows);
   // The user's own function sees each, and may keep it.
   if (!IsHarmless(node)) LimitOnGroups(/*are_of_entities=*/false).Check(found.rows);

@@ -1,5 +1,6 @@
 // Values: columns, constants and choices.
 #include "postgres/compile/calendar.h"
+#include "postgres/compile/choices.h"
 #include "postgres/compile/hashes.h"
 #include "postgres/compile/steps.h"
 
@@ -123,24 +124,9 @@ std::optional<Operand> Compiler::AnyDirect(Node* node) {
   }
   // One look-up is the engine's fastest form.
   if (OnlyLevel(node) != nullptr) return std::nullopt;
-  if (const auto* choice = As<CaseExpr>(node); choice != nullptr && choice->arg == nullptr) {
-    List* conditions = NIL;
-    List* results = NIL;
-    for (const auto* branch : Each<CaseWhen>(choice->args)) {
-      conditions = lappend(conditions, branch->expr);
-      results = lappend(results, branch->result);
-    }
-    return Choose(conditions, lappend(results, choice->defresult), node);
-  }
-  if (IsA(node, NullIfExpr)) {
-    OpExpr* equal = Shallow(castNode(NullIfExpr, node));
-    equal->xpr.type = T_OpExpr;
-    equal->opresulttype = BOOLOID;
-    equal->opcollid = InvalidOid;
-    return Choose(ListOf(equal), ListOf(NullLike(node), Nth(equal->args, 0)), node);
-  }
-  if (const auto* coalesce = As<CoalesceExpr>(node)) return Coalesce(*coalesce);
   if (const auto* extreme = As<MinMaxExpr>(node)) return Extreme(*extreme);
+  if (const auto choices = AsChoices(node))
+    return Choose(choices->conditions, choices->results, node);
   if (options_.cautious) return std::nullopt;
   if (const std::optional<Operand> hash = HashValue(*this, node)) return hash;
   if (const std::optional<Operand> time = Calendar(*this).ValueOf(node)) return time;
@@ -183,14 +169,6 @@ Operand Compiler::Merge(std::span<const Term> conditions, std::span<const Operan
     merged.shown_scale = choose([&](const Operand& result) { return ShownScale(terms_, result); });
   }
   return merged;
-}
-
-std::optional<Operand> Compiler::Coalesce(const CoalesceExpr& coalesce) {
-  List* conditions = NIL;
-  for (Node* arg : Each(list_copy_head(coalesce.args, list_length(coalesce.args) - 1))) {
-    conditions = lappend(conditions, IsNotNullTest(arg));
-  }
-  return Choose(conditions, coalesce.args, AsNode(Shallow(&coalesce)));
 }
 
 // GREATEST and LEAST skip NULLs, and keep the first of equal values.

@@ -57,6 +57,16 @@ bool IsWithinLimits(const pb::Cuboid& cuboid) {
          std::ranges::all_of(cuboid.entity_aggregates(), inputs_fit);
 }
 
+std::int64_t SizeOf(const pb::Expr& term, std::int64_t most) {
+  std::int64_t size = 0;
+  for (TermList left{&term}; !left.empty() && size <= most; ++size) {
+    const Term last = left.back();
+    left.pop_back();
+    for (const pb::Expr& arg : last->args()) left.push_back(&arg);
+  }
+  return size;
+}
+
 bool IsTrue(Term condition) {
   return condition->op() == pb::Expr::AND && condition->args().empty();
 }

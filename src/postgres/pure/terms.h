@@ -86,6 +86,9 @@ inline constexpr std::int64_t kMaxTerms = 1'000'000;
 // Whether the cuboid's expressions are within those limits. It looks at no more than that.
 bool IsWithinLimits(const pb::Cuboid& cuboid);
 
+// How many terms it has when written out. It stops counting once past `most`.
+std::int64_t SizeOf(const pb::Expr& term, std::int64_t most);
+
 bool IsTrue(Term condition);
 bool IsFalse(Term condition);
 

@@ -9,8 +9,8 @@
 #include "base/ids.h"
 #include "query/aggregate/guide.h"
 #include "query/cuboid/screen.h"
+#include "query/decimal/program.h"
 #include "query/expression/expression.h"
-#include "query/expression/quotient.h"
 #include "query/relation/shape.h"
 
 namespace shellcube::query {
@@ -113,9 +113,8 @@ bool HasRightArguments(const Expr& expr) {
       return are(1, false) && expr.is_double() && expr.value() >= 0 && expr.value() <= kMaxScale;
     case Expr::TO_INTEGER:
       return are(1, true) && !expr.is_double();
-    case Expr::QUOTIENT:
-      return are(2, false) && QuotientForm(expr.value()).IsValid() &&
-             expr.is_double() == (QuotientForm(expr.value()).part == QuotientForm::kDouble);
+    case Expr::DECIMAL:
+      return decimal::IsValid(expr);
     case Expr::COUNT_WITHIN:
       return expr.args_size() == 3 && expr.args(0).op() == Expr::ENTITY_AGGREGATE &&
              !expr.is_double();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "query/decimal/program.h"
 #include "query/expression/formula.h"
 #include "query/expression/vector_kernels.h"
 #include "query/scan/scratch.h"
@@ -70,7 +71,7 @@ bool CanFail(const Expr& expr) {
     case Expr::SQRT:
     case Expr::EXP:
     case Expr::POWER:
-    case Expr::QUOTIENT:
+    case Expr::DECIMAL:
     case Expr::YEAR:
     case Expr::MONTH:
     case Expr::DAY:
@@ -84,6 +85,7 @@ bool CanFail(const Expr& expr) {
 }
 
 bool SameExpr(const Expr& a, const Expr& b) {
+  if (a.op() == Expr::DECIMAL) return a.value() == b.value() && decimal::AreOfOneNumber(a, b);
   return a.op() == b.op() && a.value() == b.value() && a.is_double() == b.is_double() &&
          a.set().has_null() == b.set().has_null() &&
          std::ranges::equal(a.set().bounds(), b.set().bounds()) && SameMap(a.map(), b.map()) &&

@@ -4,6 +4,7 @@
 #include <bit>
 #include <limits>
 
+#include "query/decimal/program.h"
 #include "query/expression/expression.h"
 #include "query/expression/scalar_operators.h"
 #include "query/scan/scratch.h"
@@ -119,6 +120,8 @@ class Formula::Chunk {
         return Lookup(part, active, room);
       case Expr::COUNT_WITHIN:
         return CountWithin(part, active, room);
+      case Expr::DECIMAL:
+        return Decimal(part, active, room);
       default:
         if (!IsCondition(*part.expr)) return Strict(part, active, room);
         std::fill_n(room, rows(), 0);
@@ -157,6 +160,21 @@ class Formula::Chunk {
       room[row] = SC_TRY(ApplyToOne(*part.expr, left.rows[row], right.rows[row]));
       return {};
     }));
+    return Operand{{room}, present};
+  }
+
+  Result<Operand> Decimal(const Part& part, const Bits& active, std::int64_t* room) const {
+    const scan::ScratchFrame frame;
+    std::vector<Input> args;
+    Bits present = active;
+    for (const Part& arg : part.args) {
+      const Operand operand = SC_TRY(Evaluate(arg, active, Room()));
+      args.push_back(operand.rows);
+      present = present & operand.present;
+    }
+    decimal::Parts parts{};
+    parts[decimal::PartOf(*part.expr)] = room;
+    SC_TRY(decimal::Evaluate(*part.expr, args, std::span(present.words).first(words_), parts));
     return Operand{{room}, present};
   }
 

@@ -6,7 +6,6 @@
 #include "base/bytes.h"
 #include "base/column.h"
 #include "query/expression/functions.h"
-#include "query/expression/quotient.h"
 #include "query/expression/scalar_operators.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -137,109 +136,6 @@ void OfIntegers(Expr::Op op, const Call& call) {
   }
 }
 
-// Requires: each exponent is a whole number below 2^kBits, and the power is exact.
-template <int kBits>
-HWY_INLINE Doubles TenTo(Doubles exponent) {
-  const Ints bits = hn::ConvertTo(kInts, exponent);
-  Doubles power = Double(1);
-  double factor = 10;
-  for (int bit = 0; bit < kBits; ++bit, factor *= factor) {
-    const auto is_set = hn::RebindMask(kDoubles, hn::TestBit(bits, Int(1 << bit)));
-    power = hn::IfThenElse(is_set, hn::Mul(power, Double(factor)), power);
-  }
-  return power;
-}
-
-// As in quotient.cc, whose numbers are here whole doubles below 2^52, and so exact.
-class VectorQuotient {
- public:
-  explicit VectorQuotient(const QuotientForm& form)
-      : part_(form.part), dividend_(form.dividend_scale), divisor_(form.divisor_scale) {}
-
-  HWY_INLINE Outcome operator()(Ints a, Ints b) const {
-    const Doubles x = hn::Abs(hn::ConvertTo(kDoubles, a));
-    const Doubles y = hn::Abs(hn::ConvertTo(kDoubles, b));
-    Doubles rest = hn::Mul(x, Double(divisor_.unit));
-    const Doubles below = hn::Mul(y, Double(dividend_.unit));
-    const Doubles scale = ScaleOf(x, y);
-    const Mask is_doubtful =
-        hn::Or(hn::Or(Where(hn::Ge(rest, Double(0x1p40))), Where(hn::Ge(below, Double(0x1p32)))),
-               hn::Or(hn::Eq(b, Int(0)), Where(hn::Gt(scale, Double(2 * kDigits)))));
-    if (part_ == QuotientForm::kScale) return {hn::ConvertTo(kInts, scale), is_doubtful};
-
-    const auto divide = [&] {
-      const Doubles whole = hn::Floor(hn::Div(rest, below));
-      rest = hn::NegMulAdd(whole, below, rest);
-      return hn::ConvertTo(kInts, whole);
-    };
-    Ints value = divide();
-    Doubles digits_left = scale;
-    Doubles padding = Double(0);
-    for (std::int64_t part = 0; part < part_; ++part) {
-      value = Int(0);
-      padding = hn::Max(hn::Sub(Double(kDigits), digits_left), Double(0));
-      for (int step = 0; step < kDigits / kStepDigits; ++step) {
-        const Doubles digits = hn::Min(digits_left, Double(kStepDigits));
-        const Doubles shift = TenTo<3>(digits);
-        digits_left = hn::Sub(digits_left, digits);
-        rest = hn::Mul(rest, shift);
-        value = hn::Add(hn::Mul(value, hn::ConvertTo(kInts, shift)), divide());
-      }
-    }
-    const Doubles missing =
-        hn::Mul(hn::Sub(below, rest), TenTo<4>(hn::Min(digits_left, Double(15))));
-    value =
-        hn::Add(value, hn::IfThenElseZero(Where(hn::Le(hn::Add(missing, missing), below)), Int(1)));
-    value = hn::Mul(value, hn::ConvertTo(kInts, TenTo<5>(padding)));
-    value = hn::IfThenZeroElse(hn::Eq(value, Int(1'000'000'000'000'000'000)), value);
-    return {hn::IfThenElse(hn::Lt(hn::Xor(a, b), Int(0)), hn::Neg(value), value), is_doubtful};
-  }
-
- private:
-  static constexpr int kDigits = QuotientForm::kPartDigits;
-  static constexpr int kStepDigits = 6;
-
-  struct Side {
-    explicit Side(std::int64_t decimals)
-        : scale(static_cast<double>(decimals)),
-          unit(PowerOfTen(static_cast<int>(decimals))),
-          padding(PowerOfTen(static_cast<int>(-decimals & 3))),
-          padded_scale(static_cast<double>(decimals + (-decimals & 3))) {}
-
-    // The first digit in base 10,000, and in `exponent` its power of ten.
-    HWY_INLINE Doubles Leading(Doubles magnitude, Doubles& exponent) const {
-      magnitude = hn::Mul(magnitude, Double(padding));
-      Doubles place = Double(1);
-      exponent = Double(-padded_scale);
-      for (const double next : {1e4, 1e8, 1e12}) {
-        const auto reaches = hn::Ge(magnitude, Double(next));
-        place = hn::IfThenElse(reaches, Double(next), place);
-        exponent = hn::Add(exponent, hn::IfThenElseZero(reaches, Double(4)));
-      }
-      exponent = hn::IfThenZeroElse(hn::Eq(magnitude, Double(0)), exponent);
-      return hn::Floor(hn::Div(magnitude, place));
-    }
-
-    double scale;
-    double unit;
-    double padding;
-    double padded_scale;
-  };
-
-  [[nodiscard]] HWY_INLINE Doubles ScaleOf(Doubles x, Doubles y) const {
-    Doubles above = Double(0);
-    Doubles under = Double(0);
-    const auto is_smaller = hn::Le(dividend_.Leading(x, above), divisor_.Leading(y, under));
-    const Doubles wanted =
-        hn::Add(hn::Sub(under, above), hn::IfThenElse(is_smaller, Double(20), Double(16)));
-    return hn::Max(wanted, Double(std::max(dividend_.scale, divisor_.scale)));
-  }
-
-  std::int64_t part_;
-  Side dividend_;
-  Side divisor_;
-};
-
 // An exact integer over an exact power of ten is rounded just once.
 void ToDouble(int scale, const Call& call) {
   if (scale > kMaxExactPower) return call.DoubtAll();
@@ -261,9 +157,6 @@ void Apply(const Expr& expr, Input left, Input right, std::size_t words, std::in
   const Call call{.left = left, .right = right, .words = words, .out = out, .doubtful = doubtful};
   if (expr.op() == Expr::CHECK_RANGE) return CheckRange(expr.set().bounds(), call);
   if (expr.op() == Expr::TO_DOUBLE) return ToDouble(static_cast<int>(expr.value()), call);
-  if (expr.op() == Expr::QUOTIENT && (expr.is_double() || QuotientForm(expr.value()).is_spread))
-    return call.DoubtAll();
-  if (expr.op() == Expr::QUOTIENT) return call.Run(VectorQuotient(QuotientForm(expr.value())));
   expr.is_double() ? OfDoubles(expr.op(), call) : OfIntegers(expr.op(), call);
 }
 

@@ -10,7 +10,6 @@
 
 #include "query/expression/expression.h"
 #include "query/expression/functions.h"
-#include "query/expression/quotient.h"
 
 namespace shellcube::query {
 namespace {
@@ -122,10 +121,6 @@ Outcome Narrowed(Int128 wide) {
 
 Outcome Divided(const Expr& expr, std::int64_t a, std::int64_t b) {
   if (b == 0) return {.fault = Fault::kZeroDivisor};
-  if (expr.op() == Expr::QUOTIENT) {
-    const Value part = QuotientPart(QuotientForm(expr.value()), a, b);
-    return {.value = part.value_or(0), .fault = part ? Fault::kNone : Fault::kInteger};
-  }
   if (b == -1) return Narrowed(expr.op() == Expr::MODULO ? 0 : -Int128{a});
   if (expr.op() == Expr::MODULO) return {.value = a % b};
   const bool rounds_down = expr.op() == Expr::FLOOR_DIVIDE && a % b != 0 && (a ^ b) < 0;
@@ -144,7 +139,6 @@ Outcome Strict(const Expr& expr, std::int64_t a, std::int64_t b) {
     const Value result = ApplyFunction(expr, a, b);
     return {.value = result.value_or(0), .fault = result ? Fault::kNone : Fault::kDate};
   }
-  if (expr.op() == Expr::QUOTIENT) return Divided(expr, a, b);
   if (expr.is_double()) return OfDoubles(expr.op(), DecodeDouble(a), DecodeDouble(b));
   switch (expr.op()) {
     case Expr::ADD:

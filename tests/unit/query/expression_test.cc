@@ -5,7 +5,6 @@
 #include <format>
 
 #include "fragment/every_target.h"
-#include "query/expression/quotient.h"
 #include "query/random_cuboid.h"
 
 namespace shellcube::query {
@@ -54,71 +53,6 @@ TEST_P(Operators, GiveWhatEachRowGivesAloneAndFailOnlyIfOneDoes) {
     }
   }
   EXPECT_GT(failures, 300);
-}
-
-TEST_P(Operators, DivideDecimalsAsOneRowDoes) {
-  std::mt19937_64 random(1);
-  // Round numbers and those just under them make the carries.
-  const auto draw = [&](int most_digits) {
-    const auto power = static_cast<std::int64_t>(std::pow(10, random() % most_digits));
-    const auto magnitude = static_cast<std::int64_t>(
-        random() % 2 == 0 ? random() % (10 * power) : power * (1 + random() % 4) - random() % 2);
-    return random() % 4 == 0 ? -magnitude : magnitude;
-  };
-  for (int round = 0; round < 400; ++round) {
-    const auto value =
-        static_cast<std::int64_t>(round % 4 | random() % 7 << 8 | random() % 5 << 16);
-    std::array<Column, 2> sides;
-    std::vector<std::int64_t> expected;
-    while (expected.size() < 500) {
-      const std::int64_t a = draw(14);
-      const std::int64_t b = draw(10);
-      const Value part = b == 0 ? Value() : QuotientPart(QuotientForm(value), a, b);
-      if (!part) continue;
-      sides[0].push_back(a);
-      sides[1].push_back(b);
-      expected.push_back(*part);
-    }
-    const auto leaf = [](int id) { return RandomCuboids::Node(Expr::COLUMN, false, {}, id); };
-    const Result<Column> found = Evaluate(
-        RandomCuboids::Node(Expr::QUOTIENT, false, {leaf(0), leaf(1)}, value), expected.size(),
-        [&](const Expr& side) -> const Column& { return sides[side.value()]; });
-    ASSERT_TRUE(found);
-    ASSERT_TRUE(std::ranges::equal(found->values, expected)) << round;
-  }
-}
-
-// The expected quotients are PostgreSQL's.
-TEST(Quotient, HasTheDigitsAndScaleOfNumericDivision) {
-  const auto parts = [](std::int64_t x, int x_scale, std::int64_t y, int y_scale) {
-    std::vector<Value> all;
-    for (int part = 0; part < 4; ++part) {
-      all.push_back(QuotientPart(QuotientForm(part | x_scale << 8 | y_scale << 16), x, y));
-    }
-    return all;
-  };
-  using Parts = std::vector<Value>;
-  EXPECT_EQ(parts(2, 0, 3, 0), (Parts{0, 666666666666666666, 670000000000000000, 20}));
-  EXPECT_EQ(parts(-14050, 2, 7, 0), (Parts{-20, -71428571428571400, 0, 16}));
-  EXPECT_EQ(parts(0, 2, 5, 0), (Parts{0, 0, 0, 20}));
-  EXPECT_EQ(parts(199999999999999999, 0, 20000000000000000, 0), (Parts{10, 0, 0, 16}));
-  EXPECT_EQ(parts(INT64_MAX, 0, 1, 1)[0], std::nullopt);
-}
-
-TEST(Quotient, AsADoubleIsTheNearestToItsDigits) {
-  std::mt19937_64 random(2);
-  const auto draw = [&] {
-    return static_cast<std::int64_t>(1 + (random() >> (2 + random() % 62)));
-  };
-  for (int round = 0; round < 200'000; ++round) {
-    const auto scales = static_cast<std::int64_t>(random() % 9 << 8 | random() % 9 << 16);
-    const auto part = [&, a = draw(), b = draw()](int number) {
-      return QuotientPart(QuotientForm(number | scales), a, b).value_or(-1);
-    };
-    if (part(0) < 0) continue;
-    const double nearest = std::stod(std::format("{}.{:018}{:018}", part(0), part(1), part(2)));
-    ASSERT_EQ(part(QuotientForm::kDouble), EncodeDouble(nearest)) << round;
-  }
 }
 
 TEST(Validate, RefusesWhatCouldCrashAnEvaluation) {

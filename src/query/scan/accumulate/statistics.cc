@@ -21,9 +21,10 @@ using Input = StatisticsPlan::Input;
 using Use = StatisticsPlan::Use;
 
 // Aggregates are placed in this order, so that each finds the inputs that could serve it.
-enum class Kind : std::uint8_t { kValues, kPair, kSquare, kCompanion, kOther };
+enum class Kind : std::uint8_t { kValues, kDecimal, kPair, kSquare, kCompanion, kOther };
 
 Kind KindFor(const Aggregate& aggregate) {
+  if (DecimalSums::Takes(aggregate)) return Kind::kDecimal;
   switch (aggregate.function()) {
     case Aggregate::VALUES:
       return Kind::kValues;
@@ -39,6 +40,8 @@ Kind KindFor(const Aggregate& aggregate) {
 
 // Whether the input has the aggregate's arguments, and exactly its rows.
 bool Serves(const Input& input, const Aggregate& aggregate) {
+  if (input.is_decimal != DecimalSums::Takes(aggregate)) return false;
+  if (input.is_decimal) return decimal::AreOfOneNumber(*input.x, aggregate.args(0));
   if (input.collects != (aggregate.function() == Aggregate::VALUES)) return false;
   const auto is_variable = [&](const pb::Expr& arg) {
     return SameExpr(arg, *input.x) || (input.y != nullptr && SameExpr(arg, *input.y));
@@ -117,7 +120,8 @@ StatisticsPlan::StatisticsPlan(const pb::Cuboid& cuboid) : cuboid_(&cuboid) {
   for (const pb::GroupingSet& set : cuboid.sets()) taken_.emplace_back(set.aggregates_size());
   std::vector<Kind> kinds;
   for (const Aggregate& aggregate : cuboid.aggregates()) kinds.push_back(KindFor(aggregate));
-  for (const Kind kind : {Kind::kValues, Kind::kPair, Kind::kSquare, Kind::kCompanion}) {
+  for (const Kind kind :
+       {Kind::kValues, Kind::kDecimal, Kind::kPair, Kind::kSquare, Kind::kCompanion}) {
     for (const auto& [number, set] : std::views::enumerate(cuboid.sets())) {
       for (const auto& [position, index] : std::views::enumerate(set.aggregates())) {
         if (kinds[index] == kind)
@@ -146,6 +150,7 @@ void StatisticsPlan::Place(const Aggregate& aggregate, std::size_t set, std::siz
   if (input == subset->inputs.end()) {
     if (kind == Kind::kCompanion) return;
     input = subset->inputs.insert(input, {.collects = kind == Kind::kValues,
+                                          .is_decimal = kind == Kind::kDecimal,
                                           .x = &aggregate.args(0),
                                           .y = kind == Kind::kPair ? &aggregate.args(1) : nullptr});
   }
@@ -175,6 +180,10 @@ Statistics::Statistics(const StatisticsPlan& plan, const Grouper& grouper)
   for (const StatisticsPlan::Subset& subset : plan.subsets()) {
     for (const Input& input : subset.inputs) {
       for (const Use& use : input.uses) {
+        if (input.is_decimal) {
+          totals_.emplace_back(DecimalSums(use.aggregates));
+          continue;
+        }
         totals_.push_back(
             input.collects
                 ? Totals(Bags{.sieve = std::optional<Sieve>(use.sieve),
@@ -205,7 +214,9 @@ Status Statistics::Add(Selection& selection, std::span<const Groups> sets) {
     std::vector<Groups> passed_sets;
     for (const Groups& groups : sets) passed_sets.push_back(groups.Where(kept, passed.size()));
     for (const Input& input : subset.inputs) {
-      if (passed.size() != 0) {
+      if (passed.size() != 0 && input.is_decimal) {
+        SC_TRY(AddDecimals(input, passed, passed_sets, rest));
+      } else if (passed.size() != 0) {
         SC_TRY(input.collects ? Collect(input, passed, passed_sets, rest)
                               : AddMoments(input, passed, passed_sets, rest));
       }
@@ -249,6 +260,14 @@ Status Statistics::Collect(const Input& input, Selection& selection, std::span<c
   return {};
 }
 
+Status Statistics::AddDecimals(const Input& input, Selection& selection,
+                               std::span<const Groups> sets, std::span<Totals> totals) {
+  std::vector<DecimalSums::Target> targets;
+  for (auto [use, sums] : std::views::zip(input.uses, totals))
+    targets.emplace_back(&std::get<DecimalSums>(sums), sets[use.set]);
+  return DecimalSums::Add(*input.x, selection, targets);
+}
+
 Status Statistics::AddMoments(const Input& input, Selection& selection,
                               std::span<const Groups> sets, std::span<Totals> totals) {
   Values x = SC_TRY(ReadValues(*input.x, selection, Nulls::kDropped));
@@ -279,6 +298,11 @@ std::vector<States> Statistics::Finish(std::size_t set, std::size_t groups,
       states.column.resize(groups);
       states.bags = std::move(bags->collector).Finish(groups);
       if (bags->sieve) bags->sieve->PutGapsIn(states.bags);
+      return;
+    }
+    if (const auto* sums = std::get_if<DecimalSums>(&totals)) {
+      for (const auto& [index, position] : std::views::enumerate(use.positions))
+        all[position] = sums->Finish(index, groups);
       return;
     }
     std::get<MomentSums>(totals).Finish();

@@ -1,5 +1,6 @@
 // Computes the aggregates that scan::Aggregator doesn't: VALUES and SUM_OF_PRODUCTS. It also takes
-// the counts and sums that go with a SUM_OF_PRODUCTS, which then cost next to nothing.
+// the counts and sums that go with a SUM_OF_PRODUCTS, which then cost next to nothing, and the
+// totals of long numerics.
 #pragma once
 
 #include <optional>
@@ -10,6 +11,7 @@
 #include "proto/cuboid.pb.h"
 #include "query/merge/partial.h"
 #include "query/scan/accumulate/collector.h"
+#include "query/scan/accumulate/decimal_sums.h"
 #include "query/scan/accumulate/moments.h"
 #include "query/scan/accumulate/sieve.h"
 #include "query/scan/filter/condition.h"
@@ -29,7 +31,8 @@ class StatisticsPlan {
     std::optional<SievePlan> sieve;      // For a VALUES that has a guide.
   };
   struct Input {
-    bool collects = false;  // Whether it is for VALUES, or for moments.
+    bool collects = false;    // Whether it is for VALUES, or for moments.
+    bool is_decimal = false;  // Or else for any parts of the number that `x` is one of.
     const pb::Expr* x = nullptr;
     const pb::Expr* y = nullptr;  // Null unless there are two different arguments.
     std::vector<Use> uses;
@@ -77,10 +80,12 @@ class Statistics {
       return collector.memory_bytes() + (sieve ? sieve->memory_bytes() : 0);
     }
   };
-  using Totals = std::variant<Bags, MomentSums>;
+  using Totals = std::variant<Bags, MomentSums, DecimalSums>;
 
   Status Collect(const StatisticsPlan::Input& input, Selection& selection,
                  std::span<const Groups> sets, std::span<Totals> totals) const;
+  static Status AddDecimals(const StatisticsPlan::Input& input, Selection& selection,
+                            std::span<const Groups> sets, std::span<Totals> totals);
   static Status AddMoments(const StatisticsPlan::Input& input, Selection& selection,
                            std::span<const Groups> sets, std::span<Totals> totals);
 

@@ -1,0 +1,125 @@
+// The vector kernels must agree with the exact arithmetic, which test_long_numerics.py compares
+// with PostgreSQL.
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <bit>
+#include <random>
+
+#include "base/column.h"
+#include "query/decimal/exact.h"
+#include "query/decimal/kernels.h"
+
+namespace shellcube::query::decimal {
+namespace {
+
+using Step = pb::DecimalStep;
+
+// Each number has a scale and two pieces.
+pb::Expr Program(Step::Op op, std::uint32_t value) {
+  pb::Expr expr;
+  Step last;
+  last.set_op(op);
+  last.set_value(value);
+  for (int i = 0; i < OperandsOf(last); ++i) expr.add_steps()->set_value(2);
+  for (int i = 0; i < 3 * OperandsOf(last); ++i) expr.add_args();
+  *expr.add_steps() = last;
+  return expr;
+}
+
+std::int64_t TenTo(std::uint64_t exponent) { return exponent == 0 ? 1 : 10 * TenTo(exponent - 1); }
+
+// Often round, or nearly, since scales and ties depend on that.
+std::array<std::int64_t, 3> Draw(std::mt19937_64& random) {
+  const auto below = [&](std::uint64_t digits) {
+    return static_cast<std::int64_t>(random() % TenTo(random() % (digits + 1)));
+  };
+  const std::int64_t sign = random() % 8 == 0 ? -1 : 1;
+  const auto scale = static_cast<std::int64_t>(random() % 9);
+  const auto nudge = static_cast<std::int64_t>(random() % 3) - 1;
+  switch (random() % 5) {
+    case 0:
+      return {16 + scale, sign * below(6), sign * static_cast<std::int64_t>(random() % kLimbUnit)};
+    case 1:
+      return {12 + scale, 0, (sign * below(3) * TenTo(15)) + nudge};
+    case 2:
+      return {scale, 0, TenTo(scale) + (nudge * TenTo(random() % 9)) + (sign * below(1))};
+    default:
+      return {scale, 0, sign * below(10)};
+  }
+}
+
+void ExpectParts(const Number& right, const Parts& parts, std::size_t row) {
+  Number sum;
+  for (int limb = kHigh; limb <= kLastDecimals; ++limb) {
+    EXPECT_GE(parts[limb][row] * right.sign(), 0);
+    EXPECT_LT(std::abs(parts[limb][row]), kLimbUnit);
+    sum = sum + Number(parts[limb][row], (limb - kWhole) * kLimbDigits);
+  }
+  EXPECT_TRUE(sum == right);
+  EXPECT_EQ(parts[kScale][row], right.scale());
+  EXPECT_EQ(parts[kSign][row], right.sign());
+  EXPECT_EQ(parts[kDouble][row], EncodeDouble(right.ToDouble()));
+}
+
+// Returns how many of 64 rows the kernels proved.
+int CheckWord(Step::Op op, std::mt19937_64& random) {
+  const pb::Expr expr = Program(op, random() % 2 * (random() % 7));
+  const std::int64_t value = expr.steps().rbegin()->value();
+  std::array<std::array<std::int64_t, 64>, 6> columns{};
+  for (std::size_t row = 0; row < 64; ++row) {
+    for (const std::size_t first : {0, 3}) {
+      const bool is_fixed = op == Step::POWER && first != 0 && value != 0;
+      const auto drawn = is_fixed ? std::array<std::int64_t, 3>{0, 0, value} : Draw(random);
+      for (std::size_t i = 0; i < 3; ++i) columns[first + i][row] = drawn[i];
+    }
+  }
+  std::vector<Input> args(expr.args_size());
+  for (std::size_t i = 0; i < args.size(); ++i) args[i].values = columns[i].data();
+  std::array<std::array<std::int64_t, 64>, kPartCount> room{};
+  Parts parts;
+  for (std::size_t part = 0; part < kPartCount; ++part) parts[part] = room[part].data();
+  const Word proven = ~EvaluateWord(expr, args, 0, ~Word{0}, parts);
+  for (Word left = proven; left != 0 && !testing::Test::HasFailure(); left &= left - 1) {
+    const std::size_t row = std::countr_zero(left);
+    std::vector<std::int64_t> values(args.size());
+    std::ranges::transform(args, values.begin(), [&](Input arg) { return arg[row]; });
+    const Result<Number> right = EvaluateExactly(expr, values);
+    if (right) ExpectParts(*right, parts, row);
+    EXPECT_TRUE(right && !testing::Test::HasFailure())
+        << Step::Op_Name(op) << ' ' << value << testing::PrintToString(values);
+  }
+  return std::popcount(proven);
+}
+
+TEST(Decimals, KernelsGiveOnlyExactResults) {
+  const char* given = std::getenv("SHELLCUBE_FUZZ_ROUNDS");
+  const int rounds = given != nullptr ? std::stoi(given) : 60;
+  std::mt19937_64 random(1);
+  for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    for (int op = Step::ADD; op <= Step::Op_MAX && !HasFailure(); ++op) {
+      int proven = 0;
+      for (int round = 0; round < rounds; ++round)
+        proven += CheckWord(static_cast<Step::Op>(op), random);
+      EXPECT_GT(proven, rounds * 64 / 4) << Step::Op_Name(op);
+    }
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(Decimals, ProgramsMustUseTheirStackAndArgumentsExactly) {
+  const auto is_valid_after = [](auto change) {
+    pb::Expr expr = Program(Step::DIVIDE, 0);
+    change(expr);
+    return IsValid(expr);
+  };
+  EXPECT_TRUE(is_valid_after([](pb::Expr&) {}));
+  EXPECT_FALSE(is_valid_after([](pb::Expr& expr) { expr.mutable_args()->RemoveLast(); }));
+  EXPECT_FALSE(is_valid_after([](pb::Expr& expr) { expr.mutable_steps()->RemoveLast(); }));
+  EXPECT_FALSE(is_valid_after([](pb::Expr& expr) { expr.add_steps()->set_op(Step::ADD); }));
+  EXPECT_FALSE(is_valid_after([](pb::Expr& expr) { expr.set_value(kPartCount); }));
+}
+
+}  // namespace
+}  // namespace shellcube::query::decimal
