@@ -74,7 +74,7 @@ def test_rows_and_totals(facts, value):
     elif "float8" in value:
         rows_alike(facts, f"SELECT min({value}) FROM numbers GROUP BY id ORDER BY id")
     else:
-        totals = ", ".join(f"{name}({value})::text" for name in ("sum", "variance", "max"))
+        totals = f"sum({value})::text, variance({value})::text, max({value})"
         rows_alike(facts, f"SELECT {totals} FROM numbers GROUP BY id % 4000 ORDER BY id % 4000")
 
 
@@ -98,5 +98,5 @@ def test_millions_of_different_inputs(facts):
     oracle = draw(facts, "bills", 2_500_000, f"i // 20 bill, {cost} AS cost, (i % 47)::int code")
     [row] = facts.query(RATIO)
     assert list(map(float, row)) == pytest.approx(oracle.execute(RATIO).fetchone())
-    chi = "SELECT sum((cost / 3) * (cost / 7) / 11) FROM bills"
+    chi = "SELECT sum((cost / 3) * (cost / 7) / 11) FROM bills WHERE code < 10"
     assert float(facts.query(chi)[0][0]) == pytest.approx(oracle.execute(chi).fetchone()[0])

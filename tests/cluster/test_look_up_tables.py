@@ -19,6 +19,11 @@ JOINS = [
     PEOPLE_BY_KIND.replace("JOIN", "LEFT JOIN"),
     PEOPLE_BY_KIND.replace("JOIN", "RIGHT JOIN"),
     "SELECT id, kind FROM visits JOIN {} m USING (code) WHERE id < 9",
+    PEOPLE_BY_KIND.replace("JOIN", "FULL JOIN"),
+    "SELECT count(*) FROM visits WHERE code IN (SELECT code FROM {} m WHERE kind <> 'odd')",
+    """SELECT (SELECT max(kind) FROM {} m WHERE m.code = c), count(DISTINCT id)
+       FROM (SELECT code AS c, id FROM visits) s GROUP BY 1""",
+    f"WITH w AS (SELECT * FROM {{}} m) {PEOPLE_BY_KIND.format('w')}",
 ]
 MAP = [("0x", "even"), ("1x", "odd"), ("2x", "even"), ("9x", "unused")]
 OVERLAPPING = [*MAP, ("1x", "small"), ("2x", "small")]

@@ -1,14 +1,8 @@
 """A text level with nearly as many values as it may have."""
 
-import psycopg
-import pytest
-
 from drawn_tables import declare, draw
 
 
-@pytest.mark.xfail(
-    strict=True, raises=psycopg.errors.ProgramLimitExceeded, reason="every label's rank is sent"
-)
 def test_the_greatest_of_them(make_cluster):
     cluster = make_cluster(nodes=3, disks=1)
     declare(cluster, "samples", "id bigint", levels=["site text"])

@@ -1,5 +1,7 @@
 """Joins and windows on keys other than the participant stay on the nodes."""
 
+import itertools
+
 import duckdb
 import pytest
 from psycopg import errors
@@ -37,6 +39,14 @@ EXCHANGED = [
          FROM visits) g GROUP BY 1""",
     """SELECT dx, n, count(*) FROM (SELECT dx, rank() OVER (PARTITION BY dx ORDER BY cost) n
          FROM visits) r GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 5""",
+]
+# These read the facts twice, and exchange nothing.
+LOOKED_UP = [
+    """SELECT count(*) FROM visits a
+       WHERE cost > (SELECT avg(cost) FROM visits b WHERE b.dx = a.dx)""",
+    """SELECT avg(cost / mean) FROM visits
+       JOIN (SELECT sex, avg(cost) mean FROM visits GROUP BY 1) m USING (sex)""",
+    "SELECT DISTINCT ON (dx) dx, cost FROM visits WHERE cost > 0 ORDER BY dx, cost DESC",
 ]
 
 
@@ -85,12 +95,17 @@ def test_rights_apply_to_both_sides(cluster):
     connect = add_analyst(cluster, "ana", "visits")
     cluster.run("policy add", "p", "--user", "ana", "--table", "visits", "--where", "region=north")
     north = "(SELECT * FROM plain.visits WHERE region = 'north') n"
-    with connect() as session:
-        assert exchanged(session, CONTACTS) == ordinary(cluster, CONTACTS, north)
-        assert any("b.cost" in str(record) for record in audit_records(cluster, "ana"))
+    with connect() as session, add_analyst(cluster, "stranger")() as stranger:
+        for sql in EXCHANGED:
+            assert exchanged(session, sql) == ordinary(cluster, sql, north)
+        for sql in LOOKED_UP:
+            assert sorted(session.execute(sql), key=repr) == ordinary(cluster, sql, north)
+        logged = {record["statement"] for record in audit_records(cluster, "ana")}
+        assert logged >= {*EXCHANGED, *LOOKED_UP}
         cluster.run("policy add", "few", "--user", "ana", "--min-participants", 10)
-        with pytest.raises(errors.InsufficientPrivilege):
-            session.execute(CONTACTS)
+        for sql, user in itertools.product(EXCHANGED + LOOKED_UP, [session, stranger]):
+            with pytest.raises(errors.InsufficientPrivilege):
+                user.execute(sql)
 
 
 def test_rows_that_no_node_could_exchange_at_once_go_in_passes(cluster):

@@ -9,6 +9,9 @@ namespace shellcube::postgres {
 
 using enum Statistic;
 
+// Sending all their ranks takes longer than a second scan.
+constexpr std::size_t kManyLabels = 1 << 20;
+
 int Aggregates::Add(pb::Aggregate::Function function, std::initializer_list<Term> arguments,
                     Term filter) {
   cuboid_.mutable_aggregates()->UnsafeArenaAddAllocated(
@@ -107,7 +110,7 @@ Output Aggregates::Logic(const Call& call) {
 }
 
 // Each group's extreme is among the rows that have its extreme of `rough`.
-Term Aggregates::Finalists(pb::Aggregate::Function function, Term rough) {
+Vector<Value> Aggregates::BestOfGroups(pb::Aggregate::Function function, Term rough) {
   Vector<Term> keys;
   for (const pb::Expr& key : cuboid_.keys()) keys.push_back(&key);
   pb::Cuboid& probe = compiler_.CountBy(keys);
@@ -118,7 +121,34 @@ Term Aggregates::Finalists(pb::Aggregate::Function function, Term rough) {
   for (std::size_t row = 0; found != nullptr && row < found->rows; ++row) {
     if (const Value value = found->aggregates.front().column[row]) best.push_back(value);
   }
-  return IsAmong(terms_, rough, best);
+  return best;
+}
+
+// Each label's rank takes four bytes of a request, and its 64th of the ranks takes one.
+Operand Aggregates::RankedFinalists(pb::Aggregate::Function function, Operand operand) {
+  const std::size_t width = (operand.labels->order().size() / 64) + 1;
+  pb::Expr* rough = Shared(terms_.Apply(pb::Expr::LOOKUP, {operand.term}));
+  DrawMemory(operand.labels->size() * sizeof(std::int64_t));
+  auto& parts = *rough->mutable_map()->mutable_to();
+  parts.Reserve(static_cast<int>(operand.labels->size()));
+  for (const std::uint32_t rank : operand.labels->ranks())
+    parts.Add(static_cast<std::int64_t>(std::min<std::size_t>(rank / width, 63)));
+  Vector<Value> best = BestOfGroups(function, rough);
+  std::ranges::sort(best);
+  best.erase(std::ranges::unique(best).begin(), best.end());
+  if (best.size() > 16) return operand;  // Their numbers would take more room than that saves.
+  Vector<Entry> ranks;
+  ranks.reserve(best.size() * width);
+  const auto order = operand.labels->order();
+  for (const Value part : best) {
+    const std::size_t first = static_cast<std::size_t>(part.value_or(0)) * width;
+    for (std::size_t rank = first; rank < std::min<std::size_t>(first + width, order.size());
+         ++rank)
+      ranks.emplace_back(order[static_cast<std::ptrdiff_t>(rank)], rank);
+  }
+  operand.term = terms_.Lookup(operand.term, ranks);
+  operand.form = Form::kRank;
+  return operand;
 }
 
 // PostgreSQL evaluates a long numeric only where its nearest double is the best.
@@ -126,11 +156,18 @@ Output Aggregates::Extreme(pb::Aggregate::Function function, const Call& call) {
   const auto number = LongNumeric::Of(compiler_, call.argument);
   // Otherwise the request may have more groups than a probe could.
   const bool fetches_all = !cuts_groups_ && !IsExtract();
-  const Term finalists = number && (fetches_all || compiler_.TakesSlowWay())
-                             ? Finalists(function, number->Part(query::decimal::kDouble))
-                             : terms_.Truth(true);
+  Term finalists = terms_.Truth(true);
+  if (number && (fetches_all || compiler_.TakesSlowWay())) {
+    const Term rough = number->Part(query::decimal::kDouble);
+    finalists = IsAmong(terms_, rough, BestOfGroups(function, rough));
+  }
   return compiler_.Assuming(finalists, [&] {
-    return Pick(function, compiler_.ValueOf(call.argument), terms_.Both(call.filter, finalists));
+    const Operand operand = compiler_.ValueOf(call.argument);
+    const bool has_many_labels =
+        operand.form == Form::kLabel && operand.labels->size() > kManyLabels;
+    return Pick(function,
+                has_many_labels && fetches_all ? RankedFinalists(function, operand) : operand,
+                terms_.Both(call.filter, finalists));
   });
 }
 

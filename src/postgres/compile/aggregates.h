@@ -39,7 +39,8 @@ class Aggregates {
   // For an argument that another aggregate computes, and so checks.
   int AddInputCount(Term argument, Term filter);
   Output Count(const Call& call);
-  Term Finalists(pb::Aggregate::Function function, Term rough);
+  Operand RankedFinalists(pb::Aggregate::Function function, Operand operand);
+  Vector<Value> BestOfGroups(pb::Aggregate::Function function, Term rough);
   Output Extreme(pb::Aggregate::Function function, const Call& call);
   Output Logic(const Call& call);
 

@@ -182,8 +182,10 @@ Vector<SqlValue>* TryEvaluateRows(Node* expression, std::span<const Input> input
 }
 
 Vector<SqlValue> ElementsOf(Datum array) {
-  ArrayIterator iterator = array_create_iterator(DatumGetArrayTypeP(array), 0, nullptr);
+  ArrayType* whole = DatumGetArrayTypeP(array);
+  ArrayIterator iterator = array_create_iterator(whole, 0, nullptr);
   Vector<SqlValue> elements;
+  elements.reserve(static_cast<std::size_t>(ArrayGetNItems(ARR_NDIM(whole), ARR_DIMS(whole))));
   Datum element = 0;
   bool is_null = false;
   while (array_iterate(iterator, &element, &is_null)) {

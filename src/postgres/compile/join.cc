@@ -1,3 +1,7 @@
+// clang-format off: PostgreSQL's macros would break it.
+#include <hwy/contrib/sort/vqsort.h>
+// clang-format on
+
 #include "postgres/compile/join.h"
 
 #include "postgres/compile/wide_bounds.h"
@@ -16,7 +20,7 @@ Vector<SqlValue> JoinedRows::EvaluateOrNull(Node* expression, Column& failed) co
 }
 
 JoinedRows JoinedRows::Only(std::span<const std::size_t> rows) const {
-  JoinedRows kept{.count = rows.size()};
+  JoinedRows kept{.count = rows.size(), .listing = listing};
   for (const Input& field : fields) {
     Input& copy = kept.fields.emplace_back(field.expression);
     copy.values.reserve(rows.size() + 1);
@@ -38,7 +42,9 @@ void JoinedRows::Filter(Vector<Value>& codes, List* conditions) {
   *this = Only(passing);
 }
 
-JoinedRows ReadRecords(Node* array, const List* fields) {
+namespace {
+
+JoinedRows ReadAsGiven(Node* array, const List* fields) {
   const Vector<SqlValue> records = ElementsOf(ConstantValue(array).value_or(0));
   JoinedRows rows{.count = records.size()};
   for (Node* var : Each(fields)) rows.fields.emplace_back(var).values.reserve(rows.count + 1);
@@ -54,7 +60,47 @@ JoinedRows ReadRecords(Node* array, const List* fields) {
       field.values.push_back(is_null ? SqlValue() : value);
     }
   }
+  for (std::size_t i = 0; i < rows.fields.size() && columns != nullptr; ++i) {
+    const Var& field = *As<Var>(rows.fields[i].expression);
+    if (TupleDescAttr(columns, field.varattno - 1)->atttypid == get_array_type(field.vartype))
+      rows.listing = i;
+  }
   return rows;
+}
+
+JoinedRows Unlisted(const JoinedRows& rows) {
+  if (!rows.listing) return rows;
+  Vector<std::size_t> sources;
+  Vector<SqlValue> keys;
+  for (std::size_t row = 0; row < rows.count; ++row) {
+    std::ranges::copy(ElementsOf(rows.fields[*rows.listing].values[row].value_or(0)),
+                      std::back_inserter(keys));
+    sources.resize(keys.size(), row);
+  }
+  JoinedRows all = rows.Only(sources);
+  all.fields[*rows.listing].values = std::move(keys);
+  return all;
+}
+
+}  // namespace
+
+JoinedRows ReadRecords(Node* array, const List* fields) {
+  return Unlisted(ReadAsGiven(array, fields));
+}
+
+const Var* BareKey(const JoinedTable& table, const Request& request) {
+  if (list_length(table.keys) != 1) return nullptr;
+  const JoinKey key = UnpackKey(Nth<List>(table.keys, 0));
+  List* others = lappend(RowExpressions(request), table.conditions);
+  for (const List* join : Each<List>(request.joins)) {
+    for (const List* each : Each<List>(UnpackJoin(join).keys))
+      others = lappend(others, UnpackKey(each).facts);
+  }
+  const auto* column = As<Var>(key.joined);
+  const bool is_bare = column != nullptr && !key.matches_null && column->vartype != NUMERICOID &&
+                       !std::ranges::contains(Each<Var>(JoinedVars(AsNode(others), table.varno)),
+                                              column->varattno, &Var::varattno);
+  return is_bare ? column : nullptr;
 }
 
 namespace {
@@ -108,6 +154,35 @@ Term Match(Compiler& compiler, const JoinedTable& table, JoinedRows& rows, Vecto
   return compiler.terms().Combination(keys, columns, codes);
 }
 
+// The same for rows that list their keys, so that all later work is for each row and not each key.
+// Null, having changed nothing, if a key repeats.
+Term MatchListed(Compiler& compiler, const JoinKey& key, JoinedRows& rows, Vector<Value>& codes) {
+  constexpr std::uint64_t kSign = std::uint64_t{1} << 63;
+  const Operand operand = compiler.ValueOf(key.facts);
+  const Oid type = exprType(key.joined);
+  auto& pairs = *Own<std::vector<hwy::K64V64>>();
+  Vector<std::size_t> matching;
+  for (std::size_t row = 0; row < rows.count; ++row) {
+    const std::size_t before = pairs.size();
+    for (const SqlValue& value :
+         ElementsOf(rows.fields[rows.listing.value_or(0)].values[row].value_or(0))) {
+      if (const Value code = Find(operand, value.value_or(0), type))
+        pairs.push_back({.value = matching.size(), .key = *code ^ kSign});
+    }
+    if (pairs.size() > before) matching.push_back(row);
+  }
+  hwy::VQSort(pairs.data(), pairs.size(), hwy::SortAscending());
+  if (std::ranges::adjacent_find(pairs, {}, &hwy::K64V64::key) != pairs.end()) return nullptr;
+  Vector<Entry> entries;
+  entries.reserve(pairs.size());
+  for (const hwy::K64V64& pair : pairs) entries.emplace_back(pair.key ^ kSign, pair.value);
+  rows = rows.Only(matching);
+  rows.fields.erase(rows.fields.begin() + static_cast<int>(rows.listing.value_or(0)));
+  rows.listing.reset();
+  for (std::size_t row = 0; row < rows.count; ++row) codes.emplace_back(row);
+  return compiler.terms().Lookup(ComparedTerm(compiler.terms(), operand), entries);
+}
+
 // Rows have the same group if they give the same keys.
 Vector<Value> GroupsOf(Terms& terms, const Request& request, int varno, const JoinedRows& rows) {
   auto& columns = *Own<std::vector<Column>>();
@@ -129,8 +204,9 @@ Vector<Value> GroupsOf(Terms& terms, const Request& request, int varno, const Jo
 }  // namespace
 
 Vector<JoinPass> PlanJoin(Compiler& compiler, const JoinedTable& table, Request& request) {
-  JoinedRows rows = ReadRecords(
+  JoinedRows rows = ReadAsGiven(
       table.rows, JoinedVars(AsNode(lappend(RowExpressions(request), request.joins)), table.varno));
+  if (BareKey(table, request) == nullptr) rows = Unlisted(rows);
   List* own = NIL;
   for (Node* condition : Each(std::exchange(request.filter, NIL))) {
     // A constant may be what is left of a condition that the planner relied on to make keys unique.
@@ -142,7 +218,10 @@ Vector<JoinPass> PlanJoin(Compiler& compiler, const JoinedTable& table, Request&
   }
   Vector<Value> codes;
   rows.Filter(codes, table.is_outer ? table.conditions : own);
-  Term index = Match(compiler, table, rows, codes);
+  Term index = rows.listing
+                   ? MatchListed(compiler, UnpackKey(Nth<List>(table.keys, 0)), rows, codes)
+                   : nullptr;
+  if (index == nullptr) index = Match(compiler, table, rows = Unlisted(rows), codes);
   if (table.is_outer) {
     index = AddNullRow(compiler.terms(), index, rows, codes);
     rows.Filter(codes, own);

@@ -13,6 +13,8 @@ namespace shellcube::postgres {
 struct JoinedRows {
   std::size_t count = 0;
   Vector<Input> fields;
+  // If set, that field has arrays, and each row stands for one with each element.
+  std::optional<std::size_t> listing;
 
   [[nodiscard]] Vector<SqlValue> Evaluate(Node* expression) const {
     return EvaluateRows(expression, fields, count);
@@ -27,6 +29,10 @@ struct JoinedRows {
 
 // From an array of records. Each of the Vars counts to a field.
 JoinedRows ReadRecords(Node* array, const List* fields);
+
+// The table's column that is its only key, if nothing else reads that. Otherwise null. Its rows may
+// then be given as GatherByKey gives them.
+const Var* BareKey(const JoinedTable& table, const Request& request);
 
 // At least one, and for a look-up just one. For any other table, takes the conditions on it alone
 // out of `request.filter`.

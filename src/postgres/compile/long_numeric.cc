@@ -5,6 +5,8 @@
 #include "postgres/compile/spread.h"
 #include "postgres/numerics.h"
 
+#undef LOG  // PostgreSQL's level of a message.
+
 namespace shellcube::postgres {
 namespace {
 

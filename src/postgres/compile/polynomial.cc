@@ -103,14 +103,6 @@ Vector<Term> FactorsOf(Terms& terms, const Monomial& monomial) {
   return Joined(factors, monomial.limbs);
 }
 
-Term FloorOf(Terms& terms, const Polynomial& polynomial) {
-  Places places(terms);
-  const bool fits = polynomial.monomials.size() <= Places::kMostAddends &&
-                    std::ranges::all_of(polynomial.monomials,
-                                        [&](const Monomial& each) { return places.Add(each); });
-  return fits ? places.Floor() : nullptr;
-}
-
 std::optional<Polynomial> Compiler::PolynomialOf(Node* node) {
   if (const std::optional<Limbs> limbs = LongLimbs(node)) return FromLimbs(terms_, *limbs);
   const OpExpr* operation = BinaryOperation(node);

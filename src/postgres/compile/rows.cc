@@ -12,10 +12,10 @@ constexpr std::int64_t kFewValues = 20'000;
 
 bool IsSent(Node* key) { return !IsA(key, Const); }
 
-const Reader* LimbsReader(const Limbs& limbs, int shown_key, int first_key) {
+const Reader* LimbsReader(const Limbs& limbs, int shown_key, std::size_t first_key) {
   return NewReader([=](const Row& row) {
     const auto limb = [&](std::size_t i) {
-      return NumericOf(row.key(first_key + static_cast<int>(i)).values[row.index]);
+      return NumericOf(row.table->keys[first_key + i].values[row.index]);
     };
     return row.key(shown_key)[row.index].transform(
         [&](std::int64_t shown) { return limbs.Join(limb, static_cast<int>(shown)); });
@@ -108,7 +108,7 @@ Batch Columns(Compiler& compiler, const Request& request, std::int64_t rows) {
   for (Node* key : Each(request.keys)) {
     if (const std::optional<Limbs> number = compiler.LongLimbs(key)) {
       batch.readers.push_back(
-          LimbsReader(*number, cuboid.keys_size(), static_cast<int>(sent + std::ssize(limbs))));
+          LimbsReader(*number, cuboid.keys_size(), static_cast<std::size_t>(sent) + limbs.size()));
       cuboid.mutable_keys()->UnsafeArenaAddAllocated(Shared(number->shown));
       std::ranges::copy(number->terms, std::back_inserter(limbs));
       continue;

@@ -1,7 +1,9 @@
 #include "postgres/execute/scan.h"
 
 #include "postgres/compile/arguments.h"
+#include "postgres/compile/join.h"
 #include "postgres/execute/fallback.h"
+#include "postgres/execute/gathered_rows.h"
 #include "postgres/plan/small_counts.h"
 #include "postgres/plan/tables.h"
 #include "postgres/session/coordinator.h"
@@ -35,6 +37,15 @@ bool LeavesSmallGroups(const Request& request) {
             return column != nullptr && column->varno == kFactsVarno &&
                    column->varattno == EntityColumn(request.table);
           }));
+}
+
+// The BareKey of the one joined table whose rows the argument is, or else null.
+const Var* KeyOfArgument(const Request& request, int number) {
+  Vector<JoinedTable> tables;
+  for (const JoinedTable table : Each<List>(request.joins) | std::views::transform(UnpackJoin)) {
+    if (IsA(table.rows, Param) && As<Param>(table.rows)->paramid == number) tables.push_back(table);
+  }
+  return tables.size() == 1 ? BareKey(tables.front(), request) : nullptr;
 }
 
 // PostgreSQL lets a session truncate or rewrite a table unless one of its executors has it open.
@@ -88,6 +99,10 @@ Request Scan::Bound(absl::FunctionRef<bool(const Request&)> has_rows) const {
   const auto evaluate = [&](int number) {
     std::optional<SqlValue>& known = values[static_cast<std::size_t>(number)];
     if (known) return *known;
+    if (const Var* key = KeyOfArgument(request_, number)) {
+      if (const SqlValue rows = GatherByKey(Nth(arguments_, number - 1), *context, key->varattno))
+        return known.emplace(rows);
+    }
     bool is_null = false;
     const Datum value =
         ExecEvalExpr(Nth<ExprState>(argument_states_, number - 1), context, &is_null);

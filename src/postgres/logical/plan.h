@@ -258,6 +258,8 @@ class Plan {
   void Refuse(const char* obstacle, Part part);
   // For a caller that can name the obstacle better.
   void Reword(const char* obstacle) { refusal_.obstacle = obstacle; }
+  // For one whose parts are new in each plan, and so could never be left out.
+  void Blame(Part part) { refusal_.part = part; }
   [[nodiscard]] bool failed() const { return refusal_.obstacle != nullptr; }
   [[nodiscard]] const Refusal& refusal() const { return refusal_; }
 

@@ -234,6 +234,7 @@ Term Terms::CaseInSet(const pb::Expr& choice, const pb::ValueSet& set) {
 Term Terms::IsNull(Term arg) { return InSet(arg, NullSet()); }
 
 Term Terms::HasValue(Term arg) {
+  if (arg->op() >= pb::Expr::IN_SET && arg->op() <= pb::Expr::LESS_OR_EQUAL) return Truth(true);
   if (arg->args().empty() || arg->op() == pb::Expr::LOOKUP || arg->op() == pb::Expr::CASE ||
       arg->op() == pb::Expr::COUNT_WITHIN)
     return IsNotNull(arg);

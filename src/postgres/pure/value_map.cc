@@ -6,6 +6,7 @@ namespace shellcube::postgres {
 
 std::vector<Entry> EntriesOf(const pb::ValueMap& map) {
   std::vector<Entry> entries{{.to = map.has_null_to() ? Value(map.null_to()) : Value()}};
+  entries.reserve(map.to().size() + 1UZ);
   for (int i = 0; i < map.to_size(); ++i)
     entries.emplace_back(map.from().empty() ? i : map.from(i), map.to(i));
   for (const std::uint32_t place : map.null_at()) entries[place + 1].to.reset();

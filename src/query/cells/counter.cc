@@ -19,10 +19,6 @@ constexpr double kEntryNs = 0.6;
 constexpr double kWordNs = 0.5;
 constexpr double kEntityNs = 1.5;  // For each key or test that is of the entity.
 
-Value Mapped(const pb::Expr& expr, Value leaf) {
-  return expr.op() == pb::Expr::LOOKUP ? LookUp(expr.map(), Mapped(expr.args(0), leaf)) : leaf;
-}
-
 const Axis* AxisWith(const Cells& cells, ColumnId level) {
   const auto found = std::ranges::find_if(
       cells.axes, [=](const Axis& axis) { return axis.LabelsOf(level) != nullptr; });
@@ -144,6 +140,7 @@ Counter::Counter(const pb::Cuboid& cuboid, const Question& question)
       question_(question),
       numberings_(question.keys.size()),
       sets_(cuboid.sets_size()) {
+  for (const auto& [expr, column] : question.keys) look_ups_.emplace_back(*expr);
   for (auto [asked, set] : std::views::zip(cuboid.sets(), sets_)) {
     if (asked.keys().empty()) set.entities = set.facts = {0};
   }
@@ -179,7 +176,7 @@ Counter::KeyNumbers Counter::NumberKey(std::size_t key, const Found& found, cons
   Numbers of_member(axis.members, kUnnumbered);
   const fragment::PackedInts& labels = *axis.LabelsOf(column);
   scan::Translate(of_member, std::span(numbers).first(count), [&](std::uint32_t member) {
-    return numberings_[key].Number(Mapped(*expr, labels.Nullable(member)));
+    return numberings_[key].Number(look_ups_[key](labels.Nullable(member)));
   });
   numbers.resize(count);
   return {.numbers = std::move(numbers), .is_of_entity = constant != nullptr};

@@ -8,6 +8,7 @@
 #include "base/work_vector.h"
 #include "query/cells/choice.h"
 #include "query/cells/finder.h"
+#include "query/expression/look_ups.h"
 #include "query/merge/partial.h"
 #include "query/scan/group/numbering.h"
 #include "query/scan/group/tuple_numbering.h"
@@ -75,6 +76,7 @@ class Counter {
   const Question& question_;
   std::vector<scan::ValueNumbering> numberings_;
   std::vector<Set> sets_;
+  std::vector<LookUps> look_ups_;
 };
 
 }  // namespace shellcube::query::cells

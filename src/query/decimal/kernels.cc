@@ -123,7 +123,7 @@ HWY_INLINE Leading LeadingOf(Numbers x) {
                        Double(0x1p52 + 1022);
   const Doubles power = hn::Floor(
       hn::MulSub(bits, Double(std::numbers::ln2 / std::numbers::ln10), x.scale) * Double(0.25));
-  const Doubles digit = Size(x) * TenTo(hn::NegMulSub(power, Double(4), x.scale)).high;
+  const Doubles digit = Size(x) * Double(1e4) / RoughTenTo<6>(hn::MulAdd(power, Double(4), x.scale + Double(4)));
   const Doubles most = LeadingAt(power, digit * Double(1 + 0x1p-50));
   // A short number that is so near a boundary is on it.
   const Doubles least =
@@ -372,7 +372,7 @@ HWY_INLINE Mask CutLimbs(Numbers x, std::array<Ints, kPartCount>& parts) {
       Int(kLimbUnit));
   // The last digit falls in the limb `last` after the whole part, which `padding` fills.
   const Doubles last = hn::Ceil((x.scale - Double(0.5)) * Double(1.0 / kLimbDigits));
-  const Doubles padding = TenTo(hn::MulSub(last, Double(kLimbDigits), x.scale)).high;
+  const Doubles padding = RoughTenTo<5>(hn::MulSub(last, Double(kLimbDigits), x.scale));
   const Ints unit = hn::ConvertTo(kInts, Double(kLimbUnit) / padding);
   const Doubles inverse = padding * Double(1.0 / kLimbUnit);
   const Divided high = Corrected(Closer({Int(0), halves.quotient}, unit, inverse), unit);
@@ -413,7 +413,7 @@ Word EvaluateDecimals(const pb::Expr& expr, std::span<const Input> args, std::si
   const bool is_narrow = (expr.value() & decimal::kIsNarrow) != 0;
   const bool cuts = is_narrow || decimal::WantsLimbs(parts);
   Word proven = 0;
-  MarkRows(1, &proven, [&](std::size_t row) HWY_ATTR {
+  MarkRows(1, &proven, [&](std::size_t row) __attribute__((always_inline)) {
     const Numbers x = bottom->Get(row);
     Mask holds = hn::And(Where(IsProven(x)), MaskFromWord(kInts, wanted >> row));
     std::array<Ints, kPartCount> all{};

@@ -100,7 +100,26 @@ HWY_INLINE Pair At(const decimal::Table<kSize>& table, Doubles whole) {
           hn::GatherIndex(kDoubles, table.low.data(), places)};
 }
 
-HWY_INLINE Pair TenTo(Doubles exponent) { return At(decimal::kPowersOfTen, exponent); }
+// For an exponent of so many bits. It is exact up to 22.
+template <int kBits>
+HWY_INLINE Doubles RoughTenTo(Doubles exponent) {
+  const Ints bits = LowBits(exponent, -1);
+  Doubles power = Double(1);
+  double factor = 10;
+#pragma GCC unroll 8
+  for (int bit = 0; bit < kBits; ++bit, factor *= factor) {
+    power = hn::MaskedMulOr(power, hn::RebindMask(kDoubles, hn::TestBit(bits, Int(1 << bit))), power,
+                            Double(factor));
+  }
+  return power;
+}
+
+HWY_INLINE Pair TenTo(Doubles exponent) {
+  if (!hn::AllTrue(kDoubles, hn::Abs(exponent - Double(15.5)) < Double(16)))
+    return At(decimal::kPowersOfTen, exponent);
+  return ExactProduct(RoughTenTo<4>(exponent),
+                      hn::IfThenElse(exponent < Double(16), Double(1), Double(1e16)));
+}
 
 // Requires: |x| < 500.
 HWY_INLINE Pair Exp(Pair x) {

@@ -111,13 +111,21 @@ Indexes InOrderOfHashAndEntity(const Column& addresses, const Column& entities) 
   return order;
 }
 
+Array<std::int64_t> ValuesOf(const Column& column, const Indexes& rows) {
+  Array<std::int64_t> values(rows.size());
+  std::ranges::transform(rows, values.begin(),
+                         [all = column.values.data()](std::uint32_t row) { return all[row]; });
+  return values;
+}
+
 Field FieldOf(const Column& column, const Indexes& rows) {
-  Field field{Array<std::int64_t>(rows.size()), Flags(rows.size())};
+  Field field{ValuesOf(column, rows)};
+  if (column.nulls.empty()) return field;
+  field.nulls = Flags(rows.size());
   for (std::size_t i = 0; i < rows.size(); ++i) {
     field.nulls[i] = column.nulls[rows[i]];
-    field.values[i] = field.nulls[i] != 0 ? 0 : column.values[rows[i]];
+    field.values[i] &= field.nulls[i] - std::int64_t{1};
   }
-  if (!field.HasNulls()) field.nulls = {};
   return field;
 }
 
@@ -127,7 +135,6 @@ bool HasExchange(const pb::Cuboid& cuboid) {
   return std::ranges::any_of(cuboid.steps(), &Step::has_exchange);
 }
 
-// Every node must hash alike, so this is part of the protocol.
 Result<Rows> RunExchange(const StepPlan& step, Scope& scope) {
   const Step::Exchange& exchange = step.message->exchange();
   Rows rows = SC_TRY(scope.Run(step.input(0)));
@@ -135,14 +142,12 @@ Result<Rows> RunExchange(const StepPlan& step, Scope& scope) {
   for (const Expr& key : exchange.keys()) {
     const Field field = WithOneZero(SC_TRY(scope.Evaluate(key, rows)), key.is_double());
     for (std::size_t row = 0; row < rows.size(); ++row) {
-      addresses[row] = static_cast<std::int64_t>(
-          Mix(Mix(addresses[row]) + static_cast<std::uint64_t>(field.values[row])));
+      addresses[row] = static_cast<std::int64_t>(HashWith(addresses[row], field.values[row]));
     }
   }
   for (std::int64_t& address : addresses) {
     const std::uint64_t hash = static_cast<std::uint64_t>(address) >> 32;
-    address =
-        static_cast<std::int64_t>(hash >> (32 - exchange.slice_bits()) << 40 | hash << kSideBits);
+    address = static_cast<std::int64_t>(SliceOfHash(exchange, address) << 40 | hash << kSideBits);
   }
   const Indexes kept =
       Where(rows.size(), [&, first = exchange.first_slice(), end = exchange.end_slice()](auto row) {
@@ -209,6 +214,9 @@ Result<Share> Share::Of(const ExchangePlan& plan, GroupTable listed) {
   const auto is_sound = [&](std::int64_t address) { return SideIn(address) < plan.sides.size(); };
   if (share.listed_.rows >= kNoRow || !std::ranges::all_of(columns.front().values, is_sound))
     return Malformed();
+  for (Column& column : share.listed_.keys) {
+    if (std::ranges::fold_left(column.nulls, 0, std::bit_or()) == 0) column.nulls.clear();
+  }
   share.order_ =
       plan.keeps_order ? InOrderOfHashAndEntity(columns[0], columns[1]) : InOrderOfHash(columns[0]);
   const auto slice_of = [&](std::uint32_t row) {
@@ -225,7 +233,7 @@ ReceivedRows Share::Slice(std::size_t index) const {
   Checkpoint();
   const std::size_t begin = index == 0 ? 0 : ends_[index - 1];
   const Indexes rows = order_.Part(begin, ends_[index] - begin);
-  const Array<std::int64_t> addresses = FieldOf(listed_.keys.front(), rows).values;
+  const Array<std::int64_t> addresses = ValuesOf(listed_.keys.front(), rows);
   ReceivedRows received;
   received.id_ = SliceId{(1U << plan_->slice_bits) | SliceOfListed(addresses[0])};
   received.ids_ = Array<std::int64_t>(rows.size());

@@ -8,6 +8,7 @@
 #include <map>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/ids.h"
 #include "query/merge/partial.h"
 #include "query/relation/scope.h"
@@ -21,6 +22,15 @@ bool HasExchange(const pb::Cuboid& cuboid);
 // The slice that a listed row goes to, by its first column.
 inline std::uint32_t SliceOfListed(std::int64_t address) {
   return static_cast<std::uint32_t>(address >> 40);
+}
+
+// A row's hash starts as 1, and takes in each key, with 0 for NULL. Every node must hash alike, so
+// this is part of the protocol.
+inline std::uint64_t HashWith(std::uint64_t hash, std::int64_t key) {
+  return Mix(hash + (static_cast<std::uint64_t>(key) * 0x9e3779b97f4a7c15));
+}
+inline std::uint64_t SliceOfHash(const pb::Step::Exchange& exchange, std::uint64_t hash) {
+  return hash >> 32 >> (32 - exchange.slice_bits());
 }
 
 // Where the rows are sent from.

@@ -59,6 +59,7 @@ Field HeldColumn::Take(const Indexes& rows) const {
 // at every row, so it takes a few entities at a time, from each stream in turn.
 void HeldRows::Arrange(const Indexes& owners, std::size_t entities) {
   constexpr std::size_t kStepRows = 1 << 14;  // Their order fits the second-level cache.
+  constexpr std::size_t kMostStreams = 1024;  // Visiting more in each step costs more than misses.
   struct Stream {
     std::uint32_t begin;
     std::uint32_t reached;
@@ -66,7 +67,13 @@ void HeldRows::Arrange(const Indexes& owners, std::size_t entities) {
   };
   const std::uint32_t* owner = owners.data();
   std::vector<Stream> streams;
+  std::size_t steps = 1 + (owners.size() / kStepRows);
   for (std::uint32_t row = 0; row < owners.size(); row = streams.back().end) {
+    if (streams.size() == kMostStreams) {
+      streams = {{.begin = 0, .reached = 0, .end = static_cast<std::uint32_t>(owners.size())}};
+      steps = 1;
+      break;
+    }
     const std::uint32_t end = std::is_sorted_until(owner + row, owner + owners.size()) - owner;
     streams.push_back({.begin = row, .reached = row, .end = end});
   }
@@ -74,7 +81,7 @@ void HeldRows::Arrange(const Indexes& owners, std::size_t entities) {
   if (std::ranges::any_of(columns, &HeldColumn::operator bool)) order = Indexes(owners.size());
   std::uint32_t* __restrict ends = starts.data() + 1;
   std::uint32_t* __restrict ordered = order.data();
-  const std::size_t step = 1 + (entities / (1 + (owners.size() / kStepRows)));
+  const std::size_t step = 1 + (entities / steps);
   std::uint32_t total = 0;
   for (std::size_t first = 0; first < entities; first += step) {
     Checkpoint();

@@ -111,6 +111,30 @@ Plan::Plan(pb::Cuboid steps, std::span<const ColumnId> read) : messages_(std::mo
     if (step.message->has_scan()) PrepareScan(step);
     if (step.message->has_values()) PrepareValues(step);
   }
+  for (const StepPlan& step : steps_) {
+    if (step.readers != 0 && step.message->has_exchange()) NarrowScanUnder(step);
+  }
+}
+
+void Plan::NarrowScanUnder(const StepPlan& step) {
+  const Step::Exchange& exchange = step.message->exchange();
+  StepPlan* below = &steps_[step.input(0)];
+  while (below->readers == 1 && below->message->has_filter()) below = &steps_[below->input(0)];
+  if (below->readers != 1 || !below->pass ||
+      (exchange.end_slice() - exchange.first_slice()) >> exchange.slice_bits() != 0)
+    return;
+  const auto of_facts = [&](this auto self, Expr& key) -> bool {
+    if (key.op() != Expr::COLUMN)
+      return key.op() != Expr::OUTER && std::ranges::all_of(*key.mutable_args(), self);
+    key = below->message->scan().columns(static_cast<int>(key.value()));
+    return true;
+  };
+  std::vector<Expr> keys(exchange.keys().begin(), exchange.keys().end());
+  if (std::ranges::any_of(keys, &Expr::is_double) || std::ranges::any_of(keys, CanFail) ||
+      !std::ranges::all_of(keys, of_facts))
+    return;
+  below->exchange = &exchange;
+  below->exchange_keys = std::move(keys);
 }
 
 void Plan::PassDownNeeds(StepPlan& step) {

@@ -37,6 +37,9 @@ struct StepPlan : Shape {
   // Of a Scan. The pass's keys are the needed columns, apart from the entity's id.
   std::unique_ptr<const scan::PassPlan> pass;
   std::vector<std::size_t> columns_read;
+  // If set, its rows only go to that, which takes some slices. These are its keys, of the facts.
+  const pb::Step::Exchange* exchange = nullptr;
+  std::vector<pb::Expr> exchange_keys;
 
   // Of a Values: its needed columns and, if it has entities, a word for each row that is the top
   // half of its entity's hash and then its position. Those ascend, so a slice's are together.
@@ -61,6 +64,7 @@ class Plan {
 
  private:
   void PassDownNeeds(StepPlan& step);
+  void NarrowScanUnder(const StepPlan& step);
   void Prepare(StepPlan& step, const Use& use);
 
   pb::Cuboid messages_;

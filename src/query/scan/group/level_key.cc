@@ -5,11 +5,6 @@
 namespace shellcube::query::scan {
 namespace {
 
-// Requires: `expr` is any number of look-ups of one leaf.
-Value Mapped(const pb::Expr& expr, Value leaf) {
-  return expr.op() == pb::Expr::LOOKUP ? LookUp(expr.map(), Mapped(expr.args(0), leaf)) : leaf;
-}
-
 // A level of up to so many codes is numbered whole where it may be, which spares each row a
 // look-up. More would multiply the cells of few groups.
 constexpr std::size_t kFewCodes = 256;
@@ -58,8 +53,8 @@ void LevelKey::Read(Selection& selection, ValueNumbering& numbering, std::uint32
             [&](std::uint32_t code) { return Learn(code, numbering); });
 }
 
-std::uint32_t LevelKey::Learn(std::uint32_t code, ValueNumbering& numbering) const {
-  return numbering.Number(Mapped(expr_, level_->labels[code]));
+std::uint32_t LevelKey::Learn(std::uint32_t code, ValueNumbering& numbering) {
+  return numbering.Number(look_ups_(level_->labels[code]));
 }
 
 }  // namespace shellcube::query::scan

@@ -5,6 +5,7 @@
 
 #include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
+#include "query/expression/look_ups.h"
 #include "query/scan/group/numbering.h"
 #include "query/scan/selection.h"
 
@@ -31,9 +32,10 @@ class LevelKey {
   void NumberAllCodes() { numbers_all_ = true; }
 
  private:
-  [[gnu::noinline]] std::uint32_t Learn(std::uint32_t code, ValueNumbering& numbering) const;
+  [[gnu::noinline]] std::uint32_t Learn(std::uint32_t code, ValueNumbering& numbering);
 
   const pb::Expr& expr_;
+  LookUps look_ups_{expr_};
   const pb::Expr* leaf_ = &expr_;  // What is left under any look-ups.
   SliceColumn* level_ = nullptr;
   // The numbers hold for every slice that has this codebook.
