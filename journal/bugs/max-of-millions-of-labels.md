@@ -6,8 +6,9 @@
 
 **Cause.** Nodes know only labels' numbers, so a request carries the rank of every label, and may have 48 MiB.
 
-**Open.** Not tried, for lack of time. Each slice's distinct labels would have to come to the gateway, or the ranks go to the nodes as a file.
+**Fix.** Past a million labels, a first request carries only which 64th of the ranks each label is in, at a byte each. The second has the ranks of the 64ths that hold
+some group's extreme.
 
-**Cost.** None.
+**Cost.** A second scan. If the extremes lie in over 16 of the 64ths, or the statement cuts its groups, all ranks are sent as before.
 
-**Test.** tests/cluster/test_millions_of_labels.py, expected to fail.
+**Test.** tests/cluster/test_millions_of_labels.py.

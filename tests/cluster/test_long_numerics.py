@@ -79,7 +79,9 @@ def test_rows_and_totals(facts, value):
 
 
 def test_they_take_no_probe(facts):
-    sql = "EXPLAIN ANALYZE SELECT avg(ln(a)), stddev(a / b), sum(power(b - 1 / 3.0, 2)) FROM numbers"
+    sql = (
+        "EXPLAIN ANALYZE SELECT avg(ln(a)), stddev(a / b), sum(power(b - 1 / 3.0, 2)) FROM numbers"
+    )
     assert ("Requests: 1",) in [(line.strip(),) for (line,) in facts.query(sql)]
 
 

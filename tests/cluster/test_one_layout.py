@@ -57,7 +57,7 @@ def before_compaction(cluster, table):
 
 
 def test_a_cached_probe_is_not_used_with_another_layout(three):
-    sql = "SELECT count(*), count(ln(cost)), {}(ln(cost)) " + SECOND.format("cached")
+    sql = "SELECT count(*), count(cost::text), {}(trim_scale(cost)) " + SECOND.format("cached")
     with before_compaction(three, "cached"):
         assert three.query(sql.format("max"))[0][:2] == (PEOPLE, PEOPLE)
     assert three.query(sql.format("min"))[0][:2] == (PEOPLE, PEOPLE)

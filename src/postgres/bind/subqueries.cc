@@ -226,7 +226,8 @@ Node* Binder::Evaluated(const SubLink& link, const Query& uncorrelated, Scope& s
 
 // What it binds is made anew for each plan, so no part of that could be left out.
 Node* Binder::AsLookUp(const SubLink& link, Scope& scope) {
-  const bool may = !plan_.failed() && IsEnabled(PlannerPass::kDecorrelate) && ReadsFacts(link.subselect);
+  const bool may =
+      !plan_.failed() && IsEnabled(PlannerPass::kDecorrelate) && ReadsFacts(link.subselect);
   const std::optional<Decorrelated> rewritten = may ? Decorrelate(link) : std::nullopt;
   if (!rewritten || !HasFewRows(*rewritten)) return nullptr;
   const auto bind_part = [&](const SubLink* part) {

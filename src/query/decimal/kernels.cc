@@ -123,7 +123,8 @@ HWY_INLINE Leading LeadingOf(Numbers x) {
                        Double(0x1p52 + 1022);
   const Doubles power = hn::Floor(
       hn::MulSub(bits, Double(std::numbers::ln2 / std::numbers::ln10), x.scale) * Double(0.25));
-  const Doubles digit = Size(x) * Double(1e4) / RoughTenTo<6>(hn::MulAdd(power, Double(4), x.scale + Double(4)));
+  const Doubles digit =
+      Size(x) * Double(1e4) / RoughTenTo<6>(hn::MulAdd(power, Double(4), x.scale + Double(4)));
   const Doubles most = LeadingAt(power, digit * Double(1 + 0x1p-50));
   // A short number that is so near a boundary is on it.
   const Doubles least =

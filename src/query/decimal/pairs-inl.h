@@ -108,8 +108,8 @@ HWY_INLINE Doubles RoughTenTo(Doubles exponent) {
   double factor = 10;
 #pragma GCC unroll 8
   for (int bit = 0; bit < kBits; ++bit, factor *= factor) {
-    power = hn::MaskedMulOr(power, hn::RebindMask(kDoubles, hn::TestBit(bits, Int(1 << bit))), power,
-                            Double(factor));
+    power = hn::MaskedMulOr(power, hn::RebindMask(kDoubles, hn::TestBit(bits, Int(1 << bit))),
+                            power, Double(factor));
   }
   return power;
 }

@@ -8,7 +8,7 @@ namespace shellcube::query {
 namespace {
 
 constexpr std::uint64_t kMostStretches = 1 << 19;  // For as many labels as a level may have.
-constexpr std::uint64_t kEntriesASearch = 8;       // They take as long to index.
+constexpr std::uint64_t kEntriesASearch = 24;      // They take as long to index.
 
 std::uint64_t KeyAt(const pb::ValueMap& map, int place) {
   return map.from().empty() ? place : map.from(place);

@@ -7,7 +7,7 @@
 #include "base/work_vector.h"
 #include "query/decimal/program.h"
 #include "query/merge/partial.h"
-#include "query/scan/accumulate/sums.h"
+#include "query/scan/group/grouper.h"
 #include "query/scan/selection.h"
 
 namespace shellcube::query::scan {
