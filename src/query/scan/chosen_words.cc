@@ -117,8 +117,12 @@ void ChosenWords::PutInBands(std::size_t band_tiles) {
   std::vector<Strip> left = std::exchange(strips_, {});
   for (std::uint32_t size = 0, end_tile = band_tiles; size < size_; end_tile += band_tiles) {
     for (Strip& rest : left) {
+      const std::uint32_t* own = tiles.get() + rest.begin;
       std::uint32_t count = 0;
-      while (rest.begin + count < rest.end && tiles[rest.begin + count] < end_tile) ++count;
+      for (const std::uint32_t step : {16, 1}) {
+        while (rest.begin + count + step <= rest.end && own[count + step - 1] < end_tile)
+          count += step;
+      }
       if (count == 0) continue;
       std::copy_n(&numbers[rest.begin], count, &numbers_[size]);
       std::copy_n(&tiles[rest.begin], count, &tiles_[size]);
@@ -130,12 +134,14 @@ void ChosenWords::PutInBands(std::size_t band_tiles) {
   }
 }
 
-std::vector<Block> ChosenWords::CutBlocks(std::size_t band_tiles,
-                                          std::vector<Strip>& strips) const {
+std::vector<Block> ChosenWords::CutBlocks(std::size_t band_tiles, std::vector<Strip>& strips,
+                                          std::vector<std::uint32_t>& ends) const {
   // Each block adds at most one strip, and all but a band's last are full.
   strips.reserve((2 * strips_.size()) + (rows_ / kHandedRows) + (size_ / kHandedWords) + 1);
+  ends.reserve(strips.capacity());
   std::vector<Block> blocks;
   blocks.reserve(strips.capacity());
+  const std::size_t rows_a_word = std::max(rows_ / size_, 1UZ);
   const Word* masks = masks_.get();
   std::size_t rows = 0;
   for (const auto [piece, begin, end] : strips_) {
@@ -150,21 +156,23 @@ std::vector<Block> ChosenWords::CutBlocks(std::size_t band_tiles,
                           .numbers = &numbers_[at],
                           .tiles = &tiles_[at],
                           .band = band,
-                          .chosen = masks + at});
+                          .chosen = masks + at,
+                          .chosen_ends = ends.data() + ends.size()});
         rows = 0;
       }
       Block& block = blocks.back();
       const std::size_t first = at;
       const std::size_t last = std::min<std::size_t>(end, at + kHandedWords - block.words);
       while (at < last && rows < kHandedRows) {
-        const std::size_t words = std::min(last - at, ((kHandedRows - rows) / 64) + 8);
+        const std::size_t words =
+            std::min({last - at, ((kHandedRows - rows) / rows_a_word) + 4, 2 * kHandedRows / 64});
         rows += fragment::CountBits(masks + at, words);
         at += words;
       }
       strips.emplace_back(piece, block.words, block.words + at - first);
       block.strips = {block.strips.data(), block.strips.size() + 1};
       block.words += at - first;
-      block.rows = rows;
+      ends.push_back(rows);
     }
   }
   for (std::size_t i = 1; i < blocks.size(); ++i) blocks[i - 1].next = &blocks[i];
@@ -179,7 +187,8 @@ Result<bool> ChosenWords::HandOn(bool in_bands, Take take) {
                : all_tiles;
   if (band_tiles < all_tiles) PutInBands(band_tiles);
   std::vector<Strip> strips;
-  const std::vector<Block> blocks = CutBlocks(band_tiles, strips);
+  std::vector<std::uint32_t> ends;
+  const std::vector<Block> blocks = CutBlocks(band_tiles, strips, ends);
   strips_.clear();
   size_ = rows_ = 0;
   for (const Block& block : blocks) {

@@ -35,8 +35,9 @@ class ChosenWords {
   std::size_t ListRows(std::uint32_t piece, std::size_t row);
   // Sorts the words by band, and cuts the strips where bands end.
   void PutInBands(std::size_t band_tiles);
-  // The blocks point into `strips`.
-  std::vector<Block> CutBlocks(std::size_t band_tiles, std::vector<Strip>& strips) const;
+  // The blocks point into `strips` and `ends`.
+  std::vector<Block> CutBlocks(std::size_t band_tiles, std::vector<Strip>& strips,
+                               std::vector<std::uint32_t>& ends) const;
   Status Check() const;
 
   Source& source_;

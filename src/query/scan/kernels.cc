@@ -346,20 +346,29 @@ bool TakeTwoLimbs(const Numbers& doubles, std::size_t n, int exponent, int bits,
   const auto too_large = hn::Set(kDoubles, std::ldexp(1.0, exponent + bits));
   const std::uint32_t* elements = doubles.elements;
   auto fit = hn::Not(hn::MaskFalse(kDoubles));
-  ForEachVector(doubles.values, n, 0, [&](Ints encoded, std::size_t at) HWY_ATTR {
-    if (elements != nullptr) {
-      encoded = hn::IfThenZeroElse(hn::Eq(LoadElements(elements + at), hn::Zero(kInts)), encoded);
-    }
-    const auto whole = Decode(encoded);
-    const auto high = hn::Add(whole, high_units);
-    const auto rest = hn::Sub(whole, hn::Sub(high, high_units));
-    const auto low = hn::Add(rest, low_units);
-    fit = hn::And(
-        fit, hn::And(hn::Eq(hn::Sub(low, low_units), rest), hn::Lt(hn::Abs(whole), too_large)));
-    hn::StoreU(hn::Sub(hn::BitCast(kInts, high), hn::BitCast(kInts, high_units)), kInts,
-               highs + at);
-    hn::StoreU(hn::Sub(hn::BitCast(kInts, low), hn::BitCast(kInts, low_units)), kInts, lows + at);
-  });
+  const auto take = [&]<bool kIsSure>(std::bool_constant<kIsSure>) HWY_ATTR {
+    ForEachVector(doubles.values, n, 0, [&](Ints encoded, std::size_t at) HWY_ATTR {
+      if (elements != nullptr) {
+        encoded = hn::IfThenZeroElse(hn::Eq(LoadElements(elements + at), hn::Zero(kInts)), encoded);
+      }
+      const auto whole = kIsSure ? hn::BitCast(kDoubles, encoded) : Decode(encoded);
+      const auto high = hn::Add(whole, high_units);
+      const auto rest = hn::Sub(whole, hn::Sub(high, high_units));
+      const auto low = hn::Add(rest, low_units);
+      if constexpr (!kIsSure) {
+        fit = hn::And(
+            fit, hn::And(hn::Eq(hn::Sub(low, low_units), rest), hn::Lt(hn::Abs(whole), too_large)));
+      }
+      hn::StoreU(hn::Sub(hn::BitCast(kInts, high), hn::BitCast(kInts, high_units)), kInts,
+                 highs + at);
+      hn::StoreU(hn::Sub(hn::BitCast(kInts, low), hn::BitCast(kInts, low_units)), kInts, lows + at);
+    });
+  };
+  // Such doubles are their own encodings, and have no bit outside the limbs.
+  const std::optional<Bounds> bounds = doubles.bounds;
+  const bool is_sure = bounds && bounds->low >= EncodeDouble(std::ldexp(0x1p52, exponent - bits)) &&
+                       bounds->high < EncodeDouble(hn::GetLane(too_large));
+  is_sure ? take(std::true_type()) : take(std::false_type());
   return hn::AllTrue(kDoubles, fit);
 }
 

@@ -14,6 +14,15 @@ using fragment::WordsFor;
 // While no more than one row in so many is NULL, listing those is quicker than dropping them.
 constexpr std::size_t kRowsABlank = 8;
 
+const std::uint32_t* CountStrips(const Block& block, const Word* mask) {
+  auto* ends = Take<std::uint32_t>(block.strips.size());
+  std::uint32_t rows = 0;
+  for (std::uint32_t* end = ends; const Strip& strip : block.strips) {
+    *end++ = rows += CountBits(mask + strip.begin, strip.end - strip.begin);
+  }
+  return ends;
+}
+
 bool IsNarrow(const SliceColumn& measure) {
   const auto is_wide = [](const SliceColumn::InPart& part) {
     return part.measure && part.measure->width == 8;
@@ -33,10 +42,10 @@ std::span<const std::uint16_t> ListBits(const Word* bits, std::size_t length) {
 }
 
 Selection::Selection(const Block& block, const Word* mask)
-    : block_(block), mask_(mask), strip_ends_(Take<std::uint32_t>(block.strips.size())) {
-  for (std::uint32_t* end = strip_ends_; const Strip& strip : block.strips) {
-    *end++ = size_ += CountBits(mask + strip.begin, strip.end - strip.begin);
-  }
+    : block_(block),
+      mask_(mask),
+      strip_ends_(mask == block.chosen ? block.chosen_ends : CountStrips(block, mask)),
+      size_(strip_ends_[block.strips.size() - 1]) {
   entities_ = Take<std::uint32_t>(size_);
   if (size_ == 0) return;
   if (size_ < FewRowsAWord() * block.words || block.source.is_of_entities) {
@@ -202,7 +211,13 @@ Numbers Selection::ReadNumbers(SliceColumn& measure, bool needs_values, bool as_
   Numbers read = IsNarrow(measure) ? ReadNarrow(measure) : ReadWide(measure, as_stored);
   if (as_stored || measure.divisor == 0) {
     read.bounds = measure.stored_bounds;
-  } else if (read.values == nullptr) {
+    return read;
+  }
+  const auto divided = [&](std::int64_t stored) {
+    return EncodeDouble(static_cast<double>(stored) / measure.divisor);
+  };
+  read.bounds = {divided(measure.stored_bounds->low), divided(measure.stored_bounds->high)};
+  if (read.values == nullptr) {
     auto* values = Take<std::int64_t>(size_);
     Scale(read.elements, size_, std::exchange(read.base, 0), 1, values);
     DivideToDoubles(values, size_, measure.divisor);

@@ -77,7 +77,7 @@ class Selection {
 
   const Block& block_;
   const Word* mask_;
-  std::uint32_t* strip_ends_;  // How many rows are chosen up to the end of each.
+  const std::uint32_t* strip_ends_;  // How many rows are chosen up to the end of each.
   std::size_t size_ = 0;
   std::uint32_t* rows_ = nullptr;      // In their pieces. Only if the chosen rows are few.
   std::uint32_t* entities_ = nullptr;  // With `rows_`, at first those that begin their tiles.

@@ -162,7 +162,7 @@ fragment::BlockReader& Source::ReaderOf(SliceColumn& column, const fragment::Col
 
 void Source::Fetch(SliceColumn& column, const Block& block,
                    void (*fetch)(const fragment::ChosenLines&)) {
-  const bool are_few = block.rows < FewRowsAWord() * block.words;
+  const bool are_few = block.chosen_ends[block.strips.size() - 1] < FewRowsAWord() * block.words;
   for (const Strip& strip : block.strips) {
     const fragment::ColumnView* view = RowsOf(column, pieces_[strip.piece].part);
     const void* data = view == nullptr ? nullptr : ReaderOf(column, *view, strip.piece).whole();
@@ -188,7 +188,6 @@ void Source::Read(SliceColumn& column, const Block& block, const Strip& strip, c
     Fetch(column, block, fragment::FetchNow);
     if (block.next != nullptr) Fetch(column, *block.next, fragment::FetchLater);
   }
-  fragment::FetchSome();
   const fragment::ColumnView& view = *RowsOf(column, pieces_[strip.piece].part);
   fragment::BlockReader* reader = &ReaderOf(column, view, strip.piece);
   stats.bytes_read += 64 * view.width * (strip.end - strip.begin);

@@ -113,7 +113,7 @@ struct Block {
   // The one that will follow, if that is known, and its chosen rows.
   const Block* next = nullptr;
   const Word* chosen = nullptr;
-  std::size_t rows = 0;
+  const std::uint32_t* chosen_ends = nullptr;  // How many they are, up to the end of each strip.
 };
 
 // Its methods throw Work::Stopped at damage, as fragment::BlockReader::Read does.

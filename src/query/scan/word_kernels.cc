@@ -25,6 +25,7 @@ using fragment::kTileEntities;
 using fragment::HWY_NAMESPACE::ChosenLanes;
 using fragment::HWY_NAMESPACE::Lanes;
 using fragment::HWY_NAMESPACE::LoadWidened;
+using fragment::HWY_NAMESPACE::MaskFromWord;
 using fragment::HWY_NAMESPACE::StoreChosen;
 using fragment::HWY_NAMESPACE::WordFromMask;
 
@@ -216,6 +217,18 @@ HWY_INLINE Word RowsInBits(const T* elements, Word wanted, const Word* bits) {
   return rows;
 }
 
+HWY_INLINE void MatchFirstSixteen(const ArrayWords& array, Word set, Word flip,
+                                  Word* HWY_RESTRICT masks) {
+  const Bytes table = hn::VecFromMask(kBytes, MaskFromWord(kBytes, set * 0x0001000100010001));
+  ForEachWord<std::uint8_t>(array, [=](std::size_t i, const std::uint8_t* elements) HWY_ATTR {
+    masks[i] &= flip ^ RowsWhere(elements, [table](Bytes some) HWY_ATTR {
+                  // A code past 15 gets its top bit set, and so looks up a zero.
+                  const Bytes at = hn::SaturatedAdd(some, hn::Set(kBytes, 0x70));
+                  return hn::MaskFromVec(hn::TableLookupBytesOr0(table, at));
+                });
+  });
+}
+
 void MatchCodes(const ArrayWords& array, const CodeBits& set, bool invert,
                 Word* HWY_RESTRICT masks) {
   const Word flip = invert ? ~Word{0} : 0;
@@ -224,6 +237,9 @@ void MatchCodes(const ArrayWords& array, const CodeBits& set, bool invert,
   std::array<Word, 8> small{};
   std::copy_n(array.width == 1 || set.screens == nullptr ? set.bits : set.screens, 8,
               small.begin());
+  if (array.width == 1 && small[0] < 1 << 16 && (small[1] | small[2] | small[3]) == 0) {
+    return MatchFirstSixteen(array, small[0], flip, masks);
+  }
   ByNarrowWidth(array.width, [&]<class T>(T) HWY_ATTR {
     ForEachWord<T>(array, [=](std::size_t i, const T* elements) HWY_ATTR {
       if constexpr (sizeof(T) == 1) {
@@ -463,7 +479,7 @@ std::size_t ChooseShuffled(const ArrayWords& array, const WordShuffle* shuffles,
                      : ShuffleAll<std::uint8_t, false>(array, shuffles, out, with_tile);
 }
 
-std::size_t FewRowsAWord() { return kPermutesBytes ? 3 : 6; }
+std::size_t FewRowsAWord() { return kPermutesBytes ? 3 : 5; }
 
 // It lists so many at a time, needed or not, so that the end of a word is predictable.
 template <std::size_t kStep>
@@ -626,11 +642,12 @@ HWY_EXPORT(DropEmptyWords);
 template <class T, class Out>
 void PickAs(const void* data, std::span<const std::uint32_t> rows, std::uint32_t first_row,
             Out* __restrict out) {
-  const auto* elements = static_cast<const T*>(data);
+  // The compiler would subtract for each row.
+  auto origin = reinterpret_cast<std::uintptr_t>(data) - (sizeof(T) * first_row);
+  asm("" : "+r"(origin));
   fragment::WhileFetching(rows.size(), [=](std::size_t i) {
-    Out element = elements[std::size_t{rows[i]} - first_row];
-    asm("" : "+r"(element));  // Keeps the compiler from making a gather of it.
-    out[i] = element;
+    out[i] = *reinterpret_cast<const T*>(origin + (sizeof(T) * rows[i]));
+    asm("" ::: "memory");  // Keeps the compiler from filling vectors a lane at a time.
   });
 }
 

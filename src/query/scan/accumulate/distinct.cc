@@ -13,8 +13,8 @@ namespace {
 
 // Each band counts and clears all its flags or bits, so there may be only so many bytes of them for
 // each pair. They must also stay in the cache.
-constexpr std::size_t kFlagBytesAPair = 8;
-constexpr std::size_t kMostFlagBytes = 64 << 10;
+constexpr std::size_t kFlagBytesAPair = 16;
+constexpr std::size_t kMostFlagBytes = 128 << 10;
 constexpr std::size_t kBitBytesAPair = 32;
 constexpr std::size_t kMostBitBytes = 512 << 10;
 // One pair in eight then loses its slot to another.
@@ -59,7 +59,9 @@ void DistinctCounts::Begin(const Groups& groups, Band band) {
 
 void DistinctCounts::AddEntities(const Groups& groups, const std::uint32_t* entities, Band band) {
   Begin(groups, band);
-  if ((counts_.size() << entity_bits_) >= 1UZ << 32) {
+  const std::size_t cells = counts_.size() << entity_bits_;
+  if (cells > kMostFlagBytes) Unflag();
+  if (cells >= 1UZ << 32) {
     for (const std::uint64_t pair : std::span(pairs_).first(std::exchange(waiting_, 0))) {
       wide_pairs_.push_back((pair >> entity_bits_ << 32) + band.first +
                             (pair % (1UZ << entity_bits_)));
@@ -74,6 +76,21 @@ void DistinctCounts::AddEntities(const Groups& groups, const std::uint32_t* enti
       {.low = entities, .high = groups.ids, .stride = 1U << entity_bits_, .first = band.first},
       groups.rows, &pairs_[waiting_]);
   waiting_ += groups.rows;
+  if (flags_ == 0 && cells > std::min(kFlagBytesAPair * waiting_, kMostFlagBytes)) return;
+  flags_ = cells;
+  marks_.resize(std::max(marks_.size(), cells));
+  // Setting a byte never waits for the last.
+  fragment::WhileFetching(
+      std::exchange(waiting_, 0),
+      [pairs = pairs_.data(), flags = marks_.data()](std::size_t i) { flags[pairs[i]] = 1; });
+}
+
+void DistinctCounts::Unflag() {
+  pairs_.resize(std::max(pairs_.size(), flags_));
+  for (std::uint32_t pair = 0; pair < flags_; ++pair) {
+    if (std::exchange(marks_[pair], 0) != 0) pairs_[waiting_++] = pair;
+  }
+  flags_ = 0;
 }
 
 void DistinctCounts::AddValues(const Groups& groups, const std::uint32_t* items, Band band) {
@@ -120,16 +137,11 @@ void DistinctCounts::CountInOrder(std::span<const std::uint32_t> pairs) {
 void DistinctCounts::EndBand() {
   if (!wide_pairs_.empty()) CountHashed(std::span(wide_pairs_), 32, slots_, counts_.data());
   wide_pairs_.clear();
+  if (std::exchange(flags_, 0) != 0) TakeFlags(marks_.data(), 1UZ << entity_bits_, counts_);
   if (waiting_ == 0) return;
   const std::span pairs(pairs_.data(), std::exchange(waiting_, 0));
   const std::size_t cells = counts_.size() << entity_bits_;
-  if (cells <= std::min(kFlagBytesAPair * pairs.size(), kMostFlagBytes)) {
-    // Setting a byte never waits for the last.
-    marks_.resize(std::max(marks_.size(), cells));
-    fragment::WhileFetching(pairs.size(),
-                            [pairs, flags = marks_.data()](std::size_t i) { flags[pairs[i]] = 1; });
-    TakeFlags(marks_.data(), 1UZ << entity_bits_, counts_);
-  } else if (cells / 8 <= std::min(kBitBytesAPair * pairs.size(), kMostBitBytes)) {
+  if (cells / 8 <= std::min(kBitBytesAPair * pairs.size(), kMostBitBytes)) {
     marks_.resize(std::max(marks_.size(), cells / 8));
     SetBitsOfBytes(pairs, marks_.data());
     TakeBits(marks_.data(), (1UZ << entity_bits_) / 8, counts_);

@@ -10,9 +10,9 @@
 
 namespace shellcube::query::scan {
 
-// A band's pairs of a group and an item wait until it ends. As its groups multiply, they are then
-// marked with a byte for each possible pair, or with a bit. After that they are put in the order of
-// their entities.
+// A band's pairs of a group and an item are marked with a byte for each possible pair, as soon as
+// they are enough to repay that. Otherwise they wait until the band ends, and are marked with a bit
+// or, among yet more groups, put in the order of their entities.
 class DistinctCounts {
  public:
   // The entities are of that band.
@@ -40,6 +40,8 @@ class DistinctCounts {
   };
 
   void CountInOrder(std::span<const std::uint32_t> pairs);
+  // Turns the bytes that are set back into pairs that wait.
+  void Unflag();
   void Begin(const Groups& groups, Band band);
   void AddWide(const Groups& groups, const std::uint32_t* items);
 
@@ -51,6 +53,7 @@ class DistinctCounts {
   int entity_bits_ = 0;
   WorkVector<std::uint32_t> pairs_;
   std::size_t waiting_ = 0;
+  std::size_t flags_ = 0;                 // The bytes in use. If there are any, no pair waits.
   WorkVector<std::uint64_t> wide_pairs_;  // In their place where that is too many bits.
   WorkVector<std::uint8_t> marks_;        // All 0 between bands.
   WorkVector<std::uint32_t> slots_;

@@ -22,7 +22,21 @@ using fragment::HWY_NAMESPACE::LoadWidened;
 
 // What so many rows add stays in the first-level cache.
 constexpr std::size_t kStepRows = 512;
-using LaneRows = std::array<std::uint64_t, kStepRows>;
+// Padded, so that the lanes of a row don't share a cache set.
+using LaneRoom = std::array<std::uint64_t, kStepRows + 72>;
+using LaneRows = const std::uint64_t*;
+
+// The same cells twice. With one pointer, the compiler spends an instruction on each address.
+struct Cells {
+  explicit Cells(std::uint64_t* cells) : read(cells), written(cells) { asm("" : "+r"(written)); }
+
+  const std::uint64_t* read;
+  std::uint64_t* written;
+};
+
+bool IsBareValues(const LaneTerm& term) {
+  return term.elements == nullptr && term.shift == 0 && term.constant == 0;
+}
 
 // Adds the term to `out`, or if there is a `start`, to that in its place.
 HWY_INLINE void PutTerm(const LaneTerm& term, std::size_t first, std::size_t rows,
@@ -47,6 +61,7 @@ HWY_INLINE void PutTerm(const LaneTerm& term, std::size_t first, std::size_t row
     }
   };
   const auto put = [&](auto added) HWY_ATTR {
+    if (start == 0) return each_vector(added);
     const auto before = hn::Set(d, start.value_or(0));
     if (start) return each_vector([&](auto row) HWY_ATTR { return hn::Add(added(row), before); });
     each_vector([&](auto row) HWY_ATTR { return hn::Add(added(row), hn::Load(d, out + row)); });
@@ -64,71 +79,70 @@ HWY_INLINE void PutTerm(const LaneTerm& term, std::size_t first, std::size_t row
 
 // Writes where each row's cell begins.
 template <std::size_t kLanes>
-HWY_INLINE void FindCells(const std::uint32_t* ids, std::size_t rows,
+HWY_INLINE void FindCells(const std::uint32_t* ids, std::size_t rows, std::size_t groups,
                           std::uint32_t* HWY_RESTRICT out) {
   const Lanes<std::uint32_t> d;
-  const auto turn = hn::And(hn::Iota(d, 0), hn::Set(d, kCellCopies - 1));
-  const auto copies = hn::Set(d, CellsFor(kCopiedGroups) - kCopiedGroups);
-#pragma GCC unroll 4
-  for (std::size_t row = 0; row < rows; row += hn::Lanes(d)) {
-    const auto id = hn::LoadU(d, ids + row);
-    const auto copied = hn::Or(hn::ShiftLeft<std::countr_zero(kCellCopies)>(id), turn);
-    hn::Store(hn::ShiftLeft<std::countr_zero(kLanes)>(hn::Min(copied, hn::Add(id, copies))), d,
-              out + row);
-  }
+  constexpr int kShift = std::countr_zero(kLanes);
+  const auto turn = hn::ShiftLeft<kShift>(hn::And(hn::Iota(d, 0), hn::Set(d, kCellCopies - 1)));
+  const auto copies = hn::Set(d, kLanes * (CellsFor(kCopiedGroups) - kCopiedGroups));
+  const auto each_vector = [&](auto cell_of) HWY_ATTR {
+    for (std::size_t row = 0; row < rows; row += 32) {
+      for (std::size_t i = 0; i < 32; i += hn::MaxLanes(d)) {
+        hn::Store(cell_of(hn::LoadU(d, ids + row + i)), d, out + row + i);
+      }
+    }
+  };
+  const auto copied = [&](auto id) HWY_ATTR {
+    return hn::Or(hn::ShiftLeft<std::countr_zero(kCellCopies) + kShift>(id), turn);
+  };
+  if (groups <= kCopiedGroups) return each_vector(copied);
+  each_vector([&](auto id) HWY_ATTR {
+    return hn::IfThenElse(hn::Lt(id, hn::Set(d, kCopiedGroups)), copied(id),
+                          hn::Add(hn::ShiftLeft<kShift>(id), copies));
+  });
 }
 
+// Adds as many lanes as a vector has, from `lane` on, of this row and the next.
 template <class D>
-HWY_INLINE void AddTo(D d, hn::Vec<D> more, std::uint64_t* cell) {
-  hn::StoreU(hn::Add(more, hn::LoadU(d, cell)), d, cell);
-}
-
-// Adds two lanes of as many rows as a vector has.
-template <class D>
-  requires(hn::MaxLanes(D()) == 2)
-HWY_INLINE void AddTransposed(D d, const LaneRows* lanes, std::size_t row, const std::uint32_t* at,
-                              std::uint64_t* cells) {
-  const auto a = hn::Load(d, &lanes[0][row]);
-  const auto b = hn::Load(d, &lanes[1][row]);
-  AddTo(d, hn::InterleaveLower(d, a, b), cells + at[row]);
-  AddTo(d, hn::InterleaveUpper(d, a, b), cells + at[row + 1]);
-}
-
-// The same for four.
-template <class D>
-  requires(hn::MaxLanes(D()) == 4)
-HWY_INLINE void AddTransposed(D d, const LaneRows* lanes, std::size_t row, const std::uint32_t* at,
-                              std::uint64_t* cells) {
-  const hn::Half<D> half;
-  for (const std::size_t pair : {row, row + 2}) {
-    const auto both = [&](std::size_t lane) HWY_ATTR {
-      return hn::Combine(d, hn::Load(half, &lanes[lane + 2][pair]),
-                         hn::Load(half, &lanes[lane][pair]));
-    };
-    const auto even = both(0);
-    const auto odd = both(1);
-    AddTo(d, hn::InterleaveLower(d, even, odd), cells + at[pair]);
-    AddTo(d, hn::InterleaveUpper(d, even, odd), cells + at[pair + 1]);
-  }
+HWY_INLINE void AddTwoRows(D d, const LaneRows* lanes, std::size_t lane, std::size_t row,
+                           const std::uint32_t* at, Cells cells) {
+  const hn::FixedTag<std::uint64_t, 2> two;
+  const auto every_other = [&](std::size_t first) HWY_ATTR {
+    if constexpr (hn::MaxLanes(D()) == 2) {
+      return hn::LoadU(d, lanes[first] + row);
+    } else {
+      return hn::Combine(d, hn::LoadU(two, lanes[first + 2] + row),
+                         hn::LoadU(two, lanes[first] + row));
+    }
+  };
+  const auto add = [&](auto more, std::size_t cell) HWY_ATTR {
+    hn::StoreU(hn::Add(more, hn::LoadU(d, cells.read + cell)), d, cells.written + cell);
+  };
+  const auto even = every_other(lane);
+  const auto odd = every_other(lane + 1);
+  add(hn::InterleaveLower(d, even, odd), at[row] + lane);
+  add(hn::InterleaveUpper(d, even, odd), at[row + 1] + lane);
 }
 
 template <std::size_t kLanes>
-HWY_INLINE void Scatter(const LaneRows* lanes, const std::uint32_t* ids, std::size_t rows,
-                        std::uint64_t* cells) {
+HWY_NOINLINE void Scatter(const std::array<LaneRows, kLanes>& all, const std::uint32_t* ids,
+                          std::size_t rows, std::size_t groups, std::uint64_t* cells) {
+  const std::array lanes = all;
   HWY_ALIGN std::array<std::uint32_t, kStepRows> at;  // NOLINT(*-member-init)
-  FindCells<kLanes>(ids, rows, at.data());
+  FindCells<kLanes>(ids, rows, groups, at.data());
   const hn::CappedTag<std::uint64_t, kLanes> d;
-  constexpr std::size_t kWidth = hn::MaxLanes(d);
+  const Cells both(cells);
   std::size_t row = 0;
-  for (fragment::Trickle trickle; row + 8 <= rows; row += 8) {
-    trickle.Fetch();
+  for (fragment::Trickle trickle; row + 16 <= rows; row += 16) {
+    trickle.Fetch<2>();
+    if constexpr (kLanes == 1) {
+#pragma GCC unroll 16
+      for (std::size_t i = 0; i < 16; ++i) cells[at[row + i]] += lanes[0][row + i];
+    } else {
 #pragma GCC unroll 8
-    for (std::size_t i = 0; i < 8; i += kWidth) {
-      for (std::size_t lane = 0; lane < kLanes; lane += kWidth) {
-        if constexpr (kWidth == 1) {
-          cells[at[row + i] + lane] += lanes[lane][row + i];
-        } else {
-          AddTransposed(d, lanes + lane, row + i, at.data(), cells + lane);
+      for (std::size_t i = 0; i < 16; i += 2) {
+        for (std::size_t lane = 0; lane < kLanes; lane += hn::MaxLanes(d)) {
+          AddTwoRows(d, lanes.data(), lane, row + i, at.data(), both);
         }
       }
     }
@@ -140,35 +154,48 @@ HWY_INLINE void Scatter(const LaneRows* lanes, const std::uint32_t* ids, std::si
 
 template <std::size_t kLanes>
 HWY_NOINLINE void AddToLanesOf(std::span<const LaneTerm> terms, const std::uint32_t* ids,
-                               std::size_t rows, std::uint64_t* cells) {
-  const auto is_constant = [](const LaneTerm& term) { return !term.elements && !term.shift; };
+                               std::size_t rows, std::size_t groups, std::uint64_t* cells) {
+  const auto varies = [](const LaneTerm& term) { return term.elements || term.shift; };
   std::array<std::optional<std::uint64_t>, kLanes> constants;
   constants.fill(0);
+  std::array<int, kLanes> varying{};
   for (const LaneTerm& term : terms) {
-    if (is_constant(term)) *constants[term.lane % kLanes] += term.constant;
+    varying[term.lane % kLanes] += varies(term) ? 1 : 0;
+    *constants[term.lane % kLanes] += varies(term) ? 0 : term.constant;
   }
-  HWY_ALIGN std::array<LaneRows, kLanes> lanes;  // NOLINT(*-member-init)
+  HWY_ALIGN std::array<LaneRoom, kLanes> room;  // NOLINT(*-member-init)
+  std::array<LaneRows, kLanes> lanes{};
+  for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    lanes[lane] = room[lane].data();
+    if (varying[lane] == 0)
+      std::fill_n(room[lane].data(), std::min(rows, kStepRows), *constants[lane]);
+  }
   for (std::size_t first = 0; first < rows; first += kStepRows) {
     const std::size_t some = std::min(kStepRows, rows - first);
     auto starts = constants;
     for (const LaneTerm& term : terms) {
-      if (is_constant(term)) continue;
+      if (!varies(term)) continue;
       const std::size_t lane = term.lane % kLanes;
-      PutTerm(term, first, some, std::exchange(starts[lane], {}), lanes[lane].data());
+      if (varying[lane] == 1 && starts[lane] == 0 && IsBareValues(term)) {
+        lanes[lane] = reinterpret_cast<LaneRows>(term.values + first);
+      } else {
+        PutTerm(term, first, some, std::exchange(starts[lane], {}), room[lane].data());
+      }
     }
-    for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      std::uint64_t* own = lanes[lane].data();
-      if (starts[lane]) std::fill_n(own, some, *starts[lane]);
-      if (ids == nullptr) cells[lane] += std::accumulate(own, own + some, 0UL);
+    if (ids != nullptr) {
+      Scatter(lanes, ids + first, some, groups, cells);
+      continue;
     }
-    if (ids != nullptr) Scatter<kLanes>(lanes.data(), ids + first, some, cells);
+    for (std::uint64_t* cell = cells; const LaneRows own : lanes) {
+      *cell++ += std::accumulate(own, own + some, 0UL);
+    }
   }
 }
 
 void AddToLanes(std::span<const LaneTerm> terms, const std::uint32_t* ids, std::size_t rows,
-                std::size_t lanes, std::uint64_t* cells) {
-  if (lanes == 1) return AddToLanesOf<1>(terms, ids, rows, cells);
-  lanes == 2 ? AddToLanesOf<2>(terms, ids, rows, cells) : AddToLanesOf<4>(terms, ids, rows, cells);
+                std::size_t groups, std::size_t lanes, std::uint64_t* cells) {
+  const auto add = lanes == 1 ? AddToLanesOf<1> : (lanes == 2 ? AddToLanesOf<2> : AddToLanesOf<4>);
+  add(terms, ids, rows, groups, cells);
 }
 
 }  // namespace shellcube::query::scan::HWY_NAMESPACE
@@ -193,7 +220,7 @@ void AddToLanes(std::span<const LaneTerm> terms, const std::uint32_t* ids, std::
       cells[kCellCopies * id] += counts[id] * terms[0].constant;
     }
   } else {
-    HWY_DYNAMIC_DISPATCH(AddToLanes)(terms, ids, rows, lanes, cells);
+    HWY_DYNAMIC_DISPATCH(AddToLanes)(terms, ids, rows, groups, lanes, cells);
   }
 }
 
