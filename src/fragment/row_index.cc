@@ -46,6 +46,9 @@ namespace {
 HWY_EXPORT(FindCode);
 
 constexpr double kMakingNsAByte = 1;
+// Making one takes at most so much for a moment, for which no statement is charged.
+constexpr std::size_t kMakingBytesARow = 32;
+constexpr std::size_t kCacheShare = 4;
 // Adding a word of a bitmap takes about as long as marking one row.
 constexpr std::size_t kRowsACommonCode = 64;
 
@@ -167,7 +170,8 @@ RowIndexes::OfLevel& RowIndexes::Find(ColumnId id) {
 
 std::shared_ptr<const RowIndex> RowIndexes::Get(ColumnId id, const LevelView& level,
                                                 std::span<const Fragment> fragments,
-                                                double saving_ns) {
+                                                double saving_ns,
+                                                absl::FunctionRef<bool()> may_read) {
   const Work::Outside shared;
   auto& [slot, unspent_ns] = Find(id);
   slot.Credit(cache::Worth(saving_ns));
@@ -175,8 +179,9 @@ std::shared_ptr<const RowIndex> RowIndexes::Get(ColumnId id, const LevelView& le
   const std::size_t level_bytes = level.width * RowsIn(fragments);
   const double price_ns = kMakingNsAByte * static_cast<double>(level_bytes);
   // An index is usually about twice as large as its level.
-  if ((unspent_ns += saving_ns) < price_ns || !slot.MakeRoom(2 * level_bytes) ||
-      unspent_ns.exchange(0) < price_ns) {
+  if ((unspent_ns += saving_ns) < price_ns ||
+      kMakingBytesARow * RowsIn(fragments) > cache::Limit() / kCacheShare || !may_read() ||
+      !slot.MakeRoom(2 * level_bytes) || unspent_ns.exchange(0) < price_ns) {
     return nullptr;
   }
   const auto made = std::make_shared<const RowIndex>(level, fragments);

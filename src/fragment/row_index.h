@@ -5,6 +5,7 @@
 
 #include <absl/base/thread_annotations.h>
 #include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <cstdint>
@@ -68,9 +69,10 @@ class RowIndexes {
   static constexpr std::size_t kLeastRows = 1 << 14;
 
   // Notes what an index would save. It gives null until that adds up to the cost of making one, and
-  // while the cache has no room. It throws as BlockReader::Read does.
+  // while the cache has no room or `may_read` says no. It throws as BlockReader::Read does.
   std::shared_ptr<const RowIndex> Get(ColumnId id, const LevelView& level,
-                                      std::span<const Fragment> fragments, double saving_ns);
+                                      std::span<const Fragment> fragments, double saving_ns,
+                                      absl::FunctionRef<bool()> may_read);
 
  private:
   struct OfLevel {

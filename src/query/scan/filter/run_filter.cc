@@ -42,6 +42,14 @@ void MatchMask(const Word* __restrict passing, std::span<const std::uint32_t> nu
   for (std::size_t i = 0; i < count; ++i) masks[i] &= passing[numbers[i]] ^ flip;
 }
 
+bool IsCached(const fragment::Run& run, ColumnId column) {
+  std::vector<std::uint32_t> fragments(run.fragments().size());
+  std::ranges::iota(fragments, 0);
+  std::vector<std::string_view> missing;
+  run.ListMissing(column, fragments, missing);
+  return missing.empty();
+}
+
 Verdict Opposite(Verdict verdict) { return static_cast<Verdict>(2 - std::to_underlying(verdict)); }
 
 // Calls use(block, mask) for so few words at a time that any of their rows can be a Selection.
@@ -122,7 +130,12 @@ bool RunFilter::UseIndex(Source& source, std::size_t part, const RunFilter& whol
   const double likely_ns = std::min(kListedRowNs * likely_rows,
                                     kBitmapWordNs * words * static_cast<double>(codes.size()));
   if (likely_ns >= spared_ns) return false;
-  const auto index = run.indexes()->Get(column_->id, level, run.fragments(), spared_ns - likely_ns);
+  // Making an index mustn't wait for a disk.
+  const auto is_in_memory = [&] {
+    return source.entities.has_parts == nullptr || IsCached(run, column_->id);
+  };
+  const auto index =
+      run.indexes()->Get(column_->id, level, run.fragments(), spared_ns - likely_ns, is_in_memory);
   if (!index) return false;
   const auto [rows, listed_rows, bitmaps] = index->Measure(codes);
   const double marking_ns = (kListedRowNs * static_cast<double>(listed_rows)) +
