@@ -1,7 +1,7 @@
 # One scan, on unpacked blocks
 
 [The plan](one-store.md) was to halve what `hard` costs the nodes, by scanning unpacked tiles with node-wide codes. A prototype had taken 0.6 to 0.75 of 0.3.1's time on a Xeon.
-[The manual](../docs/internals/scans.md) describes what was built.
+[The manual](../docs/internals/scans.md) describes what was built. [A later entry](avx2-scans.md) replaces its masks by indexes, and builds the shared lanes that are rejected here.
 
 **The aim is not met.** Against the scan that it replaces, which took about 0.9 of 0.3.1's time, the new one takes 0.86 on day one and 1.13 at the year's end. It was kept for what comes with it:
 71 bytes a fact on disk, checksums for each block, and reads that can be queued for each disk.
