@@ -34,11 +34,13 @@ class Backend final : public gateway::Waiter {
   const std::shared_ptr<bool> is_woken_ = std::make_shared<bool>();
 };
 
-// SELECT key, count(*), sum(cost), max(cost) or count(DISTINCT person) ... GROUP BY key
+// SELECT key, count(*), sum(cost), max(cost) or count(DISTINCT person) ... [WHERE code = C] GROUP
+// BY key
 struct Question {
   std::string_view key;
   int Fact::* field = nullptr;
   bool counts_people = false;
+  int code = 0;
 };
 using Rows = std::map<std::string, std::array<std::int64_t, 3>>;
 
@@ -47,6 +49,7 @@ Question AnyQuestion() {
       {{"night", &Fact::night}, {"site", &Fact::site}, {"code", &Fact::code}}};
   Question question = AnyOf(kQuestions);
   question.counts_people = OneIn(3);
+  if (OneIn(2)) question.code = 1 + Below(kCodes);
   return question;
 }
 
@@ -61,6 +64,12 @@ pb::Cuboid CuboidOf(const Question& question, const gateway::TableView& table) {
   };
   pb::Cuboid cuboid;
   refer(cuboid.add_keys(), question.key);
+  if (question.code != 0) {
+    pb::Expr& filter = *cuboid.mutable_filter();
+    filter.set_op(pb::Expr::IN_SET);
+    refer(filter.add_args(), "code");
+    for (int end = 0; end < 2; ++end) filter.mutable_set()->add_bounds(question.code);
+  }
   pb::GroupingSet& set = *cuboid.add_sets();
   set.add_keys(0);
   using pb::Aggregate;
@@ -95,6 +104,7 @@ Rows Expected(const Question& question, const std::vector<Fact>& facts) {
   Rows rows;
   std::set<std::pair<int, int>> people;
   for (const Fact& fact : facts) {
+    if (question.code != 0 && fact.code != question.code) continue;
     auto& [count, sum, third] = rows[std::to_string(fact.*question.field)];
     ++count;
     sum += fact.cost;
@@ -185,6 +195,7 @@ Status Analysts::Query(const gateway::ViewPtr& view, bool scans) {
                      view->state().version(), request.named_release(),
                      pb::QueryPath_Name(reply.path()), Print(rows), Print(expected)));
   }
+  spdlog::debug("an answer came from {}", pb::QueryPath_Name(reply.path()));
   ++report->answers;
   return {};
 }
@@ -203,7 +214,7 @@ void Analysts::CheckEpochIsKnown() {
 bool Analysts::IsEpochOwed() const {
   const auto is_up = [&](std::uint32_t id) {
     const Machine& node = world_.nodes[id];
-    return node.is_running() && !node.disk.is_slow() && auto(node.is_ready)();
+    return node.is_running() && node.disk.is_well() && auto(node.is_ready)();
   };
   const auto can_be_read = [&](const auto& witnesses) {
     return witnesses.empty() ||

@@ -29,9 +29,9 @@ Faults::Faults(World& world, Referee& referee) : world_(world), referee_(referee
   while (kinds_.size() < 2) {
     for (const Kind kind :
          {&Faults::Kill, &Faults::Pause, &Faults::Isolate, &Faults::Partition, &Faults::SlowLinks,
-          &Faults::SlowDisk, &Faults::KillNodes, &Faults::PauseNodes, &Faults::KillAll,
-          &Faults::SpoilDisk, &Faults::StopCatalog, &Faults::RewindCatalog, &Faults::Revive,
-          &Faults::EmptyCatalog}) {
+          &Faults::SlowDisk, &Faults::FillDisks, &Faults::BreakDisk, &Faults::FlipBits,
+          &Faults::KillNodes, &Faults::PauseNodes, &Faults::KillAll, &Faults::SpoilDisk,
+          &Faults::StopCatalog, &Faults::RewindCatalog, &Faults::Revive, &Faults::EmptyCatalog}) {
       if (OneIn(3)) kinds_.push_back(kind);
     }
   }
@@ -172,6 +172,28 @@ Faults::Mend Faults::SlowDisk(Machine& /*victim*/) {
   Machine& node = AnyOf(world_.nodes);
   spdlog::warn("FAULT: {} has slow disks", node.host.name);
   return node.disk.SlowDown(Between(100ms, 20s));
+}
+
+Faults::Mend Faults::FillDisks(Machine& /*victim*/) {
+  std::vector<Mend> mends;
+  for (Machine* node : SomeNodes()) {
+    spdlog::warn("FAULT: {} has full disks", node->host.name);
+    mends.push_back(node->disk.Fill(OneIn(2) ? 0 : Below(20'000)));
+  }
+  return Together(std::move(mends));
+}
+
+Faults::Mend Faults::BreakDisk(Machine& /*victim*/) {
+  Machine& node = AnyOf(world_.nodes);
+  const std::string disk = AnyOf(node.member.disks);
+  spdlog::warn("FAULT: {} fails", disk);
+  return node.disk.Break(disk);
+}
+
+Faults::Mend Faults::FlipBits(Machine& /*victim*/) {
+  for (int files = 1 + Below(10); files > 0; --files)
+    referee_.DamageFile(world_.nodes[AnyOf(old_disks_).first]);
+  return [] {};
 }
 
 Faults::Mend Faults::KillNodes(Machine& /*victim*/) {

@@ -47,6 +47,9 @@ class Faults {
   Mend Partition(Machine& victim);
   Mend SlowLinks(Machine& victim);
   Mend SlowDisk(Machine& victim);
+  Mend FillDisks(Machine& victim);
+  Mend BreakDisk(Machine& victim);
+  Mend FlipBits(Machine& victim);
   Mend KillNodes(Machine& victim);
   Mend PauseNodes(Machine& victim);
   Mend KillAll(Machine& victim);

@@ -11,6 +11,7 @@
 namespace shellcube::simulate {
 
 inline constexpr const char* kTable = "visits";
+inline constexpr int kCodes = 3;
 
 struct Fact {
   int person = 0;

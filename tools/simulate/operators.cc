@@ -7,6 +7,8 @@
 #include <fstream>
 
 #include "cluster/placement/membership.h"
+#include "cluster/transfer/optimize.h"
+#include "cluster/transfer/shape_logs.h"
 #include "load/commit/tables.h"
 #include "load/erasure/erase.h"
 #include "load/load.h"
@@ -27,7 +29,6 @@ time = ["night integer"]
 place = ["site text"]
 diagnosis = ["code integer"]
 )";
-constexpr int kCodes = 3;
 
 std::string BatchOf(int night) { return std::format("night-{}", night); }
 
@@ -69,15 +70,16 @@ void Operators::Give(Machine& machine, const Command& command) {
   };
   for (Status outcome; !(outcome = world_.RunCommand(machine, run)); Sleep(Between(100ms, 5s))) {
     spdlog::info("'{}' failed: {}", command.name, outcome.error().cause);
-    Require(load::IsPassing(outcome.error()), "'{}' failed for good, with {}: {}", command.name,
-            outcome.error().sqlstate, outcome.error().cause);
+    Require(load::IsPassing(outcome.error()) || outcome.error().Is(code::kDiskFull),
+            "'{}' failed for good, with {}: {}", command.name, outcome.error().sqlstate,
+            outcome.error().cause);
   }
   ++report->commands;
   command.afterwards();
 }
 
 Operators::Command Operators::AnyCommand() {
-  switch (Below(10)) {
+  switch (Below(11)) {
     case 0:
     case 1:
       return Withdraw();
@@ -89,6 +91,8 @@ Operators::Command Operators::AnyCommand() {
       return ChangeReleases();
     case 5:
       return ChangeNodes();
+    case 6:
+      return Optimize();
     default:
       return Load();
   }
@@ -207,6 +211,19 @@ Operators::Command Operators::ChangeReleases() {
               },
           .is_done = [=](const Model& model) { return model.releases.contains(name); },
           .afterwards = [=, this] { releases_.push_back(name); }};
+}
+
+Operators::Command Operators::Optimize() {
+  const auto run = [id = TableId{table_.id()}](const Session& session) {
+    const cluster::OptimizeOptions options{
+        .change = session.Options("new cuboids", id, pb::TABLE_LOCK_LEARN),
+        .needs_repair = [] { return false; },
+        .on_round = [](const auto&) {}};
+    const auto log = cluster::CollectShapes(session.config, session.cluster.network(), id);
+    cluster::OptimizeProgress progress;
+    return NoEpoch(cluster::Optimize(session.cluster, options, log.shapes, progress));
+  };
+  return {.name = "optimize", .run = run};
 }
 
 Operators::Command Operators::ChangeNodes() {

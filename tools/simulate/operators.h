@@ -38,6 +38,7 @@ class Operators {
   Command Retract(const load::Retractee& what, const std::function<bool(const Fact&)>& matches);
   Command ChangeReleases();
   Command ChangeNodes();
+  Command Optimize();
   int TakeNight();
 
   World& world_;

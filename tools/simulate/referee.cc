@@ -67,6 +67,18 @@ void Referee::PutBack(Machine& node, const Disk::Files& copy, std::string_view p
   }
 }
 
+void Referee::DamageFile(Machine& node) {
+  std::vector<std::string> paths;
+  for (const auto& [path, contents] : node.disk.durable()) {
+    if (NameAt(path) && !contents->is_damaged && !contents->bytes.empty()) paths.push_back(path);
+  }
+  if (paths.empty()) return;
+  const std::string& path = AnyOf(paths);
+  spdlog::warn("FAULT: {} is damaged", path);
+  node.disk.FlipBit(path);
+  copies_[NameAt(path)->digest].destroyed.insert(node.member.id);
+}
+
 std::string Referee::Disorder() const {
   const auto& [root, state] = latest().snapshot;
   std::set<std::pair<std::uint32_t, Digest>> listed;
@@ -152,7 +164,8 @@ const Disk::Contents* Referee::Find(std::uint32_t node, const Digest& file) cons
   if (copies == copies_.end() || !copies->second.names.contains(node)) return nullptr;
   const Disk::Files& files = world_.nodes[node].disk.durable();
   for (const std::string& name : copies->second.names.at(node)) {
-    if (const auto found = files.find(name); found != files.end()) return found->second.get();
+    const auto found = files.find(name);
+    if (found != files.end() && !found->second->is_damaged) return found->second.get();
   }
   return nullptr;
 }

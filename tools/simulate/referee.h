@@ -42,6 +42,8 @@ class Referee {
 
   // Makes what a stopped node has under `prefix` as it is in `copy`, and excuses what that loses.
   void PutBack(Machine& node, const Disk::Files& copy, std::string_view prefix);
+  // The same for one of the node's stored files, if it has any.
+  void DamageFile(Machine& node);
 
   // How the disks differ from what the latest version says, or nothing.
   [[nodiscard]] std::string Disorder() const;

@@ -55,6 +55,40 @@ std::function<void()> Disk::SlowDown(Time longest_sync) {
   };
 }
 
+std::function<void()> Disk::Fill(std::uint64_t free_bytes) {
+  capacity_ = UsedBytes() + free_bytes;
+  return [this] { capacity_.reset(); };
+}
+
+std::function<void()> Disk::Break(std::string folder) {
+  broken_ = std::move(folder);
+  return [this] { broken_.clear(); };
+}
+
+// Old copies of the disk share its contents, and must stay as they were.
+void Disk::FlipBit(const std::string& file) {
+  const auto damaged = std::make_shared<Contents>(*durable_.at(file));
+  AnyOf(damaged->bytes) ^= static_cast<char>(1 << Below(8));
+  damaged->is_damaged = true;
+  if (Find(file) == durable_[file]) files_[file] = damaged;
+  durable_[file] = damaged;
+}
+
+std::uint64_t Disk::UsedBytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& [name, contents] : files_) bytes += contents->bytes.size();
+  return bytes;
+}
+
+std::uint64_t Disk::FreeBytes() const {
+  return capacity_ ? *capacity_ - std::min(*capacity_, UsedBytes()) : 1ULL << 36;
+}
+
+Status Disk::CheckWorks(const Path& path) const {
+  if (broken_.empty() || !path.native().starts_with(broken_)) return {};
+  return Fail(code::kIo, "the disk is broken");
+}
+
 void Disk::PutBack(const Files& copy, std::string_view prefix) {
   const auto is_inside = [&](const auto& file) { return file.first.starts_with(prefix); };
   std::erase_if(durable_, is_inside);
@@ -68,6 +102,7 @@ std::shared_ptr<Disk::Contents> Disk::Find(std::string_view file) const {
 }
 
 Result<std::shared_ptr<Disk::Contents>> Disk::Open(const Path& file) const {
+  SC_TRY(CheckWorks(file));
   if (auto contents = Find(file.native())) return contents;
   return Fail(code::kNotFound, "there is no file " + file.native());
 }
@@ -84,6 +119,7 @@ void Disk::Sync(Contents& contents) const {
 }
 
 Result<std::vector<Disk::Entry>> Disk::List(const Path& folder) {
+  SC_TRY(CheckWorks(folder));
   const std::string prefix = folder.native() + '/';
   std::vector<Entry> entries;
   for (auto file = files_.lower_bound(prefix);
@@ -99,10 +135,12 @@ Result<std::vector<Disk::Entry>> Disk::List(const Path& folder) {
 }
 
 Result<Disk::Space> Disk::Measure(const Path& /*folder*/) {
-  return Space{.free_bytes = 1ULL << 36};
+  return Space{.free_bytes = FreeBytes()};
 }
 
 Status Disk::Write(const Path& file, std::string_view bytes) {
+  SC_TRY(CheckWorks(file));
+  if (bytes.size() > FreeBytes()) return Fail(code::kDiskFull, "the disk is full");
   const auto contents = Create(file);
   contents->bytes = bytes;
   Sync(*contents);
@@ -116,11 +154,13 @@ Status Disk::Rename(const Path& from, const Path& to) {
 }
 
 Status Disk::Remove(const Path& file) {
+  SC_TRY(CheckWorks(file));
   Record({.from = file});
   return {};
 }
 
 Status Disk::SyncFolder(const Path& folder) {
+  SC_TRY(CheckWorks(folder));
   Reach(Moment::kSync);
   AwaitSync();
   for (Edit& edit : std::exchange(unsynced_, {})) {

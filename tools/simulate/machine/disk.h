@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,7 @@ class Disk final : public store::FileSystem {
   struct Contents {
     std::string bytes;
     bool is_synced = false;
+    bool is_damaged = false;
   };
   using Files = std::map<std::string, std::shared_ptr<Contents>, std::less<>>;
 
@@ -45,9 +47,15 @@ class Disk final : public store::FileSystem {
   Result<Digest> DigestOnDisk(const Path& file) override;
   Result<Bytes> Spill(const Path& folder, std::string_view bytes) override;
 
-  // Gives the function that ends that.
+  void FlipBit(const std::string& file);
+  // Each of these gives the function that ends it.
   std::function<void()> SlowDown(Time longest_sync);
-  [[nodiscard]] bool is_slow() const { return longest_sync_ > kUsualSync; }
+  std::function<void()> Fill(std::uint64_t free_bytes);
+  std::function<void()> Break(std::string folder);
+  [[nodiscard]] std::uint64_t FreeBytes() const;
+  [[nodiscard]] bool is_well() const {
+    return longest_sync_ == kUsualSync && !capacity_ && broken_.empty();
+  }
 
   // Told of each name that has durably come or gone.
   std::function<void(const std::string& file)> on_durable = [](const std::string&) {};
@@ -62,12 +70,16 @@ class Disk final : public store::FileSystem {
   };
 
   [[nodiscard]] Result<std::shared_ptr<Contents>> Open(const Path& file) const;
+  [[nodiscard]] Status CheckWorks(const Path& path) const;
+  [[nodiscard]] std::uint64_t UsedBytes() const;
   void Record(Edit edit) { unsynced_.emplace_back(std::move(edit)).ApplyTo(files_); }
   void MakeDurable(const Edit& edit);
   void AwaitSync() const { Wait(this, Now() + Between(longest_sync_ / 30, longest_sync_)); }
 
   static constexpr Time kUsualSync = 3ms;
   Time longest_sync_ = kUsualSync;
+  std::optional<std::uint64_t> capacity_;
+  std::string broken_;
   Files files_;
   Files durable_;
   std::vector<Edit> unsynced_;

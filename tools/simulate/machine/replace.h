@@ -3,7 +3,18 @@
 
 #include <dlfcn.h>
 
+#include <cerrno>
+
 #include "simulate/machine/scheduler.h"
+
+namespace shellcube::simulate {
+
+inline int Refuse(int number) {
+  errno = number;
+  return -1;
+}
+
+}  // namespace shellcube::simulate
 
 // The body that follows serves simulated threads. Any other caller gets the library's own function.
 #define SC_REPLACE_IF(condition, Return, name, parameters, arguments)                           \

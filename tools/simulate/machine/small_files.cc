@@ -28,17 +28,12 @@ bool IsOurs(std::string_view path) {
          path.starts_with("/sys/");
 }
 
-int Absent() {
-  errno = ENOENT;
-  return -1;
-}
-
 }  // namespace
 
 SC_REPLACE_IF(IsOurs(path), int, open, (const char* path, int flags, mode_t mode),
               (path, flags, mode)) {
   auto contents = (flags & O_CREAT) != 0 ? OwnDisk().Create(path) : OwnDisk().Find(path);
-  if (!contents && (flags & O_DIRECTORY) == 0) return Absent();
+  if (!contents && (flags & O_DIRECTORY) == 0) return Refuse(ENOENT);
   open_files[next_descriptor] = {path, std::move(contents)};
   return next_descriptor++;
 }
@@ -54,23 +49,24 @@ SC_REPLACE_IF(IsOurs(file), ssize_t, read, (int file, char* bytes, size_t most),
 }
 SC_REPLACE_IF(IsOurs(file), ssize_t, write, (int file, const char* bytes, size_t count),
               (file, bytes, count)) {
+  if (count > OwnDisk().FreeBytes()) return Refuse(ENOSPC);
   open_files.at(file).contents->bytes.append(bytes, count);
   return static_cast<ssize_t>(count);
 }
 SC_REPLACE_IF(IsOurs(file), int, fsync, (int file), (file)) {
   const OpenFile& open = open_files.at(file);
-  if (!open.contents) return OwnDisk().SyncFolder(open.path) ? 0 : Absent();
+  if (!open.contents) return OwnDisk().SyncFolder(open.path) ? 0 : Refuse(EIO);
   return OwnDisk().Sync(*open.contents), 0;
 }
 
 SC_REPLACE_IF(IsOurs(path), int, access, (const char* path, int mode), (path, mode)) {
-  return OwnDisk().Find(path) ? 0 : Absent();
+  return OwnDisk().Find(path) ? 0 : Refuse(ENOENT);
 }
 SC_REPLACE_IF(IsOurs(from), int, rename, (const char* from, const char* to), (from, to)) {
-  return OwnDisk().Rename(from, to) ? 0 : Absent();
+  return OwnDisk().Rename(from, to) ? 0 : Refuse(EIO);
 }
 SC_REPLACE_IF(IsOurs(path), int, unlink, (const char* path), (path)) {
-  return OwnDisk().Remove(path) ? 0 : Absent();
+  return OwnDisk().Remove(path) ? 0 : Refuse(EIO);
 }
 SC_REPLACE_IF(IsOurs(path), int, mkdir, (const char* path, mode_t mode), (path, mode)) { return 0; }
 

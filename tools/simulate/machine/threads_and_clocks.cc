@@ -40,11 +40,6 @@ Time Read(clockid_t clock) {
   return Now() + (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE ? kCalendarOffset : 0s);
 }
 
-int Refuse(int number) {
-  errno = number;
-  return -1;
-}
-
 bool TryLock(pthread_mutex_t* mutex) {
   auto& state = mutex->__data;
   auto* const self = reinterpret_cast<decltype(state.__list.__next)>(CurrentThread());
