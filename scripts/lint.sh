@@ -15,17 +15,7 @@ check() {
   echo "== $1"
   "${@:2}" || failed+=("$1")
 }
-# The folders' order is the one in which CMakeLists.txt adds them.
-layers() {
-  local later status=0
-  later=$(tr '\n' ' ' < CMakeLists.txt | sed -E 's/.*foreach\(folder ([^)]*)\).*/\1/' | xargs)
-  for folder in $later; do
-    later=${later#*"$folder"}
-    grep -rnE "^#include \"(${later// /|})/" "src/$folder" && status=1
-  done
-  return $status
-}
-check includes layers
+check includes python tools/lint/layers.py
 check clang-format clang-format --dry-run --Werror "${sources[@]}"
 check ruff-format ruff format --check --quiet .
 check ruff ruff check --quiet .
