@@ -1,5 +1,6 @@
 """Cuboids that are learned from queries give what scans do, whatever happens to the table."""
 
+import contextlib
 import datetime
 import random
 
@@ -91,11 +92,31 @@ def check(cluster, seed, gateway=0):
         return hits() - before
 
 
-def check_until_caught_up(cluster, seed):
-    """As `check`, first while the cuboids may lag a change, when fewer answers can use them."""
-    assert check(cluster, seed) > 0
+@contextlib.contextmanager
+def without_controllers(cluster):
+    """Cuboids then lag until `optimize` gives them their batches."""
+    names = [member["name"] for member in cluster.status()["controllers"]]
+    cluster.run("down", "--name", *names)
+    yield
+    cluster.start(*names)
+
+
+def check_once_caught_up(cluster, seed):
     wait_until(lambda: cluster.status()["cuboids_behind"] == 0, what="the cuboids")
     return check(cluster, seed)
+
+
+def check_until_caught_up(cluster, seed, *batch):
+    """Loads the batch, and checks while the cuboids lack it, while they gain it, and afterwards."""
+    with without_controllers(cluster):
+        load(cluster, *batch)
+        assert cluster.status()["cuboids_behind"] > 0
+        suited = sum("DISTINCT" not in sql for sql in questions(seed))
+        used = check(cluster, seed)
+        print("LAG", used, suited)
+        assert used > suited / 2 > 20
+    assert check(cluster, seed) > suited / 2
+    return check_once_caught_up(cluster, seed)
 
 
 def ids(cluster):
@@ -148,13 +169,11 @@ def test_the_view_hides_columns_that_a_user_may_not_read(learned):
 
 def test_batches_columns_and_layouts_keep_them(learned):
     before = ids(learned)
-    load(learned, "second", 9000)
-    assert check_until_caught_up(learned, 3) > 50
+    assert check_until_caught_up(learned, 3, "second", 9000) > 50
     path = learned.folder / "altered.toml"
     path.write_text(schema(', "extra integer"', 'fragment_by = ["drug"]'))
     learned.run("alter", path)
-    load(learned, "third", 500, ["extra"])
-    assert check_until_caught_up(learned, 4) > 50
+    assert check_until_caught_up(learned, 4, "third", 500, ["extra"]) > 50
     assert ids(learned) == before
 
 
@@ -165,7 +184,8 @@ def test_erasures_reach_them_and_optimize_brings_back_extremes(learned):
     assert ids(learned) == before
     extremes = "SELECT count(*) FROM shellcube.cuboids WHERE aggregates LIKE '%min(%'"
     assert learned.query(extremes) == [(0,)]
-    assert check_until_caught_up(learned, 5) > 30
+    assert check(learned, 5) > 30  # Only cuboids of people may lag.
+    assert check_once_caught_up(learned, 5) > 30
     optimize(learned)
     assert learned.query(extremes) != [(0,)]
     assert check(learned, 6) > 50
@@ -224,8 +244,7 @@ def test_a_batch_reaches_them_while_one_of_their_holders_is_dead(make_cluster):
     optimize(cluster)
     held = cluster.folder.glob("data/node-*/disk-0/files-v1/1-2-1???-*")
     cluster.kill(min(path.parts[-4] for path in held))
-    load(cluster, "night", 3000)
-    assert check_until_caught_up(cluster, 1) > 50
+    assert check_until_caught_up(cluster, 1, "night", 3000) > 50
     assert check(cluster, 2) > 50
 
 
@@ -249,6 +268,5 @@ def test_an_upgrade_keeps_them_and_their_log(make_cluster):
     cluster.up()
     assert ids(cluster) == before
     assert optimize(cluster).stdout.endswith(logged)
-    load(cluster, "night", 3000)
-    assert check_until_caught_up(cluster, 1) > 50
+    assert check_until_caught_up(cluster, 1, "night", 3000) > 50
     assert check(cluster, 2) > 50

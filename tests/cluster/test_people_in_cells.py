@@ -4,10 +4,14 @@ import contextlib
 import datetime
 import os
 import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import duckdb
 import pytest
 from test_cuboid_builds import finish, held, reaches
+from test_learned_cuboids import without_controllers
 
 from harness import wait_until
 
@@ -57,7 +61,11 @@ class Visits:
         cluster.create(SCHEMA)
         self.load(150_000)
 
-    def load(self, rows, *words, days=range(DAYS), consent="person % 3"):
+    def load(self, rows, *words, **options):
+        self.cluster.run("load", *words, *self.write(rows, **options))
+
+    def write(self, rows, days=range(DAYS), consent="person % 3"):
+        """Gives DuckDB a batch, and returns the arguments for loading it."""
         batch, salt = f"b{self.loads}", self.chance.randrange(10**9)
         self.loads += 1
 
@@ -80,7 +88,7 @@ class Visits:
         verb = "INSERT INTO visits" if self.batches else "CREATE TABLE visits AS"
         self.oracle.execute(f"{verb} SELECT *, '{batch}' AS batch FROM '{path}'")
         self.batches.append(batch)
-        self.cluster.run("load", "--table", "visits", "--batch", batch, *words, path)
+        return ["--table", "visits", "--batch", batch, path]
 
     def night(self):
         self.load(15_000, days=range(DAYS, DAYS + 200))
@@ -184,13 +192,13 @@ class Visits:
     def start_optimize(self):
         return self.cluster.spawn("optimize", "--table", "visits")
 
-    @contextlib.contextmanager
     def without_controllers(self):
-        """Only `optimize` then gives cuboids their batches."""
-        names = [member["name"] for member in self.cluster.status()["controllers"]]
-        self.cluster.run("down", "--name", *names)
-        yield
-        self.cluster.start(*names)
+        return without_controllers(self.cluster)
+
+
+def cuboids_first(kinds="all"):
+    """Loads then commit those cuboids' cells with their own."""
+    return mock.patch.dict(os.environ, SHELLCUBE_CUBOIDS_FIRST=kinds)
 
 
 def rounded(value):
@@ -300,6 +308,64 @@ def test_a_load_leaves_them_behind_and_totals_still_serve(visits):
     visits.compare_once_caught_up()
 
 
+def test_a_load_can_commit_their_cells_with_its_own_and_those_that_they_lacked(visits):
+    with visits.without_controllers():
+        visits.late_facts()
+        for load in visits.night, visits.correct, visits.replace_by:
+            with cuboids_first():
+                load()
+            assert visits.cluster.status()["cuboids_behind"] == 0
+            visits.compare_once_caught_up()
+
+
+def test_a_large_load_counts_people_first_only_while_the_nodes_have_queries(make_cluster):
+    visits = learned(make_cluster(nodes=3, disks=1, options=["--threads", 1]), seed=2)
+    cuboids = visits.cluster.query("SELECT count(*) FROM shellcube.cuboids")
+    has_ended = threading.Event()
+
+    def keep_busy():
+        with visits.session("off") as session:
+            while not has_ended.is_set():
+                session.execute("SELECT count(*) FROM visits WHERE sin(pad) > cos(cost + pad % 7)")
+
+    def leaves_them_behind(rows):
+        visits.load(rows)
+        return [(visits.cluster.status()["cuboids_behind"],)] == cuboids
+
+    with visits.without_controllers(), ThreadPoolExecutor(12) as clients:
+        assert leaves_them_behind(30_000)
+        try:
+            for _ in range(12):
+                clients.submit(keep_busy)
+            wait_until(lambda: not leaves_them_behind(30_000), what="a load to find queries")
+            visits.compare()
+            assert leaves_them_behind(300)
+        finally:
+            has_ended.set()
+    visits.compare_once_caught_up()
+
+
+@pytest.mark.parametrize("first", ["load", "round"])
+def test_a_load_and_a_round_do_not_both_give_them_a_batch(visits, first):
+    cluster = visits.cluster
+    visits.compare_once_caught_up()
+    with visits.without_controllers():
+        visits.small_batch()
+        if first == "load":
+            second = visits.start_optimize()
+        else:
+            with cuboids_first():
+                second = cluster.spawn("load", *visits.write(300))
+        assert reaches(second, "scanning version")
+        with held(second), cuboids_first():
+            visits.small_batch() if first == "load" else visits.optimize()
+        built = set(cluster.query("SELECT id FROM shellcube.cuboids"))
+        finish(second)
+    visits.compare_once_caught_up()
+    assert set(cluster.query("SELECT id FROM shellcube.cuboids")) >= built
+    wait_until(lambda: visits.compare()[1] >= 15, what="cells to give totals")
+
+
 @pytest.mark.parametrize(
     ("load", "removals"),
     [
@@ -379,10 +445,14 @@ def test_cells_scans_and_duckdb_agree_through_any_history(make_cluster, seed):
         visits.night()
         cluster.restart(cluster.status()["leader"])
 
+    def busy_night():
+        with cuboids_first("people"):
+            visits.night()
+
     events = [visits.night, visits.small_batch, visits.late_facts, visits.change_a_constant]
     events += [visits.withdraw, visits.retract, visits.correct]
     events += [visits.retract_where, visits.replace_by]
-    events += [split, kill_builder, kill_controller]
+    events += [split, kill_builder, kill_controller, busy_night]
     visits.chance.shuffle(events)
     # The first few come during the rounds that build the cuboids.
     optimize = visits.start_optimize()

@@ -63,20 +63,26 @@ Status CheckRoom(net::Network& network, const pb::State& state, const pb::Table&
   return {};
 }
 
+std::uint32_t FirstLacked(const pb::Table& table, cube::Kind kind) {
+  const auto lag = cube::LagOf(table.layout(), kind);
+  return lag ? lag->first_batch() : table.batches() + 1;
+}
+
 // Builds a file for some fragments of one kind, and commits them.
 class RoundBuilder {
  public:
   // `planned` is the change's table, with the cuboids and the lag that the round will leave.
-  RoundBuilder(net::Network& network, Change& change, const pb::Table& base, pb::Table planned,
-               cube::Kind kind)
+  // Unless it `appends`, the files of that kind's fragments are those of `planned` and the new.
+  RoundBuilder(net::Network& network, Change& change, pb::Table base, pb::Table planned,
+               cube::Kind kind, bool appends)
       : network_(network),
         change_(change),
-        base_(base),
+        base_(std::move(base)),
         planned_(std::move(planned)),
-        kind_(kind) {}
+        kind_(kind),
+        appends_(appends) {}
 
-  // Unless it `appends`, the files of that kind's fragments are those of `planned` and the new.
-  Result<RoundOutcome> Run(CuboidWork work, bool appends) {
+  Status Build(CuboidWork work) {
     const pb::State& state = change_.base()->state;
     spdlog::info("scanning version {} for {} fragments of cuboids", state.version(),
                  work.fragments.size());
@@ -86,12 +92,47 @@ class RoundBuilder {
       for (pb::Shard& shard : *bare.mutable_shards()) shard.clear_files();
       Record(work, SC_TRY(BuildCuboids(network_, change_.id(), state.nodes(), bare, work)));
     }
+    return {};
+  }
+
+  Result<RoundOutcome> Commit() {
     const TableId id{base_.id()};
     const SnapshotPtr done =
-        SC_TRY(CommitEdit(change_, id, std::bind_front(&RoundBuilder::Commit, this, appends)));
+        SC_TRY(CommitEdit(change_, id, std::bind_front(&RoundBuilder::AddTo, this)));
     if (outcome_.is_lost) outcome_ = {.is_lost = true};
     outcome_.layout = SC_TRY(LayoutIn(done, id));
     return outcome_;
+  }
+
+  Result<Effect> AddTo(const pb::State& state, pb::Table& latest) {
+    CuboidSet set = CuboidSet::Of(planned_, kind_);
+    if (!set.lag) set.lag = cube::LagFrom(base_.batches() + 1, RowsOf(base_));
+    outcome_.is_lost = !std::ranges::equal(latest.layout().learned(), base_.layout().learned(), {},
+                                           &pb::LearnedCuboid::id, &pb::LearnedCuboid::id) ||
+                       FirstLacked(latest, kind_) > FirstLacked(base_, kind_);
+    outcome_.is_lost |= schema::DroppedColumns(latest.schema()).size() !=
+                        schema::DroppedColumns(base_.schema()).size();
+    if (outcome_.is_lost) return Effect::kNone;
+    if (!HasOnlyGained(base_, latest)) {
+      if (!subtracted_) subtracted_ = SC_TRY(WithoutRemoved(set, state.nodes(), latest));
+      outcome_.is_lost = !subtracted_;
+      if (!subtracted_) return Effect::kNone;
+      set = *subtracted_;
+    } else if (appends_) {
+      AppendFiles(latest, additions_);  // Compaction may have merged the others.
+      set.fragments = CuboidSet::Of(latest, kind_).fragments;
+    }
+    if (set.lag && set.lag->first_batch() > latest.batches()) set.lag.reset();
+    set.ApplyTo(latest);
+    pb::Layout& layout = *latest.mutable_layout();
+    layout.set_last_cuboid_id(
+        std::max(layout.last_cuboid_id(), planned_.layout().last_cuboid_id()));
+    cube::NoteEntities(layout, cube::EntitiesIn(planned_.layout()));
+    for (const pb::LearnedCuboid& cuboid : oversized_) cube::NoteOversized(cuboid.levels(), layout);
+    for (const std::uint32_t level : varying_) {
+      if (!std::ranges::contains(layout.varying(), level)) layout.add_varying(level);
+    }
+    return Effect::kNewLayout;
   }
 
  private:
@@ -133,35 +174,6 @@ class RoundBuilder {
            });
   }
 
-  Result<Effect> Commit(bool appends, const pb::State& state, pb::Table& latest) {
-    CuboidSet set = CuboidSet::Of(planned_, kind_);
-    if (!set.lag) set.lag = cube::LagFrom(base_.batches() + 1, RowsOf(base_));
-    outcome_.is_lost = !std::ranges::equal(latest.layout().learned(), base_.layout().learned(), {},
-                                           &pb::LearnedCuboid::id, &pb::LearnedCuboid::id);
-    outcome_.is_lost |= schema::DroppedColumns(latest.schema()).size() !=
-                        schema::DroppedColumns(base_.schema()).size();
-    if (outcome_.is_lost) return Effect::kNone;
-    if (!HasOnlyGained(base_, latest)) {
-      if (!subtracted_) subtracted_ = SC_TRY(WithoutRemoved(set, state.nodes(), latest));
-      outcome_.is_lost = !subtracted_;
-      if (!subtracted_) return Effect::kNone;
-      set = *subtracted_;
-    } else if (appends) {
-      AppendFiles(latest, additions_);  // Compaction may have merged the others.
-      set.fragments = CuboidSet::Of(latest, kind_).fragments;
-    }
-    if (set.lag && set.lag->first_batch() > latest.batches()) set.lag.reset();
-    set.ApplyTo(latest);
-    pb::Layout& layout = *latest.mutable_layout();
-    layout.set_last_cuboid_id(planned_.layout().last_cuboid_id());
-    cube::NoteEntities(layout, cube::EntitiesIn(planned_.layout()));
-    for (const pb::LearnedCuboid& cuboid : oversized_) cube::NoteOversized(cuboid.levels(), layout);
-    for (const std::uint32_t level : varying_) {
-      if (!std::ranges::contains(layout.varying(), level)) layout.add_varying(level);
-    }
-    return Effect::kNewLayout;
-  }
-
   // The runs of `latest` still have the facts that it has marked since the round began, unless a
   // purge has overtaken it. Then this gives nothing. Requires: `set` has a lag.
   Result<std::optional<CuboidSet>> WithoutRemoved(const CuboidSet& set, const Nodes& nodes,
@@ -193,15 +205,36 @@ class RoundBuilder {
 
   net::Network& network_;
   Change& change_;
-  const pb::Table& base_;
+  pb::Table base_;
   pb::Table planned_;
   const cube::Kind kind_;
+  const bool appends_;
   std::vector<pb::Shard> additions_;
   std::vector<pb::LearnedCuboid> oversized_;
   std::set<std::uint32_t> varying_;
   std::optional<CuboidSet> subtracted_;  // It holds for as long as the commit has its lock.
   RoundOutcome outcome_;
 };
+
+// Requires: those cuboids lag.
+Result<RoundBuilder> BuildLacked(net::Network& network, Change& change, const pb::Table& base,
+                                 cube::Kind kind) {
+  CuboidSet set = CuboidSet::Of(base, kind);
+  CuboidWork work{.fragments = cube::LearnedFragments(base.layout(), kind), .facts = RowsOf(base)};
+  const bool starts_again = MustStartAgain(base, kind);
+  if (starts_again) {
+    set.Empty();
+  } else {
+    work.gained = BatchesFrom(base, FirstLacked(base, kind));
+    work.facts -= FactsCounted(base, kind);
+  }
+  set.lag.reset();
+  pb::Table planned = base;
+  set.ApplyTo(planned);
+  RoundBuilder round(network, change, base, std::move(planned), kind, !starts_again);
+  SC_TRY(round.Build(std::move(work)));
+  return round;
+}
 
 // Puts each merged file in place of those that `before` had. Returns the fragments that compaction
 // has got to first.
@@ -257,7 +290,9 @@ Result<RoundOutcome> BuildRound(net::Network& network, Change& change, TableId i
   }
   PlaceCubeFragments(state, planned);
   SC_TRY(CheckRoom(network, state, planned, work.fragments));
-  return RoundBuilder(network, change, base, std::move(planned), kind).Run(std::move(work), true);
+  RoundBuilder builder(network, change, base, std::move(planned), kind, true);
+  SC_TRY(builder.Build(std::move(work)));
+  return builder.Commit();
 }
 
 bool MustStartAgain(const pb::Table& table, cube::Kind kind) {
@@ -268,21 +303,18 @@ bool MustStartAgain(const pb::Table& table, cube::Kind kind) {
 
 Result<RoundOutcome> CatchUp(net::Network& network, Change& change, TableId id, cube::Kind kind) {
   const pb::Table& base = *SC_TRY(TableIn(change.base()->state, id));
-  CuboidSet set = CuboidSet::Of(base, kind);
-  if (!set.lag) return RoundOutcome{.layout = base.layout()};
-  CuboidWork work{.fragments = cube::LearnedFragments(base.layout(), kind)};
-  const bool starts_again = MustStartAgain(base, kind);
-  if (starts_again) {
-    set.Empty();
-  } else {
-    work.gained = BatchesFrom(base, set.lag->first_batch());
-  }
-  work.facts = RowsOf(base) - set.lag->facts();
-  set.lag.reset();
-  pb::Table planned = base;
-  set.ApplyTo(planned);
-  return RoundBuilder(network, change, base, std::move(planned), kind)
-      .Run(std::move(work), !starts_again);
+  if (!cube::LagOf(base.layout(), kind)) return RoundOutcome{.layout = base.layout()};
+  return SC_TRY(BuildLacked(network, change, base, kind)).Commit();
+}
+
+Result<CellsEdit> CatchUpWithin(net::Network& network, Change& change, const pb::Table& table,
+                                cube::Kind kind) {
+  RoundBuilder built = SC_TRY(BuildLacked(network, change, table, kind));
+  return [round = std::move(built)](const pb::State& state, pb::Table& latest) mutable -> Status {
+    SC_TRY(round.AddTo(state, latest));
+    PlaceCubeFragments(state, latest);
+    return {};
+  };
 }
 
 Result<pb::Layout> DropAndMerge(net::Network& network, Change& change, TableId id,
