@@ -76,9 +76,13 @@ pb::Cuboid WithTests(pb::Cuboid cuboid, std::span<const Expr* const> tests) {
   return cuboid;
 }
 
+Expr IsInBatches(std::int64_t first, std::int64_t last = std::numeric_limits<std::int64_t>::max()) {
+  return query::IsWithin(ColumnOf(std::to_underlying(kBatchColumn)), first, last);
+}
+
 // That test goes first, so that no other column of the other batches' runs is read.
 pb::Cuboid InBatches(const pb::Cuboid& cuboid, std::int64_t first, std::int64_t last) {
-  const Expr is_among = query::IsWithin(ColumnOf(std::to_underlying(kBatchColumn)), first, last);
+  const Expr is_among = IsInBatches(first, last);
   std::vector<const Expr*> tests = TestsOf(cuboid);
   tests.insert(tests.begin(), &is_among);
   return WithTests(cuboid, tests);
@@ -192,11 +196,12 @@ Assembler::Census Assembler::CensusOf(std::uint32_t by, std::uint32_t level, con
   const auto& values = router_.table().layout().values();
   Census census;
   const auto route = router_.Route(request);
-  if (route && route->first_lacked_batch == 0 && std::cmp_less(by, values.size()) &&
+  if (route && std::cmp_less(by, values.size()) &&
       values[static_cast<int>(by)] <= kMostCensusRows) {
     Result<query::Partial> answer = ask(*route, request);
-    if (!answer && !answer.error().Is(code::kUnavailable)) return nullptr;
-    if (answer) census = std::make_shared<query::GroupTable>(std::move(answer->tables[0]));
+    if (!answer && !answer.error().Is(code::kUnavailable)) return {};
+    census.lags = route->first_lacked_batch != 0;
+    if (answer) census.cells = std::make_shared<query::GroupTable>(std::move(answer->tables[0]));
   }
   const Work::Outside outside;
   const std::scoped_lock lock(mutex_);
@@ -204,14 +209,16 @@ Assembler::Census Assembler::CensusOf(std::uint32_t by, std::uint32_t level, con
 }
 
 std::optional<double> Assembler::Excluded(const Expr& test, const AskCube& ask) {
-  const Census census = CensusOf(LevelOf(test), LevelOf(test), ask);
+  const auto census = CensusOf(LevelOf(test), LevelOf(test), ask).cells;
   if (!census || census->rows == 0) return std::nullopt;
-  std::int64_t facts = 0;
+  double all = 0;
+  double excluded = 0;
   for (std::size_t row = 0; row < census->rows; ++row) {
-    if (query::Contains(test.set(), census->keys[0][row])) continue;
-    facts += census->aggregates[kFacts].column.values[row];
+    const auto facts = static_cast<double>(census->aggregates[kFacts].column.values[row]);
+    all += facts;
+    excluded += query::Contains(test.set(), census->keys[0][row]) ? 0 : facts;
   }
-  return static_cast<double>(facts) / static_cast<double>(router_.facts());
+  return excluded / all;
 }
 
 std::optional<pb::Form> Assembler::Describe(const pb::Cuboid& cuboid, const AskCube& ask) {
@@ -250,9 +257,10 @@ std::optional<Assembly> Assembler::WithEdges(const pb::Cuboid& cuboid, const pb:
     const std::optional<pb::Form> coarser = WithWhole(form, level, parent->id());
     const auto plan =
         coarser ? router_.Plan(*coarser, NeedsTotals(cuboid), kMostReadShare) : std::nullopt;
-    if (!plan || plan->lags() || parent->type() == pb::TYPE_DOUBLE) continue;
-    const Census census = CensusOf(parent->id(), level, ask);
-    if (!census) continue;
+    if (!plan || parent->type() == pb::TYPE_DOUBLE) continue;
+    const auto [census, census_lags] = CensusOf(parent->id(), level, ask);
+    // It must know of all the facts that the cells have.
+    if (!census || (census_lags && !plan->lags())) continue;
 
     struct Part {
       WorkVector<std::int64_t> labels;
@@ -286,12 +294,16 @@ std::optional<Assembly> Assembler::WithEdges(const pb::Cuboid& cuboid, const pb:
       return test;
     };
     const Expr in_whole = is_in(whole);
-    const Expr in_edges = is_in(edges);
+    Expr in_edges = is_in(edges);
+    if (plan->lags()) {
+      const Expr is_lacked = IsInBatches(plan->totals->first_lacked_batch);
+      in_edges = query::Node(Expr::OR, false, {&is_lacked, &in_edges});
+    }
     *place = &in_whole;
     Assembly assembly{.plan = *plan, .of_cells = WithTests(cuboid, tests)};
     *place = &range;
     tests.insert(tests.begin(), &in_edges);
-    if (edges.facts > 0) assembly.of_facts = WithTests(cuboid, tests);
+    if (edges.facts > 0 || plan->lags()) assembly.of_facts = WithTests(cuboid, tests);
     return assembly;
   }
   return std::nullopt;

@@ -55,7 +55,10 @@ class Assembler {
  private:
   // For each label of one level: its facts, and those with a label in `level`, the least and the
   // greatest of them.
-  using Census = std::shared_ptr<const query::GroupTable>;
+  struct Census {
+    std::shared_ptr<const query::GroupTable> cells;  // Null if no cube knows.
+    bool lags = false;                               // As the cuboids of totals do.
+  };
 
   Census CensusOf(std::uint32_t by, std::uint32_t level, const AskCube& ask);
   // The share of the facts that fail the test, or nothing if that isn't known.
