@@ -38,7 +38,7 @@ constinit std::atomic<double> byte_ns = ByteCost::kAssumedNs;
 constinit std::atomic<nanoseconds> repaid_at;
 
 constinit thread_local nanoseconds charged_cpu{};  // The thread's clock at its last charge.
-constinit thread_local bool is_paced = false;
+constinit thread_local int thread_price = 0;
 
 int PaceSignal() { return SIGRTMIN + 1; }  // The store has SIGRTMIN.
 
@@ -53,6 +53,7 @@ nanoseconds Read(clockid_t clock) {
 void ChargeAndRest(nanoseconds work) {
   const double share = background_share;
   if (share >= 1) return;
+  work *= std::max(thread_price, 1);
   const auto lasts = std::chrono::duration_cast<nanoseconds>(work / (share * budget_cores));
   const nanoseconds now = Read(CLOCK_MONOTONIC);
   nanoseconds before = repaid_at;
@@ -126,11 +127,11 @@ void RestAfterMoving(std::size_t bytes) {
     ChargeAndRest(std::min(work - paid, kStint));
 }
 
-PacedThread::PacedThread() {
+PacedThread::PacedThread(int price) {
   static std::once_flag installed;
   std::call_once(installed, InstallHandler);
   SetNiceness(kPacedNiceness);
-  is_paced = true;
+  thread_price = price;
   charged_cpu = Read(CLOCK_THREAD_CPUTIME_ID);
   sigevent event{};
   event.sigev_notify = SIGEV_THREAD_ID;
@@ -146,13 +147,13 @@ PacedThread::PacedThread() {
 }
 
 PacedThread::~PacedThread() {
-  is_paced = false;
   if (timer_) timer_delete(*timer_);
   // Helpers often end within one stint.
   ChargeAndRest(Read(CLOCK_THREAD_CPUTIME_ID) - charged_cpu);
+  thread_price = 0;
 }
 
-bool PacedThread::IsHere() { return is_paced; }
+int PacedThread::PriceHere() { return thread_price; }
 
 void YieldToQueries() { SetNiceness(kBackgroundNiceness); }
 

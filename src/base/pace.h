@@ -56,13 +56,14 @@ void RestAfterMoving(std::size_t bytes);
 // Requires: it is destroyed on that thread, which keeps no lease and answers no request.
 class PacedThread {
  public:
-  PacedThread();
+  // Its time and its bytes are charged so many times over, so it takes that part of the budget.
+  explicit PacedThread(int price = 1);
   PacedThread(const PacedThread&) = delete;
   PacedThread& operator=(const PacedThread&) = delete;
   ~PacedThread();
 
-  // Whether the calling thread has one. ParallelFor then paces its helpers too.
-  static bool IsHere();
+  // That of the calling thread's, or 0 if it has none. ParallelFor paces its helpers alike.
+  static int PriceHere();
 
  private:
   std::optional<timer_t> timer_;

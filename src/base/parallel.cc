@@ -48,9 +48,9 @@ Status ParallelFor(std::size_t count, std::size_t threads,
       }
     }
   };
-  const auto help = [&drain, is_paced = PacedThread::IsHere()] {
+  const auto help = [&drain, price = PacedThread::PriceHere()] {
     std::optional<PacedThread> paced;
-    if (is_paced) paced.emplace();
+    if (price > 0) paced.emplace(price);
     drain();
   };
   {

@@ -179,7 +179,10 @@ Result<pb::BuildResponse> StorageService::Build(const pb::BuildRequest& request,
       return !task.targets().empty() && task.targets(0).key().kind() == kind;
     });
   };
-  const PacedThread paced;
+  // Queries already cost more while cuboids lag, and nobody waits for the controller's.
+  const bool is_gentle = call.role() == Role::kController &&
+                         (request.has_first_new_cuboid() || all_of_kind(pb::SHARD_KIND_CUBE));
+  const PacedThread paced(is_gentle ? 2 : 1);
   // Its threads inherit this one's low priority, so encrypting files doesn't hold up queries.
   const auto network = SC_TRY(
       network_.CreateSibling(static_cast<int>(std::min(options_.threads, kMaxSendingThreads))));

@@ -99,7 +99,7 @@ TEST(PaceTest, APacedThreadsHelpersArePacedToo) {
     std::latch together(3);
     ParallelFor(3, 3, [&](std::size_t) {
       together.arrive_and_wait();
-      count += PacedThread::IsHere() ? 1 : 0;
+      count += PacedThread::PriceHere();
       return Status();
     }).value();
     return count.load();
