@@ -52,10 +52,57 @@ void AppendDigits(std::span<std::uint32_t> codes, std::uint32_t radix,
   }
 }
 
-template <class Digit>
-void AppendExactly(std::span<std::uint32_t> codes, std::uint32_t radix,
-                   const Digit* HWY_RESTRICT digits) {
-  for (std::size_t i = 0; i < codes.size(); ++i) codes[i] = (codes[i] * radix) + digits[i];
+template <class D, class Digit>
+HWY_INLINE hn::Vec<D> Widened(D d, const Digit* from) {
+  if constexpr (sizeof(Digit) == sizeof(hn::TFromD<D>)) {
+    return hn::LoadU(d, from);
+  } else {
+    return hn::PromoteTo(d, hn::LoadU(hn::Rebind<Digit, D>(), from));
+  }
+}
+
+void JoinDigits(std::span<const Digits> places, std::size_t first,
+                std::span<std::uint32_t> numbers) {
+  // In rows. Between two calls the processor loses track of so many arrays.
+  constexpr std::size_t kLookAhead = 2048;
+  const hn::CappedTag<std::uint32_t, 16> d;
+  const std::size_t lanes = hn::Lanes(d);
+  if (numbers.size() < 4 * lanes) {
+    std::ranges::fill(numbers, 0);
+    for (const Digits& place : places) {
+      for (std::size_t row = first; std::uint32_t& number : numbers) {
+        const auto digit = [&](const auto* digits) -> std::uint32_t { return digits[row++]; };
+        number = (number * place.radix) + std::visit(digit, place.of_rows);
+      }
+    }
+    return;
+  }
+  for (std::size_t next = 0; next < numbers.size(); next += 4 * lanes) {
+    const std::size_t at = std::min(next, numbers.size() - (4 * lanes));
+    auto v0 = hn::Zero(d);
+    auto v1 = v0;
+    auto v2 = v0;
+    auto v3 = v0;
+    for (const Digits& place : places) {
+      const auto append = [&]<class Digit>(const Digit* digits) HWY_ATTR {
+        const auto radix = hn::Set(d, place.radix);
+        const Digit* from = digits + first + at;
+        __builtin_prefetch(from + kLookAhead);
+        v0 = hn::MulAdd(v0, radix, Widened(d, from));
+        v1 = hn::MulAdd(v1, radix, Widened(d, from + lanes));
+        v2 = hn::MulAdd(v2, radix, Widened(d, from + (2 * lanes)));
+        v3 = hn::MulAdd(v3, radix, Widened(d, from + (3 * lanes)));
+      };
+      // std::visit isn't compiled for this target, so it would keep the vectors in memory.
+      if (const auto* bytes = std::get_if<0>(&place.of_rows)) append(*bytes);
+      if (const auto* pairs = std::get_if<1>(&place.of_rows)) append(*pairs);
+      if (const auto* words = std::get_if<2>(&place.of_rows)) append(*words);
+    }
+    hn::StoreU(v0, d, &numbers[at]);
+    hn::StoreU(v1, d, &numbers[at + lanes]);
+    hn::StoreU(v2, d, &numbers[at + (2 * lanes)]);
+    hn::StoreU(v3, d, &numbers[at + (3 * lanes)]);
+  }
 }
 
 }  // namespace shellcube::cube::HWY_NAMESPACE
@@ -66,6 +113,7 @@ namespace shellcube::cube {
 
 HWY_EXPORT(FoldRecords);
 HWY_EXPORT(AppendDigits);
+HWY_EXPORT(JoinDigits);
 
 void FoldRecords(RecordShape shape, const Line* records, std::span<const std::uint32_t> cell_of_row,
                  Line* cells) {
@@ -77,13 +125,10 @@ void AppendDigits(std::span<std::uint32_t> codes, std::uint32_t radix,
   HWY_DYNAMIC_DISPATCH(AppendDigits)(codes, radix, digits);
 }
 
-template <class Digit>
-void AppendExactly(std::span<std::uint32_t> codes, std::uint32_t radix, const Digit* digits) {
-  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(AppendExactly<Digit>)(codes, radix, digits);
+void JoinDigits(std::span<const Digits> places, std::size_t first,
+                std::span<std::uint32_t> numbers) {
+  HWY_DYNAMIC_DISPATCH(JoinDigits)(places, first, numbers);
 }
-template void AppendExactly(std::span<std::uint32_t>, std::uint32_t, const std::uint8_t*);
-template void AppendExactly(std::span<std::uint32_t>, std::uint32_t, const std::uint16_t*);
-template void AppendExactly(std::span<std::uint32_t>, std::uint32_t, const std::uint32_t*);
 
 }  // namespace shellcube::cube
 #endif

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <variant>
 
 namespace shellcube::cube {
 
@@ -27,8 +28,14 @@ void FoldRecords(RecordShape shape, const Line* records, std::span<const std::ui
 
 // codes[i] = codes[i] * radix + digits[i]. Requires: both have room for a multiple of 16.
 void AppendDigits(std::span<std::uint32_t> codes, std::uint32_t radix, const std::uint32_t* digits);
-// The same for digits of 8, 16 or 32 bits. It touches nothing past the codes' number.
-template <class Digit>
-void AppendExactly(std::span<std::uint32_t> codes, std::uint32_t radix, const Digit* digits);
+
+// One place of some rows' numbers in mixed radix.
+struct Digits {
+  std::variant<const std::uint8_t*, const std::uint16_t*, const std::uint32_t*> of_rows;
+  std::uint32_t radix = 0;
+};
+// Writes the numbers of the rows from `first` on. The most significant place comes first.
+void JoinDigits(std::span<const Digits> places, std::size_t first,
+                std::span<std::uint32_t> numbers);
 
 }  // namespace shellcube::cube

@@ -1,5 +1,7 @@
 #include "cube/people.h"
 
+#include <hwy/base.h>
+
 #include <algorithm>
 #include <array>
 #include <ranges>
@@ -12,6 +14,8 @@ namespace {
 
 // An array of more would miss the cache as a hash table does, and take longer to clear.
 constexpr std::uint64_t kMostListed = 1 << 20;
+// In entries: far enough for a cell to arrive from memory before it is added to.
+constexpr std::size_t kLookAhead = 12;
 constexpr std::array kStates = {kRowCount};
 
 // In a hash table, then unpacked, then packed.
@@ -82,9 +86,13 @@ class PeopleCounter::Pass {
     }
     query::GroupTable table{.rows = counts.size(), .keys = std::vector<Column>(labels_.size())};
     for (auto [key, labels] : std::views::zip(table.keys, labels_) | std::views::reverse) {
-      for (std::uint64_t& cell : counts | std::views::keys) {
-        key.push_back((*labels)[cell % labels->size()]);
-        cell /= labels->size();
+      key.resize(counts.size());
+      const hwy::Divisor64 radix(labels->size());
+      for (std::size_t row = 0; std::uint64_t& cell : counts | std::views::keys) {
+        const std::uint64_t rest = radix.Divide(cell);
+        const Value label = (*labels)[std::exchange(cell, rest) - (rest * labels->size())];
+        key.values[row] = label.value_or(0);
+        key.nulls[row++] = label ? 0 : 1;
       }
     }
     Column& people = table.aggregates.emplace_back().column;
@@ -93,11 +101,6 @@ class PeopleCounter::Pass {
   }
 
  private:
-  struct Digit {
-    const Visits::Level* level = nullptr;
-    std::uint32_t radix = 0;
-  };
-
   void Start(const Visits& visits) {
     const pb::People& people = cuboid_.people();
     all_.clear();
@@ -107,10 +110,10 @@ class PeopleCounter::Pass {
     combinations_ = 1;
     for (const auto [id, labels] : std::views::zip(cuboid_.levels(), labels_)) {
       const Visits::Level* level = &visits.levels().at(id);
-      all_.emplace_back(level, labels->size());
+      WithCodes(*level, 0, [&](const auto* codes) { all_.emplace_back(codes, labels->size()); });
       if (level->is_constant) continue;
       if (id == people.latest()) {
-        if (id != visits.sorted_by()) unsorted_ = level;
+        if (!level->descends) unsorted_ = level;
       } else if (std::ranges::contains(people.apart(), id)) {
         combinations_ *= apart_.emplace_back(all_.back()).radix;
       } else if (std::ranges::find_first_of(level->follows, people.apart()) ==
@@ -123,20 +126,18 @@ class PeopleCounter::Pass {
 
   // The usual case, in which an entry's first row will do, and numbers fit in 32 bits.
   std::span<const std::uint32_t> CellsOfFirstRows(std::span<const std::uint8_t> is_first) {
-    for (const auto& [digits, numbers] :
-         {std::pair(&apart_, &narrow_combinations_), {&all_, &narrow_cells_}}) {
-      numbers->assign(is_first.size(), 0);
-      for (const Digit digit : *digits) {
-        WithCodes(*digit.level, begin_,
-                  [&](const auto* codes) { AppendExactly(*numbers, digit.radix, codes); });
-      }
-    }
+    narrow_cells_.resize(std::max(narrow_cells_.size(), is_first.size()));
+    narrow_combinations_.resize(narrow_cells_.size());
+    JoinDigits(all_, begin_, std::span(narrow_cells_).first(is_first.size()));
+    JoinDigits(apart_, begin_, std::span(narrow_combinations_).first(is_first.size()));
     const std::uint32_t* const combinations = narrow_combinations_.data();
     std::uint32_t* const cells = narrow_cells_.data();
     std::uint32_t* const slots = slots_.data();
     std::uint32_t entity = last_stamp_;
+    const std::size_t rows = is_first.size();
     std::size_t entries = 0;
-    for (std::size_t row = 0; row < is_first.size(); ++row) {
+#pragma GCC unroll 4
+    for (std::size_t row = 0; row < rows; ++row) {
       entity += is_first[row];
       const std::uint32_t last = std::exchange(slots[combinations[row]], entity);
       cells[entries] = cells[row];
@@ -149,11 +150,14 @@ class PeopleCounter::Pass {
   // Returns how many there are.
   std::size_t NumberEntries(std::span<const std::uint8_t> is_first) {
     numbers_.assign(is_first.size(), 0);
-    for (const Digit digit : apart_) {
-      WithCodes(*digit.level, begin_, [numbers = std::span(numbers_), digit](const auto* codes) {
+    for (const Digits& place : apart_) {
+      const auto append = [&, numbers = std::span(numbers_),
+                           radix = place.radix](const auto* codes) {
+        codes += begin_;
         for (std::size_t row = 0; row < numbers.size(); ++row)
-          numbers[row] = (numbers[row] * digit.radix) + codes[row];
-      });
+          numbers[row] = (numbers[row] * radix) + codes[row];
+      };
+      std::visit(append, place.of_rows);
     }
     if (combinations_ > kMostListed) {
       renumbered_.erase(renumbered_.begin(), renumbered_.end());
@@ -207,18 +211,22 @@ class PeopleCounter::Pass {
 
   std::span<const std::uint64_t> CellsOfChosenRows() {
     numbers_.assign(chosen_.size(), 0);
-    for (const Digit digit : all_) {
-      WithCodes(*digit.level, begin_, [&](const auto* codes) {
+    for (const Digits& place : all_) {
+      const auto append = [&](const auto* codes) {
         for (auto [cell, row] : std::views::zip(numbers_, chosen_))
-          cell = (cell * digit.radix) + codes[row];
-      });
+          cell = (cell * place.radix) + codes[begin_ + row];
+      };
+      std::visit(append, place.of_rows);
     }
     return numbers_;
   }
 
   void Add(const auto& cells, std::int32_t step) {
     if (listed_.empty()) {
-      for (const auto cell : cells) hashed_[cell] += step;
+      for (std::size_t i = 0; i < cells.size(); ++i) {
+        if (i + kLookAhead < cells.size()) hashed_.prefetch(cells[i + kLookAhead]);
+        hashed_[cells[i]] += step;
+      }
     } else {
       for (const auto cell : cells) listed_[cell] += step;
     }
@@ -232,8 +240,8 @@ class PeopleCounter::Pass {
   absl::flat_hash_map<std::uint64_t, std::int32_t> hashed_;
 
   // Of the visits that the block is in.
-  std::vector<Digit> all_;
-  std::vector<Digit> apart_;  // Those that tell an entity's rows apart.
+  std::vector<Digits> all_;
+  std::vector<Digits> apart_;  // Those that tell an entity's rows apart.
   std::vector<std::pair<std::uint32_t, const Visits::Level*>> unproven_;
   const Visits::Level* unsorted_ = nullptr;  // The latest level, unless the rows descend by it.
   std::size_t combinations_ = 1;

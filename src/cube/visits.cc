@@ -32,6 +32,11 @@ decltype(Visits::Level::codes) CodesFor(std::size_t labels) {
   return std::vector<std::uint32_t>();
 }
 
+// Members are in the order of their paths, so at a coarse level most do.
+bool RepeatsLabel(const Column& labels, std::size_t member) {
+  return member > 0 && labels[member] == labels[member - 1];
+}
+
 // With each row's code at its place.
 Visits::Level Encode(std::span<const fragment::Facts> parts, ColumnId id,
                      std::span<const std::uint32_t> places) {
@@ -41,7 +46,7 @@ Visits::Level Encode(std::span<const fragment::Facts> parts, ColumnId id,
     const Column* labels = Find(part, id).labels;
     if (labels == nullptr) code_of[Value()];
     for (std::size_t member = 0; labels != nullptr && member < labels->size(); ++member) {
-      code_of[(*labels)[member]];
+      if (!RepeatsLabel(*labels, member)) code_of[(*labels)[member]];
     }
   }
   level.labels = code_of | std::views::keys | std::ranges::to<std::vector>();
@@ -55,9 +60,11 @@ Visits::Level Encode(std::span<const fragment::Facts> parts, ColumnId id,
     for (const std::uint32_t* place = places.data(); const fragment::Facts& part : parts) {
       if (const auto [members, labels] = Find(part, id); labels != nullptr) {
         std::vector<Code> table(labels->size());
-        for (std::size_t i = 0; i < table.size(); ++i) table[i] = code_of.at((*labels)[i]);
+        for (std::size_t i = 0; i < table.size(); ++i)
+          table[i] = RepeatsLabel(*labels, i) ? table[i - 1] : code_of.at((*labels)[i]);
         const Code* const of_member = table.data();
         const std::uint32_t* const member = members->data();
+#pragma GCC unroll 8
         for (std::size_t row = 0, rows = part.rows; row < rows; ++row)
           codes[place[row]] = of_member[member[row]];
       }
@@ -68,19 +75,22 @@ Visits::Level Encode(std::span<const fragment::Facts> parts, ColumnId id,
   return level;
 }
 
-// The parts' rows, descending by the level.
-std::vector<std::uint32_t> LatestFirst(std::span<const fragment::Facts> parts, ColumnId id,
-                                       std::size_t rows) {
-  std::vector<std::uint32_t> order(rows);
-  std::ranges::iota(order, 0);
-  const Visits::Level level = Encode(parts, id, order);
-  const auto sort = [&](const auto& codes) {
-    std::vector<std::uint32_t> next(level.labels.size());
-    for (const auto code : codes) ++next[code];
-    std::exclusive_scan(next.rbegin(), next.rend(), next.rbegin(), 0U);
-    for (std::uint32_t row = 0; row < rows; ++row) order[next[codes[row]]++] = row;
-  };
-  std::visit(sort, level.codes);
+// The parts' rows, descending by the levels.
+std::vector<std::uint32_t> LatestFirst(std::span<const fragment::Facts> parts,
+                                       std::span<const ColumnId> levels, std::size_t rows) {
+  std::vector<std::uint32_t> unmoved(rows);
+  std::ranges::iota(unmoved, 0);
+  std::vector<std::uint32_t> order = unmoved;
+  for (const ColumnId id : levels | std::views::reverse) {
+    const Visits::Level level = Encode(parts, id, unmoved);
+    const auto sort = [&](const auto& codes) {
+      std::vector<std::uint32_t> next(level.labels.size());
+      for (const auto code : codes) ++next[code];
+      std::exclusive_scan(next.rbegin(), next.rend(), next.rbegin(), 0U);
+      for (const std::uint32_t row : std::vector(order)) order[next[codes[row]]++] = row;
+    };
+    std::visit(sort, level.codes);
+  }
   return order;
 }
 
@@ -95,6 +105,8 @@ bool Follows(std::span<const fragment::Facts> parts, ColumnId id, ColumnId finer
     return is_above &&
            std::ranges::all_of(std::views::iota(0UZ, own.labels->size()), [&](std::size_t member) {
              const Value label = (*own.labels)[member];
+             if (RepeatsLabel(*own.labels, member) && RepeatsLabel(*other.labels, member))
+               return true;
              return label_of.try_emplace((*other.labels)[member], label).first->second == label;
            });
   });
@@ -102,8 +114,9 @@ bool Follows(std::span<const fragment::Facts> parts, ColumnId id, ColumnId finer
 
 }  // namespace
 
-Visits::Visits(std::span<const fragment::Facts> parts, std::uint32_t sorted_by, Sign sign)
-    : sign_(sign), sorted_by_(sorted_by) {
+Visits::Visits(std::span<const fragment::Facts> parts, std::span<const ColumnId> sorted_by,
+               Sign sign)
+    : sign_(sign) {
   absl::flat_hash_map<std::int64_t, std::uint32_t> numbers;
   std::vector<std::uint32_t> next;  // First each entity's rows. `places_` has first each row's.
   for (const fragment::Facts& part : parts) {
@@ -121,7 +134,7 @@ Visits::Visits(std::span<const fragment::Facts> parts, std::uint32_t sorted_by, 
     end += std::exchange(start, end);
     if (end - block >= kBlockRows || end == rows()) block_ends_.push_back(block = end);
   }
-  for (const std::uint32_t row : LatestFirst(parts, ColumnId{sorted_by}, rows()))
+  for (const std::uint32_t row : LatestFirst(parts, sorted_by, rows()))
     places_[row] = next[places_[row]]++;
 }
 
@@ -130,10 +143,13 @@ void Visits::AddLevels(std::span<const fragment::Facts> parts, std::span<const C
     Level& level = levels_[std::to_underlying(id)] = Encode(parts, id, places_);
     const auto study = [&]<class Code>(const std::vector<Code>& codes) {
       std::uint8_t changes = 0;
+      std::uint8_t rises = 0;
       for (std::size_t row = 1; row < codes.size(); ++row) {
         changes |= static_cast<std::uint8_t>(codes[row] != codes[row - 1]) & (is_first_[row] ^ 1);
+        rises |= static_cast<std::uint8_t>(codes[row] > codes[row - 1]) & (is_first_[row] ^ 1);
       }
       level.is_constant = changes == 0;
+      level.descends = rises == 0;
       memory_bytes_ += (codes.size() * sizeof(Code)) + (2 * level.labels.size() * sizeof(Value));
     };
     std::visit(study, level.codes);

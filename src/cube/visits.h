@@ -24,12 +24,13 @@ class Visits {
     std::variant<std::vector<std::uint8_t>, std::vector<std::uint16_t>, std::vector<std::uint32_t>>
         codes;
     bool is_constant = true;             // No entity has two labels.
+    bool descends = true;                // No row has a greater label than its entity's row before.
     std::vector<std::uint32_t> follows;  // Finer levels, each of whose labels has only one of its.
   };
 
   // Takes only the parts' entities, and the order of their rows. Each entity's will descend by the
-  // level `sorted_by`, unless that is 0. Requires: they have entities, and all the facts of each.
-  Visits(std::span<const fragment::Facts> parts, std::uint32_t sorted_by, Sign sign);
+  // levels `sorted_by`, in turn. Requires: they have entities, and all the facts of each.
+  Visits(std::span<const fragment::Facts> parts, std::span<const ColumnId> sorted_by, Sign sign);
 
   // A level that a part lacks is NULL in its rows. The levels of a dimension should come together.
   // Requires: the parts have the same rows as those, and it isn't finished.
@@ -41,7 +42,6 @@ class Visits {
   void Recode(std::uint32_t id, std::span<const Value> all);
 
   [[nodiscard]] std::size_t rows() const { return is_first_.size(); }
-  [[nodiscard]] std::uint32_t sorted_by() const { return sorted_by_; }
   [[nodiscard]] Sign sign() const { return sign_; }
   [[nodiscard]] std::uint64_t memory_bytes() const { return memory_bytes_; }
   // For each row, 1 if it is its entity's first.
@@ -52,7 +52,6 @@ class Visits {
 
  private:
   Sign sign_;
-  std::uint32_t sorted_by_;
   std::vector<std::uint32_t> places_;  // Of each of the parts' rows.
   std::uint64_t memory_bytes_ = 0;
   std::vector<std::uint8_t> is_first_;

@@ -54,12 +54,15 @@ class PeopleFeed {
       levels.insert(one.cuboid->levels().begin(), one.cuboid->levels().end());
       if (const std::uint32_t level = one.cuboid->people().latest()) ++latest[level];
     }
-    sorted_by_ =
+    const std::uint32_t commonest =
         std::ranges::max_element(latest, {}, [](const auto& tally) { return tally.second; })->first;
     levels_ = levels.size();
     for (const pb::DimensionSchema& dimension : request_.plan().schema().dimensions()) {
       if (turns_.empty() || turns_.back().size() >= kLevelsAtOnce) turns_.emplace_back();
-      for (const pb::ColumnSchema& level : dimension.levels()) {
+      for (bool is_reached = false; const pb::ColumnSchema& level : dimension.levels()) {
+        // One order serves "since a year" and "since a day".
+        is_reached |= level.id() == commonest;
+        if (is_reached && latest.contains(level.id())) sorted_by_.push_back(ColumnId{level.id()});
         if (levels.contains(level.id())) turns_.back().push_back(ColumnId{level.id()});
       }
     }
@@ -194,7 +197,9 @@ class PeopleFeed {
           rows.push_back(row);
       }
     }
-    Sides sides = SC_TRY(Decode(runs, some, std::array{kEntityColumn, ColumnId{sorted_by_}}));
+    std::vector<ColumnId> first = sorted_by_;
+    first.push_back(kEntityColumn);
+    Sides sides = SC_TRY(Decode(runs, some, first));
     std::array both = {cube::Visits(sides[0], sorted_by_, cube::Sign::kRemove),
                        cube::Visits(sides[1], sorted_by_, cube::Sign::kAdd)};
     for (const std::vector<ColumnId>& levels : turns_) {
@@ -260,7 +265,7 @@ class PeopleFeed {
   const MarkedRows dropped_;
   std::size_t levels_ = 0;                    // Of all the cuboids.
   std::vector<std::vector<ColumnId>> turns_;  // Those, as they are decoded.
-  std::uint32_t sorted_by_ = 0;
+  std::vector<ColumnId> sorted_by_;
   // Held during a flush, so that other threads don't pile up more meanwhile.
   std::mutex flushing_ ABSL_ACQUIRED_BEFORE(mutex_);
   std::vector<WantedCuboid> wanted_ ABSL_GUARDED_BY(flushing_);

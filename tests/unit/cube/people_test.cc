@@ -56,8 +56,8 @@ class PeopleTable : public testing::LearnedTable {
           if (!some.empty()) parts.push_back(fragment::Take(batch, some));
         }
         if (parts.empty()) continue;
-        visits.emplace_back(parts, parity * cuboid().people().latest(), sign)
-            .AddLevels(parts, levels_);
+        const std::vector sorted_by(parity, ColumnId{cuboid().people().latest()});
+        visits.emplace_back(parts, sorted_by, sign).AddLevels(parts, levels_);
       }
     }
     batches = std::move(next);
