@@ -3,7 +3,7 @@
 //   cube_choose --state FILE --train SHAPES --test SHAPES --facts 1.5e9 --nodes 400 RUN...
 //
 // The state and the runs are files of a node. A shape is taken to cost the same for each fact at
-// every size. Sizes are the chooser's estimates, and the residues are those that it assumes.
+// every size. Sizes are the chooser's estimates.
 #include <CLI/CLI.hpp>
 #include <chrono>
 #include <print>
@@ -13,8 +13,10 @@
 #include "cluster/commit/records.h"
 #include "cluster/placement/placement.h"
 #include "cube/chooser.h"
+#include "cube/cuboid_cost.h"
 #include "cube/demand.h"
 #include "cube/learned.h"
+#include "cube/needs.h"
 #include "cube/route.h"
 #include "cube/shape_log.h"
 #include "fragment/run.h"
@@ -57,45 +59,122 @@ void Scale(pb::Table& table, double facts) {
   }
 }
 
-// Prints the shares of the requests and of their scanning that each kind of answer spares.
-void Score(const pb::Table& table, const pb::Shapes& test, const fragment::Facts& sample) {
-  cube::Demand demand(table, test, cube::Constancy(sample, table.layout()));
-  const auto facts = static_cast<double>(cube::Router(table).facts());
-  std::vector<double> left(demand.needs().size(), 1);
-  const auto offer = [&](const cube::Outline& outline, cube::StateSet states, std::uint64_t cells) {
-    const double share = cube::ReadShare(static_cast<double>(cells), facts);
-    for (const auto [need, residue] : demand.Matches(outline)) {
-      if ((demand.needs()[need].states & ~states).any()) continue;
-      left[need] = std::min(left[need], residue + share);
+// A form that cubes always helped is taken to cost what the others do.
+pb::Shapes Priced(pb::Shapes log) {
+  double scans = 0;
+  double scan_ns = 0;
+  for (const pb::Shape& shape : log.shapes()) {
+    scans += shape.scans();
+    scan_ns += shape.scan_ns();
+  }
+  for (pb::Shape& shape : *log.mutable_shapes()) {
+    shape.set_scan_ns(shape.requests() *
+                      (shape.scans() > 0 ? shape.scan_ns() / shape.scans() : scan_ns / scans));
+  }
+  return log;
+}
+
+bool HasWholeMembers(const cube::Router& router, const pb::Form& form) {
+  for (const pb::DimensionSchema& dimension : router.table().schema().dimensions()) {
+    for (const auto& [parent, level] : std::views::pairwise(dimension.levels())) {
+      if (!std::ranges::contains(form.ranged(), level.id())) continue;
+      const auto whole = cube::WithWhole(form, level.id(), parent.id());
+      if (whole && router.Plan(*whole, true, 1)) return true;
     }
-  };
-  for (const auto& group : table.layout().groups()) {
-    offer({demand.CombinationOf(cube::ColumnsOf(cube::AxesOf(group))).value()}, ~cube::StateSet(),
-          group.cells());
   }
-  for (const auto& cuboid : table.layout().learned()) {
-    offer(demand.OutlineOf(cuboid).value(), demand.StatesOf(cuboid.states()), cuboid.cells());
-  }
-  double saved = 0;
-  for (const auto& [need, share] : std::views::zip(demand.needs(), left)) {
-    if (!need.is_census) saved += need.requests * need.scan_ns * need.spared * (1 - share);
-  }
+  return false;
+}
+
+// Of a scan, by the shares that journal/people-in-cells.md measured.
+double Spared(const cube::Router& router, const pb::Form& form) {
+  if (router.Plan(form, true, 1)) return 1;
+  if (HasWholeMembers(router, form)) return 0.47;
+  if (form.counts_entities()) return router.Route(form) || router.Plan(form, false, 1) ? 0.27 : 0;
+  pb::Form strong = form;
+  for (const std::uint32_t level : form.weak())
+    google::protobuf::erase(*strong.mutable_levels(), level);
+  return router.Route(strong) ? 0.5 : 0;
+}
+
+void Score(const pb::Table& table, const pb::Shapes& test) {
   const cube::Router router(table);
   double requests = 0;
+  double scan_ns = 0;
   double whole = 0;
-  double whole_ns = 0;
-  double with_people = 0;
+  double saved_ns = 0;
   for (const pb::Shape& shape : test.shapes()) {
+    const double spared = shape.has_form() ? Spared(router, shape.form()) : 0;
     requests += shape.requests();
-    if (!shape.has_form() || !router.Plan(shape.form(), true, 1)) continue;
-    whole += shape.requests();
-    whole_ns += shape.scans() > 0 ? shape.requests() * shape.scan_ns() / shape.scans() : 0;
-    with_people += shape.form().counts_entities() ? shape.requests() : 0;
+    scan_ns += shape.scan_ns();
+    whole += spared == 1 ? shape.requests() : 0;
+    saved_ns += spared * shape.scan_ns();
   }
-  std::println(
-      "; wholly from cells {:.1f}% ({:.1f} with people), {:.1f}% of the scanning; saved {:.1f}%",
-      100 * whole / requests, 100 * with_people / requests, 100 * whole_ns / demand.total_ns(),
-      100 * saved / demand.total_ns());
+  std::println("; wholly from cells {:.1f}%; saved {:.1f}%", 100 * whole / requests,
+               100 * saved_ns / scan_ns);
+}
+
+pb::Table With(pb::Table table, std::span<const cube::NewCuboid> cuboids) {
+  for (const cube::Kind kind : cube::kKinds) {
+    std::vector<cube::NewCuboid> some;
+    std::ranges::copy_if(cuboids, std::back_inserter(some),
+                         [&](const auto& one) { return cube::KindOf(one.cuboid) == kind; });
+    cube::AddCuboids(some, 1, *table.mutable_layout());
+  }
+  for (const std::uint32_t fragment : cube::LearnedFragments(table.layout())) {
+    pb::Shard& shard = *table.add_shards();
+    shard.mutable_key()->set_kind(pb::SHARD_KIND_CUBE);
+    shard.mutable_key()->set_id(fragment);
+    shard.add_files()->set_rows(1);
+  }
+  return table;
+}
+
+// With every cuboid that the log suggests, and every state. With `nodes`, only the feasible ones.
+pb::Table WithAll(const pb::Table& bare, const pb::Shapes& log, const fragment::Facts& facts,
+                  std::optional<std::size_t> nodes) {
+  const cube::Demand demand(bare, log, cube::Constancy(facts, bare.layout()));
+  const std::uint64_t rows = cube::Router(bare).facts();
+  const cube::Sample sample(facts, rows);
+  const cube::CellModel model(sample);
+  std::vector<cube::NewCuboid> all;
+  for (const cube::Outline& outline : demand.Candidates()) {
+    const std::vector<std::uint32_t> levels = demand.LevelsOf(outline);
+    const cube::CuboidCost cost(model, demand.CombinationOf(levels).value(),
+                                static_cast<double>(rows), nodes.value_or(1));
+    if (nodes && !cost.IsFeasible()) continue;
+    pb::LearnedCuboid& cuboid = all.emplace_back().cuboid;
+    cuboid.mutable_levels()->Assign(levels.begin(), levels.end());
+    if (outline.people) *cuboid.mutable_people() = *outline.people;
+    for (const cube::StateId state : demand.states()) cuboid.add_states(cube::CodeOf(state));
+  }
+  return With(bare, all);
+}
+
+void Explain(const pb::Table& bare, const pb::Table& chosen, const pb::Shapes& train,
+             const pb::Shapes& test, const fragment::Facts& sample, std::size_t nodes) {
+  const std::array tables = {chosen, WithAll(bare, train, sample, nodes),
+                             WithAll(bare, test, sample, nodes), WithAll(bare, test, sample, {})};
+  constexpr std::array kReasons = {"answered", "not chosen", "not in the log", "too large",
+                                   "no cuboid can"};
+  const std::vector<cube::Router> routers(tables.begin(), tables.end());
+  std::map<std::string, std::pair<double, double>> tallies;
+  std::pair<double, double> all;
+  for (const pb::Shape& shape : test.shapes()) {
+    const pb::Form& form = shape.form();
+    const auto first = std::ranges::find_if(
+        routers, [&](const auto& router) { return router.Plan(form, true, 1).has_value(); });
+    const std::string reason = std::format("{}: {}{}", kReasons.at(first - routers.begin()),
+                                           form.counts_entities() ? "people" : "totals",
+                                           form.ranged().empty() ? "" : " in a range");
+    for (auto* tally : {&all, &tallies[shape.has_form() ? reason : "no form"]}) {
+      tally->first += shape.requests();
+      tally->second += shape.scan_ns();
+    }
+  }
+  for (const auto& [reason, tally] : tallies) {
+    std::println("    {:40} {:4.1f}% of requests, {:4.1f}% of the scanning", reason,
+                 100 * tally.first / all.first, 100 * tally.second / all.second);
+  }
 }
 
 int Main(int argc, char** argv) {
@@ -105,7 +184,9 @@ int Main(int argc, char** argv) {
   std::vector<std::string> runs;
   double facts = 1e7;
   std::size_t nodes = 5;
+  bool explains = false;
   CLI::App app;
+  app.add_flag("--explain", explains, "Says why the other requests scan");
   app.add_option("--state", state)->required();
   app.add_option("--train", train)->required()->delimiter(',')->allow_extra_args(false);
   app.add_option("--test", test)->required()->delimiter(',')->allow_extra_args(false);
@@ -120,16 +201,10 @@ int Main(int argc, char** argv) {
   const fragment::Facts sample = SampleOf(table.schema(), runs);
   const std::clock_t began = std::clock();
   const cube::Choice choice =
-      cube::ChooseCuboids(table, ReadShapes(train), sample, {.nodes = nodes});
+      cube::ChooseCuboids(table, ReadShapes(train), sample, {.nodes = nodes, .threads = nodes});
   const double seconds = static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;
-  for (const cube::NewCuboid& added : choice.added)
-    cube::AddCuboids({&added, 1}, 1, *table.mutable_layout());
-  for (const std::uint32_t fragment : cube::LearnedFragments(table.layout())) {
-    pb::Shard& shard = *table.add_shards();
-    shard.mutable_key()->set_kind(pb::SHARD_KIND_CUBE);
-    shard.mutable_key()->set_id(fragment);
-    shard.add_files()->set_rows(1);
-  }
+  const pb::Table bare = table;
+  table = With(bare, choice.added);
   std::vector<std::uint64_t> cells;
   double bytes = 0;
   double build_ns = 0;
@@ -157,10 +232,12 @@ int Main(int argc, char** argv) {
       "({:.0f} merging), expects {:.1f}%",
       cells.size(), seconds, cells.at(cells.size() - 1), cells.at(cells.size() / 2), bytes / 1e6,
       table.layout().ByteSizeLong() / 1000, build_ns, merge_ns, 100 * choice.saved_after);
-  Score(table, ReadShapes(test), sample);
+  Score(table, Priced(ReadShapes(test)));
   for (const std::string& one : test) {
     std::print("  {}", one);
-    Score(table, ReadShapes({&one, 1}), sample);
+    const pb::Shapes log = Priced(ReadShapes({&one, 1}));
+    Score(table, log);
+    if (explains) Explain(bare, table, ReadShapes(train), log, sample, nodes);
   }
   return 0;
 }

@@ -8,6 +8,7 @@
 #include "cube/cuboid_cost.h"
 #include "cube/demand.h"
 #include "cube/learned.h"
+#include "cube/likely_forms.h"
 #include "cube/route.h"
 
 namespace shellcube::cube {
@@ -15,8 +16,10 @@ namespace {
 
 // A new cuboid must be this much better than one that is built, or noise would swap them.
 constexpr double kLoyalty = 1.5;
-// Each candidate was drawn from some request, which says little about the next ones.
-constexpr double kHindsight = 0.8;
+// Among so many candidates, some suit this many requests by chance, which says little about the
+// next ones. They keep a small share of their gain, so that they are still built if there is room.
+constexpr double kHindsight = 2;
+constexpr double kLeastShareKept = 0.02;
 // Of a budget. Cuboids that have fallen out of use are worth dropping once they take this much.
 constexpr double kWastedShare = 0.25;
 // A shorter log, as after a gateway has lost its file, doesn't show that a cuboid is unused.
@@ -88,7 +91,8 @@ class Chooser {
       }
     }
     choice.drops_waste = !lacking_.empty() || wasted.bytes > kWastedShare * budget_.bytes ||
-                         wasted.build_ns > kWastedShare * budget_.build_ns;
+                         wasted.build_ns > kWastedShare * budget_.build_ns ||
+                         wasted.people_ns > kWastedShare * budget_.people_ns;
     std::ranges::stable_sort(taken_, std::greater(), &Offer::worth);
     for (const Offer& offer : taken_) {
       if (offer.candidate->built == nullptr) choice.added.push_back(Describe(offer));
@@ -232,7 +236,7 @@ class Chooser {
       offer.gain += gain;
       best_one = std::max(best_one, gain / std::max(need->requests, 1.0));
     }
-    offer.gain -= kHindsight * best_one;
+    offer.gain = std::max(offer.gain - (kHindsight * best_one), kLeastShareKept * offer.gain);
     const bool is_built = offer.candidate->built != nullptr;
     const bool pays = !options_.must_pay || offer.gain >= offer.cost.build_ns;
     const bool fits_a_node =
@@ -362,7 +366,7 @@ class Chooser {
   Demand demand_;
   const std::set<std::uint32_t> given_up_;
   std::vector<double> state_bytes_;
-  const Cost budget_ = BudgetOf(table_);
+  const Cost budget_ = BudgetOf(table_, options_.threads);
   std::vector<Candidate> candidates_;
   std::vector<std::uint32_t> lacking_;   // Built cuboids that can't be used.
   std::vector<double> without_learned_;  // As `left_`, with only the groups.
@@ -382,7 +386,8 @@ Choice ChooseCuboids(const pb::Table& table, const pb::Shapes& shapes,
                      const fragment::Facts& sample, const ChoiceOptions& options) {
   double requests = 0;
   for (const pb::Shape& shape : shapes.shapes()) requests += shape.requests();
-  return Chooser(table, shapes, sample, options).Choose(requests < kTellingRequests);
+  return Chooser(table, WithLikelyForms(table.schema(), shapes), sample, options)
+      .Choose(requests < kTellingRequests);
 }
 
 void AddCuboids(std::span<const NewCuboid> added, std::size_t fragments, pb::Layout& layout,

@@ -15,7 +15,8 @@
 namespace shellcube::cube {
 
 struct ChoiceOptions {
-  std::size_t nodes = 1;  // That share a build.
+  std::size_t nodes = 1;    // That share a build.
+  std::size_t threads = 1;  // Of them all.
   // Takes only new cuboids that would already have saved the work of building them.
   bool must_pay = false;
   BuildMemory memory;  // Of the node that has least.

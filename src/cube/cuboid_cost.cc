@@ -13,8 +13,10 @@ constexpr double kLeastBytes = 64 << 10;
 // Cuboids lag until a night's facts have had this. At 1.5 billion facts, twice as much would save
 // one more hundredth of the scanning: see journal/people-in-cells.md.
 constexpr double kBuildNs = 16'000;
-// With 9 million facts a core, and a seventh of it, that takes five minutes.
+// Each night counts people over the whole table, before its acknowledgement. The second limit is
+// for one thread. Beside queries that takes about 45 s, however large the table grows.
 constexpr double kPeopleNs = 5'000;
+constexpr double kPeopleNsOfAThread = 8e9;
 
 // A scan for a cuboid, for each fact. It takes twice as long once the cells outgrow the caches.
 constexpr double kPassNs = 1.5;
@@ -36,14 +38,17 @@ constexpr double kMostCells = 4e6;
 
 }  // namespace
 
-Cost BudgetOf(const pb::Table& table) {
-  Cost budget{.bytes = kLeastBytes, .build_ns = kBuildNs, .people_ns = kPeopleNs};
+Cost BudgetOf(const pb::Table& table, std::size_t threads) {
+  Cost budget{.bytes = kLeastBytes, .build_ns = kBuildNs};
+  double facts = 1;
   for (const pb::Shard& shard : table.shards()) {
     if (shard.key().kind() != pb::SHARD_KIND_SLICE) continue;
     for (const pb::File& file : shard.files()) {
       budget.bytes += kBytesShare * static_cast<double>(file.bytes());
+      facts += static_cast<double>(file.rows());
     }
   }
+  budget.people_ns = std::min(kPeopleNs, kPeopleNsOfAThread * static_cast<double>(threads) / facts);
   return budget;
 }
 

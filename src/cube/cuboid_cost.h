@@ -22,8 +22,8 @@ struct Cost {
   }
 };
 
-// It grows with the table.
-Cost BudgetOf(const pb::Table& table);
+// Its bytes grow with the table. `threads` are those of all the nodes.
+Cost BudgetOf(const pb::Table& table, std::size_t threads);
 
 // Estimates for a cuboid with these levels, whatever its states.
 class CuboidCost {

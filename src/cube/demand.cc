@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <ranges>
 
 #include "base/bytes.h"
@@ -261,7 +262,8 @@ void Demand::PriceUnscanned(double usual_ns) {
   }
   for (Need& need : needs_) {
     if (need.scan_ns == 0) need.scan_ns = usual_ns;
-    need.weight *= need.scan_ns;
+    // A few timings are noisy, and the nodes' own leave out most of what their messages cost.
+    need.weight *= std::midpoint(need.scan_ns, usual_ns);
   }
 }
 

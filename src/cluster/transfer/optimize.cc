@@ -148,6 +148,7 @@ class Optimizer {
     const pb::State& state = change_->base()->state;
     builders_ = MeasureBuilders(cluster_.network(), state);
     const cube::ChoiceOptions options{.nodes = static_cast<std::size_t>(state.ring_size()),
+                                      .threads = builders_.threads,
                                       .must_pay = options_.urgency == Urgency::kBackground,
                                       .memory = builders_.least_memory};
     Files files(cluster_.network(), state.nodes());

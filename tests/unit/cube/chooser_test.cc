@@ -4,7 +4,9 @@
 
 #include <random>
 
+#include "cube/cuboid_cost.h"
 #include "cube/learned.h"
+#include "cube/likely_forms.h"
 #include "cube/route.h"
 #include "cube/shape_log.h"
 
@@ -152,6 +154,38 @@ TEST_F(ChooserTest, PassesOverWhatIsTooLargeForANodeOrWasGivenUp) {
   EXPECT_THAT(
       ChooseCuboids(table_, log.ToMessage(), sample_, {.memory = BuildMemory(64 << 20)}).added,
       IsEmpty());
+}
+
+TEST_F(ChooserTest, ForeseesCombinationsOfATilesFiltersButNoneAcrossTiles) {
+  ShapeLog log;
+  for (const std::uint32_t key : {2, 20}) {
+    for (std::uint32_t filtered = key + 1; filtered <= key + 5; ++filtered) {
+      pb::Form form;
+      form.add_grouped(key);
+      form.add_levels(key);
+      form.add_levels(filtered);
+      log.Add(&form, 3.0);
+    }
+  }
+  int combinations = 0;
+  for (const pb::Shapes all = WithLikelyForms(table_.schema(), log.ToMessage());
+       const pb::Shape& shape : all.shapes()) {
+    const auto& levels = shape.form().levels();
+    if (levels.size() <= 2) continue;
+    ++combinations;
+    EXPECT_EQ(levels[0], shape.form().grouped(0));
+    EXPECT_LE(*levels.rbegin(), levels[0] + 5);
+    EXPECT_NEAR(shape.scan_ns() / shape.scans(), 3, 1e-9);
+  }
+  EXPECT_GT(combinations, 6);
+}
+
+TEST_F(ChooserTest, ANightsCountOfPeopleStopsGrowingWithTheTable) {
+  const auto ns_of_a_thread = [&](double facts, std::size_t threads) {
+    SetFacts(static_cast<std::uint64_t>(facts));
+    return BudgetOf(table_, threads).people_ns * facts / static_cast<double>(threads);
+  };
+  EXPECT_NEAR(ns_of_a_thread(56e9, 6400) / ns_of_a_thread(1.5e9, 400), 1, 0.01);
 }
 
 TEST(ShapeLog, MergesWithOthersAndHalvesWithAge) {
