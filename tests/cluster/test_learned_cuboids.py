@@ -110,7 +110,6 @@ def check_until_caught_up(cluster, seed, *batch):
     """Loads the batch, and checks while the cuboids lack it, while they gain it, and afterwards."""
     with without_controllers(cluster):
         load(cluster, *batch)
-        assert cluster.status()["cuboids_behind"] > 0
         suited = sum("DISTINCT" not in sql for sql in questions(seed))
         used = check(cluster, seed)
         print("LAG", used, suited)

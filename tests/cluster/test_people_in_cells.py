@@ -219,7 +219,7 @@ def learned(cluster, seed):
 
 @pytest.fixture(scope="module")
 def visits(make_module_cluster):
-    return learned(make_module_cluster(nodes=4, disks=1), seed=1)
+    return learned(make_module_cluster(nodes=4, disks=1, options=["--threads", 1]), seed=1)
 
 
 def explained(session, sql):
@@ -308,19 +308,25 @@ def test_a_load_leaves_them_behind_and_totals_still_serve(visits):
     visits.compare_once_caught_up()
 
 
+def are_up_to_date(visits):
+    """The cuboids of people, and of totals. `status` needs a controller to say."""
+    people = SINCE.replace(", count(*)", "")
+    totals = "SELECT dose, payer, consent, avg(cost) FROM visits WHERE year = 2022 GROUP BY 1, 2, 3"
+    plans = [visits.cluster.query(f"EXPLAIN {sql}") for sql in (people, totals)]
+    return ["Path: cube" in str(plan) for plan in plans]
+
+
 def test_a_load_can_commit_their_cells_with_its_own_and_those_that_they_lacked(visits):
     with visits.without_controllers():
         visits.late_facts()
         for load in visits.night, visits.correct, visits.replace_by:
             with cuboids_first():
                 load()
-            assert visits.cluster.status()["cuboids_behind"] == 0
-            visits.compare_once_caught_up()
+            assert are_up_to_date(visits) == [True, True]
+            wait_until(lambda: min(visits.compare()) >= 10, what="cells to answer")
 
 
-def test_a_large_load_counts_people_first_only_while_the_nodes_have_queries(make_cluster):
-    visits = learned(make_cluster(nodes=3, disks=1, options=["--threads", 1]), seed=2)
-    cuboids = visits.cluster.query("SELECT count(*) FROM shellcube.cuboids")
+def test_a_large_load_counts_people_first_only_while_the_nodes_have_queries(visits):
     has_ended = threading.Event()
 
     def keep_busy():
@@ -330,14 +336,14 @@ def test_a_large_load_counts_people_first_only_while_the_nodes_have_queries(make
 
     def leaves_them_behind(rows):
         visits.load(rows)
-        return [(visits.cluster.status()["cuboids_behind"],)] == cuboids
+        return not any(are_up_to_date(visits))
 
     with visits.without_controllers(), ThreadPoolExecutor(12) as clients:
-        assert leaves_them_behind(30_000)
+        assert leaves_them_behind(33_000)
         try:
             for _ in range(12):
                 clients.submit(keep_busy)
-            wait_until(lambda: not leaves_them_behind(30_000), what="a load to find queries")
+            wait_until(lambda: not leaves_them_behind(33_000), what="a load to find queries")
             visits.compare()
             assert leaves_them_behind(300)
         finally:

@@ -106,8 +106,8 @@ TEST(PaceTest, APacedThreadsHelpersArePacedToo) {
   };
   EXPECT_EQ(paced_calls(), 0);
   std::thread([&] {
-    const PacedThread paced;
-    EXPECT_EQ(paced_calls(), 3);
+    const PacedThread paced(2);
+    EXPECT_EQ(paced_calls(), 3 * 2);
   }).join();
 }
 
