@@ -27,7 +27,10 @@ constexpr auto kQuantum = 500us;
 constexpr auto kBetweenLooksForStopped = 50ms;
 
 // Longer than jobs wait in a queue that anyone would put up with.
-constexpr auto kHeadStartOfFirst = 1s;
+constexpr auto kHeadStartOfFirst = 60s;
+// They have only the shorter one while they take over half of the node, or they could starve scans.
+constexpr auto kHeadStartOfAFlood = 1s;
+constexpr auto kBurstOfFirst = 250ms;  // By which they may be ahead of that half.
 
 // In the moving average: more is steadier, and follows a change of load later.
 constexpr int kWaitsRemembered = 16;
@@ -72,7 +75,9 @@ bool QueryScheduler::Submit(std::shared_ptr<QueryJob> job, const Ticket& ticket)
   entry->serial = ++submitted_;
   const Clock::duration head_start = HeadStartOf(ticket.owner.user);
   entry->queued = Clock::now() - head_start;
-  entry->turn = ticket.arrival - (ticket.goes_first ? kHeadStartOfFirst : head_start);
+  const bool is_flood = firsts_repaid_at_ > Clock::now() + kBurstOfFirst;
+  const auto of_first = is_flood ? kHeadStartOfAFlood : kHeadStartOfFirst;
+  entry->turn = ticket.arrival - (ticket.goes_first ? of_first : head_start);
   entries_.splice(entries_.end(), made);
   SetTurn(entry, entry->turn);
   backlog_ += ticket.parcels;
@@ -264,6 +269,11 @@ bool QueryScheduler::RunStep(Entries::iterator entry, Lock& lock) {
 
   lock.lock();
   entry->spent += took;
+  if (entry->ticket.goes_first && !entry->is_heavy) {
+    firsts_repaid_at_ = std::max(firsts_repaid_at_, started) +
+                        (2 * took / static_cast<std::int64_t>(options_.threads));
+    firsts_repaid_at_ = std::min(firsts_repaid_at_, started + took + kHeadStartOfAFlood);
+  }
   if (!entry->is_heavy) Recede(entry);
   const bool waits = wait != nullptr;
   if (waits) {

@@ -145,6 +145,8 @@ class QueryScheduler {
   std::size_t idle_threads_ = 0;
   std::size_t running_ = 0;  // Threads at work for `entries_`.
   std::size_t running_heavy_ = 0;
+  Clock::time_point
+      firsts_repaid_at_;  // When the jobs that went first will have had half the node.
   Clock::time_point next_look_for_stopped_;
   bool stopping_ = false;
   std::atomic<std::size_t> backlog_ = 0;

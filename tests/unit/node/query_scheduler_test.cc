@@ -140,6 +140,29 @@ TEST(QueryScheduler, ASpreadJobHasEveryThreadAtOnce) {
   finished.wait();
 }
 
+TEST(QueryScheduler, CellsOvertakeEvenOldScansUnlessTheyHaveFloodedTheNode) {
+  QueryScheduler scheduler({.threads = 1});
+  const auto order_after = [&](Clock::duration of_cells) {
+    std::string order;
+    std::latch finished(4);
+    const auto submit = [&](std::function<void()> work, const QueryScheduler::Ticket& ticket) {
+      const auto step = [work = std::move(work)](std::size_t, std::size_t) { return work(), true; };
+      EXPECT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(step, [&] { finished.count_down(); }),
+                                   ticket));
+    };
+    const auto submit_both = [&] {
+      submit([&] { order += 'S'; }, {.arrival = Clock::now() - 20s});
+      submit([&] { order += 'C'; }, {.arrival = Clock::now(), .goes_first = true});
+    };
+    submit([&] { std::this_thread::sleep_for(of_cells); }, {.goes_first = true});
+    submit(submit_both, {.arrival = Clock::now()});
+    finished.wait();
+    return order;
+  };
+  EXPECT_EQ(order_after(0s), "CS");
+  EXPECT_EQ(order_after(1s), "SC");
+}
+
 // The order of steps on one thread, when job S arrives `later` than the slow job L.
 std::string OrderOfSteps(QueryScheduler::Options options, Clock::duration later,
                          bool goes_on = true) {
