@@ -111,10 +111,8 @@ def check_until_caught_up(cluster, seed, *batch):
     with without_controllers(cluster):
         load(cluster, *batch)
         suited = sum("DISTINCT" not in sql for sql in questions(seed))
-        used = check(cluster, seed)
-        print("LAG", used, suited)
-        assert used > suited / 2 > 20
-    assert check(cluster, seed) > suited / 2
+        assert check(cluster, seed) > 0.6 * suited > 50
+    assert check(cluster, seed) > 0.6 * suited
     return check_once_caught_up(cluster, seed)
 
 

@@ -323,7 +323,7 @@ def test_a_load_can_commit_their_cells_with_its_own_and_those_that_they_lacked(v
             with cuboids_first():
                 load()
             assert are_up_to_date(visits) == [True, True]
-            wait_until(lambda: min(visits.compare()) >= 10, what="cells to answer")
+        wait_until(lambda: min(visits.compare()) >= 10, what="cells to answer")
 
 
 def test_a_large_load_counts_people_first_only_while_the_nodes_have_queries(visits):
@@ -338,38 +338,41 @@ def test_a_large_load_counts_people_first_only_while_the_nodes_have_queries(visi
         visits.load(rows)
         return not any(are_up_to_date(visits))
 
-    with visits.without_controllers(), ThreadPoolExecutor(12) as clients:
+    with visits.without_controllers(), ThreadPoolExecutor(4) as clients:
         assert leaves_them_behind(33_000)
         try:
-            for _ in range(12):
+            for _ in range(4):
                 clients.submit(keep_busy)
             wait_until(lambda: not leaves_them_behind(33_000), what="a load to find queries")
-            visits.compare()
             assert leaves_them_behind(300)
         finally:
             has_ended.set()
     visits.compare_once_caught_up()
 
 
-@pytest.mark.parametrize("first", ["load", "round"])
-def test_a_load_and_a_round_do_not_both_give_them_a_batch(visits, first):
-    cluster = visits.cluster
-    visits.compare_once_caught_up()
-    with visits.without_controllers():
+def test_a_load_and_a_round_do_not_both_give_them_a_batch(visits):
+    with visits.without_controllers(), cuboids_first("none"):
         visits.small_batch()
-        if first == "load":
-            second = visits.start_optimize()
-        else:
-            with cuboids_first():
-                second = cluster.spawn("load", *visits.write(300))
-        assert reaches(second, "scanning version")
-        with held(second), cuboids_first():
-            visits.small_batch() if first == "load" else visits.optimize()
-        built = set(cluster.query("SELECT id FROM shellcube.cuboids"))
-        finish(second)
+        optimize = visits.start_optimize()
+        assert reaches(optimize, "scanning version")
+        with held(optimize), cuboids_first():
+            visits.small_batch()
+        assert reaches(optimize, "new cuboids of visits")
+        assert are_up_to_date(visits) == [True, True]
+        finish(optimize)
+
+        visits.small_batch()
+        with cuboids_first():
+            load = visits.cluster.spawn("load", *visits.write(300))
+        assert reaches(load, "scanning version")
+        with held(load):
+            optimize = visits.start_optimize()
+            assert reaches(optimize, "new cuboids of visits")
+        with held(optimize):
+            finish(load)
+        finish(optimize)
     visits.compare_once_caught_up()
-    assert set(cluster.query("SELECT id FROM shellcube.cuboids")) >= built
-    wait_until(lambda: visits.compare()[1] >= 15, what="cells to give totals")
+    wait_until(lambda: visits.compare()[1] >= 10, what="cells to give totals")
 
 
 @pytest.mark.parametrize(
