@@ -32,8 +32,23 @@ of a file that a scan hasn't asked for had been failing for the real reason all 
 
 **A second thread for each disk** made the disks busier, and no quicker: two slices' reads took turns, for a tenth to a half more seeks.
 
+## Files four times the memory
+
+Steps, the making of participant sets and the reading of cuboids now stand aside too. One node of one thread had 744 MB on the same disks, and a cache of 93 MB. A program held its page cache to another 93 MB
+by evicting the oldest pages ten times a second, so that peaked at 146. The node, the disks and that program shared four cores, at a load of about 170. Each figure is one run.
+
+| | Seconds | The node's CPU | Disks busy | MB read | MB copied and verified |
+|---|---|---|---|---|---|
+| 64 statements of `hard`, 16 at once; another 64 | 52; 37 | 35; 25 | **4.0; 4.6** | 2,295; 1,695 | 3,796; 2,829 |
+| Six alone, with no page cached | 0.2 to 2.0 | 0.1 to 2.0 | 1.6 to 6.6 | 0.3 to 1.3 times the next | |
+| Two windows over participants, likewise | 1.4; 1.2 | 1.4; 1.2 | 1.0; 0.6 | 77; 25 | 145; 47 |
+
+So reads stay under 1.5 times what is used, but **ten disks were not busy.** The node was computing for two thirds of the time. About a fifth of that went to starting and ending a thread for each read.
+
+With 16 threads on four cores and all files in memory, a node's scanning threads slept 341 times in 25,310 scans of a slice, and locking took 0.2% of its CPU. Sixteen real cores were not tried.
+
 ## Left
 
-- Steps, the making of participant sets and a cube's sections are announced, but the scanning thread waits for them. So `ExchangeGate` stays.
-- A filter whose mask is in the cache still has its columns listed, and so do the keys of a filter that no row passes.
+- A page that is evicted just before its use, or a slice taken to be resident, can still hold a scanning thread on a hung disk. So `ExchangeGate` stays.
+- A filter whose index is in the cache still has its columns listed, and so do the keys of a filter that no row passes.
 - Marking one use in four, so that a large scan's pages are evicted first, rests on [one earlier run](short-memory.md#what-a-better-eviction-policy-could-give). It was not measured again.

@@ -152,5 +152,5 @@ With 68 bytes of cache a fact, which is what the smaller files leave free, scans
 ## What is left
 
 - **Eight equal runs in a slice cost 33 to 37% more than one**, where the aim is 10%. Scans that choose under 1% cost 80% more. Each run has its own views, zones, masks and participants' dimensions, and no one of those is over 4%.
-- Preferring a slice's first holder would give a node three times the cache for each fact that it reads. That is the largest gain left at the year's end.
+- Preferring a slice's first holder would give a node three times the cache for each fact that it reads. [That followed](first-holders.md), with eight runs measured at their real size.
 - Rows are in date order within a tile, but a period is still found by reading the date's column.
