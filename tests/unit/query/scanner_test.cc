@@ -6,7 +6,9 @@
 #include "base/cache_limit.h"
 #include "fragment/every_target.h"
 #include "fragment/random_facts.h"
+#include "fragment/row_index.h"
 #include "fragment/run_builder.h"
+#include "query/cuboid/building.h"
 #include "query/merge/finish.h"
 #include "query/naive.h"
 #include "query/random_cuboid.h"
@@ -229,6 +231,48 @@ TEST_P(ScannerTest, OftenFilteredLevelsGetIndexesThatTheCacheMayDrop) {
     }
   }
   EXPECT_GE(with_indexes, 6);
+}
+
+// Label 0 has half the rows, and NULL and each other label have a few.
+TEST_P(ScannerTest, AnIndexServesSmallSetsAndTheirComplements) {
+  constexpr std::int64_t kLabels = 600;
+  constexpr std::int64_t kEach = 50;
+  constexpr std::int64_t kHalf = kLabels * kEach;
+  pb::TableSchema schema;
+  schema.add_dimensions()->add_levels()->set_id(2);
+  fragment::Facts facts{.rows = 2 * kHalf};
+  auto& dimension = facts.dimensions.emplace_back(std::vector{ColumnId{2}}, std::vector<Column>(1));
+  for (std::int64_t label = 0; label < kLabels; ++label) dimension.paths[0].push_back(label);
+  dimension.paths[0].push_back(Value());
+  for (std::int64_t row = 0; row < 2 * kHalf; ++row) {
+    dimension.members.push_back(row % 2 == 0 ? 0 : 1 + (row / 2 % kLabels));
+  }
+  const auto run = fragment::Run::Open(Bytes::Own(BuildRun(schema, {}, facts)),
+                                       std::make_shared<fragment::Codebook>())
+                       .value();
+  const auto slice = Slice::Open({run}).value();
+  const auto count = [&](std::int64_t low, std::int64_t high, bool has_null) {
+    Expr level = Node(Expr::COLUMN, false);
+    level.set_value(2);
+    pb::Cuboid cuboid;
+    *cuboid.mutable_filter() = IsWithin(level, low, high);
+    cuboid.mutable_filter()->mutable_set()->set_has_null(has_null);
+    cuboid.add_aggregates()->set_function(Aggregate::COUNT);
+    cuboid.add_sets()->add_aggregates(0);
+    return Scanner(PlanScan(cuboid).value(), 1 << 30).Scan(*slice, std::atomic(false)).value();
+  };
+  const auto expect = [&](ScanStats stats, std::int64_t rows) {
+    EXPECT_EQ(stats.rows_selected, rows);
+    EXPECT_LT(stats.bytes_read, facts.rows / 4) << rows;
+  };
+
+  const testing::CacheLimit room;
+  EXPECT_GT(count(1, 3, false).bytes_read, facts.rows / 4);
+  for (int use = 0; use < 100; ++use) count(1, 3, false);
+  expect(count(7, 9, false), 3 * kEach);
+  expect(count(0, 2, true), kHalf + (3 * kEach));
+  expect(count(3, kLabels, false), kHalf - (3 * kEach));
+  expect(count(0, kLabels - 2, true), (2 * kHalf) - kEach);
 }
 
 // The first run has the node's codes, and the others have their own.
