@@ -27,8 +27,8 @@ constexpr std::uint64_t kSpareListedOfAShare = 32;
 // less doubles those, which cost only their grouping, and saves an eighth of a byte a row.
 constexpr int kSparedBits = 8;
 constexpr int kFewestBits = 40;  // The estimate of the rows may be far too low.
-// A coarse hash has two to four rows by chance, and seldom more than these.
-constexpr std::int64_t kRowsByChance = 12;
+// A coarse hash seldom has more rows by chance than their mean and so many standard deviations.
+constexpr double kMostLuck = 4;
 constexpr std::uint64_t kCoarseListedForAGroup = 32;
 constexpr std::uint64_t kSpareCoarseListed = 16'384;
 
@@ -51,9 +51,10 @@ std::int64_t LeastRows(const pb::Cuboid& request) {
 }
 
 std::uint32_t DroppedBits(double rows, Hashes hashes) {
-  const int log = std::ilogb(rows + 1);
-  const int bits = hashes == Hashes::kCoarse ? std::max<int>(log - 1, kStretchBits)
-                                             : std::max((2 * log) + 2 - kSparedBits, kFewestBits);
+  const int bits =
+      hashes.rows_by_chance != 0
+          ? std::max<int>(std::ilogb((rows + 1) / hashes.rows_by_chance) + 1, kStretchBits)
+          : std::max((2 * std::ilogb(rows + 1)) + 2 - kSparedBits, kFewestBits);
   return std::max(64 - bits, 1);
 }
 
@@ -74,7 +75,7 @@ class Hashing {
         rows_(rows) {}
 
   // It takes an exchange, and one or two more scans.
-  Result<std::optional<Answer>> SolveCoarsely(const Lowered& lowered) {
+  Result<std::optional<Answer>> SolveCoarsely(const Lowered& lowered, double rows_by_chance) {
     const pb::Cuboid& request = lowered.request;
     const bool is_top = RankingCount(request).has_value();
     const std::uint64_t limit = std::min<std::uint64_t>(request.top().limit(), kMaxAnswerRows);
@@ -91,7 +92,9 @@ class Hashing {
       return some;
     };
     const std::int64_t last = limit < all.listed.size() ? all.listed[limit].rows : all.rest_rows;
-    const auto least = static_cast<double>(std::max(last - kRowsByChance, all.rest_rows + 1));
+    const auto luck =
+        static_cast<std::int64_t>(rows_by_chance + (kMostLuck * std::sqrt(rows_by_chance)));
+    const auto least = static_cast<double>(std::max(last - luck, all.rest_rows + 1));
     Answer best = SC_TRY(Group(lowered, reaching(least)));
     const double bar = BarOf(request, best.tables[0]);
     if (bar >= least) return best;
@@ -233,7 +236,8 @@ Result<std::optional<Answer>> SolveByHashes(const Lowered& lowered, const Solver
                                             std::span<const Column> candidates, double rows,
                                             Hashes hashes) {
   Hashing hashing(solver, keys, candidates, rows, hashes);
-  return hashes == Hashes::kCoarse ? hashing.SolveCoarsely(lowered) : hashing.Solve(lowered);
+  return hashes.rows_by_chance != 0 ? hashing.SolveCoarsely(lowered, hashes.rows_by_chance)
+                                    : hashing.Solve(lowered);
 }
 
 }  // namespace shellcube::query

@@ -31,6 +31,8 @@ constexpr double kRowsOfASureCandidate = 96;
 constexpr int kFewestHalvingsToBeSure = 7;
 // A smaller sample may see no two rows of groups that stand well above the buckets' noise.
 constexpr double kMostScaleOfAFlatSample = 64;
+// Groups of several keys shrink with about the root of their rank. A higher power allows for luck.
+constexpr double kFallWithRank = 0.75;
 // With these, a group that isn't a candidate is well below the answer's last, and it takes several
 // in one bucket to reach that.
 constexpr std::size_t kCandidatesForAGroup = 4;
@@ -51,6 +53,7 @@ constexpr double kMostRefinedRowsOfOneMerger = 3e6;
 constexpr double kHashedForARefinedRow = 12;
 // With fewer groups than these in both halves of the sample, the largest have only a few rows.
 constexpr std::size_t kSharedOfCoarseHashes = 16;
+constexpr double kRowsOfCoarseHashes = 24;  // They tell a group of so many from chance.
 // So few are merged sooner than a census is planned.
 constexpr double kFewGroups = 20'000;
 constexpr std::size_t kGroupsOfAHaving = 2000;  // A guess, for want of a limit.
@@ -64,7 +67,8 @@ struct Sampled {
   // For each, twice its rows in the half that has fewer, with the most first. One entity's rows are
   // all in the sample or none, so only these are sure to grow with the table.
   WorkVector<std::int64_t> shared;
-  double triples = 0;  // Groups that have three rows or more, and some in each half.
+  WorkVector<std::int64_t> lone;  // The rows of those that are in only one half.
+  double triples = 0;             // Groups that have three rows or more, and some in each half.
 
   // Rows in both halves count double.
   void KeepLargest(const GroupTable& groups, std::size_t most) {
@@ -79,6 +83,7 @@ struct Sampled {
     for (const std::uint32_t row : largest) {
       counts.push_back(even[row] + odd[row]);
       shared.push_back(2 * std::min(even[row], odd[row]));
+      if (shared.back() == 0) lone.push_back(counts.back());
       triples += shared.back() != 0 && counts.back() >= 3 ? 1 : 0;
     }
     std::ranges::sort(shared, std::greater());
@@ -90,13 +95,22 @@ struct Sampled {
   }
 
   // The table's rows in its nth largest group. Small counts are mostly luck, so past them it
-  // assumes Zipf's law.
+  // assumes a power law.
   [[nodiscard]] double RowsOfNth(std::size_t n) const {
     constexpr std::int64_t kTelling = 6;
     const std::size_t telling =
         std::ranges::upper_bound(shared, kTelling, std::greater()) - shared.begin();
     if (n <= telling) return scale * static_cast<double>(shared[n - 1]);
-    return scale * kTelling * static_cast<double>(telling) / static_cast<double>(n);
+    return scale * kTelling *
+           std::pow(static_cast<double>(telling) / static_cast<double>(n), kFallWithRank);
+  }
+
+  // About the least that it can have. One entity's group doesn't grow with the table, but other
+  // slices have others like it.
+  [[nodiscard]] double LeastRowsOfNth(std::size_t n) const {
+    const double expected = static_cast<double>(n) / scale;
+    const auto nth = static_cast<std::size_t>(expected + (3 * std::sqrt(expected)) + 2);
+    return nth < lone.size() ? static_cast<double>(lone[nth]) : 0;
   }
 
   // About the most that it can have. Either the sample has its share of such groups whole, each of
@@ -253,8 +267,12 @@ class Pruning {
                                                                         : kMostTotalledBucketBits);
   }
 
+  [[nodiscard]] double FloorFor(double bar) const {
+    return kFloorShare * std::max(bar, bounds_.least_rows());
+  }
+
   void SetFloor(double bar) {
-    const double floor = kFloorShare * std::max(bar, bounds_.least_rows());
+    const double floor = FloorFor(bar);
     const bool has_floor = bounds_.need_only_rows() && floor >= 1;
     screen_.set_rows_for_a_floor(has_floor ? std::llround(std::ceil(all_rows_ / floor)) : 0);
   }
@@ -273,7 +291,8 @@ class Pruning {
   // With finer buckets, or a lower floor.
   [[nodiscard]] bool MayCountAgain() const {
     return bounds_.need_only_rows() && (least_bar_ == -kInfinity || !IsBelowNoise(least_bar_)) &&
-           (screen_.bucket_bits() < kMostBucketBits || bounds_.floor() != 0);
+           (screen_.bucket_bits() < kMostBucketBits ||
+            static_cast<double>(bounds_.floor()) > FloorFor(least_bar_));
   }
 
   Result<Partial> TakeCensus(bool totals_candidates) {
@@ -396,8 +415,7 @@ class Pruning {
 
   Result<Answer> WithoutBuckets(const Sampled& sampled) {
     if (!MayHash()) return GroupAll();
-    for (const Hashes hashes : {Hashes::kCoarse, Hashes::kFine}) {
-      if (hashes == Hashes::kCoarse && !SuitsCoarseHashes(sampled)) continue;
+    for (const Hashes hashes : HashesToTry(sampled)) {
       std::optional<Answer> answer =
           SC_TRY(SolveByHashes(lowered_, solver_, keys_, sampled.keys, rest_, hashes));
       if (answer) return *std::move(answer);
@@ -405,13 +423,24 @@ class Pruning {
     return GroupAll();
   }
 
-  // On a smaller table they would tell no more than a census.
-  [[nodiscard]] bool SuitsCoarseHashes(const Sampled& sampled) const {
-    constexpr double kRowsOfAHaving = 24;
+  [[nodiscard]] std::vector<Hashes> HashesToTry(const Sampled& sampled) const {
+    // Hashes must be finer than the finest census.
+    const double of_a_census = std::ldexp(rest_, -static_cast<int>(kMostBucketBits));
+    if (of_a_census < kCoarseHashes.rows_by_chance) return {kFineHashes};
+    const bool is_by_rows = bounds_.on_top() && bounds_.need_only_rows();
+    const double bar =
+        std::max(bounds_.least_rows(),
+                 is_by_rows ? std::max(least_bar_, sampled.LeastRowsOfNth(limit_)) : 0);
+    const Hashes coarsest{.rows_by_chance = std::min(bar / kLeastMarginOverNoise, of_a_census / 4)};
+    if (coarsest.rows_by_chance >= 2 * kCoarseHashes.rows_by_chance) {
+      return {coarsest, kCoarseHashes, kFineHashes};
+    }
     const bool has_shared =
         sampled.shared.size() > kSharedOfCoarseHashes && sampled.shared[kSharedOfCoarseHashes] != 0;
-    return rest_ >= std::ldexp(4, kMostBucketBits) &&
-           ((bounds_.on_top() && has_shared) || bounds_.least_rows() >= kRowsOfAHaving);
+    if (bar >= kRowsOfCoarseHashes || (bounds_.on_top() && has_shared)) {
+      return {kCoarseHashes, kFineHashes};
+    }
+    return {kFineHashes};
   }
 
   // No bound helps, so the groups are as many as the rows that aren't a candidate's.

@@ -45,13 +45,18 @@ bool SuitsPruning(const Lowered& lowered, const TableEstimates& table);
 // It begins with PRUNE or HASHES.
 Result<Answer> SolveByPruning(const Lowered& lowered, const Solver& solver, pb::Strategy first);
 
+// Coarse hashes take a quarter of the bytes or less. But they settle no ties, and give no answer
+// unless its groups have several times the rows that a hash has by chance.
+struct Hashes {
+  double rows_by_chance = 0;  // On average, from half of this up to it.
+};
+inline constexpr Hashes kFineHashes;
+inline constexpr Hashes kCoarseHashes{.rows_by_chance = 4};
+
 // For groups too small for buckets to tell apart, where a descending count begins the order or a
 // HAVING wants several rows. About `rows` rows are no candidate's. Their hashes are
 // exchanged, and those that repeat are grouped with the candidates. The order's keys then settle
 // ties. Gives nothing if too many groups remain.
-// Coarse hashes take a quarter of the bytes, but each has a few rows by chance. So they settle no
-// ties, and give nothing unless the answer's groups have a few dozen rows.
-enum class Hashes : std::uint8_t { kCoarse, kFine };
 bool SuitsHashes(const Lowered& lowered);
 Result<std::optional<Answer>> SolveByHashes(const Lowered& lowered, const Solver& solver,
                                             std::span<const ScreenKey> keys,

@@ -229,6 +229,38 @@ TEST(Solve, ExchangesHashesWhenTooManyBucketsCouldHoldTheAnswer) {
   EXPECT_TRUE(facts.steps.at(facts.steps.size() - 2).ends_with("hashes again"));
 }
 
+// As if a billion facts filled every bucket, and each large group were one entity's.
+TEST(Solve, TakesOneCensusAndThenTheCoarsestHashesThatTheLastGroupAllows) {
+  Facts facts(1);
+  const Lowered lowered = Lower(facts.CommonestFive()).value();
+  for (const auto& [rows, expected] :
+       {std::pair<int, std::vector<std::uint32_t>>{2, {54}}, {30, {29}}, {200, {26}}}) {
+    std::vector<std::uint32_t> bits;
+    const ScanAll crowded = [&](const pb::Cuboid& cuboid) -> Result<Partial> {
+      Partial partial = SC_TRY(facts.scan(cuboid));
+      if (cuboid.has_sample()) {
+        std::vector<States>& halves = partial.tables[0].aggregates;
+        std::ranges::fill(halves[0].column.values, rows);
+        std::ranges::fill(halves[1].column.values, 0);
+        halves[1].column.values[0] = halves[1].column.values[1] = 3;  // So the census has a floor.
+        partial.tables[1].aggregates[0].column.values[0] = 1'500'000'000;
+      } else if (SeeksRepeats(cuboid)) {
+        bits.push_back(64 - cuboid.screen().dropped_bits());
+      } else if (IsCensus(cuboid)) {
+        std::ranges::fill(partial.tables[kCandidatesSet].aggregates[0].column.values, rows);
+        std::ranges::fill(partial.tables[kRestSet].aggregates[0].bags[0].tally.bytes, 255);
+        if (HasFloor(cuboid)) partial.tables[kRestSet].aggregates[kFloorAt].column.values[0] = 1;
+      }
+      return partial;
+    };
+    facts.steps.clear();
+    const auto actual = Solve(lowered, {}, {.scan = crowded}, pb::STRATEGY_PRUNE, facts.steps);
+    EXPECT_TRUE(actual.transform(testing::CanonicalOf) == facts.Plainly(lowered).value());
+    EXPECT_EQ(bits, expected);
+    EXPECT_EQ(facts.steps.at(2), "hashes") << rows;
+  }
+}
+
 // The sample makes the last group seem far larger than it is.
 TEST(Solve, CountsOnceMoreIfTheFloorHidesTheLastGroup) {
   std::size_t counted_again = 0;
@@ -427,7 +459,7 @@ TEST(Solve, GroupsTheCoarseHashesThatCouldReachTheLastGroup) {
       const auto keys = ScreenKeysOf(lowered, CommonKeys(lowered), {});
       const auto actual =
           SolveByHashes(lowered, {.table = {}, .nodes = nodes, .steps = facts.steps}, keys, {},
-                        3000, Hashes::kCoarse);
+                        3000, i % 3 == 0 ? Hashes{.rows_by_chance = 16} : kCoarseHashes);
       ASSERT_TRUE(actual) << seed << actual.error().Text() << request.DebugString();
       ASSERT_TRUE(!*actual || testing::CanonicalOf(**actual) == *expected)
           << seed << request.DebugString();
@@ -440,25 +472,30 @@ TEST(Solve, GroupsTheCoarseHashesThatCouldReachTheLastGroup) {
 }
 
 TEST(Census, ExchangesAHashInFewBits) {
-  constexpr std::uint32_t kBits = 24;
-  pb::Cuboid census;
-  census.mutable_screen()->set_dropped_bits(64 - kBits);
-  census.mutable_screen()->mutable_repeats()->set_end(1 << kStretchBits);
-  census.add_aggregates()->set_function(Aggregate::BUCKET_ROWS);
-  census.add_sets()->add_aggregates(0);
-  Partial partial{.tables = {{.rows = 1, .aggregates = {EmptyStates(StateKind::kValues, 1)}}}};
-  std::mt19937_64 random(1);
-  WorkVector<std::int64_t>& hashes = partial.tables[0].aggregates[0].bags[0].loose;
-  while (hashes.size() < 1 << (kBits - 7)) hashes.push_back(random() >> (64 - kBits));
-  std::size_t bytes = 0;
-  std::size_t rows = 0;
-  const std::vector<Partial> pieces = Cut(census, partial, {}, 0, 33).value();
-  for (const Partial& piece : pieces) {
-    bytes += Encode(piece).size();
-    rows += piece.tables[0].aggregates[0].bags[0].loose.size();
+  constexpr std::size_t kRows = 1 << 17;
+  for (const auto& [bits, most_sent] : {std::pair{24, 11}, {63, 51}}) {
+    pb::Cuboid census;
+    census.mutable_screen()->set_dropped_bits(64 - bits);
+    census.mutable_screen()->mutable_repeats()->set_end(1 << kStretchBits);
+    census.add_aggregates()->set_function(Aggregate::BUCKET_ROWS);
+    census.add_sets()->add_aggregates(0);
+    Partial partial{.tables = {{.rows = 1, .aggregates = {EmptyStates(StateKind::kValues, 1)}}}};
+    std::mt19937_64 random(1);
+    WorkVector<std::int64_t>& hashes = partial.tables[0].aggregates[0].bags[0].loose;
+    hashes.resize(bits == 24 ? 0 : kRows / 2, 7);  // A large group that was no candidate.
+    while (hashes.size() < kRows) hashes.push_back(random() >> (64 - bits));
+    std::size_t bytes = 0;
+    ValueBag joined;
+    const std::vector<Partial> pieces = Cut(census, partial, {}, 0, 33).value();
+    for (const Partial& piece : pieces) {
+      bytes += Encode(piece).size();
+      joined.Add(piece.tables[0].aggregates[0].bags[0]);
+    }
+    std::ranges::sort(hashes);
+    std::ranges::sort(joined.loose);
+    EXPECT_TRUE(joined.loose == hashes);
+    EXPECT_LT(8 * bytes, most_sent * kRows);
   }
-  EXPECT_EQ(rows, hashes.size());
-  EXPECT_LT(8 * bytes, 11 * rows);
 }
 
 TEST(Solve, TakesMorePassesUntilTheGroupsFit) {
