@@ -171,7 +171,7 @@ can't tell many groups of two from a few of ten. Groups with three rows can.
 
 ## Where the time is
 
-The aim was a third of 0.3.1's CPU. **It is not met.** Three one-thread nodes with 11 million facts of the ordered shape took turns with 89a547e6, on a machine at a load of 110 to 160. Answers were the same.
+The aim was a third of 0.3.1's CPU. **These changes did not meet it.** Three one-thread nodes with 11 million facts of the ordered shape took turns with 89a547e6, on a machine at a load of 110 to 160. Answers were the same.
 
 | Nodes' CPU, ms a statement | Before | With the above, and tiles |
 |---|---|---|
@@ -191,3 +191,64 @@ to look for a candidate. Counting a candidate's rows there too, and taking them 
 | Looking up the rows near a candidate | 6% |
 
 The rest is flat. Six tops in ten read their keys twice on so small a table, and every one pays for a sample of a sixteenth.
+
+## Straight from the columns
+
+These figures are of whole statements: the first 60 of each class, on three one-thread nodes with 11 million facts of the ordered shape and seed 1. AVX2 was forced on a Zen 5
+at a load of 80 to 240. Two clusters took turns at each statement, and their answers were the same, and equal to 0.3.1's.
+
+Before these changes a wide top took 206 to 252 ms there against 0.3.1's 574 to 589, and a wide group 89 to 91 against 176 to 182. Those runs were not in turns.
+[An idle Zen 3](one-scan.md#on-a-quiet-machine) had given far worse ratios for an earlier commit, so these say little about that processor.
+
+| Of the 60 wide tops | Scans after the sample | ms each |
+|---|---|---|
+| 14 whose candidates settle it | 1 | 67 to 178 |
+| 43 that group some buckets again | 2 | 25 to 562 |
+| 3 that exchange hashes | 2 or 3 | 277 to 1,537, which is a fifth of all |
+
+| Change | Share of the class's profile, before | After, of a smaller whole |
+|---|---|---|
+| Codes are joined for whole words in 16 bits, and a participant's levels are summed once (`TermSums`) | 33% of wide tops | 26% |
+| The same for four or more keys of a `GROUP BY` | 20% of wide groups | 16% |
+| Distinct counts of many groups go in the order of their entities, and not through a hash table | 11% of wide groups | 8% |
+| Numbers are looked up with no branch | 10% of wide groups | 7% |
+| A tally is peeled eight cells at a time | 2% of wide tops | under 0.5% |
+| Hashes are ordered by counting, and single ones are dropped unsorted | 8% of wide tops | 5% |
+
+| Time against the build before | Wide tops | Those that exchange | Wide groups |
+|---|---|---|---|
+| All but the look-up with no branch | 0.76; 0.75 | 0.75; 0.66 | 0.86; 0.97 |
+| All, with packed totals and the new fetching, while the host took up to half of the cores' time | 0.89; 0.84 | 0.91; 0.78 | 0.81 |
+| The same on 16 million facts of the shuffled shape in several batches, seed 77, for 30 statements once warm | 0.87; 0.90 | | 0.72; 0.76 |
+
+**The look-ups gained less than a model said.** Four of them should take 3 cycles. In a loop by themselves they took 3.5 to 9 on those shared cores, so a row still costs about 8 ns in a census.
+
+The later lines are worse for tops, and the cause wasn't found. One suspect is that joining the codes fetches all of the next block's lines at once, which leaves none to arrive during the look-ups.
+
+**The constants were already about right.** Each setting below took turns at each statement. These are seconds for 58 of them.
+
+| Setting | Nodes' CPU |
+|---|---|
+| As they are | 8.6 |
+| The last group is taken to be as large as the sample's groups of one participant | 8.5 |
+| And past a million buckets, each has at least four rows | 9.3 |
+| And half the margins over noise | 10.0 |
+| Four rows a bucket, half the least margin, and 2 L + 300 candidates | 9.2 |
+
+### Fewer bytes at full size
+
+None of this has run on 400 nodes. The bits are those of one node's four million random hashes, cut and encoded as a tree of 33 by 12 does.
+
+| Hashes | For a last group of | First hop, bits a row | Second |
+|---|---|---|---|
+| 54 bits | a few rows | 35.5 | 31.1 |
+| 29 | 24 | 10.2 | 6.8 |
+| 27 | 100 | 8.8 | 4.4 |
+| 26 | 200 | 7.9 | 3.0 |
+| 25 | 400 | 7.0 | 2.0 |
+
+So hashes are now as coarse as the last group allows. Its size comes from the candidates' totals, or from the sample's groups of one participant. Tops of such groups used to take fine hashes,
+since none of them is in both halves of the sample. A census of the most buckets also used to be repeated whenever it had a floor, even if the next floor was no lower.
+
+Zipf's law underrated a small last group mostly by two to ten times, which gives a census too many buckets and too low a floor. A power of two thirds of the rank overrated one top in 60, which then paid a second census.
+Three quarters is used, and wasn't timed.
