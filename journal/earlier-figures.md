@@ -84,3 +84,31 @@ It leaves out [tops](../docs/internals/top.md) and [steps](cohort-steps.md).
 | Medians of thousands of groups | 3.5 |
 | `mode` and `count(DISTINCT ...)` | 0.9 to 3.2, or 9.5 for a measure that seldom repeats |
 | A sum or average of numeric quotients | 12, against 1.1 for doubles |
+
+## What learned cuboids save
+
+`experiments/cubes/saving.py --bin build/bin --rows 10000000 --nodes 4 --shape shuffled` trains on 10,000 statements of `hard`, measures on 3,000 more, runs `optimize`, loads a
+million more facts, and measures on another seed. This is one run on four cores of an AMD EPYC that other work kept at a load of 190.
+Savings are against `use_cubes = off`, and include those of [participant sets](../docs/internals/participant-sets.md).
+
+| | Before `optimize` | After |
+|---|---|---|
+| The nodes' CPU time saved | 3% | 21% |
+| Of dashboards, and of drill-downs | -4%, 10% | 60%, 12% |
+| Both together are cheaper by | 1.02x | 1.67x |
+| Statements wholly from cells | 3% | 20% |
+| Statements that cubes answered or helped | 7% | 30% |
+| All cubes' bytes, as a share of the facts' | | 23% |
+
+`optimize` took 106 s of the nodes' CPU time. The load took 5, and catching up and compaction another 43. [The journal](people-in-cells.md) has estimates for larger tables.
+
+## What participant sets save
+
+| Of the `hard` mix, on slices of 312,000 facts | Scan time, against no sets |
+|---|---|
+| A statement that sets answer alone | 0.35 to 0.5 |
+| A cohort whose outer query is scanned | 0.7 to 0.8 |
+| The whole mix, with learned cuboids, after 15,000 statements | about 0.96 |
+| The same on slices of 94,000 facts, where making had not yet been repaid | 1.02 |
+
+These are from `experiments/scan_replay/sets_replay.cc`, on a busy 32-core AMD EPYC. [The journal](participant-sets.md) has the rest.

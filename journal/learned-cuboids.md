@@ -22,7 +22,7 @@ So assembling cells with a few facts adds about 2 points of the scanning, and 5 
 Drill-downs stay near 15% at any size: a session picks its filters and up to three hierarchies freely,
 so most of its forms never return. A choice takes 2 s of one core.
 
-A real run at 10 million facts ([its table](../docs/internals/cubes.md#what-they-save)) saved 19.3% of the nodes' CPU time, with participant sets, and
+A real run at 10 million facts ([its table](earlier-figures.md#what-learned-cuboids-save)) saved 19.3% of the nodes' CPU time, with participant sets, and
 helped 34.9% of the statements. That is under the estimate, and just short of the aim of 20%. Dashboards saved 46%, not 59%. Its throughput
 says nothing, since other work had most of the cores: 1,111 a second before `optimize`, 987 after, and 1,014 with cubes off. Beside
 250 clients, dashboards from cells had a p99 of 52 ms. A second `optimize`, on the longer log at the run's end, built 715 cuboids and

@@ -68,7 +68,7 @@ The chooser's guesses were checked on 5,100 statements of `hard` and 10 million 
 | Totals from cells, and people scanned | 6% | 0.3 | 0.73 |
 | Both of those, in two scans | 3% | 0.5 | 0.84. It waits in the nodes' queues twice, and was removed |
 
-Over all of those the nodes saved 27%, and on another seed 18%. [A last run](../docs/internals/cubes.md#what-they-save), on the other shape, saved 21%. Beside 250 clients its answers from cells had a p99 of 417 ms,
+Over all of those the nodes saved 27%, and on another seed 18%. [A last run](earlier-figures.md#what-learned-cuboids-save), on the other shape, saved 21%. Beside 250 clients its answers from cells had a p99 of 417 ms,
 where the aim is 100. The cluster and all the clients shared four cores, so that says little.
 
 | That run, and one like it before these changes | Before | Now |
