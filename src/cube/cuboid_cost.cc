@@ -16,7 +16,7 @@ constexpr double kBuildNs = 16'000;
 // Each night counts people over the whole table, before its acknowledgement. The second limit is
 // for one thread. Beside queries that takes about 45 s, however large the table grows.
 constexpr double kPeopleNs = 5'000;
-constexpr double kPeopleNsOfAThread = 8e9;
+constexpr double kPeopleNsOfAThread = 5e9;
 
 // A scan for a cuboid, for each fact. It takes twice as long once the cells outgrow the caches.
 constexpr double kPassNs = 1.5;
