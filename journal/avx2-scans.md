@@ -95,3 +95,24 @@ would save a third of those kernels' work and about a tenth of the mix, at the p
 | Screening rows against a bar before a minimum or maximum | About 1%, by a count of instructions. Not built |
 
 The wrong guess was that packed totals would give a fifth. They removed passes that had 13% of the profile, but packing costs most of that again.
+
+## On a quiet machine
+
+Commit 1f16df3f and 0.3.1 took turns on idle EPYC cores with only AVX2, after a warm-up each. That commit has the packed totals, the indexes, the new fetching, [first holders](first-holders.md), filters on planes and
+[the tops' first changes](top-n.md), so this credits none of them alone. The benchmark had `--nodes 3 --seed 590217743 --sections cost --no-learning --statements 800`. Every answer equalled DuckDB's.
+
+| Nodes' CPU, ms a statement | Day one, 0.3.1 | Now | Year end, 0.3.1 | Now |
+|---|---|---|---|---|
+| `hard` | 14.7, 15.6, 15.2 | 12.3, 14.9, 12.1 | 49.6, 48.1, 49.7 | 39.7, 45.4, 40.5 |
+| Dashboards | 12.7, 12.8, 13.5 | 11.2, 12.9, 10.9 | 40.9, 40.9, 32.0 | 37.5, 35.5, 35.5 |
+| Drill-downs | 10.0, 9.6, 9.0 | 6.7, 8.7, 7.6 | 40.4, 42.1, 62.2 | 41.5, 42.2, 41.2 |
+| Cohorts | 9.9, 10.5, 9.4 | 6.8, 9.3, 7.2 | 31.4, 28.9, 33.9 | 26.3, 24.6, 22.9 |
+| Across visits | 22.0, 20.5, 20.1 | 11.9, 15.3, 11.9 | 61.8, 56.7, 62.2 | 45.0, 38.7, 43.0 |
+| Ad hoc | 24.5, 20.9, 19.4 | 17.6, 20.6, 16.6 | 46.3, 41.3, 51.7 | 43.5, 48.2, 46.7 |
+| Wide groups | 60, 51, 53 | 43, 54, 40 | 130, 127, 120 | 114, 148, 117 |
+| Wide tops | 106, 108, 111 | 75, 107, 83 | 291, 298, 307 | 243, 269, 241 |
+| Last week | 6.8, 6.2, 6.6 | 2.0, 2.6, 1.8 | 18.2, 23.4, 21.1 | 3.8, 4.3, 3.8 |
+| One load, s; bytes a fact | 24.1; 92 | 24.6; 73 | 57.2; 80 | 58.8; 73 |
+
+By medians, `hard` costs 0.81 and 0.82 of 0.3.1, where [it cost](one-scan.md#on-a-quiet-machine) 0.96 and 1.13 on another seed. The second turn was a fifth dearer in nearly every class of day one, for no known reason.
+The aim of half is missed.
