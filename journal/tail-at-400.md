@@ -81,3 +81,8 @@ takes its share. That lasted about 150 s, after which the cluster served 195 to 
 24 machines had 8.75 million facts each, in five batches, with no learned cuboids. `experiments/scheduling/first_holder.patch` made the other two holders three times as dear, in turns of a minute.
 **That trial says nothing.** Only its last 80 s were kept, and the controller was building cuboids by their end. They had 49 to 50 a second with equal prices, and 31 to 50 with the patch.
 p99 was 6.4 to 9.9 s throughout, where the aim is 3.
+
+## Questions for the tuned scan
+
+7. Does counting people before the commit remove the dip after a night on separate machines, and what does it add to the acknowledgement? Three nodes can't show the merging of cells across districts, or the price of their bytes.
+8. At the year's end's density, do a paused node's stand-ins, whose caches are now cold, become the stragglers? That needs a ring with many nodes, each with its own memory. A hundred machines answer both.
