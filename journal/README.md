@@ -29,6 +29,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [one-store](one-store.md) | How are runs and removal marks stored, and what does a node cache? | |
 | [disk-queues](disk-queues.md) | How does one thread keep twelve disks busy? | |
 | [upkeep](upkeep.md) | How do starts, backups and splits cost what changed, and not the table? | |
+| [changing-columns](changing-columns.md) | How are columns renamed, dropped and widened with no rewrite? | |
 | [reading-files](reading-files.md) | How are Parquet and CSV read quickly? | That a tokenizer of our own would gain little, further down the entry |
 | [misread-files](misread-files.md) | Which files loaded as other facts? | That sentinels and totals with no word can't be told, further down the entry |
 | [judging-a-batch](judging-a-batch.md) | Who judges a batch's formats, and where do guesses go? | |
@@ -64,7 +65,9 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | Entry | Asks | Withdrawn |
 |---|---|---|
 | [row-sets](row-sets.md) | Planes, or lists of rows? | Row lists: [one-scan](one-scan.md) |
-| [one-scan](one-scan.md) | What does a scan of unpacked tiles gain, and where does it lose? | |
+| [one-scan](one-scan.md) | What does a scan of unpacked tiles gain, and where does it lose? | Its masks, and its rejection of an index and of shared lanes: [avx2-scans](avx2-scans.md) |
+| [avx2-scans](avx2-scans.md) | Why were scans dear with AVX2, and what did each change gain? | |
+| [first-holders](first-holders.md) | Which copy of a slice should answer, when a node can cache only some? | |
 | [scan-kernels](scan-kernels.md) | Which kernels paid? | |
 | [moments](moments.md) | How can a variance be exact at the price of a sum? | |
 | [many-groups](many-groups.md) | How are millions of groups made and merged? | |
@@ -77,6 +80,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [cuboid-builds](cuboid-builds.md) | How are cuboids built in bounded memory, with no writer waiting? | Its section "No waiting": [lagging-cuboids](lagging-cuboids.md) |
 | [people-in-cells](people-in-cells.md) | How do cells count participants exactly, and what does that save? | |
 | [lagging-cuboids](lagging-cuboids.md) | How do cuboids stay out of a load, and outlast removals? | |
+| [likely-forms](likely-forms.md) | Why do statements still scan, and which cuboids should be chosen? | |
 | [participant-sets](participant-sets.md) | Are sets of participants stored, or derived? | |
 | [query-path](query-path.md) | What does a query cost outside its scans? | That messages gain nothing by waiting for one another: [around-the-scan](around-the-scan.md) |
 | [around-the-scan](around-the-scan.md) | How are large results sent, many replies merged, and packets shared? What grows with the nodes? | |
@@ -92,6 +96,8 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | Entry | Asks | Withdrawn |
 |---|---|---|
 | [witnesses](witnesses.md) | How does no query go back in time, with old or empty disks? | That the catalog may stand in for a witness, which lost a batch, and skipped version numbers: [its later section](witnesses.md#quorum-intersection). That a witness should keep the first of two rivals: [the next](witnesses.md#rivals) |
+| [without-etcd](without-etcd.md) | What would it take to remove etcd? | |
+| [rolling-upgrades](rolling-upgrades.md) | How could an upgrade avoid a stop? | |
 | [catalog-members](catalog-members.md) | How does an etcd member return with an old disk? | That 8 s of silence finds every member that has diverged, further down the entry |
 | [copies-of-a-cluster](copies-of-a-cluster.md) | How does a cluster tell its own members from a copy's? | |
 | [controller](controller.md) | How are moves, repairs and clean-up planned? | |
@@ -128,6 +134,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [hard-mix-at-400](hard-mix-at-400.md) | What holds the hard mix back on 400 machines? | |
 | [tail-at-400](tail-at-400.md) | What do the slowest scans wait for on 400 machines? | |
 | [fault-check](fault-check.md) | What did recorded clients see under faults? | Its runs found no lost batch, but directed restarts later did: [witnesses](witnesses.md#quorum-intersection) |
+| [simulator](simulator.md) | How does the real code run from a seed, and what did that find? | |
 | [random-statements](random-statements.md) | What do random statements find, beside an ordinary table? | |
 | [quick-check](quick-check.md) | Where does a build's time go, and what is checked before a commit? | |
 | [old-cases](old-cases.md) | Do the bugs of 0.3.0 and 0.3.1 stay mended? | |
