@@ -125,6 +125,12 @@ Datum shellcube_wipe_deleted(FunctionCallInfo fcinfo) {
   return Entered([&] { return TransactionIdGetDatum(WipeDeleted(PG_GETARG_TRANSACTIONID(0))); });
 }
 
+PG_FUNCTION_INFO_V1(shellcube_check_rows_not_stored);
+Datum shellcube_check_rows_not_stored(FunctionCallInfo fcinfo) {
+  Entered([&] { CheckRowsAreNotStored(PG_GETARG_OID(0)); });
+  PG_RETURN_VOID();
+}
+
 PG_FUNCTION_INFO_V1(shellcube_widen);
 Datum shellcube_widen(FunctionCallInfo fcinfo) {
   Entered([&] { Widen(PG_GETARG_OID(0), PG_GETARG_INT16(1), PG_GETARG_CSTRING(2)); });

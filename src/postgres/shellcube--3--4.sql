@@ -151,4 +151,7 @@ $$;
 -- For the gateway: see postgres/session/widening.h.
 CREATE FUNCTION "shellcube private".widen(facts regclass, attribute smallint, type cstring)
   RETURNS void AS 'MODULE_PATHNAME', 'shellcube_widen' LANGUAGE C STRICT;
-REVOKE ALL ON FUNCTION "shellcube private".widen FROM PUBLIC;
+CREATE FUNCTION "shellcube private".check_rows_not_stored(facts regclass)
+  RETURNS void AS 'MODULE_PATHNAME', 'shellcube_check_rows_not_stored' LANGUAGE C STRICT;
+REVOKE ALL ON FUNCTION "shellcube private".widen, "shellcube private".check_rows_not_stored
+  FROM PUBLIC;

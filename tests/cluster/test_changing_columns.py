@@ -3,6 +3,7 @@
 import random
 import subprocess
 from collections import Counter
+from datetime import UTC, datetime
 from decimal import Decimal
 
 import pyarrow as pa
@@ -178,14 +179,20 @@ def test_a_dropped_column_is_purged_and_never_returns(cluster):
     table = Table(cluster, "dropped")
     connect = add_analyst(cluster, "cy")
     table.run("grant", "--user", "cy", "--columns", "clinic,sex")
+    with connect() as session:
+        session.execute("CREATE VIEW mine AS SELECT clinic, sex FROM dropped")
     assert traces(cluster, "secret-dropped")
     table.drop("clinic", '"clinic text", ')
     table.drop("days", ', "days integer"')
     table.add("clinic")
     table.check_on(cluster)
     table.load("second", [row | {"clinic": "new"} for row in table.rows[:50]])
-    with connect() as session, pytest.raises(errors.InsufficientPrivilege):
-        counts(session, "dropped", "clinic")
+    with connect() as session:
+        with pytest.raises(errors.InsufficientPrivilege):
+            counts(session, "dropped", "clinic")
+        assert counts(session, "mine", "sex") == Counter(row["sex"] for row in table.rows)
+        with pytest.raises(errors.UndefinedColumn):
+            counts(session, "mine", "clinic")
     cluster.run("user remove", "cy")
     await_purge(cluster)
     assert not traces(cluster, "secret-dropped")
@@ -235,6 +242,10 @@ def test_views_widen_with_their_columns(cluster):
             CREATE VIEW latest AS SELECT date '2020-01-01' + max FROM total;
             CREATE MATERIALIZED VIEW stored AS SELECT sum FROM total""")
         table.drop("note", 'note = ["note text"]')
+        own.execute("CREATE TABLE whole AS SELECT wide FROM wide LIMIT 1")
+        assert "whole.wide" in cluster.refusal("alter", table.edited({"integer": "bigint"}))
+        table.check(own)
+        own.execute("DROP TABLE whole")
         table.check(old, before := table.rows)
         assert "widened days to bigint" in table.alter({"integer": "bigint", "(6,": "(14,"})
         table.load("large", without([large], "note"))
@@ -255,6 +266,24 @@ def test_views_widen_with_their_columns(cluster):
             with pytest.raises((errors.SerializationFailure, errors.DatatypeMismatch)):
                 own.execute(sql)
     table.check_on(cluster, 1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=errors.SerializationFailure, reason="a gateway that is down isn't asked"
+)
+def test_a_stored_row_on_a_dead_gateway_does_not_stop_its_readers(cluster):
+    table = Table(cluster, "held")
+    with cluster.connect(1) as session:
+        session.execute("CREATE TABLE holder AS SELECT held FROM held LIMIT 1")
+    cluster.kill("gateway-1")
+    table.alter({"days integer": "days bigint"})
+    cluster.run("start", "--name", "gateway-1", "--wait", 0)
+    wait_until(lambda: subprocess.run(["pg_isready", "-d", cluster.url(1)]).returncode == 0)
+    with cluster.connect(1) as session:
+        try:
+            table.check(session)
+        finally:
+            session.execute("DROP TABLE holder")
 
 
 @pytest.mark.parametrize("write", [pq.write_table, pyarrow.csv.write_csv])
@@ -281,6 +310,21 @@ def test_old_files_load(cluster, write):
     nobody = table.write("nobody", without(rows, table.id), write)
     assert f"lacks column '{table.id}'" in table.refusal("load", "--batch", "x", *both, nobody)
     table.check_on(cluster)
+
+
+def test_nested_columns_can_be_skipped(cluster):
+    table = Table(cluster, "nested")
+    rows = table.rows[:9]
+    more = {"tags": [1, 2], "more": {"sex": "X", "at": datetime(2020, 1, 1, tzinfo=UTC)}}
+    path = table.write("deep", [more | row for row in rows])
+    assert "'tags' is nested" in table.refusal("load", "--batch", "a", path)
+    table.run("load", "--batch", "a", "--skip-unknown", path)
+    table.alter({"[dimensions]": 'skip = ["tags", "more"]\n[dimensions]'})
+    table.run("load", "--batch", "b", "--again", path)
+    path = table.write("needed", [rows[0] | {"days": [1]}])
+    options = "--batch", "c", "--skip-unknown", "--missing-null"
+    assert "'days' is nested" in table.refusal("load", *options, path)
+    table.check_on(cluster, rows=table.rows + rows * 2)
 
 
 def test_a_restore_repeats_later_changes(make_cluster, tmp_path):
@@ -315,3 +359,15 @@ def test_a_restore_repeats_later_changes(make_cluster, tmp_path):
     table.run("drop")
     cluster.run("restore", "--from", tmp_path)
     table.check_on(cluster)
+
+
+def test_a_restored_policy_follows_later_names(make_cluster, tmp_path):
+    table = Table(cluster := make_cluster(nodes=3, disks=1), "guarded")
+    connect = add_analyst(cluster, "ana", "guarded")
+    table.run("policy add", "p", "--user", "ana", "--where", "region=r1")
+    cluster.run("backup", "--to", tmp_path)
+    table.swap("region", "note")
+    table.run("drop")
+    cluster.run("restore", "--from", tmp_path, "--rights", "backup")
+    with connect() as session:
+        assert counts(session, "guarded", "note").keys() == {"r1"}

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "cli/access_commands.h"
 #include "cli/backup/lineage.h"
+#include "cluster/rights/column_rights.h"
 #include "cluster/rights/users.h"
 #include "schema/column_changes.h"
 #include "schema/schema.h"
@@ -47,6 +48,8 @@ pb::Access RightsOfBackup(const pb::State& state, const pb::Backup& restored,
     if (const pb::Table* successor = Successor(saved, latest))
       successors.emplace_back(cluster::FindTable(state, saved.schema().name()), successor);
   }
+  for (const auto& [table, successor] : successors)
+    cluster::FollowColumnChanges(access, successor->schema(), table->schema());
   ForEachHolder(access, [&](auto& holder) {
     const auto grants = std::exchange(*holder.mutable_grants(), {});
     for (const auto& [table, successor] : successors) {

@@ -84,6 +84,14 @@ ClusterAction DeclareCreate(CLI::App& app) {
 
 Status Alter(const load::Session& session, const pb::TableSchema& schema,
              const std::vector<pb::ColumnChange>& changes) {
+  const pb::Table table = SC_TRY(session.FindTable(schema.name()));
+  const schema::Alteration planned = SC_TRY(schema::Alter(table.schema(), schema, changes));
+  const auto changes_size = [&](const schema::ColumnRef& column) {
+    const auto old = schema::FindColumn(table.schema(), column.id());
+    return old && old->type() != column.type();
+  };
+  if (std::ranges::any_of(schema::Columns(planned.schema), changes_size))
+    SC_TRY(CheckMayWiden(session.config, session.cluster, schema.name()));
   const schema::Alteration done = SC_TRY(load::AlterTable(session, schema, changes));
   SC_TRY(AwaitGateways(session.config, session.cluster, {cluster::TableSubject(schema.name())}));
   std::println("table {} gained {}", schema.name(),

@@ -75,14 +75,28 @@ Status AlterRights(pb::State& state, const pb::TableSchema& before, const pb::Ta
   return {};
 }
 
+void FollowColumnChanges(pb::Access& access, const pb::TableSchema& then,
+                         const pb::TableSchema& now) {
+  for (const auto& [policy, members] : TestsOf(access, then.name())) {
+    const auto old = LevelOf(*members, then);
+    if (!old) continue;
+    const std::string name = schema::PresentName(now, old->name(), schema::LastChange(then));
+    if (name == members->level()) continue;
+    // The key of a dropped level lets nothing be read, whichever column takes its name.
+    members->set_level_key(schema::KeyOf(*old->column));
+    if (!name.empty()) members->set_level(name);
+  }
+}
+
 void DetachPoliciesFrom(pb::State& state, const pb::TableSchema& table) {
   if (!state.access().settled()) return;
   bool is_edited = false;
   for (const auto& [policy, members] : TestsOf(*state.mutable_access(), table.name())) {
     const auto level = LevelOf(*members, table);
+    if (!level) continue;
     is_edited |= !members->level_key().empty();
     members->clear_level_key();
-    if (members->type() != pb::TYPE_UNSPECIFIED || members->values().empty() || !level ||
+    if (members->type() != pb::TYPE_UNSPECIFIED || members->values().empty() ||
         level->type() == pb::TYPE_TEXT) {
       continue;
     }

@@ -2,11 +2,15 @@
 #pragma once
 
 #include <optional>
+#include <string_view>
 
 #include "proto/state.pb.h"
 #include "schema/schema.h"
 
 namespace shellcube::cluster {
+
+// With a table's name, it is a subject to propose before one of its integers becomes a bigint.
+inline constexpr std::string_view kRowTypeSubject = "row type ";
 
 // The column that it tests, in any version of the table.
 std::optional<schema::ColumnRef> LevelOf(const pb::Policy::Members& members,
@@ -14,6 +18,10 @@ std::optional<schema::ColumnRef> LevelOf(const pb::Policy::Members& members,
 
 // Fails if a policy tests a dropped level. Requires: it is called by a Mutation.
 Status AlterRights(pb::State& state, const pb::TableSchema& before, const pb::TableSchema& after);
+
+// For policies that were saved beside the table `then`, and are restored beside it `now`.
+void FollowColumnChanges(pb::Access& access, const pb::TableSchema& then,
+                         const pb::TableSchema& now);
 
 // For when the table is gone: its policies then go by their levels' names and types.
 // Requires: it is called by a Mutation.

@@ -193,6 +193,15 @@ Status ShowColumns(PostgresSession& session, const pb::TableSchema& table, bool 
   return {};
 }
 
+Status CheckMayWiden(PostgresSession& session, std::string_view table) {
+  const auto checked =
+      session.Run(std::format("SELECT \"shellcube private\".check_rows_not_stored(to_regclass({}))",
+                              session.Literal(TableName(session, table))));
+  if (checked) return {};
+  if (!checked.error().Is(code::kUnsupported)) return std::unexpected(checked.error());
+  return Fail(code::kDuplicate, checked.error().cause);
+}
+
 Result<std::map<std::uint32_t, std::string>> ShownNames(PostgresSession& session,
                                                         const pb::TableSchema& table) {
   const ColumnsByKey columns = EveryColumn(table);

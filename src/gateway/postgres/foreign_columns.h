@@ -24,6 +24,9 @@ std::string AddingColumns(const PostgresSession& session, const pb::TableSchema&
 // widening waits for, see postgres/session/widening.h.
 Status ShowColumns(PostgresSession& session, const pb::TableSchema& table, bool may_have_lost);
 
+// Fails with code::kDuplicate if an object made in SQL keeps its integers from becoming bigints.
+Status CheckMayWiden(PostgresSession& session, std::string_view table);
+
 // By their ids, the names that the table's columns have here for now.
 Result<std::map<std::uint32_t, std::string>> ShownNames(PostgresSession& session,
                                                         const pb::TableSchema& table);

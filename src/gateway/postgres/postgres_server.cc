@@ -9,8 +9,10 @@
 #include <optional>
 
 #include "cluster/placement/gateways.h"
+#include "cluster/rights/column_rights.h"
 #include "cluster/rights/users.h"
 #include "cluster/runtime/metrics.h"
+#include "gateway/postgres/foreign_columns.h"
 #include "gateway/postgres/lock_hoarders.h"
 #include "gateway/postgres/postgres_mirror.h"
 #include "gateway/postgres/postgres_process.h"
@@ -72,7 +74,9 @@ class Supervisor {
   // Requires: Refresh has just succeeded.
   Status Answer(const pb::RefreshGatewayRequest& request) {
     for (const std::string& subject : request.proposed().names()) {
-      SC_TRY(CheckNameIsFree(*session_, subject));
+      SC_TRY(subject.starts_with(cluster::kRowTypeSubject)
+                 ? CheckMayWiden(*session_, subject.substr(cluster::kRowTypeSubject.size()))
+                 : CheckNameIsFree(*session_, subject));
     }
     for (const auto& [subject, error] : obstacles()) {
       if (!request.has_awaited() || std::ranges::contains(request.awaited().names(), subject)) {

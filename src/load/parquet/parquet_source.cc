@@ -89,6 +89,18 @@ SourceColumn Describe(const parquet::ColumnDescriptor& descriptor) {
   return column;
 }
 
+// For one of its leaves, which are never read.
+SourceColumn DescribeNested(const std::string& header, const ColumnNames& names,
+                            const ReadOptions& options, const pb::TableSchema* schema) {
+  const std::string name = names.Resolve(header);
+  if (schema == nullptr || names.Has(name) ||
+      (!options.skip_unknown &&
+       !std::ranges::contains(schema->skipped(), LooseName(name), LooseName))) {
+    throw parquet::ParquetException("column '", header, "' is nested, and must be flat");
+  }
+  return {.name = name, .header = header, .type = {.kind = CellType::kOther}};
+}
+
 // The user's word comes first, and then the schema's. `column` may be null.
 Spelling SpellingOf(const pb::ColumnSchema* column, const ReadOptions& options) {
   if (column == nullptr || column->format().empty()) return options.SpellingOfPrograms();
@@ -227,7 +239,8 @@ class ParquetSource : public Source {
       const parquet::ColumnDescriptor& descriptor = *metadata_->schema()->Column(i);
       const parquet::schema::Node& root = *metadata_->schema()->GetColumnRoot(i);
       if (root.is_group() || root.is_repeated()) {
-        throw parquet::ParquetException("column '", root.name(), "' is nested, and must be flat");
+        columns.push_back(DescribeNested(root.name(), names, options, schema));
+        continue;
       }
       columns.push_back(Describe(descriptor));
       columns.back().name = names.Resolve(descriptor.name());

@@ -76,7 +76,7 @@ void SetType(Oid relation, AttrNumber column, Oid type, int32 modifier) {
   if (row == nullptr) Raise(ERRCODE_UNDEFINED_COLUMN, "there is no such column to widen");
   auto& attribute = *reinterpret_cast<Form_pg_attribute>(GETSTRUCT(row));
   if (attribute.atttypid != type) {
-    find_composite_type_dependencies(get_rel_type_id(relation), nullptr, get_rel_name(relation));
+    CheckRowsAreNotStored(relation);
     get_typlenbyvalalign(type, &attribute.attlen, &attribute.attbyval, &attribute.attalign);
     attribute.attstorage = get_typstorage(type);
     attribute.attcollation = get_typcollation(type);
@@ -175,16 +175,35 @@ void LockRowType(Oid table, LOCKMODE mode) {
   LockDatabaseObject(TypeRelationId, get_rel_type_id(table), 0, mode);
 }
 
+// A view asks for rights on each column that it names, and nobody has any on a dropped one. The
+// compiler refuses a statement that does read it.
+void ForgetDropped(RTEPermissionInfo& read) {
+  for (int bit = -1; (bit = bms_next_member(read.selectedCols, bit)) >= 0;) {
+    const auto column = static_cast<AttrNumber>(bit + FirstLowInvalidHeapAttributeNumber);
+    if (column <= 0) continue;
+    if (HeapTuple shown = SearchSysCacheAttNum(read.relid, column)) {
+      ReleaseSysCache(shown);
+    } else {
+      read.selectedCols = bms_del_member(read.selectedCols, bit);
+    }
+  }
+}
+
 void Start(QueryDesc* query, int flags) {
   constexpr int kWholeRow = InvalidAttrNumber - FirstLowInvalidHeapAttributeNumber;
-  for (const auto* read : Each<RTEPermissionInfo>(query->plannedstmt->permInfos)) {
+  for (auto* read : Each<RTEPermissionInfo>(query->plannedstmt->permInfos)) {
     if (bms_is_member(kWholeRow, read->selectedCols) && TableIdOf(read->relid))
       LockRowType(read->relid, AccessShareLock);
+    ForgetDropped(*read);
   }
   next_start(query, flags);
 }
 
 }  // namespace
+
+void CheckRowsAreNotStored(Oid relation) {
+  find_composite_type_dependencies(get_rel_type_id(relation), nullptr, get_rel_name(relation));
+}
 
 void Widen(Oid table, AttrNumber column, const char* type) {
   Oid wider = InvalidOid;

@@ -9,8 +9,12 @@
 
 namespace shellcube::postgres {
 
+// Raises if some table has a column of the relation's row type. Its fields can't change their
+// sizes.
+void CheckRowsAreNotStored(Oid relation);
+
 // A view that would make no sense with the new type stays as it is, with a warning, and fails when
-// it reads the column from the table. Raises if some table stores the fact table's rows as values.
+// it reads the column from the table. It raises as the above does, if the size changes.
 void Widen(Oid table, AttrNumber column, const char* type);
 
 void InstallWideningHooks();
