@@ -9,7 +9,7 @@ from pathlib import Path
 
 from history import faults
 from history.disturb import disturb, kinds_for, schedule
-from history.lab import Lab, enter_namespaces
+from history.lab import NODES, Lab, enter_namespaces
 from history.nemesis import Nemesis
 from history.notes import add_faults
 from history.record import Fault, Log, Record
@@ -48,7 +48,10 @@ def parse() -> argparse.Namespace:
     )
     checking.add_argument("--faults", type=Path, nargs="+", help="files that list every fault")
     running.add_argument("--faults", nargs="+", help="only these kinds")
+    running.add_argument("--nodes", type=int, default=NODES, help=f"at least {NODES}")
     options = parser.parse_args()
+    if options.action == "run" and options.nodes < NODES:
+        parser.error(f"--nodes must be at least {NODES}, so that one can be drained.")
     if options.action != "check" and not options.program:
         parser.error("shellcube is not on the PATH. Give --program.")
     if options.action in ("record", "run") and options.folder.exists():
@@ -105,7 +108,7 @@ def main() -> int:
         if isolated := enter_namespaces():
             faults.mark_connections()
         log = Log(folder)
-        with Lab(options.program.resolve(), folder / "cluster", isolated) as lab:
+        with Lab(options.program.resolve(), folder / "cluster", isolated, options.nodes) as lab:
             nemesis = Nemesis(lab, log, options.seed, options.faults)
             record(log, lab, traffic, lambda writers: nemesis.run(writers, running))
     print(f"recorded {folder}")

@@ -59,15 +59,16 @@ def empty(folder: Path) -> None:
 
 
 class Lab(Commands):
-    def __init__(self, program: Path, cluster: Path, isolated: bool) -> None:
+    def __init__(self, program: Path, cluster: Path, isolated: bool, nodes: int = NODES) -> None:
         super().__init__(program, cluster)
         self.isolated = isolated
+        self.nodes = nodes
         self.environments: dict[str, dict[str, str]] = {}  # Added to an actor's, as it starts.
         self._mounts: list[Path] = []
 
     def __enter__(self) -> "Lab":
         try:
-            self.run("up", "--nodes", NODES, "--gateways", GATEWAYS, "--threads", 2)
+            self.run("up", "--nodes", self.nodes, "--gateways", GATEWAYS, "--threads", 2)
             if self.isolated:
                 self.run("down")
                 for name in self.members():

@@ -17,7 +17,7 @@ from threading import Event
 from typing import Any
 
 from history import blackout, faults
-from history.lab import NODES, Lab, role_of
+from history.lab import Lab, role_of
 from history.record import Fault, Log, Stall, Window
 from history.recorder import RECOVERY_PATIENCE_S
 from history.writers import LOADERS, Writers
@@ -178,7 +178,7 @@ class Nemesis:
                 named("catalog"),
                 named("catalog") + named("controller"),
                 chance.sample(named("catalog"), 3) + chance.sample(named("node"), 2),
-                chance.sample(named("node"), chance.randint(3, NODES)),
+                chance.sample(named("node"), chance.randint(3, self._lab.nodes)),
                 [*self._lab.members(), "loader"],
             ]
         )
@@ -226,11 +226,11 @@ class Nemesis:
         draining = next((node for node in nodes if node["draining"]), None)
         run = self._lab.run
         try:
-            if draining and len(nodes) > NODES:
+            if draining and len(nodes) > self._lab.nodes:
                 run("node remove", draining["name"])
             elif draining:
                 run("node add", "--name", draining["name"], "--no-wait")
-            elif len(nodes) > NODES:
+            elif len(nodes) > self._lab.nodes:
                 run("node drain", nodes[-1]["name"], "--no-wait")
             elif chance.random() < 0.5:
                 run("node drain", chance.choice(nodes)["name"], "--no-wait")
