@@ -104,6 +104,23 @@ void ReportShard(const pb::State& state, const pb::Shard& shard, const Liveness&
   }
 }
 
+pb::TableReport ReportTable(const pb::Table& table) {
+  pb::TableReport report;
+  report.set_name(table.schema().name());
+  report.set_facts(cluster::RowsOf(table));
+  report.set_awaits_layout(cluster::Outgrows(table, report.facts()));
+  for (const pb::Shard& shard : table.shards()) {
+    if (shard.key().kind() == pb::SHARD_KIND_CUBE)
+      report.set_cube_bytes(report.cube_bytes() + cluster::BytesOf(shard));
+    if (shard.key().kind() != pb::SHARD_KIND_SLICE) continue;
+    report.set_slices(report.slices() + 1);
+    report.set_runs(report.runs() + shard.files_size());
+    report.set_most_runs(std::max<std::uint32_t>(report.most_runs(), shard.files_size()));
+    report.set_run_bytes(report.run_bytes() + cluster::BytesOf(shard));
+  }
+  return report;
+}
+
 }  // namespace
 
 pb::Health HealthOf(const cluster::Snapshot& snapshot, const Liveness& liveness) {
@@ -116,6 +133,8 @@ pb::Health HealthOf(const cluster::Snapshot& snapshot, const Liveness& liveness)
   ReportSoleRacks(snapshot, liveness, health);
   for (const auto& report : cluster::ReportReleases(snapshot.state))
     *health.add_releases() = report;
+  for (const pb::Table& table : cluster::LiveTables(snapshot.state))
+    *health.add_tables() = ReportTable(table);
   for (const Error& aside : cluster::SetAsideShares(snapshot.state.access())) {
     pb::Failure& reported = *health.add_set_aside_shares();
     reported.set_cause(aside.cause);

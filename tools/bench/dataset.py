@@ -58,7 +58,7 @@ class Dataset:
         command = [self.programs / program, *arguments]
         return subprocess.check_output([str(word) for word in command], text=True)
 
-    def _write(self, folder: Path | str, *arguments: object) -> str:
+    def write(self, folder: Path | str, *arguments: object) -> str:
         return self._run("shellcube-generate", *self._table, "--out", folder, *arguments)
 
     @cached_property
@@ -66,7 +66,7 @@ class Dataset:
         """Named after a sample of the rows, so that a changed generator never meets old files."""
         with tempfile.TemporaryDirectory() as scratch:
             part = f"1/{self.rows // 500 + 1}"
-            sample = self._write(scratch, "--format=csv", "--part", part)
+            sample = self.write(scratch, "--format=csv", "--part", part)
             fingerprint = hashlib.sha256(Path(sample.strip()).read_bytes()).hexdigest()[:8]
         folder = self.root.resolve() / f"{self.rows}-{self.seed}-{fingerprint}"
         folder.mkdir(parents=True, exist_ok=True)
@@ -75,7 +75,7 @@ class Dataset:
     def _generate(self, name: str, *arguments: object) -> list[Path]:
         listing = self.folder / f"{name}.txt"
         if not listing.exists():
-            listing.write_text(self._write(self.folder, *arguments))
+            listing.write_text(self.write(self.folder, *arguments))
         return sorted(Path(line) for line in listing.read_text().splitlines())
 
     def history(self) -> list[Path]:

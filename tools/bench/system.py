@@ -25,6 +25,7 @@ UPKEEP = (
     "shards_to_compact",
     "cuboids_behind",
     "slices_to_split",
+    "layouts_due",
     "under_replicated",
     "misplaced_shards",
     "changes",

@@ -32,6 +32,9 @@ std::string Activity(const pb::Health& health) {
     tasks.push_back("compacting " + Counted(health.shards_to_compact(), "shard"));
   if (health.cuboids_behind() > 0)
     tasks.push_back("adding batches to " + Counted(health.cuboids_behind(), "cuboid"));
+  for (const pb::TableReport& table : health.tables()) {
+    if (table.awaits_layout()) tasks.push_back("choosing a new layout for " + table.name());
+  }
   if (!health.doubt().empty()) return "unknown, until the epoch is confirmed";
   if (!health.purged()) tasks.emplace_back("purging removed facts from the disks");
   for (const std::string& gateway : health.purge_waits()) tasks.push_back("purging " + gateway);
@@ -59,6 +62,20 @@ Json ReleasesJson(const pb::Health& health) {
                         {"bytes", report.kept_bytes()}});
   }
   return releases;
+}
+
+Json TablesJson(const pb::Health& health) {
+  Json tables = Json::array();
+  for (const pb::TableReport& table : health.tables()) {
+    tables.push_back({{"name", table.name()},
+                      {"facts", table.facts()},
+                      {"slices", table.slices()},
+                      {"runs", table.runs()},
+                      {"most_runs", table.most_runs()},
+                      {"run_bytes", table.run_bytes()},
+                      {"cube_bytes", table.cube_bytes()}});
+  }
+  return tables;
 }
 
 std::string Storage(const std::vector<NodeView>& nodes) {
@@ -133,7 +150,9 @@ Json HealthJson(const Result<pb::Health>& account) {
                {"slices_to_split", health.slices_to_split()},
                {"shards_to_compact", health.shards_to_compact()},
                {"cuboids_behind", health.cuboids_behind()},
+               {"layouts_due", std::ranges::count_if(health.tables(), &pb::TableReport::awaits_layout)},
                {"purged", health.purged()},
+               {"tables", TablesJson(health)},
                {"releases", ReleasesJson(health)}};
   if (health.version() == 0) {
     for (Json& figure : json) figure = nullptr;

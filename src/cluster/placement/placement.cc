@@ -1,10 +1,13 @@
 #include "cluster/placement/placement.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <bit>
+#include <cstdlib>
 #include <map>
+#include <optional>
 #include <ranges>
 #include <set>
 #include <string>
@@ -29,6 +32,15 @@ constexpr std::uint64_t kFirstSliceRows = 600'000;
 // They split before they outgrow one run, since each run of a slice has a part of nearly every
 // participant, which costs bytes and time. Slices differ a little, so their mean stays below that.
 constexpr std::uint64_t kMostSliceRows = fragment::kMaxRunRows / 16 * 15;
+
+// SHELLCUBE_MOST_SLICES, a power of two, makes a small cluster a model of a large one, whose tables
+// begin with half of the most slices. Only benchmarks set it: see journal/year-of-nights.md.
+std::optional<std::uint32_t> MostSlicesOfModel() {
+  const char* given = std::getenv("SHELLCUBE_MOST_SLICES");  // NOLINT(concurrency-mt-unsafe)
+  std::uint32_t most = 0;
+  if (given == nullptr || !absl::SimpleAtoi(given, &most)) return std::nullopt;
+  return std::bit_floor(std::clamp(most, 2U, kMostSlices));
+}
 
 // Shares like shards between the ring's windows. No window gets two more than another.
 class Dealer {
@@ -141,7 +153,8 @@ bool AssignHomes(const pb::State& state, pb::Table& table) {
 }
 
 std::uint32_t SlicesFor(std::uint64_t rows, std::uint64_t most_each) {
-  return std::bit_ceil(std::min<std::uint64_t>((rows / most_each) + 1, kMostSlices));
+  return std::bit_ceil(
+      std::min<std::uint64_t>((rows / most_each) + 1, MostSlicesOfModel().value_or(kMostSlices)));
 }
 
 void AddShard(pb::Table& table, pb::ShardKind kind, std::uint32_t id) {
@@ -205,6 +218,8 @@ void AppendFiles(pb::Table& table, std::span<const pb::Shard> additions) {
 }
 
 std::uint32_t WantedSlices(const pb::State& state, std::uint64_t rows) {
+  const std::uint32_t for_rows = SlicesFor(rows, kMostSliceRows);
+  if (const auto most = MostSlicesOfModel()) return std::max(*most / 2, for_rows);
   std::uint32_t for_disks = 0;
   std::map<std::string, std::uint32_t> cores;  // Nodes on one machine share its cores.
   const std::set<std::uint32_t> ring(state.ring().begin(), state.ring().end());
@@ -218,7 +233,7 @@ std::uint32_t WantedSlices(const pb::State& state, std::uint64_t rows) {
   // The nearest power of two, by ratio, is the one below sqrt(2) times the number.
   const std::uint32_t for_nodes =
       std::max(std::bit_floor(for_disks * 10 / 7), std::bit_ceil(for_cores));
-  return std::min(std::max(for_nodes, SlicesFor(rows, kMostSliceRows)), kMostSlices);
+  return std::min(std::max(for_nodes, for_rows), kMostSlices);
 }
 
 void SliceEmptyTable(const pb::State& state, pb::Table& table, std::uint64_t rows) {

@@ -1,0 +1,100 @@
+"""What a start, releases and removals cost on the last night's table."""
+
+import random
+from collections.abc import Callable
+from dataclasses import asdict
+from typing import Any
+
+from bench.year.site import JUDGED, WHOLE_TABLE, Cost, Site, last_week
+
+PEOPLE = 200
+CORRECTIONS = 1000
+RELEASES = 10
+KEY = ("visit_date", "clinic", "cost")
+
+
+def _first_query(site: Site) -> dict[str, int]:
+    stored = sum(disk["bytes"] for disk in site.cluster.disks())
+    site.cluster.stop_cold()
+    site.cluster.up()
+    site.find_members()
+    with site.connect(use_cubes="off") as session:
+        session.execute(last_week(site.data.nights)[0])
+    return {"read": site.io_bytes("read_bytes"), "stored": stored}
+
+
+def _withdraw(site: Site, draws: random.Random) -> Cost:
+    everyone = site.judge.execute("SELECT DISTINCT participant_id FROM visits ORDER BY 1")
+    people = [one for (one,) in draws.sample(everyone.fetchall(), PEOPLE)]
+    site.judge.execute("DELETE FROM visits WHERE participant_id IN (SELECT unnest(?))", [people])
+    return site.change("withdraw", *people)
+
+
+def _correct(site: Site, draws: random.Random) -> Cost:
+    """Changes a measure in some rows of one earlier night."""
+    files = site.generate(draws.randint(1, site.data.nights))
+    path = files / "corrections.parquet"
+    site.judge.execute(
+        "CREATE OR REPLACE TABLE corrections AS SELECT * REPLACE (duration_min + 1 AS duration_min)"
+        " FROM read_parquet(?) SEMI JOIN visits USING (participant_id) ORDER BY ALL LIMIT ?",
+        [f"{files}/*.parquet", site.data.rows],
+    )
+    sample = f"FROM corrections USING SAMPLE reservoir({CORRECTIONS} ROWS) REPEATABLE (1)"
+    site.judge.execute(f"CREATE OR REPLACE TABLE corrections AS {sample}")
+    site.judge.table("corrections").write_parquet(str(path))
+    same = " AND ".join(f"v.{c} IS NOT DISTINCT FROM c.{c}" for c in ("participant_id", *KEY))
+    site.judge.execute(f"DELETE FROM visits v USING corrections c WHERE {same}")
+    site.judge.execute(f"INSERT INTO visits SELECT {JUDGED} FROM corrections")
+    batch = f"corrections-{draws.getrandbits(32)}"
+    return site.change("load", "--batch", batch, "--replace-by", ",".join(KEY), path)
+
+
+def _retract(site: Site, which: str) -> Cost:
+    ((year,),) = site.judge.execute(f"SELECT {which}(visit_year) FROM visits").fetchall()
+    site.judge.execute("DELETE FROM visits WHERE visit_year = ?", [year])
+    return site.change("retract", "--where", f"visit_year = {year}")
+
+
+def _stored(site: Site) -> int:
+    site.rest()
+    table = site.cluster.status()["tables"][0]
+    return int(table["run_bytes"] + table["cube_bytes"])
+
+
+def _releases(site: Site, draws: random.Random) -> dict[str, int]:
+    before = _stored(site)
+    totals = "SELECT count(*), sum(duration_min) FROM visits"
+    for number in range(RELEASES):
+        site.release(f"r{number}")
+        site.judge.execute(f"CREATE TABLE r{number} AS SELECT duration_min FROM visits")
+        _correct(site, draws)
+    after = _stored(site)
+    for number in range(RELEASES):
+        site.check([totals], f"r{number}", release=f"r{number}")
+    return {"before": before, "after": after}
+
+
+def run(site: Site) -> dict[str, Any]:
+    draws = random.Random(site.data.seed)
+    removals: dict[str, Callable[[], Cost]] = {
+        f"withdrawing {PEOPLE} people": lambda: _withdraw(site, draws),
+        f"correcting {CORRECTIONS:,} rows": lambda: _correct(site, draws),
+        "retracting the oldest year": lambda: _retract(site, "min"),
+    }
+    site.rest()
+    figures: dict[str, Any] = {"first_query": _first_query(site), "removals": {}}
+    for name, remove in removals.items():
+        # Its CPU can't be told from that of queries, so it is done once alone and once beside them.
+        alone, purge = remove(), site.rest()
+        site.check(WHOLE_TABLE)
+        with site.busy():
+            busy = remove()
+        site.check(WHOLE_TABLE)
+        site.rest()
+        costs = {"alone": alone, "purge": purge, "busy": busy}
+        figures["removals"][name] = {key: asdict(cost) for key, cost in costs.items()}
+        print(name, costs, flush=True)
+    figures["releases"] = _releases(site, draws)
+    figures["newest_year"] = asdict(_retract(site, "max"))
+    site.check(WHOLE_TABLE)
+    return figures
