@@ -15,6 +15,7 @@
 #include "cli/audit.h"
 #include "cli/releases.h"
 #include "cluster/runtime/process.h"
+#include "load/input/s3.h"
 #include "load/cells.h"
 
 namespace shellcube::cli {
@@ -54,9 +55,12 @@ void LogPlainly() {
 Status CheckIsNoUrl(const std::string& option, const std::string& path) {
   const std::size_t slash = path.find('/');
   if (slash == std::string::npos || !path.substr(0, slash).ends_with(':')) return {};
+  const bool is_input = option == "FILE" || option == "--file";
+  if (is_input && load::IsS3(path)) return {};
   // The rest may have a password.
   return Fail(code::kInvalid,
               std::format("{} takes a path, and {}//... is a URL", option, path.substr(0, slash)),
+              is_input && path.starts_with("s3") ? "Write s3://BUCKET/KEY, and give the credentials and the endpoint in the AWS_ variables." :
               "Mount that store, or copy the files with its own tool. For a local folder of that "
               "name, begin the path with ./");
 }
@@ -158,6 +162,7 @@ int Command::Main(int argc, char** argv) {
   for (const auto& [app, action] : actions) {
     if (!app->parsed()) continue;
     const Status outcome = Perform(*app, action);
+    load::CloseS3();
     if (!outcome) std::println(stderr, "error: {}", outcome.error().Text());
     return outcome ? 0 : 1;
   }

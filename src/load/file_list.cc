@@ -11,6 +11,8 @@
 #include <set>
 
 #include "load/column_names.h"
+#include "load/input/input.h"
+#include "load/input/s3.h"
 #include "load/uncommitted_files.h"
 
 namespace shellcube::load {
@@ -45,29 +47,17 @@ bool Matches(const fs::path& path, const char* pattern) {
   return fnmatch(pattern, path.filename().c_str(), FNM_EXTMATCH) == 0;
 }
 
-std::vector<fs::path> Children(const fs::path& folder, std::error_code& error) {
-  std::vector<fs::path> children;
-  for (fs::directory_iterator entry(folder, error), end; !error && entry != end;
-       entry.increment(error)) {
-    children.push_back(entry->path());
-  }
-  std::ranges::sort(children);
-  return children;
-}
+Result<PathKind> KindOf(const fs::path& path) { return StorageOf(path).KindOf(path); }
 
-std::unexpected<Error> Unreadable(const fs::path& path, std::error_code error) {
-  return Fail(code::kIo, std::format("cannot read {}: {}", path.string(), error.message()));
+Result<std::vector<fs::path>> Children(const fs::path& folder) {
+  return StorageOf(folder).Children(folder);
 }
 
 Result<bool> IsRootOf(const TableFormat& format, const fs::path& root) {
   const fs::path folder = root / format.folder;
-  std::error_code error;
-  const fs::file_status status = fs::status(folder, error);
-  if (!fs::status_known(status)) return Unreadable(folder, error);
-  if (!fs::is_directory(status)) return false;
+  if (SC_TRY(KindOf(folder)) != PathKind::kFolder) return false;
   if (format.pattern == nullptr) return true;
-  const std::vector<fs::path> entries = Children(folder, error);
-  if (error) return Unreadable(folder, error);
+  const std::vector<fs::path> entries = SC_TRY(Children(folder));
   return std::ranges::any_of(entries,
                              [&](const fs::path& entry) { return Matches(entry, format.pattern); });
 }
@@ -81,13 +71,20 @@ std::unexpected<Error> RefuseTable(const fs::path& folder, std::string_view form
 }
 
 // A file may have been named alone or by its partition, so every folder above it counts.
-Status CheckOutsideTables(const fs::path& real, std::set<fs::path>& checked) {
-  for (fs::path path = real; checked.insert(path).second; path = path.parent_path()) {
+Status CheckOutsideTables(const fs::path& real, std::set<fs::path>& checked, Notes& notes) {
+  for (fs::path path = real; IsS3(path) == IsS3(real) && checked.insert(path).second; path = path.parent_path()) {
     for (const auto& [name, pattern] : kTableEntries) {
       if (Matches(path, pattern)) return RefuseTable(path.parent_path(), name);
     }
+    if (path == real) continue;
     for (const TableFormat& format : kTableFormats) {
-      if (path != real && SC_TRY(IsRootOf(format, path))) return RefuseTable(path, format.name);
+      const Result<bool> is_root = IsRootOf(format, path);
+      if (!is_root && IsS3(path)) {  // Credentials are often for one prefix alone.
+        notes.Add(std::format("Could not look in {} for the log of a table, such as Delta Lake's.",
+                              absl::Utf8SafeCEscape(path.string())));
+        return {};
+      }
+      if (SC_TRY(is_root)) return RefuseTable(path, format.name);
     }
   }
   return {};
@@ -99,22 +96,18 @@ Status CheckTransactions(std::span<const fs::path> files) {
     if (NamesTransaction(file)) by_folder[file.parent_path()].push_back(file);
   }
   for (const auto& [folder, own] : by_folder) {
-    std::error_code error;
-    const std::vector<fs::path> children = Children(folder, error);
-    if (error) return Unreadable(folder, error);
-    SC_TRY(CheckCommitted(own, children));
+    SC_TRY(CheckCommitted(own, SC_TRY(Children(folder))));
   }
   return {};
 }
 
-bool IsFolder(const fs::path& path) {
-  std::error_code ignored;  // Reading it then fails, with the cause.
-  return fs::is_directory(path, ignored);
-}
+// If that can't be told, reading it fails, with the cause.
+bool IsFolder(const fs::path& path) { return KindOf(path) == PathKind::kFolder; }
 
 bool IsPlainData(const fs::path& path) {
   const std::string name = path.filename();
   if (name.starts_with('.') || name.starts_with('_')) return false;
+  if (name.ends_with("_$folder$")) return false;  // Hadoop's mark of a folder in S3.
   return IsFolder(path) || (!name.ends_with(".toml") && !name.ends_with(".md") &&
                             !absl::StartsWithIgnoreCase(name, "readme"));
 }
@@ -131,20 +124,20 @@ bool IsPartition(const fs::path& path, bool is_beside_data, const ColumnNames* n
 
 Status AddFiles(const fs::path& path, const ColumnNames* names, std::vector<fs::path>& files,
                 Notes& notes) {
-  std::error_code error;
-  const fs::file_status status = fs::status(path, error);
-  if (fs::is_regular_file(status)) {
+  const PathKind kind = SC_TRY(KindOf(path));
+  if (kind == PathKind::kFile) {
     files.push_back(path);
     return {};
   }
-  std::vector<fs::path> children;
-  if (fs::is_directory(status)) {
-    children = Children(path, error);
-  } else if (!error) {
+  if (kind == PathKind::kMissing) {
+    return Fail(code::kIo, std::format("cannot read {}: No such file or directory", path.string()),
+                IsS3(path) ? "Name whole objects or folders: patterns are not expanded." : "");
+  }
+  if (kind == PathKind::kOther) {
     return Fail(code::kInvalid, std::format("{} is not a regular file", path.string()),
                 "Save it to a file first: a batch is known by its files' bytes.");
   }
-  if (error) return Unreadable(path, error);
+  const std::vector<fs::path> children = SC_TRY(Children(path));
   SC_TRY(CheckFolderIsFinished(children));
   const bool has_data = std::ranges::any_of(children, IsPlainData);
   for (const fs::path& child : children) {
@@ -174,8 +167,7 @@ Result<std::vector<fs::path>> ListFiles(std::span<const fs::path> paths,
   std::vector<fs::path> real;
   std::set<fs::path> checked;
   for (const fs::path& file : files) {
-    std::error_code ignored;
-    SC_TRY(CheckOutsideTables(real.emplace_back(fs::weakly_canonical(file, ignored)), checked));
+    SC_TRY(CheckOutsideTables(real.emplace_back(StorageOf(file).RealPath(file)), checked, notes));
   }
   SC_TRY(CheckTransactions(real));
   std::ranges::sort(real);

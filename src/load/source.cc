@@ -3,7 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <arrow/buffer.h>
-#include <arrow/io/file.h>
+#include <arrow/io/interfaces.h>
 
 #include <algorithm>
 #include <format>
@@ -15,6 +15,7 @@
 #include "load/arrow_result.h"
 #include "load/column_names.h"
 #include "load/csv/csv_source.h"
+#include "load/input/input.h"
 #include "load/missing.h"
 #include "load/parquet/parquet_source.h"
 #include "load/partition_folders.h"
@@ -28,7 +29,7 @@ namespace fs = std::filesystem;
 
 Result<std::unique_ptr<Source>> OpenSource(const fs::path& path, const ReadOptions& options,
                                            const pb::TableSchema* schema) {
-  const auto file = SC_TRY(FromArrow(arrow::io::ReadableFile::Open(path), path));
+  const InputFile file = SC_TRY(OpenInput(path));
   const std::string head = SC_TRY(FromArrow(file->Read(10), path))->ToString();
   if (head.starts_with("PAR1") || path.extension() == ".parquet") {
     return OpenParquet(path, options, schema);
@@ -70,7 +71,7 @@ Result<Sources> OpenSources(std::span<const fs::path> files, const ReadOptions& 
         std::min(options.piece_rows, kMostFactsBytes / fragment::BytesPerRow(*schema));
   }
   Sources sources(files.size());
-  SC_TRY(ParallelFor(files.size(), CoreCount(), [&](std::size_t i) -> Status {
+  SC_TRY(ParallelFor(files.size(), ThreadsFor(files), [&](std::size_t i) -> Status {
     sources[i] = WithPartitionColumns(SC_TRY(OpenSource(files[i], fitted, schema)), fitted, schema);
     if (schema != nullptr) MarkSkipped(*schema, options, *sources[i]);
     return {};

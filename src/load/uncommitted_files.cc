@@ -2,13 +2,16 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/match.h>
+#include <arrow/buffer.h>
+#include <arrow/io/interfaces.h>
 
 #include <algorithm>
 #include <format>
 #include <nlohmann/json.hpp>
 #include <regex>
 
-#include "base/file.h"
+#include "load/arrow_result.h"
+#include "load/input/input.h"
 
 namespace shellcube::load {
 namespace {
@@ -47,7 +50,9 @@ std::string TransactionOf(const std::string& name) {
 }
 
 Status ReadCommit(const fs::path& mark, Names& added, Names& removed) {
-  const std::string text = SC_TRY(ReadFile(mark));
+  const InputFile file = SC_TRY(OpenInput(mark));
+  const std::int64_t bytes = SC_TRY(FromArrow(file->GetSize(), mark));
+  const std::string text = SC_TRY(FromArrow(file->Read(bytes), mark))->ToString();
   try {
     const auto commit = nlohmann::json::parse(text);
     for (const auto& name : commit.at("added")) added.insert(name.get<std::string>());

@@ -2,16 +2,15 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
-#include <fcntl.h>
-#include <unistd.h>
+#include <arrow/io/interfaces.h>
 
 #include <algorithm>
 #include <format>
 #include <numeric>
 #include <set>
 
-#include "base/file.h"
 #include "base/parallel.h"
+#include "load/arrow_result.h"
 
 namespace shellcube::load {
 namespace {
@@ -32,38 +31,28 @@ std::string_view BytesOf(const Digest& digest) { return BytesOf(std::span(&diges
 
 Result<Digest> HashBlock(const std::filesystem::path& path, std::uint64_t block) {
   thread_local std::string buffer(kBlockBytes, '\0');
-  const Descriptor file = SC_TRY(Descriptor::Open(path, O_RDONLY));
-  std::size_t filled = 0;
-  while (filled < kBlockBytes) {
-    const ssize_t got = pread(file.get(), &buffer[filled], kBlockBytes - filled,
-                              static_cast<off_t>((block * kBlockBytes) + filled));
-    if (got < 0) return FailFromErrno("read", path);
-    if (got == 0) break;
-    filled += got;
-  }
+  const auto start = static_cast<std::int64_t>(block * kBlockBytes);
+  const InputFile file = SC_TRY(OpenInput(path));
+  const auto filled = SC_TRY(FromArrow(file->ReadAt(start, kBlockBytes, buffer.data()), path));
   return DigestOf(std::string_view(buffer).substr(0, filled));
 }
 
 }  // namespace
 
-Result<HashedFiles::Stamp> HashedFiles::StampOf(const std::filesystem::path& path) {
-  std::error_code error;
-  Stamp stamp{.bytes = std::filesystem::file_size(path, error)};
-  if (!error) stamp.modified = std::filesystem::last_write_time(path, error);
-  if (!error) return stamp;
-  return Fail(code::kIo, std::format("cannot read {}: {}", path.string(), error.message()));
-}
-
 Result<HashedFiles> HashedFiles::Hash(std::vector<std::filesystem::path> paths) {
   HashedFiles files;
   files.paths_ = std::move(paths);
+  const std::size_t threads = ThreadsFor(files.paths_);
+  files.stamps_.resize(files.paths_.size());
+  SC_TRY(ParallelFor(files.paths_.size(), threads, [&](std::size_t i) -> Status {
+    files.stamps_[i] = SC_TRY(StorageOf(files.paths_[i]).StampOf(files.paths_[i]));
+    return {};
+  }));
   std::vector<std::size_t> first_blocks = {0};
-  for (const auto& path : files.paths_) {
-    files.stamps_.push_back(SC_TRY(StampOf(path)));
-    first_blocks.push_back(first_blocks.back() + (files.stamps_.back().bytes / kBlockBytes) + 1);
-  }
+  for (const Stamp& stamp : files.stamps_)
+    first_blocks.push_back(first_blocks.back() + (stamp.bytes / kBlockBytes) + 1);
   std::vector<Digest> blocks(first_blocks.back());
-  SC_TRY(ParallelFor(blocks.size(), CoreCount(), [&](std::size_t i) -> Status {
+  SC_TRY(ParallelFor(blocks.size(), threads, [&](std::size_t i) -> Status {
     const std::size_t file = std::ranges::upper_bound(first_blocks, i) - first_blocks.begin() - 1;
     blocks[i] = SC_TRY(HashBlock(files.paths_[file], i - first_blocks[file]));
     return {};
@@ -82,13 +71,10 @@ std::uint64_t HashedFiles::bytes() const {
 }
 
 Status HashedFiles::CheckUnchanged() const {
-  for (std::size_t i = 0; i < paths_.size(); ++i) {
-    if (SC_TRY(StampOf(paths_[i])) != stamps_[i]) {
-      return Fail(code::kBadData, std::format("{} changed while it was read", paths_[i].string()),
-                  "Run the command again once the file is complete.");
-    }
-  }
-  return {};
+  return ParallelFor(paths_.size(), ThreadsFor(paths_), [&](std::size_t i) -> Status {
+    if (SC_TRY(StorageOf(paths_[i]).StampOf(paths_[i])) == stamps_[i]) return {};
+    return ChangedWhileRead(paths_[i]);
+  });
 }
 
 std::string Fingerprint(std::span<const Digest> parts) {

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "load/input/input.h"
 #include "load/source.h"
 
 namespace shellcube::load {
@@ -27,13 +28,6 @@ class HashedFiles {
   [[nodiscard]] Status CheckUnchanged() const;
 
  private:
-  struct Stamp {
-    std::uint64_t bytes = 0;
-    std::filesystem::file_time_type modified;
-    bool operator==(const Stamp&) const = default;
-  };
-  static Result<Stamp> StampOf(const std::filesystem::path& path);
-
   std::vector<std::filesystem::path> paths_;
   std::vector<Stamp> stamps_;
   std::vector<Digest> digests_;

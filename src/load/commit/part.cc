@@ -76,8 +76,9 @@ Result<pb::Evidence> Part::Read(const pb::Assignment& assignment, cluster::Files
   progress.bytes = progress.rows = progress.skipped_rows = 0;
   progress.total_bytes = files_.bytes();
   progress.stage = LoadProgress::Stage::kReading;
-  SC_TRY(ReadFacts(schema, sources, rules, labels, progress, sink));
-  SC_TRY(files_.CheckUnchanged());
+  const Status read = ReadFacts(schema, sources, rules, labels, progress, sink);
+  SC_TRY(files_.CheckUnchanged());  // First, since a change may look like damage.
+  SC_TRY(read);
   return survey.Report(progress.notes);
 }
 

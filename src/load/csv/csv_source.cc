@@ -22,9 +22,8 @@ class CsvSource : public Source {
   Status Inspect(const std::filesystem::path& file, const pb::TableSchema* schema) {
     path = file;
     is_csv = true;
-    std::error_code ignored;
-    bytes = std::filesystem::file_size(file, ignored);
     const auto stream = SC_TRY(TextStream::Open(path, options_.encoding));
+    bytes = stream->file_bytes();
     TextBlock block = SC_TRY(stream->Read(kHeadBytes));
     if (stream->has_ended()) block.EndLine();
     if (options_.has_escapes == true) HideEscapedDelimiters(block, options_.Delimiters());

@@ -2,7 +2,7 @@
 
 #include <arrow/buffer.h>
 #include <arrow/io/compressed.h>
-#include <arrow/io/file.h>
+#include <arrow/io/interfaces.h>
 #include <arrow/io/transform.h>
 #include <iconv.h>
 
@@ -11,6 +11,7 @@
 #include <format>
 
 #include "load/arrow_result.h"
+#include "load/input/input.h"
 
 namespace shellcube::load {
 namespace {
@@ -112,7 +113,7 @@ Result<std::unique_ptr<TextStream>> TextStream::Open(const std::filesystem::path
 }
 
 Status TextStream::Rewind() {
-  text_ = file_ = SC_TRY(FromArrow(arrow::io::ReadableFile::Open(path_), path_));
+  text_ = file_ = SC_TRY(OpenInput(path_));
   file_bytes_ = SC_TRY(FromArrow(file_->GetSize(), path_));
   const Buffer head = SC_TRY(FromArrow(file_->Read(kMagicBytes), path_));
   SC_TRY(FromArrow(file_->Seek(0), path_));

@@ -57,6 +57,7 @@ class TextStream {
   Result<TextBlock> Read(std::size_t bytes) { return SC_TRY(Take(bytes))(); }
 
   [[nodiscard]] bool has_ended() const { return has_ended_; }
+  [[nodiscard]] std::uint64_t file_bytes() const { return file_bytes_; }
   // About how much of the file the blocks so far stand for.
   [[nodiscard]] std::uint64_t file_position() const { return file_position_; }
 
@@ -64,7 +65,7 @@ class TextStream {
   Status Rewind();
 
   std::filesystem::path path_;
-  std::shared_ptr<arrow::io::ReadableFile> file_;
+  std::shared_ptr<arrow::io::RandomAccessFile> file_;
   std::uint64_t file_bytes_ = 0;
   std::unique_ptr<arrow::util::Codec> codec_;
   std::shared_ptr<arrow::io::InputStream> text_;  // The file itself, if it is plain UTF-8.

@@ -1,6 +1,6 @@
 #include "load/parquet/parquet_source.h"
 
-#include <arrow/io/file.h>
+#include <arrow/io/interfaces.h>
 #include <parquet/file_reader.h>
 
 #include <algorithm>
@@ -8,6 +8,7 @@
 
 #include "load/arrow_result.h"
 #include "load/column_names.h"
+#include "load/input/input.h"
 #include "load/name_hints.h"
 #include "load/parquet/parquet_column.h"
 #include "load/parquet/parquet_values.h"
@@ -140,7 +141,7 @@ class ParquetPiece : public Piece {
         group_(std::move(group)) {}
 
   Result<std::size_t> Open() override {
-    file_ = SC_TRY(FromArrow(arrow::io::ReadableFile::Open(source_.path), source_.path));
+    file_ = SC_TRY(OpenInput(source_.path));
     SC_TRY(CheckForStrayRows());
     return stretch_.rows;
   }
@@ -205,7 +206,7 @@ class ParquetPiece : public Piece {
   const Reading& reading_;
   Stretch stretch_;
   std::shared_ptr<SharedGroup> group_;
-  std::shared_ptr<arrow::io::ReadableFile> file_;
+  InputFile file_;
   std::vector<Cells> read_ahead_;
 };
 
@@ -228,11 +229,11 @@ double TextBytes(const parquet::RowGroupMetaData& group) {
 
 class ParquetSource : public Source {
  public:
-  ParquetSource(const std::filesystem::path& file, const ReadOptions& options,
+  ParquetSource(const std::filesystem::path& file, const InputFile& opened, const ReadOptions& options,
                 const pb::TableSchema* schema)
-      : metadata_(parquet::ParquetFileReader::OpenFile(file)->metadata()) {
+      : metadata_(parquet::ParquetFileReader::Open(opened)->metadata()) {
     path = file;
-    bytes = std::filesystem::file_size(file);
+    bytes = opened->GetSize().ValueOr(0);
     const ColumnNames names(schema);
     const std::vector<std::string> indexes = IndexColumns(*metadata_);
     for (int i = 0; i < metadata_->num_columns(); ++i) {
@@ -345,8 +346,9 @@ Result<std::unique_ptr<Source>> OpenParquet(const std::filesystem::path& path,
                                             const ReadOptions& options,
                                             const pb::TableSchema* schema) {
   SC_TRY(CheckOptionsFitParquet(path, options));
+  const InputFile opened = SC_TRY(OpenInput(path));
   return Guarded(path, [&]() -> std::unique_ptr<Source> {
-    return std::make_unique<ParquetSource>(path, options, schema);
+    return std::make_unique<ParquetSource>(path, opened, options, schema);
   });
 }
 

@@ -1,0 +1,80 @@
+#include "load/input/input.h"
+
+#include <arrow/io/file.h>
+
+#include <algorithm>
+#include <format>
+
+#include "base/parallel.h"
+#include "load/arrow_result.h"
+#include "load/input/s3.h"
+
+namespace shellcube::load {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::unexpected<Error> CannotRead(const fs::path& path, std::error_code error) {
+  return Fail(code::kIo, std::format("cannot read {}: {}", path.string(), error.message()));
+}
+
+// Arrow's own would pass over a broken link in a folder, and take night:1.csv for a URL.
+class LocalStorage : public Storage {
+ public:
+  Result<PathKind> KindOf(const fs::path& path) override {
+    std::error_code error;
+    const fs::file_status status = fs::status(path, error);
+    if (!fs::status_known(status)) return CannotRead(path, error);
+    if (fs::is_regular_file(status)) return PathKind::kFile;
+    if (fs::is_directory(status)) return PathKind::kFolder;
+    return fs::exists(status) ? PathKind::kOther : PathKind::kMissing;
+  }
+
+  Result<std::vector<fs::path>> Children(const fs::path& folder) override {
+    std::vector<fs::path> children;
+    std::error_code error;
+    for (fs::directory_iterator entry(folder, error), end; !error && entry != end;
+         entry.increment(error)) {
+      children.push_back(entry->path());
+    }
+    if (error) return CannotRead(folder, error);
+    std::ranges::sort(children);
+    return children;
+  }
+
+  fs::path RealPath(const fs::path& file) override {
+    std::error_code ignored;
+    return fs::weakly_canonical(file, ignored);
+  }
+
+  Result<Stamp> StampOf(const fs::path& file) override {
+    std::error_code error;
+    const std::uint64_t bytes = fs::file_size(file, error);
+    if (error) return CannotRead(file, error);
+    const fs::file_time_type modified = fs::last_write_time(file, error);
+    if (error) return CannotRead(file, error);
+    return Stamp{.bytes = bytes, .version = std::to_string(modified.time_since_epoch().count())};
+  }
+
+  Result<InputFile> Open(const fs::path& file) override {
+    return FromArrow(arrow::io::ReadableFile::Open(file), file);
+  }
+};
+
+}  // namespace
+
+Storage& StorageOf(const fs::path& path) {
+  static LocalStorage local;
+  return IsS3(path) ? S3Storage() : local;
+}
+
+std::size_t ThreadsFor(std::span<const fs::path> files) {
+  return std::max(CoreCount(), std::ranges::any_of(files, IsS3) ? kS3Requests : 1);
+}
+
+std::unexpected<Error> ChangedWhileRead(const fs::path& file) {
+  return Fail(code::kBadData, std::format("{} changed while it was read", file.string()),
+              "Run the command again once the file is complete.");
+}
+
+}  // namespace shellcube::load
