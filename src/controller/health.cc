@@ -8,6 +8,7 @@
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/holders.h"
 #include "cluster/rights/shared.h"
+#include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
 #include "controller/copy_plan.h"
 #include "controller/merge_plan.h"

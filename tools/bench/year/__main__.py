@@ -37,6 +37,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--nights", type=int, default=365, help=f"{nights.FIRST_WEEK} or more")
     add("--seed", type=int, default=1, help="for the rows and the statements")
     add("--statements", type=int, default=600, help="that cuboids are learned from, each time")
+    add("--learn-from", type=int, default=0, help="the first night with learned cuboids")
     add("--only", choices=["nights", "trials"], help="the trials start from the nights' backup")
     return parser
 
@@ -68,7 +69,7 @@ def main() -> None:
     if options.only != "trials":
         shutil.rmtree(backup, ignore_errors=True)
         with _site(options, judge) as site, log.open("w", buffering=1) as lines:
-            for night in nights.live(site, backup):
+            for night in nights.live(site, backup, options.learn_from):
                 print(json.dumps(night), file=lines)
                 print(f"night {night['night']}", end="\r", file=sys.stderr)
     year = [json.loads(line) for line in log.read_text().splitlines()]
