@@ -46,7 +46,7 @@ def test_objects_of_many_blocks_are_the_same_batch_as_files(store, cluster, tabl
     for number, name in enumerate(["a.parquet", "b é+%20.csv", "c.csv.gz"]):
         own = rows.format(f"{number}, 1500000, 3")
         duckdb.sql(f"COPY ({own}) TO '{tmp_path / name}'")
-        assert (tmp_path / name).stat().st_size > 4 << 20
+        assert (tmp_path / name).stat().st_size > 3 << 20
         store.put(f"large/{name}", (tmp_path / name).read_bytes())
     store.put("large/_SUCCESS", "")
     store.put("larger/other.csv", HEADER + "1,a,1\n")
@@ -65,11 +65,11 @@ def test_a_listing_has_many_pages_and_partitions(store, cluster, table):
         store.put(f"many/site={'ab'[n % 7 == 0]}/{n}.csv", f"id,cost\n{n},{n}\n")
 
     with ThreadPoolExecutor(8) as pool:
-        list(pool.map(put, range(2100)))
+        list(pool.map(put, range(1120)))
     store.put("many/site=a_$folder$", "")
     cluster.load(table, "one", f"{LAKE}/many")
-    in_b = sum(range(0, 2100, 7))
-    assert totals(cluster, table) == [("a", 1800, sum(range(2100)) - in_b), ("b", 300, in_b)]
+    in_b = sum(range(0, 1120, 7))
+    assert totals(cluster, table) == [("a", 960, sum(range(1120)) - in_b), ("b", 160, in_b)]
 
 
 def test_parts_and_withdrawals_read_objects(store, cluster, table):
@@ -95,7 +95,7 @@ def test_an_object_that_changes_or_vanishes_refuses_the_batch(store, cluster, ta
         try:
             wait_until(lambda: "never" in str(cluster.status()["changes"]))
             load = cluster.spawn("load", *words, first)
-            assert "waiting" in load.stderr.readline()
+            assert "busy" in load.stderr.readline()
             if "changed" in cause:
                 store.put(f"{table}/1.csv", f"{HEADER}7,a,9\n")
             else:

@@ -157,4 +157,40 @@ Status AdjustCubes(net::Network& network, const Change& change, const pb::Table&
   return {};
 }
 
+bool CanExtend(const pb::Table& before, const pb::Table& now) {
+  const auto bytes = [](const auto& message) { return message.SerializeAsString(); };
+  return HasCubes(now) && HasOnlyGained(before, now) &&
+         bytes(before.schema()) == bytes(now.schema()) &&
+         std::ranges::equal(before.layout().groups(), now.layout().groups(), {}, bytes, bytes) &&
+         std::ranges::equal(before.layout().learned(), now.layout().learned(), {},
+                            &pb::LearnedCuboid::id, &pb::LearnedCuboid::id);
+}
+
+Result<Marking> Extend(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                       const pb::Table& before, const pb::Table& now, Marking marking,
+                       const pb::Mark& mark) {
+  if (now.batches() == before.batches()) return marking;
+  const std::uint64_t counted = RowsOf(before) - marking.facts;
+  pb::Mark tally = std::exchange(*marking.rows.mutable_marks(0), mark);
+  pb::Table gained = LaterBatches(before, now);
+  AddTally(SC_TRY(CountFacts(network, change, nodes, gained, SlicesHolding(gained, marking.rows),
+                             marking.rows)),
+           tally);
+  const SliceIds slices(tally.slices().begin(), tally.slices().end());
+  tally.mutable_slices()->Assign(slices.begin(), slices.end());
+  NarrowTo(tally, *marking.rows.mutable_marks(0));
+  marking.facts = tally.facts();
+
+  // Compaction may have merged those batches' deltas into the files that are being replaced.
+  *gained.mutable_erasing()->mutable_rows()->add_marks() = mark;
+  Marking::Cubes& cubes = marking.cubes.value();
+  pb::Table groups;
+  AppendFiles(groups, cubes.groups);
+  AppendFiles(groups, SC_TRY(Rebuild(network, change, nodes, gained)));
+  cubes.groups.assign(groups.shards().begin(), groups.shards().end());
+  for (CuboidSet& set : cubes.learned)
+    set.lag = set.lag.value_or(cube::LagFrom(before.batches() + 1, counted));
+  return marking;
+}
+
 }  // namespace shellcube::cluster

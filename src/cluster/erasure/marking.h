@@ -38,8 +38,19 @@ Result<Marking> FindReplacedFacts(net::Network& network, const Change& change,
                                   std::span<const std::uint32_t> columns);
 
 // Writes the cubes without those facts, if there is room.
-// Requires: `change` has the table's TABLE_LOCK_REWRITE.
+// Requires: `change` has the table's TABLE_LOCK_REWRITE, or the marking goes through Extend.
 Status AdjustCubes(net::Network& network, const Change& change, const pb::Table& table,
                    Marking& marking);
+
+// Whether a marking that was made for `before`, under no lock, can be extended to `now`. Loads and
+// compaction allow it, but no other removal, and no change to the columns or the choice of cubes.
+bool CanExtend(const pb::Table& before, const pb::Table& now);
+
+// The same marking for `now`, in which `mark` stands for what it marked. Only the batches that the
+// table has gained are read.
+// Requires: CanExtend, `now` is locked, and the marking has one mark, some facts and its cubes.
+Result<Marking> Extend(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                       const pb::Table& before, const pb::Table& now, Marking marking,
+                       const pb::Mark& mark);
 
 }  // namespace shellcube::cluster

@@ -92,8 +92,8 @@ Result<CuboidSet> CuboidsWithout(net::Network& network, std::uint64_t change, co
   if (facts == 0) return set;
 
   const bool is_of_entities = removal.rows.marks().empty() && removal.rows.batches().empty();
-  const bool is_large = is_of_entities ? 2 * facts > before : TouchesMostPeople(table, facts);
-  if (kind == cube::Kind::kPeople && is_large) {
+  if (2 * facts > before ||
+      (kind == cube::Kind::kPeople && !is_of_entities && TouchesMostPeople(table, facts))) {
     set.Empty();
     return set;
   }

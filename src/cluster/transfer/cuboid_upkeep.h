@@ -43,7 +43,7 @@ struct Removal {
   std::uint64_t facts = 0;            // Among them. It matters only to cuboids that don't lag.
 };
 
-// Cuboids of people are emptied instead if that is cheaper, and catch up later.
+// They are emptied instead if that is cheaper, and catch up later.
 Result<CuboidSet> CuboidsWithout(net::Network& network, std::uint64_t change, const Nodes& nodes,
                                  const pb::Table& table, cube::Kind kind, const Removal& removal);
 

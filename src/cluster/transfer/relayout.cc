@@ -46,20 +46,6 @@ void AdoptLayout(const pb::State& state, pb::Layout layout, pb::Table& table) {
   PlaceCubeFragments(state, table);
 }
 
-// Only the batches that `table` has gained since it was `before`.
-pb::Table LaterBatches(const pb::Table& before, pb::Table table) {
-  std::set<Digest> known;
-  for (const pb::Shard& shard : before.shards()) {
-    for (const pb::File& file : shard.files()) known.insert(DigestOf(file));
-  }
-  for (pb::Shard& shard : *table.mutable_shards()) {
-    google::protobuf::erase_if(*shard.mutable_files(),
-                               [&](const pb::File& run) { return known.contains(DigestOf(run)); });
-  }
-  *table.mutable_erasing()->mutable_rows()->add_marks() = MarkOfBatches(1, before.batches());
-  return table;
-}
-
 // A slice that has been merged or split meanwhile keeps what it has.
 void RecordRebuilt(const pb::Table& before, std::span<const pb::Shard> rebuilt, pb::Table& table) {
   ShardIndex<const pb::Shard> inputs;
@@ -137,6 +123,19 @@ bool HasOnlyGained(const pb::Table& before, const pb::Table& after) {
     if (batch.number() > before.batches()) rows += batch.rows();
   }
   return rows == RowsOf(after);
+}
+
+pb::Table LaterBatches(const pb::Table& before, pb::Table table) {
+  std::set<Digest> known;
+  for (const pb::Shard& shard : before.shards()) {
+    for (const pb::File& file : shard.files()) known.insert(DigestOf(file));
+  }
+  for (pb::Shard& shard : *table.mutable_shards()) {
+    google::protobuf::erase_if(*shard.mutable_files(),
+                               [&](const pb::File& run) { return known.contains(DigestOf(run)); });
+  }
+  *table.mutable_erasing()->mutable_rows()->add_marks() = MarkOfBatches(1, before.batches());
+  return table;
 }
 
 bool Outgrows(const pb::Table& table, std::uint64_t rows) {

@@ -17,6 +17,9 @@ std::uint64_t RowsOf(const pb::Table& table);
 // Of two versions of a table. Facts come only in batches, so the count shows any removal.
 bool HasOnlyGained(const pb::Table& before, const pb::Table& after);
 
+// Only the batches that `table` has gained since it was `before`. It is only for a build.
+pb::Table LaterBatches(const pb::Table& before, pb::Table table);
+
 // Whether `rows` is so far past what the layout was chosen for that it should be chosen again.
 bool Outgrows(const pb::Table& table, std::uint64_t rows);
 

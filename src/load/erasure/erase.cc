@@ -156,15 +156,40 @@ Status ApplyToShared(net::Network& network, std::uint64_t change, const Erasure&
                                   erasure.listed, erasure.leaving == Leaving::kEveryTable);
 }
 
-Result<Erased> TryErase(const Session& session, const cluster::ChangeOptions& options,
-                        const Planner& plan) {
+// Commits what was read under no lock, with the batches that have come since. It gives nothing if
+// the table has changed in other ways.
+Result<std::optional<Erased>> CommitBesideLoads(net::Network& network, cluster::Change& change,
+                                                const pb::Table& before, const Planner& plan,
+                                                const cluster::Marking& marking) {
+  const TableId id{before.id()};
+  std::optional<Erased> erased;
+  std::optional<std::pair<Erasure, cluster::Marking>> extended;  // The lock keeps it up to date.
+  SC_TRY(change.CommitLocked(pb::TABLE_LOCK_REWRITE, [&](pb::State& state) -> Result<cluster::Effect> {
+    const pb::Table& now = *SC_TRY(TableIn(state, id));
+    erased.reset();
+    if (!cluster::CanExtend(before, now)) return cluster::Effect::kNone;
+    if (!extended) {
+      cluster::Files files(network, state.nodes());
+      const Erasure erasure = SC_TRY(plan(state, now, files, change.id()));
+      extended.emplace(erasure, SC_TRY(cluster::Extend(network, change.id(), state.nodes(), before,
+                                                       now, marking, erasure.drop.marks(0))));
+    }
+    erased = SC_TRY(Apply(extended->first, extended->second, Epoch{state.epoch() + 1}, id, state));
+    return cluster::Effect::kErasure;
+  }));
+  return erased;
+}
+
+// Under no lock, which is only for retractions, it may give nothing, and has then changed nothing.
+Result<std::optional<Erased>> TryErase(const Session& session,
+                                       const cluster::ChangeOptions& options, const Planner& plan) {
   const auto change = SC_TRY(cluster::Change::Begin(session.cluster, options));
   const pb::State& base = change->base()->state;
-  const pb::Table& locked = *SC_TRY(TableIn(base, options.table));
+  const pb::Table& table = *SC_TRY(TableIn(base, options.table));
   cluster::Files files(session.cluster.network(), base.nodes());
-  const Erasure erasure = SC_TRY(plan(base, locked, files, change->id()));
+  const Erasure erasure = SC_TRY(plan(base, table, files, change->id()));
   cluster::Marking marking =
-      SC_TRY(cluster::FindFacts(session.cluster.network(), *change, locked, erasure.drop));
+      SC_TRY(cluster::FindFacts(session.cluster.network(), *change, table, erasure.drop));
   if (erasure.IsDone(marking)) {
     if (erasure.additions.empty()) {
       SC_TRY(session.cluster.Publish(change->base()->root));
@@ -179,7 +204,11 @@ Result<Erased> TryErase(const Session& session, const cluster::ChangeOptions& op
     return Erased{.epoch = Epoch{base.epoch()}, .is_repeat = true};
   }
 
-  SC_TRY(cluster::AdjustCubes(session.cluster.network(), *change, locked, marking));
+  SC_TRY(cluster::AdjustCubes(session.cluster.network(), *change, table, marking));
+  if (options.lock == pb::TABLE_LOCK_NONE) {
+    if (marking.facts == 0 || !marking.cubes) return std::nullopt;
+    return CommitBesideLoads(session.cluster.network(), *change, table, plan, marking);
+  }
   Erased erased;
   SC_TRY(change->Commit([&](pb::State& state) -> Result<cluster::Effect> {
     erased = SC_TRY(Apply(erasure, marking, Epoch{state.epoch() + 1}, options.table, state));
@@ -211,9 +240,13 @@ Result<Erasure> PlanRetraction(const Retractee& what, const pb::Table& table,
 }
 
 Result<Erased> Erase(const Session& session, std::string purpose, TableId table,
-                     const Planner& plan) {
-  const auto options = session.Options(std::move(purpose), table, pb::TABLE_LOCK_REWRITE);
-  return session.Persist<Erased>([&] { return TryErase(session, options, plan); });
+                     pb::TableLock first_lock, const Planner& plan) {
+  auto options = session.Options(std::move(purpose), table, first_lock);
+  return session.Persist<Erased>([&]() -> Result<Erased> {
+    if (auto erased = SC_TRY(TryErase(session, options, plan))) return *std::move(erased);
+    options.lock = pb::TABLE_LOCK_REWRITE;
+    return SC_TRY(TryErase(session, options, plan)).value();
+  });
 }
 
 }  // namespace
@@ -235,14 +268,14 @@ Result<std::int64_t> KeyOf(const pb::ColumnSchema& entity, std::string_view id) 
 
 Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::int64_t> keys,
                         Leaving leaving) {
-  return Erase(session, "withdrawal", table, std::bind_front(PlanWithdrawal, keys, leaving));
+  return Erase(session, "withdrawal", table, pb::TABLE_LOCK_REWRITE, std::bind_front(PlanWithdrawal, keys, leaving));
 }
 
 Result<Erased> Retract(const Session& session, TableId table, const Retractee& what) {
   const auto plan = [&](const pb::State&, const pb::Table& locked, cluster::Files& files,
                         std::uint64_t) { return PlanRetraction(what, locked, files); };
   return Erase(session, what.batch.empty() ? "retraction" : "retraction of batch " + what.batch,
-               table, plan);
+               table, pb::TABLE_LOCK_NONE, plan);
 }
 
 Result<Erased> RehearseRetraction(const Session& session, TableId id, const Retractee& what) {

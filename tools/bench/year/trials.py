@@ -23,9 +23,9 @@ def _first_query(site: Site) -> dict[str, int]:
     return {"read": site.io_bytes("read_bytes"), "stored": stored}
 
 
-def _withdraw(site: Site, draws: random.Random) -> Cost:
+def _withdraw(site: Site, draws: random.Random, count: int) -> Cost:
     everyone = site.judge.execute("SELECT DISTINCT participant_id FROM visits ORDER BY 1")
-    people = [one for (one,) in draws.sample(everyone.fetchall(), PEOPLE)]
+    people = [one for (one,) in draws.sample(everyone.fetchall(), count)]
     site.judge.execute("DELETE FROM visits WHERE participant_id IN (SELECT unnest(?))", [people])
     return site.change("withdraw", *people)
 
@@ -36,8 +36,8 @@ def _correct(site: Site, draws: random.Random) -> Cost:
     path = files / "corrections.parquet"
     site.judge.execute(
         "CREATE OR REPLACE TABLE corrections AS SELECT * REPLACE (duration_min + 1 AS duration_min)"
-        " FROM read_parquet(?) SEMI JOIN visits USING (participant_id) ORDER BY ALL LIMIT ?",
-        [f"{files}/*.parquet", site.data.rows],
+        " FROM read_parquet(?) SEMI JOIN visits USING (participant_id) ORDER BY ALL",
+        [f"{files}/*.parquet"],
     )
     sample = f"FROM corrections USING SAMPLE reservoir({CORRECTIONS} ROWS) REPEATABLE (1)"
     site.judge.execute(f"CREATE OR REPLACE TABLE corrections AS {sample}")
@@ -77,7 +77,8 @@ def _releases(site: Site, draws: random.Random) -> dict[str, int]:
 def run(site: Site) -> dict[str, Any]:
     draws = random.Random(site.data.seed)
     removals: dict[str, Callable[[], Cost]] = {
-        f"withdrawing {PEOPLE} people": lambda: _withdraw(site, draws),
+        "withdrawing one person": lambda: _withdraw(site, draws, 1),
+        f"withdrawing {PEOPLE} people": lambda: _withdraw(site, draws, PEOPLE),
         f"correcting {CORRECTIONS:,} rows": lambda: _correct(site, draws),
         "retracting the oldest year": lambda: _retract(site, "min"),
     }
@@ -93,7 +94,6 @@ def run(site: Site) -> dict[str, Any]:
         site.rest()
         costs = {"alone": alone, "purge": purge, "busy": busy}
         figures["removals"][name] = {key: asdict(cost) for key, cost in costs.items()}
-        print(name, costs, flush=True)
     figures["releases"] = _releases(site, draws)
     figures["newest_year"] = asdict(_retract(site, "max"))
     site.check(WHOLE_TABLE)
