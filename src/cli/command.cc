@@ -15,8 +15,8 @@
 #include "cli/audit.h"
 #include "cli/releases.h"
 #include "cluster/runtime/process.h"
-#include "load/input/s3.h"
 #include "load/cells.h"
+#include "load/input/s3.h"
 
 namespace shellcube::cli {
 namespace {
@@ -58,11 +58,14 @@ Status CheckIsNoUrl(const std::string& option, const std::string& path) {
   const bool is_input = option == "FILE" || option == "--file";
   if (is_input && load::IsS3(path)) return {};
   // The rest may have a password.
-  return Fail(code::kInvalid,
-              std::format("{} takes a path, and {}//... is a URL", option, path.substr(0, slash)),
-              is_input && path.starts_with("s3") ? "Write s3://BUCKET/KEY, and give the credentials and the endpoint in the AWS_ variables." :
-              "Mount that store, or copy the files with its own tool. For a local folder of that "
-              "name, begin the path with ./");
+  return Fail(
+      code::kInvalid,
+      std::format("{} takes a path, and {}//... is a URL", option, path.substr(0, slash)),
+      is_input && path.starts_with("s3")
+          ? "Write s3://BUCKET/KEY, and give the credentials and the endpoint in the AWS_ "
+            "variables."
+          : "Mount that store, or copy the files with its own tool. For a local folder of that "
+            "name, begin the path with ./");
 }
 
 // Paths are bytes, and psql takes statements in its client's encoding. All other text is UTF-8.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 #include <ranges>
 #include <set>
 #include <vector>
@@ -63,6 +64,51 @@ bool ReshapeRing(pb::State& state, const Liveness& liveness) {
   Reseat(state, members);
   cluster::ArrangeRing(state, members);
   return true;
+}
+
+// Even shares suit queries, so sizes count only from when some node is half full. A size is what
+// the node stores and has free, which wavers, so only a change of a fifth is noted.
+bool NoteSizes(pb::State& state, const Liveness& liveness) {
+  std::map<std::pair<std::string, std::uint64_t>, std::uint32_t> owners;  // By host and device.
+  std::map<pb::Node*, std::uint32_t> sizes;
+  bool do_sizes_count = false;
+  for (pb::Node& node : *state.mutable_nodes()) {
+    const Sighting& seen = liveness[node.id()];
+    do_sizes_count |= node.size_gib() != 0;
+    if (!seen.alive || !seen.HasDisk() || seen.status.state() != pb::NodeStatus::UP) continue;
+    const std::string host = node.address().substr(0, node.address().rfind(':'));
+    std::uint64_t stored = 0;
+    std::uint64_t free = 0;
+    for (const pb::DiskStatus& disk : seen.status.disks()) {
+      if (!disk.failure().empty()) continue;
+      const auto [owner, is_new] = owners.try_emplace({host, disk.device()}, node.id());
+      if (owner->second != node.id()) return false;  // They share their free space.
+      stored += disk.bytes();
+      free += is_new ? disk.free_bytes() : 0;
+    }
+    if (const std::uint64_t gib = (stored + free) >> 30; gib > 0) {
+      sizes[&node] = gib;
+      do_sizes_count |= stored > free;
+    }
+  }
+  if (!do_sizes_count || sizes.empty()) return false;
+
+  const auto differ = [](std::uint64_t a, std::uint64_t b) {
+    return 5 * (std::min(a, b) + 1) < 4 * std::max(a, b);
+  };
+  auto sorted = sizes | std::views::values | std::ranges::to<std::vector>();
+  std::ranges::sort(sorted);
+  const std::uint32_t usual = sorted[sorted.size() / 2];
+  bool changed = false;
+  for (pb::Node& node : *state.mutable_nodes()) {
+    const auto size = sizes.find(&node);
+    const bool is_seen = size != sizes.end();
+    if (node.size_gib() != 0 && !(is_seen && differ(node.size_gib(), size->second))) continue;
+    const bool is_usual = node.size_gib() == 0 && !(is_seen && differ(usual, size->second));
+    node.set_size_gib(is_usual ? usual : size->second);
+    changed = true;
+  }
+  return changed;
 }
 
 // Slices of two sizes would be shared out as if they were alike.
@@ -129,8 +175,9 @@ bool ReshapeWitnesses(pb::State& state, const Liveness& liveness) {
 bool Reshape(pb::State& state, const Liveness& liveness) {
   // Asked first, so that nodes which spent their whole wait in the ring get no stand-ins.
   const bool is_repairing = HasHomeOutsideRing(state) && IsRepairingForAwaited(state, liveness);
-  bool changed = ReshapeRing(state, liveness);
-  changed |= ReshapeHomes(state, liveness, changed, is_repairing);
+  const bool has_new_ring = ReshapeRing(state, liveness);
+  bool changed = NoteSizes(state, liveness) || has_new_ring;
+  changed |= ReshapeHomes(state, liveness, has_new_ring, is_repairing);
   return ReshapeWitnesses(state, liveness) || changed;
 }
 

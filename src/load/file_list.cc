@@ -72,7 +72,8 @@ std::unexpected<Error> RefuseTable(const fs::path& folder, std::string_view form
 
 // A file may have been named alone or by its partition, so every folder above it counts.
 Status CheckOutsideTables(const fs::path& real, std::set<fs::path>& checked, Notes& notes) {
-  for (fs::path path = real; IsS3(path) == IsS3(real) && checked.insert(path).second; path = path.parent_path()) {
+  for (fs::path path = real; IsS3(path) == IsS3(real) && checked.insert(path).second;
+       path = path.parent_path()) {
     for (const auto& [name, pattern] : kTableEntries) {
       if (Matches(path, pattern)) return RefuseTable(path.parent_path(), name);
     }

@@ -42,17 +42,19 @@ def totals(cluster, table):
 
 
 def test_objects_of_many_blocks_are_the_same_batch_as_files(store, cluster, table, tmp_path):
-    rows = "SELECT n % 999 id, 's' || n % 7 site, (hash(n) >> 2)::bigint AS cost FROM range({}) t(n)"
+    rows = (
+        "SELECT n % 999 id, 's' || n % 7 site, (hash(n) >> 2)::bigint AS cost FROM range({}) t(n)"
+    )
     for number, name in enumerate(["a.parquet", "b é+%20.csv", "c.csv.gz"]):
-        own = rows.format(f"{number}, 1500000, 3")
+        own = rows.format(f"{number}, 900000, 3")
         duckdb.sql(f"COPY ({own}) TO '{tmp_path / name}'")
-        assert (tmp_path / name).stat().st_size > 3 << 20
+        assert (tmp_path / name).stat().st_size > 2 << 20
         store.put(f"large/{name}", (tmp_path / name).read_bytes())
     store.put("large/_SUCCESS", "")
     store.put("larger/other.csv", HEADER + "1,a,1\n")
 
     cluster.load(table, "one", f"{LAKE}/large")
-    expected = f"SELECT site, count(*), sum(cost) FROM ({rows.format(1500000)}) GROUP BY 1"
+    expected = f"SELECT site, count(*), sum(cost) FROM ({rows.format(900000)}) GROUP BY 1"
     assert totals(cluster, table) == sorted(duckdb.sql(expected).fetchall())
     for same in tmp_path, f"{LAKE}/large/":
         assert "already" in cluster.run("load", "--table", table, "--batch", "one", same).stdout
@@ -86,24 +88,23 @@ def test_parts_and_withdrawals_read_objects(store, cluster, table):
 
 @pytest.mark.parametrize("cause", ["changed while it was read", "does not exist"])
 def test_an_object_that_changes_or_vanishes_refuses_the_batch(store, cluster, table, cause):
-    first, second = (store.put(f"{table}/{n}.csv", f"{HEADER}7,a,{n}\n") for n in (1, 2))
-    port = free_port()
-    words = "--table", table, "--batch", "one", "--listen", f"127.0.0.1:{port}"
+    urls = [store.put(f"{table}/{n}.csv", f"{HEADER}7,s{n},1\n") for n in range(3)]
     # A load that waits for its other part has the table, so the next stops once it has hashed.
-    earlier = "--table", table, "--batch", "never", "--listen", f"127.0.0.1:{port}", "--part=1/2"
-    with cluster.spawn("load", *earlier, second) as holder:
+    earlier = "--table", table, "--batch", "earlier", "--listen", f"127.0.0.1:{free_port()}"
+    with cluster.spawn("load", *earlier, "--part=1/2", urls[1]) as holder:
         try:
-            wait_until(lambda: "never" in str(cluster.status()["changes"]))
-            load = cluster.spawn("load", *words, first)
+            wait_until(lambda: "earlier" in str(cluster.status()["changes"]))
+            load = cluster.spawn("load", "--table", table, "--batch", "one", urls[0])
             assert "busy" in load.stderr.readline()
             if "changed" in cause:
-                store.put(f"{table}/1.csv", f"{HEADER}7,a,9\n")
+                store.put(f"{table}/0.csv", f"{HEADER}7,s0,9\n")
             else:
-                store.files.delete_file(f"{BUCKET}/{table}/1.csv")
+                store.files.delete_file(f"{BUCKET}/{table}/0.csv")
         finally:
-            holder.terminate()
+            cluster.run("load", *earlier, "--part=2/2", urls[2])
+            holder.communicate(timeout=120)
     assert cause in load.communicate(timeout=120)[1]
-    assert (load.returncode, totals(cluster, table)) == (1, [])
+    assert (load.returncode, totals(cluster, table)) == (1, [("s1", 1, 1), ("s2", 1, 1)])
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,6 @@
 """Upkeep follows the change, and not the table."""
 
+import itertools
 import os
 import re
 import subprocess
@@ -8,7 +9,7 @@ import duckdb
 import pytest
 from test_lost_disks import CONTROLLERS
 
-from harness import wait_until
+from harness import free_port, wait_until
 
 MEASURES = [f"m{number}" for number in range(30)]
 SCHEMA = f"""
@@ -125,3 +126,50 @@ def test_a_large_retraction_is_subtracted_and_its_extremes_come_back(large):
     assert not ask(extremes)
     large.start(*CONTROLLERS)
     wait_until(lambda: ask(extremes), 120)
+
+
+def test_a_retraction_reads_beside_a_load_and_takes_its_facts_too(large):
+    large.create(
+        'table = "labs"\nentity = "patient bigint"\nmeasures = ["cost bigint"]\n'
+        'groups = [["place"]]\n[dimensions]\nplace = ["site text"]\nkind = ["kind integer"]'
+    )
+    paths = [large.folder / f"labs-{number}.parquet" for number in range(3)]
+    for number, path in enumerate(paths):  # The later two have labels that the first lacks.
+        columns = f"n % 997 patient, n AS cost, 's' || n % {5 + 10 * number} site, n % 11 kind"
+        duckdb.sql(
+            f"COPY (SELECT {columns} FROM range({900 if number else 600_000}) t(n)) TO '{path}'"
+        )
+    large.load("labs", "first", paths[0])
+    questions = [
+        f"SELECT {keys}, count(*), sum(cost) FROM labs GROUP BY {keys} ORDER BY {keys}"
+        for keys in ("site", "site, kind")
+    ]
+    with large.connect(options="-c shellcube.result_cache=off") as session:
+        for _ in range(30):
+            session.execute(questions[1])
+    large.run("optimize", "--table", "labs")
+
+    words = "--table", "labs", "--batch", "next", "--listen", f"127.0.0.1:{free_port()}"
+    loading = large.spawn("load", *words, "--part=1/2", paths[1])
+    wait_until(lambda: "next" in str(large.status()["changes"]))
+    command = large.command("retract", "--table", "labs", "--where", "site >= 's1' AND site < 's2'")
+    verbose = os.environ | {"SHELLCUBE_LOG_LEVEL": "info"}
+    with subprocess.Popen(command, env=verbose, stderr=subprocess.PIPE, text=True) as retracting:
+        before_lock = list(itertools.takewhile(lambda line: "busy" not in line, retracting.stderr))
+        large.run("load", *words, "--part=2/2", paths[2])
+        under_lock = retracting.stderr.read()
+    loading.communicate(timeout=60)
+    assert (loading.returncode, retracting.returncode) == (0, 0), under_lock
+    assert "chose builders" in "".join(before_lock)
+    assert "chose builders" not in under_lock
+
+    left = f"(FROM read_parquet({list(map(str, paths))}) WHERE site NOT LIKE 's1%')"
+    with large.connect(options="-c shellcube.result_cache=off") as session:
+        for sql in questions:
+            wait_until(
+                lambda q=sql: "Path: cube" in str(list(session.execute(f"EXPLAIN ANALYZE {q}")))
+            )
+        for use_cubes, sql in itertools.product(["on", "off"], questions):
+            session.execute(f"SET shellcube.use_cubes = {use_cubes}")
+            expected = duckdb.sql(sql.replace("labs", left)).fetchall()
+            assert session.execute(sql).fetchall() == expected

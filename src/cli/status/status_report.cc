@@ -140,20 +140,21 @@ Json NodeJson(const NodeView& node) {
 // Each figure is null if no controller gave an account, or has yet read a version.
 Json HealthJson(const Result<pb::Health>& account) {
   const pb::Health& health = account ? *account : pb::Health::default_instance();
-  Json json = {{"epoch", health.epoch()},
-               {"lineage", std::format("{:016x}", health.lineage())},
-               {"version", health.version()},
-               {"under_replicated", health.under_replicated()},
-               {"unavailable", health.unavailable_size()},
-               {"misplaced_shards", health.misplaced_shards()},
-               {"misplaced_bytes", health.misplaced_bytes()},
-               {"slices_to_split", health.slices_to_split()},
-               {"shards_to_compact", health.shards_to_compact()},
-               {"cuboids_behind", health.cuboids_behind()},
-               {"layouts_due", std::ranges::count_if(health.tables(), &pb::TableReport::awaits_layout)},
-               {"purged", health.purged()},
-               {"tables", TablesJson(health)},
-               {"releases", ReleasesJson(health)}};
+  Json json = {
+      {"epoch", health.epoch()},
+      {"lineage", std::format("{:016x}", health.lineage())},
+      {"version", health.version()},
+      {"under_replicated", health.under_replicated()},
+      {"unavailable", health.unavailable_size()},
+      {"misplaced_shards", health.misplaced_shards()},
+      {"misplaced_bytes", health.misplaced_bytes()},
+      {"slices_to_split", health.slices_to_split()},
+      {"shards_to_compact", health.shards_to_compact()},
+      {"cuboids_behind", health.cuboids_behind()},
+      {"layouts_due", std::ranges::count_if(health.tables(), &pb::TableReport::awaits_layout)},
+      {"purged", health.purged()},
+      {"tables", TablesJson(health)},
+      {"releases", ReleasesJson(health)}};
   if (health.version() == 0) {
     for (Json& figure : json) figure = nullptr;
   }

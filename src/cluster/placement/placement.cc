@@ -42,17 +42,38 @@ std::optional<std::uint32_t> MostSlicesOfModel() {
   return std::bit_floor(std::clamp(most, 2U, kMostSlices));
 }
 
-// Shares like shards between the ring's windows. No window gets two more than another.
+// A window weighs as much as its smallest node. All weigh the same unless every size is known.
+std::vector<std::ptrdiff_t> WeightsOf(const pb::State& state, std::span<const Window> windows) {
+  absl::flat_hash_map<std::uint32_t, std::uint32_t> sizes;
+  for (const pb::Node& node : state.nodes()) sizes[node.id()] = node.size_gib();
+  std::vector<std::ptrdiff_t> weights;
+  for (const auto& [first, second, third] : windows)
+    weights.push_back(std::min({sizes.at(first), sizes.at(second), sizes.at(third)}));
+  if (std::ranges::contains(weights, 0)) std::ranges::fill(weights, 1);
+  return weights;
+}
+
+// Shares like shards between the ring's windows. Each gets its share by weight, rounded up or down.
 class Dealer {
  public:
   Dealer(const pb::State& state, std::vector<pb::Shard*> shards)
       : ring_(state.ring()),
         windows_(WindowsOf(state)),
         waiting_(std::move(shards)),
-        share_(std::ssize(waiting_) / ring_.size()),
-        extras_(std::ssize(waiting_) % ring_.size()),
-        counts_(ring_.size()) {
+        rooms_(ring_.size()) {
     for (int place = 0; place < ring_.size(); ++place) places_[ring_[place]] = place;
+    const std::vector<std::ptrdiff_t> weights = WeightsOf(state, windows_);
+    const std::ptrdiff_t total = std::ranges::fold_left(weights, 0Z, std::plus());
+    std::vector<std::ptrdiff_t> remainders;
+    for (auto [weight, room] : std::views::zip(weights, rooms_)) {
+      room = weight * std::ssize(waiting_) / total;
+      remainders.push_back(weight * std::ssize(waiting_) % total);
+      extras_ -= room;
+    }
+    std::vector<std::ptrdiff_t> largest = remainders;
+    std::ranges::sort(largest, std::greater());
+    for (const std::ptrdiff_t remainder : remainders)
+      may_exceed_.push_back(extras_ > 0 && remainder >= largest[extras_ - 1]);
   }
 
   bool Deal() {
@@ -65,7 +86,7 @@ class Dealer {
     // A few shards go far apart. Each is much work for its homes, and queries can only go round
     // busy nodes that aren't all neighbours.
     const int stride =
-        share_ > 0 || waiting_.empty() ? 0 : ring_.size() / static_cast<int>(waiting_.size());
+        !are_few_ || waiting_.empty() ? 0 : ring_.size() / static_cast<int>(waiting_.size());
     for (pb::Shard* shard : waiting_) {
       window = Emptiest(window + static_cast<int>(shard->key().table()));
       Give(*shard, window);
@@ -92,7 +113,7 @@ class Dealer {
       const auto found = places_.find(home);
       for (int back = 0; found != places_.end() && back < kCopies; ++back) {
         const int window = Wrap(found->second - back);
-        const bool has_room = counts_[window] < share_ + (extras_ > 0 ? 1 : 0);
+        const bool has_room = rooms_[window] + (extras_ > 0 && may_exceed_[window] ? 1 : 0) > 0;
         if (has_room && Match(shard, window) >= least_match) {
           Give(shard, window);
           return true;
@@ -102,19 +123,19 @@ class Dealer {
     return false;
   }
 
-  // Of the windows with fewest shards, the next. An extra shard goes where the nodes have least.
+  // Of the windows that lack their share, the next. An extra shard goes where the nodes have least.
   [[nodiscard]] int Emptiest(int from) const {
     for (int step = 0; step < ring_.size(); ++step) {
-      if (counts_[Wrap(from + step)] < share_) return Wrap(from + step);
+      if (rooms_[Wrap(from + step)] > 0) return Wrap(from + step);
     }
     return Wrap(std::ranges::min(std::views::iota(from, from + ring_.size()), {}, [&](int window) {
-      const auto at = [&](int step) { return counts_[Wrap(window + step)]; };
-      return std::pair(at(0), at(-2) + 2 * at(-1) + 2 * at(1) + at(2));
+      const auto at = [&](int step) { return -rooms_[Wrap(window + step)]; };
+      return std::tuple(!may_exceed_[Wrap(window)], at(0), at(-2) + 2 * at(-1) + 2 * at(1) + at(2));
     }));
   }
 
   void Give(pb::Shard& shard, int window) {
-    if (++counts_[window] > share_) --extras_;
+    if (--rooms_[window] < 0) --extras_;
     if (Match(shard, window) == kExactMatch) return;
     changed_ = true;
     shard.clear_homes();
@@ -125,9 +146,10 @@ class Dealer {
   const std::vector<Window> windows_;
   absl::flat_hash_map<std::uint32_t, int> places_;
   std::vector<pb::Shard*> waiting_;
-  const std::ptrdiff_t share_;
-  std::ptrdiff_t extras_;  // How many more windows may exceed their share.
-  std::vector<std::ptrdiff_t> counts_;
+  const bool are_few_ = std::ssize(waiting_) < ring_.size();
+  std::ptrdiff_t extras_ = std::ssize(waiting_);  // How many more windows may exceed their share.
+  std::vector<std::ptrdiff_t> rooms_;  // What each window lacks of its share, rounded down.
+  std::vector<bool> may_exceed_;
   bool changed_ = false;
 };
 

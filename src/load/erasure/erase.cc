@@ -164,19 +164,22 @@ Result<std::optional<Erased>> CommitBesideLoads(net::Network& network, cluster::
   const TableId id{before.id()};
   std::optional<Erased> erased;
   std::optional<std::pair<Erasure, cluster::Marking>> extended;  // The lock keeps it up to date.
-  SC_TRY(change.CommitLocked(pb::TABLE_LOCK_REWRITE, [&](pb::State& state) -> Result<cluster::Effect> {
-    const pb::Table& now = *SC_TRY(TableIn(state, id));
-    erased.reset();
-    if (!cluster::CanExtend(before, now)) return cluster::Effect::kNone;
-    if (!extended) {
-      cluster::Files files(network, state.nodes());
-      const Erasure erasure = SC_TRY(plan(state, now, files, change.id()));
-      extended.emplace(erasure, SC_TRY(cluster::Extend(network, change.id(), state.nodes(), before,
-                                                       now, marking, erasure.drop.marks(0))));
-    }
-    erased = SC_TRY(Apply(extended->first, extended->second, Epoch{state.epoch() + 1}, id, state));
-    return cluster::Effect::kErasure;
-  }));
+  SC_TRY(
+      change.CommitLocked(pb::TABLE_LOCK_REWRITE, [&](pb::State& state) -> Result<cluster::Effect> {
+        const pb::Table& now = *SC_TRY(TableIn(state, id));
+        erased.reset();
+        if (!cluster::CanExtend(before, now)) return cluster::Effect::kNone;
+        if (!extended) {
+          cluster::Files files(network, state.nodes());
+          const Erasure erasure = SC_TRY(plan(state, now, files, change.id()));
+          extended.emplace(erasure,
+                           SC_TRY(cluster::Extend(network, change.id(), state.nodes(), before, now,
+                                                  marking, erasure.drop.marks(0))));
+        }
+        erased =
+            SC_TRY(Apply(extended->first, extended->second, Epoch{state.epoch() + 1}, id, state));
+        return cluster::Effect::kErasure;
+      }));
   return erased;
 }
 
@@ -268,7 +271,8 @@ Result<std::int64_t> KeyOf(const pb::ColumnSchema& entity, std::string_view id) 
 
 Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::int64_t> keys,
                         Leaving leaving) {
-  return Erase(session, "withdrawal", table, pb::TABLE_LOCK_REWRITE, std::bind_front(PlanWithdrawal, keys, leaving));
+  return Erase(session, "withdrawal", table, pb::TABLE_LOCK_REWRITE,
+               std::bind_front(PlanWithdrawal, keys, leaving));
 }
 
 Result<Erased> Retract(const Session& session, TableId table, const Retractee& what) {

@@ -84,7 +84,8 @@ class RemoteFile : public arrow::io::RandomAccessFile {
     for (std::int64_t done = 0; done < bytes;) {
       const std::int64_t within = (start + done) % kBlockBytes;
       const std::int64_t taken = std::min(bytes - done, kBlockBytes - within);
-      const arrow::Future<Buffer> coming = blocks.Get(*object_, size_, (start + done) / kBlockBytes);
+      const arrow::Future<Buffer> coming =
+          blocks.Get(*object_, size_, (start + done) / kBlockBytes);
       ARROW_RETURN_NOT_OK(coming.status());
       const Buffer& block = *coming.result();
       if (block->size() < within + taken) return arrow::Status::IOError("it has become shorter");

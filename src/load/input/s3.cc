@@ -58,8 +58,7 @@ std::string TrustedAuthorities() {
 arrow::Result<Bucket> Connect(const std::string& bucket) {
   ARROW_RETURN_NOT_OK(arrow::fs::EnsureS3Initialized());
   ARROW_RETURN_NOT_OK(arrow::io::SetIOThreadPoolCapacity(kS3Requests));
-  ARROW_ASSIGN_OR_RAISE(auto options,
-                        arrow::fs::S3Options::FromUri(std::string(kScheme) + bucket));
+  ARROW_ASSIGN_OR_RAISE(auto options, arrow::fs::S3Options::FromUri(std::string(kScheme) + bucket));
   options.tls_ca_file_path = TrustedAuthorities();
   // The defaults would fail a long load at a stall of three seconds.
   options.connect_timeout = 5;
@@ -142,10 +141,10 @@ class S3 : public Storage {
     for (const arrow::fs::FileInfo& entry : entries) {
       // Some tools mark a folder with an empty object of its name.
       if (entry.size() > 0 && (entry.path().contains("//") || folders.contains(entry.path()))) {
-        return Fail(code::kInvalid,
-                    std::format("{}{} has a name that no file in a folder could", kScheme,
-                                entry.path()),
-                    "Rename it, so that it has no // and is not also a folder.");
+        return Fail(
+            code::kInvalid,
+            std::format("{}{} has a name that no file in a folder could", kScheme, entry.path()),
+            "Rename it, so that it has no // and is not also a folder.");
       }
     }
     return folders;

@@ -229,8 +229,8 @@ double TextBytes(const parquet::RowGroupMetaData& group) {
 
 class ParquetSource : public Source {
  public:
-  ParquetSource(const std::filesystem::path& file, const InputFile& opened, const ReadOptions& options,
-                const pb::TableSchema* schema)
+  ParquetSource(const std::filesystem::path& file, const InputFile& opened,
+                const ReadOptions& options, const pb::TableSchema* schema)
       : metadata_(parquet::ParquetFileReader::Open(opened)->metadata()) {
     path = file;
     bytes = opened->GetSize().ValueOr(0);

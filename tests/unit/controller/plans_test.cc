@@ -394,6 +394,46 @@ TEST(Growth, NewNodesCauseLittleMoreThanTheirShareToBeCopied) {
   }
 }
 
+// Node 0 has `first_gib`, and the others about 1,000. Each stores `stored_gib`.
+bool ReportSizes(Watched& cluster, std::uint64_t first_gib, std::uint64_t stored_gib,
+                 bool share_a_disk = false) {
+  for (const pb::Node& node : cluster.state.nodes()) {
+    pb::NodeStatus status;
+    pb::DiskStatus& disk = *status.add_disks();
+    disk.set_device(share_a_disk ? 1 : 1 + node.id());
+    disk.set_bytes(stored_gib << 30);
+    disk.set_free_bytes(((node.id() == 0 ? first_gib : 1000 + node.id()) - stored_gib) << 30);
+    cluster.liveness.OnHeartbeat(node.id(), status);
+  }
+  return Reshape(cluster.state, cluster.liveness);
+}
+
+std::ptrdiff_t SlicesAt(const pb::State& state, std::uint32_t node) {
+  return std::ranges::count_if(state.tables(0).shards(), [&](const pb::Shard& shard) {
+    return !shard.files().empty() && std::ranges::contains(shard.homes(), node);
+  });
+}
+
+TEST(Sizes, ASmallNodeKeepsAnEvenShareUntilItIsHalfFull) {
+  Watched cluster(16);
+  EXPECT_FALSE(ReportSizes(cluster, 250, 120));
+  EXPECT_FALSE(ReportSizes(cluster, 250, 130, /*share_a_disk=*/true));
+  EXPECT_EQ(SlicesAt(cluster.state, 0), 24);
+  EXPECT_TRUE(ReportSizes(cluster, 250, 130));
+  EXPECT_THAT(SlicesAt(cluster.state, 0), testing::AllOf(testing::Ge(6), testing::Le(9)));
+  for (std::uint32_t node = 1; node < 16; ++node) EXPECT_LE(SlicesAt(cluster.state, node), 30);
+  EXPECT_LE(cluster.Move(1 << 30).size(), 3 * 18);
+  EXPECT_FALSE(ReportSizes(cluster, 230, 40));
+  EXPECT_TRUE(ReportSizes(cluster, 1008, 40));
+  EXPECT_EQ(SlicesAt(cluster.state, 0), 24);
+}
+
+TEST(Sizes, NodesOfAboutOneSizeFillWithNoMove) {
+  Watched cluster(50);
+  EXPECT_TRUE(ReportSizes(cluster, 900, 600));
+  EXPECT_THAT(cluster.Move(1 << 30), testing::IsEmpty());
+}
+
 TEST(Growth, ANewNodeGetsNoQueriesUntilItIsFull) {
   Watched cluster(16);
   cluster.Grow(1, 0);

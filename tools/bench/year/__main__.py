@@ -38,6 +38,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--seed", type=int, default=1, help="for the rows and the statements")
     add("--statements", type=int, default=600, help="that cuboids are learned from, each time")
     add("--learn-from", type=int, default=0, help="the first night with learned cuboids")
+    add("--quick", action="store_true", help="check the trials' answers, and time none")
     add("--only", choices=["nights", "trials"], help="the trials start from the nights' backup")
     return parser
 
@@ -78,9 +79,10 @@ def main() -> None:
     if options.only != "nights":
         with _site(options, shutil.copyfile(judge, work / "changed.duckdb")) as site:
             site.cluster.command("restore", "--from", backup)
-            figures = trials.run(site)
+            figures = trials.run(site, options.quick)
         (work / "trials.json").write_text(json.dumps(figures, indent=2))
-        print(*report.of_aims(year, figures), sep="\n")
+        if not options.quick:
+            print(*report.of_aims(year, figures), sep="\n")
 
 
 if __name__ == "__main__":

@@ -63,6 +63,8 @@ def of_aims(nights: Sequence[Night], trials: dict[str, Any]) -> Iterator[str]:
     if (first := trials["first_query"])["read"]:  # Nothing is read from a file system in memory.
         yield row("Read by a start and a query", 100 * first["read"] / first["stored"], 5, "%")
     copied, verified = (sum(n["backup"][key] for n in nights[1:]) for key in ("copied", "verified"))
-    yield row("Read by the nightly backups, against what they copied", 1 + verified / copied, 2, "x")
+    yield row(
+        "Read by the nightly backups, against what they copied", 1 + verified / copied, 2, "x"
+    )
     added = trials["releases"]["after"] / trials["releases"]["before"] - 1
     yield row("Added by ten releases with corrections", 100 * added, 10, "%")

@@ -61,20 +61,17 @@ def _stored(site: Site) -> int:
     return int(table["run_bytes"] + table["cube_bytes"])
 
 
-def _releases(site: Site, draws: random.Random) -> dict[str, int]:
-    before = _stored(site)
-    totals = "SELECT count(*), sum(duration_min) FROM visits"
-    for number in range(RELEASES):
+def _releases(site: Site, draws: random.Random, count: int) -> None:
+    for number in range(count):
         site.release(f"r{number}")
         site.judge.execute(f"CREATE TABLE r{number} AS SELECT duration_min FROM visits")
         _correct(site, draws)
-    after = _stored(site)
-    for number in range(RELEASES):
-        site.check([totals], f"r{number}", release=f"r{number}")
-    return {"before": before, "after": after}
+    for name in (f"r{number}" for number in range(count)):
+        site.check(["SELECT count(*), sum(duration_min) FROM visits"], name, release=name)
 
 
-def run(site: Site) -> dict[str, Any]:
+def run(site: Site, quick: bool) -> dict[str, Any]:
+    """If `quick`, no purge is awaited and no query runs beside, so only the answers count."""
     draws = random.Random(site.data.seed)
     removals: dict[str, Callable[[], Cost]] = {
         "withdrawing one person": lambda: _withdraw(site, draws, 1),
@@ -86,15 +83,23 @@ def run(site: Site) -> dict[str, Any]:
     figures: dict[str, Any] = {"first_query": _first_query(site), "removals": {}}
     for name, remove in removals.items():
         # Its CPU can't be told from that of queries, so it is done once alone and once beside them.
-        alone, purge = remove(), site.rest()
+        alone = remove()
+        purge = Cost() if quick else site.rest()
         site.check(WHOLE_TABLE)
+        if quick:
+            continue
         with site.busy():
             busy = remove()
         site.check(WHOLE_TABLE)
         site.rest()
         costs = {"alone": alone, "purge": purge, "busy": busy}
         figures["removals"][name] = {key: asdict(cost) for key, cost in costs.items()}
-    figures["releases"] = _releases(site, draws)
+    if quick:
+        _releases(site, draws, 2)
+    else:
+        before = _stored(site)
+        _releases(site, draws, RELEASES)
+        figures["releases"] = {"before": before, "after": _stored(site)}
     figures["newest_year"] = asdict(_retract(site, "max"))
     site.check(WHOLE_TABLE)
     return figures
