@@ -35,9 +35,9 @@ def _correct(site: Site, draws: random.Random) -> Cost:
     files = site.generate(draws.randint(1, site.data.nights))
     path = files / "corrections.parquet"
     site.judge.execute(
-        "CREATE OR REPLACE TABLE corrections AS SELECT * REPLACE (duration_min + 1 AS duration_min)"
+        "CREATE OR REPLACE TABLE corrections AS SELECT * REPLACE (duration_min + ? AS duration_min)"
         " FROM read_parquet(?) SEMI JOIN visits USING (participant_id) ORDER BY ALL",
-        [f"{files}/*.parquet"],
+        [draws.randint(1, 1000), f"{files}/*.parquet"],
     )
     sample = f"FROM corrections USING SAMPLE reservoir({CORRECTIONS} ROWS) REPEATABLE (1)"
     site.judge.execute(f"CREATE OR REPLACE TABLE corrections AS {sample}")
@@ -80,7 +80,9 @@ def run(site: Site, quick: bool) -> dict[str, Any]:
         "retracting the oldest year": lambda: _retract(site, "min"),
     }
     site.rest()
-    figures: dict[str, Any] = {"first_query": _first_query(site), "removals": {}}
+    figures: dict[str, Any] = {"removals": {}}
+    if not quick:
+        figures["first_query"] = _first_query(site)
     for name, remove in removals.items():
         # Its CPU can't be told from that of queries, so it is done once alone and once beside them.
         alone = remove()
