@@ -50,16 +50,19 @@ class Run {
   // Empty in a table with no entity.
   [[nodiscard]] Result<RunEntities> Entities() const;
 
-  // Only `some` rows, unless that is empty. It then holds just one whole dimension for each thread.
+  // Only `some` rows, unless that is empty. If they ascend, it unpacks little else.
   // Unless `columns` is empty, it gives only the entities, and the measures and dimensions with
   // those.
   [[nodiscard]] Result<Facts> Decode(std::size_t threads = 1,
                                      std::span<const std::uint32_t> some = {},
                                      std::span<const ColumnId> columns = {}) const;
   // Its parts, each of which reads nothing else. They take the directory's entries.
-  [[nodiscard]] Result<std::vector<std::int64_t>> DecodeEntities() const;
-  [[nodiscard]] Result<DimensionFacts> DecodeDimension(const pb::RunDimension& dimension) const;
-  [[nodiscard]] Result<MeasureFacts> DecodeMeasure(const pb::RunMeasure& measure) const;
+  [[nodiscard]] Result<std::vector<std::int64_t>> DecodeEntities(
+      std::span<const std::uint32_t> some = {}) const;
+  [[nodiscard]] Result<DimensionFacts> DecodeDimension(
+      const pb::RunDimension& dimension, std::span<const std::uint32_t> some = {}) const;
+  [[nodiscard]] Result<MeasureFacts> DecodeMeasure(const pb::RunMeasure& measure,
+                                                   std::span<const std::uint32_t> some = {}) const;
 
   // The rest is for scans, and requires that it isn't old.
 
@@ -71,7 +74,8 @@ class Run {
   [[nodiscard]] std::optional<ColumnView> Places() const;
 
   // The number of each row's entity. Requires: it has entities.
-  [[nodiscard]] Result<std::vector<std::uint32_t>> DecodeNumbers() const;
+  [[nodiscard]] Result<std::vector<std::uint32_t>> DecodeNumbers(
+      std::span<const std::uint32_t> ascending = {}) const;
 
   // About what a level's view holds, or 0 if it has no such level.
   [[nodiscard]] std::size_t LevelBytes(ColumnId column) const;
@@ -94,6 +98,7 @@ class Run {
   [[nodiscard]] Status Warm(const Run* like) const;
 
  private:
+  [[nodiscard]] bool NeedsAllRows(std::span<const std::uint32_t> some) const;
   struct HeldLevel;
   struct LevelSlots;
   struct PlainColumn;

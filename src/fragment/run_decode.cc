@@ -1,5 +1,8 @@
 // Turns a run back into facts, for compaction, splits and withdrawals.
 #include <algorithm>
+#include <array>
+#include <bit>
+#include <ranges>
 #include <span>
 
 #include "base/parallel.h"
@@ -22,34 +25,85 @@ Status ReadAll(const StoredColumn& column, T* out) {
   });
 }
 
+using Rows = std::span<const std::uint32_t>;
+
+// Requires: the rows ascend.
+template <class Element, class T>
+void ReadAscending(const StoredColumn& column, std::span<const Fragment> fragments, Rows rows,
+                   T* out) {
+  for (const auto& [number, fragment] : std::views::enumerate(fragments)) {
+    const std::uint32_t end = fragment.first_row + fragment.rows;
+    if (rows.empty() || rows.front() >= end) continue;
+    for (BlockReader reader = column.Open(number); !rows.empty() && rows.front() < end;) {
+      const std::size_t block = (rows.front() - fragment.first_row) / kBlockRows;
+      const std::size_t first = fragment.first_row + (block * kBlockRows);
+      const std::size_t block_end = std::min<std::size_t>(first + kBlockRows, end);
+      Word words = 0;
+      std::size_t count = 0;
+      for (; count < rows.size() && rows[count] < block_end; ++count)
+        words |= Word{1} << ((rows[count] - first) / 64);
+      const auto* elements = static_cast<const Element*>(reader.Read(block, words));
+      for (const std::uint32_t row : rows.first(count))
+        *out++ = static_cast<T>(elements[row - first]);
+      rows = rows.subspan(count);
+    }
+  }
+}
+
+// All of them, if `rows` is empty. Requires: they ascend.
+template <class T>
+Status ReadRows(const StoredColumn& column, std::span<const Fragment> fragments, Rows rows,
+                T* out) {
+  if (rows.empty()) return ReadAll(column, out);
+  constexpr std::array kByWidth = {ReadAscending<std::uint8_t, T>, ReadAscending<std::uint16_t, T>,
+                                   ReadAscending<std::uint32_t, T>,
+                                   ReadAscending<std::uint64_t, T>};
+  return Attempt([&] {
+    kByWidth.at(std::countr_zero(column.width()))(column, fragments, rows, out);
+    return Status();
+  });
+}
+
 Column Nulls(std::size_t rows) {
   return {.values = WorkVector<std::int64_t>(rows), .nulls = WorkVector<std::uint8_t>(rows, 1)};
 }
 
 }  // namespace
 
-Result<std::vector<std::uint32_t>> Run::DecodeNumbers() const {
-  std::vector<std::uint32_t> numbers(rows());
-  SC_TRY(ReadAll(*Places().value().stored, numbers.data()));
+bool Run::NeedsAllRows(Rows some) const {
+  return !some.empty() && (is_old() || !std::ranges::is_sorted(some));
+}
+
+Result<std::vector<std::uint32_t>> Run::DecodeNumbers(Rows some) const {
+  std::vector<std::uint32_t> numbers(some.empty() ? rows() : some.size());
+  SC_TRY(ReadRows(*Places().value().stored, fragments_, some, numbers.data()));
+  std::size_t at = 0;
   for (const Fragment& fragment : fragments_) {
-    std::uint32_t* own = numbers.data() + fragment.first_row;
-    for (std::uint32_t row = 0, first = 0; const std::uint32_t end : fragment.tile_ends) {
-      for (; row < end; ++row) own[row] += first;
+    for (std::uint32_t first = 0; const std::uint32_t tile_end : fragment.tile_ends) {
+      const std::uint32_t row = fragment.first_row + tile_end;
+      const std::size_t end =
+          some.empty() ? row : std::ranges::lower_bound(some, row) - some.begin();
+      for (; at < end; ++at) numbers[at] += first;
       first += kTileEntities;
     }
   }
   return numbers;
 }
 
-Result<std::vector<std::int64_t>> Run::DecodeEntities() const {
+Result<std::vector<std::int64_t>> Run::DecodeEntities(Rows some) const {
   if (!directory().has_entities()) return std::vector<std::int64_t>();
+  if (NeedsAllRows(some)) {
+    const std::vector<std::int64_t> all = SC_TRY(DecodeEntities());
+    return some | std::views::transform([&](std::uint32_t row) { return all[row]; }) |
+           std::ranges::to<std::vector>();
+  }
   if (is_old()) return old::DecodeEntities(file_);
   const RunEntities listed = SC_TRY(Entities());
   constexpr std::uint32_t kUnused = ~0U;
   std::vector<std::uint32_t> places(of_entities_.rows, kUnused);
   for (std::size_t i = 0; i < listed.ids.size(); ++i) places[listed.numbers[i]] = i;
-  const std::vector<std::uint32_t> numbers = SC_TRY(DecodeNumbers());
-  std::vector<std::int64_t> entities(rows());
+  const std::vector<std::uint32_t> numbers = SC_TRY(DecodeNumbers(some));
+  std::vector<std::int64_t> entities(numbers.size());
   for (std::size_t row = 0; row < entities.size(); ++row) {
     if (places[numbers[row]] == kUnused) return Damaged("a row has no entity");
     entities[row] = listed.ids[places[numbers[row]]];
@@ -57,7 +111,8 @@ Result<std::vector<std::int64_t>> Run::DecodeEntities() const {
   return entities;
 }
 
-Result<DimensionFacts> Run::DecodeDimension(const pb::RunDimension& dimension) const {
+Result<DimensionFacts> Run::DecodeDimension(const pb::RunDimension& dimension, Rows some) const {
+  if (NeedsAllRows(some)) return TakeRows(SC_TRY(DecodeDimension(dimension)), some);
   const pb::RunLevel& finest = *dimension.levels().rbegin();
   Members leaves = SC_TRY(file_.MembersOf(finest));
   std::vector<std::uint32_t> codes(leaves.labels.size());
@@ -88,31 +143,40 @@ Result<DimensionFacts> Run::DecodeDimension(const pb::RunDimension& dimension) c
   }
   const StoredColumn column = SC_TRY(StoredColumn::OfLevel(
       file_, FragmentsOf(dimension), dimension, dimension.levels_size() - 1, leaves.of_prefix));
-  facts.members.resize(dimension.is_by_entity() ? of_entities_.rows : rows());
-  SC_TRY(ReadAll(column, facts.members.data()));
-  if (!dimension.is_by_entity()) return facts;
-  const std::vector<std::uint32_t> by_number =
-      std::exchange(facts.members, SC_TRY(DecodeNumbers()));
-  LookUp(by_number.data(), facts.members, facts.members.data());
+  if (dimension.is_by_entity()) {
+    std::vector<std::uint32_t> by_number(of_entities_.rows);
+    SC_TRY(ReadAll(column, by_number.data()));
+    facts.members = SC_TRY(DecodeNumbers(some));
+    LookUp(by_number.data(), facts.members, facts.members.data());
+  } else {
+    facts.members.resize(some.empty() ? rows() : some.size());
+    SC_TRY(ReadRows(column, fragments_, some, facts.members.data()));
+  }
+  if (!some.empty()) DropUnusedMembers(facts);
   return facts;
 }
 
-Result<MeasureFacts> Run::DecodeMeasure(const pb::RunMeasure& measure) const {
+Result<MeasureFacts> Run::DecodeMeasure(const pb::RunMeasure& measure, Rows some) const {
+  if (NeedsAllRows(some)) {
+    MeasureFacts all = SC_TRY(DecodeMeasure(measure));
+    TakeRows(std::exchange(all.column, {}), some, all.column);
+    return all;
+  }
   MeasureFacts facts{.id = ColumnId{measure.column()}, .is_double = measure.is_double()};
   Column& column = facts.column;
   if (is_old()) {
     column = SC_TRY(old::DecodeValues(file_, measure));
   } else {
-    column.resize(rows());
-    SC_TRY(ReadAll(SC_TRY(StoredColumn::Plain(file_, fragments_, measure.stream(), measure.bits(),
-                                              measure.common())),
-                   column.values.data()));
+    column.resize(some.empty() ? rows() : some.size());
+    SC_TRY(ReadRows(SC_TRY(StoredColumn::Plain(file_, fragments_, measure.stream(), measure.bits(),
+                                               measure.common())),
+                    fragments_, some, column.values.data()));
     const std::uint64_t base = measure.base();
     const std::uint64_t step = measure.step();
     const bool has_nulls = measure.has_nulls();
     std::int64_t* values = column.values.data();
     std::uint8_t* nulls = column.nulls.data();
-    for (std::size_t row = 0, end = rows(); row < end; ++row) {
+    for (std::size_t row = 0, end = column.values.size(); row < end; ++row) {
       const bool is_null = has_nulls && values[row] == 0;
       values[row] = is_null ? 0 : static_cast<std::int64_t>(base + (step * values[row]));
       nulls[row] = is_null ? 1 : 0;
@@ -167,17 +231,14 @@ Result<Facts> Run::Decode(std::size_t threads, std::span<const std::uint32_t> so
   }
   std::vector<DimensionFacts> dimensions(wanted.size());
   SC_TRY(ParallelFor(dimensions.size(), threads, [&](std::size_t index) -> Status {
-    Facts one{.rows = rows()};
-    one.dimensions.push_back(SC_TRY(DecodeDimension(*wanted[index])));
-    if (!some.empty()) one = Take(one, some);
-    dimensions[index] = std::move(one.dimensions.front());
+    dimensions[index] = SC_TRY(DecodeDimension(*wanted[index], some));
     return {};
   }));
-  Facts facts{.rows = rows(), .entities = SC_TRY(DecodeEntities())};
+  Facts facts{.rows = some.empty() ? rows() : some.size(),
+              .entities = SC_TRY(DecodeEntities(some))};
   for (const pb::RunMeasure& measure : directory().measures()) {
-    if (is_wanted(measure)) facts.measures.push_back(SC_TRY(DecodeMeasure(measure)));
+    if (is_wanted(measure)) facts.measures.push_back(SC_TRY(DecodeMeasure(measure, some)));
   }
-  if (!some.empty()) facts = Take(facts, some);
   facts.dimensions = std::move(dimensions);
   return facts;
 }

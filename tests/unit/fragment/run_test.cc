@@ -135,6 +135,20 @@ TEST_P(RunTest, AScanReadsWhatDecodingGives) {
   }
 }
 
+TEST_P(RunTest, SomeRowsDecodeAsTheyDoAmongAll) {
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    RandomTable table(seed + GetParam());
+    const Facts facts = MakeJoined(table, 1 + table.Below(seed % 2 == 0 ? 14000 : 1500),
+                                   1 + table.Below(std::size_t{1} << table.Below(14)));
+    const auto run = Opened(BuildRun(table.schema, table.layout, facts));
+    std::vector<std::uint32_t> some(1 + table.Below(std::size_t{1} << seed));
+    for (std::uint32_t& row : some) row = table.Below(facts.rows);
+    if (seed % 3 != 0) std::ranges::sort(some);
+    ASSERT_TRUE(RowsOf(run->Decode(1, some).value()) == RowsOf(Take(run->Decode().value(), some)))
+        << "seed " << seed;
+  }
+}
+
 pb::TableSchema OneLevelAndMeasure() {
   pb::TableSchema schema;
   schema.add_dimensions()->add_levels()->set_id(10);
