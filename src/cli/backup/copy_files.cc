@@ -6,6 +6,7 @@
 
 #include "base/file_digest.h"
 #include "base/parallel.h"
+#include "base/random_id.h"
 
 namespace shellcube::cli {
 
@@ -44,7 +45,10 @@ Result<Copied> CopyFiles(cluster::Files& files, const BackupFolder& folder,
   due.clear();
   for (const pb::File* file : old) {
     bytes += file->bytes();
-    if (!due.empty() && bytes > copied_bytes) break;
+    // Always taking one large run would read more than small nights copy.
+    const bool may_exceed =
+        due.empty() && (copied_bytes == 0 || RandomId() % (bytes + 1) < copied_bytes);
+    if (bytes > copied_bytes && !may_exceed) break;
     due.push_back(file);
   }
   SC_TRY(verify_or_fetch(due));

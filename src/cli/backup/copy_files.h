@@ -19,8 +19,8 @@ struct Copied {
 
 // Fetches the files that the folder lacks, or has damaged. It verifies those that have been written
 // to since the last backup. Of the others it verifies all, or else the next ones after
-// `verified_up_to`: as many bytes as it has fetched, and at least one file.
-// Requires: `wanted` ascends by name, and has been claimed.
+// `verified_up_to`: on average at most as many bytes as it has fetched, or one file if that is
+// none. Requires: `wanted` ascends by name, and has been claimed.
 Result<Copied> CopyFiles(cluster::Files& files, const BackupFolder& folder,
                          std::span<const pb::File> wanted, const std::string& verified_up_to,
                          bool verify_all);
