@@ -10,7 +10,7 @@ The model is unfair in two ways. Its cubes are far more than 1/4,096 of the larg
 
 | Finding | What was done |
 |---|---|
-| Cuboids of people are counted afresh each night, since a night touches most participants. With cuboids learned on nights 0, 7, 30 and 90, upkeep rose from 2.1 CPU seconds a night to 12.3 by night 110, against 1.2 with none | Nothing yet. That run was stopped, and the whole year was run with no learned cuboids |
+| Cuboids of people are counted afresh each night, since a night touches most participants. With cuboids learned on nights 0, 7, 30 and 90, upkeep rose from 2.1 CPU seconds a night to 12.3 by night 110, against 1.2 with none | The choice of cuboids has since been given a budget for that, which this run lacked. It was stopped, and the whole year was run with no learned cuboids |
 | Backups read 2.05 times what they copied, since each verified at least one file | A file that passes the night's allowance is taken with a probability of the allowance over its size. The year was not run again |
 | Last week costs 2.5 times as much on night 365 as on night 7. On night 335 it scanned only 1.9 facts for each selected, but in a table of 25 runs | Nothing yet |
 | A start and its first query read 295 MB of 2,930. That is about one large run for each of the six disks, so the scrubber is suspected | Not confirmed |
