@@ -101,6 +101,7 @@ Savings are against `use_cubes = off`, and include those of [participant sets](.
 | All cubes' bytes, as a share of the facts' | | 23% |
 
 `optimize` took 106 s of the nodes' CPU time. The load took 5, and catching up and compaction another 43. [The journal](people-in-cells.md) has estimates for larger tables.
+That run had no likely forms. One with them, on 11.25 million facts, three nodes and 1,500 statements at a load of 230, saved 15%. Cells wholly answered 18%, and dashboards and drill-downs were 1.43x cheaper.
 
 ## What participant sets save
 
@@ -112,3 +113,13 @@ Savings are against `use_cubes = off`, and include those of [participant sets](.
 | The same on slices of 94,000 facts, where making had not yet been repaid | 1.02 |
 
 These are from `experiments/scan_replay/sets_replay.cc`, on a busy 32-core AMD EPYC. [The journal](participant-sets.md) has the rest.
+
+## Copies made by growth
+
+| Nodes added | Replicas copied, against the new nodes' share |
+|---|---|
+| 1 to 16 | 1.28 |
+| 4 to 16 | 0.99 |
+| 7 to 400 | 1.23 |
+| 8 to 400, all on one machine, so that they can't be neighbours | 1.66 |
+| 58 to 344 | 1.01 |
