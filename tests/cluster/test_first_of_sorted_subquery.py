@@ -51,3 +51,11 @@ def test_the_first_row_is_the_subquerys(session, name):
         for table in ("visits", "plain")
     )
     assert got == wanted
+
+
+@pytest.mark.parametrize("name", [*STATEMENTS][:6])
+def test_the_nodes_take_on_its_order(session, name):
+    sql = STATEMENTS[name].format(table="visits")
+    with session.transaction():
+        session.execute("SET LOCAL shellcube.max_streamed_rows = 500")
+        assert session.execute(sql).fetchall()

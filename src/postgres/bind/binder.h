@@ -33,6 +33,8 @@ class Binder {
   // The same for one that the plan can do without. Null if it has been left out.
   Node* OptionalValue(Node* expression);
   Aggref* Aggregate(const Aggref& call) { return Aggregate(call, *root_); }
+  // The keys by which the root's rows are in order already, after those of its own ORDER BY.
+  Vector<SortKey> TieBreakers() { return TieBreakers(root_->query->sortClause, *root_); }
   // If the root is grouped by the entity alone, filters its rows by its HAVING too.
   void FilterByHaving();
   // Those of the root's WHERE that have been left out.
@@ -107,6 +109,13 @@ class Binder {
   const WindowSpec& WindowOf(Index reference, Scope& scope);
   Node* Target(AttrNumber number, Scope& scope);
   Node* Output(AttrNumber number, Scope& scope);
+
+  // order.cc
+  // If FROM is one subquery whose ORDER BY begins with the scope's `clauses`, its further keys.
+  Vector<SortKey> TieBreakers(const List* clauses, Scope& scope);
+  // `own`, and then those.
+  Vector<SortKey> WholeOrder(Vector<SortKey> own, const List* clauses, Scope& scope);
+  const WindowSpec& WindowFor(const WindowFunc& call, Scope& scope);
 
   // expressions.cc
   Node* Value(Node* node, Scope& scope);

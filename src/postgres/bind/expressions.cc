@@ -176,7 +176,7 @@ Node* Binder::WindowValue(const WindowFunc& call, Scope& scope) {
     aggregate->aggfilter = As<WindowFunc>(bound)->aggfilter;
     bound = AsNode(aggregate);
   }
-  return plan_.Add({.definition = Windowed{.call = bound, .window = &WindowOf(call.winref, scope)},
+  return plan_.Add({.definition = Windowed{.call = bound, .window = &WindowFor(call, scope)},
                     .owner = scope.window,
                     .part = part_},
                    bound);

@@ -83,10 +83,13 @@ void Binder::ChooseRows(Scope& scope, std::int64_t limit, std::int64_t offset) {
   const Query& query = *scope.query;
   const bool has_limit = limit != PG_INT64_MAX || offset != 0;
   if (query.hasDistinctOn) {
-    scope.rows = scope.chooser = plan_.Add(First{.input = scope.rows,
-                                                 .partition = Keys(query.distinctClause, scope),
-                                                 .order = Order(query.sortClause, scope)},
-                                           part_);
+    const List* own = std::ranges::max(query.sortClause, query.distinctClause, {}, list_length);
+    const Vector<SortKey> order = query.hasWindowFuncs || TieBreakers(own, scope).empty()
+                                      ? Order(query.sortClause, scope)
+                                      : WholeOrder(Order(own, scope), own, scope);
+    scope.rows = scope.chooser = plan_.Add(
+        First{.input = scope.rows, .partition = Keys(query.distinctClause, scope), .order = order},
+        part_);
   } else if (query.distinctClause != NIL) {
     scope.rows = scope.chooser =
         plan_.Add(Group{.input = scope.rows, .keys = Keys(query.distinctClause, scope)}, part_);
@@ -103,6 +106,8 @@ void Binder::ChooseRows(Scope& scope, std::int64_t limit, std::int64_t offset) {
   for (auto* clause : Each<SortGroupClause>(query.sortClause))
     first.order.emplace_back(
         Output(get_sortgroupclause_tle(clause, query.targetList)->resno, scope), clause);
+  if (!first.keeps_ties && scope.rows == scope.from)
+    first.order = WholeOrder(first.order, query.sortClause, scope);
   scope.rows = plan_.Add(std::move(first), part_);
   if (scope.chooser == nullptr) scope.chooser = scope.rows;
 }

@@ -21,54 +21,6 @@ bool PassesRowsOn(Rel& rel) {
          rel.As<Exchange>() != nullptr;
 }
 
-// With no order of its own, the first row is the one that the input gives first.
-bool FollowsInput(Plan& plan, const Vector<SortKey>& order) {
-  return std::ranges::all_of(
-      order, [&](const SortKey& key) { return EntityOf(plan, key.value) != nullptr; });
-}
-
-bool MayHeedOrder(const Aggref& call) {
-  return StatisticOf(call) ? HeedsOrder(call) : call.aggorder == NIL;
-}
-
-// By how many keys a reader sorts for itself. PostgreSQL doesn't sort rows again that are in order
-// already, so the further keys of a subquery's ORDER BY decide the reader's ties.
-using OwnKeys = int;
-constexpr OwnKeys kHeedsOrder = 0;
-constexpr OwnKeys kIgnoresOrder = PG_INT32_MAX;
-
-OwnKeys OwnKeysOf(Plan& plan, const Windowed& windowed) {
-  const WindowSpec& window = *windowed.window;
-  const auto* call = As<Aggref>(windowed.call);
-  if (call != nullptr && MayHeedOrder(*call)) return kHeedsOrder;
-  if (call != nullptr && window.frame != WindowSpec::Frame::kOther) return kIgnoresOrder;
-  if (FollowsInput(plan, window.order)) return kHeedsOrder;
-  return list_length(window.partition) + static_cast<int>(window.order.size());
-}
-
-OwnKeys OwnKeysOf(const Group& group, const Aggref& call) {
-  if (MayHeedOrder(call)) return kHeedsOrder;
-  return IsOrderedList(call) ? list_length(group.keys) + list_length(call.aggorder) : kIgnoresOrder;
-}
-
-void DropSorts(Plan& plan, Rel& rel, OwnKeys own) {
-  if (const auto* sort = rel.As<Sort>(); sort != nullptr && sort->key_count <= own)
-    rel.op = Derived{sort->input};
-  const auto* group = rel.As<Group>();
-  const auto* operation = rel.As<SetOperation>();
-  if (group != nullptr || (operation != nullptr && !operation->is_union_all())) own = kIgnoresOrder;
-  if (const auto* first = rel.As<First>(); first != nullptr && !first->keeps_ties)
-    own = FollowsInput(plan, first->order) ? kHeedsOrder : static_cast<int>(first->order.size());
-  for (Column* column : rel.columns) {
-    if (const auto* windowed = column->As<Windowed>())
-      own = std::min(own, OwnKeysOf(plan, *windowed));
-    if (const auto* aggregated = column->As<Aggregated>();
-        aggregated != nullptr && group != nullptr)
-      own = std::min(own, OwnKeysOf(*group, *aggregated->call));
-  }
-  for (Rel* input : InputsOf(rel)) DropSorts(plan, *input, own);
-}
-
 // One by the entity alone is kept, since a row for each entity is cheaper than its facts.
 bool OnlyRemovesRepeats(Plan& plan, const Rel& rel, const Group& group) {
   return std::ranges::any_of(Each(group.keys),
@@ -130,14 +82,6 @@ void Flatten(Rel& rel) {
 }
 
 }  // namespace
-
-void DropIdleSorts(Plan& plan) {
-  DropSorts(plan, *plan.root, plan.reader.heeds_order ? kHeedsOrder : kIgnoresOrder);
-  for (Column* column : plan.columns()) {
-    if (const auto* subquery = column->As<Subquery>())
-      DropSorts(plan, *subquery->rows, kIgnoresOrder);
-  }
-}
 
 void DropIdleRepeats(Plan& plan) {
   DropRepeats(plan, *plan.root, plan.reader.ignores_repeats);

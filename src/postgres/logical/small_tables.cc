@@ -2,6 +2,7 @@
 // each has all of one side. So the smaller side is gathered, as an analyst's own table would be.
 #include "postgres/logical/entities.h"
 #include "postgres/logical/estimates.h"
+#include "postgres/logical/order.h"
 #include "postgres/logical/passes.h"
 #include "postgres/logical/sources.h"
 #include "postgres/plan/tables.h"
@@ -136,11 +137,9 @@ class SmallTables {
 
   // PostgreSQL runs a LATERAL subquery for each sorted row in turn, and the nodes keep no such
   // order.
-  [[nodiscard]] bool SetsOrderOf(const Rel& small, Rel& large) const {
+  static bool SetsOrderOf(Rel& small, Rel& large) {
     return large.As<Derived>() != nullptr && large.As<Derived>()->is_lateral &&
-           std::ranges::any_of(plan_.rels(), [&](Rel* rel) {
-             return rel->As<Sort>() != nullptr && Holds(small, rel);
-           });
+           OrderOf(small) != RowOrder::kNone;
   }
 
   Part ChooseMember(Vector<Rel*> members) {

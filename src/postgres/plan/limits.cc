@@ -258,32 +258,6 @@ bool SubqueryBreaksTies(const Query& query) {
                              is_same);
 }
 
-Query* WithTiesBroken(const Query& query) {
-  if (!SubqueryBreaksTies(query) || query.limitOption != LIMIT_OPTION_COUNT ||
-      query.distinctClause != NIL || query.hasWindowFuncs || query.hasTargetSRFs)
-    return nullptr;
-  Query* whole = Copy(Shallow(&query));
-  const Query& inner = *OnlySubquery(*whole);
-  const int index = As<RangeTblRef>(Nth(whole->jointree->fromlist, 0))->rtindex;
-  List*& names = rt_fetch(index, whole->rtable)->eref->colnames;
-  for (auto* column : Each<TargetEntry>(inner.targetList)) {
-    column->resjunk = false;
-    if (column->resno > list_length(names)) names = lappend(names, makeString(pstrdup("key")));
-  }
-  for (auto* clause :
-       Each<SortGroupClause>(list_copy_tail(inner.sortClause, list_length(query.sortClause)))) {
-    TargetEntry* column = get_sortgroupclause_tle(clause, inner.targetList);
-    TargetEntry* key =
-        makeTargetEntry(AsExpr(makeVarFromTargetEntry(index, column)),
-                        static_cast<AttrNumber>(list_length(whole->targetList) + 1), nullptr, true);
-    whole->targetList = lappend(whole->targetList, key);
-    SortGroupClause* own = Shallow(clause);
-    own->tleSortGroupRef = assignSortGroupRef(key, whole->targetList);
-    whole->sortClause = lappend(whole->sortClause, own);
-  }
-  return whole;
-}
-
 void LimitBranches(const Query& query) {
   const auto limit = [&](this auto self, Node* part) -> void {
     if (const auto* operation = As<SetOperationStmt>(part)) {

@@ -40,11 +40,6 @@ bool SelectsFromGroups(const Query& query);
 // then doesn't sort again.
 bool SubqueryBreaksTies(const Query& query);
 
-// For such a query, a copy whose own ORDER BY has those further keys. The subquery then selects
-// them, so its whole row mustn't be read. Null for any other, or if they would change more than the
-// order.
-Query* WithTiesBroken(const Query& query);
-
 // Copies the LIMIT of a UNION ALL that has no ORDER BY into its branches.
 void LimitBranches(const Query& query);
 

@@ -3,6 +3,7 @@
 #include "postgres/bind/binder.h"
 #include "postgres/compile/hashes.h"
 #include "postgres/logical/estimates.h"
+#include "postgres/logical/order.h"
 #include "postgres/plan/entity_counts.h"
 #include "postgres/plan/limits.h"
 #include "postgres/plan/own_order.h"
@@ -316,15 +317,18 @@ class Grouping {
   List* outputs_ = NIL;
 };
 
-// Whether its rows are just those of a UNION ALL.
-bool AppendsBranches(logical::Rel& rel) {
-  if (const auto* derived = rel.As<logical::Derived>()) return AppendsBranches(*derived->input);
-  if (const auto* join = rel.As<logical::Join>()) {
-    return join->members.size() == 1 && join->conditions == NIL &&
-           AppendsBranches(*join->members.front().rows);
+// Makes the keys columns of the scan and hidden `targets`. Returns the clauses that sort by them.
+List* SortByScan(const Vector<logical::SortKey>& order, List*& targets, List*& keys) {
+  List* clauses = NIL;
+  for (const auto& [key, clause] : order) {
+    TargetEntry* target =
+        makeTargetEntry(AsExpr(ScanColumn(Intern(keys, key), key, 0)),
+                        static_cast<AttrNumber>(list_length(targets) + 1), nullptr, true);
+    targets = lappend(targets, target);
+    clauses = lappend(clauses, Shallow(clause));
+    llast_node(SortGroupClause, clauses)->tleSortGroupRef = assignSortGroupRef(target, targets);
   }
-  const auto* operation = rel.As<logical::SetOperation>();
-  return operation != nullptr && operation->is_union_all();
+  return clauses;
 }
 
 // Returns whether it changed the query.
@@ -357,7 +361,7 @@ bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, con
     plan.Refuse(kLeftToOthers, {});
   // Steps would mix the branches, which PostgreSQL gives in turn.
   if (!plan.failed() && subqueries.empty() && (query.sortClause == NIL || !keeps_rows) &&
-      AppendsBranches(*plan.root))
+      OrderOf(*plan.root) == logical::RowOrder::kBranches)
     plan.Refuse(kLeftToOthers, {});
   if (plan.failed() || (!plan.takes_steps && !can_stop && !has_lists && is_plain)) return false;
 
@@ -389,6 +393,14 @@ bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, con
   List* targets = AsList(target_above(AsNode(query.targetList)));
   Node* having = ReplaceOwn(query.havingQual, 0, above_scan);
   Node* condition = local == NIL ? nullptr : ReplaceOwn(Conjunction(local), 0, above_scan);
+  const bool only_sorts = keeps_rows && !query.hasWindowFuncs && query.sortClause != NIL;
+  Query whole = query;
+  if (only_sorts && query.limitOption == LIMIT_OPTION_COUNT) {
+    whole.sortClause =
+        list_concat_copy(query.sortClause, SortByScan(binder.TieBreakers(), targets, results.keys));
+  }
+  const bool has_whole_order =
+      list_length(whole.sortClause) > list_length(query.sortClause) || !SubqueryBreaksTies(query);
   const bool is_sorted = can_stop && query.sortClause != NIL;
   if (limit != nullptr) {
     OfferGroupLimit(query, *limit, targets, binder, plan, results);
@@ -397,17 +409,17 @@ bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, con
         !IsA(get_sortgroupclause_expr(Nth<SortGroupClause>(query.sortClause, 0), query.targetList),
              WindowFunc))
       SortByKey(query, targets, binder, results.keys);
-    OfferLimit(query, targets, binder, results);
+    OfferLimit(whole, targets, binder, results);
   }
 
-  plan.reader = {.heeds_order = !keeps_rows || query.hasWindowFuncs || query.sortClause == NIL ||
-                                SubqueryBreaksTies(query)};
+  plan.reader = {.heeds_order = !only_sorts || !has_whole_order};
   const std::optional<Request> request = Lowered(plan, options, results);
   if (!request || (!can_stop && !has_lists && !plan.takes_steps && !request->per_entity &&
                    request->entity_aggregates == NIL))
     return false;
   ScanInstead(query, *request, plan.arguments, condition, group);
   query.targetList = targets;
+  query.sortClause = whole.sortClause;
   query.havingQual = having;
   return true;
 }
@@ -440,10 +452,6 @@ bool PushSelection(Query& query, const char* obstacle) {
     Query* sorted = SortedAsList(query);
     if (sorted == nullptr || !PushSelection(*sorted, obstacle)) return false;
     query = *sorted;
-    return true;
-  }
-  if (Query* whole = WithTiesBroken(query); whole != nullptr && PushSelection(*whole, obstacle)) {
-    query = *whole;
     return true;
   }
   bool is_pushed = false;

@@ -1,0 +1,57 @@
+// PostgreSQL doesn't sort rows that are in order already, so the further keys of a subquery's
+// ORDER BY decide its reader's ties.
+#include "postgres/bind/binder.h"
+#include "postgres/plan/subqueries.h"
+
+namespace shellcube::postgres::logical {
+
+Vector<SortKey> Binder::TieBreakers(const List* clauses, Scope& scope) {
+  const Query& query = *scope.query;
+  const List* from = query.jointree->fromlist;
+  const auto* only = list_length(from) == 1 ? As<RangeTblRef>(Nth(from, 0)) : nullptr;
+  if (plan_.failed() || only == nullptr || IsGrouped(query) || query.hasTargetSRFs) return {};
+  const Entry& entry = scope.entries[static_cast<std::size_t>(only->rtindex)];
+  if (entry.inner == nullptr || entry.inner->rows->As<Sort>() == nullptr) return {};
+
+  const Query& sorted = *entry.inner->query;
+  const auto is_same = [&](SortGroupClause* own, SortGroupClause* given) {
+    const auto* column = As<Var>(get_sortgroupclause_expr(own, query.targetList));
+    return column != nullptr && column->varlevelsup == 0 && column->varattno > 0 &&
+           own->sortop == given->sortop && own->nulls_first == given->nulls_first &&
+           equal(get_tle_by_resno(sorted.targetList, column->varattno)->expr,
+                 get_sortgroupclause_expr(given, sorted.targetList));
+  };
+  if (!std::ranges::equal(
+          Each<SortGroupClause>(clauses),
+          Each<SortGroupClause>(list_copy_head(sorted.sortClause, list_length(clauses))), is_same))
+    return {};
+  Vector<SortKey> keys;
+  for (auto* clause :
+       Each<SortGroupClause>(list_copy_tail(sorted.sortClause, list_length(clauses)))) {
+    Var* column =
+        makeVarFromTargetEntry(only->rtindex, get_sortgroupclause_tle(clause, sorted.targetList));
+    keys.emplace_back(EntryValue(*column, entry), clause);
+  }
+  return keys;
+}
+
+Vector<SortKey> Binder::WholeOrder(Vector<SortKey> own, const List* clauses, Scope& scope) {
+  std::ranges::copy(TieBreakers(clauses, scope), std::back_inserter(own));
+  return own;
+}
+
+// Ranks and frames depend on which rows tie, and a second window would sort the rows again.
+const WindowSpec& Binder::WindowFor(const WindowFunc& call, Scope& scope) {
+  const WindowSpec& window = WindowOf(call.winref, scope);
+  const std::string_view name = FunctionName(call.winfnoid);
+  if (call.winagg || list_length(scope.query->windowClause) != 1 ||
+      (name != "row_number" && name != "lag" && name != "lead"))
+    return window;
+  const Vector<SortKey> order = WholeOrder(
+      window.order, list_concat_copy(window.clause->partitionClause, window.clause->orderClause),
+      scope);
+  if (order.size() == window.order.size()) return window;
+  return *New<WindowSpec>(window.partition, order, window.frame, window.clause);
+}
+
+}  // namespace shellcube::postgres::logical
