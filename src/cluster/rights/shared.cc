@@ -9,6 +9,7 @@
 #include "cluster/commit/change.h"
 #include "cluster/placement/placement.h"
 #include "cluster/rights/shared_ids.h"
+#include "cluster/rights/shared_room.h"
 #include "cluster/runtime/config.h"
 #include "schema/column_changes.h"
 #include "schema/schema.h"
@@ -16,58 +17,9 @@
 namespace shellcube::cluster {
 namespace {
 
-// A record is part of the state, which every commit writes and every gateway then reads. Rows that
-// take more, or that don't fit beside the others', go to files.
-constexpr std::size_t kMostRecordBytes = 1 << 20;
-// No analyst can take all of either room, or keep the gateways busy making tables.
-struct Room {
-  std::size_t of_one;
-  std::size_t of_author;
-  std::size_t in_all;
-  std::string_view form;
-};
-constexpr Room kInState{.of_one = kMostRecordBytes,
-                        .of_author = 4 << 20,
-                        .in_all = 8 << 20,
-                        .form = "in the cluster's state"};
-// A gateway fills a table of that size in about ten seconds.
-constexpr Room kInFiles{
-    .of_one = 256 << 20, .of_author = 1 << 30, .in_all = 4UZ << 30, .form = "as text"};
-constexpr std::size_t kLeastBytesCounted = 4 << 10;
 constexpr std::size_t kPartsAtOnce = 4;
 
 constexpr std::string_view kSetAside = " (set aside)";
-
-// Rows that compress to nothing still take each gateway's time and disk.
-std::size_t BytesInState(const pb::Shared& shared) {
-  constexpr std::size_t kMostCompression = 16;  // Lists of ids compress about four times.
-  return std::max(
-      {shared.ByteSizeLong(), PlainBytes(shared.rows()) / kMostCompression, kLeastBytesCounted});
-}
-
-std::size_t BytesInFiles(const pb::Shared& shared) { return shared.plain_bytes(); }
-
-// For `added`, in place of any namesake.
-Status CheckRoom(const pb::Access& access, const pb::Shared& added, const Room& room,
-                 std::size_t (*bytes_of)(const pb::Shared&)) {
-  std::size_t in_all = bytes_of(added);
-  std::size_t of_author = in_all;
-  for (const pb::Shared& shared : access.shared()) {
-    if (SharedSubject(shared) == SharedSubject(added)) continue;
-    in_all += bytes_of(shared);
-    if (shared.author() == added.author()) of_author += bytes_of(shared);
-  }
-  const auto refuse = [&](std::string_view what, std::size_t most) {
-    return Fail(code::kLimit,
-                std::format("{} would take over {} MiB {}", what, most >> 20, room.form),
-                "Share a view that selects the rows, take back something else with "
-                "shellcube.unshare, or have an operator load the rows as a table.");
-  };
-  if (bytes_of(added) > room.of_one) return refuse(added.name(), room.of_one);
-  if (of_author > room.of_author) return refuse("all that you share", room.of_author);
-  if (in_all > room.in_all) return refuse("all that is shared", room.in_all);
-  return {};
-}
 
 // Takes out any namesake, if the author may.
 Status MakeWay(pb::Access& access, const pb::Shared& shared, bool unshare) {
@@ -137,7 +89,7 @@ Result<std::uint64_t> Sharing::Take(Cluster& cluster, const pb::SharingRequest& 
   if (!request.has_more()) return own.Commit(cluster, request);
   pb::Shared so_far = request.shared();
   so_far.set_plain_bytes(own.plain_bytes_);
-  SC_TRY(CheckRoom({}, so_far, kInFiles, BytesInFiles));
+  SC_TRY(CheckRoomInFiles({}, so_far));
   *this = std::move(own);
   return 0;
 }
@@ -158,7 +110,7 @@ Result<std::uint64_t> Sharing::Commit(Cluster& cluster, const pb::SharingRequest
     SC_TRY(MakeWay(access, shared, request.unshare()));
     if (request.unshare()) return {};
     if (shared.query().empty()) SC_TRY(Store(cluster.network(), change, state, shared));
-    SC_TRY(CheckRoom(access, shared, kInState, BytesInState));
+    SC_TRY(CheckRoomInState(access, shared));
     *access.add_shared() = std::move(shared);
     return {};
   };
@@ -179,16 +131,11 @@ Status Sharing::Store(net::Network& network, std::uint64_t change, pb::State& st
   if (parts_.size() == 1) {
     shared.set_rows(SC_TRY(left_of(parts_.front())));
     // Some of that room is kept for views, small lists, and the records of large tables.
-    const Room most{.of_one = kMostRecordBytes,
-                    .of_author = kInState.of_author - kMostRecordBytes,
-                    .in_all = kInState.in_all - (2 * kMostRecordBytes)};
-    if (BytesInState(shared) == kLeastBytesCounted ||
-        CheckRoom(state.access(), shared, most, BytesInState))
-      return {};
+    if (SuitsState(state.access(), shared)) return {};
     shared.clear_rows();
   }
   shared.set_plain_bytes(plain_bytes_);
-  SC_TRY(CheckRoom(state.access(), shared, kInFiles, BytesInFiles));
+  SC_TRY(CheckRoomInFiles(state.access(), shared));
   const auto is_taken = [&](const pb::Shard& other) { return other.key().id() == shared.shard(); };
   while (shared.shard() == 0 || std::ranges::any_of(state.shared_rows(), is_taken))
     shared.set_shard(static_cast<std::uint32_t>(RandomId()));
