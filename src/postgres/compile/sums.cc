@@ -61,12 +61,16 @@ const Reader* Aggregates::PolynomialTotal(const Polynomial& polynomial) {
     sums.emplace_back(sum, monomial.coefficient);
   }
   std::int64_t fewest = 0;
-  Vector<int> decimals;
+  Vector<std::pair<int, int>> decimals;  // A maximum, and how often it counts.
   for (const Term shown : polynomial.shown) {
     if (shown->op() == pb::Expr::CONSTANT) {
       fewest = std::max(fewest, shown->value());
     } else {
-      decimals.push_back(Add(pb::Aggregate::MAX, {shown}, filter));
+      // A scan finds a long numeric's own scale along with its sums.
+      const bool is_twice =
+          shown->op() == pb::Expr::ADD && query::SameExpr(shown->args(0), shown->args(1));
+      decimals.emplace_back(Add(pb::Aggregate::MAX, {is_twice ? &shown->args(0) : shown}, filter),
+                            is_twice ? 2 : 1);
     }
   }
   return NewReader([=](const Row& row) -> SqlValue {
@@ -75,7 +79,7 @@ const Reader* Aggregates::PolynomialTotal(const Polynomial& polynomial) {
     for (const auto& [sum, coefficient] : sums)
       total = Plus(total, Product(coefficient, row.NumericAt(sum, 0)));
     Int128 scale = fewest;
-    for (const int most : decimals) scale = std::max(scale, row.IntegerAt(most));
+    for (const auto& [most, times] : decimals) scale = std::max(scale, times * row.IntegerAt(most));
     return Rounded(total, static_cast<int>(scale));
   });
 }
