@@ -125,3 +125,9 @@ None of these has a test.
 | A frozen copy's round is thrown away if a withdrawal commits during it, so long rounds could starve | By reading |
 | A restore's rule for retractions in another cluster's history can bring back a retracted batch | By reading |
 | `revoke` from a `cluster.toml` that lacks a gateway doesn't wait out that gateway's lease | By reading |
+
+## Seen in random statements, and not traced
+
+- Seed 33329362043 runs for over 8 s in the zone `Australia/Lord_Howe`, where an ordinary table raises 22008. The backend is mostly copying memory. Each conversion repeats the zone's whole table of changes, which may be why.
+- Seeds 33329354501 and 33329359854 raise an error from one side of a join whose other side is empty. They look like [the known false errors](bugs/false-errors-without-fallback.md).
+- Seed 33329365280 timed out once on a starved machine, and was not replayed.

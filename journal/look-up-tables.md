@@ -55,3 +55,19 @@ maps its members again. A flat table also has mini-cubes by those attributes. So
 run's mapping cached, and learned cuboids should be able to have a mapped level as an axis.
 
 Nothing counts a table's participants, so each fact is taken to have its own. TPC-DS was not run again. Three self-joins of grouped results in its manner take 0.1 to 0.5 s.
+
+## Gathering by columns
+
+The backend made a tuple, a record and several sorted copies of each gathered row. It now reads the answer's columns, and keeps one row for each different value of the columns
+that are read, with the keys that have it. Keeping gathered rows between statements was not built: with the result cache on, the gateway already keeps those answers.
+
+| CPU ms at 12 million facts, the least of three to five runs under a load of 100 to 250 | Before | After |
+|---|---|---|
+| The backend, for question 4.2 | 156 | 50 |
+| All 13 questions as a star | 1,099 | 683 |
+| The same, flat | 163 | 111 |
+| DuckDB, as a star | 2,259 | 2,273 |
+
+Each star now beats DuckDB, but together they take six times their flat forms. An index of each map's keys on the nodes, `LookUps`, gained nothing that the noise let show.
+What is left is mostly on the nodes: a run has nearly as many part keys as rows, and `CodeSet::TestAll` tests them all before any row is read. Testing only the rows that other filters
+leave is the next step. A distinct count through a map still costs three times one by a level, most of it in uniting the sets of 13,000 codes.

@@ -37,3 +37,12 @@ Random statements found that a full join of two lists could lie above an exchang
 
 Two joins on unrelated keys still go to PostgreSQL. A window with no `PARTITION BY` runs on one node. An `ORDER BY` in a subquery that could decide ties is
 refused by the lowering, as before: the plan says whether an order is needed, but no operator carries one.
+
+## Passes
+
+`HeldRows::Arrange` expected a few hundred ascending streams, and met one for every few rows. That was 29% of the nodes' time. Past 1,024 it now sorts in one step. A pass also drops
+other passes' rows as it scans. Together, in single rounds at 12 million facts on a busy machine, those took all contacts from 20 s of CPU to 11, matched controls from 11 to 7.5, and the
+gaps from 10 to 6.6. DuckDB took 7.8, 4.4 and 3.1.
+
+At 100 million facts, on three nodes of 2 GiB, the other 47 everyday questions were answered in at most 11 s each, unchecked. These three were not: each was cancelled after 100 s, and the
+gaps once after six minutes. The nodes shared less than one core, and took each other for silent, so that needs measuring again. A fifth of the time was in `Gather`.
