@@ -103,3 +103,15 @@ maps, and wait until it has made room. Asking over the socket was not built, sin
 
 A million labels of 1 KB took the loader to 4,493 MiB from Parquet and 3,164 from CSV. With Parquet's pieces cut by their text, and the labels
 no longer doubled as they grow, it takes 2,590 and 2,369, in single runs. The labels are 960 MiB of that. The rest was not broken down.
+
+## An idle node kept the waste of its peak in its account
+
+After stopped requests, idle nodes of 256 MiB held up to 29 MiB beside their caches. Nothing had
+leaked: 5 to 9 MiB was allocated beside the cache, before the requests and after. The rest was the
+resident waste that the account had measured near the limit. Only an allocation brought that figure
+up to date, so one idle node counted 48 MiB where 14 remained.
+
+Lowering the figure to what is resident isn't enough. Some 6 to 18 MiB stays resident and
+unallocated (we didn't trace it further), and the account doesn't count that on a node that was
+never near its limit. So when a node's review gives memory back, it lowers the figure, and drops it
+if less than a quarter of the limit is resident. It is measured again when the limit is next near.

@@ -25,6 +25,8 @@ constexpr std::uint64_t kLooksPerLimit = 64;
 constexpr double kResidentShare = 0.95;
 // Giving memory back takes up to tenths of a second, so greedy works see to it before others must.
 constexpr double kResidentShareOfGreedy = 0.85;
+// Below this a process is like one that was never near its limit, and is measured when it next is.
+constexpr double kResidentShareAtRest = 0.25;
 
 // What a member has resident before it allocates anything. Nothing can give it back, so counting it
 // would only leave the smallest members no room for any query.
@@ -152,6 +154,16 @@ void SetHeldElsewhere(std::uint64_t bytes) {
 void GiveBack() {
   const std::scoped_lock lock(giving_back);
   GiveBackLocked(0);
+}
+
+void Rest() {
+  const std::scoped_lock lock(giving_back);
+  if (!ReturnFreedMemory()) return;
+  const std::uint64_t resident = ResidentBytes();
+  const bool is_far = static_cast<double>(resident + held_elsewhere) <
+                      kResidentShareAtRest * static_cast<double>(Limit());
+  other_resident_bytes =
+      is_far ? 0 : std::min(other_resident_bytes.load(), BeyondAllocated(resident));
 }
 
 void CountInBuilds(std::int64_t bytes) { bytes_in_builds += bytes; }

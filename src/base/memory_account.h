@@ -31,6 +31,9 @@ void SetHeldElsewhere(std::uint64_t bytes);
 // Gives freed memory back to the system, and finds what else is resident. It takes milliseconds.
 // The account does so itself before the process could come near its limit.
 void GiveBack();
+// Gives it back too, and drops what was last found to be resident if that is gone or the process is
+// no longer near its limit. The account looks only as memory is allocated, so never while idle.
+void Rest();
 
 // A change in what the builds that are running expect to take. They allocate outside any Work.
 void CountInBuilds(std::int64_t bytes);

@@ -6,7 +6,7 @@
 
 #include "base/cache.h"
 #include "base/file.h"
-#include "base/free_memory.h"
+#include "base/memory_account.h"
 #include "base/paging.h"
 #include "base/resource_limits.h"
 #include "query/cells/store.h"
@@ -69,7 +69,7 @@ void MemoryWatch::Review(std::uint64_t stored_bytes, bool is_cold) {
   query::cells::Store::Review();
   // A busy process may need the memory again, but not as much as the files do.
   const std::uint64_t held = HeldBytes();
-  if (is_idle || held > options_.limit_bytes / 8 * 7 || IsPaging()) ReturnFreedMemory();
+  if (is_idle || held > options_.limit_bytes / 8 * 7 || IsPaging()) memory::Rest();
   const bool may_spare = !is_idle && held < options_.limit_bytes / 6 * 5;
   const std::size_t cached_before = std::exchange(cached_bytes_, cache::HeldBytes());
   pages_.SetGrowing(may_spare && std::min(stored_bytes, cache::Limit() / 4) > kLeastJoinedBytes &&
