@@ -29,6 +29,8 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [one-store](one-store.md) | How are runs and removal marks stored, and what does a node cache? | |
 | [disk-queues](disk-queues.md) | How does one thread keep twelve disks busy? | |
 | [upkeep](upkeep.md) | How do starts, backups and splits cost what changed, and not the table? | |
+| [year-of-nights](year-of-nights.md) | What grows over 365 nights? | |
+| [objects](objects.md) | How is S3 read? | |
 | [changing-columns](changing-columns.md) | How are columns renamed, dropped and widened with no rewrite? | |
 | [reading-files](reading-files.md) | How are Parquet and CSV read quickly? | That a tokenizer of our own would gain little, further down the entry |
 | [misread-files](misread-files.md) | Which files loaded as other facts? | That sentinels and totals with no word can't be told, further down the entry |
@@ -51,6 +53,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [sql-expressions](sql-expressions.md) | How does any expression run on nodes that know only integers? | |
 | [look-up-tables](look-up-tables.md) | Which side of a join of loaded tables is gathered, and by what estimates? | |
 | [across-participants](across-participants.md) | How are groups' first rows, correlated subqueries and long numerics computed with no new executor? | |
+| [long-numerics](long-numerics.md) | How do the nodes get PostgreSQL's digits for quotients, logarithms and powers? | |
 | [repartitioning](repartitioning.md) | How do joins and windows run on other keys than the participant? | |
 | [timestamps](timestamps.md) | How do nodes compute with times in a session's zone? | |
 | [forms](forms.md) | What does each form cost beside a plain `GROUP BY`? | Its figures for tops: [top-n](top-n.md). Those for parts of participants: [cohort-steps](cohort-steps.md) |
@@ -134,6 +137,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [hard-mix-at-400](hard-mix-at-400.md) | What holds the hard mix back on 400 machines? | |
 | [tail-at-400](tail-at-400.md) | What do the slowest scans wait for on 400 machines? | |
 | [fault-check](fault-check.md) | What did recorded clients see under faults? | Its runs found no lost batch, but directed restarts later did: [witnesses](witnesses.md#quorum-intersection) |
+| [table-life](table-life.md) | Does a table agree with a model through a random life? | |
 | [simulator](simulator.md) | How does the real code run from a seed, and what did that find? | |
 | [random-statements](random-statements.md) | What do random statements find, beside an ordinary table? | |
 | [quick-check](quick-check.md) | Where does a build's time go, and what is checked before a commit? | |

@@ -4,17 +4,16 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 
 ## Open, in whole or in part
 
-- [A grouping key that folds to a constant, selected twice, differs from PostgreSQL](constant-key-selected-twice.md)
 - [One dead disk keeps a cluster down at the first start after an upgrade](dead-disk-without-roster.md)
 - [A statement can raise an error for a value that PostgreSQL would never compute](false-errors-without-fallback.md)
 - [A withdrawal from a large shared table needs free space](large-share-on-full-disks.md)
 - [A loader takes several times the size of a file's labels](loader-outside-the-account.md)
 - [A root that outgrew its block could not be written on full disks](long-root-on-full-disks.md)
 - [One withdrawal of very many ids needs free space](long-withdrawal-on-full-disks.md)
-- [`min` and `max` are refused over some 12 million live labels](max-of-millions-of-labels.md)
 - [The labels of a replaced batch count towards a level's limit](replaced-labels-still-count.md)
 - [Small nodes can't answer under a policy of millions of scattered participants](scattered-consent-refused.md)
 - [Small nodes pass their memory, and keep statements waiting, while they build](small-nodes-pass-their-memory.md)
+- [An analyst's stored row made a widened column unreadable](stored-row-blocks-widening.md)
 
 ## Fixed
 
@@ -53,6 +52,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A trial's `withdraw --only` deleted a real participant from restored cohorts](confined-trial-takes-shared-rows.md)
 - [A consent table that was made again with another entity showed those who had refused](consent-table-of-another-entity.md)
 - [Every fact had the same `ctid`](constant-ctid.md)
+- [A grouping key that folds to a constant, selected twice, differs from PostgreSQL](constant-key-selected-twice.md)
 - [A copy of a cluster deletes the original's backups](copy-deletes-the-originals-backups.md)
 - [A participant's `corr` and `regr_r2` were NaN where PostgreSQL gives NULL](correlation-with-nan.md)
 - [A cube's filtered sum of doubles was wrong because of an excluded cell](cube-misreads-sums-of-doubles.md)
@@ -74,6 +74,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A quoted value after a space kept its doubled quotes](doubled-quotes-after-a-space.md)
 - [Some sums and variances of doubles were rounded on the way](doubles-rounded-on-the-way.md)
 - [`down` returned while a paused PostgreSQL lived](down-leaves-paused-postgres.md)
+- [Dropping a column broke the views of users who were granted only some columns](drop-broke-views-under-column-grants.md)
 - [A statement whose aggregate was just dropped ended every session](dropped-aggregate-crashed-the-gateway.md)
 - [A dropped table with another type of id kept withdrawals out of shared cohorts](dropped-table-shields-cohort.md)
 - [Every `drop` copied the table's whole list of the withdrawn into the state, for good](drops-swell-the-state.md)
@@ -161,6 +162,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A page that changed after it was verified could reach an answer](mapped-pages-trusted.md)
 - [A joined file's byte-order mark became part of an id](mark-of-a-joined-file.md)
 - [A plan kept its masks after `RESET ROLE`](masks-outlive-set-role.md)
+- [`min` and `max` are refused over some 12 million live labels](max-of-millions-of-labels.md)
 - [A member of 127 groups couldn't be removed](member-of-127-groups.md)
 - [`status` was healthy although the members' certificates had 29 days left](members-certificates-unseen.md)
 - [A part that is run on another machine stalls its batch](moved-part-stalls-batch.md)
@@ -243,6 +245,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A restore spread `withdraw --only` to tables that the person never left](restore-spreads-a-confined-withdrawal.md)
 - [A restore retracted a live batch because a trial table had retracted one like it](restore-trusts-a-namesake.md)
 - [A restore gave no grant on an earlier release's table that had been empty](restored-empty-table-loses-grants.md)
+- [A restored policy tested another column](restored-policy-tests-another-column.md)
 - [Labels of a retracted batch counted for good](retracted-labels-count.md)
 - [Retracting a batch that a release keeps used up the room of nearly full disks](retraction-beside-release.md)
 - [A table made again with text ids readmitted the withdrawn](retyped-entity-readmitted-the-withdrawn.md)
@@ -273,6 +276,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A site's settings stopped the gateway's own work, or changed shared values](site-settings-reached-the-gateway.md)
 - [A restored etcd snapshot could revive a change whose files were deleted](snapshot-revives-a-change.md)
 - [After a split, extracts left out whole participants](split-loses-rows-of-extracts.md)
+- [A late write of a process's pins stopped clean-up and the purge until the next commit](stale-pins-stop-the-purge.md)
 - [After a power cut, a gateway didn't start if PostgreSQL's old process id was in use](stale-postmaster-pid.md)
 - [A stalled `user add` brought back a removed user](stalled-command-undid-user-remove.md)
 - [A refreshed standby kept the users that its source had removed](standby-keeps-removed-users.md)
@@ -298,6 +302,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A second `node add`, from another copy of the folder, takes the first one's names](two-node-adds.md)
 - [Among commas, two quotes swallowed one row](two-quotes-swallow-a-row.md)
 - [A manifest that couldn't be examined counted as absent](unexamined-manifest-counts-as-absent.md)
+- [A user without a grant could keep the planner busy until the gateway's memory was gone](ungranted-subquery-planned-for-ever.md)
 - [A `UNION ALL` dropped its branches' `ORDER BY`, and mixed the branches](union-all-loses-order.md)
 - [`share` succeeded for a table that no gateway could make, and every `withdraw` then failed](unmakeable-share.md)
 - [A correlated aggregate inside a user's unmarked function streamed its facts](unmarked-function-streams.md)
@@ -320,5 +325,6 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A withdrawal missed shared ids of type `char(n)`, `real` or `double precision`](withdrawal-missed-shared-ids.md)
 - [A withdrawal misses a shared text id that no value spells out](withdrawal-misses-hidden-text-ids.md)
 - [A withdrawal missed a shared id that lay within a range](withdrawal-misses-ids-in-ranges.md)
+- [A witness that was killed while it wrote its record later counted that as synced](witness-counts-an-unsynced-record.md)
 - [Witnesses stay on the first machine or rack as a cluster grows](witnesses-stay-on-first-machine.md)
 - [`query_to_xml` and a domain's check read two epochs in one statement of a `DO` block](xml-and-domains-read-two-epochs.md)

@@ -97,7 +97,7 @@ def test_errors(facts, value):
 def test_millions_of_different_inputs(facts):
     declare(facts, "bills", "bill bigint", ["cost numeric(12,2)"], ["code integer"])
     cost = "((1 + hash(i) % 100000000) / 100)::numeric(12,2)"
-    oracle = draw(facts, "bills", 2_500_000, f"i // 20 bill, {cost} AS cost, (i % 47)::int code")
+    oracle = draw(facts, "bills", 5_500_000, f"i // 20 bill, {cost} AS cost, (i % 47)::int code")
     [row] = facts.query(RATIO)
     assert list(map(float, row)) == pytest.approx(oracle.execute(RATIO).fetchone())
     chi = "SELECT sum((cost / 3) * (cost / 7) / 11) FROM bills WHERE code < 10"

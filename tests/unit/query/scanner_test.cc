@@ -197,7 +197,7 @@ TEST_P(ScannerTest, OftenFilteredLevelsGetIndexesThatTheCacheMayDrop) {
   constexpr int kUses = 80;
   const std::uint64_t first = (GetParam() + GTEST_FLAG_GET(random_seed)) * 100;
   int with_indexes = 0;
-  for (std::uint64_t seed = first; seed < first + 200 && with_indexes < 6; ++seed) {
+  for (std::uint64_t seed = first; seed < first + 400 && with_indexes < 12; ++seed) {
     RandomTable table(seed);
     Sample sample = MakeSample(table, 80000, seed % 2 == 1);
     const auto is_large = [](const Slice::Part& part) { return part.run->rows() > 35000; };
@@ -222,15 +222,17 @@ TEST_P(ScannerTest, OftenFilteredLevelsGetIndexesThatTheCacheMayDrop) {
       if (uses == kUses) continue;
       const auto expected = testing::NaiveAnswer(request, sample.rows);
       if (!expected) continue;
-      Partial partial = ScanAll(lowered.cuboid, sample.slices, 1 << 30).value();
-      ASSERT_TRUE(testing::CanonicalOf(Finish(lowered, std::move(partial)).value()) == *expected)
-          << "seed " << seed << ": " << request.ShortDebugString();
-      cache::SetLimit(0);
+      for (const char* const how : {"indexed", "evicted"}) {
+        Partial partial = ScanAll(lowered.cuboid, sample.slices, 1 << 30).value();
+        ASSERT_TRUE(testing::CanonicalOf(Finish(lowered, std::move(partial)).value()) == *expected)
+            << "seed " << seed << ", " << how << ": " << request.ShortDebugString();
+        cache::SetLimit(0);
+      }
       EXPECT_EQ(bytes_read(), at_first) << "seed " << seed;
       ++with_indexes;
     }
   }
-  EXPECT_GE(with_indexes, 6);
+  EXPECT_GE(with_indexes, 12);
 }
 
 // Label 0 has half the rows, and NULL and each other label have a few.
