@@ -10,6 +10,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A loader takes several times the size of a file's labels](loader-outside-the-account.md)
 - [A root that outgrew its block could not be written on full disks](long-root-on-full-disks.md)
 - [One withdrawal of very many ids needs free space](long-withdrawal-on-full-disks.md)
+- [`min` and `max` are refused over some 12 million live labels](max-of-millions-of-labels.md)
 - [The labels of a replaced batch count towards a level's limit](replaced-labels-still-count.md)
 - [Small nodes can't answer under a policy of millions of scattered participants](scattered-consent-refused.md)
 - [Small nodes pass their memory, and keep statements waiting, while they build](small-nodes-pass-their-memory.md)
@@ -49,6 +50,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [With column grants to many analysts, any change of users stopped them all for a minute](column-grants-stall-analysts.md)
 - [`load` and `drop` exited 0 and did nothing under a catalog that had gone back](commands-trust-an-old-catalog.md)
 - [A table that had been given a comment under 0.2.0 was unreadable after the upgrade](comment-before-an-upgrade.md)
+- [A commit brought back a file that clean-up was about to delete](commit-revives-a-doomed-file.md)
 - [A trial's `withdraw --only` deleted a real participant from restored cohorts](confined-trial-takes-shared-rows.md)
 - [A consent table that was made again with another entity showed those who had refused](consent-table-of-another-entity.md)
 - [Every fact had the same `ctid`](constant-ctid.md)
@@ -162,7 +164,6 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A page that changed after it was verified could reach an answer](mapped-pages-trusted.md)
 - [A joined file's byte-order mark became part of an id](mark-of-a-joined-file.md)
 - [A plan kept its masks after `RESET ROLE`](masks-outlive-set-role.md)
-- [`min` and `max` are refused over some 12 million live labels](max-of-millions-of-labels.md)
 - [A member of 127 groups couldn't be removed](member-of-127-groups.md)
 - [`status` was healthy although the members' certificates had 29 days left](members-certificates-unseen.md)
 - [A part that is run on another machine stalls its batch](moved-part-stalls-batch.md)

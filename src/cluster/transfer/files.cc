@@ -1,5 +1,6 @@
 #include "cluster/transfer/files.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -93,7 +94,8 @@ const pb::Node* NextHolder(const Peers& peers, const pb::Shard& shard,
   return best == untried.end() ? nullptr : &*best;
 }
 
-using Holdings = absl::flat_hash_set<std::pair<std::uint32_t, Digest>>;
+// The change that each node's copy of each file is tagged with.
+using Holdings = absl::flat_hash_map<std::pair<std::uint32_t, Digest>, std::uint64_t>;
 
 Holdings AskHolders(Peers& peers, std::span<const pb::Shard> shards) {
   std::map<std::uint32_t, pb::InventoryRequest> requests;
@@ -110,7 +112,7 @@ Holdings AskHolders(Peers& peers, std::span<const pb::Shard> shards) {
   while (const auto arrival = replies.Next()) {
     if (!arrival->reply) continue;
     for (const pb::StoredFile& stored : arrival->reply->message.files()) {
-      holdings.emplace(arrival->node, DigestOf(stored.file()));
+      holdings[{arrival->node, DigestOf(stored.file())}] = stored.change();
     }
   }
   return holdings;
@@ -372,7 +374,11 @@ Status Files::Confirm(std::uint64_t change, std::span<pb::Shard> shards) {
       for (pb::File& file : *shard.mutable_files()) {
         std::set<std::uint32_t> confirmed;
         for (const std::uint32_t node : file.holders()) {
-          if (holdings.contains({node, DigestOf(file)})) confirmed.insert(node);
+          const auto held = holdings.find({node, DigestOf(file)});
+          if (held == holdings.end()) continue;
+          // Clean-up may be about to delete an older change's file, unless it is tagged again.
+          if (held->second >= change || Copy(change, shard.key(), file, NodeId{node}))
+            confirmed.insert(node);
         }
         if (confirmed.size() < kCopies) {
           short_files.push_back({&shard, &file, CopyRequest(change, shard.key(), file)});

@@ -127,6 +127,17 @@ TEST_F(FilesTest, ConfirmReplacesHoldersThatLostTheFile) {
   }
 }
 
+TEST_F(FilesTest, ConfirmKeepsAnEarlierChangesFileFromCleanUp) {
+  *shard_.add_files() = Put().value();
+  files_.Confirm(5, {&shard_, 1}).value();
+  pb::CleanRequest order;
+  order.set_horizon(5);
+  for (const int node : {0, 1, 2}) {
+    ASSERT_TRUE(cluster_[node].store().Clean(order).complete());
+    EXPECT_TRUE(cluster_[node].store().Read(DigestOf(shard_.files(0))));
+  }
+}
+
 TEST_F(FilesTest, AGatewayMayReadButNotWrite) {
   const auto gateway = cluster_.authority.Join("gateway");
   cluster::Files as_gateway(*gateway, cluster_.nodes);
