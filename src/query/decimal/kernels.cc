@@ -230,7 +230,8 @@ HWY_INLINE Numbers Exponential(Pair nats, Doubles error, Numbers a, Numbers b) {
 
 HWY_INLINE Numbers Power(Numbers base, Numbers exponent) {
   const Pair times = AtScale(exponent, Double(0));
-  return OnlyIf(IsPositive(base),
+  // Like the exact arithmetic, it leaves exponents that may pass 32 bits to PostgreSQL.
+  return OnlyIf(hn::And(IsPositive(base), hn::Abs(times.high) < Double(1e9)),
                 Exponential(Times(Ln(AtScale(base, Double(0))), times),
                             hn::Abs(times.high) * Double(kSeriesError), base, exponent));
 }
