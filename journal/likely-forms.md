@@ -43,3 +43,16 @@ The bold row was kept, with two changes that weren't scored alone: a family need
 It has two fifths fewer cuboids, in 3.1 GB where there were 2.1. Discounting three requests lost up to a point. Twenty draws for eight, more unions, and other guesses of the partial answers' shares moved nothing by over 0.5.
 
 **Both aims are missed.** 40 µs and 16 million cells reached 24.9% of statements, in 12 GB. That would keep cuboids behind for two or three times as long after each night, to save three more points, so it wasn't taken. Nothing came near 35%.
+
+## On a quiet machine
+
+99418689 and 5559a932 took turns with `experiments/cubes/saving.py --rows 10000000 --nodes 4 --shape shuffled`, on new seeds. Answers weren't checked. The later one has both this chooser and [the cheaper scans](avx2-scans.md).
+
+| | Before | After |
+|---|---|---|
+| Wholly from cells, % | 17.3, 15.5, 16.9 | 19.0, 15.9, 18.2 |
+| CPU saved, % | 22.7, 23.7, 23.3 | 21.2, 20.5, 18.0 |
+| Dashboards and drill-downs, times cheaper | 1.50, 1.48, 1.51 | 1.55, 1.48, 1.50 |
+| Core-seconds with cubes; without | 64, 57, 61; 83, 75, 80 | 55, 55, 56; 70, 69, 69 |
+
+So cells answer a little more, and save a smaller part. That gap is there before `optimize` too, so it probably comes from the cheaper scans.
