@@ -53,7 +53,7 @@ and left the other 18,129 to 21,695 unchecked. Each mixed run checked all of its
 
 ## Small nodes
 
-That data fits in memory. On nodes of 96 MiB, which can't keep their [checked copies](bugs/mapped-pages-trusted.md), a tester saw throughput
+That data fits in memory. On nodes of 96 MiB, which can't keep their [checked copies](bugs/mapped-pages-trusted.md), a testing model saw throughput
 fall to about a quarter. That was one run, on a busy machine.
 
 ## Availability

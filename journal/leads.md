@@ -1,6 +1,6 @@
 # What became of 0.3.0's leads
 
-This lists the defects that 0.3.0's journal and manual recorded, and its testers' leads that suggest a loss, a wrong answer or a leak.
+This lists the defects that 0.3.0's journal and manual recorded, and its testing models' leads that suggest a loss, a wrong answer or a leak.
 Some were **not tried**, for lack of time, and those may still be bugs.
 
 "Fixed" means that the linked entry describes the same failure and names its test. The entries were read for this list, but their tests were not read or run again.
@@ -18,7 +18,7 @@ Rows 30, 37 and 38 were run on b11bb26, and most tries with counts on ab4d50c.
 | 6 | One unexplained abort under ASan | Not tried |
 | 7 | Sentinels and subtotals load as facts | A documented limit. Not tried |
 | 8 | An answer where PostgreSQL fails, over a joined `VALUES` row | Fixed: [join-to-code-list-dropped-matches](bugs/join-to-code-list-dropped-matches.md) |
-| 9 | Loads stall when only new connections to etcd's leader fail | Not reproduced, by an earlier tester, in 2 directed tries and 19 random partitions |
+| 9 | Loads stall when only new connections to etcd's leader fail | Not reproduced, by an earlier model, in 2 directed tries and 19 random partitions |
 | 10 | A doubled lease never shrinks | Fixed: [lease-doubles-after-a-cut](bugs/lease-doubles-after-a-cut.md) |
 | 11 | Nodes pass their memory | Open: [small-nodes-pass-their-memory](bugs/small-nodes-pass-their-memory.md) |
 | 12 | A wide top fails with 08006 at 400 nodes, as compaction begins | Mended from reading in 0.3.0. Not tried |
@@ -50,28 +50,28 @@ Rows 30, 37 and 38 were run on b11bb26, and most tries with counts on ab4d50c.
 | 38 | The loader is outside the memory account | Reproduced, and open: [loader-outside-the-account](bugs/loader-outside-the-account.md) |
 | 39 | A load part with broken links; clients of a gateway that lost power | The first is fixed: [moved-part-stalls-batch](bugs/moved-part-stalls-batch.md). Power losses of hosts gave no wrong answer |
 
-## From testers
+## From testing
 
 | Lead | Outcome |
 |---|---|
 | A file loads twice if its partition's value is spelt otherwise | Fixed: [respelled-partition-loads-twice](bugs/respelled-partition-loads-twice.md) |
 | A file's column wins over its folder | Fixed: [file-against-its-folder](bugs/file-against-its-folder.md) |
-| Folders such as `site=NA` become labels with no note | Another tester saw them load as written. Unchanged, with no test |
+| Folders such as `site=NA` become labels with no note | Another model saw them load as written. Unchanged, with no test |
 | A list of ids is trimmed | Fixed: [listed-ids-trimmed](bugs/listed-ids-trimmed.md) |
 | An empty Parquet string becomes NULL | Fixed: [blank-parquet-string](bugs/blank-parquet-string.md) |
 | Durations load as bare integers | Fixed: [durations-lose-their-unit](bugs/durations-lose-their-unit.md) |
 | `infer` takes `NO` for false | Fixed: [norway-inferred-as-false](bugs/norway-inferred-as-false.md) |
 | A stopped statement unwinds through a library, and damages the heap | Fixed: [cancel-crashes-nodes](bugs/cancel-crashes-nodes.md), [stopped-request-leaks-memory](bugs/stopped-request-leaks-memory.md) |
 | A slice's stale id after a split, in cursors and cohort steps | Fixed for extracts: [split-loses-rows-of-extracts](bugs/split-loses-rows-of-extracts.md). Not reproduced in 20 other forms, by 420 statements and 540 cursors |
-| Two slices with equal runs and no entity lose rows | Not reproduced, by another tester, on 12,000 equal rows in pieces of 10 values |
+| Two slices with equal runs and no entity lose rows | Not reproduced, by another model, on 12,000 equal rows in pieces of 10 values |
 | One statement's parts meet two layouts | Fixed: [statement-mixes-layouts](bugs/statement-mixes-layouts.md), [disagreeing-parts-abort-gateway](bugs/disagreeing-parts-abort-gateway.md) |
 | A cached probe of another layout, in an export or a top | The cause is fixed: [cached-probe-of-another-layout](bugs/cached-probe-of-another-layout.md). 24 exports and 72 tops were then right |
-| A recompiled piece repeats or loses rows | Not reproduced, by earlier testers, in 22 shapes and 8 cursors. No recompile was confirmed in mid-stream |
+| A recompiled piece repeats or loses rows | Not reproduced, by earlier models, in 22 shapes and 8 cursors. No recompile was confirmed in mid-stream |
 | A kept cohort outlives a change of type or settings | Fixed: [kept-cohort-altered-type](bugs/kept-cohort-altered-type.md), [kept-cohort-json-settings](bugs/kept-cohort-json-settings.md) |
 | `shellcube.batches` reads a later epoch | Fixed: [batches-view-read-a-later-epoch](bugs/batches-view-read-a-later-epoch.md) |
 | A cancel leaves a pin, or drops one | Fixed: [cancel-left-a-pin](bugs/cancel-left-a-pin.md), [cancelled-release-dropped-a-pin](bugs/cancelled-release-dropped-a-pin.md) |
-| A release that leaves out all facts is taken to have some | Not reproduced, by an earlier tester, in about ten statements |
-| A controller commits late into an old catalog | Not reproduced, by an earlier tester, in 9 pauses. A loader's case is fixed: [late-commit-into-an-old-catalog](bugs/late-commit-into-an-old-catalog.md) |
+| A release that leaves out all facts is taken to have some | Not reproduced, by an earlier model, in about ten statements |
+| A controller commits late into an old catalog | Not reproduced, by an earlier model, in 9 pauses. A loader's case is fixed: [late-commit-into-an-old-catalog](bugs/late-commit-into-an-old-catalog.md) |
 | A change id is given twice | Fixed: [reused-change-id](bugs/reused-change-id.md) |
 | A withdrawal trusts a wrong run | Fixed: [run-under-another-name](bugs/run-under-another-name.md) |
 | A failed part's labels are never purged | Fixed: [refused-part-outlives-withdrawal](bugs/refused-part-outlives-withdrawal.md) |
@@ -94,7 +94,7 @@ Rows 30, 37 and 38 were run on b11bb26, and most tries with counts on ab4d50c.
 | A restore is interrupted before its users | Fixed: [restore-dies-before-its-users](bugs/restore-dies-before-its-users.md) |
 | Unreadable manifests let `backup` prune a folder | Fixed where `stat` fails: [unexamined-manifest-counts-as-absent](bugs/unexamined-manifest-counts-as-absent.md). A later format was refused by nine commands of nine |
 | An error from `flock` counts as holding a backup's lock | Not reproduced, with five errors |
-| A read error in a spill puts zeros in a run | Not reproduced, by another tester, in 15 loads, 9 with a spill cut short |
+| A read error in a spill puts zeros in a run | Not reproduced, by another model, in 15 loads, 9 with a spill cut short |
 | A witness acknowledges a record that was never synced | Not tried: it needs a power cut |
 | A diverged catalog member is missed past 4 MiB | Not tried |
 | A writer or witness is paused for over 512 commits | Not reproduced, in pauses of 576 and 580 versions. The writer was paused in one |
@@ -107,9 +107,9 @@ Rows 30, 37 and 38 were run on b11bb26, and most tries with counts on ab4d50c.
 | An export mixes policies | Fixed: [export-mixes-policies](bugs/export-mixes-policies.md) |
 | A later consent table has another entity | Fixed: [consent-table-of-another-entity](bugs/consent-table-of-another-entity.md) |
 | `default_transaction_read_only` in a site's file stops revocations | An outage, and fixed: [site-settings-reached-the-gateway](bugs/site-settings-reached-the-gateway.md) |
-| Permission checks differ from PostgreSQL's | An earlier tester examined 20 of 109 differences, and none read anything forbidden. The rest were not tried |
+| Permission checks differ from PostgreSQL's | An earlier model examined 20 of 109 differences, and none read anything forbidden. The rest were not tried |
 
-## From the testers of 0.3.1
+## From the testing of 0.3.1
 
 None of these has a test.
 

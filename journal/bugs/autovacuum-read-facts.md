@@ -1,6 +1,6 @@
 # Autovacuum read facts for an analyst, unaudited and past her limit
 
-**Found by** a model following other testers' leads.
+**Found by** a model following other models' leads.
 
 **How it showed**: A statistics expression on her own table copied every fact into another, with no audit line, though
 `max_extract_rows` was 10.

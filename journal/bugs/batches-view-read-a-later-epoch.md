@@ -1,6 +1,6 @@
 # shellcube.batches read a later epoch than the rest of its statement
 
-**Found by** a model following other testers' leads.
+**Found by** a model following other models' leads.
 
 **How it showed**: In one row, `epoch()` and `count(*)` were of one epoch, and the batches of the next.
 

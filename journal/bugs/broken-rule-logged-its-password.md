@@ -8,7 +8,7 @@
 
 **Fix.** Every message about a line of `pg_hba.conf` ends before the first thing that it quotes. The log still gives the line's number.
 
-**What failed.** Adding two messages to the list. A tester found three more.
+**What failed.** Adding two messages to the list. A testing model found three more.
 
 **Cost.** None.
 

@@ -11,4 +11,4 @@ A site's own etcd is left to the site.
 
 **Cost.** Two requests a second from each controller.
 
-**Test.** `test_full_catalog.py`. It raises the alarm by hand, as the finder did. No test fills 512 MiB.
+**Test.** `test_full_catalog.py`. It raises the alarm by hand, as the first reproduction did. No test fills 512 MiB.

@@ -1,6 +1,6 @@
 # A consent table that was made again with another entity showed those who had refused
 
-**Found by** a model following other testers' leads.
+**Found by** a model following other models' leads.
 
 **How it showed.** The new table's entity was a form's number, and those numbers were taken for participants' ids.
 

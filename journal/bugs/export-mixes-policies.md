@@ -1,6 +1,6 @@
 # An export beside `policy add` wrote a file that was right under neither policy
 
-**Found by** a model following other testers' leads.
+**Found by** a model following other models' leads.
 
 **How it showed.** The first connection's rows were of the old policy and the others' of the new, and the command exited 0. A view that was replaced meanwhile did the same.
 

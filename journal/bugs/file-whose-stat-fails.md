@@ -1,6 +1,6 @@
 # `status` said purged while a node kept a file whose `stat` had failed
 
-**Found by** a model following the earlier testers' leads.
+**Found by** a model following the earlier models' leads.
 
 **How it showed.** With `stat` of one old file failing, `purged` became true and the file still had a withdrawn participant's id.
 

@@ -9,7 +9,7 @@
 **Fix.** Verifying, reading, writing, spilling and cleaning run on a thread of their own, tied to their disk (`store::Tether`). Giving up the disk releases the callers, which try another. The builds' special case is gone, and lists have threads of their own. Scans still keep their threads, and other replicas answer for them.
 
 **What failed.** My first copy of the spilling case passed without the fix: it hung both disks under a table's first large load. The case of
-the write threads only got slower without the fix, so a unit test shows it too. I dropped both cases, and a reviewer had me put them back.
+the write threads only got slower without the fix, so a unit test shows it too. I dropped both cases, and a reviewing model had me put them back.
 
 **Cost.** A thread is started for each such operation. The store's test of power losses, which makes thousands of tiny ones, took 95 s at a load of 140.
 

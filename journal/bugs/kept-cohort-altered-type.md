@@ -1,6 +1,6 @@
 # After DROP ATTRIBUTE, a join to a saved cohort gave one group as three
 
-**Found by** a model following other testers' leads.
+**Found by** a model following other models' leads.
 
 **How it showed**: Three groups printed alike.
 

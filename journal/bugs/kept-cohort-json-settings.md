@@ -1,6 +1,6 @@
 # A saved cohort kept dates that JSON_VALUE read under another DateStyle
 
-**Found by** a model following other testers' leads.
+**Found by** a model following other models' leads.
 
 **How it showed**: A second session got the first one's reading of `01/03/2026`.
 

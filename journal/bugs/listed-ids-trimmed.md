@@ -1,6 +1,6 @@
 # `withdraw --file` trimmed text ids that `load` kept with spaces
 
-**Found by** a model following earlier testers' leads.
+**Found by** a model following earlier models' leads.
 
 **How it showed.** A bare list with `P3 ` erased the other participant `P3`, and `P1      ` was missed.
 

@@ -11,9 +11,9 @@ the three that hold the list are enough. Keeping the lists as files would need r
 a lost one could never be dropped.
 
 **What failed on the way.** Eight times was too little: tables with the same list share one file, and each drop copies it. The test's disks then grew from 32 to 80 MiB,
-which a reviewer noticed: the first case still failed, since a reserve that couldn't be whole didn't grow at all. It now takes half the room. It grows
+which a reviewing model noticed: the first case still failed, since a reserve that couldn't be whole didn't grow at all. It now takes half the room. It grows
 at the disk's next check, within 2 s, and the tests wait for that.
-That too was called fixed, while the tester's script still failed: a reserve that a commit had used came back only if all of it fitted, so disks that
+That too was called fixed, while the testing model's script still failed: a reserve that a commit had used came back only if all of it fitted, so disks that
 filled again had none. It now comes back at half the room, if that holds a state. A withdrawal of that many ids at once [still needs room](long-withdrawal-on-full-disks.md).
 
 **Cost.** That room, on three disks for each table. The state still keeps a list for each dropped table's name.

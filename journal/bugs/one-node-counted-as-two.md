@@ -10,7 +10,7 @@ those two nodes lost the batch.
 **Fix.** A client names the member's id in the TLS handshake, by SNI, and any other member refuses. That covers files, witnesses'
 votes, scans and clean-up orders at once.
 
-**What failed on the way.** The finder's second test went on to move the node back while the cluster was stopped, and so ran into
+**What failed on the way.** The second test that found it went on to move the node back while the cluster was stopped, and so ran into
 [changed addresses](changed-addresses.md). It now counts the copies on the disks.
 
 **Cost.** None in speed. It is part of protocol 3.

@@ -1,6 +1,6 @@
 # A restricted analyst got hidden rows through a colleague's function in a parallel worker
 
-**Found by** a model following other testers' leads.
+**Found by** a model following other models' leads.
 
 **How it showed**: Her `SECURITY DEFINER` function turned on `debug_parallel_query`, called a colleague's report, and stored rows
 that her policy hides.

@@ -8,7 +8,7 @@
 
 **Fix.** Such a value refuses the batch if a number in any of its Parquet strings has a decimal comma. The message names `--decimal`.
 
-**What failed.** At first a decimal point anywhere in the batch excused it. A tester loaded 12 again by adding an American file.
+**What failed.** At first a decimal point anywhere in the batch excused it. A testing model loaded 12 again by adding an American file.
 
 **Cost.** Such files need `--decimal comma`.
 

@@ -1,6 +1,6 @@
 # After `recover`, a new table or column inherited the grants of a lost one
 
-**Found by** a model following other testers' leads.
+**Found by** a model following other models' leads.
 
 **How it showed.** A table and a column were added and granted in versions that `recover` gave up. The next table and column got their ids, and the analyst read both.
 

@@ -1,6 +1,6 @@
 # `recover` undid revocations that a gateway had seen
 
-**Found by** a model following other testers' leads.
+**Found by** a model following other models' leads.
 
 **How it showed.** With the catalog's data lost as well as three witnesses', a `revoke`, a `user remove` or a policy was undone, and the analyst read again.
 

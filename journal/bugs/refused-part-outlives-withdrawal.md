@@ -1,6 +1,6 @@
 # An id that only a refused part had was never purged
 
-**Found by** a model following earlier testers' leads.
+**Found by** a model following earlier models' leads.
 
 **How it showed.** After the part was corrected and the participant withdrew, `purged` was true while three nodes had her id.
 

@@ -1,6 +1,6 @@
 # After the first nodes had been replaced, `reset-catalog` stopped every load for good
 
-**Found by** a model following the earlier testers' leads.
+**Found by** a model following the earlier models' leads.
 
 **How it showed.** Loads failed with "the cluster has no first version yet", while `status` was healthy.
 

@@ -1,6 +1,6 @@
 # A restore that died after its tables never got its users back
 
-**Found by** a model following earlier testers' leads.
+**Found by** a model following earlier models' leads.
 
 **How it showed.** It was killed after the tables' commit, a load followed, and the repeat was refused.
 

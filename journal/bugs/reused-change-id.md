@@ -1,6 +1,6 @@
 # A catalog that went back gave a change's id again, and one part's rows got another's labels
 
-**Found by** a model following the earlier testers' leads. A later test of the operator's tools found that ids also went back when a site's etcd was replaced by a copy of its keys, so that `purged` was true with the files still there.
+**Found by** a model following the earlier models' leads. A later test of the operator's tools found that ids also went back when a site's etcd was replaced by a copy of its keys, so that `purged` was true with the files still there.
 
 **How it showed.** Part 1 of a load was run again after the catalog had restarted from older disks, and got its old id. It accepted a slow part's report from the first attempt, and
 three million facts were stored under the wrong drug.

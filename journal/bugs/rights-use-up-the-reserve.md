@@ -1,6 +1,6 @@
 # Quick changes of rights used up a full disk's reserve, and `withdraw` failed
 
-**Found by** a model following other testers' leads.
+**Found by** a model following other models' leads.
 
 **How it showed.** With 3 MiB shared and no free space, a dozen changes of rights took the reserve. `withdraw` then exited 1.
 

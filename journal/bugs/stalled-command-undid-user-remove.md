@@ -1,6 +1,6 @@
 # A stalled `user add` brought back a removed user
 
-**Found by** a model following other testers' leads.
+**Found by** a model following other models' leads.
 
 **How it showed.** `user add` was suspended, another user was removed, and the catalog was reset. The command resumed, and the removed user was back with her password and grants.
 

@@ -1,4 +1,4 @@
--- Questions as an epidemiologist writes them by hand.
+-- Questions in the style of an epidemiologist's hand-written SQL.
 
 -- prevalence: people with a diagnosis, by sex and region
 SELECT p.sex, p.region, count(*) AS people,
