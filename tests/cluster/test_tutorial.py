@@ -10,7 +10,7 @@ from harness import BIN, EARLIER, LAST, ROOT
 from needs import needs_earlier, needs_last
 
 BLOCKS = re.compile(r"```sh\n(.*?)```(?:\n\n```text\n(.*?)```)?", re.DOTALL)
-DOCS = "lib/shellcube/share/shellcube"
+INSTALLED = "lib/shellcube/share/shellcube/docs/tutorial.md"  # Its place before 0.4.0.
 DIVIDER = "=== next block ==="
 
 
@@ -19,16 +19,16 @@ def lines(text):
 
 
 @pytest.mark.parametrize(
-    "top",
+    "page",
     [
-        ROOT,
-        pytest.param(EARLIER / DOCS, marks=needs_earlier),
-        pytest.param(LAST / DOCS, marks=needs_last),
+        ROOT / "docs/guide/tutorial.md",
+        pytest.param(EARLIER / INSTALLED, marks=needs_earlier),
+        pytest.param(LAST / INSTALLED, marks=needs_last),
     ],
     ids=["of today", "of 0.2.0", "of the last release"],
 )
-def test_the_tutorial_gives_the_output_that_it_shows(make_cluster, top):
-    blocks = BLOCKS.findall((top / "docs/guide/tutorial.md").read_text())
+def test_the_tutorial_gives_the_output_that_it_shows(make_cluster, page):
+    blocks = BLOCKS.findall(page.read_text())
     assert sum(bool(shown) for _, shown in blocks) >= 5
     done = subprocess.run(
         ["sh", "-ec", f"echo '{DIVIDER}'\n".join(commands for commands, _ in blocks)],
