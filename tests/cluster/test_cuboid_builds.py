@@ -176,6 +176,18 @@ def test_no_writer_waits_for_a_build(make_cluster):
         facts.check_every_cuboid_answers()
 
 
+def test_a_load_does_not_cost_a_table_its_first_round(make_cluster):
+    facts = Facts(make_cluster(nodes=3, disks=1), seed=6, rows=100_000)
+    facts.new_questions(4)
+    optimize = facts.start_optimize()
+    assert reaches(optimize, "scanning version")
+    with held(optimize):
+        facts.load()
+    assert not reaches(optimize, "was lost")
+    finish(optimize)
+    facts.check_every_cuboid_answers()
+
+
 def test_a_removal_during_every_round_loses_none_of_them(make_cluster):
     facts = Facts(make_cluster(nodes=3, disks=1), seed=5)
     asked = facts.new_questions()

@@ -68,6 +68,12 @@ std::uint32_t FirstLacked(const pb::Table& table, cube::Kind kind) {
   return lag ? lag->first_batch() : table.batches() + 1;
 }
 
+// Whether the cuboids of that kind have, if there are any.
+bool HaveGainedBatches(const pb::Table& before, const pb::Table& after, cube::Kind kind) {
+  return std::ranges::contains(before.layout().learned(), kind, cube::KindOf) &&
+         FirstLacked(after, kind) > FirstLacked(before, kind);
+}
+
 // Builds a file for some fragments of one kind, and commits them.
 class RoundBuilder {
  public:
@@ -109,7 +115,7 @@ class RoundBuilder {
     if (!set.lag) set.lag = cube::LagFrom(base_.batches() + 1, RowsOf(base_));
     outcome_.is_lost = !std::ranges::equal(latest.layout().learned(), base_.layout().learned(), {},
                                            &pb::LearnedCuboid::id, &pb::LearnedCuboid::id) ||
-                       FirstLacked(latest, kind_) > FirstLacked(base_, kind_);
+                       HaveGainedBatches(base_, latest, kind_);
     outcome_.is_lost |= schema::DroppedColumns(latest.schema()).size() !=
                         schema::DroppedColumns(base_.schema()).size();
     if (outcome_.is_lost) return Effect::kNone;
