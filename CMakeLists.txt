@@ -41,7 +41,7 @@ enable_testing()
 # Each folder may use only those before it. The explorer is early so that it can reach the cluster
 # only through SQL.
 foreach(folder proto base allocator explorer schema fragment query cube store net cluster load
-               node controller gateway postgres cli)
+               backup node controller gateway postgres cli)
   add_subdirectory(src/${folder})
 endforeach()
 add_subdirectory(tools)

@@ -7,11 +7,11 @@
 #include <ranges>
 #include <set>
 
+#include "backup/backup_folder.h"
+#include "backup/copy_files.h"
+#include "backup/later_erasures.h"
+#include "backup/lineage.h"
 #include "base/file_digest.h"
-#include "cli/backup/backup_folder.h"
-#include "cli/backup/copy_files.h"
-#include "cli/backup/later_erasures.h"
-#include "cli/backup/lineage.h"
 #include "cli/command.h"
 #include "cli/connection.h"
 #include "cli/finish_purges.h"
@@ -65,7 +65,7 @@ Status CheckIsNoCopy(const cluster::Config& config, const pb::State& state,
 
 // A restore takes the folder's last backup for the last word on withdrawals and grants, so each
 // must come of the one before. Gives that one, if there is any.
-Result<std::optional<pb::Backup>> ReadLast(const BackupFolder& folder,
+Result<std::optional<pb::Backup>> ReadLast(const backup::BackupFolder& folder,
                                            const cluster::Config& config, const pb::State& state) {
   const auto manifests = SC_TRY(folder.Manifests());
   if (manifests.empty()) return std::nullopt;
@@ -79,7 +79,7 @@ Result<std::optional<pb::Backup>> ReadLast(const BackupFolder& folder,
     return Fail(code::kInvalid, "the folder holds another cluster's backups", "Use a new folder.");
   }
   SC_TRY(CheckIsNoCopy(config, state, *last));
-  if (last->epoch() > state.epoch() || (last->has_lineage() && !Descends(state, *last))) {
+  if (last->epoch() > state.epoch() || (last->has_lineage() && !backup::Descends(state, *last))) {
     return GoneBack(*last, state.epoch());
   }
   return *std::move(last);
@@ -102,11 +102,11 @@ std::vector<pb::File> DetachFiles(pb::Backup& backup) {
 }
 
 // Names the first backup that holds facts which have since been withdrawn, for each table.
-Status WarnOfWithdrawn(const BackupFolder& folder, const pb::Backup& latest) {
+Status WarnOfWithdrawn(const backup::BackupFolder& folder, const pb::Backup& latest) {
   std::set<std::string> named;
-  for (const BackupFolder::Manifest manifest : SC_TRY(folder.Manifests())) {
+  for (const backup::BackupFolder::Manifest manifest : SC_TRY(folder.Manifests())) {
     const pb::Backup earlier = SC_TRY(folder.ReadManifest(manifest));
-    auto erasures = LaterErasures::After(folder, earlier);
+    auto erasures = backup::LaterErasures::After(folder, earlier);
     if (!erasures) {
       std::println(stderr, "warning: the backup of epoch {} may hold withdrawn facts, since {}",
                    manifest.epoch, erasures.error().cause);
@@ -115,7 +115,7 @@ Status WarnOfWithdrawn(const BackupFolder& folder, const pb::Backup& latest) {
     SC_TRY(erasures->Add(latest));
     for (const auto& [index, table] : std::views::enumerate(earlier.tables())) {
       if (table.origin() != 0) continue;
-      const Removals& later = erasures->of(static_cast<int>(index));
+      const backup::Removals& later = erasures->of(static_cast<int>(index));
       const bool holds_withdrawn =
           !later.Withdrawn().empty() || !Unpurged(earlier.tables(), table).empty() ||
           std::ranges::any_of(later.column_changes, &pb::ColumnChange::has_dropped);
@@ -132,7 +132,7 @@ Status WarnOfWithdrawn(const BackupFolder& folder, const pb::Backup& latest) {
 }
 
 Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cluster,
-                             const BackupFolder& folder, bool verify_all) {
+                             const backup::BackupFolder& folder, bool verify_all) {
   const std::time_t began = std::time(nullptr);
   const cluster::SnapshotPtr pinned = SC_TRY(cluster::PublishedWithAccess(cluster));
   const std::optional<pb::Backup> last = SC_TRY(ReadLast(folder, config, pinned->state));
@@ -142,7 +142,7 @@ Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cl
   for (const cluster::Member& anchor : config.Anchors()) backup.add_anchors(anchor.Address());
   backup.set_taken_unix_s(began);
   backup.set_epoch(pinned->state.epoch());
-  SetLineage(backup, pinned->state);
+  backup::SetLineage(backup, pinned->state);
   *backup.mutable_tables() = pinned->state.tables();
   *backup.mutable_releases() = pinned->state.releases();
   *backup.mutable_dropped_tables() = pinned->state.dropped_tables();
@@ -156,10 +156,10 @@ Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cl
   const std::vector<pb::File> wanted = DetachFiles(backup);
   SC_TRY(folder.Claim(backup));
   cluster::Files files(cluster.network(), pinned->state.nodes());
-  const Copied copied =
-      SC_TRY(CopyFiles(files, folder, wanted, last ? last->verified_up_to() : "", verify_all));
+  const backup::Copied copied = SC_TRY(
+      backup::CopyFiles(files, folder, wanted, last ? last->verified_up_to() : "", verify_all));
   backup.set_verified_up_to(copied.verified_up_to);
-  if (last && !last->has_lineage() && !SC_TRY(Covers(folder, backup, *last))) {
+  if (last && !last->has_lineage() && !SC_TRY(backup::Covers(folder, backup, *last))) {
     return GoneBack(*last, backup.epoch());
   }
   SC_TRY(folder.WriteManifest(backup));
@@ -171,7 +171,8 @@ Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cl
 
 Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
               const BackupOptions& options) {
-  const auto folder = SC_TRY(BackupFolder::Open(options.folder, BackupFolder::Access::kWrite));
+  const auto folder =
+      SC_TRY(backup::BackupFolder::Open(options.folder, backup::BackupFolder::Access::kWrite));
   const auto earlier = SC_TRY(folder.Manifests());
   // The facts are safe first, however long a purge takes.
   pb::Backup backup = SC_TRY(CopyEpoch(config, cluster, folder, options.verify_all));
@@ -183,11 +184,11 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
     std::println("it holds facts that are yet to be purged, so it is made again after that");
     purged = FinishPurges(cluster, unpurged);
     if (purged) {
-      const BackupFolder::Manifest first = SC_TRY(folder.Manifests()).back();
+      const backup::BackupFolder::Manifest first = SC_TRY(folder.Manifests()).back();
       backup = SC_TRY(CopyEpoch(config, cluster, folder, /*verify_all=*/false));
       // One command takes only one of the places that are kept.
       if (first.epoch != backup.epoch() &&
-          !std::ranges::contains(earlier, first.epoch, &BackupFolder::Manifest::epoch)) {
+          !std::ranges::contains(earlier, first.epoch, &backup::BackupFolder::Manifest::epoch)) {
         SC_TRY(folder.RemoveManifest(first));
       }
     }
@@ -220,7 +221,7 @@ const Command kBackup("backup",
                                                    done.has_value(), began);
                             return done;
                           };
-                          return WithCluster(config, copy, kFilesAtOnce / 2);
+                          return WithCluster(config, copy, backup::kFilesAtOnce / 2);
                         };
                       });
 

@@ -9,9 +9,9 @@
 #include <set>
 #include <span>
 
+#include "backup/backup_folder.h"
 #include "base/parallel.h"
 #include "cli/await_gateways.h"
-#include "cli/backup/backup_folder.h"
 #include "cli/backup/restore_rights.h"
 #include "cli/backup/sequel.h"
 #include "cli/command.h"
@@ -37,9 +37,9 @@ struct RestoreOptions {
   std::string rights;
   std::string doubtful;
 
-  [[nodiscard]] std::optional<Doubtful> ChoiceOnDoubtful() const {
+  [[nodiscard]] std::optional<backup::Doubtful> ChoiceOnDoubtful() const {
     if (doubtful.empty()) return std::nullopt;
-    return doubtful == "apply" ? Doubtful::kApply : Doubtful::kIgnore;
+    return doubtful == "apply" ? backup::Doubtful::kApply : backup::Doubtful::kIgnore;
   }
   // Requires: the state has the backup's tables.
   [[nodiscard]] Result<RightsOf> WhoseRights(const pb::State& state, const pb::Backup& backup,
@@ -49,17 +49,18 @@ struct RestoreOptions {
   }
 };
 
-Result<BackupFolder::Manifest> Choose(const std::vector<BackupFolder::Manifest>& manifests,
-                                      const RestoreOptions& options) {
+Result<backup::BackupFolder::Manifest> Choose(
+    const std::vector<backup::BackupFolder::Manifest>& manifests, const RestoreOptions& options) {
   if (manifests.empty()) {
     return Fail(code::kNotFound,
                 std::format("{} holds no finished backup", options.folder.string()));
   }
   const std::uint64_t epoch = options.epoch.value_or(manifests.back().epoch);
-  const auto found = std::ranges::find_last(manifests, epoch, &BackupFolder::Manifest::epoch);
+  const auto found =
+      std::ranges::find_last(manifests, epoch, &backup::BackupFolder::Manifest::epoch);
   if (found.empty()) {
     return Fail(code::kNotFound, std::format("the folder has no backup of epoch {}", epoch),
-                std::format("It has {}.", absl::StrJoin(EpochsOf(manifests), ", ")));
+                std::format("It has {}.", absl::StrJoin(backup::EpochsOf(manifests), ", ")));
   }
   return found.front();
 }
@@ -189,7 +190,7 @@ void AddRecords(const pb::Backup& backup, const Sequel& sequel, pb::State& state
 }
 
 // Those that no node holds yet.
-Status StoreFiles(const BackupFolder& folder, cluster::Files& files, std::uint64_t change,
+Status StoreFiles(const backup::BackupFolder& folder, cluster::Files& files, std::uint64_t change,
                   pb::State& state) {
   std::vector<std::pair<const pb::Shard*, pb::File*>> all;
   for (pb::Shard& shard : cluster::MutableShardsOf(state)) {
@@ -197,7 +198,7 @@ Status StoreFiles(const BackupFolder& folder, cluster::Files& files, std::uint64
       if (file.holders().empty()) all.emplace_back(&shard, &file);
     }
   }
-  return ParallelFor(all.size(), kFilesAtOnce, [&](std::size_t index) -> Status {
+  return ParallelFor(all.size(), backup::kFilesAtOnce, [&](std::size_t index) -> Status {
     const auto [shard, file] = all[index];
     const pb::File stored = SC_TRY(files.Put(change, *shard, SC_TRY(folder.Read(*file))));
     *file->mutable_holders() = stored.holders();
@@ -223,7 +224,7 @@ Result<bool> AlterAgain(std::span<const pb::ColumnChange> changes, TableId id, p
 }
 
 // Returns whether anything had to go.
-Result<bool> EraseAgain(const Removals& removals, TableId id, cluster::Files& files,
+Result<bool> EraseAgain(const backup::Removals& removals, TableId id, cluster::Files& files,
                         std::uint64_t change, pb::State& state) {
   const Epoch epoch{state.epoch() + 1};
   const auto erase = [&](const load::DueErasures& due) {
@@ -253,7 +254,7 @@ struct Prepared {
 
 // What has since been erased is marked before the commit, so that no query ever sees it.
 Result<Prepared> Prepare(net::Network& network, const cluster::Change& change,
-                         const BackupFolder& folder, const pb::Backup& backup,
+                         const backup::BackupFolder& folder, const pb::Backup& backup,
                          const Sequel& sequel) {
   const pb::State& base = change.base()->state;
   Prepared prepared{.state = WithTables(base, backup)};
@@ -274,7 +275,7 @@ Result<Prepared> Prepare(net::Network& network, const cluster::Change& change,
 }
 
 // Tables, users and the record that it was done are one commit, so nothing is ever left owing.
-Status Commit(net::Network& network, cluster::Change& change, const BackupFolder& folder,
+Status Commit(net::Network& network, cluster::Change& change, const backup::BackupFolder& folder,
               const pb::Backup& backup, const Sequel& sequel, const Prepared& prepared,
               const RestoreOptions& options) {
   const pb::State& base = change.base()->state;
@@ -318,9 +319,9 @@ Status Commit(net::Network& network, cluster::Change& change, const BackupFolder
   return {};
 }
 
-void ReportRemovals(const pb::Backup& backup, const LaterErasures& erasures) {
+void ReportRemovals(const pb::Backup& backup, const backup::LaterErasures& erasures) {
   for (const auto& [index, saved] : std::views::enumerate(backup.tables())) {
-    const Removals& removals = erasures.of(static_cast<int>(index));
+    const backup::Removals& removals = erasures.of(static_cast<int>(index));
     const std::string& name = saved.schema().name();
     if (const std::size_t count = removals.Withdrawn().size(); count != 0) {
       std::println("withdrew {} from {}, as was done after the backup", Counted(count, "id"), name);
@@ -371,9 +372,10 @@ void WarnOfWhatCameBack(const pb::Backup& latest) {
 }
 
 Status Restore(const load::Session& session, const RestoreOptions& options) {
-  const auto folder = SC_TRY(BackupFolder::Open(options.folder, BackupFolder::Access::kRead));
+  const auto folder =
+      SC_TRY(backup::BackupFolder::Open(options.folder, backup::BackupFolder::Access::kRead));
   const auto manifests = SC_TRY(folder.Manifests());
-  const BackupFolder::Manifest chosen = SC_TRY(Choose(manifests, options));
+  const backup::BackupFolder::Manifest chosen = SC_TRY(Choose(manifests, options));
   const pb::Backup backup = SC_TRY(folder.ReadManifest(chosen));
   const std::span later(std::ranges::upper_bound(manifests, chosen), manifests.end());
   Sequel sequel = SC_TRY(ReadSequel(folder, backup, later));

@@ -4,9 +4,9 @@
 #include <format>
 #include <utility>
 
+#include "backup/lineage.h"
 #include "base/bytes.h"
 #include "cli/access_commands.h"
-#include "cli/backup/lineage.h"
 #include "cluster/rights/column_rights.h"
 #include "cluster/rights/users.h"
 #include "schema/column_changes.h"
@@ -45,7 +45,7 @@ pb::Access RightsOfBackup(const pb::State& state, const pb::Backup& restored,
   if (latest.rights_unconfirmed()) access.set_unconfirmed(true);
   std::vector<std::pair<const pb::Table*, const pb::Table*>> successors;
   for (const pb::Table& saved : cluster::LiveTables(restored)) {
-    if (const pb::Table* successor = Successor(saved, latest))
+    if (const pb::Table* successor = backup::Successor(saved, latest))
       successors.emplace_back(cluster::FindTable(state, saved.schema().name()), successor);
   }
   for (const auto& [table, successor] : successors)
@@ -86,7 +86,7 @@ bool FollowsSource(const pb::State& state, const pb::Backup& latest) {
   if (state.restores().empty()) return false;
   const pb::Restore& last = *state.restores().rbegin();
   return last.has_rights_digest() && last.rights_digest() == DigestOfRights(state.access()) &&
-         Descends(latest, last);
+         backup::Descends(latest, last);
 }
 
 // For a table that had been dropped, and so may list people who have since refused. The policies
@@ -115,7 +115,7 @@ std::vector<std::string> DetachPolicies(pb::Access& access, const std::string& t
 Result<RightsOf> LaterRights(const pb::State& state, const pb::Backup& restored,
                              const Sequel& sequel) {
   const pb::Backup& latest = sequel.latest;
-  if (sequel.is_own_past && (!latest.has_lineage() || Descends(state, latest)))
+  if (sequel.is_own_past && (!latest.has_lineage() || backup::Descends(state, latest)))
     return RightsOf::kCluster;
   pb::Access own = state.access();
   ForEachHolder(own, [](auto& holder) { holder.clear_grants(); });  // Their tables are dropped.
@@ -146,7 +146,7 @@ std::vector<std::string> RestoreRights(RightsOf whose, const pb::Backup& restore
     *state.mutable_access() = RightsOfBackup(state, restored, latest);
     *state.mutable_shared_rows() = latest.shared_rows();
     for (const pb::Table& saved : cluster::LiveTables(restored)) {
-      if (Successor(saved, latest) != nullptr) continue;
+      if (backup::Successor(saved, latest) != nullptr) continue;
       notes.push_back(
           std::format("note: nobody has a grant on {}, since it had been dropped by epoch {}",
                       saved.schema().name(), latest.epoch()));

@@ -7,14 +7,14 @@
 #include <ranges>
 #include <vector>
 
-#include "cli/backup/lineage.h"
+#include "backup/lineage.h"
 #include "cli/quantities.h"
 #include "cluster/snapshot.h"
 
 namespace shellcube::cli {
 namespace {
 
-Status CheckNoneIsDoubtful(const LaterErasures& erasures, const pb::Backup& chosen) {
+Status CheckNoneIsDoubtful(const backup::LaterErasures& erasures, const pb::Backup& chosen) {
   std::vector<std::string> counts;
   for (const auto& [index, table] : std::views::enumerate(chosen.tables())) {
     const std::size_t count = erasures.of(static_cast<int>(index)).Undecided().size();
@@ -44,14 +44,14 @@ bool WasMadeAgain(const pb::State& state, const pb::Table& table) {
 
 }  // namespace
 
-Result<Sequel> ReadSequel(const BackupFolder& folder, const pb::Backup& chosen,
-                          std::span<const BackupFolder::Manifest> later) {
-  Sequel sequel{.latest = chosen, .erasures = SC_TRY(LaterErasures::After(folder, chosen))};
-  const auto take = [&](BackupFolder::Manifest manifest) -> Status {
+Result<Sequel> ReadSequel(const backup::BackupFolder& folder, const pb::Backup& chosen,
+                          std::span<const backup::BackupFolder::Manifest> later) {
+  Sequel sequel{.latest = chosen, .erasures = SC_TRY(backup::LaterErasures::After(folder, chosen))};
+  const auto take = [&](backup::BackupFolder::Manifest manifest) -> Status {
     sequel.latest = SC_TRY(folder.ReadManifest(manifest));
     return sequel.erasures.Add(sequel.latest);
   };
-  for (const BackupFolder::Manifest manifest : later) {
+  for (const backup::BackupFolder::Manifest manifest : later) {
     if (const Status taken = take(manifest); !taken) {
       return Fail(
           taken.error().sqlstate,
@@ -63,13 +63,14 @@ Result<Sequel> ReadSequel(const BackupFolder& folder, const pb::Backup& chosen,
     }
   }
   for (const pb::Table& table : cluster::LiveTables(chosen)) {
-    if (Successor(table, sequel.latest) == nullptr) sequel.outdated.insert(table.schema().name());
+    if (backup::Successor(table, sequel.latest) == nullptr)
+      sequel.outdated.insert(table.schema().name());
   }
   return sequel;
 }
 
 Status AddCluster(std::string_view id, const pb::State& state, const pb::Backup& chosen,
-                  std::optional<Doubtful> choice, Sequel& sequel) {
+                  std::optional<backup::Doubtful> choice, Sequel& sequel) {
   const auto is_of_backups = [&](const pb::ErasureRecord& dropped) {
     return std::ranges::any_of(sequel.erasures.records(),
                                std::bind_front(load::IsSameTable, std::cref(dropped)));
@@ -77,10 +78,10 @@ Status AddCluster(std::string_view id, const pb::State& state, const pb::Backup&
   const bool has_restored =
       std::ranges::contains(state.restores(), chosen.cluster(), &pb::Restore::cluster);
   const bool has_dropped = std::ranges::any_of(state.dropped_tables(), is_of_backups);
-  sequel.is_own_past =
-      id == chosen.cluster() && (chosen.has_lineage() ? Descends(state, chosen) : has_dropped);
+  sequel.is_own_past = id == chosen.cluster() &&
+                       (chosen.has_lineage() ? backup::Descends(state, chosen) : has_dropped);
   sequel.cluster_had_tables = sequel.is_own_past || has_dropped || has_restored;
-  sequel.is_complete = sequel.is_own_past && Descends(state, sequel.latest) &&
+  sequel.is_complete = sequel.is_own_past && backup::Descends(state, sequel.latest) &&
                        std::ranges::none_of(state.dropped_tables(), &pb::ErasureRecord::is_partial);
   for (const pb::Table& table : cluster::LiveTables(chosen)) {
     if (WasMadeAgain(state, table)) sequel.outdated.insert(table.schema().name());
@@ -97,9 +98,10 @@ Status AddCluster(std::string_view id, const pb::State& state, const pb::Backup&
   std::ranges::remove_copy_if(state.dropped_tables(), std::back_inserter(records), is_unrelated);
   sequel.erasures.AddDropped(records, is_foreign);
   if (!choice) SC_TRY(CheckNoneIsDoubtful(sequel.erasures, chosen));
-  sequel.erasures.Resolve(choice.value_or(Doubtful::kApply));
+  sequel.erasures.Resolve(choice.value_or(backup::Doubtful::kApply));
 
-  const bool ignores_foreign = choice ? *choice == Doubtful::kIgnore : !sequel.cluster_had_tables;
+  const bool ignores_foreign =
+      choice ? *choice == backup::Doubtful::kIgnore : !sequel.cluster_had_tables;
   for (const auto& [index, dropped] : std::views::enumerate(state.dropped_tables())) {
     if (ignores_foreign ? is_foreign(dropped) : is_unrelated(dropped))
       sequel.unrelated.push_back(static_cast<int>(index));

@@ -8,13 +8,13 @@
 #include <string_view>
 #include <vector>
 
-#include "cli/backup/later_erasures.h"
+#include "backup/later_erasures.h"
 
 namespace shellcube::cli {
 
 struct Sequel {
   pb::Backup latest;
-  LaterErasures erasures;
+  backup::LaterErasures erasures;
   // The backup's tables that were given up: another of the name may have said something else.
   std::set<std::string> outdated;
 
@@ -27,12 +27,12 @@ struct Sequel {
 };
 
 // Requires: `folder` and `chosen` outlive the result.
-Result<Sequel> ReadSequel(const BackupFolder& folder, const pb::Backup& chosen,
-                          std::span<const BackupFolder::Manifest> later);
+Result<Sequel> ReadSequel(const backup::BackupFolder& folder, const pb::Backup& chosen,
+                          std::span<const backup::BackupFolder::Manifest> later);
 
 // Takes in the records of the cluster that is restored into. Without a `choice`, it fails if they
 // or the folder have withdrawals that may or may not be meant for the backup's tables.
 Status AddCluster(std::string_view id, const pb::State& state, const pb::Backup& chosen,
-                  std::optional<Doubtful> choice, Sequel& sequel);
+                  std::optional<backup::Doubtful> choice, Sequel& sequel);
 
 }  // namespace shellcube::cli

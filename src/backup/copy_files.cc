@@ -1,4 +1,4 @@
-#include "cli/backup/copy_files.h"
+#include "backup/copy_files.h"
 
 #include <algorithm>
 #include <atomic>
@@ -8,7 +8,7 @@
 #include "base/parallel.h"
 #include "base/random_id.h"
 
-namespace shellcube::cli {
+namespace shellcube::backup {
 
 Result<Copied> CopyFiles(cluster::Files& files, const BackupFolder& folder,
                          std::span<const pb::File> wanted, const std::string& verified_up_to,
@@ -58,4 +58,4 @@ Result<Copied> CopyFiles(cluster::Files& files, const BackupFolder& folder,
                 .verified_up_to = due.empty() ? verified_up_to : name_of(due.back())};
 }
 
-}  // namespace shellcube::cli
+}  // namespace shellcube::backup

@@ -5,10 +5,10 @@
 #include <span>
 #include <string>
 
-#include "cli/backup/backup_folder.h"
+#include "backup/backup_folder.h"
 #include "cluster/transfer/files.h"
 
-namespace shellcube::cli {
+namespace shellcube::backup {
 
 struct Copied {
   std::uint64_t files = 0;
@@ -25,4 +25,4 @@ Result<Copied> CopyFiles(cluster::Files& files, const BackupFolder& folder,
                          std::span<const pb::File> wanted, const std::string& verified_up_to,
                          bool verify_all);
 
-}  // namespace shellcube::cli
+}  // namespace shellcube::backup

@@ -1,9 +1,9 @@
 // Which backups are of a cluster's own past, and what their tables have become.
 #pragma once
 
-#include "cli/backup/backup_folder.h"
+#include "backup/backup_folder.h"
 
-namespace shellcube::cli {
+namespace shellcube::backup {
 
 // Records the state's place in its history.
 void SetLineage(pb::Backup& backup, const pb::State& state);
@@ -22,4 +22,4 @@ const pb::Table* Successor(const pb::Table& table, const pb::Backup& backup);
 // tables dropped since. Requires: the folder has the files of both.
 Result<bool> Covers(const BackupFolder& folder, const pb::Backup& later, const pb::Backup& backup);
 
-}  // namespace shellcube::cli
+}  // namespace shellcube::backup

@@ -10,10 +10,10 @@
 #include <string>
 #include <vector>
 
-#include "cli/backup/backup_folder.h"
+#include "backup/backup_folder.h"
 #include "load/erasure/identity.h"
 
-namespace shellcube::cli {
+namespace shellcube::backup {
 
 enum class Doubtful : std::uint8_t { kApply, kIgnore };
 
@@ -82,4 +82,4 @@ class LaterErasures {
   load::ErasureRecords records_;
 };
 
-}  // namespace shellcube::cli
+}  // namespace shellcube::backup

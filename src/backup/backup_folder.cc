@@ -1,4 +1,4 @@
-#include "cli/backup/backup_folder.h"
+#include "backup/backup_folder.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
@@ -19,7 +19,7 @@
 #include "schema/dictionary.h"
 #include "store/file_system.h"
 
-namespace shellcube::cli {
+namespace shellcube::backup {
 namespace {
 
 constexpr std::string_view kKind = "SCBACK";
@@ -246,4 +246,4 @@ std::vector<std::uint64_t> EpochsOf(const std::vector<BackupFolder::Manifest>& m
   return epochs;
 }
 
-}  // namespace shellcube::cli
+}  // namespace shellcube::backup

@@ -13,7 +13,7 @@
 #include "base/file.h"
 #include "proto/backup.pb.h"
 
-namespace shellcube::cli {
+namespace shellcube::backup {
 
 // How many a backup or a restore moves at once. Each is held in memory.
 inline constexpr std::size_t kFilesAtOnce = 8;
@@ -82,4 +82,4 @@ class BackupFolder {
 // Ascending, and each once. Requires: the manifests are in order.
 std::vector<std::uint64_t> EpochsOf(const std::vector<BackupFolder::Manifest>& manifests);
 
-}  // namespace shellcube::cli
+}  // namespace shellcube::backup

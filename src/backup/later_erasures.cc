@@ -1,15 +1,15 @@
-#include "cli/backup/later_erasures.h"
+#include "backup/later_erasures.h"
 
 #include <algorithm>
 #include <ranges>
 #include <utility>
 
-#include "cli/backup/lineage.h"
+#include "backup/lineage.h"
 #include "load/erasure/erase.h"
 #include "load/erasure/identity.h"
 #include "load/session.h"
 
-namespace shellcube::cli {
+namespace shellcube::backup {
 namespace {
 
 using Record = pb::ErasureRecord;
@@ -219,4 +219,4 @@ void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, c
   }
 }
 
-}  // namespace shellcube::cli
+}  // namespace shellcube::backup

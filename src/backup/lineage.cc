@@ -1,4 +1,4 @@
-#include "cli/backup/lineage.h"
+#include "backup/lineage.h"
 
 #include <algorithm>
 #include <ranges>
@@ -6,7 +6,7 @@
 #include "cluster/snapshot.h"
 #include "load/erasure/identity.h"
 
-namespace shellcube::cli {
+namespace shellcube::backup {
 namespace {
 
 // Whether a history of commands has come by the place that `earlier` names.
@@ -76,4 +76,4 @@ Result<bool> Covers(const BackupFolder& folder, const pb::Backup& later, const p
   return true;
 }
 
-}  // namespace shellcube::cli
+}  // namespace shellcube::backup

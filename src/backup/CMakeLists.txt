@@ -1,0 +1,1 @@
+shellcube_library(backup sc_load sc_store)
