@@ -94,17 +94,21 @@ def test_ldap(shared_cluster):
             shared_cluster.connect(user="listed", password="wrong")
         shared_cluster.run("status", "--check")
 
-        def search_as_listed(password):
+        def search_as_listed(password, base="dc=example,dc=org"):
             (shared_cluster.folder / "site/pg_hba.conf").write_text(
                 f"hostssl all listed all ldap ldapserver=127.0.0.1 ldapport={port} ldaptls=1 "
                 'ldapbinddn="uid=listed,ou=people,dc=example,dc=org" '
-                f'ldapbasedn="dc=example,dc=org" ldapbindpasswd={password}'
+                f'ldapbasedn="{base}" ldapbindpasswd={password}'
             )
             shared_cluster.run("user password", "listed", "--external")
 
         search_as_listed("Expired")
         refusal = shared_cluster.refusal("status", "--check")
         assert "Invalid credentials" in refusal and "Expired" not in refusal
+        search_as_listed("secret", base="ou=staff,dc=example,dc=org")
+        with pytest.raises(psycopg.OperationalError, match="LDAP authentication failed"):
+            shared_cluster.connect(user="listed", password="secret")
+        assert "No such object" in shared_cluster.refusal("status", "--check")
         search_as_listed("secret")
         shared_cluster.connect(user="listed", password="secret").close()
         shared_cluster.run("status", "--check")

@@ -43,8 +43,16 @@ std::string UrisOf(const Rule& rule) {
   return uris;
 }
 
+int FindBase(LDAP* directory, const char* base) {
+  LDAPMessage* found = nullptr;
+  const int code = ldap_search_ext_s(directory, base, LDAP_SCOPE_BASE, nullptr, nullptr,
+                                     /*attrsonly=*/1, nullptr, nullptr, nullptr, 0, &found);
+  ldap_msgfree(found);
+  return code;
+}
+
 // It calls nothing of PostgreSQL's, and gives LDAP's code.
-int Bind(const Rule& rule) {
+int Try(const Rule& rule) {
   const std::string uris = UrisOf(rule);
   if (uris.empty()) return LDAP_SERVER_DOWN;  // The library would take its default server.
   LDAP* directory = nullptr;
@@ -66,6 +74,7 @@ int Bind(const Rule& rule) {
                                 code == LDAP_UNAVAILABLE || code == LDAP_CONFIDENTIALITY_REQUIRED;
     if (*rule.base == '\0' && !would_fail_all) code = LDAP_SUCCESS;
   }
+  if (code == LDAP_SUCCESS && *rule.base != '\0') code = FindBase(directory, rule.base);
   ldap_unbind_ext(directory, nullptr, nullptr);
   return code;
 }
@@ -74,13 +83,13 @@ int Bind(const Rule& rule) {
 
 Datum TryDirectory(FunctionCallInfo fcinfo) {
   const auto text_at = [&](int index) { return TextDatumGetCString(PG_GETARG_DATUM(index)); };
-  const int code = Bind({.scheme = text_at(0),
-                         .servers = text_at(1),
-                         .port = PG_GETARG_INT32(2),
-                         .starts_tls = PG_GETARG_BOOL(3),
-                         .base = text_at(4),
-                         .bind_as = text_at(5),
-                         .password = text_at(6)});
+  const int code = Try({.scheme = text_at(0),
+                        .servers = text_at(1),
+                        .port = PG_GETARG_INT32(2),
+                        .starts_tls = PG_GETARG_BOOL(3),
+                        .base = text_at(4),
+                        .bind_as = text_at(5),
+                        .password = text_at(6)});
   if (code == LDAP_SUCCESS) PG_RETURN_NULL();
   return TextDatum(ldap_err2string(code));
 }
