@@ -11,4 +11,4 @@ some group's extreme.
 
 **Cost.** A second scan. If the extremes lie in over 16 of the 64ths, or the statement cuts its groups, all ranks are sent as before.
 
-**Test.** tests/cluster/test_millions_of_labels.py.
+**Test.** tests/cluster/test_millions_of_labels.py. The case with `HAVING` is expected to fail.
