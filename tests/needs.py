@@ -30,5 +30,6 @@ each_release = pytest.mark.parametrize(
     [
         pytest.param(EARLIER, marks=needs_earlier, id="0.2.0"),
         pytest.param(LAST, marks=needs_last, id="0.3.0"),
+        pytest.param(RELEASED, marks=needs_released, id="0.3.1"),
     ],
 )

@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from backed_up import contents, drop, facts, load, people
-from harness import LAST
+from harness import LAST, RELEASED
 from needs import each_release, needs_last
 
 
@@ -73,6 +73,8 @@ def test_the_way_back_from_an_upgrade_stays(make_cluster, tmp_path, release):
     back.run("restore", "--from", tmp_path, "--epoch", epoch, check=False)
     assert back.run("user list").stdout == ""
     (tmp_path / "epochs" / str(epoch + 1)).unlink()
+    if release == RELEASED:  # Those before it overlook a second manifest of one epoch.
+        (tmp_path / "epochs" / f"{epoch}.v4").unlink()
     back.run("restore", "--from", tmp_path)
     assert people(back, "visits") == [1, 2]
 
