@@ -26,6 +26,17 @@ TRIAL_QUERIES = [
     "SELECT arm, count(*), sum(score), sum(weight), count(weight) FROM trial GROUP BY 1",
     "SELECT centre, dose, count(DISTINCT subject) FROM trial GROUP BY ROLLUP (1, 2)",
 ]
+DOSE_QUERIES = [
+    "SELECT * FROM doses",
+    "SELECT drug, ward, count(DISTINCT patient) FROM doses GROUP BY 1, 2",
+    "SELECT ward, count(*), sum(amount), max(given) FROM doses GROUP BY 1",
+    "SELECT * FROM south.dosed",
+]
+
+
+def has_doses(folder):
+    """Since 0.4.0."""
+    return (folder / "given.csv").exists()
 
 
 def has_trial(folder):
@@ -52,6 +63,19 @@ def check_trial(cluster, folder):
     assert cluster.run("user list").stdout == users
 
 
+def check_doses(cluster, folder):
+    oracle = duckdb.connect()
+    for batch in "given", "corrected":
+        oracle.read_csv(folder / f"{batch}.csv").create(batch)
+    oracle.execute("""
+        CREATE TABLE doses AS FROM corrected UNION ALL
+          SELECT * EXCLUDE note FROM given ANTI JOIN corrected USING (patient, drug)
+          WHERE NOT (room = 'A' AND drug = 'drug 1');
+        CREATE SCHEMA south;
+        CREATE TABLE south.dosed AS SELECT patient FROM doses WHERE amount > 990""")
+    compare(cluster, oracle, DOSE_QUERIES)
+
+
 def check_release_and_policy(cluster, folder, oracle):
     """The release keeps the batch that was retracted, and the analyst sees one region."""
     files = [str(folder / f"{batch}.csv") for batch in ("history", "bad", "night")]
@@ -75,6 +99,8 @@ def check_answers(cluster, folder, batches):
     compare(cluster, oracle, QUERIES)
     if has_trial(folder):
         check_trial(cluster, folder)
+    if has_doses(folder):
+        check_doses(cluster, folder)
     if (folder / "has-release").exists():
         check_release_and_policy(cluster, folder, oracle)
 
@@ -134,9 +160,10 @@ def test_a_copy_leaves_an_earlier_releases_backups_alone(sole_use, make_cluster)
 def test_a_stored_cluster_opens(archive, sole_use, make_cluster):
     cluster = unpack(archive, make_cluster(start=False))
     top = cluster.folder.parent
-    assert cluster.status()["epoch"] == (8 if has_trial(top) else 5)
+    assert cluster.status()["epoch"] == (12 if has_doses(top) else 8 if has_trial(top) else 5)
     check_answers(cluster, top, ["history", "night"])
-    if (top / "has-release").exists():
+    has_frozen_copy = archive.name.startswith("0.3.")
+    if has_frozen_copy:
         wait_for_migration(cluster)
 
     with cluster.connect(user="analyst", password="stored") as analyst:
@@ -156,10 +183,10 @@ def test_a_stored_cluster_opens(archive, sole_use, make_cluster):
     restored.run("restore", "--from", top / "backup")
     check_answers(restored, top, ["history", "night"])
 
-    if archive == ARCHIVES[-1]:
+    if archive.name.startswith("0.3.1"):
         wait_until(lambda: run_formats(cluster) == {b"SCRUN002"}, timeout=120)
         check_answers(cluster, top, ["history", "night", "history"])
-    if (top / "has-release").exists():
+    if has_frozen_copy:
         wait_for_migration(restored)
         check_answers(restored, top, ["history", "night"])
     cluster.run("backup", "--to", top / "backup", "--keep", 1)

@@ -10,7 +10,7 @@ import subprocess
 import sys
 import tarfile
 import tempfile
-from datetime import date, timedelta
+from datetime import date, datetime, timedelta
 from pathlib import Path
 
 from harness import BIN, Cluster, wait_until
@@ -44,6 +44,19 @@ WIDER_TRIAL = (
     )
     + 'centre = ["centre text"]'
 )
+DOSES = """
+table = "doses"
+entity = "patient bigint"
+measures = ["amount integer", "given timestamp"]
+
+[dimensions]
+drug = ["drug text"]
+ward = ["room text"]
+note = ["note text"]
+"""
+ALTERED_DOSES = (
+    DOSES.replace("integer", "bigint").replace("room", "ward").replace('note = ["note text"]', "")
+)
 
 
 def fact(rng):
@@ -64,12 +77,12 @@ def fact(rng):
     }
 
 
-def load(cluster, top, table, batch, facts):
+def load(cluster, top, table, batch, facts, *options):
     with (top / f"{batch}.csv").open("w", encoding="utf-8") as file:
         writer = csv.DictWriter(file, facts[0])
         writer.writeheader()
         writer.writerows(facts)
-    cluster.load(table, batch, top / f"{batch}.csv")
+    cluster.load(table, batch, *options, top / f"{batch}.csv")
 
 
 def fill_visits(cluster, top):
@@ -117,6 +130,48 @@ def fill_trial(cluster, top):
     cluster.run("user add", "visitor", "--external")
 
 
+def dose(rng, ward="ward", most=1000):
+    return {
+        "patient": rng.randrange(500),
+        "drug": f"drug {rng.randrange(5)}",
+        ward: rng.choice("ABC"),
+        "amount": rng.randrange(most),
+        "given": datetime(2025, 1, 1) + timedelta(minutes=rng.randrange(2000) * 131),
+    }
+
+
+def fill_doses(cluster, top):
+    """Timestamps, a cuboid of people, and columns that are renamed, widened and dropped."""
+    rng = random.Random(3)
+    cluster.create(DOSES)
+    facts = [dose(rng, "room") | {"note": rng.choice("xy")} for _ in range(12000)]
+    load(cluster, top, "doses", "given", facts)
+    (top / "altered.toml").write_text(ALTERED_DOSES)
+    cluster.run("alter", top / "altered.toml", "--rename", "room=ward", "--drop", "note")
+    wait_until(lambda: cluster.status()["purged"], timeout=300)
+    people = "SELECT drug, ward, count(DISTINCT patient) FROM doses GROUP BY 1, 2"
+    with cluster.connect(options="-c shellcube.result_cache=off") as session:
+
+        def is_learned():
+            for _ in range(50):
+                session.execute(people)
+            cluster.run("optimize", "--table", "doses")
+            return "Path: cube" in str(session.execute(f"EXPLAIN ANALYZE {people}").fetchall())
+
+        wait_until(is_learned)
+
+
+def correct_doses(cluster, top):
+    """With the controllers down, the marks stay."""
+    rng = random.Random(4)
+    cluster.run("retract", "--table", "doses", "--where", "ward = 'A' AND drug = 'drug 1'")
+    facts = [dose(rng, most=10**12) for _ in range(40)]
+    load(cluster, top, "doses", "corrected", facts, "--replace-by", "drug")
+    with cluster.connect() as session:
+        session.execute("CREATE TABLE dosed AS SELECT patient FROM doses WHERE amount > 990")
+        session.execute("SELECT shellcube.share('dosed', 'south')")
+
+
 def without_keys(entry):
     entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
     parts = set(Path(entry.name).parts)
@@ -135,7 +190,9 @@ def main():
         try:
             cluster.run("start", "--host", HOST)
             fill_visits(cluster, top)
+            fill_doses(cluster, top)
             fill_trial(cluster, top)
+            correct_doses(cluster, top)
             cluster.run("backup", "--to", top / "backup")
         finally:
             cluster.down()
