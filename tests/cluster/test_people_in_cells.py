@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import os
 import random
+import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
@@ -29,8 +30,8 @@ consent = ["consent text"]
 payer = ["payer text"]
 """
 FIRST_DAY, DAYS, PEOPLE = datetime.date(2021, 1, 1), 1400, 6000
-# SHELLCUBE_CELL_SEEDS=100 tries more histories.
-SEEDS = range(20, 20 + int(os.environ.get("SHELLCUBE_CELL_SEEDS", "1")))
+# SHELLCUBE_CELL_SEEDS=$(seq 100 199) tries other histories.
+SEEDS = list(map(int, os.environ.get("SHELLCUBE_CELL_SEEDS", "20").split()))
 COUNT = "count(DISTINCT person)"
 # Each has its keys, its aggregates and its filters. Both classes have the same doses.
 TILES = [
@@ -58,6 +59,7 @@ class Visits:
         self.cluster, self.chance = cluster, random.Random(seed)
         self.oracle = duckdb.connect(config={"threads": 2})
         self.batches, self.loads, self.withdrawn = [], 0, 0
+        self.schema = SCHEMA
         cluster.create(SCHEMA)
         self.load(150_000)
 
@@ -134,6 +136,27 @@ class Visits:
         self.oracle.execute("DELETE FROM visits WHERE person < ?", [people.stop])
         self.cluster.run("withdraw", "--table", "visits", *people)
 
+    def _alter(self, schema, *words):
+        path = self.cluster.folder.parent / "altered.toml"
+        path.write_text(schema)
+        self.cluster.run("alter", path, *words)
+
+    def rename_and_widen(self):
+        """The batch comes while the columns have other names."""
+        self.schema = re.sub(r"(cost|born) integer", r"\1 bigint", self.schema)
+        renamed = self.schema.replace('"site ', '"clinic ').replace('"cost ', '"price ')
+        self._alter(renamed, "--rename", "site=clinic", "--rename", "cost=price")
+        self.small_batch()
+        self._alter(self.schema, "--rename", "clinic=site", "--rename", "price=cost")
+
+    def drop_and_add(self, name=None):
+        """The new column has the old one's name, and none of its values."""
+        name = name or self.chance.choice(["cost", "dose", "decade", "region"])
+        self._alter(re.sub(rf'"{name} \w+", |, "{name} \w+"', "", self.schema), "--drop", name)
+        self._alter(self.schema)
+        self.oracle.execute(f"UPDATE visits SET {name} = NULL")
+        self.small_batch()
+
     def questions(self):
         for keys, aggregates, filters in TILES:
             for period in PERIODS:
@@ -190,7 +213,7 @@ class Visits:
         return self.cluster.run("optimize", "--table", "visits").stdout
 
     def start_optimize(self):
-        return self.cluster.spawn("optimize", "--table", "visits")
+        return self.cluster.spawn("optimize", "--table", "visits", "--timeout", 120)
 
     def without_controllers(self):
         return without_controllers(self.cluster)
@@ -431,6 +454,22 @@ def test_one_changed_constant_gives_up_only_the_cuboids_that_relied_on_it(visits
     visits.compare()
 
 
+@pytest.mark.parametrize("column", ["cost", "region"])
+def test_cuboids_are_chosen_again_if_a_column_is_dropped_between_rounds(make_cluster, column):
+    visits = Visits(make_cluster(nodes=3, disks=1), seed=2)
+    visits.train()
+    optimize = visits.start_optimize()
+    assert reaches(optimize, "scanning version")
+    with held(optimize):
+        visits.drop_and_add(column)
+    assert reaches(optimize, "has changed since its cuboids were chosen")
+    finish(optimize)
+    visits.train()
+    visits.optimize()
+    assert column in str(visits.cluster.query("SELECT levels, aggregates FROM shellcube.cuboids"))
+    visits.compare_once_caught_up()
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_cells_scans_and_duckdb_agree_through_any_history(make_cluster, seed):
     cluster = make_cluster(nodes=4, disks=1)
@@ -458,10 +497,25 @@ def test_cells_scans_and_duckdb_agree_through_any_history(make_cluster, seed):
         with cuboids_first("people"):
             visits.night()
 
+    def busy_correction():
+        loads = [visits.late_facts, visits.change_a_constant, visits.correct, visits.replace_by]
+        with cuboids_first(visits.chance.choice(["people", "all"])):
+            visits.chance.choice(loads)()
+
+    def kill_in_busy_night():
+        with cuboids_first("people"):
+            load = cluster.spawn("load", *visits.write(15_000))
+        if reaches(load, "chose builders"):
+            with held(load):
+                cluster.restart(f"node-{visits.chance.randrange(4)}")
+        finish(load)
+
     events = [visits.night, visits.small_batch, visits.late_facts, visits.change_a_constant]
     events += [visits.withdraw, visits.retract, visits.correct]
     events += [visits.retract_where, visits.replace_by]
-    events += [split, kill_builder, kill_controller, busy_night]
+    events += [visits.rename_and_widen, visits.drop_and_add]
+    events += [split, kill_builder, kill_controller]
+    events += [busy_night, busy_correction, kill_in_busy_night]
     visits.chance.shuffle(events)
     # The first few come during the rounds that build the cuboids.
     optimize = visits.start_optimize()

@@ -12,6 +12,7 @@
 #include "cluster/transfer/cuboid_rounds.h"
 #include "cluster/transfer/relayout.h"
 #include "cube/chooser.h"
+#include "schema/column_changes.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -100,6 +101,7 @@ class Optimizer {
       const pb::Table* table = TableForCuboids(change_->base()->state, id_);
       if (table == nullptr) return Optimized();
       layout_ = table->layout();
+      dropped_columns_ = schema::DroppedColumns(table->schema()).size();
       const cube::Choice choice = SC_TRY(Choose(*table));
       const std::size_t given_up = progress_.given_up;
       SC_TRY(Build(choice.added));
@@ -131,8 +133,11 @@ class Optimizer {
   Status Resume() {
     SC_TRY(change_ ? CheckRepaired() : Begin());
     const pb::Table* table = TableForCuboids(change_->base()->state, id_);
-    if (table != nullptr && table->layout().last_cuboid_id() == layout_.last_cuboid_id()) return {};
-    return Fail(code::kConflict, "the table's cuboids have changed since they were chosen");
+    if (table != nullptr && table->layout().last_cuboid_id() == layout_.last_cuboid_id() &&
+        schema::DroppedColumns(table->schema()).size() == dropped_columns_) {
+      return {};
+    }
+    return Fail(code::kConflict, "the table has changed since its cuboids were chosen");
   }
 
   // Requires a change, and leaves one.
@@ -229,7 +234,8 @@ class Optimizer {
   OptimizeProgress& progress_;
   const TableId id_ = options_.change.table;
   std::unique_ptr<Change> change_;
-  pb::Layout layout_;  // As this last saw it.
+  pb::Layout layout_;                // As this last saw it.
+  std::size_t dropped_columns_ = 0;  // At the last choice.
   Builders builders_;
   std::uint32_t entities_ = 0;
   std::map<cube::Kind, Planned> planned_;
