@@ -6,6 +6,7 @@ TOOLS has the generator and the driver. FOLDER is made and removed. With fewer n
 each node and its loader get one core, and all else the last. Give it a network namespace.
 With FAULT=pause, node-1 is paused once part 1 has planned. With FAULT=starve it runs for a
 fiftieth of the time from then on, and with FAULT=starved from 15 s before the load.
+FAULT_WHEN=staged puts it off until part 1 has logged that word.
 """
 
 import contextlib
@@ -30,6 +31,7 @@ cores = sorted(os.sched_getaffinity(0))
 os.environ["SHELLCUBE_CLUSTER"] = str(folder / "cluster")
 QUIET_SECONDS = 10
 FAULT = os.environ.get("FAULT")
+FAULT_WHEN = os.environ.get("FAULT_WHEN", "planned")
 is_over = threading.Event()
 
 
@@ -98,7 +100,7 @@ def load(files):
     ]
     log = ""
     for line in loaders[0].stderr:
-        if "planned" in line and "planned" not in log and FAULT in ("pause", "starve"):
+        if FAULT_WHEN in line and FAULT_WHEN not in log and FAULT in ("pause", "starve"):
             hindrance.start()
         log += line
     os.waitid(os.P_PID, loaders[0].pid, os.WEXITED | os.WNOWAIT)
@@ -107,6 +109,7 @@ def load(files):
     is_over.set()
     assert all(loader.wait() == 0 for loader in loaders), log
     print("; ".join(line.partition(": ")[2] for line in log.splitlines() if line.endswith(" s")))
+    print(*(line for line in log.splitlines(True) if "trying again" in line), sep="", end="")
 
 
 def pin_members(status):

@@ -58,6 +58,7 @@ void Slowness::Judge(std::span<const Sample> round) {
   const std::uint64_t write_limit = kDisk.LimitAmong(std::move(writes));
 
   for (const auto& [slowness, status, round_trip] : round) {
+    slowness.trial_limit_us_ = trial_limit;
     slowness.cpu_.Add(kCpu, status.cpu_trial_us() > trial_limit, status.cpu_trial_us());
     // A starved process is late in everything.
     const bool is_starved = slowness.cpu_.bad_samples != 0;

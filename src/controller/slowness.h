@@ -28,6 +28,8 @@ class Slowness {
   [[nodiscard]] bool of_link() const { return link_.is_slow; }
   [[nodiscard]] std::vector<std::string> disks() const;  // Their paths.
   [[nodiscard]] bool any() const { return of_cpu() || of_link() || !disks().empty(); }
+  // Past which a trial was bad in its last round, or 0 before the first.
+  [[nodiscard]] std::uint64_t trial_limit_us() const { return trial_limit_us_; }
 
  private:
   struct Rule;
@@ -44,6 +46,7 @@ class Slowness {
   Record link_;
   std::map<std::string, Record> disks_;
   std::uint64_t heartbeats_ = 0;
+  std::uint64_t trial_limit_us_ = 0;
 };
 
 }  // namespace shellcube::controller

@@ -22,8 +22,11 @@ void Survey::Refresh(const cluster::Snapshot& snapshot, bool gives_verdicts) {
       network_, snapshot.state.nodes(), kHeartbeatTimeout,
       [&](const pb::Node& node) {
         pb::NodeStatusRequest request;
+        if (!gives_verdicts) return request;
         const std::lock_guard lock(mutex_);
-        if (gives_verdicts) request.set_is_slow(liveness_[node.id()].slowness.any());
+        const Slowness& slowness = liveness_[node.id()].slowness;
+        request.set_is_slow(slowness.any());
+        request.set_cpu_trial_limit_us(slowness.trial_limit_us());
         return request;
       },
       [&](std::size_t i, const Result<pb::NodeStatus>& status) {

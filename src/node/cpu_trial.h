@@ -3,8 +3,10 @@
 
 #include <atomic>
 #include <chrono>
-#include <functional>
 #include <thread>
+
+#include "node/storage/storage_service.h"
+#include "proto/node.pb.h"
 
 namespace shellcube::node {
 
@@ -12,20 +14,21 @@ namespace shellcube::node {
 // make a node look slow, and a busy node hardly spins. Thread-safety: any thread.
 class CpuTrial {
  public:
-  using Question = std::function<bool()>;
+  // Trials are more frequent while the node stages or is judged slow, or the last was slow.
+  explicit CpuTrial(const StorageService& storage);
 
-  // Trials are more frequent while either holds, or the last was slow.
-  CpuTrial(Question is_staging, Question is_slow);
-
-  // How long the last took, from when it was due.
-  [[nodiscard]] std::chrono::microseconds last() const { return last_; }
+  void Describe(pb::NodeStatus& status) const;
 
  private:
-  void Run(const std::stop_token& stop);
+  using Clock = std::chrono::steady_clock;
+  static constexpr Clock::time_point kNever = Clock::time_point::max();
 
-  const Question is_staging_;
-  const Question is_slow_;
-  std::atomic<std::chrono::microseconds> last_;
+  void Run(const std::stop_token& stop);
+  void Try(Clock::time_point due, bool is_doubtful);
+
+  const StorageService& storage_;
+  std::atomic<std::chrono::microseconds> last_;  // From when it was due.
+  std::atomic<Clock::time_point> starved_since_ = kNever;
   std::jthread thread_;
 };
 

@@ -21,9 +21,9 @@ Node::Node(const cluster::Config& config, const cluster::Member& self, net::Netw
                 .memory_bytes = memory_bytes / 2,
                 .caught_up = [this] { return witness_->caught_up(); },
                 .has_queries = [this] { return queries_.backlog() > 0; },
-                .cpu_trial = [this] { return trial_->last(); },
+                .describe_cpu = [this](pb::NodeStatus& status) { trial_->Describe(status); },
                 .on_clean = std::bind_front(&QueryService::ForgetErased, &queries_)}) {
-  trial_.emplace([this] { return storage_.is_staging(); }, [this] { return storage_.is_slow(); });
+  trial_.emplace(storage_);
   const auto neighbours =
       std::ranges::count(config.WithRole(net::Role::kNode), self.host, &cluster::Member::host);
   upkeep_ = StartUpkeep(store_, {.nodes_on_machine = static_cast<std::size_t>(neighbours),

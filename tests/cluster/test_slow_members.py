@@ -1,10 +1,12 @@
 """A slow node or disk is named, gets no work, and is taken back when it recovers."""
 
+import itertools
 import os
 import shutil
 import subprocess
 
 from test_controller import runs_on
+from test_learned_cuboids import without_controllers
 
 from harness import wait_until
 from needs import needs
@@ -29,6 +31,19 @@ def test_a_starved_node_gets_no_files_until_it_recovers(make_cluster):
     cluster.wait_until_healthy()
     wait_until(lambda: set(runs_on(cluster, "node-3")) - before)
     assert cluster.query(TOTALS) == totals(2)
+
+    # A short load goes by the node's own trials, without waiting for a verdict.
+    def load_spares_it():
+        known, batches = set(runs_on(cluster, "node-3")), next(numbers)
+        load_small(cluster, f"b{batches}")
+        assert cluster.query(TOTALS) == totals(batches)
+        return set(runs_on(cluster, "node-3")) <= known
+
+    numbers = itertools.count(3)
+    with without_controllers(cluster):
+        with cluster.starved("node-3"):
+            wait_until(load_spares_it)
+        wait_until(lambda: not load_spares_it())
 
 
 @needs(shutil.which("strace") and os.geteuid() == 0, "root and strace")

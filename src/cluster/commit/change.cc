@@ -380,7 +380,7 @@ class Change::Impl {
     std::ignore = ParallelFor(nodes.size(), kCopyThreads, [&](std::size_t i) -> Status {
       if (!statuses[i]) return {};
       for (const auto& [shard, file, is_vital] : wants.at(nodes[i].id())) {
-        if (!is_vital && statuses[i]->is_slow()) break;
+        if (!is_vital && (statuses[i]->is_slow() || statuses[i]->starved_ms() > 0)) break;
         const auto copy = is_vital ? &Files::Copy : &Files::CopyQuickly;
         if (!(files.*copy)(id(), shard->key(), *file, NodeId{nodes[i].id()})) break;
         ++copied[i];

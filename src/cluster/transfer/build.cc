@@ -23,9 +23,6 @@ namespace {
 // Short, since clean-up frees the staged rows of a node that misses it.
 constexpr std::chrono::milliseconds kUnstageTimeout{500};
 
-// Among this many nodes, one is likely enough to fail during a build to stage everything twice.
-constexpr int kManyNodes = 32;
-
 pb::BuildTarget TargetFor(const pb::Shard& shard) {
   pb::BuildTarget target;
   *target.mutable_key() = shard.key();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 #include <set>
+#include <utility>
 
 #include "cluster/placement/reach.h"
 #include "cluster/transfer/files.h"
@@ -31,6 +32,10 @@ std::chrono::milliseconds SilenceAmong(int nodes) {
 // node or a lost rack would otherwise add the whole silence to every build.
 constexpr auto kLeastGrace = 1500ms;
 
+// A starved node is waited for this fraction of the work so far, which giving it up may waste.
+constexpr int kWorkPerPatience = 6;
+constexpr auto kLeastPatience = 200ms;
+
 // What a builder spills at a time.
 constexpr std::uint64_t kLeastRoomBytes = 32 << 20;
 
@@ -41,18 +46,31 @@ bool HasRoom(const pb::DiskStatus& disk) {
 
 }  // namespace
 
+std::chrono::milliseconds Peers::Haste::Patience() const {
+  if (!has_few_nodes) return std::chrono::milliseconds::max();
+  return std::max(
+      kLeastPatience,
+      std::chrono::ceil<std::chrono::milliseconds>(Clock::now() - began) / kWorkPerPatience);
+}
+
+bool Peers::Haste::FindsSlow(const pb::NodeStatus& status) const {
+  return status.is_slow() || std::cmp_greater(status.starved_ms(), Patience().count());
+}
+
 struct Peers::Watch : std::enable_shared_from_this<Watch> {
   enum class Verdict : std::uint8_t { kNone, kSilent, kSilentToOthersToo, kSlow };
 
   Watch(net::Network& network, pb::Node node, std::optional<net::Peer> neighbour,
-        std::chrono::milliseconds silence)
+        std::chrono::milliseconds silence, Haste haste)
       : network(network),
         node(std::move(node)),
         neighbour(std::move(neighbour)),
-        silence(silence) {}
+        silence(silence),
+        haste(haste) {}
 
   void Schedule(std::chrono::milliseconds delay) {
-    network.After(delay, [self = shared_from_this()] { self->Probe(); });
+    network.After(std::min(delay, haste.Patience() / 2),
+                  [self = shared_from_this()] { self->Probe(); });
   }
 
   void Probe() {
@@ -62,15 +80,16 @@ struct Peers::Watch : std::enable_shared_from_this<Watch> {
       if (!probing) return;
     }
     if (neighbour) Doubt(ended_probes);
-    network.Send<pb::NodeStatus>(net::NodeAt(node.address(), node.id()), pb::NodeStatusRequest(),
-                                 {}, silence, [self = shared_from_this()](const auto& reply) {
-                                   ++self->ended_probes;
-                                   if (!reply) self->GiveUp(Verdict::kSilent);
-                                   if (reply && reply->message.is_slow() && !self->node.is_slow()) {
-                                     self->GiveUp(Verdict::kSlow);
-                                   }
-                                   self->Schedule(self->silence / kProbesPerSilence);
-                                 });
+    network.Send<pb::NodeStatus>(
+        net::NodeAt(node.address(), node.id()), pb::NodeStatusRequest(), {}, silence,
+        [self = shared_from_this()](const auto& reply) {
+          ++self->ended_probes;
+          if (!reply) self->GiveUp(Verdict::kSilent);
+          if (reply && self->haste.FindsSlow(reply->message) && !self->node.is_slow()) {
+            self->GiveUp(Verdict::kSlow);
+          }
+          self->Schedule(self->silence / kProbesPerSilence);
+        });
   }
 
   // Asks the neighbour, again and again, for as long as that probe is open.
@@ -114,6 +133,7 @@ struct Peers::Watch : std::enable_shared_from_this<Watch> {
   const pb::Node node;
   const std::optional<net::Peer> neighbour;
   const std::chrono::milliseconds silence;
+  const Haste haste;
   std::atomic<bool> suspect = false;
   std::atomic<Verdict> verdict = Verdict::kNone;  // The last.
   std::atomic<std::uint64_t> ended_probes = 0;
@@ -125,7 +145,10 @@ struct Peers::Watch : std::enable_shared_from_this<Watch> {
 };
 
 Peers::Peers(net::Network& network, Nodes nodes)
-    : network_(network), nodes_(std::move(nodes)), silence_(SilenceAmong(nodes_.size())) {
+    : network_(network),
+      nodes_(std::move(nodes)),
+      silence_(SilenceAmong(nodes_.size())),
+      haste_{nodes_.size() < kManyNodes} {
   for (const pb::Node& node : nodes_) by_id_[node.id()] = &node;
 }
 
@@ -176,7 +199,7 @@ std::shared_ptr<Peers::Watch> Peers::WatchOf(std::uint32_t node) {
       if (!next->is_slow()) neighbour = net::NodeAt(next->address(), next->id());
     }
   }
-  return watch = std::make_shared<Watch>(network_, *known, std::move(neighbour), silence_);
+  return watch = std::make_shared<Watch>(network_, *known, std::move(neighbour), silence_, haste_);
 }
 
 Error Peers::Unknown(std::uint32_t node) {
@@ -255,7 +278,7 @@ Nodes Peers::Answering() {
     const auto& disks = arrival->reply->message.disks();
     if (std::ranges::none_of(disks, Works)) continue;
     chosen.insert(arrival->node);
-    if (!arrival->reply->message.is_slow()) quick.insert(arrival->node);
+    if (!haste_.FindsSlow(arrival->reply->message)) quick.insert(arrival->node);
     if (std::ranges::none_of(disks, HasRoom)) full.push_back(arrival->node);
     if (chosen.size() == std::max<std::size_t>(nodes_.size() * 2 / 3, kCopies)) {
       deadline = std::min(deadline, Clock::now() + std::max<Clock::duration>(

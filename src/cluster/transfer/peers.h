@@ -16,11 +16,15 @@
 
 #include "base/error.h"
 #include "net/rpc.h"
+#include "proto/node.pb.h"
 #include "proto/state.pb.h"
 
 namespace shellcube::cluster {
 
 using Nodes = google::protobuf::RepeatedPtrField<pb::Node>;
+
+// Among this many nodes, one is likely enough to fail during a build to stage everything twice.
+inline constexpr int kManyNodes = 32;
 
 // While a request is open its node is probed, and a silent node fails all its requests with
 // code::kUnavailable. One that turns slow fails those that stage or build. Errors name the node.
@@ -75,6 +79,15 @@ class Peers {
   [[nodiscard]] const Nodes& nodes() const { return nodes_; }
 
  private:
+  // Short work can't wait seconds for the controller's verdict, so it goes by a node's own. Among
+  // many nodes a second builder races instead, and all must agree on whom they give up.
+  struct Haste {
+    [[nodiscard]] std::chrono::milliseconds Patience() const;
+    [[nodiscard]] bool FindsSlow(const pb::NodeStatus& status) const;
+
+    bool has_few_nodes = false;
+    std::chrono::steady_clock::time_point began = std::chrono::steady_clock::now();
+  };
   struct Watch;
   std::set<std::uint32_t> CutOffAmong(const std::vector<std::uint32_t>& nodes);
   std::shared_ptr<Watch> WatchOf(std::uint32_t node);
@@ -87,6 +100,7 @@ class Peers {
   net::Network& network_;
   const Nodes nodes_;
   const std::chrono::milliseconds silence_;
+  const Haste haste_;
   absl::flat_hash_map<std::uint32_t, const pb::Node*> by_id_;
   mutable std::mutex mutex_;
   absl::flat_hash_map<std::uint32_t, std::shared_ptr<Watch>> watches_;

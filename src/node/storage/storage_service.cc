@@ -63,6 +63,7 @@ StorageService::StorageService(net::Network& network, store::Store& store, Stora
       Readers(), [this](const pb::NodeStatusRequest& request, const auto& call) {
         if (request.has_is_slow() && call->role() == Role::kController) {
           slow_until_ = std::chrono::steady_clock::now() + (request.is_slow() ? kVerdictLasts : 0s);
+          trial_limit_ = std::chrono::microseconds(request.cpu_trial_limit_us());
         }
         call->Respond(Describe());
       });
@@ -80,7 +81,7 @@ pb::NodeStatus StorageService::Describe() const {
   status.set_threads(options_.threads);
   status.set_build_bytes(gate_.most_bytes());
   status.set_has_queries(options_.has_queries());
-  status.set_cpu_trial_us(options_.cpu_trial().count());
+  options_.describe_cpu(status);
   status.set_is_slow(is_slow());
   return status;
 }

@@ -23,7 +23,7 @@ struct StorageOptions {
   std::uint64_t memory_bytes = 0;  // For staging and building.
   std::function<bool()> caught_up = [] { return true; };
   std::function<bool()> has_queries = [] { return false; };
-  std::function<std::chrono::microseconds()> cpu_trial = [] { return std::chrono::microseconds(); };
+  std::function<void(pb::NodeStatus&)> describe_cpu = [](pb::NodeStatus&) {};
   // Told, with each order to clean, the last version that removed facts for good.
   std::function<void(std::uint64_t)> on_clean = [](std::uint64_t /*version*/) {};
 };
@@ -40,6 +40,8 @@ class StorageService {
   [[nodiscard]] bool is_slow() const {
     return std::chrono::steady_clock::now() < slow_until_.load();
   }
+  // The controller's too, or zero until it has given one.
+  [[nodiscard]] std::chrono::microseconds trial_limit() const { return trial_limit_; }
 
  private:
   void ServeFiles();
@@ -63,6 +65,7 @@ class StorageService {
   std::atomic<double> hurried_share_ = 0;
   std::atomic<std::chrono::steady_clock::time_point> hurried_until_;
   std::atomic<std::chrono::steady_clock::time_point> slow_until_;
+  std::atomic<std::chrono::microseconds> trial_limit_;
 
   // Work on one pool may wait for a pool above it, here or on another node, but never for its own.
   Workers lists_;  // These touch no disk, so one that hangs can't hide its own loss.
