@@ -4,6 +4,8 @@
 
 #include <mutex>
 
+#include "base/array_heap.h"
+
 #pragma weak mi_collect
 
 namespace shellcube {
@@ -14,6 +16,7 @@ bool ReturnFreedMemory() {
   static constinit std::mutex mutex;
   const std::scoped_lock lock(mutex);
   mi_collect(true);
+  ArrayHeap::OfProcess().ReturnFreed();
   return true;
 }
 

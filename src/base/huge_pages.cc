@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <fstream>
 #include <ranges>
@@ -20,7 +21,10 @@ namespace {
 constexpr int kCollapse = 25;  // MADV_COLLAPSE, which the C library that we build with lacks.
 constexpr std::uintptr_t kHugeBytes = 2 << 20;
 constexpr std::uintptr_t kLeastHeapBytes = 32 << 20;  // More than a stack.
-constexpr double kLeastShare = 0.5;
+// Each call to join waits for every processor, so neighbours share one.
+constexpr std::uintptr_t kMostTogether = 16 * kHugeBytes;
+// A page may be broken up and filled again unseen, so each is offered again after so many turns.
+constexpr std::uintptr_t kTurnsTrusted = 32;
 
 using Mappings = std::vector<std::pair<std::uintptr_t, std::uintptr_t>>;
 
@@ -61,14 +65,19 @@ std::vector<std::uintptr_t> PagesOf(const Mappings& mappings) {
   return pages;
 }
 
-double ResidentShare(std::uintptr_t begin) {
-  std::vector<unsigned char> pages(kHugeBytes / getpagesize());
-  if (mincore(reinterpret_cast<void*>(begin), kHugeBytes, pages.data()) != 0) return 0;
-  const auto resident = std::ranges::count_if(pages, [](auto page) { return (page & 1) != 0; });
-  return static_cast<double>(resident) / static_cast<double>(pages.size());
-}
-
 }  // namespace
+
+std::size_t ResidentBytesOf(std::span<char> mapped) {
+  const std::size_t page_bytes = getpagesize();
+  std::array<unsigned char, 4096> pages;  // NOLINT(*-member-init)
+  std::size_t resident = 0;
+  for (const std::span<char> some : mapped | std::views::chunk(pages.size() * page_bytes)) {
+    if (mincore(some.data(), some.size(), pages.data()) != 0) continue;
+    resident += std::ranges::count_if(std::span(pages).first(some.size() / page_bytes),
+                                      [](auto page) { return (page & 1) != 0; });
+  }
+  return resident * page_bytes;
+}
 
 void PageJoiner::SetGrowing(bool is_growing) {
   if (std::exchange(is_growing_, is_growing) || is_growing) Advise(HeapMappings(), is_growing);
@@ -77,17 +86,17 @@ void PageJoiner::SetGrowing(bool is_growing) {
 void PageJoiner::Join(std::chrono::milliseconds time) {
   const auto deadline = std::chrono::steady_clock::now() + time;
   const Mappings heap = HeapMappings();
+  turn_ = (turn_ + 1) % kTurnsTrusted;
   std::vector<std::uintptr_t> wanted;
   for (const std::uintptr_t page : PagesOf(heap)) {
-    const double share = ResidentShare(page);
-    if (share < 1) joined_.erase(page);
-    if (share >= kLeastShare && !joined_.contains(page)) wanted.push_back(page);
+    const std::size_t resident = ResidentBytesOf({reinterpret_cast<char*>(page), kHugeBytes});
+    if (resident < kHugeBytes || (page / kMostTogether) % kTurnsTrusted == turn_)
+      joined_.erase(page);
+    if (resident >= kHugeBytes / 2 && !joined_.contains(page)) wanted.push_back(page);
   }
   if (wanted.empty()) return;
   Advise(heap, true);  // The opposite advice forbids joining.
   const absl::Cleanup restore = [&] { Advise(heap, is_growing_); };
-  // Each call waits for every processor, so neighbours share one.
-  constexpr std::uintptr_t kMostTogether = 16 * kHugeBytes;
   const auto go_together = [](std::uintptr_t a, std::uintptr_t b) {
     return a + kHugeBytes == b && b % kMostTogether != 0;
   };

@@ -6,8 +6,12 @@
 
 #include <chrono>
 #include <cstdint>
+#include <span>
 
 namespace shellcube {
+
+// It allocates nothing. Requires: the range begins with a page.
+std::size_t ResidentBytesOf(std::span<char> mapped);
 
 // Gives the heap huge pages. With none to spare it changes nothing. Thread-safety: one owner.
 class PageJoiner {
@@ -21,6 +25,7 @@ class PageJoiner {
 
  private:
   absl::flat_hash_set<std::uintptr_t> joined_;
+  std::uintptr_t turn_ = 0;
   bool is_growing_ = false;
 };
 

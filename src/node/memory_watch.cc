@@ -59,8 +59,9 @@ void MemoryWatch::Review(std::uint64_t stored_bytes, bool is_cold) {
   const std::uint64_t cacheable = CacheableBytes() / options_.nodes_on_machine;
   SetPaging(is_cold || stored_bytes > cacheable + cache::HeldBytes(cache::Kind::kColumns));
   // A byte of the cache spares the disk as one of the page cache does, and the processor too.
-  cache::SetLimit(std::min(options_.limit_bytes / 8 * 5, (cache::HeldBytes() + cacheable) / 2));
-  stand_in_price = IsPaging() ? kOnDiskPrice : (stored_bytes > cache::Limit() ? kUncachedPrice : 1);
+  cache::SetLimit(std::min(options_.limit_bytes, cache::HeldBytes() + cacheable) / 2);
+  stand_in_price =
+      IsPaging() ? kOnDiskPrice : (stored_bytes > cache::Limit() / 4 * 5 ? kUncachedPrice : 1);
 
   const std::clock_t before = std::exchange(cpu_time_, std::clock());
   const bool is_idle = cpu_time_ - before < kIdleCpuTime;
