@@ -317,10 +317,7 @@ std::uint64_t Store::Scrub(std::size_t disk, const Digest& digest) {
   return bytes;
 }
 
-std::vector<Digest> Store::FilesOn(std::size_t disk) const {
-  return impl_->disks[disk]->Files() | std::views::transform(&FileName::digest) |
-         std::ranges::to<std::vector>();
-}
+std::vector<FileName> Store::FilesOn(std::size_t disk) const { return impl_->disks[disk]->Files(); }
 
 std::vector<Digest> Store::SetAsideOn(std::size_t disk) const {
   return impl_->disks[disk]->FilesSetAside();

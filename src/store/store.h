@@ -12,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "proto/node.pb.h"
+#include "store/file_name.h"
 #include "store/file_system.h"
 
 namespace shellcube::store {
@@ -72,7 +73,7 @@ class Store {
 
   // As ReportCorrupt, but it reads the disk itself, past the page cache. Returns the bytes read.
   std::uint64_t Scrub(std::size_t disk, const Digest& digest);
-  [[nodiscard]] std::vector<Digest> FilesOn(std::size_t disk) const;
+  [[nodiscard]] std::vector<FileName> FilesOn(std::size_t disk) const;
 
   // A file is also set aside when it can't be read, which may pass. Reexamine reads it again, and
   // takes it back if it is sound. That too changes the incarnation.

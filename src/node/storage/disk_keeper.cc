@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::int64_t kScrubBytesPerTick = 4 << 20;  // For each disk: 180 GB a day.
+constexpr std::uint64_t kScrubBytesPerTick = 4 << 20;  // For each disk: 180 GB a day.
 // So that the scrub doesn't read a nearly empty disk over and over.
 constexpr auto kShortestPass = 30s;
 // Disks that answer within this take turns on one thread, which keeps an idle node small.
@@ -71,11 +71,14 @@ void DiskKeeper::Scrub(std::size_t disk, Rounds& rounds) {
     // Otherwise a node that restarts often would never reach the last files.
     std::ranges::shuffle(rounds.to_scrub, std::minstd_rand(RandomId()));
   }
-  std::int64_t& credit = rounds.scrub_credit_bytes;
-  credit = std::min<std::int64_t>(credit, 0) + kScrubBytesPerTick;
-  for (; credit > 0 && !rounds.to_scrub.empty(); rounds.to_scrub.pop_back()) {
-    credit -= static_cast<std::int64_t>(store_.Scrub(disk, rounds.to_scrub.back()));
+  // A file is paid for beforehand, or every disk would read a whole run beside the first queries.
+  std::uint64_t& credit = rounds.scrub_credit_bytes;
+  for (credit += kScrubBytesPerTick; !rounds.to_scrub.empty(); rounds.to_scrub.pop_back()) {
+    const store::FileName& file = rounds.to_scrub.back();
+    if (file.bytes > credit) return;
+    credit -= std::min(credit, store_.Scrub(disk, file.digest));
   }
+  credit = 0;
 }
 
 }  // namespace shellcube::node

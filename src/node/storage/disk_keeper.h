@@ -37,8 +37,8 @@ class DiskKeeper {
     int ticks_of_oldest = 0;
 
     // Only the current round uses these.
-    std::vector<Digest> to_scrub;
-    std::int64_t scrub_credit_bytes = 0;
+    std::vector<store::FileName> to_scrub;
+    std::uint64_t scrub_credit_bytes = 0;
     Clock::time_point next_pass;
     std::vector<Digest> to_reexamine;
     Clock::time_point next_reexamination;

@@ -70,6 +70,22 @@ TEST(DiskKeeperTest, AHungDiskDelaysNoOtherAndIsOutOfUseUntilItAnswers) {
   EXPECT_TRUE(store.Read(DigestOf("on a")));
 }
 
+TEST(DiskKeeperTest, TheScrubKeepsToItsPaceFromTheStart) {
+  store::ForgetfulFileSystem disks;
+  store::Store store({"a"}, "me", disks);
+  const Bytes run = Bytes::Own(std::string(17 << 20, 'x'));
+  const store::ShardName slice{1, pb::SHARD_KIND_SLICE, 1};
+  ASSERT_TRUE(store.Put(1, slice.Key(), DigestOf(run.view), run));
+  DiskKeeper keeper(store);
+  int ticks = 0;
+  for (; ticks < 3000 && store.Describe().scrubbed_bytes() == 0; ++ticks) {
+    keeper.Tick();
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  EXPECT_EQ(store.Describe().scrubbed_bytes(), run.view.size());
+  EXPECT_GE(ticks, 5);
+}
+
 TEST(DiskKeeperTest, ADiskWhoseSyncsHangIsOutOfUseUntilTheyReturn) {
   spdlog::set_level(spdlog::level::off);
   store::ForgetfulFileSystem disks;
