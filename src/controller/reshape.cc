@@ -66,8 +66,7 @@ bool ReshapeRing(pb::State& state, const Liveness& liveness) {
   return true;
 }
 
-// Even shares suit queries, so sizes count only from when some node is half full. A size is what
-// the node stores and has free, which wavers, so only a change of a fifth is noted.
+// Even shares suit queries, so sizes count only from when some node is half full.
 bool NoteSizes(pb::State& state, const Liveness& liveness) {
   std::map<std::pair<std::string, std::uint64_t>, std::uint32_t> owners;  // By host and device.
   std::map<pb::Node*, std::uint32_t> sizes;
@@ -93,9 +92,7 @@ bool NoteSizes(pb::State& state, const Liveness& liveness) {
   }
   if (!do_sizes_count || sizes.empty()) return false;
 
-  const auto differ = [](std::uint64_t a, std::uint64_t b) {
-    return 5 * (std::min(a, b) + 1) < 4 * std::max(a, b);
-  };
+  const auto differ = cluster::SizesDiffer;
   auto sorted = sizes | std::views::values | std::ranges::to<std::vector>();
   std::ranges::sort(sorted);
   const std::uint32_t usual = sorted[sorted.size() / 2];
@@ -108,6 +105,7 @@ bool NoteSizes(pb::State& state, const Liveness& liveness) {
     node.set_size_gib(is_usual ? usual : size->second);
     changed = true;
   }
+  if (changed) cluster::SeatBySize(state);
   return changed;
 }
 

@@ -42,17 +42,6 @@ std::optional<std::uint32_t> MostSlicesOfModel() {
   return std::bit_floor(std::clamp(most, 2U, kMostSlices));
 }
 
-// A window weighs as much as its smallest node. All weigh the same unless every size is known.
-std::vector<std::ptrdiff_t> WeightsOf(const pb::State& state, std::span<const Window> windows) {
-  absl::flat_hash_map<std::uint32_t, std::uint32_t> sizes;
-  for (const pb::Node& node : state.nodes()) sizes[node.id()] = node.size_gib();
-  std::vector<std::ptrdiff_t> weights;
-  for (const auto& [first, second, third] : windows)
-    weights.push_back(std::min({sizes.at(first), sizes.at(second), sizes.at(third)}));
-  if (std::ranges::contains(weights, 0)) std::ranges::fill(weights, 1);
-  return weights;
-}
-
 // Shares like shards between the ring's windows. Each gets its share by weight, rounded up or down.
 class Dealer {
  public:

@@ -4,6 +4,7 @@
 // These functions do no I/O, and give the same result for the same state.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -43,6 +44,17 @@ void ArrangeRing(pb::State& state, std::span<const std::uint32_t> members);
 // third. Every node is in three. No two share a label unless the three neighbours there do.
 using Window = std::array<std::uint32_t, 3>;
 std::vector<Window> WindowsOf(const pb::State& state);
+// A window weighs as much as its smallest node. All weigh the same unless every size is known.
+std::vector<std::ptrdiff_t> WeightsOf(const pb::State& state, std::span<const Window> windows);
+
+// A node's size is what it stores and has free, which wavers, so less than a fifth doesn't count.
+constexpr bool SizesDiffer(std::uint64_t a_gib, std::uint64_t b_gib) {
+  return 5 * (std::min(a_gib, b_gib) + 1) < 4 * std::max(a_gib, b_gib);
+}
+
+// Makes neighbours of nodes of one size, so that the large ones can be filled. It gives up no
+// spread over machines or racks, and does nothing unless the ring could then hold a tenth more.
+void SeatBySize(pb::State& state);
 
 // Gives each shard a window as homes, evenly, and so that few files must move. A
 // family's slices get the same ones: see families.h. Returns whether any changed.

@@ -35,6 +35,7 @@ struct Seat {
   std::uint32_t node = 0;
   std::size_t machine = 0;
   std::size_t rack = 0;
+  std::uint32_t size_gib = 0;  // 0 where sizes don't matter.
 };
 using Ring = std::vector<Seat>;
 
@@ -52,8 +53,18 @@ std::map<std::uint32_t, Seat> SeatsOf(const pb::State& state) {
   return seats;
 }
 
+std::map<std::uint32_t, Seat> SizedSeatsOf(const pb::State& state) {
+  std::map<std::uint32_t, Seat> seats = SeatsOf(state);
+  for (const pb::Node& node : state.nodes()) seats[node.id()].size_gib = node.size_gib();
+  return seats;
+}
+
+int Mismatch(const Seat& a, const Seat& b) { return SizesDiffer(a.size_gib, b.size_gib) ? 1 : 0; }
+
+// All the mismatches that a swap can change count for less than one shared rack.
 int Clash(const Seat& a, const Seat& b) {
-  return (a.machine == b.machine ? 8 : 0) + (a.rack == b.rack ? 1 : 0);
+  return (a.machine == b.machine ? 128 : 0) + (a.rack == b.rack ? 16 : 0) +
+         Mismatch(a, b);
 }
 
 // With the nodes that share a shard with the one at `at`.
@@ -63,6 +74,9 @@ int ClashAround(const Ring& ring, std::size_t at) {
        {std::size_t{1}, std::size_t{2}, ring.size() - 1, ring.size() - 2}) {
     clash += Clash(ring[at], ring[(at + step) % ring.size()]);
   }
+  // The nearest count twice, or no swap would improve a ring whose sizes alternate.
+  for (const std::size_t step : {std::size_t{1}, ring.size() - 1})
+    clash += Mismatch(ring[at], ring[(at + step) % ring.size()]);
   return clash;
 }
 
@@ -100,6 +114,7 @@ void Insert(Ring& ring, const Seat& seat) {
 
 // Swaps nodes for as long as that parts some that clash.
 void Untangle(Ring& ring) {
+  if (ring.size() <= 5) return;  // All are neighbours.
   for (bool improved = true; improved;) {
     improved = false;
     for (std::size_t a = 0; a < ring.size(); ++a) {
@@ -116,10 +131,15 @@ void Untangle(Ring& ring) {
   }
 }
 
+void Adopt(const Ring& ring, pb::State& state) {
+  state.clear_ring();
+  for (const Seat& seat : ring) state.add_ring(seat.node);
+}
+
 // Pairs of nodes trade their places as third homes. They are paired by id and not by place, so a
 // node that comes or goes changes only its own pair.
 void TradeThirdHomes(const pb::State& state, std::vector<Window>& windows) {
-  const auto seats = SeatsOf(state);
+  const auto seats = SizedSeatsOf(state);
   const auto suits = [&](const Window& window, std::uint32_t node) {
     const auto clash = [&](std::uint32_t third) {
       return Clash(seats.at(window[0]), seats.at(third)) +
@@ -231,9 +251,8 @@ void ArrangeRing(pb::State& state, std::span<const std::uint32_t> members) {
   } else {
     for (const Seat& seat : Interleave(std::move(newcomers))) Insert(ring, seat);
   }
-  if (ring.size() > 5) Untangle(ring);  // In a smaller ring, all are neighbours.
-  state.clear_ring();
-  for (const Seat& seat : ring) state.add_ring(seat.node);
+  Untangle(ring);
+  Adopt(ring, state);
 }
 
 std::vector<Window> WindowsOf(const pb::State& state) {
@@ -244,6 +263,30 @@ std::vector<Window> WindowsOf(const pb::State& state) {
   }
   if (state.nodes_size() >= kLeastNodesToTrade) TradeThirdHomes(state, windows);
   return windows;
+}
+
+std::vector<std::ptrdiff_t> WeightsOf(const pb::State& state, std::span<const Window> windows) {
+  absl::flat_hash_map<std::uint32_t, std::uint32_t> sizes;
+  for (const pb::Node& node : state.nodes()) sizes[node.id()] = node.size_gib();
+  std::vector<std::ptrdiff_t> weights;
+  for (const auto& [first, second, third] : windows)
+    weights.push_back(std::min({sizes.at(first), sizes.at(second), sizes.at(third)}));
+  if (std::ranges::contains(weights, 0)) std::ranges::fill(weights, 1);
+  return weights;
+}
+
+void SeatBySize(pb::State& state) {
+  const auto room = [&] {
+    return std::ranges::fold_left(WeightsOf(state, WindowsOf(state)), 0Z, std::plus());
+  };
+  const auto seats = SizedSeatsOf(state);
+  Ring sitting;
+  for (const std::uint32_t node : state.ring()) sitting.push_back(seats.at(node));
+  const std::ptrdiff_t room_before = room();
+  Ring sorted = sitting;
+  Untangle(sorted);
+  Adopt(sorted, state);
+  if (10 * room() < 11 * room_before) Adopt(sitting, state);
 }
 
 std::vector<std::uint32_t> ChooseWitnesses(const pb::State& state) {

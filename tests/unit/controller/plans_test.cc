@@ -394,15 +394,16 @@ TEST(Growth, NewNodesCauseLittleMoreThanTheirShareToBeCopied) {
   }
 }
 
-// Node 0 has `first_gib`, and the others about 1,000. Each stores `stored_gib`.
-bool ReportSizes(Watched& cluster, std::uint64_t first_gib, std::uint64_t stored_gib,
-                 bool share_a_disk = false) {
+// The `odd` nodes have `odd_gib`, and the others about 1,000. Each stores `stored_gib`.
+bool ReportSizes(Watched& cluster, std::uint64_t odd_gib, std::uint64_t stored_gib,
+                 bool share_a_disk = false, const std::set<std::uint32_t>& odd = {0}) {
   for (const pb::Node& node : cluster.state.nodes()) {
     pb::NodeStatus status;
     pb::DiskStatus& disk = *status.add_disks();
     disk.set_device(share_a_disk ? 1 : 1 + node.id());
     disk.set_bytes(stored_gib << 30);
-    disk.set_free_bytes(((node.id() == 0 ? first_gib : 1000 + node.id()) - stored_gib) << 30);
+    const std::uint64_t gib = odd.contains(node.id()) ? odd_gib : 1000 + (node.id() % 50);
+    disk.set_free_bytes((gib - stored_gib) << 30);
     cluster.liveness.OnHeartbeat(node.id(), status);
   }
   return Reshape(cluster.state, cluster.liveness);
@@ -426,6 +427,35 @@ TEST(Sizes, ASmallNodeKeepsAnEvenShareUntilItIsHalfFull) {
   EXPECT_FALSE(ReportSizes(cluster, 230, 40));
   EXPECT_TRUE(ReportSizes(cluster, 1008, 40));
   EXPECT_EQ(SlicesAt(cluster.state, 0), 24);
+}
+
+TEST(Sizes, ScatteredLargeNodesBecomeNeighboursAndTakeMore) {
+  for (const auto& [nodes, racks] : {std::pair{24U, 6U}, {60, 3}, {400, 10}}) {
+    SCOPED_TRACE(nodes);
+    Watched cluster(nodes, racks);
+    const auto large = cluster.state.ring() | std::views::stride(2) | std::ranges::to<std::set>();
+    ASSERT_TRUE(ReportSizes(cluster, 4000, 600, /*share_a_disk=*/false, large));
+    std::array<std::ptrdiff_t, 2> copies{};  // On the small nodes, and on the large.
+    for (const pb::Shard& shard : cluster::ShardsOf(cluster.state)) {
+      std::set<std::string> used;
+      for (const std::uint32_t home : shard.homes()) {
+        ++copies[large.count(home)];
+        used.insert(cluster::FindNode(cluster.state, NodeId{home})->rack());
+      }
+      ASSERT_EQ(used.size(), 3);
+    }
+    EXPECT_GT(copies[1], 2 * copies[0]);
+    while (!cluster.Move(1 << 30).empty()) ASSERT_GE(cluster.FewestCopies(), 3);
+    ReportSizes(cluster, 3900, 500, /*share_a_disk=*/false, large);
+    EXPECT_THAT(cluster.Move(1 << 30), testing::IsEmpty());
+  }
+}
+
+TEST(Sizes, TheRingStaysForASmallGain) {
+  Watched cluster(100);
+  const auto before = cluster.state.ring();
+  ASSERT_TRUE(ReportSizes(cluster, 2000, 600, /*share_a_disk=*/false, {0, 20, 40, 60}));
+  EXPECT_THAT(cluster.state.ring(), testing::ElementsAreArray(before));
 }
 
 TEST(Sizes, NodesOfAboutOneSizeFillWithNoMove) {
