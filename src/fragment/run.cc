@@ -13,6 +13,20 @@
 #include "fragment/stored_column.h"
 
 namespace shellcube::fragment {
+namespace {
+
+Run::LabelBounds BoundsOf(const Column& labels) {
+  Run::LabelBounds bounds;
+  for (const auto [label, is_null] : std::views::zip(labels.values, labels.nulls)) {
+    bounds.has_null |= is_null != 0;
+    if (is_null != 0) continue;
+    bounds.low = std::min(bounds.low, label);
+    bounds.high = std::max(bounds.high, label);
+  }
+  return bounds;
+}
+
+}  // namespace
 
 // All that a scan needs of a level but its rows, as one item of the cache.
 struct Run::HeldLevel {
@@ -29,6 +43,8 @@ struct Run::LevelSlots {
   std::size_t bytes = 0;      // About.
   std::size_t own_bytes = 0;  // More, with codes of its own.
   std::atomic<bool> is_shared = false;
+  std::atomic<bool> has_bounds = false;
+  LabelBounds bounds;
   std::once_flag first_use;  // Most levels of a wide table are never read.
   int dimension = 0;
   int depth = 0;
@@ -216,6 +232,8 @@ Result<std::shared_ptr<const Run::HeldLevel>> Run::HoldLevel(LevelSlots& slots) 
     std::call_once(slots.first_use, [&] {
       slots.kept.Resize(FragmentsOf(dimension).size());
       has_codes = slots.is_shared = shared.Add(members.labels, held->members);
+      slots.bounds = BoundsOf(members.labels);
+      slots.has_bounds = true;
     });
   }
   if (slots.is_shared) {
@@ -236,6 +254,12 @@ Result<std::shared_ptr<const Run::HeldLevel>> Run::HoldLevel(LevelSlots& slots) 
   view.members = held->members;
   view.zones = held->zones;
   return held;
+}
+
+std::optional<Run::LabelBounds> Run::KnownBounds(ColumnId column) const {
+  const auto found = levels_.find(column);
+  if (found == levels_.end() || !found->second->has_bounds) return std::nullopt;
+  return found->second->bounds;
 }
 
 std::size_t Run::LevelBytes(ColumnId column) const {

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <limits>
 #include <memory>
 #include <optional>
 #include <span>
@@ -76,6 +77,14 @@ class Run {
   // The number of each row's entity. Requires: it has entities.
   [[nodiscard]] Result<std::vector<std::uint32_t>> DecodeNumbers(
       std::span<const std::uint32_t> ascending = {}) const;
+
+  // Of a level's labels. It reads nothing, and gives nothing until the level has been viewed.
+  struct LabelBounds {
+    std::int64_t low = std::numeric_limits<std::int64_t>::max();
+    std::int64_t high = std::numeric_limits<std::int64_t>::min();
+    bool has_null = false;
+  };
+  [[nodiscard]] std::optional<LabelBounds> KnownBounds(ColumnId column) const;
 
   // About what a level's view holds, or 0 if it has no such level.
   [[nodiscard]] std::size_t LevelBytes(ColumnId column) const;

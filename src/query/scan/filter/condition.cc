@@ -50,9 +50,27 @@ std::shared_ptr<const CodeSet> Condition::CodesOf(const fragment::LevelView& lev
   return codes;
 }
 
+bool Condition::RulesOut(const fragment::Run& run) const {
+  if (kind == Kind::kAnd) {
+    return std::ranges::any_of(parts, [&](const Condition& part) { return part.RulesOut(run); });
+  }
+  if (kind != Kind::kColumnInSet) return false;
+  const auto labels = run.KnownBounds(static_cast<ColumnId>(expr->args(0).value()));
+  if (!labels || (labels->has_null && expr->set().has_null())) return false;
+  const auto& ends = expr->set().bounds();
+  const auto next = std::ranges::lower_bound(ends, labels->low);
+  return next == ends.end() || ((next - ends.begin()) % 2 == 0 && *next > labels->high);
+}
+
 Filter::Filter(const Condition& condition, Source& source)
     : condition_(&condition), source_(&source) {
-  if (condition.expr != nullptr) parts_.resize(source.pieces().back().part + 1);
+  if (condition.expr == nullptr) return;
+  parts_.resize(source.pieces().back().part + 1);
+  is_ruled_out_.resize(parts_.size());
+  for (std::size_t part = 0; part < parts_.size() && !source.is_of_entities; ++part) {
+    const fragment::Run* run = source.entities.slice.parts()[part].run.get();
+    is_ruled_out_[part] = run != nullptr && condition.RulesOut(*run);
+  }
 }
 
 Filter::Filter(Filter&&) noexcept = default;
@@ -68,7 +86,8 @@ const RunFilter& Filter::For(std::size_t part) const {
 }
 
 bool Filter::Skips(Piece piece) const {
-  return !parts_.empty() && For(piece.part).On(piece.fragment) == Verdict::kNone;
+  if (parts_.empty()) return false;
+  return is_ruled_out_[piece.part] || For(piece.part).On(piece.fragment) == Verdict::kNone;
 }
 
 Status Filter::Apply(const Block& block, Word* mask) const {

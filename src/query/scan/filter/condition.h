@@ -26,6 +26,10 @@ struct Condition {
   // Of a kColumnInSet. They are found once for all the runs that share a codebook.
   [[nodiscard]] std::shared_ptr<const CodeSet> CodesOf(const fragment::LevelView& level) const;
 
+  // Whether the bounds of its labels show that none of the run's rows passes. Most of an old
+  // table's runs are so for recent dates, and this is far cheaper than judging their zones.
+  [[nodiscard]] bool RulesOut(const fragment::Run& run) const;
+
   const pb::Expr* expr;
   Kind kind = Kind::kAnd;
   std::vector<Condition> parts;
@@ -60,6 +64,7 @@ class Filter {
 
   const Condition* condition_;
   Source* source_;
+  std::vector<bool> is_ruled_out_;                         // Of each part.
   mutable std::vector<std::unique_ptr<RunFilter>> parts_;  // Each is made when it is first needed.
 };
 
