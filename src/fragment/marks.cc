@@ -1,10 +1,10 @@
 #include "fragment/marks.h"
 
 #include <algorithm>
-#include <map>
+#include <numeric>
 #include <ranges>
+#include <set>
 
-#include "fragment/members.h"
 #include "fragment/run_columns.h"
 
 namespace shellcube::fragment {
@@ -17,11 +17,21 @@ bool Passes(const pb::Mark::Test& test, Value value) {
   return next != ends.end() && (*next == *value || (next - ends.begin()) % 2 == 1);
 }
 
-Result<Column> KeyColumnOf(const Run& run, const pb::Mark::Keys& keys, std::uint32_t id) {
-  Column column = SC_TRY(ColumnOf(run, ColumnId{id}));
+Result<Column> KeyColumnOf(const Run& run, const pb::Mark::Keys& keys, std::uint32_t id,
+                           const RowNumbers& rows) {
+  Column column = SC_TRY(ColumnOf(run, ColumnId{id}, rows));
   if (std::ranges::contains(keys.doubles(), id))
     std::ranges::replace(column.values, EncodeDouble(-0.0), 0);
   return column;
+}
+
+// `values` has one for each of `rows`.
+void KeepWhere(RowNumbers& rows, const auto& values, auto passes) {
+  std::size_t kept = 0;
+  for (std::size_t at = 0; at < rows.size(); ++at) {
+    if (passes(values[at])) rows[kept++] = rows[at];
+  }
+  rows.resize(kept);
 }
 
 // One run, of which it reads the batches only once.
@@ -30,30 +40,48 @@ class Matcher {
   explicit Matcher(const Run& run) : run_(run) {}
 
   Result<RowNumbers> RowsOfBatches(std::int64_t first, std::int64_t last) {
-    if (batches_.size() == 0) {
-      batches_ = SC_TRY(ColumnOf(run_, kBatchColumn));
-      if (std::ranges::contains(batches_.nulls, 1))
-        return Fail(code::kCorrupt, "a run's row has no batch");
-      span_ = std::ranges::minmax(batches_.values);
-    }
     RowNumbers rows;
-    if (first > span_.max || last < span_.min) return rows;
-    for (std::uint32_t row = 0; row < batches_.size(); ++row) {
-      if (batches_.values[row] >= first && batches_.values[row] <= last) rows.push_back(row);
-    }
+    const Verdict verdict = JudgeBatches(first, last);
+    if (verdict == Verdict::kNone) return rows;
+    rows.resize(run_.rows());
+    std::ranges::iota(rows, 0U);
+    if (verdict == Verdict::kAll) return rows;
+    if (batches_.size() == 0) batches_ = SC_TRY(BatchesOf(rows));
+    std::erase_if(rows, [&](std::uint32_t row) {
+      return batches_.values[row] < first || batches_.values[row] > last;
+    });
     return rows;
   }
 
-  Result<RowNumbers> RowsOf(const absl::flat_hash_set<std::int64_t>& entities) {
-    const auto is_marked = [&](Value id) { return id && entities.contains(*id); };
+  // It reads only their tiles.
+  Result<RowNumbers> RowsOfEntities(absl::FunctionRef<bool(Value)> is_wanted) {
+    const RunEntities listed = SC_TRY(run_.Entities());
     RowNumbers rows;
-    if (entities.empty() || SC_TRY(Judge(kEntityColumn, is_marked)) == Verdict::kNone) return rows;
-    const Column ids = SC_TRY(ColumnOf(run_, kEntityColumn));
-    bool is_in = false;
-    for (std::uint32_t row = 0; row < ids.size(); ++row) {
-      if (row == 0 || ids.values[row] != ids.values[row - 1]) is_in = is_marked(ids[row]);
-      if (is_in) rows.push_back(row);
+    if (std::ranges::none_of(listed.ids, is_wanted)) return rows;
+    if (run_.is_old()) {
+      rows.resize(run_.rows());
+      std::ranges::iota(rows, 0U);
+      KeepWhere(rows, SC_TRY(run_.DecodeEntities()), is_wanted);
+      return rows;
     }
+    const std::size_t tiles = run_.fragments()[0].tile_ends.size();
+    std::vector<std::uint8_t> wanted_numbers(tiles * kTileEntities);
+    std::set<std::size_t> wanted_tiles;
+    for (const auto [id, number] : std::views::zip(listed.ids, listed.numbers)) {
+      if (!is_wanted(id)) continue;
+      wanted_numbers[number] = 1;
+      wanted_tiles.insert(number / kTileEntities);
+    }
+    for (const Fragment& fragment : run_.fragments()) {
+      for (const std::size_t tile : wanted_tiles) {
+        const std::uint32_t begin = tile == 0 ? 0 : fragment.tile_ends[tile - 1];
+        const std::uint32_t count = fragment.tile_ends[tile] - begin;
+        rows.resize(rows.size() + count);
+        std::ranges::iota(std::span(rows).last(count), fragment.first_row + begin);
+      }
+    }
+    KeepWhere(rows, SC_TRY(run_.DecodeNumbers(rows)),
+              [&](std::uint32_t number) { return wanted_numbers[number] != 0; });
     return rows;
   }
 
@@ -71,22 +99,50 @@ class Matcher {
       if (SC_TRY(Judge(ColumnId{id}, is_of_a_key)) == Verdict::kNone) return RowNumbers();
     }
 
-    RowNumbers rows = SC_TRY(RowsOfBatches(mark.first_batch(), mark.last_batch()));
+    RowNumbers rows = SC_TRY(Candidates(mark, keys));
     for (const pb::Mark::Test* test : undecided) {
       if (rows.empty()) break;
-      const Column values = SC_TRY(ColumnOf(run_, ColumnId{test->column()}));
-      std::erase_if(rows, [&](std::uint32_t row) { return !Passes(*test, values[row]); });
+      KeepWhere(rows, SC_TRY(ColumnOf(run_, ColumnId{test->column()}, rows)),
+                [&](Value value) { return Passes(*test, value); });
     }
     std::vector<std::uint32_t> prefixes(mark.has_keys() ? rows.size() : 0);
     for (const auto [place, id] : std::views::enumerate(mark.keys().columns())) {
       if (rows.empty()) break;
-      keys.Narrow(place, SC_TRY(KeyColumnOf(run_, mark.keys(), id)), rows, prefixes);
+      keys.Narrow(place, SC_TRY(KeyColumnOf(run_, mark.keys(), id, rows)), rows, prefixes);
     }
     return rows;
   }
 
  private:
   enum class Verdict : std::uint8_t { kNone, kSome, kAll };
+
+  [[nodiscard]] Verdict JudgeBatches(std::int64_t first, std::int64_t last) const {
+    const pb::RunMeasure* stored = run_.MeasureOf(kBatchColumn);
+    if (run_.is_old() || stored == nullptr || stored->has_nulls()) return Verdict::kSome;
+    if (first > stored->high() || last < stored->low()) return Verdict::kNone;
+    return first <= stored->low() && stored->high() <= last ? Verdict::kAll : Verdict::kSome;
+  }
+
+  [[nodiscard]] Result<Column> BatchesOf(const RowNumbers& rows) const {
+    Column batches = SC_TRY(ColumnOf(run_, kBatchColumn, rows));
+    if (std::ranges::contains(batches.nulls, 1))
+      return Fail(code::kCorrupt, "a run's row has no batch");
+    return batches;
+  }
+
+  // The rows of the mark's batches, less those of entities that none of its keys names.
+  Result<RowNumbers> Candidates(const pb::Mark& mark, const KeySet& keys) {
+    const auto& columns = mark.keys().columns();
+    if (columns.empty() || ColumnId{columns[0]} != kEntityColumn) {
+      return RowsOfBatches(mark.first_batch(), mark.last_batch());
+    }
+    RowNumbers rows = SC_TRY(RowsOfEntities([&](Value id) { return keys.Has(0, id); }));
+    if (rows.empty()) return rows;
+    KeepWhere(rows, SC_TRY(BatchesOf(rows)).values, [&](std::int64_t batch) {
+      return batch >= mark.first_batch() && batch <= mark.last_batch();
+    });
+    return rows;
+  }
 
   Result<Verdict> Judge(ColumnId id, absl::FunctionRef<bool(Value)> passes) {
     const std::optional<Column> values = SC_TRY(ValuesOf(run_, id));
@@ -99,7 +155,6 @@ class Matcher {
 
   const Run& run_;
   Column batches_;
-  std::ranges::minmax_result<std::int64_t> span_{};
 };
 
 }  // namespace
@@ -108,7 +163,7 @@ Result<Keys> KeysOf(const Run& run, const pb::Mark::Keys& keys, const RowNumbers
   Keys values(keys.columns_size());
   if (rows.empty()) return values;
   for (auto [id, taken] : std::views::zip(keys.columns(), values)) {
-    TakeRows(SC_TRY(KeyColumnOf(run, keys, id)), rows, taken);
+    taken = SC_TRY(KeyColumnOf(run, keys, id, rows));
   }
   return values;
 }
@@ -140,7 +195,7 @@ void KeySet::Narrow(std::size_t column, const Column& values, RowNumbers& rows,
   auto found = longer.end();
   for (std::size_t at = 0; at < rows.size(); ++at) {
     // Neighbours often have the same entity, or the same date.
-    if (const std::pair key(prefixes[at], values[rows[at]]); key != last) {
+    if (const std::pair key(prefixes[at], values[at]); key != last) {
       found = longer.find(key);
       last = key;
     }
@@ -183,7 +238,9 @@ void Marks::AddKeys(std::span<const Keys> of_each_mark) {
 
 Result<RowNumbers> Marks::In(const Run& run) const {
   Matcher matcher(run);
-  RowNumbers rows = SC_TRY(matcher.RowsOf(entities_));
+  const auto is_marked = [&](Value id) { return id && entities_.contains(*id); };
+  RowNumbers rows;
+  if (!entities_.empty()) rows = SC_TRY(matcher.RowsOfEntities(is_marked));
   for (const auto& [mark, keys] : std::views::zip(marks_.marks(), keys_)) {
     if (rows.size() == run.rows()) break;
     const RowNumbers more = SC_TRY(matcher.RowsOf(mark, keys));

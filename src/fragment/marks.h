@@ -33,7 +33,7 @@ class KeySet {
     return values_[column].contains(value);
   }
   // Keeps the rows whose key so far, which `prefixes` numbers, goes on with their value.
-  // For the first column, `prefixes` are all 0.
+  // `values` has one for each of `rows`. For the first column, `prefixes` are all 0.
   void Narrow(std::size_t column, const Column& values, RowNumbers& rows,
               std::vector<std::uint32_t>& prefixes) const;
 

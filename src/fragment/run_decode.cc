@@ -191,18 +191,20 @@ Result<MeasureFacts> Run::DecodeMeasure(const pb::RunMeasure& measure, Rows some
   return facts;
 }
 
-Result<Column> ColumnOf(const Run& run, ColumnId id) {
+Result<Column> ColumnOf(const Run& run, ColumnId id, Rows some) {
+  if (some.size() == run.rows()) some = {};
   if (const pb::RunMeasure* measure = run.MeasureOf(id))
-    return SC_TRY(run.DecodeMeasure(*measure)).column;
+    return SC_TRY(run.DecodeMeasure(*measure, some)).column;
   Column column;
   if (const pb::RunDimension* dimension = run.DimensionOf(id)) {
-    const DimensionFacts facts = SC_TRY(run.DecodeDimension(*dimension));
+    const DimensionFacts facts = SC_TRY(run.DecodeDimension(*dimension, some));
     TakeRows(facts.paths[std::ranges::find(facts.levels, id) - facts.levels.begin()], facts.members,
              column);
     return column;
   }
-  if (id != kEntityColumn || !run.directory().has_entities()) return Nulls(run.rows());
-  const std::vector<std::int64_t> ids = SC_TRY(run.DecodeEntities());
+  if (id != kEntityColumn || !run.directory().has_entities())
+    return Nulls(some.empty() ? run.rows() : some.size());
+  const std::vector<std::int64_t> ids = SC_TRY(run.DecodeEntities(some));
   column.values.assign(ids.begin(), ids.end());
   column.nulls.resize(ids.size());
   return column;

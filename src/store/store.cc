@@ -274,13 +274,13 @@ Status Store::OnDisk(std::size_t disk, std::function<Status()> work) {
   return impl_->disks[disk]->tether().Await(std::move(work));
 }
 
-Status Store::Skim(const pb::File& named, const std::function<Status(Bytes)>& read) {
+Status Store::Skim(const pb::File& named, Pages pages, const std::function<Status(Bytes)>& read) {
   const Digest digest = DigestOf(named);
   return impl_->OnHolder(digest, [&](std::size_t number) {
     Disk* disk = impl_->disks[number].get();
     return disk->tether().Await([=, impl = impl_.get()]() -> Status {
       const OpenFile file{.mapping = SC_TRY(disk->Map(digest)), .disk = number};
-      Advise(file, MADV_RANDOM);
+      if (pages == Pages::kOnlyTouched) Advise(file, MADV_RANDOM);
       SC_TRY(impl->Identify(named, file));
       SC_TRY(read(file.bytes()));
       return file.intact() ? Status() : Damaged(digest);

@@ -30,6 +30,9 @@ struct OpenFile {
   [[nodiscard]] bool intact() const { return mapping->intact(); }
 };
 
+// Which of a mapped file's pages the disk reads.
+enum class Pages : std::uint8_t { kOnlyTouched, kWithReadAhead };
+
 // Thread-safety: all methods, from any thread. Those that touch a disk say so. Whoever verifies,
 // reads, writes or cleans stops waiting for a disk when it is given up.
 class Store {
@@ -60,9 +63,9 @@ class Store {
   // Requires: `work` owns what it uses, as for a Tether.
   Status OnDisk(std::size_t disk, std::function<Status()> work);
 
-  // Gives `read` a file as OpenIdentified does, but the disk reads only the pages that it touches.
+  // Gives `read` a file as OpenIdentified does.
   // It fails unless the file stayed intact. Requires: `read` owns what it uses, as for a Tether.
-  Status Skim(const pb::File& named, const std::function<Status(Bytes)>& read);
+  Status Skim(const pb::File& named, Pages pages, const std::function<Status(Bytes)>& read);
 
   // A copy of up to `bytes`, which is not verified.
   Result<Bytes> ReadPart(const Digest& digest, std::uint64_t offset, std::uint64_t bytes);

@@ -63,8 +63,7 @@ int Mismatch(const Seat& a, const Seat& b) { return SizesDiffer(a.size_gib, b.si
 
 // All the mismatches that a swap can change count for less than one shared rack.
 int Clash(const Seat& a, const Seat& b) {
-  return (a.machine == b.machine ? 128 : 0) + (a.rack == b.rack ? 16 : 0) +
-         Mismatch(a, b);
+  return (a.machine == b.machine ? 128 : 0) + (a.rack == b.rack ? 16 : 0) + Mismatch(a, b);
 }
 
 // With the nodes that share a shard with the one at `at`.

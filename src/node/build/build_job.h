@@ -58,7 +58,8 @@ class BuildJob {
   // What `read` finds in a few sections of a run. The rest stays on the disk, unless this node has
   // no sound copy. Requires: `read` owns what it uses, since a disk that hangs may keep it.
   template <class T>
-  Result<T> Skim(const pb::File& file, const std::function<Result<T>(const fragment::Run&)>& read) {
+  Result<T> Skim(const pb::File& file, const std::function<Result<T>(const fragment::Run&)>& read,
+                 store::Pages pages = store::Pages::kOnlyTouched) {
     const auto open_and_read = [read](Bytes bytes) -> Result<T> {
       const auto run = SC_TRY(fragment::Run::Open(std::move(bytes)));
       return read(*run);
@@ -68,7 +69,7 @@ class BuildJob {
       *found = SC_TRY(open_and_read(std::move(bytes)));
       return {};
     };
-    if (resources_.store.Skim(file, keep)) return std::move(*found);
+    if (resources_.store.Skim(file, pages, keep)) return std::move(*found);
     return open_and_read(SC_TRY(Fetch(file)));
   }
 

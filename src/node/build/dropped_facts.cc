@@ -25,8 +25,7 @@ struct Found {
 
 Result<Found> Describe(const RowNumbers& rows, const pb::Mark::Keys& keys,
                        const fragment::Run& run) {
-  Column batches;
-  fragment::TakeRows(SC_TRY(fragment::ColumnOf(run, kBatchColumn)), rows, batches);
+  const Column batches = SC_TRY(fragment::ColumnOf(run, kBatchColumn, rows));
   Found found{.keys = SC_TRY(fragment::KeysOf(run, keys, rows))};
   found.tally.set_facts(rows.size());
   found.tally.set_first_batch(static_cast<std::int32_t>(std::ranges::min(batches.values)));

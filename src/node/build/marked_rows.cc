@@ -8,6 +8,18 @@
 #include "fragment/run.h"
 
 namespace shellcube::node {
+namespace {
+
+// For so few of a run's rows, copying and hashing all of it would cost more than decoding them.
+constexpr std::uint64_t kRowsForOneSkimmed = 64;
+
+Result<fragment::Facts> Decode(std::uint64_t expected_rows, std::span<const std::uint32_t> some,
+                               std::size_t threads, const fragment::Run& run) {
+  if (run.rows() != expected_rows) return Fail(code::kCorrupt, "a run lacks the rows expected");
+  return run.Decode(threads, some);
+}
+
+}  // namespace
 
 struct MarkedRows::Keyed {
   std::vector<const pb::File*> runs;
@@ -75,15 +87,22 @@ Status DecodeInParts(BuildJob& job, const pb::File& run, std::span<const std::ui
                      std::size_t part_rows, std::size_t threads,
                      absl::FunctionRef<Status(fragment::Facts)> use) {
   if (rows.empty()) return {};
+  const auto hand_on = [&](fragment::Facts facts) {
+    std::vector<fragment::Facts> part;
+    part.push_back(std::move(facts));
+    return use(
+        fragment::ConcatenateAndFree(job.request().plan().schema(), std::move(part), threads));
+  };
+  if (rows.size() <= std::min(part_rows, run.rows() / kRowsForOneSkimmed)) {
+    const auto decode = std::bind_front(Decode, run.rows(), std::ranges::to<RowNumbers>(rows), 1);
+    return hand_on(SC_TRY(job.Skim<fragment::Facts>(run, decode, store::Pages::kWithReadAhead)));
+  }
   const auto opened = SC_TRY(fragment::Run::Open(SC_TRY(job.Fetch(run))));
-  if (opened->rows() != run.rows()) return Fail(code::kCorrupt, "a run lacks the rows expected");
   for (const auto some : rows | std::views::chunk(static_cast<std::ptrdiff_t>(part_rows))) {
     SC_TRY(job.Continue());
-    std::vector<fragment::Facts> part;
     // Each thread holds a whole dimension, which only a run that fits in memory allows.
-    part.push_back(SC_TRY(opened->Decode(part_rows < run.rows() ? 1 : threads, some)));
     SC_TRY(
-        use(fragment::ConcatenateAndFree(job.request().plan().schema(), std::move(part), threads)));
+        hand_on(SC_TRY(Decode(run.rows(), some, part_rows < run.rows() ? 1 : threads, *opened))));
   }
   return {};
 }
