@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "base/cache_limit.h"
 #include "fragment/every_target.h"
 #include "fragment/random_facts.h"
@@ -114,6 +116,32 @@ Result<Answer> AnswerOf(const pb::Cuboid& request, const Sample& sample) {
     parts.push_back(SC_TRY(DecodePartial(lowered.cuboid, sent)));
   }
   return Finish(lowered, Merge(lowered.cuboid, std::move(parts)));
+}
+
+TEST(Scanner, CountsPeopleBesideAFragmentThatIsWhollyRemoved) {
+  RandomTable table(1);
+  ASSERT_TRUE(table.schema.has_entity());
+  for (const auto& dimension : table.schema.dimensions())
+    table.layout.add_fragment_by(dimension.name());
+  const auto made = table.Make(80'000, 1000);
+  const auto facts = fragment::Concatenate(table.schema, {&made, 1});
+  const auto run =
+      fragment::Run::Open(Bytes::Own(BuildRun(table.schema, table.layout, facts))).value();
+  const fragment::Fragment gone = std::ranges::min(run->fragments(), {}, &fragment::Fragment::rows);
+  ASSERT_LT(gone.rows, 20'000);
+  const auto bits = std::make_shared<std::vector<fragment::Word>>(fragment::WordsFor(run->rows()));
+  for (std::size_t row = 0; row < gone.rows; ++row)
+    fragment::SetBit(bits->data(), gone.first_row + row);
+  const std::array<RemovedRows, 1> removed = {bits};
+  const std::array slices = {Slice::Open({run}, SliceId{1}, nullptr, removed).value()};
+  std::vector<std::int64_t> left = run->DecodeEntities().value();
+  left.erase(left.begin() + gone.first_row, left.begin() + gone.first_row + gone.rows);
+
+  pb::Cuboid people;
+  people.add_sets()->add_aggregates(0);
+  people.add_aggregates()->set_function(Aggregate::COUNT_ENTITIES);
+  const Partial found = ScanAll(people, slices, 1 << 30).value();
+  EXPECT_EQ(found.tables[0].aggregates[0].column.values[0], std::ranges::to<std::set>(left).size());
 }
 
 using ScannerTest = testing::EveryTarget;

@@ -112,8 +112,11 @@ Status Filter::Apply(const Block& block, Word* mask) const {
 Result<std::size_t> Filter::Narrow(std::uint32_t piece, std::span<std::uint32_t> numbers,
                                    std::uint32_t* tiles, Word* masks) const {
   Strip strip{.piece = piece, .end = static_cast<std::uint32_t>(numbers.size())};
-  if (parts_.empty()) return strip.end;
   const auto [part, fragment] = source_->pieces()[piece];
+  if (!source_->is_of_entities && source_->entities.slice.parts()[part].removed) {
+    strip.end = DropEmptyWords(numbers.data(), tiles, masks, strip.end);
+  }
+  if (parts_.empty()) return strip.end;
   for (const RunFilter& conjunct : For(part).Conjuncts()) {
     if (strip.end == 0) break;
     if (conjunct.On(fragment) == Verdict::kAll) continue;
