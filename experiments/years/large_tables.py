@@ -2,8 +2,8 @@
 
 Usage: PYTHONPATH=tests python large_tables.py FOLDER {many-facts,long-histories} [BATCHES]
 
-Each batch repeats one file under many values of a partition folder, so DuckDB can answer from one
-copy. `copies` in a statement is their number for DuckDB, and 1 for Shellcube.
+All files have the same rows, so DuckDB can answer from one of them. `copies` in a statement is
+their number for DuckDB, and 1 for Shellcube.
 """
 
 import os
@@ -65,12 +65,15 @@ def fill(cluster, folder, rows, files, batches, people):
         f"// {people})::bigint id, (hash(n, 2) % 4000 = 0)::int site, "
         f'2 - (hash(n, 3) % 4000 = 0)::int "cost" FROM range({rows}) t(n)'
     )
-    duckdb.table("visits").write_parquet(str(path))
+    duckdb.sql(f"COPY (FROM visits ORDER BY id) TO '{path}' (KV_METADATA {{copy: 'NUMBERED'}})")
     cluster.create(SCHEMA)
     for batch in range(batches):
-        for day in range(batch * files, (batch + 1) * files):
-            (folder / f"batch/day={day}").mkdir(parents=True)
-            (folder / f"batch/day={day}/facts.parquet").hardlink_to(path)
+        (day := folder / f"batch/day={batch}").mkdir(parents=True)
+        for copy in range(batch * files, (batch + 1) * files):
+            # A load refuses a file that it has had.
+            (day / f"{copy}.parquet").write_bytes(
+                path.read_bytes().replace(b"NUMBERED", b"%8d" % copy)
+            )
         began = time.monotonic()
         cluster.run("load", "--table", "visits", "--batch", batch, folder / "batch", timeout=3600)
         print(f"{time.monotonic() - began:.0f} s: {cluster.status()['tables']}", flush=True)
