@@ -10,6 +10,7 @@
 
 #include "cluster/transfer/cuboid_rounds.h"
 #include "cluster/transfer/optimize.h"
+#include "cluster/transfer/relayout.h"
 #include "cluster/transfer/shape_logs.h"
 #include "cluster/waiting.h"
 
@@ -21,7 +22,7 @@ using Clock = std::chrono::steady_clock;
 // A choice reads a few runs and takes some seconds of one core. SHELLCUBE_LEARN_EVERY_S
 // shortens the wait for tests. A site has `shellcube optimize` for that.
 constexpr int kBetweenLooksS = 600;
-// A log that has changed by less would give the same choice.
+// A log or a table that has changed by less would give the same choice.
 constexpr double kLeastNews = 0.1;
 // A round's commit waits for a load that replaces a batch.
 constexpr std::chrono::minutes kLockPatience{30};
@@ -47,6 +48,7 @@ cluster::ChangeOptions OptionsFor(const View& view, std::string_view work, const
 // What the last choice for a table was made from.
 struct Basis {
   double requests = 0;
+  double facts = 0;  // A larger table can afford to count people for fewer cuboids.
   int cuboids = 0;
 };
 
@@ -60,7 +62,9 @@ Status Learn(cluster::Cluster& cluster, const cluster::Config& config, const Vie
   const auto is_listed = [&](std::uint32_t id) {
     return std::ranges::contains(table.layout().learned(), id, &pb::LearnedCuboid::id);
   };
+  const auto facts = static_cast<double>(cluster::RowsOf(table));
   if (std::abs(requests - basis.requests) <= kLeastNews * requests &&
+      std::abs(facts - basis.facts) <= kLeastNews * facts &&
       table.layout().learned_size() == basis.cuboids &&
       std::ranges::none_of(shapes.lacking(), is_listed)) {
     return {};
@@ -76,7 +80,7 @@ Status Learn(cluster::Cluster& cluster, const cluster::Config& config, const Vie
                                    }};
   cluster::OptimizeProgress progress;
   const auto done = SC_TRY(cluster::Optimize(cluster, options, shapes, progress));
-  basis = {.requests = requests, .cuboids = done.layout.learned_size()};
+  basis = {.requests = requests, .facts = facts, .cuboids = done.layout.learned_size()};
   return {};
 }
 
