@@ -6,6 +6,7 @@
 #include <format>
 #include <ranges>
 
+#include "base/array_heap.h"
 #include "base/checked_copy.h"
 #include "base/paging.h"
 #include "fragment/packed.h"
@@ -257,9 +258,9 @@ void StoredColumn::Match(std::size_t fragment, std::size_t block, const NumberSe
   MatchBlock(Load(fragment, block, checked), set, out);
 }
 
-std::shared_ptr<const char> StoredColumn::UnpackWhole(std::size_t fragment) const {
+std::shared_ptr<const char> StoredColumn::UnpackWhole(std::size_t fragment,
+                                                      std::shared_ptr<char> array) const {
   for (const Stream& stream : streams_) WillRead(stream.Of(fragment));
-  const std::shared_ptr<char> array = MakeArray(ArrayBytes(fragments_[fragment].rows, width_));
   for (std::size_t block = 0; block < BlocksOf(fragment); ++block) {
     Unpack(fragment, block, ~Word{0}, array.get() + (block * kBlockRows * width_));
   }
@@ -311,19 +312,20 @@ BlockReader StoredColumn::Open(std::size_t fragment) const {
   reader.width_ = width_;
   reader.column_ = this;
   reader.fragment_ = fragment;
+  const std::size_t bytes = ArrayBytes(fragments_[fragment].rows, width_);
   if (kept_ != nullptr) {
     const cache::AnySlot& slot = kept_->slot(fragment);
-    const std::size_t bytes = ArrayBytes(fragments_[fragment].rows, width_);
     const bool is_first_use = slot.worth() == cache::Worth();
     Credit(fragment, 1);
     if (!is_first_use && !slot.is_full() && slot.MakeRoom(bytes)) {
       const Work::Outside shared;
-      kept_->Put(fragment, reader.whole_ = UnpackWhole(fragment), bytes);
+      reader.whole_ = UnpackWhole(fragment, ArrayHeap::OfProcess().Make(bytes));
+      kept_->Put(fragment, reader.whole_, bytes);
     }
   }
   if (reader.whole_) return reader;
   if (is_by_entity_) {
-    reader.whole_ = UnpackWhole(fragment);
+    reader.whole_ = UnpackWhole(fragment, MakeArray(bytes));
   } else {
     Announce(fragment);
   }

@@ -96,7 +96,8 @@ class StoredColumn {
   [[nodiscard]] std::size_t StoredBytes(std::size_t fragment) const;
   PackedBlock Load(std::size_t fragment, std::size_t block, CheckedBlock& checked) const;
   Word Unpack(std::size_t fragment, std::size_t block, Word words, void* out) const;
-  [[nodiscard]] std::shared_ptr<const char> UnpackWhole(std::size_t fragment) const;
+  [[nodiscard]] std::shared_ptr<const char> UnpackWhole(std::size_t fragment,
+                                                        std::shared_ptr<char> array) const;
 
   const char* file_ = nullptr;
   std::span<const Fragment> fragments_;
