@@ -85,6 +85,11 @@ def test_they_take_no_probe(facts):
     assert ("Requests: 1",) in [(line.strip(),) for (line,) in facts.query(sql)]
 
 
+def test_a_long_look_up_is_not_repeated_past_what_a_request_holds(facts):
+    value = "ln(nullif(b / nullif(cbrt(a)::numeric, 0), 0))"
+    rows_alike(facts, f"SELECT stddev({value})::text FROM numbers")
+
+
 @pytest.mark.parametrize(
     "value",
     ["ln(abs(c))", "sqrt(c)", "power(c, 0.5)", "power(c, -2)", "ln(a) / c", "ln(a)::numeric(2, 1)"],

@@ -122,6 +122,7 @@ const pb::RunReply* Predict(const Snapshot& snapshot, const Request& request) {
   ForEachBatch(compiler, request, [&](const Batch& batch) {
     if (compiler.blocked()) return false;
     const Outcome outcome = compiler.Send(*batch.cuboid, /*plan_only=*/true);
+    if (compiler.retry()) return false;
     RaiseAnyFailure(*outcome.reply);
     report = &outcome.reply->run();
     return false;

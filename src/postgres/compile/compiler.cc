@@ -8,6 +8,7 @@ namespace shellcube::postgres {
 namespace {
 
 constexpr std::string_view kDataErrors = "22";  // Their class of SQLSTATE.
+constexpr std::size_t kMostEntryBytes = 24;     // In a message, with some to spare for the terms.
 
 }  // namespace
 
@@ -91,6 +92,12 @@ void Compiler::RestoreEntityNumbers() {
 }
 
 Outcome Compiler::Send(pb::Cuboid& cuboid, bool plan_only) {
+  if (has_long_numerics_ && !IsWithinLimits(cuboid, kMaxRequestBytes / kMostEntryBytes)) {
+    retry_.emplace(options_).probes_long_numerics = true;
+    auto& unsent = NewMessage<pb::BackendReply>(arena_);
+    unsent.mutable_failure()->set_sqlstate(code::kLimit);
+    return {.reply = &unsent};
+  }
   CheckSendable(cuboid);
   AddEntityAggregates(cuboid);
   if (largest_probed_ != nullptr && cuboid.ByteSizeLong() > kMaxRequestBytes)

@@ -47,6 +47,8 @@ struct CompileOptions {
   bool guards_errors = false;
   // Takes ways that are mostly slower than a probe, since one has found too many values.
   bool is_patient = false;
+  // Counts every LongNumeric among those, since their look-ups made a request too large.
+  bool probes_long_numerics = false;
   // Spends aggregates on telling -0 from 0. Without it, see Batch::MayMisplaceZero.
   bool signs_zeros = false;
   // If set, every request reads only these, as for an estimate.
@@ -133,6 +135,12 @@ class Compiler {
   bool TakesSlowWay() {
     has_slow_way_ = !options_.is_patient;
     return options_.is_patient;
+  }
+  // A request repeats a LongNumeric's look-ups for each of its parts and their products. If the
+  // answer is yes, and that makes it too large, a retry is due.
+  bool TakesLongNumeric() {
+    has_long_numerics_ = !options_.probes_long_numerics;
+    return has_long_numerics_ || TakesSlowWay();
   }
 
   // Makes the rows those of the request's steps, if it has any.
@@ -306,6 +314,7 @@ class Compiler {
   std::size_t look_ups_ = 0;  // How often PostgreSQL has been given a part to evaluate.
   bool blocked_ = false;
   bool has_slow_way_ = false;
+  bool has_long_numerics_ = false;
   std::optional<CompileOptions> retry_;
   std::array<const JoinPass*, kMaxJoinedTables> passes_{};
   Term weight_ = nullptr;

@@ -104,7 +104,7 @@ std::optional<LongNumeric> LongNumeric::Of(Compiler& compiler, Node* node) {
   const Length length = number.AddOperation(node);
   // Past 30 digits, each row takes as long as PostgreSQL does for each different one.
   if (length == Length::kImpossible || !query::decimal::IsValid(*number.Part(0)) ||
-      (length == Length::kVeryLong && !compiler.TakesSlowWay()))
+      !(length == Length::kVeryLong ? compiler.TakesSlowWay() : compiler.TakesLongNumeric()))
     return std::nullopt;
   return number;
 }

@@ -17,6 +17,9 @@ using TermList = absl::InlinedVector<Term, 16>;
 // Testing a CASE branch by branch takes space that grows with the square of its branches.
 constexpr int kMaxUnfoldedCaseArguments = 9;
 
+// A zone's changes are written out with each conversion, but unlike terms aren't all evaluated.
+constexpr int kChangesATerm = 16;
+
 bool IsConstant(const pb::Expr& term) {
   return term.op() == pb::Expr::CONSTANT || term.op() == pb::Expr::NULL_VALUE;
 }
@@ -41,10 +44,12 @@ bool GivesDouble(pb::Expr::Op op, Term first) {
 
 }  // namespace
 
-bool IsWithinLimits(const pb::Cuboid& cuboid) {
+bool IsWithinLimits(const pb::Cuboid& cuboid, std::int64_t most_entries) {
+  std::int64_t entries = 0;
   std::int64_t terms = 0;
   const auto fits = [&](this auto self, const pb::Expr& term, int depth) -> bool {
-    return depth <= kMaxTermDepth && ++terms <= kMaxTerms &&
+    entries += term.map().to_size() + (term.set().bounds_size() / 2);
+    return depth <= kMaxTermDepth && entries <= most_entries && ++terms <= kMaxTerms &&
            std::ranges::all_of(term.args(),
                                [&](const pb::Expr& arg) { return self(arg, depth + 1); });
   };
@@ -62,6 +67,7 @@ std::int64_t SizeOf(const pb::Expr& term, std::int64_t most) {
   for (TermList left{&term}; !left.empty() && size <= most; ++size) {
     const Term last = left.back();
     left.pop_back();
+    if (last->op() == pb::Expr::SHIFT_ZONE) size += last->map().to_size() / kChangesATerm;
     for (const pb::Expr& arg : last->args()) left.push_back(&arg);
   }
   return size;

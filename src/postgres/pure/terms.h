@@ -84,9 +84,11 @@ inline constexpr int kMaxTermDepth = 80;
 inline constexpr std::int64_t kMaxTerms = 1'000'000;
 
 // Whether the cuboid's expressions are within those limits. It looks at no more than that.
-bool IsWithinLimits(const pb::Cuboid& cuboid);
+// `most_entries` is for their sets and maps together, as written out.
+bool IsWithinLimits(const pb::Cuboid& cuboid, std::int64_t most_entries = INT64_MAX);
 
-// How many terms it has when written out. It stops counting once past `most`.
+// How many terms it has when written out, with zones' tables as several. It stops counting once
+// past `most`.
 std::int64_t SizeOf(const pb::Expr& term, std::int64_t most);
 
 bool IsTrue(Term condition);

@@ -15,7 +15,8 @@ struct Connection {
   Descriptor socket;
   WaitEventSet* events = nullptr;
   gateway::FrameReader reader;
-  std::string unsent;
+  std::string outgoing;  // Empty once all has been sent.
+  std::size_t sent = 0;  // Of that.
   int replies_owed = 0;  // All but the last are to requests that were given up.
 };
 
@@ -34,10 +35,14 @@ bool WouldBlock() { return errno == EAGAIN || errno == EINTR; }
 
 // Sends as much as the socket takes at once.
 void Flush() {
-  const ssize_t sent = send(connection.socket.get(), connection.unsent.data(),
-                            connection.unsent.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
-  if (sent >= 0) {
-    connection.unsent.erase(0, static_cast<std::size_t>(sent));
+  const std::string_view unsent = std::string_view(connection.outgoing).substr(connection.sent);
+  const ssize_t sent =
+      send(connection.socket.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+  if (sent == std::ssize(unsent)) {
+    connection.outgoing.clear();
+    connection.sent = 0;
+  } else if (sent >= 0) {
+    connection.sent += static_cast<std::size_t>(sent);
   } else if (!WouldBlock()) {
     Close();
   }
@@ -45,7 +50,7 @@ void Flush() {
 
 void Send(const pb::BackendRequest& request) {
   if (!IsOpen()) return;
-  connection.unsent += gateway::EncodeFrame(request);
+  connection.outgoing += gateway::EncodeFrame(request);
   Flush();
 }
 
@@ -57,7 +62,7 @@ void Abandon() {
   pb::BackendRequest request;
   request.mutable_cancel();
   Send(request);
-  while (IsOpen() && !connection.unsent.empty()) {
+  while (IsOpen() && !connection.outgoing.empty()) {
     pollfd watched{.fd = connection.socket.get(), .events = POLLOUT};
     const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(kPatienceMs);
     while (poll(&watched, 1, kPatienceMs) <= 0) {
@@ -109,7 +114,7 @@ std::optional<Reply> Exchange(const pb::BackendRequest& request) {
     if (const std::optional<Reply> reply = TakeReply(request.GetArena())) {
       if (--connection.replies_owed == 0) return reply;
     } else if (IsOpen()) {
-      const bool sending = !connection.unsent.empty();
+      const bool sending = !connection.outgoing.empty();
       Await(WL_SOCKET_READABLE | (sending ? WL_SOCKET_WRITEABLE : 0));
       if (sending) Flush();
       if (IsOpen()) Fill();

@@ -137,6 +137,16 @@ TEST(Terms, TestsOfOneColumnBecomeOneSet) {
   EXPECT_EQ(both->set().DebugString(), Complement(RangeSet(5, 9)).DebugString());
 }
 
+TEST(Terms, EachCopyOfAZonesTableCounts) {
+  google::protobuf::Arena arena;
+  Terms terms(&arena);
+  pb::Expr* shift = Shared(terms.Apply(pb::Expr::SHIFT_ZONE, {terms.Constant(0)}));
+  const Term twice = terms.Apply(pb::Expr::SUBTRACT, {shift, shift});
+  EXPECT_EQ(SizeOf(*twice, kMaxTerms), 5);
+  shift->mutable_map()->mutable_to()->resize(1000);
+  EXPECT_GT(SizeOf(*twice, kMaxTerms), 100);
+}
+
 TEST(Terms, ACombinationTellsItsRowsFromEachOtherAndFromTheRest) {
   const std::array<Column, 2> all = AllRows();
   EXPECT_TRUE(rc::check([&](const std::set<std::uint8_t>& picks) {
