@@ -36,6 +36,7 @@ def parse_arguments():
     )
     add("--without", nargs="+", default=[], choices=rules.FEATURES, metavar="FEATURE")
     add("--churn", action="store_true", help="replaces a batch and adds nodes meanwhile")
+    add("--timeout", type=int, default=Options.timeout_s, help="seconds for each statement")
     add("--no-shrinking", action="store_true")
     return parser.parse_args()
 
@@ -61,6 +62,7 @@ def main():
         settings=SETTINGS | {name: values.split(",") for name, _, values in extra},
         without=tuple(arguments.without),
         shrinks=not arguments.no_shrinking,
+        timeout_s=arguments.timeout,
     )
     first = arguments.first_seed
     if first is None:

@@ -135,7 +135,13 @@ Output Aggregates::Regression(const Call& call) {
     return Count({call.node, kCount, nullptr,
                   terms_.All({{call.filter, terms_.IsNotNull(x.term), terms_.IsNotNull(y.term)}})});
   }
-  const Term both = terms_.All({{call.filter, terms_.HasValue(x.term), terms_.HasValue(y.term)}});
+  // An argument that no moment reads must still raise its errors.
+  const auto has = [&](Term term, Statistic mean, Statistic squares) {
+    const bool is_unread = statistic == mean || statistic == squares;
+    return is_unread && query::CanFail(*term) ? terms_.IsNotNull(term) : terms_.HasValue(term);
+  };
+  const Term both = terms_.All(
+      {{call.filter, has(x.term, kMeanOfY, kSquaresOfY), has(y.term, kMeanOfX, kSquaresOfX)}});
   // Integers are cheaper to multiply exactly than the doubles that they were cast to.
   if (x.term->op() == pb::Expr::TO_DOUBLE && y.term->op() == pb::Expr::TO_DOUBLE) {
     for (Variable* cast : {&x, &y})
