@@ -41,6 +41,8 @@ NEEDS = {
     "flat_joins": CODED,
     "entity_aggregates": COHORT,
     "entity_steps": FIRSTS.replace("n = 1", "n = 2"),
+    "semi_joins": """SELECT count(DISTINCT b.day) FROM visits a JOIN visits b USING (pid, dx)
+                     WHERE a.cost < b.cost""",
     "offer_limit": "SELECT day, count(*) FROM visits GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
 }
 

@@ -36,6 +36,7 @@ enum class PlannerPass : std::uint8_t {
   // Lowering.
   kEntityAggregates,
   kEntitySteps,
+  kSemiJoins,
   // On the request.
   kOfferLimit,
 };

@@ -1,6 +1,8 @@
 // Expressions, and the request as a whole.
+#include "postgres/plan/switches.h"
 #include "postgres/statistic.h"
 #include "postgres/steps/lowering.h"
+#include "postgres/steps/semi_joins.h"
 
 namespace shellcube::postgres::logical {
 namespace {
@@ -175,6 +177,10 @@ Request StepLowering::Finish(Request results) {
     Refuse("steps for a table with no entity");
   if (plan_.failed()) return results;
   OrderListsByPosition();
+  if (IsEnabled(PlannerPass::kSemiJoins) &&
+      std::ranges::none_of(plan_.columns(), &Column::As<Drawn>))
+    MakeSemiJoins(*rows, ListOf(results.keys, results.outputs), repeating_joins_,
+                  !plan_.has_copies);
   Vector<const Step*> outer;
   Check(*rows, outer);
   if (AnyColumn(AsNode(ListOf(results.keys, results.outputs)), [&](const Var& column) {

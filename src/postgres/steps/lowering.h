@@ -104,6 +104,7 @@ class StepLowering {
   bool may_be_skipped_ = false;  // Whether PostgreSQL might not evaluate what is being lowered.
   bool is_exchanged_ = plan_.repartitions;  // Whether it is above an Exchange.
   List* supplied_ = NIL;
+  Vector<Step*> repeating_joins_;  // Whose readers ignore repeats.
   Vector<Array> arrays_;
   Vector<Numbering> numberings_;
 };

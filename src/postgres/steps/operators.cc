@@ -18,13 +18,6 @@ Var* FieldOf(const Column& column, int varno, AttrNumber attribute) {
   return field;
 }
 
-// Whether it, or a step below it, reads one of the other's columns.
-bool DependsOn(const Step& step, const Step& other) {
-  return ReadsAny(AsNode(step.Expressions()), other) ||
-         std::ranges::any_of(step.inputs,
-                             [&](const Step* input) { return DependsOn(*input, other); });
-}
-
 Step* InnerJoin(Step* first, Step* second) {
   if (second->kind == kOneRow) return first;
   if (second->kind == kGenerate && second->inputs.front()->kind == kOneRow) {
@@ -169,8 +162,11 @@ Step* StepLowering::RowsOf(Rel& rel, const Join& join) {
       AddConditions(member.on, next);
       AddNullable(rel, member.rows, next);
       rows = member.spans_entities ? ListJoin(rows, next) : JoinOf(JoinKind::LEFT, rows, next);
+    } else if (rows == nullptr) {
+      rows = next;
     } else {
-      rows = rows != nullptr ? InnerJoin(rows, next) : next;
+      rows = InnerJoin(rows, next);
+      if (rel.ignores_repeats) repeating_joins_.push_back(rows);
     }
   }
   if (rows == nullptr) rows = NewStep(kOneRow);

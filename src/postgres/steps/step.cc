@@ -76,6 +76,12 @@ Step& UnpackStep(const List* packed) {
   return step;
 }
 
+bool DependsOn(const Step& step, const Step& other) {
+  return ReadsAny(AsNode(step.Expressions()), other) ||
+         std::ranges::any_of(step.inputs,
+                             [&](const Step* input) { return DependsOn(*input, other); });
+}
+
 bool HasGroups(const Request& request) {
   const auto is_grouped = [](this auto self, const Step& step) -> bool {
     if (step.kind == Step::Kind::kGroup || step.kind == Step::Kind::kLimit) return true;

@@ -87,6 +87,8 @@ Step& UnpackStep(const List* packed);
 bool AnyColumn(Node* expression, absl::FunctionRef<bool(const Var&)> test);
 bool ReadsOnly(Node* expression, const Step& step);
 bool ReadsAny(Node* expression, const Step& step);
+// Whether it, or a step below it, reads one of the other's columns.
+bool DependsOn(const Step& step, const Step& other);
 
 // Whether the request's rows are groups or first rows of each entity, and not its facts.
 bool HasGroups(const Request& request);
