@@ -135,9 +135,11 @@ Batch CompileRows(Compiler& compiler, const Request& request) {
   const bool takes_any = wanted && request.order == NIL && *wanted <= limit.rows;
   const std::int64_t piece_rows = PieceRows(columns);
   if (takes_any && *wanted <= piece_rows) return Columns(compiler, request, *wanted);
-  // Most cells hold few facts, and then one request is enough.
-  const std::int64_t few =
-      std::min({limit.rows, piece_rows, kFewValues / std::max<std::int64_t>(columns, 1)});
+  // Most cells hold few facts, and then one request is enough. So it is for all of a small table.
+  const std::int64_t at_once = std::min(limit.rows, piece_rows);
+  const std::int64_t few = !wanted && std::cmp_less_equal(compiler.facts(), at_once)
+                               ? at_once
+                               : std::min(at_once, kFewValues / std::max<std::int64_t>(columns, 1));
   Batch first = Columns(compiler, request, few + 1);
   first.outcome = compiler.Send(*first.cuboid);
   if (first.outcome.answer == nullptr ||

@@ -13,6 +13,15 @@ constexpr double kEntriesAWord = 0.5;
 constexpr std::size_t kWordsAnEntity = 4;
 // Making the groups' bitmaps costs what looking up every entity does.
 constexpr std::size_t kLeastUnionsForBitmaps = 4;
+constexpr std::size_t kPiecesAhead = 3;
+
+// The cells that a map puts in one group lie far apart. The processor follows a long one by itself.
+void Prefetch(const Cells& cells, const Choice::Piece& piece) {
+  constexpr std::uint32_t kLine = 64 / sizeof(Number);
+  for (std::uint32_t at = piece.begin; at < std::min(piece.end, piece.begin + (8 * kLine));
+       at += kLine)
+    __builtin_prefetch(&cells.entries[at]);
+}
 
 }  // namespace
 
@@ -39,7 +48,10 @@ void Tallier::Count(std::span<const Choice::Piece> pieces, WorkVector<Tally>& ta
     return CountFound(ListFew(pieces), tallies);
   }
   std::fill_n(united_.data(), words_, 0);
-  for (const Choice::Piece& piece : pieces) AddEntities(cells_, piece, united_.data());
+  for (std::size_t i = 0; i < pieces.size(); ++i) {
+    if (i + kPiecesAhead < pieces.size()) Prefetch(cells_, pieces[i + kPiecesAhead]);
+    AddEntities(cells_, pieces[i], united_.data());
+  }
   if (!passing_.empty()) {
     fragment::Intersect(united_.data(), passing_.data(), false, words_, united_.data());
   }
