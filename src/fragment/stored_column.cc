@@ -396,16 +396,25 @@ MeasureView MeasureView::Of(const Column& values) {
   view.width = sizeof(std::int64_t);
   view.has_nulls = std::ranges::contains(values.nulls, 1);
   if (view.has_nulls) view.null = UnusedValue(values);
-  view.low = INT64_MAX;
-  view.high = INT64_MIN;
   const std::shared_ptr<char> array = MakeArray(ArrayBytes(rows, view.width));
-  auto* out = reinterpret_cast<std::int64_t*>(array.get());
-  for (std::size_t row = 0; row < rows; ++row) {
-    const bool is_null = values.nulls[row] != 0;
-    out[row] = is_null ? view.null : values.values[row];
-    view.low = std::min(view.low, is_null ? INT64_MAX : values.values[row]);
-    view.high = std::max(view.high, is_null ? INT64_MIN : values.values[row]);
+  auto* __restrict out = reinterpret_cast<std::int64_t*>(array.get());
+  std::int64_t low = INT64_MAX;
+  std::int64_t high = INT64_MIN;
+  const auto widen = [&](std::int64_t value) {
+    low = std::min(low, value);
+    high = std::max(high, value);
+    return value;
+  };
+  if (view.has_nulls) {
+    std::ranges::transform(values.values, values.nulls, out,
+                           [&, null = view.null](std::int64_t value, bool is_null) {
+                             return is_null ? null : widen(value);
+                           });
+  } else {
+    std::ranges::transform(values.values, out, widen);
   }
+  view.low = low;
+  view.high = high;
   std::fill(out + rows, out + (64 * WordsFor(rows)), rows == 0 ? 0 : out[0]);
   view.arrays = OnlyArray(array);
   return view;

@@ -13,9 +13,6 @@ namespace {
 
 // Eight for each of the table's, so that shares are about equal and a slice's rows fit the cache.
 constexpr std::uint32_t kFinerBits = 3;
-// Each pass reads the tables again. Rows that need more are mostly of one key, which none can
-// split.
-constexpr std::size_t kMostPasses = 256;
 
 std::uint32_t SliceBits(const pb::Cuboid& cuboid, const Source& slices) {
   const auto has_keys = [](const pb::Step& step) { return !step.exchange().keys().empty(); };
@@ -34,14 +31,15 @@ void Execution::ListStartsFor(const pb::Cuboid& cuboid) {
     reply_.add_slice_starts(slice << (32 - bits));
 }
 
-// Passes take ever fewer of the slices, until they fit.
+// Passes take ever fewer of the slices, until they fit. A node tells from its first slice, so a try
+// costs little.
 Result<query::Partial> Execution::ScanExchanged(pb::Cuboid cuboid) {
   const std::uint32_t bits = SliceBits(cuboid, table_->slices);
   const std::uint64_t width = std::uint64_t{1} << (32 - bits);
   const pb::SliceRange& range = confinement_.slices();
   const std::size_t first = (range.first() + width - 1) / width;
   const std::size_t end = ((confinement_.has_slices() ? range.last() : ~0U) / width) + 1;
-  const std::size_t least = std::max<std::size_t>((std::size_t{1} << bits) / kMostPasses, 1);
+  const std::size_t least = query::relation::LeastSlicesOfPass(bits);
   std::vector<query::Partial> merged;
   const auto pass = [&](std::size_t from, std::size_t to) -> Result<bool> {
     if (cuboid.has_row_limit() && !merged.empty() &&
@@ -73,7 +71,7 @@ Result<query::Partial> Execution::ScanExchanged(pb::Cuboid cuboid) {
     }
     return true;
   };
-  SC_TRY(query::InRanges(end - std::min(first, end), {.first = SIZE_MAX}, pass));
+  SC_TRY(query::InRanges(end - std::min(first, end), {.first = SIZE_MAX, .shrink = 2}, pass));
   return query::Merge(cuboid, std::move(merged));
 }
 

@@ -7,7 +7,9 @@
 
 #include "query/aggregate/states.h"
 #include "query/cells/shortcut.h"
+#include "query/cuboid/building.h"
 #include "query/merge/top.h"
+#include "query/relation/bundles.h"
 #include "query/relation/executor.h"
 #include "query/scan/accumulate/aggregator.h"
 #include "query/scan/accumulate/statistics.h"
@@ -216,8 +218,12 @@ Scanner::Scanner(std::shared_ptr<const ScanPlan> plan, std::size_t memory_limit_
       memory_limit_bytes_(memory_limit_bytes),
       impl_(std::make_unique<Impl>(plan_, memory_limit_bytes)) {
   if (plan_->main.cuboid.use_cells()) finder_ = std::make_unique<cells::Finder>();
-  if (plan_->steps)
+  if (plan_->steps) {
     steps_ = std::make_unique<relation::Executor>(*plan_->steps, memory_limit_bytes);
+    bundler_ = std::make_unique<relation::Bundler>(
+        *plan_->steps, std::ranges::any_of(plan_->main.cuboid.keys(), IsEntity));
+    if (bundler_->steps().empty()) bundler_.reset();
+  }
   if (plan_->shortcut) {
     shortcut_ = std::make_unique<cells::Shortcut>(*plan_->shortcut, memory_limit_bytes);
   }
@@ -247,6 +253,10 @@ Result<ScanStats> Scanner::Scan(const relation::Sources& sources,
   ScanStats stats;
   if (!Wants(sources.id)) return stats;
   if (has_parts != nullptr) SC_TRY(AwaitSources(*plan_->steps, sources, *has_parts));
+  if (bundler_) {
+    SC_TRY(steps_->Send(sources, cancelled, stats, *bundler_));
+    return stats;
+  }
   SC_TRY(steps_->Run(sources, cancelled, stats, [&](const Slice& rows) -> Result<bool> {
     SC_TRY(ScanFacts(rows, cancelled));
     return !impl_->is_full();
@@ -327,7 +337,13 @@ Status Scanner::ScanBestEntities(const scan::EntityTopPlan& top, scan::Entities&
 }
 
 std::size_t Scanner::memory_bytes() const {
-  return impl_->memory_bytes() + kept_bytes_ + (shortcut_ ? shortcut_->memory_bytes() : 0);
+  return impl_->memory_bytes() + kept_bytes_ + (shortcut_ ? shortcut_->memory_bytes() : 0) +
+         (bundler_ ? bundler_->memory_bytes() : 0);
+}
+
+std::size_t Scanner::ForeseenBytes(std::size_t done, std::size_t all) const {
+  return bundler_ && bundler_->may_narrow() ? bundler_->memory_bytes() * all / done
+                                            : memory_bytes();
 }
 
 void Scanner::KeepShortcut() {
@@ -353,6 +369,7 @@ std::vector<Partial> Scanner::FinishTogether(std::span<Scanner* const> scanners)
 }
 
 Partial Scanner::Finish() && {
+  if (bundler_) return {.tables = impl_->Finish().tables, .bundles = std::move(*bundler_).Finish()};
   KeepShortcut();
   if (kept_.empty()) return impl_->Finish();
   if (impl_->has_slices()) kept_.push_back(impl_->Finish());

@@ -26,6 +26,7 @@ class Finder;
 class Shortcut;
 }  // namespace cells
 namespace relation {
+class Bundler;
 class Executor;
 }  // namespace relation
 
@@ -69,6 +70,9 @@ class Scanner {
                          const HasParts* has_parts = nullptr);
 
   [[nodiscard]] std::size_t memory_bytes() const;
+  // The same, after `done` of `all` slices. But if it pays to learn early that the rows of an
+  // exchange won't fit, this is what they will take in the end.
+  [[nodiscard]] std::size_t ForeseenBytes(std::size_t done, std::size_t all) const;
   Partial Finish() &&;
 
   // Whether it is quicker to finish this one along with the scan's others than by itself.
@@ -96,7 +100,8 @@ class Scanner {
   std::size_t kept_bytes_ = 0;
   std::unique_ptr<cells::Finder> finder_;  // Null unless the cuboid may use cells.
   std::unique_ptr<cells::Shortcut> shortcut_;
-  std::unique_ptr<relation::Executor> steps_;  // Null unless the cuboid has them.
+  std::unique_ptr<relation::Executor> steps_;   // Null unless the cuboid has them.
+  std::unique_ptr<relation::Bundler> bundler_;  // Null unless those have an Exchange.
 };
 
 }  // namespace shellcube::query

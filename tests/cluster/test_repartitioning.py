@@ -18,6 +18,8 @@ CONTACTS = """SELECT a.sex, count(DISTINCT b.pid), count(*), sum(b.cost)
 NEAR = "FROM visits b WHERE b.clinic = a.clinic AND b.day BETWEEN a.day + 1 AND a.day + 2"
 EXCHANGED = [
     CONTACTS,
+    """SELECT b.dx, count(DISTINCT b.pid), max(b.cost) FROM visits a JOIN visits b USING (age, sex)
+       WHERE a.cost > 2 * b.cost AND a.pid <> b.pid GROUP BY 1""",
     f"{PEOPLE} SELECT a.pid, b.pid {MATCHED}",
     f"{PEOPLE} SELECT sex, count(*), sum(b.pid) {MATCHED} GROUP BY ROLLUP (1)",
     """SELECT count(*), count(b.pid) FROM visits a LEFT JOIN visits b
@@ -111,7 +113,7 @@ def test_rights_apply_to_both_sides(cluster):
 def test_rows_that_no_node_could_exchange_at_once_go_in_passes(cluster):
     path = cluster.folder / "stays.parquet"
     stays = """SELECT i // 9 pid, (hash(i) % 900)::int ward, (hash(i, 1) % 5000)::int shift,
-                 (hash(i, 2) >> 2)::bigint bill FROM range(1500000) r (i)"""
+                 (hash(i, 2) >> 2)::bigint bill FROM range(3500000) r (i)"""
     duckdb.execute(f"COPY ({stays}) TO '{path}'")
     cluster.create(
         'table = "stays"\nentity = "pid bigint"\nmeasures = ["bill bigint"]\n'

@@ -98,6 +98,7 @@ void AddWork(pb::WorkStats& total, const pb::WorkStats& part) {
 
 std::uint64_t DecodedBytes(const query::Partial& partial) {
   std::uint64_t bytes = 0;
+  for (const query::Bundle& bundle : partial.bundles) bytes += bundle.memory_bytes();
   for (const query::GroupTable& table : partial.tables) {
     bytes += table.rows * query::kValueBytes * (table.keys.size() + table.aggregates.size());
     for (const query::States& states : table.aggregates) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 
 #include "cube/answer.h"
 #include "node/memory_watch.h"
@@ -12,6 +13,7 @@
 #include "node/query/query_metrics.h"
 #include "node/query/shard_fetch.h"
 #include "query/expression/expression.h"
+#include "query/relation/bundles.h"
 #include "query/scan/slice_range.h"
 #include "query/scanner.h"
 
@@ -107,6 +109,7 @@ class ScanJob final : public QueryJob {
     std::optional<query::Scanner> scanner;
     std::optional<query::Partial> partial;
     std::optional<JointReader> reader;
+    std::size_t slices = 0;  // That it has scanned.
     Clock::duration spent{};
     pb::WorkStats work;
   };
@@ -156,7 +159,7 @@ class ScanJob final : public QueryJob {
     const query::HasParts* asked = fetch.IsResident() ? nullptr : &has_parts;
     SC_TRY(slices_.empty() ? ScanJoint(*joint_.slices[step], asked, lane, work)
                            : ScanShard(*slices_[step], fetch, asked, lane, work));
-    return query_.asker->CheckProgress(lane.scanner->memory_bytes());
+    return query_.asker->CheckProgress(lane.scanner->ForeseenBytes(++lane.slices, fetches_.size()));
   }
 
   Status ScanShard(CachedShard& shard, const ShardFetch& fetch, const query::HasParts* asked,
@@ -351,12 +354,12 @@ std::shared_ptr<QueryJob> MakeExchangeJob(QueryCall call,
                   asker = call.asker](const pb::Cuboid& /*whole*/, ShardFetch& /*fetch*/,
                                       Work& work) {
     return work.Run([&]() -> Result<query::Partial> {
-      query::Partial listed = SC_TRY(gathered.Merge(plan->sending, 1));
-      const auto share =
-          SC_TRY(query::relation::Share::Of(*plan, std::move(listed.tables.front())));
+      std::vector<query::Bundle> bundles = SC_TRY(gathered.Merge(plan->sending, 1)).bundles;
+      std::ranges::stable_sort(bundles, {}, &query::Bundle::slice);
       query::Scanner scanner(SC_TRY(query::PlanScan(plan->receiving)), memory_bytes);
-      for (std::size_t slice = 0; slice < share.slices(); ++slice) {
-        const query::relation::ReceivedRows rows = share.Slice(slice);
+      const auto share_slice = [](const auto& a, const auto& b) { return a.slice == b.slice; };
+      for (const auto some : bundles | std::views::chunk_by(share_slice)) {
+        const auto rows = SC_TRY(query::relation::ReceivedRows::Of(*plan, some, memory_bytes));
         SC_TRY(scanner.Scan({.id = rows.id(), .received = &rows}, asker->cancelled()));
       }
       return std::move(scanner).Finish();

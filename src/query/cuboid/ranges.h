@@ -13,6 +13,8 @@ namespace shellcube::query {
 struct Pace {
   std::size_t first = 1;
   std::size_t most = SIZE_MAX;
+  // A try that doesn't fit is wasted, so it shrinks faster than it grows.
+  std::size_t shrink = 4;
 };
 
 // Calls `take` for ranges that cover 0 to `count`, as long as fit. It gives whether its range did,

@@ -86,16 +86,9 @@ class Dealer {
     return cut;
   }
 
-  // The rows of an exchange. Its slices are dealt in turn at first, which gives equal pieces.
-  [[nodiscard]] std::vector<GroupTable> BySlices(const GroupTable& table, bool is_first) const {
-    std::vector<Rows> rows(pieces_);
-    for (std::uint32_t row = 0; row < table.rows; ++row) {
-      const std::uint32_t slice = relation::SliceOfListed(table.keys.front().values[row]);
-      rows[is_first ? slice % pieces_ : PieceOf(Mix(seed_ + slice))].push_back(row);
-    }
-    std::vector<GroupTable> cut;
-    for (const Rows& some : rows) cut.push_back(Gather(table, some));
-    return cut;
+  // An exchange's slices are dealt in turn at first, which gives equal pieces.
+  [[nodiscard]] std::size_t PieceOfSlice(std::uint32_t slice) const {
+    return level_ == 0 ? slice % pieces_ : PieceOf(Mix(seed_ + slice));
   }
 
   // The first piece has every group, and the others only those with values.
@@ -184,9 +177,11 @@ Result<std::vector<Partial>> Cut(const pb::Cuboid& cuboid, const Partial& partia
   const Dealer dealer(cuboid.screen(), level, pieces);
   std::vector<Partial> cut(pieces);
   if (cuboid.has_row_limit()) {
-    if (cuboid.keys().empty()) return refusal;
-    std::vector<GroupTable> tables = dealer.BySlices(partial.tables.front(), level == 0);
-    for (auto [piece, part] : std::views::zip(cut, tables)) piece.tables.push_back(std::move(part));
+    for (Partial& piece : cut) piece.tables = partial.tables;
+    for (const Bundle& bundle : partial.bundles) {
+      CheckpointNowAndThen();
+      cut[dealer.PieceOfSlice(bundle.slice)].bundles.push_back(bundle);
+    }
   }
   for (const auto& [set, table] : std::views::zip(cuboid.sets(), partial.tables)) {
     std::vector<std::size_t> positions;

@@ -76,6 +76,7 @@ class Merger {
       : cuboid_(cuboid), sets_(cuboid.has_row_limit() ? 1 : cuboid.sets_size()) {}
 
   void Add(Partial part) {
+    std::ranges::move(part.bundles, std::back_inserter(bundles_));
     for (int index = 0; std::cmp_less(index, sets_.size()); ++index) {
       GroupTable& table = part.tables[index];
       if (table.rows > 0 && DropsGroups(cuboid_)) KeepLocalTop(cuboid_, table);
@@ -92,7 +93,7 @@ class Merger {
   }
 
   Partial Finish(std::size_t threads) && {
-    Partial merged;
+    Partial merged{.bundles = std::move(bundles_)};
     if (cuboid_.has_row_limit()) merged.tables.push_back(ConcatenateRows(cuboid_, sets_[0].kept));
     for (int index = 0; !cuboid_.has_row_limit() && index < cuboid_.sets_size(); ++index) {
       CompactSet(cuboid_, index, merged.tables.emplace_back(FinishSet(index, threads)), threads);
@@ -123,6 +124,7 @@ class Merger {
 
   const pb::Cuboid& cuboid_;
   std::vector<Set> sets_;
+  std::vector<Bundle> bundles_;
 };
 
 }  // namespace
@@ -162,6 +164,11 @@ std::string Encode(const Partial& partial) {
     for (const Column& key : table.keys) out.Values(key);
     for (const States& states : table.aggregates) Pack(states, out);
   }
+  for (const Bundle& bundle : partial.bundles) {
+    out.Number(bundle.slice);
+    out.Number(bundle.rows);
+    out.Text(bundle.bytes);
+  }
   return std::move(out).Finish();
 }
 
@@ -171,6 +178,11 @@ Result<Partial> DecodePartial(const pb::Cuboid& cuboid, std::string_view bytes) 
   Partial partial;
   if (cuboid.has_row_limit()) {
     partial.tables.push_back(UnpackTable(cuboid.keys().size(), {}, in));
+    while (!cuboid.steps().empty() && in.ok() && !in.finished()) {
+      partial.bundles.push_back({.slice = static_cast<std::uint32_t>(in.Number()),
+                                 .rows = static_cast<std::uint32_t>(in.Number()),
+                                 .bytes = std::string(in.Text())});
+    }
   } else {
     for (const pb::GroupingSet& set : cuboid.sets()) {
       partial.tables.push_back(UnpackTable(set.keys().size(), KindsOf(cuboid, set), in));

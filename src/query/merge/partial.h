@@ -32,9 +32,19 @@ struct GroupTable {
   std::vector<States> aggregates;  // In the order of GroupingSet.aggregates.
 };
 
+// Some of the rows that an exchange sends to one of its slices: see query/relation/bundles.h.
+struct Bundle {
+  [[nodiscard]] std::size_t memory_bytes() const { return sizeof(Bundle) + bytes.size(); }
+
+  std::uint32_t slice = 0;
+  std::uint32_t rows = 0;
+  std::string bytes;
+};
+
 // One table for each grouping set of a lowered cuboid, or one of ungrouped rows.
 struct Partial {
   std::vector<GroupTable> tables;
+  std::vector<Bundle> bundles;  // In place of those rows, if they are to be exchanged.
 };
 
 // Whether Merge drops the groups of each part that can't be in the answer. Then it pays to scan

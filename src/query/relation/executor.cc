@@ -1,6 +1,6 @@
 #include "query/relation/executor.h"
 
-#include "query/relation/exchange.h"
+#include "query/relation/bundles.h"
 #include "query/relation/reader.h"
 
 namespace shellcube::query::relation {
@@ -76,17 +76,21 @@ class Output {
   std::vector<Field> columns_;
 };
 
-Result<Rows> RunBatch(Context& context, const auto& reader, std::size_t first, std::size_t count) {
+Result<std::vector<Rows>> RunBatch(std::span<const std::size_t> steps, Context& context,
+                                   const auto& reader, std::size_t first, std::size_t count) {
   const auto sources = [&](std::size_t step) -> Result<Rows> {
     SC_TRY(context.Admit(reader.CountRows(step, first, count),
                          context.plan.steps()[step].needed_count));
     return reader.RowsOf(step, first, count);
   };
-  const auto run = [&](bool is_careful) {
+  const auto run = [&](bool is_careful) -> Result<std::vector<Rows>> {
     context.is_careful = is_careful;
-    return Scope(context, reader.ids().Part(first, count), sources).Run(context.plan.last());
+    Scope scope(context, reader.ids().Part(first, count), sources);
+    std::vector<Rows> rows;
+    for (const std::size_t step : steps) rows.push_back(SC_TRY(scope.Run(step)));
+    return rows;
   };
-  Result<Rows> rows = run(false);
+  Result<std::vector<Rows>> rows = run(false);
   const bool is_of_data =
       !rows && (rows.error().sqlstate.starts_with("21") || rows.error().sqlstate.starts_with("22"));
   return is_of_data ? run(true) : rows;
@@ -94,31 +98,52 @@ Result<Rows> RunBatch(Context& context, const auto& reader, std::size_t first, s
 
 }  // namespace
 
+Result<bool> Executor::RunSteps(std::span<const std::size_t> steps, const Sources& sources,
+                                const std::atomic<bool>& cancelled, ScanStats& stats, Taker take) {
+  context_.cancelled = &cancelled;
+  const auto run = [&](const auto& reader) {
+    std::vector<Rows> batch;
+    const auto compute = [&](std::size_t first, std::size_t count) -> Result<Rows> {
+      batch = SC_TRY(RunBatch(steps, context_, reader, first, count));
+      return Rows();
+    };
+    return context_.InPieces(reader.ids().size(), pace_, compute,
+                             [&](const Rows&, std::size_t first) {
+                               return take(std::exchange(batch, {}),
+                                           reader.ids().Part(first, reader.ids().size() - first));
+                             });
+  };
+  if (sources.received != nullptr) return run(*sources.received);
+  Reader reader = SC_TRY(Reader::Open(context_.plan, sources,
+                                      std::min(kMostReadBytes, context_.memory_limit_bytes / 4),
+                                      cancelled, stats));
+  while (SC_TRY(reader.ReadMore())) {
+    if (!SC_TRY(run(reader))) return false;
+  }
+  return true;
+}
+
 Status Executor::Run(const Sources& sources, const std::atomic<bool>& cancelled, ScanStats& stats,
                      Consumer consume) {
-  context_.cancelled = &cancelled;
   Output output(context_.plan.steps().back());
-  const auto run = [&](const auto& reader) {
-    const auto compute = [&](std::size_t first, std::size_t count) {
-      return RunBatch(context_, reader, first, count);
-    };
-    const auto take = [&](const Rows& rows, std::size_t first) {
-      output.Add(rows, &reader.ids()[first]);
-      return output.is_full() ? output.Flush(sources.id, consume) : true;
-    };
-    return context_.InPieces(reader.ids().size(), pace_, compute, take);
+  const auto take = [&](std::span<const Rows> rows, const Array<std::int64_t>& ids) {
+    output.Add(rows.front(), ids.data());
+    return output.is_full() ? output.Flush(sources.id, consume) : true;
   };
-  if (sources.received != nullptr) {
-    if (!SC_TRY(run(*sources.received))) return {};
-  } else {
-    Reader reader = SC_TRY(Reader::Open(context_.plan, sources,
-                                        std::min(kMostReadBytes, context_.memory_limit_bytes / 4),
-                                        cancelled, stats));
-    while (SC_TRY(reader.ReadMore())) {
-      if (!SC_TRY(run(reader))) return {};
-    }
-  }
-  SC_TRY(output.Flush(sources.id, consume));
+  if (SC_TRY(RunSteps(std::array{context_.plan.last()}, sources, cancelled, stats, take)))
+    SC_TRY(output.Flush(sources.id, consume));
+  return {};
+}
+
+Status Executor::Send(const Sources& sources, const std::atomic<bool>& cancelled, ScanStats& stats,
+                      Bundler& bundler) {
+  const auto take = [&](std::span<const Rows> rows,
+                        const Array<std::int64_t>& ids) -> Result<bool> {
+    bundler.Add(rows, ids);
+    if (bundler.memory_bytes() <= context_.memory_limit_bytes) return true;
+    return scan::OutOfMemory(context_.memory_limit_bytes);
+  };
+  SC_TRY(RunSteps(bundler.steps(), sources, cancelled, stats, take));
   return {};
 }
 

@@ -11,6 +11,8 @@
 
 namespace shellcube::query::relation {
 
+class Bundler;
+
 // Thread-safety: one thread at a time.
 class Executor {
  public:
@@ -25,7 +27,16 @@ class Executor {
   Status Run(const Sources& sources, const std::atomic<bool>& cancelled, ScanStats& stats,
              Consumer consume);
 
+  // The same for the plan of an exchange's senders.
+  Status Send(const Sources& sources, const std::atomic<bool>& cancelled, ScanStats& stats,
+              Bundler& bundler);
+
  private:
+  // Takes a batch's rows in some steps, and its entities. It returns whether it wants more.
+  using Taker = absl::FunctionRef<Result<bool>(std::span<const Rows>, const Array<std::int64_t>&)>;
+  Result<bool> RunSteps(std::span<const std::size_t> steps, const Sources& sources,
+                        const std::atomic<bool>& cancelled, ScanStats& stats, Taker take);
+
   Context context_;
   Pace pace_;
 };

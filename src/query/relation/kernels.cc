@@ -160,6 +160,25 @@ void StartWords(const std::uint32_t* numbers, std::size_t rows, int place, std::
   }
 }
 
+void HashKeys(std::span<const Vector> keys, std::size_t rows, std::int64_t* hashes) {
+  const auto times = [](auto words, std::uint64_t factor)
+                         HWY_ATTR { return hn::Mul(words, hn::Set(kWords, factor)); };
+  for (std::size_t row = 0; row < rows; row += kLanes) {
+    auto hash = hn::Set(kWords, 1);
+    for (const Vector& key : keys) {
+      Ints values = hn::LoadU(kInts, key.values + row);
+      if (key.present != nullptr)
+        values =
+            hn::IfThenElseZero(MaskFromWord(kInts, key.present[row / 64] >> (row % 64)), values);
+      hash = hn::Add(hash, times(hn::BitCast(kWords, values), 0x9e3779b97f4a7c15));
+      hash = times(hn::Xor(hash, hn::ShiftRight<30>(hash)), 0xbf58476d1ce4e5b9);
+      hash = times(hn::Xor(hash, hn::ShiftRight<27>(hash)), 0x94d049bb133111eb);
+      hash = hn::Xor(hash, hn::ShiftRight<31>(hash));
+    }
+    hn::StoreU(hn::BitCast(kInts, hn::ShiftRight<32>(hash)), kInts, hashes + row);
+  }
+}
+
 }  // namespace shellcube::query::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -175,6 +194,7 @@ HWY_EXPORT(StretchesOfNumbers);
 HWY_EXPORT(ExpandRanges);
 HWY_EXPORT(Deposit);
 HWY_EXPORT(StartWords);
+HWY_EXPORT(HashKeys);
 
 }  // namespace
 
@@ -213,6 +233,10 @@ void Deposit(const std::int64_t* values, std::size_t rows, BitField field, int p
 
 void StartWords(const std::uint32_t* numbers, std::size_t rows, int place, std::uint64_t* words) {
   HWY_DYNAMIC_DISPATCH(StartWords)(numbers, rows, place, words);
+}
+
+void HashKeys(std::span<const Vector> keys, std::size_t rows, std::int64_t* hashes) {
+  HWY_DYNAMIC_DISPATCH(HashKeys)(keys, rows, hashes);
 }
 
 }  // namespace shellcube::query::relation

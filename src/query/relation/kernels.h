@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <span>
 
 #include "query/expression/formula.h"
 
@@ -45,5 +46,9 @@ void Deposit(const std::int64_t* values, std::size_t rows, BitField field, int p
              std::uint64_t* words);
 // Each word becomes its number at `place`, and its own position in the lowest bits.
 void StartWords(const std::uint32_t* numbers, std::size_t rows, int place, std::uint64_t* words);
+
+// Each row's hash starts as 1, and is mixed with each key, with 0 for NULL. This writes its top
+// half.
+void HashKeys(std::span<const Vector> keys, std::size_t rows, std::int64_t* hashes);
 
 }  // namespace shellcube::query::relation

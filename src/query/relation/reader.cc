@@ -26,31 +26,13 @@ Status ForEachSelection(const StepPlan& step, const Roster::Part& part,
 }
 
 // An exchange in passes reads all the facts each time, so most must be dropped here.
-Status KeepExchanged(const StepPlan& step, Selection& selection, Word* is_wanted) {
-  const scan::ScratchFrame frame;
-  const std::size_t rows = selection.size();
-  const std::size_t words = fragment::WordsFor(rows);
-  auto* hashes = scan::Take<std::uint64_t>(rows);
-  std::fill_n(hashes, rows, 1);
-  for (const pb::Expr& key : step.exchange_keys) {
-    const Vector values = SC_TRY(scan::EvaluateVector(scan::FormulaFor(key, selection), selection));
-    for (std::size_t w = 0; w < words; ++w) {
-      for (Word absent = ~values.present[w]; absent != 0; absent &= absent - 1)
-        values.values[(64 * w) + std::countr_zero(absent)] = 0;
-    }
-    for (std::size_t row = 0; row < rows; ++row)
-      hashes[row] = HashWith(hashes[row], values.values[row]);
-  }
-  auto* slices = scan::Take<std::int64_t>(rows);
-  std::transform(hashes, hashes + rows, slices,
-                 [&](std::uint64_t hash) { return SliceOfHash(*step.exchange, hash); });
-  Word* taken = scan::Take<Word>(words);
-  std::fill_n(taken, words, 0);
-  scan::MarkWithin(slices, rows,
-                   {.low = step.exchange->first_slice(), .high = step.exchange->end_slice() - 1L},
-                   taken);
-  fragment::Intersect(is_wanted, taken, false, words, is_wanted);
-  return {};
+Result<Selection> Exchanged(const StepPlan& step, Selection& all) {
+  if (step.exchange == nullptr) return all;
+  std::vector<Vector> keys;
+  for (const pb::Expr& key : step.exchange_keys)
+    keys.push_back(SC_TRY(scan::EvaluateVector(scan::FormulaFor(key, all), all)));
+  auto* hashes = scan::Take<std::int64_t>(all.size());
+  return Selection(all.block(), all.MaskWhere(HashRows(*step.exchange, keys, all.size(), hashes)));
 }
 
 }  // namespace
@@ -164,12 +146,13 @@ Result<HeldRows> Reader::Scan(const StepPlan& step, const Indexes& places, std::
   Indexes owners = Indexes::WithRoom(room);
   for (const Roster::Part& part : roster_.parts[step.origin]) {
     const Indexes place_of = Take(places, part.numbers);
-    const auto take = [&](Selection& all) -> Result<bool> {
+    const auto take = [&](Selection& passing) -> Result<bool> {
+      Selection all = SC_TRY(Exchanged(step, passing));
+      if (all.size() == 0) return true;
       auto* of_rows = scan::Take<std::uint32_t>(all.size());
       scan::Pick(place_of.data(), sizeof *of_rows, {all.entities(), all.size()}, 0, of_rows);
       Word* is_wanted = scan::Take<Word>(fragment::WordsFor(all.size()));
       scan::MarkNumbers(of_rows, all.size(), 0, ids_.size(), is_wanted);
-      if (step.exchange != nullptr) SC_TRY(KeepExchanged(step, all, is_wanted));
       const std::size_t rows = fragment::Keep(of_rows, all.size(), is_wanted, false, of_rows);
       std::copy_n(of_rows, rows, owners.Grow(rows));
       if (rows == 0 || step.columns_read.empty()) return true;

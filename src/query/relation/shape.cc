@@ -124,7 +124,10 @@ Result<std::size_t> WidthOf(const Step& step, std::size_t first, std::size_t all
       SC_TRY(Check(step.series().step() != 0, "a series that stands still"));
       return all + 1;
     case Step::kExchange:
-      SC_TRY(Check(step.exchange().slice_bits() <= kMostSliceBits, "too many slices"));
+      SC_TRY(Check(step.exchange().slice_bits() <= kMostSliceBits &&
+                       step.exchange().first_slice() <= step.exchange().end_slice() &&
+                       step.exchange().end_slice() <= 1U << step.exchange().slice_bits(),
+                   "too many slices"));
       return all + 1;
     case Step::kJoin: {
       const Step::Join::Kind kind = step.join().kind();

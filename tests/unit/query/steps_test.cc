@@ -4,9 +4,11 @@
 
 #include "fragment/every_target.h"
 #include "query/expression/vector_kernels.h"
+#include "query/merge/shares.h"
 #include "query/naive_steps.h"
 #include "query/random_cuboid.h"
 #include "query/random_steps.h"
+#include "query/relation/bundles.h"
 #include "query/relation/estimates.h"
 #include "query/relation/held_rows.h"
 #include "query/scan/scratch.h"
@@ -187,6 +189,62 @@ TEST_P(StepsProperty, GiveRowsThatAreAggregatedAsFactsAre) {
       ASSERT_EQ(*answer, *expected) << request.DebugString();
     }
   }
+}
+
+// Lists columns 2 to 5, exchanged by the first and the last, for some of eight slices.
+query::relation::ExchangePlan ListingOfSlices(std::uint32_t first, std::uint32_t end) {
+  pb::Cuboid cuboid;
+  cuboid.set_grain(pb::Cuboid::STEPS);
+  cuboid.set_row_limit(1 << 30);
+  pb::Step::Scan& scan = *cuboid.add_steps()->mutable_scan();
+  for (const int id : {2, 3, 4, 5})
+    *cuboid.add_keys() = *scan.add_columns() = Leaf(Expr::COLUMN, id);
+  pb::Step& step = *cuboid.add_steps();
+  step.add_inputs(0);
+  pb::Step::Exchange& exchange = *step.mutable_exchange();
+  for (const int position : {0, 3}) *exchange.add_keys() = Leaf(Expr::COLUMN, position);
+  exchange.set_slice_bits(3);
+  exchange.set_first_slice(first);
+  exchange.set_end_slice(end);
+  return query::relation::ExchangePlan::Of(cuboid).value();
+}
+
+TEST_P(StepsProperty, ExchangeEachRowOnceByTheSameHashAndInOrder) {
+  using query::relation::ReceivedRows;
+  RandomSteps random(2, 9000);
+  const Tables tables(random, 9000);
+  pb::Cuboid scan = ListingOfSlices(0, 8).sending;
+  scan.mutable_steps()->DeleteSubrange(1, scan.steps_size() - 1);
+  Tuples expected = tables.NaiveList(scan).value();
+  ASSERT_GT(expected.size(), 1000);
+  for (Tuple& row : expected) {
+    std::uint64_t hash = 1;
+    for (const Value key : {row[1], row[4]})
+      hash = Mix(hash + (key.value_or(0) * 0x9e3779b97f4a7c15));
+    row[0] = hash >> 32;
+  }
+  std::ranges::stable_sort(expected, {}, [](const Tuple& row) { return row[0]; });
+
+  Tuples got;
+  for (const auto& [first, end] : {std::pair(0, 1), std::pair(1, 8)}) {
+    const auto plan = ListingOfSlices(first, end);
+    const auto pieces = Cut(plan.sending, tables.Scan(plan.sending, kPlenty).value(), {}, 0, 8);
+    for (const query::Partial& piece : pieces.value()) {
+      auto bundles = query::DecodePartial(plan.sending, Encode(piece)).value().bundles;
+      if (bundles.empty()) continue;
+      const auto received = ReceivedRows::Of(plan, bundles, kPlenty).value();
+      const query::relation::Rows rows = received.RowsOf(1, 0, received.ids().size());
+      for (std::size_t i = 0; i < rows.size(); ++i) {
+        Tuple& row = got.emplace_back(1, received.ids()[rows.owners[i]]);
+        for (const auto& column : std::span(rows.columns).first(4))
+          row.push_back(column.IsNull(i) ? Value() : column.values[i]);
+      }
+      EXPECT_TRUE(ReceivedRows::Of(plan, bundles, 8).error().Is(code::kOutOfMemory));
+      bundles.back().bytes.pop_back();
+      EXPECT_TRUE(ReceivedRows::Of(plan, bundles, kPlenty).error().Is(code::kProtocol));
+    }
+  }
+  EXPECT_EQ(got, expected);
 }
 
 TEST(StepsOnADisk, ReadOnlyWhatTheyHaveAskedFor) {
