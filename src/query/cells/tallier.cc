@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "query/scan/kernels.h"
+
 namespace shellcube::query::cells {
 namespace {
 
@@ -9,19 +11,12 @@ using fragment::kWriteAhead;
 
 // Clearing and counting a word of a bitmap costs about as much as following this many entries.
 constexpr double kEntriesAWord = 0.5;
+// Clearing and packing a byte for each entity repays itself with so many entries for each word.
+constexpr std::size_t kEntriesAWordOfFlags = 4;
 // Intersecting and counting this many words costs as much as looking up one entity's group.
 constexpr std::size_t kWordsAnEntity = 4;
 // Making the groups' bitmaps costs what looking up every entity does.
 constexpr std::size_t kLeastUnionsForBitmaps = 4;
-constexpr std::size_t kPiecesAhead = 3;
-
-// The cells that a map puts in one group lie far apart. The processor follows a long one by itself.
-void Prefetch(const Cells& cells, const Choice::Piece& piece) {
-  constexpr std::uint32_t kLine = 64 / sizeof(Number);
-  for (std::uint32_t at = piece.begin; at < std::min(piece.end, piece.begin + (8 * kLine));
-       at += kLine)
-    __builtin_prefetch(&cells.entries[at]);
-}
 
 }  // namespace
 
@@ -41,16 +36,19 @@ void Tallier::Count(std::span<const Choice::Piece> pieces, WorkVector<Tally>& ta
     return;
   }
   std::size_t entries = 0;
+  std::size_t listed = 0;
   for (const Choice::Piece& piece : pieces) {
     entries += ReadsBitmap(cells_, piece) ? words_ : piece.end - piece.begin;
+    listed += ReadsBitmap(cells_, piece) ? 0 : piece.end - piece.begin;
   }
   if (static_cast<double>(entries) < kEntriesAWord * static_cast<double>(words_)) {
     return CountFound(ListFew(pieces), tallies);
   }
-  std::fill_n(united_.data(), words_, 0);
-  for (std::size_t i = 0; i < pieces.size(); ++i) {
-    if (i + kPiecesAhead < pieces.size()) Prefetch(cells_, pieces[i + kPiecesAhead]);
-    AddEntities(cells_, pieces[i], united_.data());
+  if (listed >= kEntriesAWordOfFlags * words_) {
+    UniteByFlags(pieces);
+  } else {
+    std::fill_n(united_.data(), words_, 0);
+    for (const Choice::Piece& piece : pieces) AddEntities(cells_, piece, united_.data());
   }
   if (!passing_.empty()) {
     fragment::Intersect(united_.data(), passing_.data(), false, words_, united_.data());
@@ -64,6 +62,27 @@ void Tallier::Count(std::span<const Choice::Piece> pieces, WorkVector<Tally>& ta
     fragment::Positions(united_.data(), words_, count, found_.data());
   }
   CountFound(count, tallies);
+}
+
+// A byte is only stored, where a bit's word must first be read.
+void Tallier::UniteByFlags(std::span<const Choice::Piece> pieces) {
+  flags_.resize(64 * united_.size());
+  std::uint8_t* flags = flags_.data();
+  std::fill_n(flags, 64 * words_, 0);
+  const Number* entries = cells_.entries.data();
+  for (const Choice::Piece& piece : pieces) {
+    if (ReadsBitmap(cells_, piece)) continue;
+    // The cells that a map puts in one group lie far apart.
+    const Choice::Piece& next = &piece == &pieces.back() ? piece : (&piece)[1];
+    for (std::size_t i = next.begin; i < next.end; i += 64 / sizeof(Number))
+      __builtin_prefetch(entries + i);
+#pragma GCC unroll 4
+    for (std::size_t i = piece.begin, end = piece.end; i < end; ++i) flags[entries[i]] = 1;
+  }
+  scan::FlagsToBits(flags, 64 * words_, united_.data());
+  for (const Choice::Piece& piece : pieces) {
+    if (ReadsBitmap(cells_, piece)) AddEntities(cells_, piece, united_.data());
+  }
 }
 
 std::size_t Tallier::ListFew(std::span<const Choice::Piece> pieces) {

@@ -26,6 +26,7 @@ class Tallier {
   void Count(std::span<const Choice::Piece> pieces, WorkVector<Tally>& tallies);
 
  private:
+  void UniteByFlags(std::span<const Choice::Piece> pieces);
   // Puts the entities in `found_`, and returns how many there are.
   std::size_t ListFew(std::span<const Choice::Piece> pieces);
   void CountFound(std::size_t count, WorkVector<Tally>& tallies);
@@ -45,6 +46,7 @@ class Tallier {
   WorkVector<std::uint32_t> counts_;  // All 0 between calls.
   WorkVector<std::uint32_t> counted_;
   WorkVector<Word> group_bitmaps_;
+  WorkVector<std::uint8_t> flags_;
 };
 
 }  // namespace shellcube::query::cells
