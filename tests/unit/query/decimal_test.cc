@@ -9,6 +9,7 @@
 #include "base/column.h"
 #include "query/decimal/exact.h"
 #include "query/decimal/kernels.h"
+#include "query/decimal/recall.h"
 
 namespace shellcube::query::decimal {
 namespace {
@@ -106,6 +107,44 @@ TEST(Decimals, KernelsGiveOnlyExactResults) {
     }
   }
   hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(Decimals, RecalledOnesEqualComputedOnes) {
+  constexpr std::size_t kRows = 256;
+  pb::Expr expr = Program(Step::DIVIDE, 0);
+  expr.set_value(kIsNarrow);
+  std::array<std::array<std::int64_t, kRows>, 6> columns{};
+  columns[2].fill(7);
+  std::vector<Input> args;
+  for (const auto& column : columns) args.push_back({column.data(), Input::kConstant});
+  args.back() = {columns.back().data()};
+  using Room = std::array<std::array<std::int64_t, kRows>, kScale + 1>;
+  const auto parts_of = [](Room& room) {
+    Parts parts{};
+    std::ranges::transform(room, parts.begin(), [](auto& part) { return part.data(); });
+    return parts;
+  };
+  std::mt19937_64 random(1);
+  Recall recall;
+  Room got;
+  Room right;
+  std::array<Word, kRows / 64> wanted{};
+  for (int round = 0; round < 300; ++round) {
+    std::ranges::generate(wanted, [&] { return random() | random(); });
+    for (std::size_t row = 0; row < kRows; ++row) {
+      // Only the first word is sampled, so the others' values may share a place.
+      const std::uint64_t laps = row < 64 ? 0 : random() % 3;
+      columns.back()[row] = static_cast<std::int64_t>((random() % 900) + (laps << 12)) - 450;
+      if (columns.back()[row] == 0) wanted[row / 64] &= ~(Word{1} << (row % 64));
+    }
+    ASSERT_TRUE(recall.Evaluate(expr, args, wanted, parts_of(got)));
+    ASSERT_TRUE(Evaluate(expr, args, wanted, parts_of(right)));
+    ASSERT_EQ(got, right);
+  }
+  EXPECT_GT(recall.memory_bytes(), 0);
+  wanted[0] = 1;
+  columns.back()[0] = 0;
+  EXPECT_EQ(recall.Evaluate(expr, args, wanted, parts_of(got)).error().sqlstate, "22012");
 }
 
 TEST(Decimals, ProgramsMustUseTheirStackAndArgumentsExactly) {

@@ -70,7 +70,7 @@ Status DecimalSums::Add(const pb::Expr& number, Selection& selection,
     Checkpoint();
     const std::size_t rows = std::min(kChunkRows, selection.size() - first);
     const std::span wanted(present + (first / 64), fragment::WordsFor(rows));
-    SC_TRY(decimal::Evaluate(number, args, wanted, parts));
+    SC_TRY(targets.front().sums->recall_.Evaluate(number, args, wanted, parts));
     for (Input& arg : args) arg.values += rows & arg.mask;
     for (std::size_t w = 0; w < wanted.size(); ++w) {
       for (Word absent = ~wanted[w]; absent != 0; absent &= absent - 1)

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/work_vector.h"
-#include "query/decimal/program.h"
+#include "query/decimal/recall.h"
 #include "query/merge/partial.h"
 #include "query/scan/group/grouper.h"
 #include "query/scan/selection.h"
@@ -44,6 +44,7 @@ class DecimalSums {
 
   std::vector<Total> totals_;
   WorkVector<std::int64_t> scales_;  // The greatest, or -1.
+  decimal::Recall recall_;           // Only the first target's is used.
 };
 
 }  // namespace shellcube::query::scan
