@@ -52,7 +52,8 @@ bool NeedsEntity(const pb::Cuboid& cuboid) {
 ScanPlan::ScanPlan(const pb::Cuboid& cuboid, std::size_t most_hashed_groups)
     : outputs(OutputsOf(cuboid)),
       statistics(outputs),
-      main(ForChosenEntities(statistics.Leftovers(cuboid))),
+      // A census computes all its aggregates itself.
+      main(ForChosenEntities(IsCensus(cuboid) ? cuboid : statistics.Leftovers(cuboid))),
       entity_passes(cuboid),
       many_groups(scan::ManyGroupsPlan::For(outputs, main.cuboid)),
       shortcut(cells::ShortcutPlan::For(cuboid, main.filter)),

@@ -78,6 +78,17 @@ def test_rows_and_totals(facts, value):
         rows_alike(facts, f"SELECT {totals} FROM numbers GROUP BY id % 4000 ORDER BY id % 4000")
 
 
+@pytest.mark.parametrize("strategy", ["first_values", "prune", "hashes", "exchange", "passes"])
+def test_tops_by_any_strategy(facts, strategy):
+    sql = "SELECT n, count(*), sum(ln(a))::text FROM numbers GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2"
+
+    def top(session):
+        session.execute(f"SET shellcube.strategy = {strategy}; SET shellcube.result_cache = off")
+        return outcome(session, sql)
+
+    assert isinstance(alike(facts, top), list)
+
+
 def test_they_take_no_probe(facts):
     sql = (
         "EXPLAIN ANALYZE SELECT avg(ln(a)), stddev(a / b), sum(power(b - 1 / 3.0, 2)) FROM numbers"

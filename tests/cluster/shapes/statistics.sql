@@ -34,8 +34,8 @@ SELECT sex, count(*) FROM visits WHERE pid IN
 SELECT sex, any_value(cost ORDER BY cost DESC), any_value(dx ORDER BY dx NULLS FIRST, day) FROM visits GROUP BY 1;
 SELECT regr_avgx(cost, age), regr_avgy(cost, age), regr_sxx(cost, age), regr_sxy(cost, age), regr_syy(cost,
   age) FROM visits;
-SELECT regr_avgy(cost, (age * 1100)::smallint) FROM visits;
-SELECT regr_sxx((age * 1100)::smallint, cost) FROM visits;
+SELECT regr_avgy(cost, (minutes * 1100)::smallint::int) FROM visits;
+SELECT regr_sxx((minutes * 1100)::smallint::int, cost) FROM visits;
 SELECT sum(minutes * interval '1 minute'), avg(make_interval(mins => minutes)) FROM visits;
 SELECT avg(age(date '2026-01-01', day)), avg(timestamp '2026-01-01' - day) FROM visits;
 SELECT pid, sum(power(cost, 2)), sum(cost ^ 3), avg(pow(cost * 13 - 4000, 3.0)), sum(power(cost - minutes, 4)),

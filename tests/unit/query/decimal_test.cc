@@ -130,7 +130,7 @@ TEST(Decimals, RecalledOnesEqualComputedOnes) {
   Room right;
   std::array<Word, kRows / 64> wanted{};
   for (int round = 0; round < 300; ++round) {
-    std::ranges::generate(wanted, [&] { return random() | random(); });
+    std::ranges::generate(wanted, std::ref(random));
     for (std::size_t row = 0; row < kRows; ++row) {
       // Only the first word is sampled, so the others' values may share a place.
       const std::uint64_t laps = row < 64 ? 0 : random() % 3;
