@@ -86,3 +86,6 @@ p99 was 6.4 to 9.9 s throughout, where the aim is 3.
 
 7. Does counting people before the commit remove the dip after a night on separate machines, and what does it add to the acknowledgement? Three nodes can't show the merging of cells across districts, or the price of their bytes.
 8. At the year's end's density, do a paused node's stand-ins, whose caches are now cold, become the stragglers? That needs a ring with many nodes, each with its own memory. A hundred machines answer both.
+9. Which cuboids should gain a night before its commit: none, those of people, or all? The aim is an acknowledgement in 110 s, and the lowest p99.
+
+Five machines come first, only to check the procedure. Then 64 have day one's density, since districts begin there, and 32 the year's end's, since trades do.
