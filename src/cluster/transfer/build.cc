@@ -11,6 +11,7 @@
 #include <tuple>
 
 #include "base/parallel.h"
+#include "cluster/placement/builders.h"
 #include "cluster/placement/placement.h"
 #include "cluster/snapshot.h"
 #include "cluster/transfer/build_tasks.h"
@@ -30,45 +31,24 @@ pb::BuildTarget TargetFor(const pb::Shard& shard) {
   return target;
 }
 
-// Spreads first builders evenly over the nodes, and likewise each rank of reserves. Homes come
-// first, since a home has the inputs and keeps an output.
-class BuilderChoice {
- public:
-  explicit BuilderChoice(const Nodes& nodes) {
-    const bool are_all_slow = std::ranges::all_of(nodes, &pb::Node::is_slow);
-    for (const pb::Node& node : nodes) {
-      if (are_all_slow || !node.is_slow()) nodes_.insert(node.id());
-    }
-  }
+void AddBuilders(const Nodes& nodes, auto&& targets, std::size_t count) {
+  std::vector<pb::BuildTarget*> all;
+  for (pb::BuildTarget& target : targets) all.push_back(&target);
+  ChooseBuilders(nodes, all, count);
+}
 
-  void Assign(pb::BuildTarget& target, std::size_t count) {
-    for (std::size_t rank = 0; rank < std::min(count, nodes_.size()); ++rank) {
-      const auto free = [&](std::uint32_t node) {
-        return nodes_.contains(node) && !std::ranges::contains(target.builders(), node);
-      };
-      std::vector<std::uint32_t> candidates;
-      std::ranges::copy_if(target.homes(), std::back_inserter(candidates), free);
-      if (candidates.empty()) std::ranges::copy_if(nodes_, std::back_inserter(candidates), free);
-      const std::uint32_t best = std::ranges::min(
-          candidates, {}, [&](std::uint32_t node) { return tasks_[{rank, node}]; });
-      ++tasks_[{rank, best}];
-      target.add_builders(best);
-    }
-  }
-
- private:
-  std::set<std::uint32_t> nodes_;
-  std::map<std::pair<std::size_t, std::uint32_t>, std::size_t> tasks_;
-};
+auto FirstTargetsOf(std::vector<pb::BuildTask>& tasks) {
+  return tasks | std::views::transform([](auto& task) -> auto& { return *task.mutable_targets(0); });
+}
 
 Targets TargetsOf(const pb::Table& table, pb::ShardKind kind, const Nodes& nodes,
                   std::size_t builders) {
   Targets targets;
-  BuilderChoice choice(nodes);
   for (const pb::Shard& shard : table.shards()) {
     if (shard.key().kind() != kind || cube::IsLearned(shard.key())) continue;
-    choice.Assign(*targets.Add() = TargetFor(shard), builders);
+    *targets.Add() = TargetFor(shard);
   }
+  AddBuilders(nodes, targets, builders);
   return targets;
 }
 
@@ -185,14 +165,14 @@ Result<BuildOutcome> BuildCubes(Peers& peers, pb::BuildPlan plan, const CubeDist
 
 // A task for each of the shards that is a slice.
 std::vector<pb::BuildTask> RewritesOf(const auto& shards, const Nodes& nodes) {
-  BuilderChoice choice(nodes);
   std::vector<pb::BuildTask> tasks;
   for (const pb::Shard& shard : shards) {
     if (shard.key().kind() != pb::SHARD_KIND_SLICE) continue;
     pb::BuildTask& task = tasks.emplace_back();
     *task.mutable_inputs() = shard.files();
-    choice.Assign(*task.add_targets() = TargetFor(shard), kCopies);
+    *task.add_targets() = TargetFor(shard);
   }
+  AddBuilders(nodes, FirstTargetsOf(tasks), kCopies);
   return tasks;
 }
 
@@ -326,7 +306,6 @@ Result<std::vector<pb::Shard>> MergeFiles(net::Network& network, std::uint64_t c
   pb::BuildRequest common;
   *common.mutable_plan() = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
   *common.mutable_plan()->mutable_schema() = StoredSchema(table);
-  BuilderChoice choice(common.plan().nodes());
   std::vector<pb::BuildTask> tasks;
   for (const Merge& merge : merges) {
     pb::BuildTask& task = tasks.emplace_back();
@@ -335,11 +314,9 @@ Result<std::vector<pb::Shard>> MergeFiles(net::Network& network, std::uint64_t c
       *(*task.add_targets() = TargetFor(output)).mutable_runs() = output.files();
     }
     if (merge.outputs.empty()) *task.add_targets() = TargetFor(merge.input);
-    choice.Assign(*task.mutable_targets(0), kCopies);
   }
-  // The table has none of a split's targets.
-  AddRuns(table, tasks | std::views::transform(
-                             [](auto& task) -> auto& { return *task.mutable_targets(0); }));
+  AddBuilders(common.plan().nodes(), FirstTargetsOf(tasks), kCopies);
+  AddRuns(table, FirstTargetsOf(tasks));  // The table has none of a split's targets.
   Peers peers(network, common.plan().nodes());
   return SC_TRY(RunTasks(peers, std::move(common), std::move(tasks))).shards;
 }
@@ -424,13 +401,13 @@ Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, c
     if (builders > 1) SC_TRY(work.may_retry());
     pb::BuildPlan plan = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
     Whole whole{.facts = work.facts};
-    BuilderChoice choice(plan.nodes());
     for (const pb::Shard& shard : table.shards()) {
       if (shard.key().kind() != pb::SHARD_KIND_CUBE || !work.fragments.contains(shard.key().id()))
         continue;
       whole.stored[shard.key().id()] = &shard;
-      choice.Assign(*plan.add_cubes() = TargetFor(shard), builders);
+      *plan.add_cubes() = TargetFor(shard);
     }
+    AddBuilders(plan.nodes(), *plan.mutable_cubes(), builders);
     Peers peers(network, plan.nodes());
     const absl::Cleanup unstage = [&] { Unstage(peers, change); };
     spdlog::info("chose builders for {} cube fragments", plan.cubes_size());

@@ -7,10 +7,12 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <utility>
 
 #include "base/pace.h"
+#include "cluster/placement/builders.h"
 #include "cluster/transfer/stager.h"
 #include "proto/node.pb.h"
 
@@ -30,6 +32,8 @@ constexpr std::chrono::seconds kLeastLateness{1};
 constexpr std::chrono::milliseconds kLookEvery{200};
 // A node is then half as slow again for queries, which is within what machines differ by.
 constexpr double kMostHurriedShare = 1.0 / 3;
+// A shorter build times the disks' syncs and the first contacts, more than the builders.
+constexpr std::chrono::seconds kLeastTimed{3};
 
 // A fault of one builder's host says nothing of the work, which is worth trying on another.
 Error AsPassing(const Error& error) {
@@ -69,6 +73,7 @@ class TaskRunner {
         SC_TRY(OnReply(arrival->index, std::move(arrival->reply)));
       }
     }
+    if (districts_ != nullptr) NotePaces(first_requests);
     return std::move(outcome_);
   }
 
@@ -79,6 +84,7 @@ class TaskRunner {
     std::uint32_t node = 0;
     std::vector<std::size_t> tasks;
     Clock::time_point at = Clock::now();
+    std::optional<Clock::duration> took;  // Until it succeeded, or lost to its hedges.
     bool is_open = true;
     std::optional<std::size_t> hedge_of;  // Places in `sent_`.
     std::vector<std::size_t> hedges;
@@ -86,13 +92,33 @@ class TaskRunner {
     std::optional<pb::BuildResponse> response;  // Of a hedge, until the others have theirs.
   };
 
+  void Tell(std::uint32_t node, const auto& request) {
+    peers_.Send<pb::Done>(node, request, {}, kBuildTimeout, [](const auto&) {});
+  }
+
   void Hurry() {
     pb::HurryRequest request;
     request.set_least_share(HurriedShare(peers_.nodes().size(), peers_.busy_nodes()));
     if (request.least_share() <= kLeastBackgroundShare) return;
     for (const Sent& sent : sent_) {
-      if (sent.is_open)
-        peers_.Send<pb::Done>(sent.node, request, {}, kBuildTimeout, [](const auto&) {});
+      if (sent.is_open) Tell(sent.node, request);
+    }
+  }
+
+  // The nodes keep their own, since the next build may be another process's.
+  void NotePaces(std::size_t first_requests) {
+    if (times_.empty() || times_[times_.size() / 2] < kLeastTimed) return;
+    std::map<std::uint32_t, double> seconds;
+    for (const Sent& sent : sent_ | std::views::take(first_requests)) {
+      int slices = 0;
+      for (const std::size_t task : sent.tasks) slices += tasks_[task].targets_size();
+      if (sent.took) seconds[sent.node] = std::chrono::duration<double>(*sent.took).count() / slices;
+    }
+    if (seconds.empty()) return;
+    for (const auto [node, pace] : PacesAfter(peers_.nodes(), seconds)) {
+      pb::NotePaceRequest request;
+      request.set_build_pace(pace);
+      if (!peers_.Suspect(node)) Tell(node, request);
     }
   }
 
@@ -164,7 +190,7 @@ class TaskRunner {
       if (!reply)
         return sent.hedges.empty() ? Dispatch(sent.tasks, AsPassing(reply.error())) : Status();
       DropHedges(sent);
-      times_.push_back(Clock::now() - sent.at);
+      sent.took = times_.emplace_back(Clock::now() - sent.at);
       return Record(sent.node, sent.tasks, reply->message);
     }
     Sent& late = sent_[*sent.hedge_of];
@@ -176,6 +202,7 @@ class TaskRunner {
     if (std::ranges::any_of(late.hedges, [this](std::size_t one) { return sent_[one].is_open; })) {
       return {};
     }
+    if (late.is_open) late.took = Clock::now() - late.at;
     Close(*sent.hedge_of);
     for (const std::size_t one : late.hedges) {
       SC_TRY(Record(sent_[one].node, sent_[one].tasks, *sent_[one].response));

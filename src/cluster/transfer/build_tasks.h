@@ -25,7 +25,8 @@ struct BuildOutcome {
 
 // Gives each task to its first target's builders in turn, until one succeeds. Staged tasks that
 // take far longer than most race their next builders. Every request is `common` with some tasks.
-// With `districts`, each builder feeds the cubes of its own.
+// With `districts`, each builder feeds the cubes of its own. Such tasks are alike, so the builders
+// are then told their paces.
 Result<BuildOutcome> RunTasks(Peers& peers, pb::BuildRequest common,
                               std::vector<pb::BuildTask> tasks,
                               const CubeDistricts* districts = nullptr);

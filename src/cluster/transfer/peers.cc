@@ -269,12 +269,14 @@ Nodes Peers::Answering() {
   std::set<std::uint32_t> late;
   for (const pb::Node& node : nodes_) late.insert(node.id());
   std::vector<std::uint32_t> full;
+  absl::flat_hash_map<std::uint32_t, double> paces;
   const Clock::time_point began = Clock::now();
   Clock::time_point deadline = began + silence_ + 1s;
   while (const auto arrival =
              replies.Next(std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now()))) {
     late.erase(arrival->node);
     if (!arrival->reply) continue;
+    paces[arrival->node] = arrival->reply->message.build_pace();
     const auto& disks = arrival->reply->message.disks();
     if (std::ranges::none_of(disks, Works)) continue;
     chosen.insert(arrival->node);
@@ -294,7 +296,9 @@ Nodes Peers::Answering() {
   Nodes answering;
   for (const pb::Node& node : nodes_) {
     if (!chosen.contains(node.id()) && !late.contains(node.id())) continue;
-    (*answering.Add() = node).set_is_slow(!quick.contains(node.id()));
+    pb::Node& added = *answering.Add() = node;
+    added.set_is_slow(!quick.contains(node.id()));
+    added.set_build_pace(paces[node.id()]);
   }
   return answering;
 }

@@ -78,6 +78,7 @@ pb::NodeStatus StorageService::Describe() const {
   status.set_state(options_.caught_up() ? pb::NodeStatus::UP : pb::NodeStatus::CATCHING_UP);
   status.set_staged_bytes(staging_.bytes());
   status.set_cores(CoreCount());
+  status.set_build_pace(build_pace_);
   status.set_threads(options_.threads);
   status.set_build_bytes(gate_.most_bytes());
   status.set_has_queries(options_.has_queries());
@@ -127,6 +128,10 @@ void StorageService::ServeBuilds() {
   network_.Handle<pb::HurryRequest>(Directors(), [this](const auto& request, const auto& call) {
     hurried_share_ = std::min(request.least_share(), 1.0);
     hurried_until_ = std::chrono::steady_clock::now() + kHurryLasts;
+    call->Respond(pb::Done());
+  });
+  network_.Handle<pb::NotePaceRequest>(Directors(), [this](const auto& request, const auto& call) {
+    build_pace_ = request.build_pace();
     call->Respond(pb::Done());
   });
   builds_.Serve<pb::BuildRequest>(network_, Directors(), [this](const auto& request, auto& call) {

@@ -62,6 +62,7 @@ class StorageService {
   BuildGate gate_;
   CopyThrottle throttle_;
   const BuildResources resources_;
+  std::atomic<double> build_pace_ = 0;
   std::atomic<double> hurried_share_ = 0;
   std::atomic<std::chrono::steady_clock::time_point> hurried_until_;
   std::atomic<std::chrono::steady_clock::time_point> slow_until_;
