@@ -11,11 +11,12 @@
 #include <ext/malloc_allocator.h>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <set>
 #include <span>
 #include <utility>
 #include <vector>
+
+#include "base/restless_mutex.h"
 
 namespace shellcube {
 
@@ -44,7 +45,7 @@ class ArrayHeap {
   // Returns its length.
   std::size_t RemoveGap(Gaps::iterator gap) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  std::mutex mutex_;
+  RestlessMutex mutex_;
   std::vector<std::span<char>, Uncounted<std::span<char>>> mappings_ ABSL_GUARDED_BY(mutex_);
   std::size_t used_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   Gaps gaps_ ABSL_GUARDED_BY(mutex_);  // No two touch.

@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/memory_account.h"
+#include "base/restless_mutex.h"
 
 namespace shellcube::cache {
 namespace {
@@ -97,7 +98,7 @@ class Ranking {
     slot.bytes_ = 0;
   }
 
-  std::mutex mutex_;
+  RestlessMutex mutex_;
   absl::btree_set<std::pair<double, AnySlot*>> slots_ ABSL_GUARDED_BY(mutex_);
   std::atomic<double> lowest_rank_ = kEverything;
 };

@@ -3,6 +3,7 @@
 #include <mimalloc.h>
 
 #include <mutex>
+#include "base/restless_mutex.h"
 
 #include "base/array_heap.h"
 
@@ -13,7 +14,7 @@ namespace shellcube {
 bool ReturnFreedMemory() {
   if (mi_collect == nullptr) return false;
   // The allocator would return at once, with nothing done, while another thread is at it.
-  static constinit std::mutex mutex;
+  static constinit RestlessMutex mutex;
   const std::scoped_lock lock(mutex);
   mi_collect(true);
   ArrayHeap::OfProcess().ReturnFreed();

@@ -14,6 +14,7 @@
 
 #include "base/free_memory.h"
 #include "base/memory_shares.h"
+#include "base/restless_mutex.h"
 #include "base/work.h"
 
 namespace shellcube::memory {
@@ -42,7 +43,7 @@ alignas(64) constinit std::atomic<std::uint64_t> other_resident_bytes = 0;
 constinit std::atomic<std::uint64_t> held_elsewhere = 0;
 // What would be resident if nothing had been reused since memory was last given back.
 constinit std::atomic<std::uint64_t> resident_without_reuse = 0;
-constinit std::mutex giving_back;
+constinit RestlessMutex giving_back;
 
 // Apart from mapped files and kProgramBytes. It allocates nothing.
 std::uint64_t ResidentBytes() {
@@ -117,7 +118,7 @@ void Enter(Work* work, std::int64_t bytes) {
 }
 
 Asker AskerOf(const Work* work) {
-  if (work == nullptr) return bytes_in_builds > 0 ? Asker::kGreedy : Asker::kSmall;
+  if (work == nullptr) return bytes_in_builds > 0 ? Asker::kLarge : Asker::kSmall;
   const std::uint64_t held = work->memory_bytes();
   if (held <= MemoryShares::SmallBytes()) return Asker::kSmall;
   return held > MemoryShares::GreedyBytes() ? Asker::kGreedy : Asker::kLarge;
@@ -165,6 +166,8 @@ void Rest() {
   other_resident_bytes =
       is_far ? 0 : std::min(other_resident_bytes.load(), BeyondAllocated(resident));
 }
+
+void ForgetSomeWaste() { other_resident_bytes = other_resident_bytes / 4 * 3; }
 
 void CountInBuilds(std::int64_t bytes) { bytes_in_builds += bytes; }
 

@@ -34,6 +34,9 @@ void GiveBack();
 // Gives it back too, and drops what was last found to be resident if that is gone or the process is
 // no longer near its limit. The account looks only as memory is allocated, so never while idle.
 void Rest();
+// For a process that is well within its limit. Most waste is gaps that only new allocations can
+// fill, and while it is counted the cache makes none. It is measured again near the limit.
+void ForgetSomeWaste();
 
 // A change in what the builds that are running expect to take. They allocate outside any Work.
 void CountInBuilds(std::int64_t bytes);

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/byte_cost.h"
+#include "base/restless_mutex.h"
 
 namespace shellcube {
 namespace {
@@ -68,6 +69,7 @@ void ChargeAndRest(nanoseconds work) {
 }
 
 void OnStintEnd(int /*number*/) {
+  if (RestlessMutex::IsAnyHeldHere()) return;  // A later stint repays this one too.
   const int saved = errno;
   const nanoseconds cpu = Read(CLOCK_THREAD_CPUTIME_ID);
   ChargeAndRest(cpu - std::exchange(charged_cpu, cpu));

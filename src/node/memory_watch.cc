@@ -72,6 +72,7 @@ void MemoryWatch::Review(std::uint64_t stored_bytes, bool is_cold) {
   const std::uint64_t held = HeldBytes();
   if (is_idle || held > options_.limit_bytes / 8 * 7 || IsPaging()) memory::Rest();
   const bool may_spare = !is_idle && held < options_.limit_bytes / 6 * 5;
+  if (may_spare) memory::ForgetSomeWaste();
   const std::size_t cached_before = std::exchange(cached_bytes_, cache::HeldBytes());
   pages_.SetGrowing(may_spare && std::min(stored_bytes, cache::Limit() / 4) > kLeastJoinedBytes &&
                     cached_bytes_ > cached_before + kLeastGrowthBytes);

@@ -32,9 +32,10 @@ class BuildGate {
     std::unique_lock lock(mutex_);
     const std::uint64_t ticket = tickets_++;
     changed_.wait(lock, [&] {
-      // Those that are running may have allocated nothing yet.
-      const bool fits = used_ + bytes <= budget_ && !MemoryShares::IsShort(used_ + bytes);
-      return ticket == admitted_ && (busy_ == 0 || (busy_ < cores_ && fits));
+      if (ticket != admitted_) return false;
+      // Those that are running may have allocated nothing yet. Asking evicts, so it comes last.
+      return busy_ == 0 ||
+             (busy_ < cores_ && used_ + bytes <= budget_ && !MemoryShares::IsShort(used_ + bytes));
     });
     ++admitted_;
     busy_ += cores;

@@ -8,6 +8,7 @@
 #include <chrono>
 #include <set>
 
+#include "base/restless_mutex.h"
 #include "base/pace.h"
 #include "base/parallel.h"
 #include "base/work.h"
@@ -25,7 +26,7 @@ constexpr double kPriceNsAByte = 3;
 constexpr std::size_t kMostWishes = 3500;
 
 struct Pool {
-  std::mutex mutex;  // Taken before any store's.
+  RestlessMutex mutex;  // Taken before any store's.
   std::set<Store*> stores;
   std::atomic<Clock::time_point> rested;  // No cells are made before then.
 };

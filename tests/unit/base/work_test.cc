@@ -1,6 +1,7 @@
 #include "base/work.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <barrier>
 #include <latch>
@@ -77,6 +78,22 @@ class WorkMemory : public ::testing::Test {
   static inline std::atomic<char*> escaped;
   const std::uint64_t limit_ = memory::Limit();
 };
+
+TEST_F(WorkMemory, WasteThatWasForgottenIsFoundAgainNearTheLimit) {
+  if (!ReturnFreedMemory()) GTEST_SKIP() << "waste isn't measured with this allocator";
+  constexpr std::size_t kWasteBytes = 160 * kMib;
+  void* waste = mmap(nullptr, kWasteBytes, PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+  memory::GiveBack();
+  const std::uint64_t held = memory::Held();
+  memory::SetLimit(held + (64 * kMib));
+  for (int review = 0; review < 20; ++review) memory::ForgetSomeWaste();
+  EXPECT_LT(memory::Held() + (kWasteBytes / 2), held);
+  Work work({});
+  EXPECT_EQ(SqlstateOf(Allocate(work, 80)), code::kOutOfMemory);
+  munmap(waste, kWasteBytes);
+  memory::GiveBack();
+}
 
 TEST_F(WorkMemory, TheAccountComesBackWhicheverThreadFrees) {
   const std::uint64_t before = memory::Held();

@@ -1,16 +1,21 @@
 // Rests are checked from below only, so a slow machine can't fail these.
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <ctime>
 #include <future>
 #include <latch>
 #include <thread>
 
+#include "base/cache_limit.h"
 #include "base/file_digest.h"
+#include "base/memory_account.h"
 #include "base/pace.h"
 #include "base/parallel.h"
+#include "base/restless_mutex.h"
 #include "cluster/runtime/query_watch.h"
 #include "cluster/transfer/build_tasks.h"
+#include "node/build/build_gate.h"
 #include "node/storage/copy_throttle.h"
 #include "node/storage_nodes.h"
 
@@ -26,6 +31,12 @@ std::chrono::nanoseconds ThreadTime() {
   timespec now{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
   return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
+}
+
+// Linux checks CPU timers at its ticks. On a shared core, a thread that keeps asking for its CPU
+// time is switched out between them.
+void Spin() {
+  for (const auto until = Clock::now() + 10ms; Clock::now() < until;) continue;
 }
 
 TEST(PaceTest, OnlyQueriesCauseRests) {
@@ -59,14 +70,44 @@ TEST(PaceTest, APacedThreadRestsInTheMidstOfItsWork) {
   const auto began = Clock::now();
   std::thread([] {
     const PacedThread paced;
-    // Linux checks CPU timers at its ticks. On a shared core, a thread that keeps asking for its
-    // CPU time is switched out between them.
-    while (ThreadTime() < 60ms) {
-      for (const auto until = Clock::now() + 10ms; Clock::now() < until;) continue;
-    }
+    while (ThreadTime() < 60ms) Spin();
   }).join();
   SetBackgroundShare(1);
   EXPECT_GT(Clock::now() - began, 300ms);
+}
+
+TEST(PaceTest, NoThreadRestsWhileItHoldsARestlessMutex) {
+  const auto sleeps_in_some_work = [] {
+    const auto sleeps = [] {
+      rusage usage{};
+      getrusage(RUSAGE_THREAD, &usage);
+      return usage.ru_nvcsw;
+    };
+    const auto before = sleeps();
+    for (const auto until = ThreadTime() + 100ms; ThreadTime() < until;) Spin();
+    return sleeps() - before;
+  };
+  SetBackgroundShare(0.02);
+  std::thread([&] {
+    const PacedThread paced;
+    RestlessMutex mutex;
+    const std::scoped_lock lock(mutex);
+    EXPECT_LT(sleeps_in_some_work(), 4);  // A page fault may sleep too.
+    SetBackgroundShare(1);
+  }).join();
+}
+
+TEST(PaceTest, ALoneBuildEvictsNothingForWhatItHasOnlyReserved) {
+  const std::uint64_t limit = memory::Limit();
+  const shellcube::testing::CacheLimit cache_limit;
+  memory::SetLimit(16'000 * kMebibyte);
+  memory::SetHeldElsewhere(10'000 * kMebibyte);
+  cache::Slot<int> slot;
+  slot.Put(std::make_shared<int>(), 1);
+  EXPECT_NE(BuildGate(1, 4'000 * kMebibyte).Enter(3'000 * kMebibyte), nullptr);
+  EXPECT_TRUE(slot.is_full());
+  memory::SetHeldElsewhere(0);
+  memory::SetLimit(limit);
 }
 
 TEST(PaceTest, ThreadsShareOneBudgetHoweverShortTheyAre) {
