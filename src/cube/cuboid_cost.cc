@@ -13,8 +13,8 @@ constexpr double kLeastBytes = 64 << 10;
 // Cuboids lag until a night's facts have had this. At 1.5 billion facts, twice as much would save
 // one more hundredth of the scanning: see journal/people-in-cells.md.
 constexpr double kBuildNs = 16'000;
-// Each night counts people over the whole table, before its acknowledgement. The second limit is
-// for one thread. Beside queries that takes about 45 s, however large the table grows.
+// Each night counts people over the whole table, and their cuboids don't answer meanwhile. The
+// second limit is for one thread, so that lasts no longer as the table grows.
 constexpr double kPeopleNs = 5'000;
 constexpr double kPeopleNsOfAThread = 5e9;
 

@@ -5,9 +5,6 @@ import datetime
 import os
 import random
 import re
-import threading
-from concurrent.futures import ThreadPoolExecutor
-from unittest import mock
 
 import duckdb
 import pytest
@@ -219,11 +216,6 @@ class Visits:
         return without_controllers(self.cluster)
 
 
-def cuboids_first(kinds="all"):
-    """Loads then commit those cuboids' cells with their own."""
-    return mock.patch.dict(os.environ, SHELLCUBE_CUBOIDS_FIRST=kinds)
-
-
 def rounded(value):
     return value if value is None or isinstance(value, str) else round(float(value), 6)
 
@@ -331,73 +323,6 @@ def test_a_load_leaves_them_behind_and_totals_still_serve(visits):
     visits.compare_once_caught_up()
 
 
-def are_up_to_date(visits):
-    """The cuboids of people, and of totals. `status` needs a controller to say."""
-    people = SINCE.replace(", count(*)", "")
-    totals = "SELECT dose, payer, consent, avg(cost) FROM visits WHERE year = 2022 GROUP BY 1, 2, 3"
-    plans = [visits.cluster.query(f"EXPLAIN {sql}") for sql in (people, totals)]
-    return ["Path: cube" in str(plan) for plan in plans]
-
-
-def test_a_load_can_commit_their_cells_with_its_own_and_those_that_they_lacked(visits):
-    with visits.without_controllers():
-        visits.late_facts()
-        for load in visits.night, visits.correct, visits.replace_by:
-            with cuboids_first():
-                load()
-            assert are_up_to_date(visits) == [True, True]
-        wait_until(lambda: min(visits.compare()) >= 10, what="cells to answer")
-
-
-def test_a_large_load_counts_people_first_only_while_the_nodes_have_queries(visits):
-    has_ended = threading.Event()
-
-    def keep_busy():
-        with visits.session("off") as session:
-            while not has_ended.is_set():
-                session.execute("SELECT count(*) FROM visits WHERE sin(pad) > cos(cost + pad % 7)")
-
-    def leaves_them_behind(rows):
-        visits.load(rows)
-        return not any(are_up_to_date(visits))
-
-    with visits.without_controllers(), ThreadPoolExecutor(4) as clients:
-        assert leaves_them_behind(33_000)
-        try:
-            for _ in range(4):
-                clients.submit(keep_busy)
-            wait_until(lambda: not leaves_them_behind(33_000), what="a load to find queries")
-            assert leaves_them_behind(300)
-        finally:
-            has_ended.set()
-    visits.compare_once_caught_up()
-
-
-def test_a_load_and_a_round_do_not_both_give_them_a_batch(visits):
-    with visits.without_controllers(), cuboids_first("none"):
-        visits.small_batch()
-        optimize = visits.start_optimize()
-        assert reaches(optimize, "scanning version")
-        with held(optimize), cuboids_first():
-            visits.small_batch()
-        assert reaches(optimize, "new cuboids of visits")
-        assert are_up_to_date(visits) == [True, True]
-        finish(optimize)
-
-        visits.small_batch()
-        with cuboids_first():
-            load = visits.cluster.spawn("load", *visits.write(300))
-        assert reaches(load, "scanning version")
-        with held(load):
-            optimize = visits.start_optimize()
-            assert reaches(optimize, "new cuboids of visits")
-        with held(optimize):
-            finish(load)
-        finish(optimize)
-    visits.compare_once_caught_up()
-    wait_until(lambda: visits.compare()[1] >= 10, what="cells to give totals")
-
-
 @pytest.mark.parametrize(
     ("load", "removals"),
     [
@@ -493,29 +418,11 @@ def test_cells_scans_and_duckdb_agree_through_any_history(make_cluster, seed):
         visits.night()
         cluster.restart(cluster.status()["leader"])
 
-    def busy_night():
-        with cuboids_first("people"):
-            visits.night()
-
-    def busy_correction():
-        loads = [visits.late_facts, visits.change_a_constant, visits.correct, visits.replace_by]
-        with cuboids_first(visits.chance.choice(["people", "all"])):
-            visits.chance.choice(loads)()
-
-    def kill_in_busy_night():
-        with cuboids_first("people"):
-            load = cluster.spawn("load", *visits.write(15_000))
-        if reaches(load, "chose builders"):
-            with held(load):
-                cluster.restart(f"node-{visits.chance.randrange(4)}")
-        finish(load)
-
     events = [visits.night, visits.small_batch, visits.late_facts, visits.change_a_constant]
     events += [visits.withdraw, visits.retract, visits.correct]
     events += [visits.retract_where, visits.replace_by]
     events += [visits.rename_and_widen, visits.drop_and_add]
     events += [split, kill_builder, kill_controller]
-    events += [busy_night, busy_correction, kill_in_busy_night]
     visits.chance.shuffle(events)
     # The first few come during the rounds that build the cuboids.
     optimize = visits.start_optimize()

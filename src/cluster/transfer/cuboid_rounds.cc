@@ -68,12 +68,6 @@ std::uint32_t FirstLacked(const pb::Table& table, cube::Kind kind) {
   return lag ? lag->first_batch() : table.batches() + 1;
 }
 
-// Whether the cuboids of that kind have, if there are any.
-bool HaveGainedBatches(const pb::Table& before, const pb::Table& after, cube::Kind kind) {
-  return std::ranges::contains(before.layout().learned(), kind, cube::KindOf) &&
-         FirstLacked(after, kind) > FirstLacked(before, kind);
-}
-
 // Builds a file for some fragments of one kind, and commits them.
 class RoundBuilder {
  public:
@@ -110,12 +104,12 @@ class RoundBuilder {
     return outcome_;
   }
 
+ private:
   Result<Effect> AddTo(const pb::State& state, pb::Table& latest) {
     CuboidSet set = CuboidSet::Of(planned_, kind_);
     if (!set.lag) set.lag = cube::LagFrom(base_.batches() + 1, RowsOf(base_));
     outcome_.is_lost = !std::ranges::equal(latest.layout().learned(), base_.layout().learned(), {},
-                                           &pb::LearnedCuboid::id, &pb::LearnedCuboid::id) ||
-                       HaveGainedBatches(base_, latest, kind_);
+                                           &pb::LearnedCuboid::id, &pb::LearnedCuboid::id);
     outcome_.is_lost |= schema::DroppedColumns(latest.schema()).size() !=
                         schema::DroppedColumns(base_.schema()).size();
     if (outcome_.is_lost) return Effect::kNone;
@@ -141,7 +135,6 @@ class RoundBuilder {
     return Effect::kNewLayout;
   }
 
- private:
   void Record(const CuboidWork& work, BuiltCuboids built) {
     varying_ = std::move(built.varying);
     std::set<std::uint32_t> given_up;
@@ -222,26 +215,6 @@ class RoundBuilder {
   RoundOutcome outcome_;
 };
 
-// Requires: those cuboids lag.
-Result<RoundBuilder> BuildLacked(net::Network& network, Change& change, const pb::Table& base,
-                                 cube::Kind kind) {
-  CuboidSet set = CuboidSet::Of(base, kind);
-  CuboidWork work{.fragments = cube::LearnedFragments(base.layout(), kind), .facts = RowsOf(base)};
-  const bool starts_again = MustStartAgain(base, kind);
-  if (starts_again) {
-    set.Empty();
-  } else {
-    work.gained = BatchesFrom(base, FirstLacked(base, kind));
-    work.facts -= FactsCounted(base, kind);
-  }
-  set.lag.reset();
-  pb::Table planned = base;
-  set.ApplyTo(planned);
-  RoundBuilder round(network, change, base, std::move(planned), kind, !starts_again);
-  SC_TRY(round.Build(std::move(work)));
-  return round;
-}
-
 // Puts each merged file in place of those that `before` had. Returns the fragments that compaction
 // has got to first.
 std::set<std::uint32_t> RecordMerged(const pb::Table& before, const BuiltCuboids& merged,
@@ -310,17 +283,21 @@ bool MustStartAgain(const pb::Table& table, cube::Kind kind) {
 Result<RoundOutcome> CatchUp(net::Network& network, Change& change, TableId id, cube::Kind kind) {
   const pb::Table& base = *SC_TRY(TableIn(change.base()->state, id));
   if (!cube::LagOf(base.layout(), kind)) return RoundOutcome{.layout = base.layout()};
-  return SC_TRY(BuildLacked(network, change, base, kind)).Commit();
-}
-
-Result<CellsEdit> CatchUpWithin(net::Network& network, Change& change, const pb::Table& table,
-                                cube::Kind kind) {
-  RoundBuilder built = SC_TRY(BuildLacked(network, change, table, kind));
-  return [round = std::move(built)](const pb::State& state, pb::Table& latest) mutable -> Status {
-    SC_TRY(round.AddTo(state, latest));
-    PlaceCubeFragments(state, latest);
-    return {};
-  };
+  CuboidSet set = CuboidSet::Of(base, kind);
+  CuboidWork work{.fragments = cube::LearnedFragments(base.layout(), kind), .facts = RowsOf(base)};
+  const bool starts_again = MustStartAgain(base, kind);
+  if (starts_again) {
+    set.Empty();
+  } else {
+    work.gained = BatchesFrom(base, FirstLacked(base, kind));
+    work.facts -= FactsCounted(base, kind);
+  }
+  set.lag.reset();
+  pb::Table planned = base;
+  set.ApplyTo(planned);
+  RoundBuilder round(network, change, base, std::move(planned), kind, !starts_again);
+  SC_TRY(round.Build(std::move(work)));
+  return round.Commit();
 }
 
 Result<pb::Layout> DropAndMerge(net::Network& network, Change& change, TableId id,

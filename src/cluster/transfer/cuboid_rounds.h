@@ -48,14 +48,6 @@ bool MustStartAgain(const pb::Table& table, cube::Kind kind);
 // Gives those cuboids every batch.
 Result<RoundOutcome> CatchUp(net::Network& network, Change& change, TableId id, cube::Kind kind);
 
-// The same inside a load's change, which commits the cells by making the edit after its own.
-// That changes nothing if a round has committed meanwhile.
-// Requires: `table` is as the load will leave it, those cuboids lag there, and the change outlives
-// the edit.
-using CellsEdit = std::move_only_function<Status(const pb::State&, pb::Table&)>;
-Result<CellsEdit> CatchUpWithin(net::Network& network, Change& change, const pb::Table& table,
-                                cube::Kind kind);
-
 // Drops those cuboids, and rewrites their fragments without them. It also merges the files of the
 // `grown` fragments. Any cuboid in either that has lost a file, or was given up, is dropped too.
 Result<pb::Layout> DropAndMerge(net::Network& network, Change& change, TableId id,

@@ -209,7 +209,7 @@ class Optimizer {
       change_.reset();
       layout_ = std::move(round.layout);
       if (round.is_lost) {
-        spdlog::info("a round of {} cuboids was lost to a removal or a load", now.size());
+        spdlog::info("a round of {} cuboids was lost to a removal", now.size());
         if (++lost_rounds < kMostLostRounds) continue;
         return Fail(code::kConflict, "facts keep being purged while cuboids are being built");
       }

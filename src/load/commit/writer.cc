@@ -14,7 +14,6 @@
 #include "cube/kinds.h"
 #include "cube/layout.h"
 #include "load/commit/coming_dictionary.h"
-#include "load/commit/early_cells.h"
 #include "load/commit/part_server.h"
 #include "load/commit/replacement.h"
 #include "load/commit/stored.h"
@@ -276,27 +275,12 @@ class Attempt {
 
   Result<pb::Batch> Commit(pb::Batch batch, std::span<const pb::Shard> additions,
                            const cluster::Marking& marking) {
-    const auto load = [&](pb::State& state) -> Result<cluster::Effect> {
+    SC_TRY(change_.Commit([&](pb::State& state) -> Result<cluster::Effect> {
       pb::Table& table = *SC_TRY(AddBatch(batch, additions, state));
       if (replaced_ == 0 && marking.facts == 0) return cluster::Effect::kNewEpoch;
       marking.ApplyTo(state, part_.table, Epoch{batch.epoch()});
       if (replaced_ != 0) NoteRetracted(table, replaced_, Epoch{batch.epoch()});
       return cluster::Effect::kErasure;
-    };
-    std::vector<cluster::CellsEdit> cells;
-    const auto kinds =
-        EarlyKinds(network_, assignment_.plan().nodes(), table_.layout(), batch.rows());
-    if (!kinds.empty()) {
-      pb::State loaded = part_.session.cluster.Latest().value_or(change_.base())->state;
-      SC_TRY(load(loaded));
-      cells = BuildEarlyCells(network_, change_, std::move(loaded), part_.table, kinds);
-      spdlog::info("gave the cuboids the batch after {:.2f} s", stopwatch_);
-    }
-    part_.progress.stage = Stage::kCommitting;
-    SC_TRY(change_.Commit([&](pb::State& state) -> Result<cluster::Effect> {
-      const cluster::Effect effect = SC_TRY(load(state));
-      for (auto& add : cells) SC_TRY(add(state, *SC_TRY(TableIn(state, part_.table))));
-      return effect;
     }));
     return batch;
   }
