@@ -3,9 +3,9 @@
 #include <mimalloc.h>
 
 #include <mutex>
-#include "base/restless_mutex.h"
 
 #include "base/array_heap.h"
+#include "base/restless_mutex.h"
 
 #pragma weak mi_collect
 

@@ -38,7 +38,8 @@ void AddBuilders(const Nodes& nodes, auto&& targets, std::size_t count) {
 }
 
 auto FirstTargetsOf(std::vector<pb::BuildTask>& tasks) {
-  return tasks | std::views::transform([](auto& task) -> auto& { return *task.mutable_targets(0); });
+  return tasks |
+         std::views::transform([](auto& task) -> auto& { return *task.mutable_targets(0); });
 }
 
 Targets TargetsOf(const pb::Table& table, pb::ShardKind kind, const Nodes& nodes,

@@ -112,7 +112,8 @@ class TaskRunner {
     for (const Sent& sent : sent_ | std::views::take(first_requests)) {
       int slices = 0;
       for (const std::size_t task : sent.tasks) slices += tasks_[task].targets_size();
-      if (sent.took) seconds[sent.node] = std::chrono::duration<double>(*sent.took).count() / slices;
+      if (sent.took)
+        seconds[sent.node] = std::chrono::duration<double>(*sent.took).count() / slices;
     }
     if (seconds.empty()) return;
     for (const auto [node, pace] : PacesAfter(peers_.nodes(), seconds)) {

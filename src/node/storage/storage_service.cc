@@ -191,8 +191,9 @@ Result<pb::BuildResponse> StorageService::Build(const pb::BuildRequest& request,
                                return task.targets_size() == 1 && task.inputs_size() > 1;
                              });
   // These follow a load, when queries cost more for lagging cuboids, and nobody waits for them.
-  const bool is_gentle = call.role() == Role::kController && (is_compaction ||
-                         request.has_first_new_cuboid() || all_of_kind(pb::SHARD_KIND_CUBE));
+  const bool is_gentle =
+      call.role() == Role::kController &&
+      (is_compaction || request.has_first_new_cuboid() || all_of_kind(pb::SHARD_KIND_CUBE));
   const PacedThread paced(is_gentle ? 2 : 1);
   // Its threads inherit this one's low priority, so encrypting files doesn't hold up queries.
   const auto network = SC_TRY(

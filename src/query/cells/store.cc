@@ -8,9 +8,9 @@
 #include <chrono>
 #include <set>
 
-#include "base/restless_mutex.h"
 #include "base/pace.h"
 #include "base/parallel.h"
+#include "base/restless_mutex.h"
 #include "base/work.h"
 
 namespace shellcube::query::cells {

@@ -54,8 +54,9 @@ TEST(BuildersTest, NodesFinishTogetherWhateverTheirPaces) {
 
 TEST(BuildersTest, PacesFollowTheTimesAndAnUnusedNodeIsTriedAgain) {
   const Nodes nodes = NodesWith({{3, 1}, {5, 4}}, 6);
-  EXPECT_THAT(PacesAfter(nodes, {{0, 8}, {1, 10}, {2, 10}, {3, 1000}, {4, 30}}),
-              ElementsAre(Pair(0, 0.8), Pair(1, 1), Pair(2, 1), Pair(3, 2), Pair(4, 3), Pair(5, 2)));
+  EXPECT_THAT(
+      PacesAfter(nodes, {{0, 8}, {1, 10}, {2, 10}, {3, 1000}, {4, 30}}),
+      ElementsAre(Pair(0, 0.8), Pair(1, 1), Pair(2, 1), Pair(3, 2), Pair(4, 3), Pair(5, 2)));
 }
 
 TEST(BuildersTest, NodesOfASlowPaceFeedEveryDistrictAndMergeForNone) {
