@@ -73,6 +73,8 @@ The fall at the commit is gone. The changes went in together, and none was timed
 
 People took about 115 s of that load, with a budget of 8 s a thread. The budget is now 5, which wasn't timed. By [the chooser's estimates](likely-forms.md) that saves as much at 1.5 billion facts. The year's end's budget saves 0.6 to 0.8 points less.
 
+**That choice was reversed.** On [64 machines](tail-at-400.md#sixty-four-machines) it tripled the time to the acknowledgement, and the fall at the commit remained. Both kinds now catch up after the commit, and the variable is gone.
+
 ### A year of nights
 
 Counting people again made a night's work grow with the table. Their budget is now for each thread, so a growing table keeps fewer of those cuboids. These are the budgets for a night of 150 million facts, and not measurements.

@@ -89,3 +89,44 @@ p99 was 6.4 to 9.9 s throughout, where the aim is 3.
 9. Which cuboids should gain a night before its commit: none, those of people, or all? The aim is an acknowledgement in 110 s, and the lowest p99.
 
 Five machines come first, only to check the procedure. Then 64 have day one's density, since districts begin there, and 32 the year's end's, since trades do.
+
+## Sixty-four machines
+
+These machines were far less alike than the earlier ones. A slice's scan took from 0.31 to 1.6 ms, with a median of 0.56. They had 240 million facts of a fresh seed, two gateways, 250 clients and 585 learned cuboids.
+Three builds each loaded one night beside the queries, with a node paused from 20 s in until 15 s after the commit. **Each is one run, the table grew between them, and the answers were not checked.** No statement failed.
+
+| | 303365d1 | With the cache's heap, and its waste forgotten | With all the changes below but the last |
+|---|---|---|---|
+| Facts before the night, millions | 264 | 288 | 312 |
+| People are counted | before the commit | before the commit | after it |
+| A stand-in's price | 1 | 2 | 1 |
+| Quiet: a second; the cache, MB | 224; 930 | 223; 1,245 | 213; 1,000 |
+| Acknowledged in | 216 s | 216 s | **67 s** |
+| While facts are staged and built: a second; p99 | 170; 2.8 s | 162; 3.3 s | 170; 3.1 s |
+| While people are counted: a second; p99; the cache, MB | 111; 3.4 s; 440 | 129; 3.8 s; 770 | 153; 2.7 s; 950 |
+| From the load's start to 30 s after its commit | 148; 3.6 s | 147; 3.6 s | 152; 3.7 s |
+
+So the same p99 now holds 18% more facts, and the acknowledgement takes a third of the time. **Counting people before the commit lost** (questions 7 and 9). It added 145 s where 45 were planned, and throughput still halved at the commit.
+`all` would have added the totals' 50 s or more, so it wasn't run. That path is now `experiments/cubes/before_the_commit.patch`.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Builds ruined the cache for good | `optimize` took it from 1,230 MB to 100. A night of 23,000 facts a node took it to 707, where it stayed. Evicted arrays left gaps, gaps counted as memory, and so more was evicted | [A heap for the arrays](first-holders.md). Waste is forgotten while the node is well within its limit. A lone build evicts nothing for what it only reserves |
+| Memory went back to the system several times a second | 20,000 page faults a second, and 200 MB left in huge pages | During a build that begins at 95% of the limit, and not 85%. With the smaller cache, faults fell to 4,000 |
+| A build could rest while it held a lock that scans need | Nodes were up to 13% idle with full queues. The lock was found by reading, and not in a trace | No thread rests inside those locks. Nodes were then at most 2% idle |
+| Every step waited for the slowest machine | Two rounds of `optimize` took 90 and 106 s, where most nodes had finished in 30 | Nodes get slices by their pace in recent builds. That machine had recovered by then, so the gain is unmeasured. The last builder took 1.2 to 1.3 times the median with paces, and 1.3 to 1.6 without, in builds of other kinds |
+| Compaction began with the commit, beside the catching up | Its bytes left queries 57% of a core, against 85. Those were the worst ten seconds of every night, at 4.1 s | It has half the share, as catching up does. This wasn't run there |
+
+The changes went in together, so none has a gain of its own. With a full cache, a price of 2 served the same statements at 219 a second, and a price of 1 at 211. Two runs of one build differed by 2%, so day one's price stayed.
+
+One loss is unexplained. While cuboids are built, a statement takes about a fifth more CPU time, with a full cache and a profile of the same shape.
+
+### The year's end, on 32 machines
+
+This was 303365d1, with 280 million facts in five batches and no learned cuboids. It served 65 a second with a p99 of 5.4 s. With a night and a paused node it served 50, with 7.2 s. The night took 32 s.
+Question 8 got no clean answer, since every node lost two fifths of its cache at the same time. The longest queue grew from twice the median to four or five times, with up to 5% of the cores idle.
+The two nodes that came last most often had been among the slower ones before the pause.
+
+## Questions for 0.4.0
+
+10. Which of the aims at full size does the release meet? Those are stated for 400 machines, so it takes one run there.
