@@ -5,6 +5,7 @@ import subprocess
 from collections import Counter
 from datetime import UTC, datetime
 from decimal import Decimal
+from functools import partial
 
 import pyarrow as pa
 import pyarrow.csv
@@ -371,3 +372,44 @@ def test_a_restored_policy_follows_later_names(make_cluster, tmp_path):
     cluster.run("restore", "--from", tmp_path, "--rights", "backup")
     with connect() as session:
         assert counts(session, "guarded", "note").keys() == {"r1"}
+
+
+def test_a_restore_leaves_a_release_the_facts_that_a_later_condition_spared(make_cluster, tmp_path):
+    table = Table(cluster := make_cluster(nodes=3, disks=1), "spared")
+    released, later = without(table.rows, "note"), table.rows[:500]
+    cluster.run("release create", "paper")
+    table.load("second", later, "--replace", "first")
+    cluster.run("backup", "--to", tmp_path)
+    epoch = cluster.status()["epoch"]
+    table.run("retract", "--where", "note = 'r0'")
+    table.rows = [row for row in later if row["note"] != "r0"]
+    table.drop("note", 'note = ["note text"]')
+    table.run("drop")
+    cluster.run("restore", "--from", tmp_path, "--epoch", epoch)
+    await_purge(cluster)
+    table.check_on(cluster)
+    table.check_on(cluster, rows=released, options="-c shellcube.release=paper")
+
+
+@pytest.mark.parametrize("retracts_first", [True, False])
+def test_a_restore_drops_no_column_that_a_release_needs(make_cluster, tmp_path, retracts_first):
+    table = Table(cluster := make_cluster(nodes=3, disks=1), "needed")
+    retract = partial(table.run, "retract", "--where", "note = 'r0'")
+    cluster.run("backup", "--to", tmp_path)
+    epoch = cluster.status()["epoch"]
+    table.load("second", table.rows[:500])
+    cluster.run("release create", "paper")
+    if retracts_first:
+        retract()
+    cluster.run("backup", "--to", tmp_path)
+    table.run("drop")
+    cluster.run("restore", "--from", tmp_path, "--epoch", epoch)  # The release lacks this table.
+    retract()
+    table.rows = [row for row in table.rows if row["note"] != "r0"]
+    table.drop("note", 'note = ["note text"]')
+    table.run("drop")
+    assert "kept for release paper" in cluster.refusal("restore", "--from", tmp_path)
+    cluster.run("release drop", "paper")
+    cluster.run("restore", "--from", tmp_path)
+    await_purge(cluster)
+    table.check_on(cluster)

@@ -236,8 +236,14 @@ Result<bool> EraseAgain(const backup::Removals& removals, TableId id, cluster::F
                               .leaving = load::Leaving::kThisTable,
                               .batches = removals.retracted | std::ranges::to<std::vector>(),
                               .retractions = removals.retractions}));
-  // Their names stay taken, so that repeating the loads since the backup can't bring them back.
   pb::Table& table = *cluster::FindTable(state, id);
+  // The drop may be from a history in which the table had no such release.
+  if (const Status checked = cluster::CheckNoneNeedsDropped(state, table); !checked) {
+    return Fail(code::kInvalid,
+                "a column has been dropped since the backup, but " + checked.error().cause,
+                "Nothing was restored. Drop the release first, or choose another epoch.");
+  }
+  // Their names stay taken, so that repeating the loads since the backup can't bring them back.
   for (const pb::Batch& unseen : removals.unseen | std::views::values) {
     table.set_batches(table.batches() + 1);
     pb::Batch& batch = *table.add_batch_log() = unseen;

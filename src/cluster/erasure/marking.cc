@@ -94,8 +94,6 @@ void Marking::ApplyTo(pb::State& state, TableId id, Epoch epoch) const {
   pb::RowDrop dated = rows;
   for (pb::Mark& mark : *dated.mutable_marks()) {
     mark.set_epoch(std::to_underlying(epoch));
-    // A restore repeats such a mark. The column could be dropped since no release had those facts.
-    if (DroppedColumnOf(mark, table.schema()) != nullptr) continue;
     mark.set_kept_through(LastBatchReleased(state, id, epoch));
   }
   if (!cubes) {

@@ -135,7 +135,10 @@ Result<Erased> Apply(const Erasure& erasure, const cluster::Marking& marking, Ep
   if (erasure.batch != 0) NoteRetracted(table, erasure.batch, epoch);
   if (!erasure.retraction.condition().empty()) {
     pb::Retraction& logged = *table.add_retractions() = erasure.retraction;
-    if (logged.epoch() == 0) logged.set_epoch(std::to_underlying(epoch));
+    if (logged.epoch() == 0) {
+      logged.set_epoch(std::to_underlying(epoch));
+      logged.set_spared_batches(marking.rows.marks(0).first_batch() - 1);
+    }
   }
   // A restore gives up the cubes, and counts nothing. Nobody counts the rows that are only kept.
   const bool may_lose_facts = marking.facts > 0 || !marking.cubes || cluster::HasKeptRows(table);
@@ -331,6 +334,13 @@ Result<bool> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch e
       if (batch.epoch() < retraction.epoch()) last_batch = batch.number();
     }
     erasures.push_back(SC_TRY(OfCondition(files, table, retraction, last_batch)));
+    // A mark of a dropped column can keep no row, so it must stay clear of the releases' batches.
+    const std::uint32_t spared =
+        std::min(retraction.spared_batches(), cluster::LastBatchReleased(state, id, epoch));
+    for (pb::Mark& mark : *erasures.back().drop.mutable_marks()) {
+      if (cluster::DroppedColumnOf(mark, table.schema()) != nullptr)
+        mark.set_first_batch(static_cast<std::int32_t>(spared) + 1);
+    }
   }
   for (const Erasure& erasure : erasures) {
     SC_TRY(Apply(erasure, {.rows = erasure.drop}, epoch, id, state));
