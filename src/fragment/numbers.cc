@@ -24,22 +24,19 @@ void Bounds(const std::uint32_t* numbers, std::size_t n, std::uint32_t* bounds) 
   std::tie(bounds[0], bounds[1]) = BoundsOf(numbers, n);
 }
 
-// Compares with `b` or, if that is null, with `value`.
-void Compare(const std::uint32_t* a, std::size_t n, const std::uint32_t* b, std::uint32_t value,
-             Word* out) {
+void Compare(const std::uint32_t* a, std::size_t n, std::uint32_t value, Word* out) {
   const Lanes<std::uint32_t> d;
   std::size_t at = 0;
   for (; at + 64 <= n; at += 64) {
     Word word = 0;
     for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
-      const auto other = b == nullptr ? hn::Set(d, value) : hn::LoadU(d, b + at + lane);
-      word |= WordFromMask(d, hn::Ne(hn::LoadU(d, a + at + lane), other)) << lane;
+      word |= WordFromMask(d, hn::Ne(hn::LoadU(d, a + at + lane), hn::Set(d, value))) << lane;
     }
     out[at / 64] = word;
   }
   if (at < n) out[at / 64] = 0;
   for (; at < n; ++at) {
-    if (a[at] != (b == nullptr ? value : b[at])) SetBit(out, at);
+    if (a[at] != value) SetBit(out, at);
   }
 }
 
@@ -115,11 +112,7 @@ std::pair<std::uint32_t, std::uint32_t> LowestAndHighest(std::span<const std::ui
 }
 
 void MarkDifferent(std::span<const std::uint32_t> a, std::uint32_t value, Word* out) {
-  HWY_DYNAMIC_DISPATCH(Compare)(a.data(), a.size(), nullptr, value, out);
-}
-
-void MarkDifferent(std::span<const std::uint32_t> a, const std::uint32_t* b, Word* out) {
-  HWY_DYNAMIC_DISPATCH(Compare)(a.data(), a.size(), b, 0, out);
+  HWY_DYNAMIC_DISPATCH(Compare)(a.data(), a.size(), value, out);
 }
 
 std::size_t TakeFlags(std::span<std::uint8_t> flags, std::uint32_t* out) {

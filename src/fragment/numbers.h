@@ -27,9 +27,8 @@ std::uint32_t CommonNumber(std::span<const std::uint32_t> numbers);
 // Requires: `numbers` isn't empty.
 std::pair<std::uint32_t, std::uint32_t> LowestAndHighest(std::span<const std::uint32_t> numbers);
 
-// Sets bit i where a[i] differs from `value`, or from b[i], and clears the rest of the last word.
+// Sets bit i where a[i] differs from `value`, and clears the rest of the last word.
 void MarkDifferent(std::span<const std::uint32_t> a, std::uint32_t value, Word* out);
-void MarkDifferent(std::span<const std::uint32_t> a, const std::uint32_t* b, Word* out);
 
 // Lists the flags that aren't 0, clears them, and returns how many.
 // Requires: a multiple of 64 flags.

@@ -175,7 +175,7 @@ Status Validate(const pb::TableSchema& schema) {
   return CheckOverrides(schema);
 }
 
-void AssignIds(pb::TableSchema& schema, const pb::TableSchema& /*earlier*/) {
+void AssignIds(pb::TableSchema& schema) {
   std::uint32_t next = std::to_underlying(kFirstUserColumn);
   const auto assign = [&](pb::ColumnSchema& column) { column.set_id(next++); };
   if (schema.has_entity()) schema.mutable_entity()->set_id(std::to_underlying(kEntityColumn));

@@ -30,12 +30,8 @@ std::string PrintSchema(const pb::TableSchema& schema);
 
 Status Validate(const pb::TableSchema& schema);
 
-// Gives each column its id in `earlier`, or else a fresh one.
-void AssignIds(pb::TableSchema& schema, const pb::TableSchema& earlier = {});
-
-// `wanted`, with the ids of `current` for the columns that both have and fresh ids for the rest.
-// Fails unless `wanted` only adds dimensions, levels and measures, or changes the overrides.
-Result<pb::TableSchema> Extend(const pb::TableSchema& current, pb::TableSchema wanted);
+// Numbers the columns of a new table.
+void AssignIds(pb::TableSchema& schema);
 
 enum class Role : std::uint8_t { kEntity, kLevel, kMeasure };
 
@@ -51,7 +47,7 @@ struct ColumnRef {
   [[nodiscard]] pb::Type type() const { return column->type(); }
 };
 
-// In SQL's order: the entity, each dimension's levels, then the measures. After Extend, ids no
+// In SQL's order: the entity, each dimension's levels, then the measures. After Alter, ids no
 // longer ascend in this order. kBatchColumn is not among them.
 std::vector<ColumnRef> Columns(const pb::TableSchema& schema);
 

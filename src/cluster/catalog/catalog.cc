@@ -19,9 +19,4 @@ Status Catalog::Put(std::string key, std::string value, LeaseId lease) {
   return {};
 }
 
-Status Catalog::Delete(std::string key) {
-  SC_TRY(Apply({.deleted_keys = {std::move(key)}}));
-  return {};
-}
-
 }  // namespace shellcube::cluster

@@ -67,7 +67,6 @@ class Catalog {
   Result<std::optional<Entry>> Get(const std::string& key);
   Result<std::vector<Entry>> List(const std::string& prefix);
   Status Put(std::string key, std::string value, LeaseId lease = LeaseId::kNone);
-  Status Delete(std::string key);
 };
 
 }  // namespace shellcube::cluster

@@ -117,8 +117,6 @@ struct First {
   bool keeps_ties = false;
   std::int64_t count = 1;
   std::int64_t offset = 0;
-
-  [[nodiscard]] bool is_one_row() const { return !keeps_ties && count == 1 && offset == 0; }
 };
 
 // An ORDER BY with no LIMIT. Its keys aren't bound, since nothing can run it yet.

@@ -26,14 +26,6 @@ std::size_t KeepValues(const std::int64_t* values, const Word* bits, std::size_t
   return count;
 }
 
-void SpreadValues(const std::int64_t* values, const Word* bits, std::size_t words,
-                  std::int64_t* out) {
-  ForEachVector(bits, words, [&](std::size_t row, Word word) {
-    hn::StoreU(hn::Expand(hn::LoadU(kInts, values), MaskFromWord(kInts, word)), kInts, out + row);
-    values += fragment::HWY_NAMESPACE::CountChosen(kInts, word);
-  });
-}
-
 void AddAndMask(const std::uint32_t* more, std::size_t rows, std::uint32_t mask,
                 std::uint32_t* sums) {
   constexpr fragment::HWY_NAMESPACE::Lanes<std::uint32_t> d;
@@ -90,7 +82,6 @@ namespace shellcube::query {
 namespace {
 
 HWY_EXPORT(KeepValues);
-HWY_EXPORT(SpreadValues);
 HWY_EXPORT(AddAndMask);
 HWY_EXPORT(StoreRows);
 HWY_EXPORT(NumberSmall);
@@ -110,11 +101,6 @@ Vector WithBitmap(Vector vector, std::size_t rows) {
 std::size_t KeepValues(const std::int64_t* values, const Word* bits, std::size_t words,
                        std::int64_t* out) {
   return HWY_DYNAMIC_DISPATCH(KeepValues)(values, bits, words, out);
-}
-
-void SpreadValues(const std::int64_t* values, const Word* bits, std::size_t words,
-                  std::int64_t* out) {
-  HWY_DYNAMIC_DISPATCH(SpreadValues)(values, bits, words, out);
 }
 
 void AddAndMask(const std::uint32_t* more, std::size_t rows, std::uint32_t mask,

@@ -15,10 +15,6 @@ namespace shellcube::query {
 std::size_t KeepValues(const std::int64_t* values, const Word* bits, std::size_t words,
                        std::int64_t* out);
 
-// The inverse, with 0 where a bit is clear.
-void SpreadValues(const std::int64_t* values, const Word* bits, std::size_t words,
-                  std::int64_t* out);
-
 // sums[i] = (sums[i] + more[i]) & mask. Null `more` is zeros.
 void AddAndMask(const std::uint32_t* more, std::size_t rows, std::uint32_t mask,
                 std::uint32_t* sums);

@@ -145,26 +145,14 @@ void TakeBits(std::uint8_t* bits, std::size_t each, std::span<std::int64_t> coun
   }
 }
 
-template <class Key>
-HWY_INLINE void HashKeys(std::span<const Key> keys, std::uint64_t seed, int bits,
-                         std::uint32_t* HWY_RESTRICT out) {
-  constexpr int kKeyBits = 8 * sizeof(Key);
-  const auto first = static_cast<Key>(Mix(2 * seed) | 1);
-  const auto second = static_cast<Key>(Mix((2 * seed) + 1) | 1);
+void HashEach(std::span<const std::uint64_t> keys, std::uint64_t seed, int bits,
+              std::uint32_t* HWY_RESTRICT out) {
+  const std::uint64_t first = Mix(2 * seed) | 1;
+  const std::uint64_t second = Mix((2 * seed) + 1) | 1;
   for (std::size_t i = 0; i < keys.size(); ++i) {
-    const Key mixed = keys[i] * first;
-    out[i] = ((mixed ^ (mixed >> (kKeyBits / 2))) * second) >> (kKeyBits - bits);
+    const std::uint64_t mixed = keys[i] * first;
+    out[i] = ((mixed ^ (mixed >> 32)) * second) >> (64 - bits);
   }
-}
-
-void HashNarrow(std::span<const std::uint32_t> keys, std::uint64_t seed, int bits,
-                std::uint32_t* out) {
-  HashKeys(keys, seed, bits, out);
-}
-
-void HashWide(std::span<const std::uint64_t> keys, std::uint64_t seed, int bits,
-              std::uint32_t* out) {
-  HashKeys(keys, seed, bits, out);
 }
 
 // In registers, entries take a byte each, and the greatest stands for kUnnumbered.
@@ -408,8 +396,7 @@ HWY_EXPORT(SetBits);
 HWY_EXPORT(SetBitsOfBytes);
 HWY_EXPORT(TakeFlags);
 HWY_EXPORT(TakeBits);
-HWY_EXPORT(HashNarrow);
-HWY_EXPORT(HashWide);
+HWY_EXPORT(HashEach);
 HWY_EXPORT(BoundsOf);
 HWY_EXPORT(DivideToDoubles);
 HWY_EXPORT(DecodeDoubles);
@@ -457,14 +444,9 @@ void TakeBits(std::uint8_t* bits, std::size_t each, std::span<std::int64_t> coun
   HWY_DYNAMIC_DISPATCH(TakeBits)(bits, each, counts);
 }
 
-void HashEach(std::span<const std::uint32_t> keys, std::uint64_t seed, int bits,
-              std::uint32_t* out) {
-  HWY_DYNAMIC_DISPATCH(HashNarrow)(keys, seed, bits, out);
-}
-
 void HashEach(std::span<const std::uint64_t> keys, std::uint64_t seed, int bits,
               std::uint32_t* out) {
-  HWY_DYNAMIC_DISPATCH(HashWide)(keys, seed, bits, out);
+  HWY_DYNAMIC_DISPATCH(HashEach)(keys, seed, bits, out);
 }
 
 void JoinIndexes(Indexes indexes, std::size_t n, std::uint32_t* out) {

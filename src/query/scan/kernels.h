@@ -64,8 +64,6 @@ void TakeFlags(std::uint8_t* flags, std::size_t each, std::span<std::int64_t> co
 void TakeBits(std::uint8_t* bits, std::size_t each, std::span<std::int64_t> counts);
 
 // Writes a hash of each key, of 1 to 32 `bits`. Each seed gives others.
-void HashEach(std::span<const std::uint32_t> keys, std::uint64_t seed, int bits,
-              std::uint32_t* out);
 void HashEach(std::span<const std::uint64_t> keys, std::uint64_t seed, int bits,
               std::uint32_t* out);
 

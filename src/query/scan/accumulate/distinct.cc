@@ -22,25 +22,23 @@ constexpr std::size_t kSlotsAPair = 4;
 
 // Each pair writes its number in its slot. The last to do so counts, and its equals go. The others
 // try again with another hash, so no slot is ever cleared or searched from.
-template <class Pair>
-void CountHashed(std::span<Pair> all, int item_bits, WorkVector<std::uint32_t>& room,
+void CountHashed(std::span<std::uint64_t> all, WorkVector<std::uint32_t>& room,
                  std::int64_t* counts) {
   const std::size_t most_slots = std::bit_ceil(kSlotsAPair * all.size());
   room.resize(std::max(room.size(), most_slots + all.size()));
   std::uint32_t* slots = room.data();
   std::uint32_t* at = slots + most_slots;
-  Pair* pairs = all.data();
+  std::uint64_t* pairs = all.data();
   for (std::size_t left = all.size(), round = 1; left != 0; ++round) {
     Checkpoint();
-    HashEach(std::span<const Pair>(pairs, left), round,
-             std::countr_zero(std::bit_ceil(kSlotsAPair * left)), at);
+    HashEach({pairs, left}, round, std::countr_zero(std::bit_ceil(kSlotsAPair * left)), at);
     fragment::WhileFetching(left, [=](std::size_t i) { slots[at[i]] = i; });
     std::size_t losers = 0;
 #pragma GCC unroll 4
     for (std::uint32_t i = 0; i < left; ++i) {
       const std::uint32_t last = slots[at[i]];
-      const Pair pair = pairs[i];
-      counts[pair >> item_bits] += last == i ? 1 : 0;
+      const std::uint64_t pair = pairs[i];
+      counts[pair >> 32] += last == i ? 1 : 0;
       at[losers] = i;
       losers += pairs[last] != pair ? 1 : 0;
     }
@@ -135,7 +133,7 @@ void DistinctCounts::CountInOrder(std::span<const std::uint32_t> pairs) {
 }
 
 void DistinctCounts::EndBand() {
-  if (!wide_pairs_.empty()) CountHashed(std::span(wide_pairs_), 32, slots_, counts_.data());
+  if (!wide_pairs_.empty()) CountHashed(wide_pairs_, slots_, counts_.data());
   wide_pairs_.clear();
   if (std::exchange(flags_, 0) != 0) TakeFlags(marks_.data(), 1UZ << entity_bits_, counts_);
   if (waiting_ == 0) return;
