@@ -5,9 +5,9 @@
 **How it showed.** A table had no cuboid of some kind, and a batch committed while the first were being built. The round was thrown away.
 By the code, steady small loads would have made `optimize` fail after eight such rounds, blaming a purge. No release had this.
 
-**Cause.** A round is lost if a load has meanwhile given its batch to the other cuboids. With no cuboids there is no lag, which looked the same.
+**Cause.** A round was lost if a load had meanwhile given its batch to the other cuboids. With no cuboids there is no lag, which looked the same.
 
-**Fix.** That test applies only if the table has cuboids of that kind.
+**Fix.** That test was first confined to tables with cuboids of that kind. It then went, since loads no longer give cuboids their batch.
 
 **Cost.** None.
 
