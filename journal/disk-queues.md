@@ -52,3 +52,4 @@ With 16 threads on four cores and all files in memory, a node's scanning threads
 - A page that is evicted just before its use, or a slice taken to be resident, can still hold a scanning thread on a hung disk. So `ExchangeGate` stays.
 - A filter whose index is in the cache still has its columns listed, and so do the keys of a filter that no row passes.
 - Marking one use in four, so that a large scan's pages are evicted first, rests on [one earlier run](short-memory.md#what-a-better-eviction-policy-could-give). It was not measured again.
+- Each read still starts a thread. Keeping it for the caller's next read was built, but two cluster tests then failed once, for no reason that was found, so it was left out.

@@ -46,7 +46,7 @@ These are replays of six slices of 800,000 facts, as CPU over that of the earlie
 | Filters unpack their blocks | 1 | 0.95 | 1.07 | 1.40 | 1.78 |
 | Filters match the planes | 0.98 | 0.94 | 1.03 | 1.34 | 1.69 |
 
-Scans that choose under 1% gained most, up to a fifth. More than 153 bytes gain nothing, so the cache's share of a node's memory stayed as it was.
+Scans that choose under 1% gained most, up to a fifth. More than 153 bytes gain nothing, so the cache's share of a node's memory stayed as it was, until it was [made smaller](cache-memory.md).
 
 ## Huge pages
 
