@@ -18,7 +18,7 @@ A node of 2,048 MiB cached 1,245, had allocated 1,408, and kept 1,750 resident. 
 
 - The node was then too full to join pages, so only 40 to 80% of its heap stayed in huge ones.
 - It was also at the very point where anything else evicts. An evicted array's memory can't be given back while its neighbours live. The account counts that waste, and so evicts more and refills nothing.
-  One night of 23,000 facts a node left the cache at 690 MiB in one run and 1,025 in another, until the next load. [Separate machines showed it first](tail-at-400.md).
+  One night of 23,000 facts a node left the cache at 690 MiB in one run and 1,025 in another, where it stayed. [Separate machines showed it first](tail-at-400.md).
 
 ## Designs
 
@@ -40,7 +40,7 @@ So the smaller share gives all of the gain in CPU, which is about 4%. The heap a
 
 | Tried | Why not |
 |---|---|
-| Giving back every gap of 64 KiB; or all gaps, once they come to a sixteenth of the arrays | As indexes displace columns, 3,000 gaps of 157 MiB in all are left everywhere. Returning them broke up most huge pages, and joining those again takes a minute. The bar is now a quarter, which one run still passed once |
+| Giving back every gap of 64 KiB; or all gaps, once they come to a sixteenth of the arrays | As indexes displace columns, 3,000 gaps of 157 MiB in all are left everywhere. Returning them broke up most huge pages, and joining those again takes a minute: CPU was 1.00 with two nights. The bar is now a quarter, which one run still passed once |
 | Remembering which gaps were given back | Making a huge page brings them back unseen, so the heap asks the kernel |
 
 Half of 0.3.1's CPU is out of this design's reach. Statements that choose over half of the rows take about half of the time, at 2 to 4 ns a row in some ten passes.
