@@ -68,10 +68,10 @@ class Cluster {
                              .share_count = kShares};
     steps_.clear();
     ticks_ = selected_ = 0;
-    const query::Answer answer = SC_TRY(
-        Solve(SC_TRY(query::Lower(request)),
-              {.layout = layout_, .schema = schema_, .slices = slices_.size()}, nodes,
-              pb::STRATEGY_AUTO, steps_));
+    const query::Answer answer =
+        SC_TRY(Solve(SC_TRY(query::Lower(request)),
+                     {.layout = layout_, .schema = schema_, .slices = slices_.size()}, nodes,
+                     pb::STRATEGY_AUTO, steps_));
     const query::AnswerTable& table = answer.tables[0];
     std::print("{} {} {} {} {}", request.has_top() ? "top" : "plain",
                1'000'000'000 / CLOCKS_PER_SEC * ticks_, rows_, selected_, table.rows);
@@ -125,7 +125,8 @@ class Cluster {
     const pb::Cuboid& cuboid = plan.lowered.cuboid;
     std::vector<std::vector<Bytes>> shares(kShares);
     for (std::size_t node = 0; node < options_.nodes; ++node) {
-      const auto pieces = SC_TRY(Cut(cuboid, SC_TRY(ScanNode(cuboid, node)), plan.keys, 0, kShares));
+      const auto pieces =
+          SC_TRY(Cut(cuboid, SC_TRY(ScanNode(cuboid, node)), plan.keys, 0, kShares));
       for (auto [share, piece] : std::views::zip(shares, pieces)) share.push_back(Send(piece));
     }
     std::vector<query::Answer> answers;

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -87,6 +88,25 @@ def test_a_cancel_leaves_nothing_behind(facts):
         connection.cancel()
     for gauge in ("queue_parcels", "memory_bytes", "pieces_bytes"):
         wait_until(lambda gauge=gauge: on_nodes(facts, f"node_query_{gauge}") == 0)
+
+
+def test_hundreds_of_exchanges_at_once_all_get_their_turns(table):
+    expected = Counter(site for _, _, _, site, _ in table.rows)
+
+    def begun():
+        return metric(table.cluster, "gateway-0", "query_scans_in_shares_total")
+
+    def ask(session):
+        return dict(session.execute("SELECT site, count(*) FROM facts GROUP BY 1").fetchall())
+
+    with contextlib.ExitStack() as stack:
+        crowd = [stack.enter_context(table.connect()) for _ in range(200)]
+        for session in crowd:
+            session.execute("SET shellcube.strategy = exchange; SET shellcube.use_cubes = off")
+        before = begun()
+        with ThreadPoolExecutor(len(crowd)) as pool:
+            assert list(pool.map(ask, crowd)) == [expected] * len(crowd)
+    assert begun() - before >= len(crowd)
 
 
 def test_shares_reach_nodes_that_have_forgotten_their_parcels(facts):

@@ -252,7 +252,9 @@ Status CheckOutputs(const pb::Cuboid& cuboid) {
                  "a grouping set with an unknown key or aggregate"));
     SC_TRY(Check(std::ranges::all_of(set.guides(), IsWellFormed), "a malformed guide"));
   }
-  SC_TRY(Check(cuboid.sample().halvings() < 63 && cuboid.sample().bin_bits() <= Bins::kMostBits,
+  const pb::Sample& sample = cuboid.sample();
+  SC_TRY(Check(sample.halvings() < 63 && sample.bin_bits() <= Bins::kMostBits &&
+                   sample.row_halvings() < (sample.most_groups() == 0 ? 1 : 63),
                "a malformed sample"));
   for (const pb::Having& having : cuboid.having()) {
     SC_TRY(Check(IsComparable(cuboid, having.aggregate()), "a HAVING that it can't test"));
@@ -264,7 +266,7 @@ Status CheckOutputs(const pb::Cuboid& cuboid) {
                      (!order.has_divisor() || IsComparable(cuboid, order.divisor())),
                  "an order that it can't follow"));
   }
-  if (cuboid.sample().most_groups() == 0) return {};
+  if (sample.most_groups() == 0) return {};
   const auto is_count = [](auto& aggregate) { return aggregate.function() == Aggregate::COUNT; };
   return Check(cuboid.sets_size() == 2 && !cuboid.sets(0).keys().empty() &&
                    cuboid.sets(0).aggregates_size() == 2 && cuboid.sets(1).keys().empty() &&

@@ -31,6 +31,14 @@ constexpr double kRowsOfASureCandidate = 96;
 constexpr int kFewestHalvingsToBeSure = 7;
 // A smaller sample may see no two rows of groups that stand well above the buckets' noise.
 constexpr double kMostScaleOfAFlatSample = 64;
+// A sample of slices misses the groups that one entity makes large, and a sample of every slice's
+// rows finds them. It asks every node, and in a larger table such groups seldom reach the top.
+constexpr std::size_t kMostSlicesOfARowSample = 128;
+// The largest such group of the table is often so many times that of a few slices.
+constexpr double kUnseenOverSeen = 10;
+// With so many of the last group's rows, it usually names every group of the answer.
+constexpr double kRowsInARowSample = 16;
+constexpr int kMostRowHalvings = 6;  // Opening every slice is then most of its cost.
 // Groups of several keys shrink with about the root of their rank. A higher power allows for luck.
 constexpr double kFallWithRank = 0.75;
 // With these, a group that isn't a candidate is well below the answer's last, and it takes several
@@ -58,8 +66,9 @@ constexpr double kRowsOfCoarseHashes = 24;  // They tell a group of so many from
 constexpr double kFewGroups = 20'000;
 constexpr std::size_t kGroupsOfAHaving = 2000;  // A guess, for want of a limit.
 
-// The largest groups of some slices.
+// The largest groups of some slices, or of some rows of all of them.
 struct Sampled {
+  bool is_of_rows = false;
   double scale = 1;  // The table's rows for each of theirs.
   double rows = 0;
   std::vector<Column> keys;         // With the most rows first.
@@ -67,8 +76,19 @@ struct Sampled {
   // For each, twice its rows in the half that has fewer, with the most first. One entity's rows are
   // all in the sample or none, so only these are sure to grow with the table.
   WorkVector<std::int64_t> shared;
-  WorkVector<std::int64_t> lone;  // The rows of those that are in only one half.
-  double triples = 0;             // Groups that have three rows or more, and some in each half.
+  WorkVector<std::int64_t> lone;   // The rows of those that are in only one half.
+  WorkVector<std::int64_t> leads;  // For each of `counts`, how many more rows one half has.
+  double triples = 0;              // Groups that have three rows or more, and some in each half.
+
+  static Sampled Of(const pb::Sample& sample, const Partial& partial, std::size_t most) {
+    const GroupTable& all = partial.tables[1];
+    Sampled sampled{
+        .is_of_rows = sample.row_halvings() != 0,
+        .scale = std::ldexp(1, static_cast<int>(sample.halvings() + sample.row_halvings())),
+        .rows = all.rows == 0 ? 0 : static_cast<double>(all.aggregates[0].column.values[0])};
+    if (partial.tables[0].rows != 0) sampled.KeepLargest(partial.tables[0], most);
+    return sampled;
+  }
 
   // Rows in both halves count double.
   void KeepLargest(const GroupTable& groups, std::size_t most) {
@@ -83,6 +103,7 @@ struct Sampled {
     for (const std::uint32_t row : largest) {
       counts.push_back(even[row] + odd[row]);
       shared.push_back(2 * std::min(even[row], odd[row]));
+      leads.push_back(counts.back() - shared.back());
       if (shared.back() == 0) lone.push_back(counts.back());
       triples += shared.back() != 0 && counts.back() >= 3 ? 1 : 0;
     }
@@ -119,6 +140,22 @@ struct Sampled {
     const auto nth = static_cast<std::size_t>(static_cast<double>(n) / scale);
     const double whole = nth < counts.size() ? static_cast<double>(counts[nth]) : 0;
     return std::max(whole, scale * std::cbrt(8 * triples / static_cast<double>(n)));
+  }
+
+  // Of a sample of rows that would name the n largest groups, or 0 if this one probably has.
+  [[nodiscard]] int RowHalvingsFor(std::size_t n) const {
+    double bar = RowsOfNth(n);
+    WorkVector<double> of_one;  // The rows of the groups that are mostly one entity's.
+    for (const auto [count, lead] : std::views::zip(counts, leads)) {
+      const auto own = static_cast<double>(lead);
+      if (2 * scale * static_cast<double>(count - lead) <= std::max(bar, own))
+        of_one.push_back(own);
+    }
+    std::ranges::sort(of_one, std::greater());
+    const auto nth = static_cast<std::size_t>(static_cast<double>(n) / scale);
+    if (nth < of_one.size()) bar = std::max(bar, of_one[nth]);
+    if (of_one.empty() || kUnseenOverSeen * of_one[0] < bar) return 0;
+    return std::ilogb(std::max(bar / kRowsInARowSample, 1.0));
   }
 };
 
@@ -164,6 +201,8 @@ class Pruning {
       return WithoutBuckets(sampled);
     }
     all_rows_ = sampled.scale * sampled.rows;
+    // One entity's group is on one node, so all the others' floors add to its bound.
+    if (sampled.is_of_rows) floor_share_ /= 2;
     screen_.set_bucket_bits(BucketBits(bar));
     SetFloor(bar);
     Partial counted = SC_TRY(TakeCensus(TotalsCandidates()));
@@ -223,22 +262,29 @@ class Pruning {
     while (true) {
       solver_.steps.emplace_back("sample");
       sample.set_halvings(halvings);
-      const Partial partial = SC_TRY(solver_.nodes.scan(cuboid));
-      const GroupTable& all = partial.tables[1];
-      Sampled sampled{
-          .scale = std::ldexp(1, halvings),
-          .rows = all.rows == 0 ? 0 : static_cast<double>(all.aggregates[0].column.values[0])};
+      Sampled sampled = Sampled::Of(sample, SC_TRY(solver_.nodes.scan(cuboid)), wanted);
       // The filter may have left far fewer rows than the table has.
       if (const int fewer = halvings_for(sampled.scale * sampled.rows); fewer + 1 < halvings) {
         halvings = fewer;
         continue;
       }
-      const GroupTable& groups = partial.tables[0];
-      if (groups.rows == 0) return sampled;
-      sampled.KeepLargest(groups, wanted);
       const int surer = HalvingsToBeSure(sampled, halvings);
-      if (surer == std::exchange(halvings, surer)) return sampled;
+      if (surer != std::exchange(halvings, surer)) continue;
+      const int of_rows = MaySampleRows() && halvings != 0 ? sampled.RowHalvingsFor(limit_) : 0;
+      if (of_rows < kFewestHalvings) return sampled;
+      solver_.steps.emplace_back("sample of rows");
+      sample.set_halvings(0);
+      sample.set_row_halvings(std::min(of_rows, kMostRowHalvings));
+      return Sampled::Of(sample, SC_TRY(solver_.nodes.scan(cuboid)), wanted);
     }
+  }
+
+  // Steps and entities' aggregates would read every row for it.
+  [[nodiscard]] bool MaySampleRows() const {
+    return bounds_.on_top() && bounds_.need_only_rows() &&
+           solver_.table.slices <= kMostSlicesOfARowSample &&
+           lowered_.cuboid.grain() == pb::Cuboid::FACTS &&
+           lowered_.cuboid.entity_aggregates().empty();
   }
 
   // A slice names only the groups that repeat within it, so more slices help only if some do.
@@ -268,7 +314,7 @@ class Pruning {
   }
 
   [[nodiscard]] double FloorFor(double bar) const {
-    return kFloorShare * std::max(bar, bounds_.least_rows());
+    return floor_share_ * std::max(bar, bounds_.least_rows());
   }
 
   void SetFloor(double bar) {
@@ -459,6 +505,7 @@ class Pruning {
   BucketBounds bounds_;
   const std::size_t limit_;
   pb::Screen screen_;
+  double floor_share_ = kFloorShare;
   double all_rows_ = 0;            // An estimate, until a census has counted them.
   double rest_ = 0;                // An estimate of the rows that aren't a candidate's.
   Answer best_;                    // Of the groups that have been made with the present buckets.

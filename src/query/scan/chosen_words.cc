@@ -4,6 +4,7 @@
 #include <bit>
 #include <numeric>
 
+#include "base/bytes.h"
 #include "base/work.h"
 
 namespace shellcube::query::scan {
@@ -87,7 +88,17 @@ std::size_t ChosenWords::ListRows(std::uint32_t piece, std::size_t row) {
   return row;
 }
 
-Result<std::size_t> ChosenWords::Add(std::uint32_t piece, const Filter& filter) {
+// Whole words, since one row costs a cache line of each column, as they do.
+void ChosenWords::Thin(std::uint32_t piece, std::size_t first, std::uint32_t halvings) {
+  const std::uint64_t turn = Mix(piece + Mix(std::to_underlying(source_.entities.slice.id())));
+  for (std::size_t word = first; word < size_; ++word) {
+    if ((numbers_[word] + turn) % (std::uint64_t{1} << halvings) != 0) masks_[word] = 0;
+  }
+  size_ = first + DropEmptyWords(&numbers_[first], &tiles_[first], &masks_[first], size_ - first);
+}
+
+Result<std::size_t> ChosenWords::Add(std::uint32_t piece, const Filter& filter,
+                                     std::uint32_t halvings) {
   const std::size_t all =
       source_.is_of_entities ? source_.entities.size() : FragmentOf(source_, piece).rows;
   const std::size_t begin = size_;
@@ -95,6 +106,7 @@ Result<std::size_t> ChosenWords::Add(std::uint32_t piece, const Filter& filter) 
     SC_TRY(Check());
     const std::size_t first = size_;
     row = ListRows(piece, row);
+    if (halvings != 0) Thin(piece, first, halvings);
     if (!source_.is_of_entities) {
       ClearRemoved(source_, piece, {numbers_.get() + first, size_ - first}, masks_.get() + first);
     }

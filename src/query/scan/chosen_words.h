@@ -22,8 +22,9 @@ class ChosenWords {
   ChosenWords(Source& source, const std::atomic<bool>& cancelled,
               std::span<const std::uint32_t> pieces);
 
-  // Adds the piece's rows that are facts and pass, and returns how many.
-  Result<std::size_t> Add(std::uint32_t piece, const Filter& filter);
+  // Adds the piece's rows that are facts and pass, and returns how many. It tries about one row in
+  // two to the power of `halvings`.
+  Result<std::size_t> Add(std::uint32_t piece, const Filter& filter, std::uint32_t halvings);
 
   // Hands on all that were added, and forgets them. With `in_bands`, a few tiles' rows come
   // together, from all pieces, and nothing may be added afterwards. Returns whether `take` wants
@@ -33,6 +34,8 @@ class ChosenWords {
  private:
   // Lists at most kBlockWords more from `row` on, and returns the row after them.
   std::size_t ListRows(std::uint32_t piece, std::size_t row);
+  // Keeps a sample of the rows of the words from `first` on.
+  void Thin(std::uint32_t piece, std::size_t first, std::uint32_t halvings);
   // Sorts the words by band, and cuts the strips where bands end.
   void PutInBands(std::size_t band_tiles);
   // The blocks point into `strips` and `ends`.

@@ -26,7 +26,7 @@ GroupSample::GroupSample(const pb::Cuboid& cuboid)
 
 void GroupSample::Bind(Source& source) {
   hashes_.Bind(source);
-  has_entity_ = source.entities.size() != 0;
+  has_entity_ = source.entities.size() != 0 && cuboid_.sample().row_halvings() == 0;
   if (!traces_.empty()) return;
   const std::size_t rows = source.entities.slice.rows();
   traces_.resize(std::min(std::bit_ceil(kTracesForARow * rows), kMostTraces));

@@ -98,8 +98,9 @@ Status Scan(const PassPlan& plan, Source& source, const std::atomic<bool>& cance
   };
   ChosenWords chosen(source, cancelled, pieces);
   std::vector<std::uint32_t> having_rows;
+  const std::uint32_t halvings = plan.cuboid.sample().row_halvings();
   for (const std::uint32_t piece : pieces) {
-    if (SC_TRY(chosen.Add(piece, filter)) != 0) having_rows.push_back(piece);
+    if (SC_TRY(chosen.Add(piece, filter, halvings)) != 0) having_rows.push_back(piece);
     // A listing may need no more than the first piece.
     if (plan.cuboid.has_row_limit() && !SC_TRY(chosen.HandOn(false, take))) return {};
   }

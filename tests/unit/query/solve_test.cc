@@ -375,6 +375,43 @@ TEST(Solve, SamplesALargeTableAgainIfItsLastGroupHasFewRowsInTheSample) {
   }
 }
 
+// Each slice has one large group, which a sample of any other slice can't see.
+TEST(Solve, SamplesRowsWhereThatFindsTheGroupsOfSingleEntities) {
+  Facts facts(1);
+  const pb::Cuboid request = facts.CommonestFive();
+  const Lowered lowered = Lower(request).value();
+  for (const auto& [one_row_in, is_found] : {std::pair{4, true}, {100, false}}) {
+    testing::RandomTable table(1);
+    testing::Slices slices;
+    for (std::int64_t slice = 16; slice < 32; ++slice) {
+      const std::int64_t rows = 200 * slice;
+      fragment::Facts own = table.Make(rows, 100, 100 * slice);
+      Column& key = std::ranges::find(own.measures, static_cast<ColumnId>(request.keys(0).value()),
+                                      &fragment::MeasureFacts::id)
+                        ->column = {};
+      for (std::int64_t row = 0; row < rows; ++row) {
+        key.push_back(row % one_row_in == 0 ? slice : (slice << 16) + row);
+        if (row % one_row_in == 0) own.entities[row] = own.entities[0];
+      }
+      slices.push_back(testing::SliceOf(table, own, slice));
+    }
+    std::int64_t sampled_rows = 0;
+    const ScanAll scan = [&](const pb::Cuboid& cuboid) -> Result<Partial> {
+      Partial partial = SC_TRY(testing::ScanSlices(cuboid, slices));
+      if (cuboid.has_sample()) sampled_rows += partial.tables[1].aggregates[0].column.values[0];
+      return partial;
+    };
+    std::vector<std::string> steps;
+    const auto actual =
+        Solve(lowered, {.slices = slices.size()}, {.scan = scan}, pb::STRATEGY_PRUNE, steps);
+    EXPECT_TRUE(actual.transform(testing::CanonicalOf) ==
+                testing::ScanAnswer(request, slices).value());
+    EXPECT_EQ(std::ranges::contains(steps, "sample of rows"), is_found);
+    EXPECT_EQ(steps.back().starts_with("census"), is_found);
+    EXPECT_LT(sampled_rows, 10'000) << "of 75,200";
+  }
+}
+
 TEST(Solve, GroupsOnlyTheHashesThatRepeatAndTheFirstTies) {
   std::map<std::string, int> taken;
   for (std::uint64_t seed = 0; seed < 30; ++seed) {
