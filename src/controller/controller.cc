@@ -170,12 +170,19 @@ class Controller::Impl {
     }
   }
 
-  // Only the leader's clean-up keeps the retired files up to date, unless they were `just_read`.
-  pb::Health Report(bool just_read = false) {
+  // Only the leader's clean-up keeps these up to date, and they are some seconds old.
+  std::shared_ptr<const pb::State> LastRetired(const View& view) {
+    return view.term ? survey_.retired() : std::make_shared<const pb::State>();
+  }
+
+  pb::Health Report() {
     const View view = office_.view();
-    const Liveness liveness = survey_.liveness();
+    return Report(view, survey_.liveness(), *LastRetired(view));
+  }
+
+  pb::Health Report(const View& view, const Liveness& liveness, const pb::State& retired) {
     pb::Health health = HealthOf(*view.snapshot, liveness);
-    if (view.term || just_read) CountRetired(*survey_.retired(), liveness, health);
+    CountRetired(retired, liveness, health);
     health.set_controller(name_);
     health.set_leader(view.term.has_value());
     health.set_catalog_up(view.catalog_up);
@@ -199,21 +206,22 @@ class Controller::Impl {
                       std::ranges::none_of(state.tables(), cluster::AwaitsPurge));
   }
 
+  // It is all of one version. A commit moves files from the state to the retired, so a mixture of
+  // two would count those in neither.
   pb::Health FreshReport() {
     Status confirmed = office_.AskWitnesses();
     const View view = office_.view();
-    bool has_read_pins = false;
+    std::shared_ptr<const pb::State> retired = LastRetired(view);
     if (confirmed && view.catalog_up) {
-      const auto pinned = pins_.Read(*view.snapshot);
-      if (pinned) survey_.SetRetired(RetiredFiles(view.snapshot->state, *pinned));
-      has_read_pins = pinned.has_value();
+      if (const auto pinned = pins_.Read(*view.snapshot))
+        retired = std::make_shared<const pb::State>(RetiredFiles(view.snapshot->state, *pinned));
     }
     std::jthread asking([&, &state = view.snapshot->state] {
       if (state.erasure_version() > 0) gateways_.Ask(state);
     });
-    survey_.Refresh(*view.snapshot);
+    const Liveness liveness = survey_.Inspect(*view.snapshot, *retired);
     asking.join();
-    pb::Health health = Report(has_read_pins);
+    pb::Health health = Report(view, liveness, *retired);
     if (!confirmed) {
       health.set_purged(false);  // A later version may have removed more.
       health.set_doubt(confirmed.error().cause);

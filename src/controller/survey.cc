@@ -16,6 +16,23 @@ constexpr Millis kHeartbeatTimeout = std::chrono::seconds(2);
 }  // namespace
 
 void Survey::Refresh(const cluster::Snapshot& snapshot, bool gives_verdicts) {
+  AskForStatuses(snapshot, gives_verdicts);
+  Audit(snapshot);
+}
+
+void Survey::Audit(const cluster::Snapshot& snapshot) {
+  const std::lock_guard auditing(audit_mutex_);
+  AskForFiles(snapshot, *retired());
+}
+
+Liveness Survey::Inspect(const cluster::Snapshot& snapshot, const pb::State& retired) {
+  AskForStatuses(snapshot, /*gives_verdicts=*/false);
+  const std::lock_guard auditing(audit_mutex_);
+  AskForFiles(snapshot, retired);
+  return liveness();
+}
+
+void Survey::AskForStatuses(const cluster::Snapshot& snapshot, bool gives_verdicts) {
   const auto began = std::chrono::steady_clock::now();
   // Each answer counts as it comes, so a silent node doesn't make the others' news stale.
   cluster::AskEach<pb::NodeStatus>(
@@ -40,14 +57,12 @@ void Survey::Refresh(const cluster::Snapshot& snapshot, bool gives_verdicts) {
                               std::chrono::duration_cast<std::chrono::microseconds>(
                                   std::chrono::steady_clock::now() - began));
       });
-  Audit(snapshot);
 }
 
-void Survey::Audit(const cluster::Snapshot& snapshot) {
+void Survey::AskForFiles(const cluster::Snapshot& snapshot, const pb::State& retired) {
   Holdings holdings;
   AddHoldings(snapshot.root, snapshot.state, holdings);
-  const std::lock_guard auditing(audit_mutex_);
-  AddHoldings({}, *retired(), holdings);
+  AddHoldings({}, retired, holdings);
   std::vector<pb::Node> nodes;
   absl::flat_hash_map<std::uint32_t, std::vector<Digest>> asked;
   for (const pb::Node& node : snapshot.state.nodes()) {

@@ -18,9 +18,12 @@ class Survey {
 
   // Asks every node for its status, then asks about the files not yet seen in its incarnation.
   // With `gives_verdicts` it tells each whether it is slow, for those who plan builds.
-  void Refresh(const cluster::Snapshot& snapshot, bool gives_verdicts = false);
+  void Refresh(const cluster::Snapshot& snapshot, bool gives_verdicts);
   // Only the second half.
   void Audit(const cluster::Snapshot& snapshot);
+  // Refreshes, and returns what is then known of exactly these files. liveness() may lack some of
+  // them, since an audit of another version forgets the files that it doesn't cover.
+  Liveness Inspect(const cluster::Snapshot& snapshot, const pb::State& retired);
 
   // What RetiredFiles lists, which audits then cover too.
   void SetRetired(pb::State retired);
@@ -32,6 +35,10 @@ class Survey {
   [[nodiscard]] Liveness liveness();
 
  private:
+  void AskForStatuses(const cluster::Snapshot& snapshot, bool gives_verdicts);
+  // Requires: `audit_mutex_` is held.
+  void AskForFiles(const cluster::Snapshot& snapshot, const pb::State& retired);
+
   net::Network& network_;
   std::mutex audit_mutex_;  // So that an older inventory never overwrites a newer.
   std::mutex mutex_;

@@ -3,6 +3,7 @@
 import contextlib
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 from test_controller import CATALOG, wait_until_settled
 
@@ -95,3 +96,33 @@ def test_pinned_runs_keep_three_copies_while_their_heirs_change(make_cluster):
             time.sleep(0.25)
         wait_until_settled(cluster)
         assert session.execute(TOTALS).fetchall() == totals()
+
+
+def test_status_misses_no_pinned_run_that_a_purge_has_just_replaced(make_cluster):
+    cluster = fill(make_cluster(nodes=3, disks=1, gateways=2, options=("--threads", 1)))
+    wait_until_settled(cluster)
+
+    def runs():
+        paths = cluster.folder.glob("data/node-0/*/files-v1/1-1-*")
+        return {path.name.split("-")[3]: path for path in paths}
+
+    def check_status(delay):
+        time.sleep(delay)
+        assert cluster.status()["under_replicated"] or pinned.keys() <= runs().keys()
+
+    pinned = runs()
+    with transaction(cluster):
+        # The round that then begins knows only the version that still has those runs.
+        wait_for_clean_up(cluster, 0)
+        rewrite_every_run(cluster)
+        wait_until(lambda: any("; 0 are left" in cluster.log(name) for name in CONTROLLERS))
+        cluster.kill("node-0")
+        for path in pinned.values():
+            path.unlink()
+        cluster.start("node-0")
+        cluster.pause("gateway-1")  # Each report waits for it, so that round ends during one.
+        try:
+            with ThreadPoolExecutor(8) as pool:
+                list(pool.map(check_status, [half / 2 for half in range(8)]))
+        finally:
+            cluster.resume("gateway-1")
