@@ -66,7 +66,9 @@ def test_retracted_labels_do_not_count_before_their_purge(cluster):
     cluster.run("release create", "keeps-them")
     try:
         cluster.run("retract", "--table", "tubes", "--batch", "barcodes")
-        assert cluster.query("SELECT max(site) FROM tubes") == [("a",)]
+        assert cluster.query("SELECT max(site) FROM tubes GROUP BY id HAVING count(*) > 0") == [
+            ("a",)
+        ]
     finally:
         cluster.run("release drop", "keeps-them")
         cluster.run("drop", "--table", "tubes")
