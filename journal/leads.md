@@ -13,7 +13,7 @@ Rows 30, 37 and 38 were run on b11bb26, and most tries with counts on ab4d50c.
 | 1 | Nodes crash while hashing, in a join that reads from disk | Fixed in 0.3.0 with a unit test. Not tried again here |
 | 2 | A statement runs under a policy and its replacement | Fixed: [policy-replaced-in-two-steps](bugs/policy-replaced-in-two-steps.md) |
 | 3 | p99 passes 3 s at 400 nodes | Open, with no test. Not tried: it needs 400 machines |
-| 4 | Statements wait minutes for a gateway's two places for shares | Reproduced, and open, with no test. Of 300 statements forced into shares at once, 184 had no answer in 100 s. Another user's took 0.1 s at most |
+| 4 | Statements wait minutes for a gateway's two places for shares | Reproduced, and [measured](shares.md#hundreds-at-once). The limit stays. Of 300 statements forced into shares at once, 184 had no answer in 100 s. Another user's took 0.1 s at most |
 | 5 | Seven ways round policies and small counts | Fixed in 0.3.0. Not tried again here |
 | 6 | One unexplained abort under ASan | Not tried |
 | 7 | Sentinels and subtotals load as facts | A documented limit. Not tried |

@@ -49,3 +49,14 @@ with 53200.
 silence. But a gather looked for lost parts only when a node's state changed, and a node that was asked
 just after it fell silent never changed again. The test with a paused node hung three times running,
 having passed once. A gather now keeps looking while any node that it has asked is silent.
+
+## Hundreds at once
+
+A gateway runs two exchanges at a time, so a crowd of them queues. 200 wide groups were sent at once to three one-thread nodes with 11 million facts, on four cores of a very busy machine.
+
+| Two runs | All were answered in | Nodes' CPU for each | Their busy cores |
+|---|---|---|---|
+| As planned | 6.4 and 6.2 s | 56 and 52 ms | 1.7 and 1.6 |
+| Forced into exchanges | 13.8 and 17.3 s | 80 and 100 ms | 1.2 and 1.2 |
+
+So most of the wait is the work itself. More places could have saved about a third here, but each exchange may take much of every node's memory, and they weren't tried. A test has 200 wait together, and checks each answer.

@@ -252,3 +252,59 @@ since none of them is in both halves of the sample. A census of the most buckets
 
 Zipf's law underrated a small last group mostly by two to ten times, which gives a census too many buckets and too low a floor. A power of two thirds of the rank overrated one top in 60, which then paid a second census.
 Three quarters is used, and wasn't timed.
+
+## A sample of rows
+
+`experiments/scan_replay/statement_replay.cc` solved recorded statements as three nodes would, with AVX2, on a Zen 5 at a load of 100 to 360. It leaves out the network and the gateway, and its cache was warm.
+*Day one* is 11.25 million facts of the ordered shape and seed 48151. *A year* is 15 million of the shuffled shape and seed 92377, with 365 nights in three runs a slice. That has the year's end's long histories,
+but 5 million facts a node and not 8.75. Contenders took turns at each statement, and every answer had the same digest. **Equal contenders differed by up to 9%** in the early trials, so trust the counts of scans before the times.
+
+| Of 140 wide tops | Day one | A year |
+|---|---|---|
+| Scans that group some buckets or hashes again; scans for hashes | 96; 7 | 121; 2 |
+| CPU of the sample; the census; those scans; hashes | 8%; 59%; 27%; 6% | 8%; 53%; 36%; 3% |
+
+The second scans aren't false alarms: 47 of 49 found a group that reached the bar. Such a group is mostly one participant's, so a sample of a sixteenth of the slices misses fifteen in sixteen.
+A sample of every slice's rows sees them. It costs twice as much for each row, and helps only where the last group has about 250 rows or more.
+
+These are single runs of 70 to 120 statements, as CPU over that of the build before.
+
+| Design | Day one | A year |
+|---|---|---|
+| Always a sixteenth of the rows, in whole words of 64 | 1.04, 1.09 | 0.88, 0.92 |
+| A quarter of the rows of a quarter of the words | 1.05 | 0.92 |
+| Rows only after slices have shown one participant's group of two fifths of the last | 1.02 | 0.94 |
+| **The same for a tenth, with half the floor** | 0.99 | 0.89 |
+
+The last was chosen, for tables of up to 128 slices. These are three runs of it, on the 140 statements above, which it wasn't tuned on.
+
+| | Day one | A year |
+|---|---|---|
+| Samples of rows | 11 | 58 |
+| Scans again | 87 | 79 |
+| CPU | 0.96, 0.96, 0.99 | 0.94, 0.93, 0.91 |
+
+**The aim of a third is still missed, and this does nothing at 1.5 billion facts,** nor for the tops that exchange hashes.
+
+### What gained nothing
+
+The profile is flat. On three whole nodes, joining codes and looking up their terms took about a quarter, unpacking what wasn't cached about 12%, counting 9% and finding candidates 7%.
+Doing every look-up twice made a top 1.20 times as dear, and joining twice 1.06 times, which bounds what a better kernel for either can save.
+
+| Tried, in one or two runs | CPU |
+|---|---|
+| 2 L + 300 candidates; 8 L + 4,000 | 1.04; 1.04 and 1.05 |
+| A sample of a 32nd; half the margins over noise | 1.00; 1.03 |
+| Up to three buckets a row, twice the least number, and single participants' groups in the estimate | 1.00 and 0.99 |
+| Shared tables of 512 terms; of 32,768 | 1.10; 1.06 |
+| No fetching while codes are joined, which was a suspect above | 0.97, and 1.02 for wide groups |
+| Wide groups: numbering all of up to 65,536 cells, which spares a look-up | 1.00 to 1.11 |
+| Wide groups: minimums and maximums with no branch | 1.00 to 1.01 |
+
+Wide groups take one scan. About two fifths of it are look-ups and updates at random in 10,000 to 40,000 groups.
+
+### Large tables
+
+`wide_tops.cc` solved 70 tops of 120 million facts, with a sample of 20 slices, where a full table's has 32. None needed an exchange. Five sent 1.6 to 1.9 MB from each node, which was over half of all the bytes.
+Their last groups had 53 to 107 rows, and the sample put them at 1 to 27, partly because a node names no group that it sees once. By arithmetic, correcting for that would save three of them a third
+of their bytes, since a tally is already near its entropy. It wasn't built.
