@@ -3,8 +3,6 @@
 
 #include <gtest/gtest.h>
 
-#include <set>
-
 #include "base/cache_limit.h"
 #include "fragment/every_target.h"
 #include "fragment/random_facts.h"
@@ -118,30 +116,53 @@ Result<Answer> AnswerOf(const pb::Cuboid& request, const Sample& sample) {
   return Finish(lowered, Merge(lowered.cuboid, std::move(parts)));
 }
 
-TEST(Scanner, CountsPeopleBesideAFragmentThatIsWhollyRemoved) {
-  RandomTable table(1);
-  ASSERT_TRUE(table.schema.has_entity());
+// One run, of which every third fragment is wholly removed.
+Sample WithoutSomeFragments(RandomTable& table, std::size_t rows) {
   for (const auto& dimension : table.schema.dimensions())
     table.layout.add_fragment_by(dimension.name());
-  const auto made = table.Make(80'000, 1000);
+  const auto made = table.Make(rows, 1000);
   const auto facts = fragment::Concatenate(table.schema, {&made, 1});
   const auto run =
       fragment::Run::Open(Bytes::Own(BuildRun(table.schema, table.layout, facts))).value();
-  const fragment::Fragment gone = std::ranges::min(run->fragments(), {}, &fragment::Fragment::rows);
-  ASSERT_LT(gone.rows, 20'000);
-  const auto bits = std::make_shared<std::vector<fragment::Word>>(fragment::WordsFor(run->rows()));
-  for (std::size_t row = 0; row < gone.rows; ++row)
-    fragment::SetBit(bits->data(), gone.first_row + row);
+  SC_CHECK(table.schema.has_entity() && run->fragments().size() > 2);
+  std::vector<testing::Row> all = testing::RowsOf(run->Decode().value());
+  const auto bits = std::make_shared<std::vector<fragment::Word>>(fragment::WordsFor(rows));
+  Sample sample;
+  for (const auto& [number, one] : std::views::enumerate(run->fragments())) {
+    for (std::size_t row = one.first_row; row < one.first_row + one.rows; ++row) {
+      if (number % 3 == 1) {
+        fragment::SetBit(bits->data(), row);
+      } else {
+        sample.rows.push_back(std::move(all[row]));
+      }
+    }
+  }
   const std::array<RemovedRows, 1> removed = {bits};
-  const std::array slices = {Slice::Open({run}, SliceId{1}, nullptr, removed).value()};
-  std::vector<std::int64_t> left = run->DecodeEntities().value();
-  left.erase(left.begin() + gone.first_row, left.begin() + gone.first_row + gone.rows);
+  sample.slices.push_back(Slice::Open({run}, SliceId{1}, nullptr, removed).value());
+  sample.slices.resize(3, Slice::Open({}).value());
+  return sample;
+}
 
-  pb::Cuboid people;
-  people.add_sets()->add_aggregates(0);
-  people.add_aggregates()->set_function(Aggregate::COUNT_ENTITIES);
-  const Partial found = ScanAll(people, slices, 1 << 30).value();
-  EXPECT_EQ(found.tables[0].aggregates[0].column.values[0], std::ranges::to<std::set>(left).size());
+void ExpectRightWithoutSomeFragments(Aggregate::Function function, std::size_t rows) {
+  RandomTable table(1);
+  const Sample sample = WithoutSomeFragments(table, rows);
+  pb::Cuboid request;
+  *request.add_keys() = RandomCuboids::Node(Expr::COLUMN, false, {}, table.schema.measures(0).id());
+  request.add_aggregates()->set_function(function);
+  pb::GroupingSet& set = *request.add_sets();
+  set.add_keys(0);
+  set.add_aggregates(0);
+  EXPECT_TRUE(testing::CanonicalOf(AnswerOf(request, sample).value()) ==
+              testing::NaiveAnswer(request, sample.rows).value());
+}
+
+TEST(Scanner, ReadsTheRightRowsAfterAFragmentThatIsWhollyRemoved) {
+  ExpectRightWithoutSomeFragments(Aggregate::COUNT, 30'000);
+}
+
+// So many rows are taken in bands of tiles.
+TEST(Scanner, CountsPeopleBesideAFragmentThatIsWhollyRemoved) {
+  ExpectRightWithoutSomeFragments(Aggregate::COUNT_ENTITIES, 60'000);
 }
 
 using ScannerTest = testing::EveryTarget;
