@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import random
+import time
 
 import pytest
 
@@ -250,6 +251,20 @@ def test_the_controller_learns_by_itself(make_cluster, monkeypatch):
     cluster = filled(make_cluster(nodes=3, disks=1))
     seeds = iter(range(1000))
     wait_until(lambda: check(cluster, next(seeds)) > 50, what="learned cuboids to be used")
+
+    def choices():
+        return sum(cluster.log(f"controller-{n}").count("new cuboids of") for n in range(3))
+
+    def is_content():
+        before = choices()
+        time.sleep(3)
+        return choices() == before and not cluster.status()["changes"]
+
+    # The budgets follow the table's size, even if the questions stay the same.
+    wait_until(is_content)
+    before = choices()
+    load(cluster, "more", 10_000)
+    wait_until(lambda: choices() > before, what="another choice")
 
 
 @needs_released
