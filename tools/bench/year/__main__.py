@@ -44,9 +44,9 @@ def _parser() -> argparse.ArgumentParser:
 
 
 @contextmanager
-def _site(options: argparse.Namespace, judge: Path) -> Iterator[Site]:
+def _site(options: argparse.Namespace, judge: Path | str, last_night: int) -> Iterator[Site]:
     programs, work = options.bin.resolve(), options.work.resolve()
-    sizes = {"statements": options.statements, "nights": options.nights}
+    sizes = {"statements": options.statements, "nights": last_night}
     data = Dataset(programs, work, options.rows, options.seed, mix="hard", **sizes)
     with (
         duckdb.connect(judge) as database,
@@ -54,7 +54,8 @@ def _site(options: argparse.Namespace, judge: Path) -> Iterator[Site]:
     ):
         site = Site(cluster, database, data)
         yield site
-        print(f"{site.checked} answers were right")
+        if site.checked:
+            print(f"{site.checked} answers were right")
 
 
 def main() -> None:
@@ -66,20 +67,30 @@ def main() -> None:
     work = options.work
     work.mkdir(parents=True, exist_ok=True)
     backup, log, judge = work / "backup", work / "nights.jsonl", work / "facts.duckdb"
+    first_week = work / "first-week"
 
     if options.only != "trials":
-        shutil.rmtree(backup, ignore_errors=True)
-        with _site(options, judge) as site, log.open("w", buffering=1) as lines:
+        for folder in backup, first_week:
+            shutil.rmtree(folder, ignore_errors=True)
+        with _site(options, judge, options.nights) as site, log.open("w", buffering=1) as lines:
             for night in nights.live(site, backup, options.learn_from):
                 print(json.dumps(night), file=lines)
                 print(f"night {night['night']}", end="\r", file=sys.stderr)
+                if night["night"] == nights.FIRST_WEEK:
+                    shutil.copytree(backup, first_week)
     year = [json.loads(line) for line in log.read_text().splitlines()]
     print(*report.of_nights(year), "", sep="\n", flush=True)
 
     if options.only != "nights":
-        with _site(options, shutil.copyfile(judge, work / "changed.duckdb")) as site:
-            site.cluster.command("restore", "--from", backup)
-            figures = trials.run(site, options.quick)
+        changed = shutil.copyfile(judge, work / "changed.duckdb")
+        figures = {}
+        with _site(options, changed, options.nights) as site:
+            site.restore(backup)
+            if not options.quick:
+                with _site(options, ":memory:", nights.FIRST_WEEK) as early:
+                    early.restore(first_week)
+                    figures["weeks"] = trials.weeks(early, site)
+            figures |= trials.run(site, options.quick)
         (work / "trials.json").write_text(json.dumps(figures, indent=2))
         if not options.quick:
             print(*report.of_aims(year, figures), sep="\n")

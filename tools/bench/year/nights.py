@@ -6,7 +6,7 @@ from dataclasses import asdict, replace
 from pathlib import Path
 from typing import Any
 
-from bench.year.site import JUDGED, WHOLE_TABLE, Cost, Site, last_week
+from bench.year.site import JUDGED, WHOLE_TABLE, Cost, Site, in_turns, last_week
 
 FIRST_WEEK = 7
 LOOKS = (0, FIRST_WEEK, 30, 90, 180, 270)  # And the last night.
@@ -40,7 +40,8 @@ def live(site: Site, backup: Path, learn_from: int) -> Iterator[dict[str, Any]]:
             if learn_from <= night < site.data.nights:
                 figures["optimize"] = asdict(_learn(site, night))
             site.check([*WHOLE_TABLE, *last_week(night)])
-            figures["week_ms"] = site.scan_ms(last_week(night), PASSES)
+            with site.scans() as scan:
+                (figures["week_ms"],) = in_turns((scan, last_week(night)), turns=PASSES)
         told = site.cluster.command("backup", "--to", backup, "--keep", 1)
         copied, verified = map(int, re.findall(r"(\d+) bytes, and verified (\d+)", told)[0])
         yield figures | {

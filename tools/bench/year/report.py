@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
-from statistics import mean
+from statistics import mean, median
 from typing import Any
 
 from bench.density import REPLICAS
@@ -14,6 +14,10 @@ MB = 10**6
 
 def _cpu_s(nights: Sequence[Night], *parts: str) -> float:
     return mean(float(sum(night[part]["cpu_s"] for part in parts)) for night in nights)
+
+
+def _ratio(rounds: Sequence[Sequence[float]]) -> float:
+    return median(other / base for base, other in rounds)
 
 
 def _periods(nights: Sequence[Night]) -> list[Sequence[Night]]:
@@ -58,8 +62,9 @@ def of_aims(nights: Sequence[Night], trials: dict[str, Any]) -> Iterator[str]:
         yield f"| Its purge's CPU, in nights | {costs['purge']['cpu_s'] / night_cpu_s:.2f} | |"
     yield row("Retracting the newest year, alone", trials["newest_year"]["seconds"], 5, " s")
     yield row("Its CPU, in nights", trials["newest_year"]["cpu_s"] / night_cpu_s, 0.5, "")
-    growth = nights[-1]["week_ms"] / nights[FIRST_WEEK]["week_ms"]
-    yield row(f"Last week, against night {FIRST_WEEK}", growth, 1.5, "x")
+    for kind, rounds in trials["marked_scans"].items():
+        yield row(f"Added to {kind} by marks on 1%", 100 * (_ratio(rounds) - 1), 5, "%")
+    yield row(f"Last week, against night {FIRST_WEEK}", _ratio(trials["weeks"]), 1.5, "x")
     if (first := trials["first_query"])["read"]:  # Nothing is read from a file system in memory.
         yield row("Read by a start and a query", 100 * first["read"] / first["stored"], 5, "%")
     copied, verified = (sum(n["backup"][key] for n in nights[1:]) for key in ("copied", "verified"))

@@ -5,11 +5,12 @@ import shutil
 import subprocess
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 import duckdb
@@ -42,6 +43,16 @@ def last_week(night: int) -> list[str]:
         for keys in ("region", "drug_class, sex", "diagnosis_chapter, age_band", "clinic")
         for totals in ("count(DISTINCT participant_id), avg(cost)", "count(*), sum(duration_min)")
     ]
+
+
+def in_turns(*sides: tuple[Callable[[str], float], Sequence[str]], turns: int) -> list[float]:
+    """The mean time of each side's statements. They alternate, since a machine's speed drifts."""
+    totals = [0.0] * len(sides)
+    for at in range(count := len(sides[0][1])):
+        times = [[scan(statements[at]) for scan, statements in sides] for _ in range(turns)]
+        for side, own in enumerate(zip(*times, strict=True)):
+            totals[side] += median(own) / count
+    return totals
 
 
 class WrongAnswerError(Exception):
@@ -117,9 +128,13 @@ class Site:
             cost.cpu_s = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - before
         return cost
 
-    def release(self, name: str) -> None:
+    def release(self, name: str, action: str = "create") -> None:
         program, folder = self.cluster.programs / "shellcube", self.cluster.folder
-        subprocess.check_output([program, "release", "create", "--cluster", folder, name])
+        subprocess.check_output([program, "release", action, "--cluster", folder, name])
+
+    def restore(self, backup: Path) -> None:
+        self.cluster.command("restore", "--from", backup)
+        self.rest()
 
     def rest(self) -> Cost:
         """Waits for compaction, splits, layouts, cuboids and the purge."""
@@ -132,16 +147,17 @@ class Site:
                 time.sleep(0.2)
         return cost
 
-    def scan_ms(self, statements: Sequence[str], passes: int) -> float:
-        """The nodes' CPU for each, without cubes: the median of the passes after a first."""
-        times = []
-        with self.connect(use_cubes="off") as session:
-            for _ in range(1 + passes):
+    @contextmanager
+    def scans(self, **settings: str) -> Iterator[Callable[[str], float]]:
+        """Gives a way to run a statement without cubes, for the nodes' CPU time in ms."""
+        with self.connect(use_cubes="off", **settings) as session:
+
+            def scan(sql: str) -> float:
                 before = self._cpu_s(self.nodes)
-                for sql in statements:
-                    session.execute(sql)
-                times.append(1000 * (self._cpu_s(self.nodes) - before) / len(statements))
-        return sorted(times[1:])[passes // 2]
+                session.execute(sql)
+                return 1000 * (self._cpu_s(self.nodes) - before)
+
+            yield scan
 
     @contextmanager
     def busy(self) -> Iterator[None]:

@@ -5,11 +5,12 @@ from collections.abc import Callable
 from dataclasses import asdict
 from typing import Any
 
-from bench.year.site import JUDGED, WHOLE_TABLE, Cost, Site, last_week
+from bench.year.site import JUDGED, WHOLE_TABLE, Cost, Site, in_turns, last_week
 
 PEOPLE = 200
 CORRECTIONS = 1000
 RELEASES = 10
+ROUNDS = 3
 KEY = ("visit_date", "clinic", "cost")
 
 
@@ -21,6 +22,40 @@ def _first_query(site: Site) -> dict[str, int]:
     with site.connect(use_cubes="off") as session:
         session.execute(last_week(site.data.nights)[0])
     return {"read": site.io_bytes("read_bytes"), "stored": stored}
+
+
+def weeks(early: Site, late: Site) -> list[list[float]]:
+    """What a question about last week costs at each."""
+    with early.scans() as first, late.scans() as last:
+        sides = (first, last_week(early.data.nights)), (last, last_week(late.data.nights))
+        return [in_turns(*sides, turns=101) for _ in range(ROUNDS)]
+
+
+def _marked_scans(site: Site, draws: random.Random) -> dict[str, list[list[float]]]:
+    """Retracts a hundredth of the facts. A release keeps them, and reads the same runs unmarked."""
+    counts = site.judge.sql(
+        "SELECT visit_date, count(*) FROM visits GROUP BY 1 ORDER BY 1"
+    ).fetchall()
+    wanted, days = sum(facts for _, facts in counts) // 100, []
+    for day, facts in draws.sample(counts, len(counts)):
+        if day and facts <= wanted:
+            wanted -= facts
+            days.append(f"'{day}'")
+    condition = f"visit_date IN ({', '.join(days)})"
+    site.release("unmarked")
+    site.judge.execute(f"DELETE FROM visits WHERE {condition}")
+    site.change("retract", "--where", condition)
+    site.check(WHOLE_TABLE)
+    site.rest()
+    mix = [one["sql"] for one in site.data.workload["statements"] if not one["ordered"]]
+    kinds = {"the mix": mix[:60], "a plain sum": ["SELECT count(*), sum(cost) FROM visits"] * 10}
+    with site.scans(release="unmarked") as plain, site.scans() as marked:
+        times = {
+            kind: [in_turns((plain, sql), (marked, sql), turns=7) for _ in range(ROUNDS)]
+            for kind, sql in kinds.items()
+        }
+    site.release("unmarked", "drop")
+    return times
 
 
 def _withdraw(site: Site, draws: random.Random, count: int) -> Cost:
@@ -79,7 +114,6 @@ def run(site: Site, quick: bool) -> dict[str, Any]:
         f"correcting {CORRECTIONS:,} rows": lambda: _correct(site, draws),
         "retracting the oldest year": lambda: _retract(site, "min"),
     }
-    site.rest()
     figures: dict[str, Any] = {"removals": {}}
     if not quick:
         figures["first_query"] = _first_query(site)
@@ -99,6 +133,7 @@ def run(site: Site, quick: bool) -> dict[str, Any]:
     if quick:
         _releases(site, draws, 2)
     else:
+        figures["marked_scans"] = _marked_scans(site, draws)
         before = _stored(site)
         _releases(site, draws, RELEASES)
         figures["releases"] = {"before": before, "after": _stored(site)}
