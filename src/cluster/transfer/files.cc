@@ -254,6 +254,7 @@ Result<Bytes> Files::Get(const pb::File& file) {
     }
     awaited.erase(arrival->node);
     if (arrival->reply) laggards.Forgive(arrival->node);
+    if (peers_.Suspect(arrival->node)) laggards.Note(arrival->node);  // Given up before the hedge.
     if (arrival->reply && DigestOf(arrival->reply->attachment.view) == DigestOf(file)) {
       return arrival->reply->attachment;
     }
