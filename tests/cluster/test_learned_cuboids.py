@@ -244,6 +244,8 @@ def test_a_batch_reaches_them_while_one_of_their_holders_is_dead(make_cluster):
     cluster.kill(min(path.parts[-4] for path in held))
     assert check_until_caught_up(cluster, 1, "night", 3000) > 50
     assert check(cluster, 2) > 50
+    load(cluster, "beside the controllers", 2000)
+    assert check_once_caught_up(cluster, 3) > 50
 
 
 def test_the_controller_learns_by_itself(make_cluster, monkeypatch):

@@ -19,7 +19,7 @@ constexpr int kSlicesEach = 10;
 Nodes NodesWith(const std::map<std::uint32_t, double>& paces, std::uint32_t count = kNodes) {
   Nodes nodes;
   for (std::uint32_t id = 0; id < count; ++id) nodes.Add()->set_id(id);
-  for (const auto [id, pace] : paces) nodes[static_cast<int>(id)].set_build_pace(pace);
+  for (const auto& [id, pace] : paces) nodes[static_cast<int>(id)].set_build_pace(pace);
   return nodes;
 }
 
