@@ -28,6 +28,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [rereads](rereads.md) | What if an evicted page comes back different? | Its guard: scans now read [checked copies](bugs/mapped-pages-trusted.md) |
 | [one-store](one-store.md) | How are runs and removal marks stored, and what does a node cache? | |
 | [disk-queues](disk-queues.md) | How does one thread keep twelve disks busy? | |
+| [cache-memory](cache-memory.md) | How large is the cache, and where does its memory come from? | |
 | [upkeep](upkeep.md) | How do starts, backups and splits cost what changed, and not the table? | |
 | [year-of-nights](year-of-nights.md) | What grows over 365 nights? | |
 | [objects](objects.md) | How is S3 read? | |

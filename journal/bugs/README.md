@@ -60,6 +60,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A cube's filtered sum of doubles was wrong because of an excluded cell](cube-misreads-sums-of-doubles.md)
 - [One bit of a cube file's version gave a wrong minimum](cube-version-unchecked.md)
 - [Building a cuboid got nodes killed for memory](cuboid-merge-past-memory.md)
+- [Dropping a level while cuboids were being built crashed every node](cuboids-chosen-before-a-drop.md)
 - [An open cursor gave no rows after its own table was truncated](cursor-lost-a-truncated-cohort.md)
 - [A cursor went on under a colleague's row security for a group that the reader had left](cursor-outlives-row-security.md)
 - [A cursor over a function read the epoch of its first FETCH](cursor-over-function-read-a-later-epoch.md)
@@ -114,6 +115,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`purged` was true while gateways' files held a withdrawn participant's shared rows](gateways-kept-shared-rows.md)
 - [A batch with more varied labels filled memory and disks with cells](groups-multiplied-by-a-batch.md)
 - [A hash of `concat(...)` ignored a cast from text](hash-ignores-cast.md)
+- [`status` said healthy while a transaction's runs had one copy](healthy-mixed-two-versions.md)
 - [`status` was healthy while only one node could answer for a shard](healthy-with-one-whole-holder.md)
 - [`status --check` succeeded while the only PostgreSQL took no connections](healthy-with-postgres-paused.md)
 - [A hidden folder was loaded if its name had `=`](hidden-partition-loaded.md)
@@ -156,6 +158,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A leftover record on a second disk made the cluster serve an older epoch](leftover-witness-record.md)
 - [`LIMIT`, lists and `any_value` ignored the further keys of a sorted subquery](limit-ignores-sorted-subquery.md)
 - [`withdraw --file` trimmed text ids that `load` kept with spaces](listed-ids-trimmed.md)
+- [Any load cost a table its first round of cuboids](load-lost-the-first-round.md)
 - [While a batch loaded, statements that fitted failed with 53200](load-refuses-statements.md)
 - [`drop` failed on full disks once the list of the withdrawn was long](long-list-on-full-disks.md)
 - [A participant's list of some hundreds of codes fails with 08006](long-lists-drop-the-connection.md)
@@ -240,6 +243,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A restore gave a group's grants to a group that had a member's name](restore-grants-to-a-namesake-group.md)
 - [A restore brought back somebody whose withdrawal had been interrupted and repeated](restore-misses-a-repeated-withdrawal.md)
 - [A restore took other backups, and other clusters, for its own earlier try](restore-mistakes-a-repeat.md)
+- [A restore took facts from a release, after a column was dropped](restore-purged-a-releases-facts.md)
 - [A restore in place brought back a dropped release](restore-revives-a-release.md)
 - [A restore brought back a batch that had been loaded again and then retracted](restore-revives-a-reloaded-batch.md)
 - [A restore brought back a dropped consent table, and its policy showed those who had since refused](restore-revives-dropped-consent.md)
@@ -316,6 +320,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [An expression that began with a name such as `selected` read two epochs](variable-named-selected.md)
 - [After `alter` added a column, older views streamed their facts](view-from-before-alter-streams.md)
 - [A WITH query that calls random() was drawn again for each outer row](volatile-with-query-drawn-again.md)
+- [Scans read the wrong rows, or spun, beside a wholly marked fragment](wholly-marked-fragment.md)
 - [A few rows of very many large levels couldn't be read on small nodes](wide-levels-copied-whole.md)
 - [`SELECT * ... LIMIT 5` of a wide table failed with 53200](wide-run-copied-whole.md)
 - [A chain of WITH queries doubled the backend's memory at each link](with-chain-doubled-memory.md)
