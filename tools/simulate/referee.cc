@@ -125,11 +125,15 @@ void Referee::OnRecord(std::uint32_t node, pb::Root root) {
                 root.version(), cluster::IdOf(root), root.ballot(), root.endorsed(),
                 root.published());
   const pb::Root& own = records_[node] = std::move(root);
+  // A root that carries an earlier ballot's endorsement is only a promise, and may yet lose.
+  if (!cluster::IsEndorsed(own)) return;
+  auto& acceptors = acceptors_[{own.version(), cluster::IdOf(own), own.ballot()}];
+  acceptors.insert(node);
   const auto has_it = [&](std::uint32_t other) {
-    return cluster::SameVersion(records_[other], own) &&
+    return acceptors.contains(other) && cluster::SameVersion(records_[other], own) &&
            records_[other].endorsed() >= own.endorsed();
   };
-  if (own.endorsed() > 0 && cluster::HasWriteQuorum(own, has_it)) Publish(own);
+  if (cluster::HasWriteQuorum(own, has_it)) Publish(own);
 }
 
 void Referee::Publish(const pb::Root& root) {

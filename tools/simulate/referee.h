@@ -2,6 +2,7 @@
 // really are. It stops the run as soon as a promise is broken. No method blocks.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <list>
 #include <map>
@@ -69,6 +70,8 @@ class Referee {
   std::map<const Process*, Edit> intents_;
   std::map<std::uint64_t, Edit> epochs_;  // All that were proposed, by lineage.
   std::vector<pb::Root> records_;
+  // The nodes that synced an endorsement in its own ballot, by version, id and ballot.
+  std::map<std::array<std::uint64_t, 3>, std::set<std::uint32_t>> acceptors_;
   std::map<std::uint64_t, Version> versions_ = {{0, {}}};
   std::map<Digest, Copies> copies_;
   std::list<Hold> holds_;
