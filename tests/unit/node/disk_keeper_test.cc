@@ -76,14 +76,17 @@ TEST(DiskKeeperTest, TheScrubKeepsToItsPaceFromTheStart) {
   const Bytes run = Bytes::Own(std::string(17 << 20, 'x'));
   const store::ShardName slice{1, pb::SHARD_KIND_SLICE, 1};
   ASSERT_TRUE(store.Put(1, slice.Key(), DigestOf(run.view), run));
+  {
+    DiskKeeper brief(store);  // Its end waits for the round that is under way.
+    for (int tick = 0; tick < 4; ++tick) brief.Tick();
+  }
+  EXPECT_EQ(store.Describe().scrubbed_bytes(), 0);
   DiskKeeper keeper(store);
-  int ticks = 0;
-  for (; ticks < 3000 && store.Describe().scrubbed_bytes() == 0; ++ticks) {
+  for (int tick = 0; tick < 3000 && store.Describe().scrubbed_bytes() == 0; ++tick) {
     keeper.Tick();
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
   EXPECT_EQ(store.Describe().scrubbed_bytes(), run.view.size());
-  EXPECT_GE(ticks, 5);
 }
 
 TEST(DiskKeeperTest, ADiskWhoseSyncsHangIsOutOfUseUntilTheyReturn) {
