@@ -288,3 +288,86 @@ The crash needs a read from a disk, which a power cut brings, and the earlier ru
 - Saved cohorts in PostgreSQL's tables: its cohort is a generated series. Nor did it confirm that participant sets were read.
 - Every pairing of an order of starts with a kind of damage, or a third lost disk. `test_lost_disks.py` and the simulation have more.
 - Size. Strategies were forced, and not chosen, and there were 8 nodes, not 400. The generated columns also turned out to be correlated, so there were fewer groups than planned.
+
+## Between 0.3.0 and 0.4.0
+
+No run found a violation. All were on one busy machine.
+
+| Commit | Run by a model that | Length | Faults | Answers checked |
+|---|---|---|---|---|
+| ab4d50c | wrote none of the code, mostly with hosts in separate network namespaces | | about 135 | about 42,000 |
+| 89b680f | wrote some of it, with seed 3101 and six nodes | 300 s | 100 | 167,529, and 9,069 from releases |
+| 89b680f | wrote none of it | 60 s | 22 | 43,291 |
+| 89b680f | wrote none of it, changed rights and nodes too, and searched the disks | 60 s | 5 | 1,892 |
+
+## The last check of 0.4.0
+
+Its author, a model, had written none of the code. It compared the promises of the brief and the manual with what `tools/history` really checks, and put what was missing into `experiments/final_check.py`.
+
+| Promise | `tools/history` | Added |
+|---|---|---|
+| An acknowledged batch survives two nodes, and is loaded once | yes | |
+| One epoch, never an older one, and never part of an answer | yes | |
+| Queries and loads continue, and the cluster recovers | yes | a search of the logs for crashes |
+| A release changes only by withdrawals | yes | |
+| Answers are exact, from cubes too | on tables that begin with 3,000 facts, with no sign of whether a learned cuboid is read | 60,000 facts each, 12 questions for cuboids of people and totals, a count of their reads, and new layouts |
+| A correction by key or a retraction by condition is one epoch | no | both |
+| Rights hold from their acknowledgement | no | an analyst whose grant and policy keep changing. Each outcome must fit rights that may have held during its statement |
+| `purged` means that no disk has the facts | it trusts `status` | a label for each participant, and a search of every process's files, with releases and without. It must find all the live labels too |
+| A backup restores, and later removals stay gone | no | backups under the faults. The middle one and the last are restored, and asked every question |
+
+```sh
+export PYTHONPATH=tools:tests
+python experiments/final_check.py run RECORD --seed 4100 --nodes 36 --seconds 600 --clients 250 --rate 300
+python experiments/final_check.py check RECORD
+```
+
+Each seed ran once, on one machine whose load average was 190 to 280. The first three were rehearsals on four cores, and only the third had new layouts.
+
+| Seed | Commit | Nodes | Seconds | Faults | Epochs | Answers: present; releases; analyst | Violations |
+|---|---|---|---|---|---|---|---|
+| 4001 | 303365d1 | 36 | 111 | 26 | 34 | 2,417; 514; 1,877 | 6, all the checker's: a policy left one question no row to show its epoch |
+| 4002 | 7a4f7c89 | 6 | 507 | 108 | 195 | 10,122; 898; 9,828 | none |
+| 4003 | 7a4f7c89 | 36 | 446 | 46 | 77 | 8,739; 819; 6,499 | none |
+| **4100** | fa148167 | 36 | 603 | 235 | 186 | 113,525; 6,365; 10,302 | none |
+| 4101 | 2ca666ad | 36 | 226 | 56 | 55 | 44,174; 2,676; 3,745 | none |
+
+In seed 4100 the gateways had to answer for 266, 301 and 338 s. In those times all 61,285 statements on the present succeeded, the slowest in 3.5 s. Cuboids of people were read at least 6,286 times, and those of totals 7,927.
+The added checks can fail: with corrections, grants and found labels falsified in seed 4002's notes, those of answers, releases, rights, disks and restores all did.
+
+I expected `optimize` to keep cubes building. But it waits for repair, and only four runs of it ended in ten minutes. So `alter` changes the groups too, and all 14 of those commands overlapped a fault.
+
+**What it can't see.**
+
+- The brief's p99, its night of 150 million rows, or skew across disks. The tables are small and narrow, so they need no shuffle, row index or strategy for wide tops.
+- Unsynced writes: the disks are in memory, and nothing loses power. The mounts that come late didn't get their turn.
+- A third lost node, `recover`, upgrades, changed columns, a withdrawal from several tables at once, small counts, groups, shared tables, exports and the audit log.
+- Removed measures and integer ids on the disks. It seeks only labels, and only at the end.
+
+### Other trials
+
+The same model tried the newest code as a user would, at commits from 303365d1 to fa148167. Those scripts were not kept.
+
+| Trial | Judge | Outcome |
+|---|---|---|
+| Over 19,000 random statements of quotients, roots, logarithms and powers, on extreme values | PostgreSQL | No wrong digit or scale. Four were refused as too large, and a shrunken one showed a regression since 0.3.0. Fixed |
+| 770 statements whose bad values a filter or a policy hides, or that overflow late in a cursor or extract | PostgreSQL | No false error, and no row lost or repeated |
+| 18,300 answers to scans and 1,440 to wide tops, of up to 1.2 million facts, with extremes, NULLs, marks, nodes of 128 MiB, AVX2, and upgrades from 0.2.0 and 0.3.0. Most scans were asked four times, to fill the cache | DuckDB | All equal |
+| 11 random histories of changed columns, retractions, releases and backups, with every backup restored | a model in Python | All equal |
+| 8 kinds of damage to every file of two stopped nodes, each followed by a query, change or backup | DuckDB | All equal |
+| 24 layouts of objects in S3 | the same files on a disk | Alike, except that URLs with `..` or `//` are refused |
+| 79 variants of a CSV file | the original | No silent misreading |
+
+The scans missed a wrong answer that most of those builds had, after a retraction of a whole fragment. Their retraction had a second condition, which presumably left rows in every fragment. Commit 6372560c mended it.
+
+### The tests that changed
+
+It also read each change to an older test, from 99418689 to 2ca666ad. No assertion about an answer or a loss became weaker.
+
+| Test | Verdict |
+|---|---|
+| A batch reaches cuboids while a holder is dead | Stricter about the use of cubes. Narrower too: it loads with the controllers stopped, so no longer beside the leader's work |
+| Pins, which wait for two rounds of clean-up where they slept | As strict |
+| Row indexes, in place of masks | Narrower: no cohorts, only samples with a run of over 35,000 rows, and two uses compared where there were six |
+| Quotients | Fewer random cases: 3,840 for each operator where there were 200,000, but also 20,000 rows against PostgreSQL |
+| The simulated copy of commits and clean-up | Deleted for the [simulator](simulator.md), whose code this reader didn't read |
