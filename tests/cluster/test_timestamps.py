@@ -280,6 +280,13 @@ def test_expressions_equal_postgres_in_any_zone(stays, zone):
             )
 
 
+@pytest.mark.parametrize("depth", range(2, 7))
+def test_conversions_may_nest(stays, depth):
+    stays.execute("SET timezone = 'Europe/Berlin'")
+    day = "date_trunc('week', " * depth + "y" + ")::date" * depth
+    agree(stays, f"SELECT {day}, count(*) FROM stays WHERE kind = 'usual' GROUP BY 1")
+
+
 def test_expressions_take_no_list_of_the_times(stays):
     stays.execute("SET timezone = 'Europe/Berlin'")
     for expression in EXPRESSIONS:

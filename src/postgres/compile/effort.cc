@@ -36,7 +36,7 @@ std::optional<Operand> Compiler::WithinEffort(Node* node,
   const std::size_t aggregates = entity_aggregates_.size();
   const std::size_t known = known_aggregates_.size();
   const std::optional<Operand> operand = compile();
-  const bool gives_up = is_exhausted();
+  const bool gives_up = is_exhausted() || (operand && SizeOf(*operand->term, *effort_) > *effort_);
   effort_.reset();
   if (!gives_up) return operand;
   blocked_ = was_blocked;

@@ -19,6 +19,8 @@ constexpr int kMaxUnfoldedCaseArguments = 9;
 
 // A zone's changes are written out with each conversion, but unlike terms aren't all evaluated.
 constexpr int kChangesATerm = 16;
+// One function in a zone takes 20 levels, so a few would pass the limit. That counts as too large.
+constexpr int kDeepestConversion = kMaxTermDepth - 24;
 
 bool IsConstant(const pb::Expr& term) {
   return term.op() == pb::Expr::CONSTANT || term.op() == pb::Expr::NULL_VALUE;
@@ -64,11 +66,15 @@ bool IsWithinLimits(const pb::Cuboid& cuboid, std::int64_t most_entries) {
 
 std::int64_t SizeOf(const pb::Expr& term, std::int64_t most) {
   std::int64_t size = 0;
-  for (TermList left{&term}; !left.empty() && size <= most; ++size) {
-    const Term last = left.back();
+  for (absl::InlinedVector<std::pair<Term, int>, 16> left{{&term, 1}};
+       !left.empty() && size <= most; ++size) {
+    const auto [last, depth] = left.back();
     left.pop_back();
-    if (last->op() == pb::Expr::SHIFT_ZONE) size += last->map().to_size() / kChangesATerm;
-    for (const pb::Expr& arg : last->args()) left.push_back(&arg);
+    if (last->op() == pb::Expr::SHIFT_ZONE) {
+      if (depth > kDeepestConversion) return most + 1;
+      size += last->map().to_size() / kChangesATerm;
+    }
+    for (const pb::Expr& arg : last->args()) left.emplace_back(&arg, depth + 1);
   }
   return size;
 }
