@@ -128,6 +128,5 @@ None of these has a test.
 
 ## Seen in random statements, and not traced
 
-- Seed 33329362043 runs for over 8 s in the zone `Australia/Lord_Howe`, where an ordinary table raises 22008. The backend is mostly copying memory. Each conversion repeats the zone's whole table of changes, which may be why.
-- Seeds 33329354501 and 33329359854 raise an error from one side of a join whose other side is empty. They look like [the known false errors](bugs/false-errors-without-fallback.md).
-- Seed 33329365280 timed out once on a starved machine, and was not replayed.
+- Eleven of 215,000 statements [timed out](random-statements.md#040) on a busy machine, and were not replayed. 44329802969 is the shortest that was seen.
+- Seed 33329359854 raises [a known false error](bugs/false-errors-without-fallback.md). Of the earlier leads, 33329362043 is mended, and 33329354501 and 33329365280 didn't differ when replayed with every strategy.

@@ -42,3 +42,19 @@ PostgreSQL found it.
 ## Left
 
 Grouping by a long numeric, its `mode`, `percentile_disc` and `DISTINCT`, and a participant's sum of them still take a probe.
+
+## Remembering them
+
+At 100 million facts, each row's digits took about 25 ns, though a cost or a count of days has few values. `decimal::Recall` now keeps results by the one argument that varies. It fills as rows come,
+so it raises no error for a value that no fact has. A table computed ahead for the whole range could.
+
+| CPU seconds | Before, the least of two runs in each of two rounds | After, in one round between them | Times DuckDB afterwards, the least of three |
+|---|---|---|---|
+| `exp(avg(ln(cost)))` | 3.0, 3.1 | 1.7 | 0.86 |
+| Age from days | 2.8, 3.1 | 1.1 | 0.93 |
+| Deviation of a ratio | 3.2, in one run | unchanged, since two arguments vary | **2.1**, and 1.6 in that one run |
+
+The machine was busy, and DuckDB's logarithms took 1.2 s in one round and 2.3 in another. Arguments that span over 524,288 values gain nothing.
+
+A request repeats a looked-up operand in every limb, product and guard, so `stddev(a / nullif(x::numeric, 0))` passed 48 MiB at 20,000 rows. Such a request is now compiled again with a probe, as 0.3.0 did it.
+Sharing terms on the wire would be the cure, here and for zones.

@@ -71,3 +71,17 @@ that are read, with the keys that have it. Keeping gathered rows between stateme
 Each star now beats DuckDB, but together they take six times their flat forms. An index of each map's keys on the nodes, `LookUps`, gained nothing that the noise let show.
 What is left is mostly on the nodes: a run has nearly as many part keys as rows, and `CodeSet::TestAll` tests them all before any row is read. Testing only the rows that other filters
 leave is the next step. A distinct count through a map still costs three times one by a level, most of it in uniting the sets of 13,000 codes.
+
+## Two small changes, and both aims still missed
+
+| Change | By itself, in CPU ms under a load of 100 to 250 |
+|---|---|
+| A small table comes in one request, without a trial and a count | Nothing that showed: the 13 stars took 474 to 563 before and 520 to 559 after, in three turns |
+| Prefetching the cells of a map's group | Nothing that showed |
+| Uniting those cells through a byte for each participant | At 100 million facts, uniting fell from 60% of the samples to 41%. The least totals, 224 and 264 before and 218 and 274 after, don't show it |
+
+At 12 million facts, by the least of five runs, the stars take 496, their flat forms 106 and DuckDB 1,634. Each star beats DuckDB. A distinct count takes 48 through a map and 22 by a level.
+At 100 million it takes about 200 through a map, 100 by a scan of a level, and 1 once that level has a cuboid.
+
+No function has 8% of a star's time. A quarter is in the backend and a seventh in the gateway, which together already take nearly twice the flat forms. So testing only the rows that other filters leave
+was not built: I put its gain at a tenth. Both aims need maps that stay on the nodes, and cuboids by a mapped level.

@@ -156,3 +156,28 @@ No member crashed. Every difference was read, after shrinking.
 
 Other runs were stopped part way, and are not counted. One of them found two false errors: [one of `substr`](bugs/option-from-a-column.md), and [one of long lists](bugs/long-lists-drop-the-connection.md). Its seed 10021955 differs because PostgreSQL
 leaves an outer query's key out of a `DISTINCT`, in both plans. Another was held up by series from `-infinity`, which never end on the ordinary table either.
+
+## 0.4.0
+
+215,000 statements ran from fresh seeds, with every strategy and small pieces, under a load of 100 to 300. After the first 45,000, steps were forced for a third. 33 differed.
+
+| Verdict | 303365d1 | With bundles and semi joins | 03450254's SQL changes | 084d55e3 | That with 88ee0076's fix |
+|---|---|---|---|---|---|
+| Statements | 45,000 | 40,000 | 40,000 | 70,000 | 20,000 |
+| **A real fault, since mended** | 1 | 1 | 0 | 2 | 0 |
+| Another of equal values: a scale, -0, an interval or a case-blind letter | 3 | 0 | 2 | 1 | 0 |
+| A false error, by reading from a part that PostgreSQL's plan never runs: [still open](bugs/false-errors-without-fallback.md) | 1 | 5 | 3 | 2 | 0 |
+| Timed out, at 90 s, or for two at 20 | 3 | 3 | 0 | 5 | 1 |
+
+| Seed | Fault |
+|---|---|
+| 2765701170 | `regr_avgy` and its kin only tested their other argument for NULL, and so missed its errors |
+| 11834806436 | A pruned top with the sum of a long numeric failed with 08P01. The sum was left to an accumulator that a census doesn't run |
+| 12636408084, 35575900580 | Nested functions of times in a zone passed the limit of 80 levels. Only an expression's parts were measured, and those functions are compiled without them |
+
+One time-out fetched 2,332 exchanged rows two at a time, as `piece_values = 20` asks. The others were not replayed. They have nested correlated subqueries, for which PostgreSQL makes requests for each row.
+
+One more run isn't counted. It found within 20 statements that the new `semi_joins` pass crashed on a join with no condition, which 120 directed tests had missed.
+
+Seed 33329362043 took 3.0 to 3.7 s in `Australia/Lord_Howe`. Each conversion did repeat the zone's table, and the backend moved the rest of the request after each `send`. Mending the second and counting
+the tables in an expression's size gave 2.2 to 2.6 s. Measuring the whole expression too gave 0.5 s, in one run.

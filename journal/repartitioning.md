@@ -46,3 +46,28 @@ gaps from 10 to 6.6. DuckDB took 7.8, 4.4 and 3.1.
 
 At 100 million facts, on three nodes of 2 GiB, the other 47 everyday questions were answered in at most 11 s each, unchecked. These three were not: each was cancelled after 100 s, and the
 gaps once after six minutes. The nodes shared less than one core, and took each other for silent, so that needs measuring again. A fifth of the time was in `Gather`.
+
+## Bundles and semi joins
+
+With three cores, those three did finish, and all contacts took 44 scans. Rows were listed, cut, encoded, merged and gathered as 64-bit columns, and each stage missed the cache.
+A sender now splits a few thousand rows at a time by their slice, and packs them. They stay packed until the receiver reaches that slice, so a pass holds about four times as many.
+A node also foresees from its first slice that a pass won't fit, so the gateway can afford to halve passes where it quartered them.
+
+CPU seconds at 100 million facts, on three one-thread nodes of 2 GiB, under a load of 100 to 250. The builds ran in turns.
+
+| Question | Before, three runs | After, three runs | Scans, before and after | Times DuckDB on three threads |
+|---|---|---|---|---|
+| All contacts | 135 to 173 | 38 to 39 | 44, 8 | It ran out of 14 GB and 7 GB of spill, after 181 s |
+| Matched controls | 46 to 62 | 19 to 20 | 20, 4 | 0.38 |
+| Gaps at each site | 28 to 41 | 15 to 16 | 20, 2 | 0.89 |
+
+The ratios are of the least of three other runs each. The first answer is the same in both builds, and the others equal DuckDB's.
+
+| Change | By itself, for all contacts, in single runs |
+|---|---|
+| Bundles, with the hash in vectors and the halving, which weren't timed apart | from 135 to 56 |
+| The `semi_joins` pass, with a row's first candidates tried before the rest | from 56 to 36 |
+
+The other 49 everyday questions took 107 s of CPU together and DuckDB 658, in one run each, and every answer agreed. Only [three long numerics](long-numerics.md#remembering-them) were slower than DuckDB.
+
+The profile is now flat, with a fifth in copying and gathering. Not built: sending a self-join's rows once for both sides, and skipping their sort by participant when no order is kept.
