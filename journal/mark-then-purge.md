@@ -77,7 +77,7 @@ The same script ran on 6 million full-width facts and three nodes of one thread,
 | Retracting a night | 0.6 to 1.1 | 0.9 to 1.3 | 2.3 to 2.9 |
 | Retracting a year of 4% | 1.4 to 2.1 | 2.7 to 3.2 | 13 to 17 |
 
-Here 200 people touch every slice, as they wouldn't among thousands. No table of 365 nights was tried.
+Here 200 people touch every slice, as they wouldn't among thousands.
 
 Then about 1% of the facts were marked, by scattered dates, and a release without those marks took turns with the present on the same runs. These are from two seeds, with the scan of 0.3.1.
 
@@ -99,7 +99,7 @@ would send every query to the scans until they were built again.
 
 ## What is left
 
-- A few rows are taken from a run by decoding all of it, which is most of what a withdrawal or a correction costs at its commit.
+- Every removal writes all the learned cuboids again, which is [most of its cost](year-of-nights.md#night-365) at the commit.
 - The purge rewrites a run for one corrected row, and the next backup copies it. Leaving corrections to compaction would be far cheaper, but `purged` would then mean less.
 - A query's limits count [removed labels](bugs/replaced-labels-still-count.md) until the purge.
 

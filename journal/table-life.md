@@ -18,4 +18,6 @@ Nothing in the product. Fifteen seeds were started, at a load average of about 2
 - Filling a disk again just after its reserve had been used took that room too, so a commit failed.
 - `optimize` refuses during a purge, and just after a full disk has been emptied.
 
+Later, 21 fresh seeds all passed, 18 of them for two rounds. The last three were on 0.4.0. Eleven ran on code that [read the wrong rows](bugs/wholly-marked-fragment.md) beside a wholly marked fragment, which these small runs never have.
+
 Directed trials found three bugs that the model can't reach, since it has no views and never restores a backup's rights: a [policy](bugs/restored-policy-tests-another-column.md), a [view](bugs/drop-broke-views-under-column-grants.md) and a [stored row](bugs/stored-row-blocks-widening.md).

@@ -34,4 +34,4 @@ Two loads of 9 million narrow facts, over three years with 2% late ones, were me
 ## Disks
 
 A node knows which of its copies are read without being told, so it counts scans for each slice. Those with over half of the highest count are evened first, and the others even out the totals.
-Nodes are not yet evened by their size: a node is in three windows of the ring, so a large one gains only beside other large ones.
+Nodes are [evened by their size](year-of-nights.md#nodes-of-different-sizes) too.
