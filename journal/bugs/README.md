@@ -267,6 +267,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A second header loads from Parquet](second-header-in-parquet.md)
 - [Excel's `sep=,` line was refused as data](sep-line-taken-for-data.md)
 - [A gateway ignored a revocation whose serial had been given out before](serial-given-twice.md)
+- [A cohort lost people after a batch was retracted and purged](sets-outlived-a-marked-run.md)
 - [`withdraw 101,102,103` erased participant 101102103](several-ids-read-as-one.md)
 - [A share or unshare that had returned was undone if the catalog was lost](share-lost-with-the-catalog.md)
 - [A shared column that was named as an entity kept the withdrawn](shared-ids-of-a-later-entity.md)

@@ -51,11 +51,9 @@ Result<std::shared_ptr<const Slice>> Slice::Open(Runs runs, SliceId id,
   slice->cell_store_ = cell_store ? std::move(cell_store) : std::make_shared<cells::Store>();
   const Aligned aligned = SC_TRY(AlignRuns(runs, {}));
   SC_CHECK(!aligned.was_changed || removed.empty());
-  const auto& numbers = aligned.numbering.numbers();
-  const std::size_t count = numbers.empty() ? 0 : std::ranges::max(numbers) + 1;
-  slice->entities_.values.resize(count);
-  slice->entities_.nulls.resize(count, 1);
-  slice->used_numbers_.resize(TilesFor(count) * kTileEntities / 64);
+  // Only the parts decide how many numbers there are, since slices with the same parts share cells.
+  std::size_t count = 0;
+  std::vector<const fragment::RunEntities*> listed;
   for (const auto& [i, run] : std::views::enumerate(runs)) {
     Part part{.run = run,
               .removed = removed.empty() ? nullptr : removed[i],
@@ -65,12 +63,19 @@ Result<std::shared_ptr<const Slice>> Slice::Open(Runs runs, SliceId id,
         (part.removed ? fragment::CountBits(part.removed->data(), part.removed->size()) : 0);
     if (facts == 0) continue;
     slice->rows_ += facts;
-    SC_TRY(slice->AddEntities(part, aligned.entities[i]));
     slice->parts_.push_back(std::move(part));
+    listed.push_back(&aligned.entities[i]);
+    for (const std::size_t number : listed.back()->numbers) count = std::max(count, number + 1);
   }
-  slice->numbers_by_id_ = numbers;
-  std::erase_if(slice->numbers_by_id_,
-                [&](auto number) { return slice->entities_.nulls[number] != 0; });
+  slice->entities_.values.resize(count);
+  slice->entities_.nulls.resize(count, 1);
+  slice->used_numbers_.resize(TilesFor(count) * kTileEntities / 64);
+  for (const auto& [part, entities] : std::views::zip(slice->parts_, listed))
+    SC_TRY(slice->AddEntities(part, *entities));
+  slice->numbers_by_id_ = aligned.numbering.numbers();
+  std::erase_if(slice->numbers_by_id_, [&](auto number) {
+    return number >= count || slice->entities_.nulls[number] != 0;
+  });
   return slice;
 }
 

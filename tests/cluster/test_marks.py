@@ -289,3 +289,33 @@ def test_random_changes_beside_purges_and_kills(make_cluster, tmp_path, seed):
     for name in [*visits.releases]:
         visits.drop_release(name)
     visits.check_purge()
+
+
+def test_participant_sets_outlast_a_batch_that_leaves_as_whole_runs(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1)
+    visits = Visits(cluster, 3)
+    sql = """SELECT count(*) FROM (SELECT person FROM visits GROUP BY 1
+             HAVING bool_or(site = 's1') AND NOT bool_or(drug = 'd1' AND cost < 500000)) cohort"""
+
+    def check():
+        facts = visits.facts(visits.batches)
+        ever = {row[0] for row in facts if row[1] == "s1"}
+        barred = {row[0] for row in facts if row[2] == "d1" and row[-1] < 500_000}
+        with cluster.connect(options="-c shellcube.result_cache=off") as session:
+
+            def reads_sets():
+                for _ in range(60):
+                    assert session.execute(sql).fetchone() == (len(ever - barred),)
+                return "Sets Read" in str(session.execute(f"EXPLAIN ANALYZE {sql}").fetchall())
+
+            wait_until(reads_sets)
+
+    visits.load(1500)
+    cluster.kill(*CONTROLLERS)
+    visits.retract(visits.load(300))  # It has other people too.
+    check()
+    visits.retract(visits.load(1000))
+    check()
+    cluster.start(*CONTROLLERS)
+    wait_until(lambda: cluster.status()["purged"], 180)
+    check()
