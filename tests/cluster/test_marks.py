@@ -295,27 +295,29 @@ def test_participant_sets_outlast_a_batch_that_leaves_as_whole_runs(make_cluster
     cluster = make_cluster(nodes=3, disks=1)
     visits = Visits(cluster, 3)
     sql = """SELECT count(*) FROM (SELECT person FROM visits GROUP BY 1
-             HAVING bool_or(site = 's1') AND NOT bool_or(drug = 'd1' AND cost < 500000)) cohort"""
+             HAVING count(*) FILTER (WHERE site = 's1') > count(*) FILTER (WHERE cost < 99000)) c"""
 
     def check():
         facts = visits.facts(visits.batches)
-        ever = {row[0] for row in facts if row[1] == "s1"}
-        barred = {row[0] for row in facts if row[2] == "d1" and row[-1] < 500_000}
+        there = Counter(row[0] for row in facts if row[1] == "s1")
+        cheap = Counter(row[0] for row in facts if row[-1] < 99_000)
         with cluster.connect(options="-c shellcube.result_cache=off") as session:
 
             def reads_sets():
                 for _ in range(60):
-                    assert session.execute(sql).fetchone() == (len(ever - barred),)
+                    assert session.execute(sql).fetchone() == (len(there - cheap),)
                 return "Sets Read" in str(session.execute(f"EXPLAIN ANALYZE {sql}").fetchall())
 
             wait_until(reads_sets)
 
     visits.load(1500)
-    cluster.kill(*CONTROLLERS)
-    visits.retract(visits.load(300))  # It has other people too.
+    cluster.run("down", "--name", *CONTROLLERS)
+    mistake = visits.load(100)  # It has other people too.
     check()
-    visits.retract(visits.load(1000))
+    visits.retract(mistake)
+    check()
+    visits.retract(visits.load(100))
     check()
     cluster.start(*CONTROLLERS)
-    wait_until(lambda: cluster.status()["purged"], 180)
+    wait_until(lambda: check() or cluster.status()["purged"], 180)
     check()
