@@ -56,3 +56,17 @@ It has two fifths fewer cuboids, in 3.1 GB where there were 2.1. Discounting thr
 | Core-seconds with cubes; without | 64, 57, 61; 83, 75, 80 | 55, 55, 56; 70, 69, 69 |
 
 So cells answer a little more, and save a smaller part. That gap is there before `optimize` too, so it probably comes from the cheaper scans.
+
+## Where the rest of the CPU time is
+
+About 1,500 statements of `hard` ran one at a time, with cubes and without in turns, on 8 million facts of a fresh seed in three nodes. There were 1,128 cuboids, from a log of 10,202. It is one run on a busy machine, with the answers unchecked.
+
+| % | Statements | Wholly from cells | The nodes' CPU time without cubes | What is left with them |
+|---|---|---|---|---|
+| Dashboards | 35.2 | 16.6 | 28.2 | 14.9 |
+| Drill-downs | 29.5 | 2.2 | 22.7 | 19.9 |
+| Tops and wide groups | 4.0 | 0.1 | 23.6 | 21.5 |
+| Cohorts, across visits, ad hoc and last week | 31.2 | 0.2 | 25.4 | 26.9 |
+| All | 100 | 19.0 | 100 | 83.2 |
+
+If every dashboard cost nothing, the saving would be 32%. So 35% needs the drill-downs, whose forms seldom return. The only lever found is still the budget above, which lengthens the lag after a night, and it was left alone.

@@ -83,7 +83,21 @@ With shared chunks, each further node still cost every small part a handshake an
 | Each part stages | 6.3 | 0.34, 0.48 | 9.9 |
 | Handed over | 3.2 | 0.25, 0.65 | 9.1 |
 
-Most of those bytes are the dictionary, which each part still fetches. Asking part 1 for every label instead would put all that work on one core. The aim of 10 s for 400 parts is not shown.
+Most of those bytes are the dictionary, which each part still fetches. Asking part 1 for every label instead would put all that work on one core.
+
+### Four hundred parts on one machine
+
+400 parts of 1,000 facts went into 16 nodes, with no clients. All shared 16 cores of a machine at a load of 250 to 330. Counts were checked.
+
+| Seed | In all, s | Part 1 has every report, has staged, has ended | Core-seconds: part 1, a part |
+|---|---|---|---|
+| 83 | 16.1 | 7.9, 9.1, 10.3 | 2.1, 0.28 |
+| 84 | 14.5 | 8.3, 9.4, 10.6 | 1.7, 0.27 |
+
+**The aim of 10 s is not shown.** The parts' 110 core-seconds took most of the time, and on their own machines would run at once. What is serial is part 1's two seconds, and no function had over 7% of its profile, so nothing was changed.
+
+On four cores the same load took 83 and 93 s, and fed twice. The one that printed its reason had given up a slice's last builder as slow, presumably since the crowd of parts had starved it just before.
+A verdict outlasts its cause by four good trials. Sparing a build's last builder, or one whose latest trial is good, was not built.
 
 ## Not built
 

@@ -111,3 +111,9 @@ Estimates, from the costs above and the chooser's sizes, with a log of 40,000. A
 
 People's cells are written anew each night. Totals gain a delta, which compaction merges. The count grows with the table, as the cores must. Leaving settled years alone would
 end that growth for single periods, but not for "since".
+
+## The seeded comparison
+
+`test_cells_scans_and_duckdb_agree_through_any_history` shuffles nights, late facts, a changed constant, withdrawals, corrections, a split, and killed builders and controllers. The first few come while `optimize` is held in mid-round.
+It lacked `alter`. With renaming, widening, dropping and adding, two of ten fresh seeds [crashed every node](bugs/cuboids-chosen-before-a-drop.md).
+After that fix, those two and 30 more passed, ten of them on 084d55e3. No answer differed in any run.

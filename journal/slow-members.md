@@ -33,6 +33,32 @@ A node that lost 15% of its inbound packets was named after 62 s, and taken back
 
 A slow node's shards get stand-ins once it lacks a new file, so a slow spell during a load copies all that the node holds. That is the price of three copies that can answer.
 
+## A node's own word
+
+A short load spent most of its time waiting for the verdict: three trials, a heartbeat each way, and a probe.
+
+| Option | Verdict |
+|---|---|
+| A quicker verdict from the controller | A verdict brings stand-ins, so half a second's trouble would copy all that the node holds |
+| A feeder gives up whichever builder is late | Two feeders may give up the two builders of one fragment |
+| Stage everything twice | Every load pays, and by the constants a race starts only at twice the median and a second. Not built |
+| **The node says for how long it has been starved, and each piece of work decides** | Chosen |
+
+The heartbeat now carries the controller's limit, so a crowded machine still condemns few. A node is starved once it has woken late and then spun for twice that limit, since one pause gives only one of the two.
+Work waits for such a node for a sixth of its own age, and at least 200 ms, so a long load isn't thrown away for a short spell. From 32 nodes on nothing changed.
+
+The first version gave the node up after 0.7 s, and the load still took 9.1 s. The commit knew only the verdict, and handed the node each file that had just avoided it.
+
+Six nodes on four cores, as above, with `FAULT_WHEN`. Other work kept the machine at a load of 150 to 260, so like runs differ twofold or more. Each figure is one run, and counts were checked.
+
+| Seconds | 250,000 facts: before | After | A million: before | After |
+|---|---|---|---|---|
+| No fault | 1.7 | 2.3, 5.6, 1.9 | | 5.7, 6.4 |
+| Starved once it has planned | 7.3, 11.9 | 3.4, 7.7 | 16.1 | 8.1, 7.5 |
+| Starved once all is staged | 18.2 | 6.0, 4.9 | 17.5 | 8.3, 10.2 |
+
+The last column's first figures are from before the commit was mended. So "twice as slow" held for a load of six seconds. A load of two seconds can still miss it if the fault comes during the build, since its files are read again.
+
 ## A silent node
 
 | Wait, at 400 nodes | Was | Now |
