@@ -5,7 +5,7 @@
 **How it showed.** A cohort that was asked for often counted 138 to 150 people, and not 153, from the purge of a retracted batch until the next load.
 
 **Cause.** Participant sets serve any version of a slice that has the same runs, and a run whose rows are all marked is left out of that comparison. But its participants still counted towards the slice's numbers.
-So two versions shared sets and differed in how many numbers they had, and a cohort's criteria were then columns of different lengths.
+So two versions shared sets and differed in how many numbers they had, and the last word of a cohort's bitmap was then cut to the wrong length.
 
 **Fix.** Only the runs that still have facts decide how many numbers a slice has.
 

@@ -293,31 +293,25 @@ def test_random_changes_beside_purges_and_kills(make_cluster, tmp_path, seed):
 
 def test_participant_sets_outlast_a_batch_that_leaves_as_whole_runs(make_cluster):
     cluster = make_cluster(nodes=3, disks=1)
-    visits = Visits(cluster, 3)
-    sql = """SELECT count(*) FROM (SELECT person FROM visits GROUP BY 1
-             HAVING count(*) FILTER (WHERE site = 's1') > count(*) FILTER (WHERE cost < 99000)) c"""
+    cluster.create(SCHEMA)
+    sql = "SELECT count(*) FROM (SELECT FROM visits GROUP BY person HAVING bool_or(site = 's1')) c"
 
-    def check():
-        facts = visits.facts(visits.batches)
-        there = Counter(row[0] for row in facts if row[1] == "s1")
-        cheap = Counter(row[0] for row in facts if row[-1] < 99_000)
+    def load(batch, people):
+        path = cluster.folder / "facts.csv"
+        rows = (f"p{person},s{person % 10},d,n,1" for person in people)
+        path.write_text("\n".join([",".join([*COLUMNS, "cost"]), *rows]))
+        cluster.load("visits", batch, path)
+
+    def reads_sets():
         with cluster.connect(options="-c shellcube.result_cache=off") as session:
+            for _ in range(60):
+                assert session.execute(sql).fetchone() == (170,)
+            return "Sets Read" in str(session.execute(f"EXPLAIN ANALYZE {sql}").fetchall())
 
-            def reads_sets():
-                for _ in range(60):
-                    assert session.execute(sql).fetchone() == (len(there - cheap),)
-                return "Sets Read" in str(session.execute(f"EXPLAIN ANALYZE {sql}").fetchall())
-
-            wait_until(reads_sets)
-
-    visits.load(1500)
+    load("first", [*range(1700)] * 10)
     cluster.run("down", "--name", *CONTROLLERS)
-    mistake = visits.load(100)  # It has other people too.
-    check()
-    visits.retract(mistake)
-    check()
-    visits.retract(visits.load(100))
-    check()
+    load("mistake", range(1700, 2700))  # Most slices then have a second word of participants.
+    cluster.run("retract", "--table", "visits", "--batch", "mistake")
+    wait_until(reads_sets)
     cluster.start(*CONTROLLERS)
-    wait_until(lambda: check() or cluster.status()["purged"], 180)
-    check()
+    wait_until(lambda: reads_sets() and cluster.status()["purged"], 180)
