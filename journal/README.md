@@ -137,6 +137,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [scale](scale.md) | What happened on up to 400 machines? | |
 | [hard-mix-at-400](hard-mix-at-400.md) | What holds the hard mix back on 400 machines? | |
 | [tail-at-400](tail-at-400.md) | What do the slowest scans wait for on 400 machines? | |
+| [one-machine-limits](one-machine-limits.md) | What do 16 threads serve, and what grows with the nodes? | |
 | [fault-check](fault-check.md) | What did recorded clients see under faults? | Its runs found no lost batch, but directed restarts later did: [witnesses](witnesses.md#quorum-intersection) |
 | [table-life](table-life.md) | Does a table agree with a model through a random life? | |
 | [simulator](simulator.md) | How does the real code run from a seed, and what did that find? | |
