@@ -130,3 +130,4 @@ The two nodes that came last most often had been among the slower ones before th
 ## Questions for 0.4.0
 
 10. Which of the aims at full size does the release meet? Those are stated for 400 machines, so it takes one run there.
+11. And at the year's end's density? Loading it takes as long as that whole run, so 50 more machines have it meanwhile. Fifty have as many slices each as 400 do.
