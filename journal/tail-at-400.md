@@ -131,3 +131,29 @@ The two nodes that came last most often had been among the slower ones before th
 
 10. Which of the aims at full size does the release meet? Those are stated for 400 machines, so it takes one run there.
 11. And at the year's end's density? Loading it takes as long as that whole run, so 50 more machines have it meanwhile. Fifty have as many slices each as 400 do.
+
+## 0.4.0 on 400 machines
+
+[Scale](../docs/reference/scale.md) has the figures and the method. **The night's p99 was 9.2 s, the worst yet at this size.** No older build ran on those machines, so a regression is neither shown nor ruled out.
+The 64 machines had suggested about 3.5 s. They were the wrong test: they met an exchange every few minutes, and this night met nine in 100 s.
+
+| Ten seconds, as the nodes' means | A second | p99 | Traffic, MB/s | The kernel and the host | Idle |
+|---|---|---|---|---|---|
+| Quiet | 196 | 1.8 s | 1.0 | 17% | 11% |
+| Two exchanges begin | 147 | 2.9 s | 20.5 | 31% | 10% |
+| The next | 141 | 6.2 s | 10.9 | 26% | 21% |
+| The night is staged, beside exchanges | 59 | 8.0 s | 20.4 | 50% | 4% |
+| Twenty seconds later | 42 | 10.4 s | 10.1 | 32% | 29% |
+| The night's last builders, with no exchange | 156 | 2.9 s | 1.4 | 29% | 5% |
+
+In the worst twenty seconds, four nodes came last in most of the slow scans. Their processes had about 30% of a core. The first of them stopped answering the loader too, so the night was staged twice.
+A second night with no wide tops had a p99 of 6.0 s, so exchanges aren't the whole cause. It began a minute after the power cut, on a tenth more facts, with lagging cuboids, and while results were being fetched from the nodes. So it is no clean comparison.
+
+These come from reading the code, and none was tried:
+
+- Heavy work has the whole core once a node has had no ordinary work for 20 ms. Nodes that wait for a slow one fall idle, and so may flood it. Builds remember queries for a second or two for that very reason.
+- The sender pays for an exchange's bytes, at its own price. A machine that is three times slower receives at the others' pace.
+- The price of a byte is measured only during builds.
+
+`optimize` was slow. Its rounds took 16, 31, 106 and 190 s, with cuboids of up to 62 MB, and it was stopped in the fifth. The first run's 653 cuboids had 856 MB, and these 435 had 1.9 GB.
+They saved about 15% of the machines' time. Whether the paces helped can't be told.
