@@ -135,9 +135,9 @@ The two nodes that came last most often had been among the slower ones before th
 ## 0.4.0 on 400 machines
 
 [Scale](../docs/reference/scale.md) has the figures and the method. **The night's p99 was 9.2 s, the worst yet at this size.** No older build ran on those machines, so a regression is neither shown nor ruled out.
-The 64 machines had suggested about 3.5 s. They were the wrong test: they met an exchange every few minutes, and this night met nine in 100 s.
+The 64 machines had suggested about 3.5 s. They were the wrong test: they met an exchange every few minutes, and this night met about eight in 100 s.
 
-| Ten seconds, as the nodes' means | A second | p99 | Traffic, MB/s | The kernel and the host | Idle |
+| Ten seconds by the clock, as the nodes' means | A second | p99 | Traffic, MB/s | The kernel and the host | Idle |
 |---|---|---|---|---|---|
 | Quiet | 196 | 1.8 s | 1.0 | 17% | 11% |
 | Two exchanges begin | 147 | 2.9 s | 20.5 | 31% | 10% |
@@ -146,7 +146,7 @@ The 64 machines had suggested about 3.5 s. They were the wrong test: they met an
 | Twenty seconds later | 42 | 10.4 s | 10.1 | 32% | 29% |
 | The night's last builders, with no exchange | 156 | 2.9 s | 1.4 | 29% | 5% |
 
-In the worst twenty seconds, four nodes came last in most of the slow scans. Their processes had about 30% of a core. The first of them stopped answering the loader too, so the night was staged twice.
+In the worst twenty seconds, four nodes came last far more often than any other. In the lines that were read, their processes had about 30% of a core. The first of them stopped answering the loader too, so the night was staged twice.
 A second night with no wide tops had a p99 of 6.0 s, so exchanges aren't the whole cause. It began a minute after the power cut, on a tenth more facts, with lagging cuboids, and while results were being fetched from the nodes. So it is no clean comparison.
 
 These come from reading the code, and none was tried:
