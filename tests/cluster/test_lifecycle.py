@@ -95,7 +95,7 @@ def test_a_rolling_restart_fails_no_query(loaded):
     with querying(loaded):
         loaded.run("restart", "--name", *names, "gateway-1")
     loaded.wait_until_healthy()
-    assert not set(before) & {loaded.pid(name) for name in names}
+    assert all(loaded.pid(name) != old for name, old in zip(names, before, strict=True))
 
 
 def test_catalog_members_rejoin_from_empty_and_old_disks(loaded):
