@@ -13,3 +13,14 @@ Testers of 0.3.0 and 0.3.1 left 207 scripts, each of which shows one bug through
 | A restore forgets a dropped table's withdrawn | It wants a warning where the people are now barred, as in 0.3.1 | Obsolete |
 | A short cut from the catalog loses a pin | Its gateway reaches the catalog through proxies, and so counts as a copy's | Obsolete. `test_pins_without_catalog.py` makes the same cut with a firewall |
 | An interrupted restore; `rekey` with old keys | They proved nothing on 0.3.1 either | |
+
+## The last checks of 0.4.0
+
+Each ran on fa148167, with load averages of up to 290 on 32 cores.
+
+| Check | Result |
+|---|---|
+| The 207 scripts, once | 196 were right, the first two above among them. The rest were the same eleven |
+| The four of those that need `ids`, `user confirm` or `strategy = exchange`, so changed | Right |
+| `make demo`, twice in one folder, and then its command to stop | It answered each time, and left nothing listening |
+| A second model's reading of the changes to older tests since 303365d1 | None is less strict. Three tests went with `SHELLCUBE_CUBOIDS_FIRST`, the switch that they tested |

@@ -49,9 +49,15 @@ Each patch in `experiments/simulator/` undoes one fix. Apply it with `git apply`
 - [A witness counted a record as synced that a killed process had written](bugs/witness-counts-an-unsynced-record.md).
 - [A late write of a process's pins stopped the purge](bugs/stale-pins-stop-the-purge.md).
 
-One failure was the checker's own. It required the epoch to be readable within two seconds while a witness that was needed took longer than that to sync.
+Two failures were the checker's own:
 
-The aim of 100,000 seeds has not been met. A few thousand have run since these fixes, and none has failed.
+- It required the epoch to be readable within two seconds while a witness that was needed took longer than that to sync.
+- Seed 101720 of fa148167 reported that two versions 19 were published. A write quorum held each rival in turn, but with an earlier ballot's endorsement, which is only a promise.
+  The product took neither for published. The checker now requires a write quorum to accept a root in one ballot, and the same history passes.
+  The rivals outbid each other up to ballot 24, which took 0.13 simulated seconds.
+
+The aim of 100,000 seeds has not been met. For the release, seeds 100001 to 106000 ran on fa148167, the last 2,000 with the mended checker.
+They had 51,175 faults and 369,904 checked answers, and only seed 101720 failed.
 
 A seed covers about 66 simulated seconds, 9 faults, 12 commands and 58 checked answers. It takes 0.2 to 0.45 s of CPU time on a busy machine, where 0.05 s was the aim. The profile is flat:
 `malloc` and `memcmp` take 7% each, and nothing else takes 5%. Two thirds of all requests are to the witnesses.
