@@ -116,3 +116,4 @@ Commit 1f16df3f and 0.3.1 took turns on idle EPYC cores with only AVX2, after a 
 
 By medians, `hard` costs 0.81 and 0.82 of 0.3.1, where [it cost](one-scan.md#on-a-quiet-machine) 0.96 and 1.13 on another seed. The second turn was a fifth dearer in nearly every class of day one, for no known reason.
 The aim of half is missed.
+[The release's figures](benchmark-runs.md#for-040) came later.

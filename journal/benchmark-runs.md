@@ -1,5 +1,64 @@
 # The benchmark's runs
 
+## For 0.4.0
+
+One sitting of `experiments/release_figures.py`, with commit 084d55e3, 0.3.1 (23d6951) and seed 794456839, on a fresh machine of kind A (below). Each engine had three cores, and Shellcube three one-thread nodes.
+To fit an hour, four benchmarks ran at once on separate cores: first the four of the peers, and then four of each build in turn, 0.3.1 first. The shuffled shape's files were in memory, not on the disk.
+
+**Both builds grew quicker from turn to turn**, and each of 0.4.0's turns came after one of 0.3.1's, which favours it. The cores waited 111 s for the host in 0.3.1's first turn, 25 s in 0.4.0's, and under 2 s in the others.
+In the last pair of turns alone, `hard` cost 0.81, 0.76, 0.83 and 0.89 of 0.3.1's CPU, in the order of the table. By medians it cost 0.77, 0.73, 0.70 and 0.79.
+
+Every answer was checked against DuckDB's, except those after the first 600 of a run with learned cuboids. None was wrong, and no statement failed. ClickHouse's answers were not checked.
+
+| `hard` | Build | A second | p99, ms | Nodes' CPU, ms | Load, s | Bytes a fact |
+|---|---|---|---|---|---|---|
+| Day one | 0.4.0 | 98.2; 113.7; 121.5 | 2,900; 2,720; 2,376 | 22.6; 19.9; 18.5 | 37.5 | 73.2 |
+| | 0.3.1 | 69.2; 86.8; 103.2 | 4,080; 3,588; 3,424 | 30.9; 26.0; 22.8 | 36.1 | 92.3 |
+| | ClickHouse | 7.29 | 55,876 | | 56.2 | 304 |
+| | DuckDB | 4.82 | 87,789 | | 444 | 351 |
+| Year end | 0.4.0 | 42.0; 48.9; 48.2 | 7,143; 5,964; 6,521 | 59.0; 52.3; 52.2 | 86.2 | 73.3 |
+| | 0.3.1 | 31.3; 36.0; 37.7 | 10,224; 8,323; 7,766 | 82.0; 71.2; 69.0 | 91.7 | 79.7 |
+| | ClickHouse | 2.68 | 133,693 | | 137 | 297 |
+| | DuckDB | 2.13 | 179,273 | | 275, on 32 busy cores | 341 |
+| Day one, shuffled | 0.4.0 | 94.5; 121.6; 117.0 | 3,834; 2,261; 3,064 | 23.5; 18.6; 19.1 | 38.9 | 75.1 |
+| | 0.3.1 | 73.0; 84.9; 102.1 | 4,030; 3,817; 3,031 | 31.0; 27.2; 22.9 | 38.0 | 90.6 |
+| Year end, shuffled | 0.4.0 | 49.0; 46.7; 42.9 | 5,931; 6,062; 6,586 | 52.1; 53.8; 58.8 | 81.7 | 74.8 |
+| | 0.3.1 | 33.6; 37.7; 39.9 | 8,585; 7,799; 8,651 | 77.7; 67.9; 65.7 | 91.8 | 78.0 |
+| Day one, unrepeated, after `optimize` | 0.4.0 | 156; 185; 215 | 3,228; 2,441; 1,761 | | 36.9; 31.0; 31.0 | 87 |
+| | 0.3.1 | 98; 142; 130 | 3,785; 2,589; 2,834 | | 36.6; 33.5; 31.1 | 110 |
+
+`optimize` took 43 to 45 s, and 32 to 45 in 0.3.1.
+
+| Nodes' CPU, ms | Day one | 0.3.1 | Year end | 0.3.1 |
+|---|---|---|---|---|
+| `dashboard` | 12.8; 13.4; 12.7 | 18.0; 16.6; 14.8 | 78.5; 68.0; 66.0 | 77.5; 52.2; 68.2 |
+| `drill_down` | 11.5; 11.1; 9.7 | 15.8; 16.2; 15.2 | 52.0; 42.7; 46.8 | 54.0; 37.6; 43.8 |
+| `cohort` | 15.2; 12.4; 12.6 | 23.4; 23.2; 18.2 | 34.2; 28.7; 27.6 | 38.5; 40.9; 38.6 |
+| `across_visits` | 15.2; 15.5; 14.1 | 26.4; 26.4; 22.5 | 60.7; 65.5; 57.2 | 89.0; 97.5; 77.7 |
+| `ad_hoc` | 18.5; 18.2; 13.5 | 27.3; 20.7; 23.8 | 78.2; 72.0; 70.7 | 88.5; 85.8; 76.0 |
+| `wide_groups` | 87.0; 92.6; 64.1 | 129; 95.6; 95.6 | 232; 212; 200 | 199; 217; 194 |
+| `wide_top` | 292; 248; 209 | 481; 284; 391 | 486; 429; 419 | 769; 704; 508 |
+| `hierarchy_top` | 118; 93.7; 92.0 | 172; 153; 110 | 303; 213; 269 | 336; 368; 277 |
+| `last_week` | 2.81; 2.20; 2.19 | 8.65; 9.71; 7.38 | 4.95; 4.72; 5.33 | 23.4; 23.3; 21.7 |
+
+A class is only 20 statements. At the year's end, dashboards and drill-downs gained nothing, although they are two thirds of a mix that gained a quarter. Why was not looked into.
+
+| CPU with the gateway's, ns a fact | Day one, median | ClickHouse | DuckDB | Year end, median | ClickHouse | DuckDB |
+|---|---|---|---|---|---|---|
+| `hard` | 2.53 | 35.9 | 55.7 | 2.37 | 42.1 | 53.8 |
+| `dashboard` | 1.40 | 17.5 | 27.4 | 2.75 | | 53.8 |
+| `drill_down` | 1.23 | 14.1 | 13.8 | 1.93 | | 19.8 |
+| `cohort` | 1.34 | 24.7 | 153 | 1.21 | | 28.4 |
+| `across_visits` | 1.61 | 54.8 | 115 | 2.48 | | 275 |
+| `ad_hoc` | 1.93 | 19.3 | 24.3 | 2.97 | | 29.8 |
+| `wide_groups` | 10.1 | 171 | 168 | 9.14 | | 100 |
+| `wide_top` | 24.0 | 593 | 207 | 17.4 | | 225 |
+| `hierarchy_top` | 8.89 | 249 | 125 | 10.9 | | 123 |
+| `last_week` | 0.35 | 1.78 | 1.03 | 0.27 | | 2.09 |
+
+`bench.study` ran once, alone, on a million participants. Its 74 right answers took 4,771 ms, to DuckDB's 8,387. Two were slower than DuckDB: `kidney_decline` took 38 ms to 23, and **`sampled_cohort` 3,365 to 33**.
+That one picks 100 participants by `row_number()` over an MD5 of their ids, and took 51 ms in 0.3.0.
+
 ## For 0.3.0
 
 Four sittings, the latest first, each on a fresh machine of kind A (below) with a seed never used before, 10 million rows of the ordered shape and
@@ -63,7 +122,14 @@ each in ClickHouse with no time limit. Our own load and DuckDB's answers had tak
 suspect, but that was not confirmed. It left no time for `bench.study` on 5 million participants.
 
 The `study` section was run again after its check of ClickHouse's answers got a limit of 10 s a question. It then prepared in two and a half minutes. That run (seed 224813761, on
-a machine with AVX-512) is the only one, and [the manual](../docs/reference/benchmarks.md#figures) has its figures.
+a machine with AVX-512) is the only one.
+
+With 250 clients, in one run of 6238f0a on 769,230 participants and another quiet machine of 32 AMD EPYC cores (AVX-512), all 10,051 answers were right:
+
+| Questions | A second: Shellcube | DuckDB | ClickHouse | Against the better peer | p99, s: Shellcube, DuckDB |
+|---|---|---|---|---|---|
+| All 74 | 389 | 45.2 | | 8.6x, meets 5x | 3.0, 10.3 |
+| The 49 that ClickHouse answers | 372 | 66.1 | 40.1 | 5.6x, meets 5x | 3.1, 5.9 |
 
 ### Commit 35450ef against 20ed675, seed 738215904
 
