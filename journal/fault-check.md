@@ -322,17 +322,21 @@ python experiments/final_check.py run RECORD --seed 4100 --nodes 36 --seconds 60
 python experiments/final_check.py check RECORD
 ```
 
-Each seed ran once, on one machine whose load average was 190 to 280. The first three were rehearsals on four cores, and only the third had new layouts.
+Each row is one run, on one machine whose load average was about 190 to 290. The first three were rehearsals on four cores, and only the third had new layouts.
 
 | Seed | Commit | Nodes | Seconds | Faults | Epochs | Answers: present; releases; analyst | Violations |
 |---|---|---|---|---|---|---|---|
 | 4001 | 303365d1 | 36 | 111 | 26 | 34 | 2,417; 514; 1,877 | 6, all the checker's: a policy left one question no row to show its epoch |
 | 4002 | 7a4f7c89 | 6 | 507 | 108 | 195 | 10,122; 898; 9,828 | none |
 | 4003 | 7a4f7c89 | 36 | 446 | 46 | 77 | 8,739; 819; 6,499 | none |
-| **4100** | fa148167 | 36 | 603 | 235 | 186 | 113,525; 6,365; 10,302 | none |
+| 4100 | fa148167 | 36 | 603 | 235 | 186 | 113,525; 6,365; 10,302 | none |
 | 4101 | 2ca666ad | 36 | 226 | 56 | 55 | 44,174; 2,676; 3,745 | none |
+| **4100** | fe6a55d1 | 36 | 634 | 174 | 157 | 100,153; 5,718; 10,717 | none |
 
-In seed 4100 the gateways had to answer for 266, 301 and 338 s. In those times all 61,285 statements on the present succeeded, the slowest in 3.5 s. Cuboids of people were read at least 6,286 times, and those of totals 7,927.
+Another model, which had also written none of the code, made the last run after [one more fix](bugs/sets-outlived-a-marked-run.md). Its gateways had to answer for 251, 279 and 311 s.
+Two of its 17 `alter` commands failed. The check allows that, and doesn't keep their messages.
+
+On fa148167 the gateways had to answer for 266, 301 and 338 s. In those times all 61,285 statements on the present succeeded, the slowest in 3.5 s. Cuboids of people were read at least 6,286 times, and those of totals 7,927.
 The added checks can fail: with corrections, grants and found labels falsified in seed 4002's notes, those of answers, releases, rights, disks and restores all did.
 
 I expected `optimize` to keep cubes building. But it waits for repair, and only four runs of it ended in ten minutes. So `alter` changes the groups too, and all 14 of those commands overlapped a fault.
@@ -360,9 +364,25 @@ The same model tried the newest code as a user would, at commits from 303365d1 t
 
 The scans missed a wrong answer that most of those builds had, after a retraction of a whole fragment. Their retraction had a second condition, which presumably left rows in every fragment. Commit 6372560c mended it.
 
+### Things that are wholly marked
+
+Two wrong answers had been found by luck, beside a wholly marked [fragment](bugs/wholly-marked-fragment.md) and [run](bugs/sets-outlived-a-marked-run.md). So the model that made the last run
+read what versions of a slice share, and wrote `experiments/marks/wholly_marked.py`. That compares 49 statements with DuckDB, and repeats some until they have earned their caches.
+Meanwhile whole batches, years, people and tables go, beside corrections, releases and added nodes, with the controllers stopped or running.
+
+**It found no more.** On the source of fe6a55d1, 29 seeds made 821 random steps, and all 132,724 answers were right. The script grew between those runs.
+Of the sampled plans, 2,751 read participant sets and 397 were answered by cubes. A counter added to the nodes showed row indexes in use beside marks.
+
+| Fix taken out | Caught by | Missed by |
+|---|---|---|
+| The run's | the one run tried | |
+| The fragment's | both runs whose first batch stayed, with 800,000 and 6 million facts | both with 160,000 or fewer, too few for several fragments |
+
+Only six of the 29 seeds had such a lasting batch. None had faults, policies, changed columns or a table without an entity.
+
 ### The tests that changed
 
-It also read each change to an older test, from 99418689 to 2ca666ad. No assertion about an answer or a loss became weaker.
+The first model also read each change to an older test, from 99418689 to 2ca666ad. No assertion about an answer or a loss became weaker.
 
 | Test | Verdict |
 |---|---|
