@@ -141,3 +141,12 @@ def test_it_survives_a_lost_node_and_follows_a_withdrawal(cluster):
     cluster.kill("node-1")
     with cluster.connect() as session:
         assert exchanged(session, CONTACTS) == ordinary(cluster, CONTACTS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the estimate ignores the limit")
+def test_the_first_few_by_a_digest_need_no_exchange(cluster):
+    sql = """SELECT pid FROM (SELECT pid, row_number() OVER (ORDER BY md5(pid::text)) n
+                              FROM visits) r WHERE n <= 5"""
+    with cluster.connect() as session:
+        session.execute("SET shellcube.repartition_rows = 100")
+        assert "Exchange" not in str(session.execute(f"EXPLAIN (COSTS off) {sql}").fetchall())
