@@ -143,10 +143,22 @@ def test_it_survives_a_lost_node_and_follows_a_withdrawal(cluster):
         assert exchanged(session, CONTACTS) == ordinary(cluster, CONTACTS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the estimate ignores the limit")
-def test_the_first_few_by_a_digest_need_no_exchange(cluster):
-    sql = """SELECT pid FROM (SELECT pid, row_number() OVER (ORDER BY md5(pid::text)) n
-                              FROM visits) r WHERE n <= 5"""
+@pytest.mark.parametrize("join", ["", "JOIN visits USING (pid)"])
+@pytest.mark.parametrize(
+    ("order", "grouping"),
+    [
+        ("md5(pid::text)", ""),
+        ("cost / 3 DESC NULLS LAST, pid", ""),
+        ("dx, md5(pid::text)", ""),
+        ("md5(pid::text)", "GROUP BY pid"),
+        ("avg(cost), pid", "GROUP BY pid"),
+    ],
+)
+def test_the_first_few_ranks_need_no_exchange(cluster, order, grouping, join):
+    sql = f"""SELECT sum(pid) FROM (SELECT pid, row_number() OVER (ORDER BY {order}) n
+                                    FROM visits {grouping}) r {join} WHERE n <= 5"""
     with cluster.connect() as session:
         session.execute("SET shellcube.repartition_rows = 100")
+        session.execute("SET shellcube.max_streamed_rows = 300")
         assert "Exchange" not in str(session.execute(f"EXPLAIN (COSTS off) {sql}").fetchall())
+        assert session.execute(sql).fetchall() == ordinary(cluster, sql)

@@ -5,6 +5,7 @@
 #include "postgres/logical/estimates.h"
 #include "postgres/logical/local_parts.h"
 #include "postgres/logical/passes.h"
+#include "postgres/plan/limits.h"
 #include "postgres/plan/settle.h"
 #include "postgres/settings.h"
 
@@ -313,10 +314,27 @@ class Repartitioning {
            OnlyRanks(*inputs.front());
   }
 
+  // Whether it takes the first rows of one part, which are ranked in that same order. The nodes can
+  // apply that limit before the ranks.
+  bool LimitsRanks(Rel& rel) const {
+    const auto* first = rel.As<First>();
+    if (first == nullptr || first->partition != NIL || first->input->As<Window>() == nullptr ||
+        !IsPart(*InputsOf(*first->input).front()))
+      return false;
+    return std::ranges::all_of(first->input->columns, [&](Column* column) {
+      const auto* windowed = column->As<Windowed>();
+      const auto* call = windowed != nullptr ? As<WindowFunc>(windowed->call) : nullptr;
+      return call != nullptr && IsRank(*call) && windowed->window->partition == NIL &&
+             std::ranges::equal(windowed->window->order, first->order, equal, &SortKey::value,
+                                &SortKey::value);
+    });
+  }
+
   // How many rows PostgreSQL would otherwise work on. It could have groups made on the nodes, and
   // the smaller side of a join gathered.
   double Burden(Rel& rel) const {
     if (IsPart(rel) || !HasFacts(rel)) return 0;
+    if (LimitsRanks(rel)) return RowsOf(rel);
     double most = 0;
     Vector<double> sizes;
     for (Rel* input : InputsOf(rel)) {
