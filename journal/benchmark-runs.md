@@ -59,7 +59,8 @@ A class is only 20 statements. At the year's end, dashboards and drill-downs gai
 `bench.study` ran once, alone, on a million participants. Its 74 right answers took 4,771 ms, to DuckDB's 8,387. Two were slower than DuckDB: `kidney_decline` took 38 ms to 23, and **`sampled_cohort` 3,365 to 33**.
 That one picks 100 participants by `row_number()` over an MD5 of their ids, and took 51 ms in 0.3.0.
 Past `shellcube.repartition_rows`, [the new exchange](repartitioning.md) takes the window, sends every row to one node and has the gateway compute the digests. Its estimate ignores that the limit could be offered to the scan.
-On another machine the question took 3.2 s, and 0.10 with `shellcube.disabled_passes = 'repartition'`. This was found too late to mend.
+On another machine the question took 3.2 s, and 0.10 with `shellcube.disabled_passes = 'repartition'`.
+The estimate now counts only the limit's rows. One run of each build, on another seed, took 2,024 ms before that and 28 after, to DuckDB's 23.
 
 ## For 0.3.0
 
