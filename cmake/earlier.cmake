@@ -1,5 +1,8 @@
 # Gives an earlier release's build the precompiled header, which more than halves its time.
 function(precompile_large_targets)
+  if(TARGET precompiled)  # It has its own.
+    return()
+  endif()
   foreach(target sc_base sc_cli sc_cluster sc_controller sc_cube sc_fragment sc_gateway sc_load
                  sc_node sc_proto sc_query shellcube_extension)
     target_precompile_headers(${target} PRIVATE ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/precompiled.h)

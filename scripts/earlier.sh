@@ -27,3 +27,4 @@ build() (
 build 0.2.0 4d55e5e
 build 0.3.0 4623d59
 build 0.3.1 23d6951
+build 0.4.0 1ca5c903

@@ -20,6 +20,7 @@ BIN = Path(os.environ.get("SHELLCUBE_BIN", ROOT / "build" / "bin"))
 EARLIER = Path(os.environ.get("SHELLCUBE_EARLIER", ROOT / "build-earlier" / "0.2.0"))
 LAST = Path(os.environ.get("SHELLCUBE_LAST", ROOT / "build-earlier" / "0.3.0"))
 RELEASED = Path(os.environ.get("SHELLCUBE_RELEASED", ROOT / "build-earlier" / "0.3.1"))
+LATEST = Path(os.environ.get("SHELLCUBE_LATEST", ROOT / "build-earlier" / "0.4.0"))
 ROLES = ("nodes", "gateways", "catalog", "controllers")
 BUG = re.compile(
     r"^.*(?:check failed: |runtime error: |\*\*\* SIG|terminated by signal (?:4|6|7|8|11):).*",

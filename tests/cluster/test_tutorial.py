@@ -6,8 +6,8 @@ import subprocess
 
 import pytest
 
-from harness import BIN, EARLIER, LAST, ROOT
-from needs import needs_earlier, needs_last
+from harness import BIN, EARLIER, LAST, LATEST, ROOT
+from needs import needs_earlier, needs_last, needs_latest
 
 BLOCKS = re.compile(r"```sh\n(.*?)```(?:\n\n```text\n(.*?)```)?", re.DOTALL)
 INSTALLED = "lib/shellcube/share/shellcube/docs/tutorial.md"  # Its place before 0.4.0.
@@ -24,8 +24,9 @@ def lines(text):
         ROOT / "docs/guide/tutorial.md",
         pytest.param(EARLIER / INSTALLED, marks=needs_earlier),
         pytest.param(LAST / INSTALLED, marks=needs_last),
+        pytest.param(LATEST / INSTALLED.replace("docs/", "docs/guide/"), marks=needs_latest),
     ],
-    ids=["of today", "of 0.2.0", "of the last release"],
+    ids=["of today", "of 0.2.0", "of 0.3.0", "of 0.4.0"],
 )
 def test_the_tutorial_gives_the_output_that_it_shows(make_cluster, page):
     blocks = BLOCKS.findall(page.read_text())
