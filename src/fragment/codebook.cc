@@ -50,6 +50,11 @@ void LevelCodebook::Table::Add(const Column& some, std::span<std::uint32_t> code
   }
 }
 
+CodebookId LevelCodebook::NewId() {
+  static constinit std::atomic<std::uint64_t> last = 0;
+  return CodebookId{++last};
+}
+
 LevelCodebook::~LevelCodebook() { all_bytes -= table_.bytes(); }
 
 Labels LevelCodebook::labels() const {

@@ -27,11 +27,18 @@ struct Labels {
   }
 };
 
+// Whatever is kept by code is kept under this. No two codebooks of a process ever have the same,
+// whereas a freed one's address passes to the next.
+enum class CodebookId : std::uint64_t {};
+inline constexpr CodebookId kNoCodebook{};
+
 class LevelCodebook {
  public:
   static constexpr std::size_t kMostCodes = 1 << 16;
 
   ~LevelCodebook();
+
+  [[nodiscard]] CodebookId id() const { return id_; }
 
   // All so far. A later call's begin with these.
   [[nodiscard]] Labels labels() const;
@@ -58,6 +65,9 @@ class LevelCodebook {
     void Add(const Column& some, std::span<std::uint32_t> codes);
   };
 
+  static CodebookId NewId();
+
+  const CodebookId id_ = NewId();
   mutable std::mutex mutex_;
   Table table_ ABSL_GUARDED_BY(mutex_);
 };

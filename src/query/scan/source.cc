@@ -30,7 +30,7 @@ void JoinLabels(SliceColumn& column) {
                 &labels[part.code_offset + 1]);
   }
   column.labels = {.values = labels, .size = size};
-  column.codebook = nullptr;
+  column.codebook = fragment::kNoCodebook;
 }
 
 }  // namespace
@@ -106,9 +106,11 @@ void Source::SumUp(SliceColumn& column) const {
     if (is_excluded_[part]) continue;
     const SliceColumn::InPart& own = View(column, part);
     if (const auto& level = own.level) {
-      is_alike &= !column.is_level || (column.codebook && level->codebook == column.codebook);
+      const auto codebook =
+          level->codebook != nullptr ? level->codebook->id() : fragment::kNoCodebook;
+      is_alike &= !column.is_level || (level->codebook != nullptr && codebook == column.codebook);
       column.is_level = true;
-      column.codebook = level->codebook;
+      column.codebook = codebook;
       if (level->labels.size > column.labels.size) column.labels = level->labels;
     }
     column.is_measure |= own.measure.has_value();

@@ -71,8 +71,8 @@ struct SliceColumn {
   bool is_level = false;
   bool is_measure = false;
 
-  // Null if some part has codes of its own. A label may then have several.
-  const fragment::LevelCodebook* codebook = nullptr;
+  // None if some part has codes of its own. A label may then have several.
+  fragment::CodebookId codebook = fragment::kNoCodebook;
   fragment::Labels labels;
   std::size_t rows_read = 0;                  // As values rather than codes.
   std::map<const pb::Expr*, Column> by_code;  // For look-ups of the level.

@@ -25,16 +25,18 @@ constexpr std::size_t kMostJudgedMembers = 2048;
 }  // namespace
 
 CodeSet::CodeSet(const fragment::LevelView& level, const ValueFilter& labels)
-    : codebook_(level.codebook),
+    : codebook_(level.codebook != nullptr ? level.codebook->id() : fragment::kNoCodebook),
       size_(level.labels.size),
       bits_(((WordsFor(size_) / kPageWords) + 2) * kPageWords) {
-  if (!FindEach(labels.set())) TestAll(level.labels, labels);
+  if (level.codebook == nullptr || !FindEach(*level.codebook, labels.set())) {
+    TestAll(level.labels, labels);
+  }
   bits_[0] = (bits_[0] & ~Word{1}) | (labels.has_null() ? 1 : 0);
   Summarize();
 }
 
-bool CodeSet::FindEach(const pb::ValueSet& set) {
-  std::uint64_t room = codebook_ != nullptr ? size_ / kTestsALookUp : 0;
+bool CodeSet::FindEach(const fragment::LevelCodebook& codebook, const pb::ValueSet& set) {
+  std::uint64_t room = size_ / kTestsALookUp;
   for (int i = 0; i < set.bounds_size(); i += 2) {
     const std::uint64_t more = static_cast<std::uint64_t>(set.bounds(i + 1)) - set.bounds(i);
     if (more >= room) return false;
@@ -42,7 +44,7 @@ bool CodeSet::FindEach(const pb::ValueSet& set) {
   }
   for (int i = 0; i < set.bounds_size(); i += 2) {
     for (std::int64_t step = 0; step <= set.bounds(i + 1) - set.bounds(i); ++step) {
-      const std::optional<std::uint32_t> code = codebook_->Find(set.bounds(i) + step);
+      const std::optional<std::uint32_t> code = codebook.Find(set.bounds(i) + step);
       if (code && *code < size_) fragment::SetBit(bits_.data(), *code);
     }
   }

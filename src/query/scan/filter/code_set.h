@@ -25,7 +25,8 @@ class CodeSet {
 
   // Whether it has all of that level's codes, as it does in other runs until their codebook grows.
   [[nodiscard]] bool Serves(const fragment::LevelView& level) const {
-    return codebook_ != nullptr && level.codebook == codebook_ && level.labels.size <= size_;
+    return level.codebook != nullptr && level.codebook->id() == codebook_ &&
+           level.labels.size <= size_;
   }
   // Of the codes.
   [[nodiscard]] double share() const { return share_; }
@@ -42,11 +43,11 @@ class CodeSet {
 
  private:
   // Returns false if looking each label up would be slower than testing them all.
-  bool FindEach(const pb::ValueSet& set);
+  bool FindEach(const fragment::LevelCodebook& codebook, const pb::ValueSet& set);
   void TestAll(const fragment::Labels& labels, const ValueFilter& set);
   void Summarize();
 
-  const fragment::LevelCodebook* codebook_;
+  fragment::CodebookId codebook_;
   std::uint32_t size_;
   double share_ = 0;
   bool is_inverted_ = false;  // The rest is then of the codes that fail.

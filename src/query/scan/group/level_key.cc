@@ -27,7 +27,8 @@ LevelKey::LevelKey(const pb::Expr& expr) : expr_(expr) {
 bool LevelKey::Bind(Source& source) {
   level_ = source.Find(*leaf_);
   if (level_ == nullptr || !level_->is_level) return false;
-  if (std::exchange(codebook_, level_->codebook) != level_->codebook || codebook_ == nullptr) {
+  if (std::exchange(codebook_, level_->codebook) != level_->codebook ||
+      codebook_ == fragment::kNoCodebook) {
     of_code_.clear();
     same_codes_ = 0;
   }

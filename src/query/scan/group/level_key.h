@@ -22,7 +22,7 @@ class LevelKey {
 
   // Null unless the key is the bound level itself, and its codes are the node's.
   [[nodiscard]] SliceColumn* bare_level() const {
-    return leaf_ == &expr_ && codebook_ != nullptr ? level_ : nullptr;
+    return leaf_ == &expr_ && codebook_ != fragment::kNoCodebook ? level_ : nullptr;
   }
   // The same, but only if each code is already its own number.
   [[nodiscard]] SliceColumn* numbered_level() const {
@@ -39,7 +39,7 @@ class LevelKey {
   const pb::Expr* leaf_ = &expr_;  // What is left under any look-ups.
   SliceColumn* level_ = nullptr;
   // The numbers hold for every slice that has this codebook.
-  const fragment::LevelCodebook* codebook_ = nullptr;
+  fragment::CodebookId codebook_ = fragment::kNoCodebook;
   WorkVector<std::uint32_t> of_code_;
   bool numbers_all_ = false;
   std::size_t same_codes_ = 0;  // So many first codes are their own numbers.

@@ -43,8 +43,8 @@ bool RowHashes::Key::Bind(Source& source) {
   level = source.Find(*expr);
   if (level != nullptr && !level->is_level) level = nullptr;
   const std::size_t known = terms.size();
-  const auto* book = level != nullptr ? level->codebook : nullptr;
-  const bool are_kept = std::exchange(codebook, book) == book && book != nullptr;
+  const auto book = level != nullptr ? level->codebook : fragment::kNoCodebook;
+  const bool are_kept = std::exchange(codebook, book) == book && book != fragment::kNoCodebook;
   if (!are_kept) terms.clear();
   if (level != nullptr) {
     for (std::size_t code = terms.size(); code < level->labels.size; ++code) {
@@ -80,7 +80,7 @@ void RowHashes::Bind(Source& source) {
   std::vector<TermSums<std::uint64_t>::Level> levels;
   for (Key& key : keys_) {
     has_changed |= key.Bind(source);
-    key.is_summed = key.codebook != nullptr && levels.size() < kMostSummedLevels;
+    key.is_summed = key.codebook != fragment::kNoCodebook && levels.size() < kMostSummedLevels;
     if (key.is_summed) levels.push_back({.column = key.level, .terms = key.terms});
   }
   sums_.Bind(std::move(levels), has_changed);

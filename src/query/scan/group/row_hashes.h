@@ -46,7 +46,7 @@ class RowHashes {
     std::uint64_t weight = 0;
 
     SliceColumn* level = nullptr;  // Null unless it is one in this slice.
-    const fragment::LevelCodebook* codebook = nullptr;
+    fragment::CodebookId codebook = fragment::kNoCodebook;
     WorkVector<std::uint64_t> terms;  // By code.
     bool is_summed = false;           // Whether `sums_` has it.
     std::optional<ValueNumbering> numbering;
