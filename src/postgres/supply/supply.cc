@@ -10,6 +10,7 @@
 #include "postgres/supply/upload.h"
 
 extern "C" {
+#include <parser/parse_coerce.h>
 #include <rewrite/rewriteHandler.h>
 #include <utils/fmgrprotos.h>
 }
@@ -64,26 +65,37 @@ bool IsPlainValue(const Node* node) {
 }
 
 // A composite type may be altered with no write to the tables that use it, and a record's may be
-// known to this backend alone. A cstring comes from an output function.
+// known to this backend alone. A cstring comes from an output function. An oid of any kind stands
+// for something that may be altered too, such as a configuration of text search.
 bool IsFixedType(Oid type) {
   type = getBaseType(type);
   if (const Oid element = get_element_type(type); OidIsValid(element)) return IsFixedType(element);
+  if (IsBinaryCoercible(OIDOID, type)) return false;
   return type_is_enum(type) || (type < FirstGenbkiObjectId && get_typtype(type) != TYPTYPE_PSEUDO);
 }
 
-// A user's function may be replaced, or be less immutable than it says.
+// A user's function may be replaced, or be less immutable than it says. So may an aggregate be less
+// so than its parts.
+bool FunctionMayVary(Oid function, void* /*context*/) {
+  if (function >= FirstNormalObjectId || func_volatile(function) != PROVOLATILE_IMMUTABLE) {
+    return true;
+  }
+  HeapTuple row = SearchSysCacheCopy1(AGGFNOID, ObjectIdGetDatum(function));
+  if (row == nullptr) return false;
+  const auto& aggregate = *static_cast<Form_pg_aggregate>(GETSTRUCT(row));
+  return std::ranges::any_of(std::array{aggregate.aggtransfn, aggregate.aggfinalfn}, [](Oid part) {
+    return OidIsValid(part) && FunctionMayVary(part, nullptr);
+  });
+}
+
 bool MayVary(Node* node) {
   if (const auto* entry = As<RangeTblEntry>(node)) {
     return entry->tablesample != nullptr || entry->rtekind == RTE_NAMEDTUPLESTORE;
   }
-  const auto is_users = [](Oid function, void* /*context*/) {
-    return function >= FirstNormalObjectId || func_volatile(function) != PROVOLATILE_IMMUTABLE ||
-           function == F_QUOTE_IDENT;  // It follows quote_all_identifiers.
-  };
   if (const auto* query = As<Query>(node)) {
     if (query->hasRowSecurity || query->rowMarks != NIL) return true;
   } else if (IsPlainValue(node)) {
-    if (!IsFixedType(exprType(node)) || check_functions_in_node(node, is_users, nullptr))
+    if (!IsFixedType(exprType(node)) || check_functions_in_node(node, FunctionMayVary, nullptr))
       return true;
   } else if (!IsClause(node)) {
     return true;
@@ -98,6 +110,20 @@ void CheckAs(Oid user, Node* node) {
     if (!OidIsValid(needed->checkAsUser)) needed->checkAsUser = user;
   }
   ForEachChildWithQueries(node, [&](Node* child) { CheckAs(user, child); });
+}
+
+// The settings by which PostgreSQL reads, writes or reckons values. Whether a query follows them
+// can't be told from it: age() of two instants is marked immutable, and so is a virtual column that
+// casts a double to text.
+void AppendSettings(StringInfo text) {
+  for (const char* name :
+       {"TimeZone", "timezone_abbreviations", "DateStyle", "IntervalStyle", "extra_float_digits",
+        "lc_monetary", "lc_numeric", "lc_time", "bytea_output", "xmlbinary", "xmloption",
+        "default_text_search_config", "array_nulls", "quote_all_identifiers"}) {
+    appendStringInfoChar(text, '\0');
+    appendStringInfoString(
+        text, GetConfigOption(name, /*missing_ok=*/false, /*restrict_privileged=*/false));
+  }
 }
 
 // Leaves the key empty unless the same one is sure to stand for the same rows.
@@ -115,6 +141,7 @@ void FindKey(const Snapshot& snapshot, const Query& query, const PlannedStmt& pl
     if (version == nullptr) return;
     appendStringInfo(text, " %s", version);
   }
+  AppendSettings(text);
   if (key.reads_facts()) {
     const std::string& policies = StatementPolicies().bytes();
     appendStringInfoChar(text, '\0');
