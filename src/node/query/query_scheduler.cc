@@ -313,6 +313,7 @@ bool QueryScheduler::Finish(Entries::iterator entry, Lock& lock) {
     lock.lock();
     backlog_ += entry->ticket.parcels;
     --RunningLike(*entry);
+    entry->serial = ++submitted_;  // What the first try waited for mustn't resume the second.
     entry->has_one_lane = true;
     entry->is_failed = false;
     entry->next_step = entry->running = entry->lanes = 0;

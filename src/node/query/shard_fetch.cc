@@ -33,8 +33,8 @@ bool HasAny(const OpenShard& shard, std::span<const std::string_view> ranges) {
 
 }  // namespace
 
-ShardFetch::ShardFetch(DiskQueues& disks, const CachedShards& shards, const AskerPtr& asker)
-    : disks_(&disks), shards_(shards), asker_(asker) {
+ShardFetch::ShardFetch(DiskQueues& disks, CachedShards shards, std::weak_ptr<Asker> asker)
+    : disks_(&disks), shards_(std::move(shards)), asker_(std::move(asker)) {
   std::erase(shards_, nullptr);
 }
 
@@ -97,11 +97,6 @@ bool ShardFetch::Has(std::vector<std::string_view> ranges) {
   return false;
 }
 
-void ShardFetch::Reset() {
-  opened_.clear();
-  opening_ = {};
-  reading_ = {};
-  waits_ = 0;
-}
+void ShardFetch::Reset() { *this = ShardFetch(*disks_, std::move(shards_), std::move(asker_)); }
 
 }  // namespace shellcube::node

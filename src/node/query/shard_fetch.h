@@ -18,7 +18,7 @@ namespace shellcube::node {
 class ShardFetch {
  public:
   // Null shards are left out.
-  ShardFetch(DiskQueues& disks, const CachedShards& shards, const AskerPtr& asker);
+  ShardFetch(DiskQueues& disks, CachedShards shards, std::weak_ptr<Asker> asker);
 
   // Tries to open them all. It fails if it must wait, or if a disk failed in what Has waited for.
   Status Open();
