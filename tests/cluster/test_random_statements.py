@@ -68,6 +68,8 @@ def quotient(before, after):
 
 TIES = "SELECT DISTINCT ON (year) year, clinic FROM facts"
 COUNT = "SELECT count(*) FROM facts"
+PAIRS = "SELECT pid, dx FROM facts"
+LIST = "SELECT string_agg(dx, ','{}) FROM facts"
 
 # A statement, one whose outcome poses as the fact table's, and what the judge must say.
 POSED = [
@@ -86,6 +88,16 @@ POSED = [
         "SELECT odd FROM facts GROUP BY pid, odd",
         "SELECT (min(odd::text))::float8 odd FROM facts GROUP BY pid, facts.odd",
         OTHER_CHOICE.kind,
+    ),
+    (LIST.format(""), LIST.format(" ORDER BY dx"), OTHER_CHOICE.kind),
+    (LIST.format(""), "SELECT 'GARBAGE' string_agg", "wrong answer"),
+    (LIST.format(""), LIST.format("") + " WHERE smoker", "wrong answer"),
+    (f"{PAIRS} LIMIT 2", f"{PAIRS} GROUP BY 1, 2 ORDER BY 2, 1 LIMIT 2", OTHER_CHOICE.kind),
+    (f"{PAIRS} LIMIT 2", "SELECT pid, dx || '?' dx FROM facts LIMIT 2", "wrong answer"),
+    (
+        f"{PAIRS} LIMIT 2",
+        f"SELECT a.pid, b.dx FROM facts a, facts b EXCEPT {PAIRS} LIMIT 2",
+        "wrong answer",
     ),
     (TIES, f"{TIES} WHERE year > 2017", "wrong answer"),
     (

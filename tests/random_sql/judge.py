@@ -3,7 +3,8 @@
 An outcome that differs from the ordinary table's is excused only by PostgreSQL's own behaviour:
 
 - An answer must have every property that PostgreSQL's answers share over other plans and other
-  orders of the stored rows. That excuses ties, and which of several equal values is shown.
+  orders of the stored rows, and may have nothing that none of them has. That excuses ties, and
+  which of several equal values is shown.
 - A value may print differently from an equal one if PostgreSQL shows both in one column, for the
   statement or for a part of it. A hash table's order can make all its runs choose alike.
 - An outer query's column as a key of grouping sets is NULL in subtotals, but PostgreSQL sorts and
@@ -129,6 +130,26 @@ def properties(outcome, ordered):
             types = [oid for _, oid, _ in result.columns]
             keys = (tuple(map(sort_value, row, types)) for row in result.rows)
             found.update((at, "place", key, n) for n, key in enumerate(keys))
+    return found
+
+
+def contents(outcome):
+    """What an answer has, in pieces so small that one of PostgreSQL's runs should show each.
+
+    Each cell may choose among equal values by itself, and a list among the orders of its elements.
+    """
+
+    def as_bag(cell):
+        return cell and tuple(sorted(re.split(rb"([,>{}])", cell)))
+
+    found = set()
+    plain = by_value(outcome, is_blind=True)[0]
+    for at, (result, values) in enumerate(zip(outcome.results, plain.results, strict=True)):
+        found.add((at, "tag", result.tag))
+        for row in result.rows:
+            found.update((at, "cell", column, as_bag(cell)) for column, cell in enumerate(row))
+        for row, count in Counter(tuple(map(as_bag, row)) for row in values.rows).items():
+            found.update((at, "row", row, copy) for copy in range(count))
     return found
 
 
@@ -302,7 +323,7 @@ def _leniency(stand_in, raised=""):
 
 
 def _is_among(got, runs, ordered):
-    """Whether `got` has each property that all the answers among the runs share."""
+    """Whether `got` has all that the runs' answers share, and only what some of them have."""
     lacking = None
     for run in runs:
         if run.error:
@@ -310,10 +331,13 @@ def _is_among(got, runs, ordered):
         if run.results == got.results:
             return True
         if lacking is None:
-            ours = properties(rounded_like(got, got), ordered)
-        theirs = properties(rounded_like(run, got), ordered)
+            rounded = rounded_like(got, got)
+            ours, unseen = properties(rounded, ordered), contents(rounded)
+        rounded = rounded_like(run, got)
+        theirs = properties(rounded, ordered)
         lacking = theirs - ours if lacking is None else lacking & theirs
-        if not lacking:
+        unseen -= contents(rounded)
+        if not lacking and not unseen:
             return True
     return False
 
