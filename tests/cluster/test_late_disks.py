@@ -112,8 +112,9 @@ def test_an_emptied_witness_and_an_emptied_catalog_do_not_wait_for_each_other(ma
     wait_until(lambda: all(record.read_bytes()[-20:-18] == PUBLISHED for record in records))
     cluster.down()
     for record in records:
-        if (stored := record.read_bytes())[-20:-18] == PUBLISHED:
-            record.write_bytes(framed(stored[16:-20] + stored[-18:]))
+        stored = record.read_bytes()
+        assert stored[-20:-18] == PUBLISHED
+        record.write_bytes(framed(stored[16:-20] + stored[-18:]))
     cluster.run("reset-catalog")
     cluster.wipe("node-2")
     cluster.start(*CATALOG)

@@ -8,6 +8,7 @@ from test_rights_commit import lose_the_catalog
 
 from analysts import add_analyst
 from backed_up import SCHEMA, drop, load
+from harness import wait_until
 
 
 def rights(cluster):
@@ -23,8 +24,78 @@ def count(connect, table="visits"):
         return error.sqlstate or "refused"
 
 
+@pytest.mark.parametrize("loses_catalog", [False, True])
+def test_no_kind_of_lost_edit_lets_anybody_read_more(make_cluster, loses_catalog):
+    cluster = make_cluster(nodes=5, disks=1)
+    cluster.create(SCHEMA.format("visits"))  # With no facts, since three nodes lose their disks.
+    names = "revoked", "narrowed", "removed", "limited", "rekeyed", "untouched"
+    analysts = {name: add_analyst(cluster, name, "visits") for name in names}
+    analysts["member"] = add_analyst(cluster, "member")
+    cluster.run("group add", "cardio", "member", "untouched")
+    cluster.run("grant", "--group", "cardio", "--table", "visits")
+    share(cluster, "treated")
+    wanted = []
+
+    def take_away():
+        cluster.run("revoke", "--user", "revoked", "--table", "visits")
+        cluster.run("revoke", "--user", "narrowed", "--table", "visits", "--columns", "id")
+        cluster.run("user remove", "removed")
+        cluster.run("policy add", "b", "--user", "limited", "--table", "visits", "--where", "d=b")
+        cluster.run("user password", "rekeyed")
+        cluster.run("group leave", "cardio", "member")
+        cluster.query("SELECT shellcube.unshare('treated', 'cardio')")
+        wanted.append(rights(cluster))
+
+    lose(cluster, take_away)
+    if loses_catalog:
+        lose_the_catalog(cluster)
+    cluster.run("recover", "--accept-loss")
+    cluster.up()
+    load(cluster, "visits", "one", 1, 2)
+    assert {count(connect) for connect in analysts.values()} == {"refused"}
+    if loses_catalog:
+        take_away()
+    assert rights(cluster) == wanted[0]
+    cluster.run("user confirm")
+    assert {name: count(connect) for name, connect in analysts.items()} == {
+        "revoked": "42501",
+        "narrowed": 2,
+        "removed": "refused",
+        "limited": 0,
+        "rekeyed": "refused",
+        "untouched": 2,
+        "member": "42501",
+    }
+    assert count(analysts["narrowed"], "visits WHERE id > 0") == "42501"
+    assert count(analysts["untouched"], "cardio.treated") == "42P01"
+
+    cluster.run("grant", "--user", "revoked", "--table", "visits")
+    cluster.kill("gateway-0")
+    cluster.up()
+    assert count(analysts["revoked"]) == 2
+
+
+def test_a_gateway_that_comes_late_undoes_no_later_edit(make_cluster):
+    cluster = make_cluster(nodes=5, disks=1)
+    cluster.create(SCHEMA.format("visits"))
+    bob, cat = add_analyst(cluster, "bob", "visits"), add_analyst(cluster, "cat")
+    lose(cluster, lambda: cluster.run("grant", "--user", "cat", "--table", "visits"))
+    lose_the_catalog(cluster)
+    cluster.run("recover", "--accept-loss")
+    cluster.start("controller-0")
+    cluster.run("revoke", "--user", "bob", "--table", "visits")
+    dan = add_analyst(cluster, "dan", "visits")
+    cluster.run("user confirm")
+    cluster.up()
+    wait_until(lambda: count(dan) == 0)
+    assert (count(bob), count(cat)) == ("42501", "42501")
+    assert cluster.run("user list").stdout == "bob: nothing\ncat: nothing\ndan: visits\n"
+
+
 @pytest.mark.parametrize("loses_gateway", [False, True])
-def test_a_revocation_outlives_its_every_copy(make_cluster, tmp_path, loses_gateway):
+def test_nobody_reads_after_a_lost_revocation_until_rights_are_confirmed(
+    make_cluster, tmp_path, loses_gateway
+):
     cluster = make_cluster(nodes=5, disks=1)
     cluster.create(SCHEMA.format("visits"))  # With no facts, since three nodes lose their disks.
     ana, bob = (add_analyst(cluster, name, "visits") for name in ("ana", "bob"))

@@ -47,6 +47,8 @@ def test_keep_leaves_nothing_that_a_frozen_copy_only_marks(make_cluster, tmp_pat
     else:
         cluster.run("withdraw", "--table", "visits", 2)
 
+    stored = contents(cluster.paths("node-0")[0])
+    assert any(b"Unconsented" in one for one in stored.values())
     done = cluster.run("backup", "--to", tmp_path, "--keep", 1)
     assert "yet to be purged" in done.stdout and "warning" not in done.stderr
     assert not any(b"Unconsented" in one for one in contents(tmp_path).values())
