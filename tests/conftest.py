@@ -32,6 +32,15 @@ def pytest_runtest_setup(item):
         require(*mark.args)
 
 
+def pytest_collection_modifyitems(items):
+    """Otherwise an expected failure would pass on any crash, or once its bug is gone."""
+    for item in items:
+        for mark in item.iter_markers("xfail"):
+            raises = mark.kwargs.get("raises")
+            if not mark.kwargs.get("strict") or raises in (None, Exception, AssertionError):
+                raise pytest.UsageError(f"{item.nodeid} must be strict, and name its failure")
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport():
     """Shows the end of each member's log with a failure."""

@@ -46,7 +46,7 @@ def alike(cluster, steps):
         with cluster.connect() as session:
             session.execute(f"SET search_path = {schema}, public")
             results.append(steps(session))
-    assert results[1] == results[0]
+    assert results[1] == results[0], f"got {results[1]}, where PostgreSQL gives {results[0]}"
     return results[0]
 
 

@@ -18,7 +18,11 @@ def assert_answers_without(cluster, disk):
 
 
 @needs_last
-@pytest.mark.xfail(strict=True, reason="earlier releases left no roster, so every disk is needed")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="waited 30 s for an answer"),
+    reason="earlier releases left no roster, so every disk is needed",
+)
 def test_an_upgrade_needs_no_disk_that_never_had_the_record(make_cluster):
     new = make_cluster(start=False)
     old = Cluster(new.folder, LAST / "bin/shellcube")

@@ -5,6 +5,9 @@ import pytest
 
 from twin_tables import add_twins, alike, outcome
 
+FALSE_ERROR = pytest.RaisesExc(AssertionError, match=r"^(got \(\[\], |assert )'22012'")
+MISSED_ERROR = pytest.RaisesExc(AssertionError, match=r"^got \[.*PostgreSQL gives 220")
+
 
 @pytest.fixture(scope="module")
 def facts(make_module_cluster):
@@ -34,7 +37,7 @@ def test_an_option_from_a_column_fails_only_where_it_is_used(facts, value):
     assert alike(facts, lambda session: outcome(session, sql)) == [(0,)]
 
 
-@pytest.mark.xfail(strict=True, reason="a cursor has no fallback")
+@pytest.mark.xfail(strict=True, raises=FALSE_ERROR, reason="a cursor has no fallback")
 def test_a_cursor_raises_no_error_of_a_group_that_is_never_read(facts):
     def steps(session):
         session.execute("BEGIN; SET enable_hashagg = off")
@@ -44,7 +47,9 @@ def test_a_cursor_raises_no_error_of_a_group_that_is_never_read(facts):
     alike(facts, steps)
 
 
-@pytest.mark.xfail(strict=True, reason="the nodes skip a value that can't change the answer")
+@pytest.mark.xfail(
+    strict=True, raises=MISSED_ERROR, reason="the nodes skip a value that can't change the answer"
+)
 @pytest.mark.parametrize(
     "sql",
     [
@@ -58,7 +63,9 @@ def test_an_error_in_a_value_that_nothing_needs_is_raised(facts, sql):
     alike(facts, lambda session: outcome(session, sql))
 
 
-@pytest.mark.xfail(strict=True, reason="PostgreSQL's own plan may read only a million facts")
+@pytest.mark.xfail(
+    strict=True, raises=FALSE_ERROR, reason="PostgreSQL's own plan may read only a million facts"
+)
 def test_a_large_table_raises_no_error_of_a_group_that_is_never_read(facts):
     facts.create('table = "large"\nmeasures = ["n integer"]\n[dimensions]\nd = ["d integer"]')
     path = facts.folder / "large.parquet"

@@ -9,7 +9,11 @@ from drawn_tables import declare
 LABELS, LABEL_BYTES = 200_000, 1000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loader has no memory account")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="too much memory"),
+    reason="a loader has no memory account",
+)
 def test_a_loader_holds_its_labels_at_most_twice(make_cluster, tmp_path):
     cluster = make_cluster(nodes=3, disks=1)
     declare(cluster, "t", "id bigint", levels=["note text"])
@@ -22,4 +26,4 @@ def test_a_loader_holds_its_labels_at_most_twice(make_cluster, tmp_path):
     path.unlink()
     if status != 0:
         pytest.fail("the load failed")
-    assert usage.ru_maxrss * 1024 <= 2 * LABELS * LABEL_BYTES
+    assert usage.ru_maxrss * 1024 <= 2 * LABELS * LABEL_BYTES, "too much memory"

@@ -13,6 +13,7 @@ from small_disks import cluster_on_small_disks, leave_room
 SCHEMA = (
     'table = "t"\nentity = "pid text"\nmeasures = ["n integer"]\n[dimensions]\ns = ["s text"]\n'
 )
+NO_ROOM = pytest.RaisesExc(AssertionError, match=r"'withdraw'.*\n.*error: .*(room|space|full)")
 NO_RESERVE = "no room is kept for rewriting a large shared table's parts"
 REASON = "the ids of one withdrawal take more room than a disk's reserve"
 
@@ -157,13 +158,17 @@ def on_full_disks(folder):
         "changes_of_rights",
         "disks_of_the_reserves_size",
         "large_share_taken_back",
-        pytest.param("large_share", marks=pytest.mark.xfail(strict=True, reason=NO_RESERVE)),
-        pytest.param("long_withdrawal", marks=pytest.mark.xfail(strict=True, reason=REASON)),
+        pytest.param(
+            "large_share", marks=pytest.mark.xfail(strict=True, raises=NO_ROOM, reason=NO_RESERVE)
+        ),
+        pytest.param(
+            "long_withdrawal", marks=pytest.mark.xfail(strict=True, raises=NO_ROOM, reason=REASON)
+        ),
     ],
 )
-def test_no_free_space_is_needed(tmp_path, monkeypatch, scenario):
+def test_no_free_space_is_needed(tmp_path, monkeypatch, capfd, scenario):
     monkeypatch.setenv("SCENARIO", scenario)
-    assert run_script(__file__, tmp_path) == 0
+    assert run_script(__file__, tmp_path) == 0, capfd.readouterr().err
 
 
 if __name__ == "__main__":

@@ -31,7 +31,11 @@ def load(cluster, batch):
     draw(cluster, "t", 1_000_000, columns, f"b{batch}")
 
 
-@pytest.mark.xfail(strict=False, reason="builds and tiny works are never refused; it is a race")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="too much memory"),
+    reason="builds and tiny works are never refused",
+)
 def test_nodes_stay_within_their_memory_while_they_load_and_answer(make_cluster):
     cluster = make_cluster(nodes=3, disks=1, options=["--memory-mib", MEMORY_MIB, "--threads", 3])
     declare(cluster, "t", "id bigint", ["m bigint"], [f"{level} integer" for level in LEVELS])
@@ -40,7 +44,7 @@ def test_nodes_stay_within_their_memory_while_they_load_and_answer(make_cluster)
 
     def watch():
         peak = 0
-        while not stop.is_set():
+        while not stop.is_set() and peak <= MEMORY_MIB:
             peak = max(peak, *map(anonymous_mib, pids))
             time.sleep(0.005)
         return peak
@@ -59,8 +63,11 @@ def test_nodes_stay_within_their_memory_while_they_load_and_answer(make_cluster)
             for batch in (1, 2):
                 load(cluster, batch)
             cluster.run("withdraw", "--table", "t", *range(2000))
+            # The peak is a race, so it gets many chances.
+            for batch in itertools.takewhile(lambda _: not peak.done(), range(3, 12)):
+                load(cluster, batch)
         finally:
             stop.set()
+    assert peak.result() <= MEMORY_MIB, "too much memory"
     for asker in askers:
         asker.result()
-    assert peak.result() <= MEMORY_MIB
