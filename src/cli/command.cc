@@ -9,6 +9,7 @@
 #include <map>
 #include <memory>
 #include <print>
+#include <ranges>
 
 #include "base/file.h"
 #include "base/version.h"
@@ -73,10 +74,15 @@ Status CheckText(const CLI::App& app) {
   constexpr std::string_view kOfAnyBytes[] = {"FILE",   "SCHEMA",  "hosts", "--file",
                                               "--from", "--hosts", "--to"};
   constexpr std::string_view kStoredPaths[] = {"--cluster", "--data", "--etcd-authority", "--logs"};
+  constexpr std::string_view kMayBeEmpty[] = {"--label", "--null"};
   for (const CLI::Option* option : app.get_options()) {
     const bool is_bytes = std::ranges::contains(kOfAnyBytes, option->get_name());
     const bool is_path = is_bytes || std::ranges::contains(kStoredPaths, option->get_name());
     for (const std::string& text : option->results()) {
+      if (text.empty() && !std::ranges::contains(kMayBeEmpty, option->get_name())) {
+        return Fail(code::kInvalid, std::format("{} is given an empty value", option->get_name()),
+                    "If it comes from a variable, check that the variable is set.");
+      }
       if (is_path) SC_TRY(CheckIsNoUrl(option->get_name(), text));
       if (is_bytes || load::IsUtf8(text)) continue;
       return Fail(code::kInvalid,
@@ -156,7 +162,13 @@ int Command::Main(int argc, char** argv) {
   // The words that a command passes on to another program are not read by CLI11.
   const CLI::App* named = argc > 1 ? program.get_subcommand_no_throw(argv[1]) : nullptr;
   if (named != nullptr && !named->get_allow_extras()) {
-    std::ranges::transform(words, words.begin(), AsOneValue);
+    words.clear();
+    for (const std::string& word : Arguments() | std::views::reverse) {
+      // CLI11 would give --name= the next word for its value.
+      const bool lacks_value = word.starts_with("--") && word.find('=') == word.size() - 1;
+      if (lacks_value) words.emplace_back();
+      words.push_back(lacks_value ? word.substr(0, word.size() - 1) : AsOneValue(word));
+    }
   }
   CLI11_PARSE(program, words);
 

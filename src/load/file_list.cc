@@ -54,7 +54,7 @@ Result<std::vector<fs::path>> Children(const fs::path& folder) {
 }
 
 Result<bool> IsRootOf(const TableFormat& format, const fs::path& root) {
-  const fs::path folder = root / format.folder;
+  const fs::path folder = root / format.folder / "";
   if (SC_TRY(KindOf(folder)) != PathKind::kFolder) return false;
   if (format.pattern == nullptr) return true;
   const std::vector<fs::path> entries = SC_TRY(Children(folder));
@@ -80,7 +80,8 @@ Status CheckOutsideTables(const fs::path& real, std::set<fs::path>& checked, Not
     if (path == real) continue;
     for (const TableFormat& format : kTableFormats) {
       const Result<bool> is_root = IsRootOf(format, path);
-      if (!is_root && IsS3(path)) {  // Credentials are often for one prefix alone.
+      // Credentials for S3 are often for one prefix alone.
+      if (!is_root && is_root.error().Is(code::kDenied)) {
         notes.Add(std::format("Could not look in {} for the log of a table, such as Delta Lake's.",
                               absl::Utf8SafeCEscape(path.string())));
         return {};

@@ -11,9 +11,9 @@
 
 namespace shellcube::load {
 
-// From the entity's column of a Parquet or CSV file, or from a text file with one id on each line.
-// Each is read as a load would read it.
-Result<std::vector<std::string>> ReadIds(const std::filesystem::path& path,
+// From the entity's column of Parquet or CSV files, or from text files with one id on each line.
+// Files and folders are read as a load would read them, and none may change meanwhile.
+Result<std::vector<std::string>> ReadIds(std::span<const std::filesystem::path> paths,
                                          const pb::TableSchema& schema, ReadOptions options,
                                          Notes& notes);
 

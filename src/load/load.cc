@@ -38,8 +38,7 @@ cluster::Nodes RelaysOf(std::uint32_t part, const cluster::Config& config) {
 }
 
 // Calls `work` unless the batch is already in the table.
-Result<Loaded> UnlessRepeat(const Session& session, const LoadRequest& request,
-                            LoadProgress& progress,
+Result<Loaded> UnlessRepeat(const Session& session, LoadRequest request, LoadProgress& progress,
                             const std::function<Result<pb::Batch>(Part&, const pb::Table&)>& work) {
   SC_TRY(CheckBatchName(request.batch));
   if (request.replace == request.batch) {
@@ -50,12 +49,12 @@ Result<Loaded> UnlessRepeat(const Session& session, const LoadRequest& request,
   const cluster::RelayedReads relayed(session.cluster.network(),
                                       RelaysOf(request.part, session.config));
   const pb::Table table = SC_TRY(session.FindTable(request.table));
-  std::vector<std::uint32_t> key = SC_TRY(KeyColumns(table.schema(), request.replace_by));
+  request.read.keys = SC_TRY(KeyColumns(table.schema(), request.replace_by));
   std::vector<std::filesystem::path> files =
       SC_TRY(ListFiles(request.paths, &table.schema(), progress.notes));
   std::jthread watch =
       cluster::WatchQueries(session.cluster.network(), SC_TRY(session.Reach())->state.nodes());
-  Part part(session, request, progress, TableId{table.id()}, std::move(key),
+  Part part(session, request, progress, TableId{table.id()}, request.read.keys,
             SC_TRY(HashedFiles::Hash(std::move(files))));
   part.pacing = watch.get_stop_source();
   if (FindBatch(table, request.batch) != nullptr) {

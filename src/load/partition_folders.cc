@@ -279,8 +279,8 @@ void AddConstantsOfDropped(const Source& file, const ReadOptions& options,
   }
 }
 
-void AddMissing(const pb::TableSchema& schema, Source& file, std::vector<SourceColumn>& columns,
-                Constants& constants) {
+void AddMissing(const pb::TableSchema& schema, const ReadOptions& options, Source& file,
+                std::vector<SourceColumn>& columns, Constants& constants) {
   std::vector<schema::ColumnRef> missing = schema::Columns(schema);
   const auto take_out = [&](const std::vector<SourceColumn>& given) {
     return std::erase_if(missing, [&](const schema::ColumnRef& ref) {
@@ -291,7 +291,7 @@ void AddMissing(const pb::TableSchema& schema, Source& file, std::vector<SourceC
   if (take_out(file.columns) == 0) return;
   take_out(columns);
   for (const schema::ColumnRef& ref : missing) {
-    if (ref.role == schema::Role::kEntity) continue;
+    if (ref.role == schema::Role::kEntity || options.IsKey(*ref.column)) continue;
     columns.push_back({.name = ref.name(), .is_spelled = true, .is_from_folder = true});
     constants.emplace_back();
     file.notes.push_back(std::format("Column '{}' is NULL where a file lacks it.", ref.name()));
@@ -306,7 +306,7 @@ std::unique_ptr<Source> WithPartitionColumns(std::unique_ptr<Source> file,
   std::vector<SourceColumn> columns = file->columns;
   Constants constants = ConstantsOfFolders(file->path, options, schema, columns);
   if (schema != nullptr) {
-    if (options.missing_null) AddMissing(*schema, *file, columns, constants);
+    if (options.missing_null) AddMissing(*schema, options, *file, columns, constants);
     AddConstantsOfDropped(*file, options, *schema, constants);
   }
   if (constants.empty()) {

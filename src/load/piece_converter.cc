@@ -426,7 +426,7 @@ Result<ColumnPositions> MatchColumns(const pb::TableSchema& schema, const Source
   if (missing.empty()) return positions;
   return Fail(code::kBadData, std::format("{} {}", file, lack),
               "Give every column of the table, even one that is empty. With --missing-null, only "
-              "the entity is needed.");
+              "the entity and the columns of --replace-by are needed.");
 }
 
 Result<Converted> ConvertPiece(const pb::TableSchema& schema, const Source& source,

@@ -62,6 +62,20 @@ void MarkSkipped(const pb::TableSchema& schema, const ReadOptions& options, Sour
 
 }  // namespace
 
+Spelling ReadOptions::SpellingOf(const pb::ColumnSchema* column) const {
+  if (column == nullptr) return SpellingOfPrograms();
+  const bool is_given = schema::IsDated(column->type())
+                            ? spelling.date_order != DateOrder::kUnknown
+                            : spelling.decimal_mark != DecimalMark::kUnknown;
+  if (!is_given && !column->format().empty()) return DeclaredSpelling(*column);
+  return DoubtsPoint(*column) ? spelling : SpellingOfPrograms();
+}
+
+bool ReadOptions::DoubtsPoint(const pb::ColumnSchema& column) const {
+  return (column.type() == pb::TYPE_INTEGER || column.type() == pb::TYPE_BIGINT) &&
+         (ColumnId{column.id()} == kEntityColumn || IsKey(column));
+}
+
 Result<Sources> OpenSources(std::span<const fs::path> files, const ReadOptions& options,
                             const pb::TableSchema* schema) {
   fragment::ChooseSimd();

@@ -36,6 +36,13 @@ struct ReadOptions {
   bool missing_null = false;        // Whether a level or measure that a file lacks is NULL.
   bool skip_unknown = false;        // Whether a column that the table lacks is passed over.
   std::size_t piece_rows = 1 << 17;
+  // The ids of the columns whose values choose facts to remove. A file must really have them.
+  std::vector<std::uint32_t> keys;
+  bool wants_only_keys = false;
+
+  [[nodiscard]] bool IsKey(const pb::ColumnSchema& column) const {
+    return std::ranges::contains(keys, column.id());
+  }
 
   // Those that a file may have.
   [[nodiscard]] std::string Delimiters() const {
@@ -46,6 +53,10 @@ struct ReadOptions {
     return {.decimal_mark = std::max(spelling.decimal_mark, DecimalMark::kLikelyPoint),
             .date_order = spelling.date_order};
   }
+  // For such text in a column, which may be null: the user's word, and then the schema's.
+  [[nodiscard]] Spelling SpellingOf(const pb::ColumnSchema* column) const;
+  // Whether 1.000 is as likely a thousand as one, whatever wrote it: in a whole id or key.
+  [[nodiscard]] bool DoubtsPoint(const pb::ColumnSchema& column) const;
   [[nodiscard]] bool MayHaveQuotes() const { return has_quotes.value_or(has_escapes != true); }
 };
 

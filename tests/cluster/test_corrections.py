@@ -180,7 +180,8 @@ def test_a_load_replaces_the_facts_with_its_keys(shared, has_entity):
     bad = table.file([facts[0], {**facts[1], "cost": "seven"}])
     assert "seven" in table.refusal("load", "--batch", "bad", "--replace-by", "visit", bad)
     assert "visit" in table.refusal("load", "--batch", "bad", "--replace-by", "vist", bad)
-    assert "no column" in table.refusal("load", "--batch", "bad", "--replace-by", "", bad)
+    assert "empty value" in table.refusal("load", "--batch", "bad", "--replace-by", "", bad)
+    assert "no column" in table.refusal("load", "--batch", "bad", "--replace-by", ",", bad)
 
     # The facts that a batch replaced stay gone without it.
     table.run("retract", "--batch", step)

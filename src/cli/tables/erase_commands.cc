@@ -56,10 +56,8 @@ Result<std::vector<std::string>> IdsIn(const Options& options, const pb::TableSc
     }
   }
   load::Notes notes;
-  for (const auto& file : options.files) {
-    std::ranges::move(SC_TRY(load::ReadIds(file, schema, options.read, notes)),
-                      std::back_inserter(ids));
-  }
+  std::ranges::move(SC_TRY(load::ReadIds(options.files, schema, options.read, notes)),
+                    std::back_inserter(ids));
   for (const std::string& note : notes.Sorted()) std::println(stderr, "note: {}", note);
   if (!ids.empty()) return ids;
   return Fail(code::kInvalid, "there is nobody to withdraw", "Give ids, or a list with --file.");

@@ -172,11 +172,19 @@ void FindSpellings(const arrow::csv::BlockParser& rows, const ReadOptions& optio
     const pb::ColumnSchema& column = declaration(i);
     const Spelling declared = DeclaredSpelling(column);
     Spelling& spelling = dialect.columns[i].type.spelling = options.spelling;
+    const bool stands_alone =
+        column.format().empty() && (options.IsKey(column) || options.DoubtsPoint(column));
     if (spelling.decimal_mark == DecimalMark::kUnknown && !schema::IsDated(column.type())) {
       file.SettleMark(columns[i], declared.decimal_mark, spelling);
+      const bool is_doubted =
+          options.DoubtsPoint(column) || (options.IsKey(column) && dialect.syntax.delimiter != ',');
+      if (stands_alone && spelling.is_assumed &&
+          (is_doubted || spelling.decimal_mark == DecimalMark::kComma))
+        spelling.decimal_mark = DecimalMark::kUnknown;
     }
     if (spelling.date_order == DateOrder::kUnknown && !IsNumber(column)) {
       file.SettleOrder(columns[i], declared.date_order, spelling);
+      if (stands_alone && spelling.is_assumed) spelling.date_order = DateOrder::kUnknown;
     }
     if (std::ranges::contains(dialect.id_columns, i))
       spelling.plain_digits = columns[i].plain_digits;

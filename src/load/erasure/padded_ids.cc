@@ -9,6 +9,7 @@
 #include "load/cells.h"
 #include "load/commit/stored.h"
 #include "load/csv/csv_dialect.h"
+#include "load/erasure/withdrawn_lists.h"
 #include "schema/labels.h"
 
 namespace shellcube::load {
@@ -20,15 +21,35 @@ std::string Bare(std::string_view id) {
                                                      : std::string(absl::StripAsciiWhitespace(id));
 }
 
+std::int64_t KeyOfText(std::string_view id) { return cluster::WithdrawalKey(id).value_or(0); }
+
 struct Known {
   // For each listed id without its spaces, the spellings that have facts.
   absl::flat_hash_map<std::string, std::vector<std::string>> spellings;
-  absl::flat_hash_set<std::int64_t> withdrawn;
+  std::vector<WithdrawnList> lists;  // Of each table.
   bool has_padded_ids = false;
 
-  [[nodiscard]] bool Has(std::string_view id, std::string_view bare) const {
-    return withdrawn.contains(cluster::WithdrawalKey(id).value_or(0)) ||
-           std::ranges::contains(spellings.at(bare), id);
+  // Whether an earlier withdrawal was meant for all the tables, though it may have been cut short.
+  [[nodiscard]] bool HasLeft(std::string_view id) const {
+    const std::int64_t key = KeyOfText(id);
+    return std::ranges::all_of(lists, [&](const auto& list) { return list.all.contains(key); }) ||
+           std::ranges::any_of(
+               lists, [&](const auto& list) { return list.from_every_table.contains(key); });
+  }
+
+  // Whether it is, or was before its purge, an id as the tables write it. Spaces that may be stray
+  // are never listed without the bare id.
+  [[nodiscard]] bool IsStored(std::string_view id, std::string_view bare) const {
+    return std::ranges::contains(spellings.at(bare), id) ||
+           std::ranges::any_of(lists, [&](const WithdrawnList& list) {
+             return list.all.contains(KeyOfText(id)) && !list.all.contains(KeyOfText(bare));
+           });
+  }
+
+  [[nodiscard]] bool ListsBoth(std::string_view id, std::string_view bare) const {
+    return std::ranges::any_of(lists, [&](const WithdrawnList& list) {
+      return list.all.contains(KeyOfText(id)) && list.all.contains(KeyOfText(bare));
+    });
   }
 
   Status Read(cluster::Files& files, const pb::Table& table) {
@@ -59,11 +80,16 @@ Result<Known> Look(const Session& session, std::span<const TableId> tables,
     const bool is_live = std::ranges::contains(tables, TableId{table.id()});
     if (!is_live && !std::ranges::contains(tables, TableId{table.origin()})) continue;
     SC_TRY(known.Read(files, table));
-    if (!is_live) continue;
-    known.withdrawn.merge(
-        SC_TRY(FetchWithdrawn(files, SoleShard(table, pb::SHARD_KIND_WITHDRAWN))));
+    if (is_live) known.lists.push_back(SC_TRY(FetchList(files, table)));
   }
   return known;
+}
+
+std::unexpected<Error> Twins(std::string_view listed, std::string_view stored) {
+  return Fail(code::kBadData,
+              std::format("the id {} has no facts, but {} has, which differs only in spaces",
+                          Excerpt(listed), Excerpt(stored)),
+              "Write each id as the table has it. Nobody has been withdrawn.");
 }
 
 }  // namespace
@@ -76,17 +102,20 @@ Result<std::vector<std::string>> SettlePadding(const Session& session,
   for (const std::string& id : listed) {
     const std::string bare = Bare(id);
     const std::vector<std::string>& twins = known.spellings.at(bare);
-    if (known.Has(id, bare)) {
+    if (known.IsStored(id, bare) || known.HasLeft(id)) {
       ids.push_back(id);
+      if (bare == id) continue;
+      if (known.HasLeft(bare)) {
+        ids.push_back(bare);
+      } else if (known.ListsBoth(id, bare) && !twins.empty() && !std::ranges::contains(twins, id)) {
+        return Twins(id, twins.front());
+      }
     } else if (known.has_padded_ids && !twins.empty()) {
-      return Fail(code::kBadData,
-                  std::format("the id {} has no facts, but {} has, which differs only in spaces",
-                              Excerpt(id), Excerpt(twins.front())),
-                  "Write each id as the table has it. Nobody has been withdrawn.");
+      return Twins(id, twins.front());
     } else {
       ids.emplace_back(bare);
       // With no facts to go by, a later batch may have either.
-      if (bare != id && !known.Has(bare, bare)) ids.push_back(id);
+      if (bare != id && twins.empty() && !known.HasLeft(bare)) ids.push_back(id);
     }
   }
   return ids;

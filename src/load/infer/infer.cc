@@ -15,6 +15,7 @@
 #include "load/file_list.h"
 #include "load/infer/column_profile.h"
 #include "load/infer/hierarchies.h"
+#include "load/input/input.h"
 #include "load/piece_converter.h"
 #include "load/piece_pool.h"
 #include "schema/dictionary.h"
@@ -396,6 +397,7 @@ Result<Inferred> InferSchema(std::span<const std::filesystem::path> paths,
                              const InferOptions& options) {
   Notes notes;
   const std::vector<std::filesystem::path> files = SC_TRY(ListFiles(paths, nullptr, notes));
+  const std::vector<Stamp> stamps = SC_TRY(StampsOf(files));
   const Sources sources = SC_TRY(OpenSources(files, options.read, nullptr));
   Inferred inferred = SC_TRY(
       Inference(sources, options)
@@ -405,6 +407,7 @@ Result<Inferred> InferSchema(std::span<const std::filesystem::path> paths,
   }
   if (EstimatedRows(sources) <= kMostRehearsedRows)
     SC_TRY(Rehearse(files, options.read, inferred.schema, notes));
+  SC_TRY(CheckStamps(files, stamps));
   std::ranges::move(notes.Sorted(), std::back_inserter(inferred.notes));
   return inferred;
 }

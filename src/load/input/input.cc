@@ -72,6 +72,21 @@ std::size_t ThreadsFor(std::span<const fs::path> files) {
   return std::max(CoreCount(), std::ranges::any_of(files, IsS3) ? kS3Requests : 1);
 }
 
+Result<std::vector<Stamp>> StampsOf(std::span<const fs::path> files) {
+  std::vector<Stamp> stamps(files.size());
+  SC_TRY(ParallelFor(files.size(), ThreadsFor(files), [&](std::size_t i) -> Status {
+    stamps[i] = SC_TRY(StorageOf(files[i]).StampOf(files[i]));
+    return {};
+  }));
+  return stamps;
+}
+
+Status CheckStamps(std::span<const fs::path> files, std::span<const Stamp> stamps) {
+  const std::vector<Stamp> now = SC_TRY(StampsOf(files));
+  const std::size_t same = std::ranges::mismatch(now, stamps).in1 - now.begin();
+  return same == files.size() ? Status() : ChangedWhileRead(files[same]);
+}
+
 std::unexpected<Error> ChangedWhileRead(const fs::path& file) {
   return Fail(code::kBadData, std::format("{} changed while it was read", file.string()),
               "Run the command again once the file is complete.");

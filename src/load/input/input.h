@@ -30,6 +30,7 @@ class Storage {
  public:
   virtual ~Storage() = default;
 
+  // A path that ends in a slash is no file.
   virtual Result<PathKind> KindOf(const std::filesystem::path& path) = 0;
   // In order of name.
   virtual Result<std::vector<std::filesystem::path>> Children(
@@ -48,6 +49,12 @@ inline Result<InputFile> OpenInput(const std::filesystem::path& file) {
 
 // For work on each of these files that may mostly wait for the network.
 std::size_t ThreadsFor(std::span<const std::filesystem::path> files);
+
+Result<std::vector<Stamp>> StampsOf(std::span<const std::filesystem::path> files);
+
+// Fails if a file has been written to since it had that stamp. Call it once they have been read,
+// and before reporting any other failure, since a change may look like damage.
+Status CheckStamps(std::span<const std::filesystem::path> files, std::span<const Stamp> stamps);
 
 std::unexpected<Error> ChangedWhileRead(const std::filesystem::path& file);
 

@@ -4,6 +4,7 @@
 #include <arrow/buffer.h>
 #include <arrow/io/interfaces.h>
 #include <arrow/util/future.h>
+#include <arrow/util/thread_pool.h>
 
 #include <algorithm>
 #include <cstring>
@@ -12,6 +13,7 @@
 #include <mutex>
 
 #include "cluster/runtime/process.h"
+#include "load/input/s3.h"
 
 namespace shellcube::load {
 namespace {
@@ -22,17 +24,30 @@ using Buffer = std::shared_ptr<arrow::Buffer>;
 constexpr std::int64_t kBlockBytes = 2 << 20;
 constexpr std::int64_t kBlocksAhead = 8;
 
+arrow::internal::ThreadPool& Fetchers() {
+  static const auto kPool = arrow::internal::ThreadPool::Make(kS3Requests).ValueOrDie();
+  return *kPool;
+}
+
+arrow::Future<Buffer> Fetch(const RemoteObject& object, std::int64_t start, std::int64_t bytes) {
+  return arrow::DeferNotOk(Fetchers().Submit([&object, start, bytes]() -> arrow::Result<Buffer> {
+    Result<std::string> content = object.fetch(start, bytes);
+    if (!content) return arrow::Status::IOError(content.error().cause);
+    return arrow::Buffer::FromString(*std::move(content));
+  }));
+}
+
 // Thread-safety: any thread.
 class Blocks {
  public:
-  arrow::Future<Buffer> Get(arrow::io::RandomAccessFile& object, std::int64_t size,
-                            std::int64_t number) {
+  arrow::Future<Buffer> Get(const RemoteObject& object, std::int64_t number) {
     const std::scoped_lock lock(mutex_);
     const bool is_in_order = places_.contains({&object, number - 1});
-    arrow::Future<Buffer> wanted = Ask(object, size, number);
+    arrow::Future<Buffer> wanted = Ask(object, number);
     for (std::int64_t next = number + 1;
-         is_in_order && next <= number + kBlocksAhead && next * kBlockBytes < size; ++next) {
-      std::ignore = Ask(object, size, next);
+         is_in_order && next <= number + kBlocksAhead && next * kBlockBytes < object.bytes;
+         ++next) {
+      std::ignore = Ask(object, next);
     }
     for (; bytes_ > most_bytes_; by_use_.pop_front()) {
       bytes_ -= by_use_.front().bytes;
@@ -49,14 +64,14 @@ class Blocks {
     arrow::Future<Buffer> content;
   };
 
-  arrow::Future<Buffer> Ask(arrow::io::RandomAccessFile& object, std::int64_t size,
-                            std::int64_t number) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+  arrow::Future<Buffer> Ask(const RemoteObject& object, std::int64_t number)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const auto [place, is_new] = places_.try_emplace({&object, number});
     if (is_new) {
       const std::int64_t start = number * kBlockBytes;
-      const std::int64_t bytes = std::min(kBlockBytes, size - start);
+      const std::int64_t bytes = std::min(kBlockBytes, object.bytes - start);
       place->second =
-          by_use_.emplace(by_use_.end(), place->first, bytes, object.ReadAsync(start, bytes));
+          by_use_.emplace(by_use_.end(), place->first, bytes, Fetch(object, start, bytes));
       bytes_ += bytes;
     }
     by_use_.splice(by_use_.end(), by_use_, place->second);
@@ -72,8 +87,7 @@ class Blocks {
 
 class RemoteFile : public arrow::io::RandomAccessFile {
  public:
-  explicit RemoteFile(InputFile object)
-      : object_(std::move(object)), size_(object_->GetSize().ValueOrDie()) {}
+  explicit RemoteFile(const RemoteObject& object) : object_(object), size_(object.bytes) {}
 
   using RandomAccessFile::ReadAt;
 
@@ -84,11 +98,9 @@ class RemoteFile : public arrow::io::RandomAccessFile {
     for (std::int64_t done = 0; done < bytes;) {
       const std::int64_t within = (start + done) % kBlockBytes;
       const std::int64_t taken = std::min(bytes - done, kBlockBytes - within);
-      const arrow::Future<Buffer> coming =
-          blocks.Get(*object_, size_, (start + done) / kBlockBytes);
+      const arrow::Future<Buffer> coming = blocks.Get(object_, (start + done) / kBlockBytes);
       ARROW_RETURN_NOT_OK(coming.status());
       const Buffer& block = *coming.result();
-      if (block->size() < within + taken) return arrow::Status::IOError("it has become shorter");
       std::memcpy(static_cast<char*>(out) + done, block->data() + within, taken);
       done += taken;
     }
@@ -124,13 +136,15 @@ class RemoteFile : public arrow::io::RandomAccessFile {
     return std::exchange(position_, position_ + Available(position_, bytes));
   }
 
-  const InputFile object_;
+  const RemoteObject& object_;
   const std::int64_t size_;
   std::int64_t position_ = 0;
 };
 
 }  // namespace
 
-InputFile ReadInBlocks(InputFile object) { return std::make_shared<RemoteFile>(std::move(object)); }
+InputFile ReadInBlocks(const RemoteObject& object) { return std::make_shared<RemoteFile>(object); }
+
+void StopFetching() { std::ignore = Fetchers().Shutdown(/*wait=*/false); }
 
 }  // namespace shellcube::load

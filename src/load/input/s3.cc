@@ -4,164 +4,197 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
-#include <arrow/filesystem/s3fs.h>
-#include <arrow/io/interfaces.h>
-#include <arrow/util/key_value_metadata.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <format>
 #include <map>
 #include <mutex>
+#include <ranges>
 #include <set>
 
+#include "load/input/bucket.h"
 #include "load/input/remote_file.h"
 
 namespace shellcube::load {
 namespace {
 
 namespace fs = std::filesystem;
-using Bucket = std::shared_ptr<arrow::fs::FileSystem>;
 
 constexpr std::string_view kScheme = "s3://";
 
-// BUCKET/KEY, as Arrow takes it.
-std::string KeyOf(const fs::path& path) {
+// BUCKET/KEY, without a folder's last slash.
+std::string NameOf(const fs::path& path) {
   return std::string(absl::StripSuffix(absl::StripPrefix(path.native(), kScheme), "/"));
 }
 
 std::string BucketOf(const fs::path& path) {
-  const std::string key = KeyOf(path);
-  return key.substr(0, key.find('/'));
+  const std::string name = NameOf(path);
+  return name.substr(0, name.find('/'));
+}
+
+// Of the keys in a folder.
+std::string PrefixOf(const fs::path& path) {
+  return (NameOf(path) + "/").substr(BucketOf(path).size() + 1);
+}
+
+std::string KeyOf(const fs::path& path) {
+  return std::string(absl::StripSuffix(PrefixOf(path), "/"));
+}
+
+// The SDK or the server would take such a key for another.
+Status CheckName(const std::string& name) {
+  for (const std::string_view part : absl::StrSplit(name, '/')) {
+    if (!part.empty() && part != "." && part != "..") continue;
+    return Fail(code::kInvalid,
+                std::format("{}{} has a name that no file in a folder could", kScheme, name),
+                "Use a name that has no //, /./ or /../ in it, and no / at its end.");
+  }
+  return {};
 }
 
 template <class T>
-Result<T> FromS3(arrow::Result<T> result, const fs::path& path) {
-  if (result.ok()) return result.MoveValueUnsafe();
-  return Fail(code::kIo,
-              std::format("cannot read {}: {}", path.string(), result.status().message()),
-              "Check that it exists, and the credentials, AWS_REGION and AWS_ENDPOINT_URL.");
-}
-
-// libcurl's own default is a file of the machine that built it.
-std::string TrustedAuthorities() {
-  for (const char* name : {"AWS_CA_BUNDLE", "SSL_CERT_FILE"}) {
-    if (const char* given = std::getenv(name)) return given;  // NOLINT(concurrency-mt-unsafe)
-  }
-  for (const char* path : {"/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt",
-                           "/etc/ssl/ca-bundle.pem"}) {
-    if (std::error_code ignored; fs::exists(path, ignored)) return path;
-  }
-  return "";
-}
-
-arrow::Result<Bucket> Connect(const std::string& bucket) {
-  ARROW_RETURN_NOT_OK(arrow::fs::EnsureS3Initialized());
-  ARROW_RETURN_NOT_OK(arrow::io::SetIOThreadPoolCapacity(kS3Requests));
-  ARROW_ASSIGN_OR_RAISE(auto options, arrow::fs::S3Options::FromUri(std::string(kScheme) + bucket));
-  options.tls_ca_file_path = TrustedAuthorities();
-  // The defaults would fail a long load at a stall of three seconds.
-  options.connect_timeout = 5;
-  options.request_timeout = 30;
-  options.retry_strategy = arrow::fs::S3RetryStrategy::GetAwsDefaultRetryStrategy(8);
-  return arrow::fs::S3FileSystem::Make(options);
-}
-
-PathKind KindIn(const arrow::fs::FileInfo& info) {
-  if (info.IsFile()) return PathKind::kFile;
-  return info.IsDirectory() ? PathKind::kFolder : PathKind::kMissing;
+Result<T> About(const fs::path& path, Result<T> result) {
+  if (!result)
+    result.error().cause = std::format("cannot read {}: {}", path.string(), result.error().cause);
+  return result;
 }
 
 class S3 : public Storage {
  public:
   Result<PathKind> KindOf(const fs::path& path) override {
-    const fs::path key = KeyOf(path);
-    if (const std::scoped_lock lock(mutex_); folders_.contains(key.parent_path())) {
-      if (folders_.contains(key)) return PathKind::kFolder;
-      return folders_[key.parent_path()].contains(key.filename()) ? PathKind::kFile
-                                                                  : PathKind::kMissing;
+    const fs::path name = NameOf(path);
+    {
+      const std::scoped_lock lock(mutex_);
+      if (const auto known = kinds_.find(path.native()); known != kinds_.end())
+        return known->second;
+      if (folders_.contains(name.parent_path())) {
+        if (folders_.contains(name)) return PathKind::kFolder;
+        return folders_[name.parent_path()].contains(path.filename()) ? PathKind::kFile
+                                                                      : PathKind::kMissing;
+      }
     }
-    return KindIn(SC_TRY(FromS3(SC_TRY(Reach(path))->GetFileInfo(key.string()), path)));
+    const PathKind kind = SC_TRY(AskKind(path));
+    const std::scoped_lock lock(mutex_);
+    return kinds_.try_emplace(path.native(), kind).first->second;
   }
 
   Result<std::vector<fs::path>> Children(const fs::path& folder) override {
-    const Bucket bucket = SC_TRY(Reach(folder));
+    const Bucket* bucket = SC_TRY(Reach(folder));
     const std::scoped_lock lock(mutex_);
-    if (!folders_.contains(KeyOf(folder))) folders_.merge(SC_TRY(ListAllUnder(*bucket, folder)));
+    if (!folders_.contains(NameOf(folder))) folders_.merge(SC_TRY(ListAllUnder(*bucket, folder)));
     std::vector<fs::path> children;
-    for (const std::string& name : folders_[KeyOf(folder)]) children.push_back(folder / name);
+    for (const std::string& name : folders_[NameOf(folder)]) children.push_back(folder / name);
     return children;
   }
 
-  fs::path RealPath(const fs::path& file) override { return std::string(kScheme) + KeyOf(file); }
+  fs::path RealPath(const fs::path& file) override { return std::string(kScheme) + NameOf(file); }
 
   Result<Stamp> StampOf(const fs::path& file) override {
-    const InputFile object = SC_TRY(FromS3(SC_TRY(Reach(file))->OpenInputFile(KeyOf(file)), file));
-    const auto headers = SC_TRY(FromS3(object->ReadMetadata(), file));
-    Stamp stamp{.bytes = static_cast<std::uint64_t>(SC_TRY(FromS3(object->GetSize(), file)))};
-    for (const char* name : {"ETag", "VersionId", "Last-Modified"})
-      stamp.version += headers->Get(name).ValueOr("") + "\n";
+    const Bucket* bucket = SC_TRY(Reach(file));
+    const std::optional<Bucket::Version> version = SC_TRY(About(file, bucket->Head(KeyOf(file))));
+    if (!version)
+      return Fail(code::kIo, std::format("cannot read {}: it does not exist", file.string()));
+    RemoteObject remote{.bytes = version->bytes,
+                        .fetch = std::bind_front(&Bucket::Get, bucket, KeyOf(file), *version)};
     const std::scoped_lock lock(mutex_);
-    if (objects_.try_emplace(KeyOf(file), object, stamp).first->second.stamp != stamp)
+    if (objects_.try_emplace(NameOf(file), std::move(remote), *version).first->second.version !=
+        *version) {
       return ChangedWhileRead(file);
-    return stamp;
+    }
+    return Stamp{.bytes = static_cast<std::uint64_t>(version->bytes), .version = version->tag};
   }
 
   Result<InputFile> Open(const fs::path& file) override {
-    if (const std::scoped_lock lock(mutex_); objects_.contains(KeyOf(file)))
-      return ReadInBlocks(objects_[KeyOf(file)].file);
+    if (const std::scoped_lock lock(mutex_); objects_.contains(NameOf(file)))
+      return ReadInBlocks(objects_[NameOf(file)].remote);
     SC_TRY(StampOf(file));
     return Open(file);
   }
 
+  void Close() {
+    const std::scoped_lock lock(mutex_);
+    for (const Bucket& bucket : buckets_ | std::views::values) bucket.Cancel();
+    if (!objects_.empty()) StopFetching();
+    buckets_.clear();
+    Bucket::StopSdk();
+  }
+
  private:
-  // The names in each, by its key.
+  // The names in each, by its own whole name.
   using Folders = std::map<std::string, std::set<std::string>>;
   struct Object {
-    InputFile file;
-    Stamp stamp;
+    RemoteObject remote;
+    Bucket::Version version;
   };
 
+  // One key may be both an object and a prefix, and credentials may be good for only one of them.
+  Result<PathKind> AskKind(const fs::path& path) {
+    SC_TRY(CheckName(NameOf(path)));
+    const Bucket* bucket = SC_TRY(Reach(path));
+    const auto below = About(path, bucket->List(PrefixOf(path), /*one_will_do=*/true));
+    if (!below && !below.error().Is(code::kDenied)) return std::unexpected(below.error());
+    const bool is_folder = below && !below->empty();
+    std::optional<Bucket::Version> object;
+    if (path.has_filename() && !KeyOf(path).empty()) {
+      const auto head = About(path, bucket->Head(KeyOf(path)));
+      if (!head && !(is_folder && head.error().Is(code::kDenied)))
+        return std::unexpected(head.error());
+      object = head.value_or(std::nullopt);
+    }
+    if (is_folder && object && object->bytes > 0) return Twofold(path.string());
+    if (is_folder) return PathKind::kFolder;
+    if (object) return PathKind::kFile;
+    return below.transform([](const auto&) { return PathKind::kMissing; });
+  }
+
+  // An empty object is not: some tools mark a folder with one of its name.
+  static std::unexpected<Error> Twofold(const std::string& url) {
+    return Fail(code::kInvalid, std::format("{} is both an object and a folder", url),
+                std::format("Rename the object or, for the folder alone, write {}/", url));
+  }
+
   // A request for each thousand objects, however many partitions they are in.
-  static Result<Folders> ListAllUnder(arrow::fs::FileSystem& bucket, const fs::path& top) {
-    arrow::fs::FileSelector all;
-    all.base_dir = KeyOf(top);
-    all.recursive = true;
-    const arrow::fs::FileInfoVector entries = SC_TRY(FromS3(bucket.GetFileInfo(all), top));
-    Folders folders = {{all.base_dir, {}}};
-    for (const arrow::fs::FileInfo& entry : entries) {
-      std::string folder = all.base_dir;
-      const std::string_view below = absl::StripPrefix(entry.path(), all.base_dir);
+  static Result<Folders> ListAllUnder(const Bucket& bucket, const fs::path& top) {
+    const std::string prefix = PrefixOf(top);
+    const std::vector<Bucket::Entry> entries = SC_TRY(About(top, bucket.List(prefix)));
+    Folders folders = {{NameOf(top), {}}};
+    for (const Bucket::Entry& entry : entries) {
+      std::string folder = NameOf(top);
+      const std::string_view below = std::string_view(entry.key).substr(prefix.size());
       for (const std::string_view name : absl::StrSplit(below, '/', absl::SkipEmpty())) {
         folders[folder].emplace(name);
         folder += std::format("/{}", name);
       }
-      if (entry.IsDirectory()) folders.try_emplace(folder);
+      if (entry.key.ends_with('/')) folders.try_emplace(folder);
     }
-    for (const arrow::fs::FileInfo& entry : entries) {
-      // Some tools mark a folder with an empty object of its name.
-      if (entry.size() > 0 && (entry.path().contains("//") || folders.contains(entry.path()))) {
-        return Fail(
-            code::kInvalid,
-            std::format("{}{} has a name that no file in a folder could", kScheme, entry.path()),
-            "Rename it, so that it has no // and is not also a folder.");
-      }
+    for (const Bucket::Entry& entry : entries) {
+      if (entry.bytes == 0) continue;
+      const std::string name = std::format("{}/{}", BucketOf(top), entry.key);
+      SC_TRY(CheckName(name));
+      if (folders.contains(name)) return Twofold(std::string(kScheme) + name);
     }
     return folders;
   }
 
-  Result<Bucket> Reach(const fs::path& path) {
+  Result<const Bucket*> Reach(const fs::path& path) {
+    const std::string name = BucketOf(path);
     const std::scoped_lock lock(mutex_);
-    Bucket& bucket = buckets_[BucketOf(path)];
-    if (!bucket) bucket = SC_TRY(FromS3(Connect(BucketOf(path)), path));
-    return bucket;
+    if (!buckets_.contains(name))
+      buckets_.emplace(name, SC_TRY(About(path, Bucket::Connect(name))));
+    return &buckets_.at(name);
   }
 
   std::mutex mutex_;
   std::map<std::string, Bucket> buckets_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, PathKind> kinds_ ABSL_GUARDED_BY(mutex_);  // Of paths in no listed folder.
   Folders folders_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, Object> objects_ ABSL_GUARDED_BY(mutex_);
 };
+
+S3& TheS3() {
+  static S3& storage = *new S3();  // The SDK has gone by the time that statics are destroyed.
+  return storage;
+}
 
 }  // namespace
 
@@ -173,13 +206,8 @@ bool IsS3(const fs::path& path) {
   });
 }
 
-Storage& S3Storage() {
-  static S3& storage = *new S3();  // The SDK has gone by the time that statics are destroyed.
-  return storage;
-}
+Storage& S3Storage() { return TheS3(); }
 
-void CloseS3() {
-  if (arrow::fs::IsS3Initialized()) std::ignore = arrow::fs::FinalizeS3();
-}
+void CloseS3() { TheS3().Close(); }
 
 }  // namespace shellcube::load

@@ -95,20 +95,11 @@ SourceColumn DescribeNested(const std::string& header, const ColumnNames& names,
                             const ReadOptions& options, const pb::TableSchema* schema) {
   const std::string name = names.Resolve(header);
   if (schema == nullptr || names.Has(name) ||
-      (!options.skip_unknown &&
+      (!options.skip_unknown && !options.wants_only_keys &&
        !std::ranges::contains(schema->skipped(), LooseName(name), LooseName))) {
     throw parquet::ParquetException("column '", header, "' is nested, and must be flat");
   }
   return {.name = name, .header = header, .type = {.kind = CellType::kOther}};
-}
-
-// The user's word comes first, and then the schema's. `column` may be null.
-Spelling SpellingOf(const pb::ColumnSchema* column, const ReadOptions& options) {
-  if (column == nullptr || column->format().empty()) return options.SpellingOfPrograms();
-  const bool is_given = schema::IsDated(column->type())
-                            ? options.spelling.date_order != DateOrder::kUnknown
-                            : options.spelling.decimal_mark != DecimalMark::kUnknown;
-  return is_given ? options.SpellingOfPrograms() : DeclaredSpelling(*column);
 }
 
 Cells CellsOf(const RangeIndex& index, const Stretch& stretch) {
@@ -245,7 +236,7 @@ class ParquetSource : public Source {
       }
       columns.push_back(Describe(descriptor));
       columns.back().name = names.Resolve(descriptor.name());
-      columns.back().type.spelling = SpellingOf(names.Find(columns.back().name), options);
+      columns.back().type.spelling = options.SpellingOf(names.Find(columns.back().name));
       if (MayHoldIds(columns.back().name, schema)) reading_.id_columns.push_back(i);
       if (columns.back().type.kind == CellType::kText &&
           (i == 0 || NamesAPerson(columns.back().name) ||

@@ -70,7 +70,7 @@ TEST(Fuzz, CsvForASchema) {
 TEST(Fuzz, ListsOfIds) {
   FuzzFile(Csv(), [](const Path& path) {
     Notes notes;
-    return ReadIds(path, Table(), {}, notes).has_value();
+    return ReadIds({&path, 1}, Table(), {}, notes).has_value();
   });
 }
 

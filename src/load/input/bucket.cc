@@ -1,0 +1,161 @@
+#include "load/input/bucket.h"
+
+#include <arrow/filesystem/s3fs.h>
+#include <aws/core/client/DefaultRetryStrategy.h>
+#include <aws/s3/S3Client.h>
+#include <aws/s3/model/GetObjectRequest.h>
+#include <aws/s3/model/HeadObjectRequest.h>
+#include <aws/s3/model/ListObjectsV2Request.h>
+
+#include <algorithm>
+#include <chrono>
+#include <cstdlib>
+#include <filesystem>
+#include <format>
+#include <set>
+#include <thread>
+
+#include "load/input/s3.h"
+
+namespace shellcube::load {
+namespace {
+
+namespace model = Aws::S3::Model;
+using Aws::Http::HttpResponseCode;
+
+constexpr int kRetries = 8;
+constexpr std::string_view kCheckSettings =
+    "Check that it exists, and the credentials, AWS_REGION and AWS_ENDPOINT_URL.";
+constexpr std::string_view kCheckServer =
+    "Run the command again. If this lasts, check the server and any proxy before it.";
+
+std::unexpected<Error> Failure(const Aws::S3::S3Error& error) {
+  const HttpResponseCode status = error.GetResponseCode();
+  return Fail(status == HttpResponseCode::FORBIDDEN ? code::kDenied : code::kIo,
+              status == HttpResponseCode::REQUEST_NOT_MADE
+                  ? error.GetMessage()
+                  : std::format("status {}: {}", static_cast<int>(status), error.GetMessage()),
+              std::string(kCheckSettings));
+}
+
+// libcurl's own default is a file of the machine that built it.
+std::string TrustedAuthorities() {
+  for (const char* name : {"AWS_CA_BUNDLE", "SSL_CERT_FILE"}) {
+    if (const char* given = std::getenv(name)) return given;  // NOLINT(concurrency-mt-unsafe)
+  }
+  for (const char* path : {"/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt",
+                           "/etc/ssl/ca-bundle.pem"}) {
+    if (std::error_code ignored; std::filesystem::exists(path, ignored)) return path;
+  }
+  return "";
+}
+
+// The SDK reads any reply with status 200, even an empty one, as a last page with no keys.
+// `tokens` are those of the earlier pages.
+Result<model::ListObjectsV2Result> FetchPage(const Aws::S3::S3Client& client,
+                                             const model::ListObjectsV2Request& request,
+                                             const std::set<std::string>& tokens) {
+  const auto was_asked_for = [&](const model::Object& object) {
+    return object.GetKey().starts_with(request.GetPrefix());
+  };
+  for (int retry = 0; retry <= kRetries; ++retry) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50) * retry);
+    auto outcome = client.ListObjectsV2(request);
+    if (!outcome.IsSuccess()) return Failure(outcome.GetError());
+    const model::ListObjectsV2Result& page = outcome.GetResult();
+    const std::string& next = page.GetNextContinuationToken();
+    if (!page.GetName().empty() && std::ranges::all_of(page.GetContents(), was_asked_for) &&
+        (!page.GetIsTruncated() || (!next.empty() && !tokens.contains(next)))) {
+      return outcome.GetResultWithOwnership();
+    }
+  }
+  return Fail(code::kIo, "the server's replies make no complete listing",
+              std::string(kCheckServer));
+}
+
+}  // namespace
+
+Result<Bucket> Bucket::Connect(const std::string& name) {
+  const arrow::Status started = arrow::fs::EnsureS3Initialized();
+  const auto options = started.ok() ? arrow::fs::S3Options::FromUri("s3://" + name) : started;
+  if (!options.ok())
+    return Fail(code::kIo, options.status().message(), std::string(kCheckSettings));
+  Aws::S3::S3ClientConfiguration settings(
+      Aws::Client::ClientConfigurationInitValues{.shouldDisableIMDS = true});
+  if (!options->region.empty()) settings.region = options->region;
+  settings.endpointOverride = options->endpoint_override;
+  settings.useVirtualAddressing = options->endpoint_override.empty();
+  settings.caFile = TrustedAuthorities();
+  settings.maxConnections = 2 * kS3Requests;
+  // The defaults would fail a long load at a stall of three seconds.
+  settings.connectTimeoutMs = 5'000;
+  settings.requestTimeoutMs = 30'000;
+  settings.retryStrategy = std::make_shared<Aws::Client::DefaultRetryStrategy>(kRetries);
+  Bucket bucket;
+  bucket.name_ = name;
+  bucket.client_ =
+      std::make_shared<Aws::S3::S3Client>(options->credentials_provider, nullptr, settings);
+  return bucket;
+}
+
+Result<std::optional<Bucket::Version>> Bucket::Head(const std::string& key) const {
+  const auto outcome =
+      client_->HeadObject(model::HeadObjectRequest().WithBucket(name_).WithKey(key));
+  if (!outcome.IsSuccess()) {
+    if (outcome.GetError().GetResponseCode() == HttpResponseCode::NOT_FOUND) return std::nullopt;
+    return Failure(outcome.GetError());
+  }
+  const model::HeadObjectResult& head = outcome.GetResult();
+  return Version{
+      .bytes = head.GetContentLength(),
+      .tag = head.GetETag(),
+      .id_and_time = std::format("{} {}", head.GetVersionId(), head.GetLastModified().Millis())};
+}
+
+Result<std::vector<Bucket::Entry>> Bucket::List(const std::string& prefix, bool one_will_do) const {
+  model::ListObjectsV2Request request;
+  request.WithBucket(name_).WithPrefix(prefix).SetMaxKeys(one_will_do ? 1 : 1000);
+  std::vector<Entry> entries;
+  std::set<std::string> tokens;
+  while (true) {
+    const model::ListObjectsV2Result page = SC_TRY(FetchPage(*client_, request, tokens));
+    for (const model::Object& object : page.GetContents())
+      entries.push_back({.key = object.GetKey(), .bytes = object.GetSize()});
+    const std::string& next = page.GetNextContinuationToken();
+    if (next.empty() || !tokens.insert(next).second || (one_will_do && !entries.empty()))
+      return entries;
+    request.SetContinuationToken(next);
+  }
+}
+
+Result<std::string> Bucket::Get(const std::string& key, const Version& version, std::int64_t start,
+                                std::int64_t bytes) const {
+  const std::string range = std::format("{}-{}", start, start + bytes - 1);
+  const auto outcome = client_->GetObject(
+      model::GetObjectRequest().WithBucket(name_).WithKey(key).WithRange("bytes=" + range));
+  const auto changed = [] { return Fail(code::kBadData, "it changed while it was read"); };
+  if (!outcome.IsSuccess()) {
+    const bool is_shorter =
+        outcome.GetError().GetResponseCode() == HttpResponseCode::REQUESTED_RANGE_NOT_SATISFIABLE;
+    return is_shorter ? changed() : Failure(outcome.GetError());
+  }
+  const model::GetObjectResult& reply = outcome.GetResult();
+  if (!reply.GetETag().empty() && reply.GetETag() != version.tag) return changed();
+  const bool is_that_range =
+      reply.GetContentRange().empty()
+          ? bytes == version.bytes
+          : reply.GetContentRange() == std::format("bytes {}/{}", range, version.bytes);
+  std::string content(bytes + 1, '\0');
+  content.resize(reply.GetBody().read(content.data(), bytes + 1).gcount());
+  if (is_that_range && std::ssize(content) == bytes) return content;
+  return Fail(code::kIo, "the server sent other bytes than were asked for",
+              std::string(kCheckServer));
+}
+
+void Bucket::Cancel() const { client_->DisableRequestProcessing(); }
+
+void Bucket::StopSdk() {
+  if (arrow::fs::IsS3Initialized()) std::ignore = arrow::fs::FinalizeS3();
+}
+
+}  // namespace shellcube::load

@@ -1,0 +1,106 @@
+"""Whatever a store replies, a command acts on all the objects, each of one version, or on none."""
+
+import pytest
+import test_misread_files as misread
+
+from faulty_store import error, faulty_store, listing
+
+table, file = misread.table, misread.file
+
+NO_LISTINGS = {
+    "blank": (200, "", {}),
+    "a proxy's page": (200, "<html><body>Please sign in</body></html>", {}),
+    "no token": listing("", ""),
+    "the same token": listing("", 3),
+}
+
+
+@pytest.fixture
+def store():
+    with faulty_store() as started:
+        yield started
+
+
+def facts(*ids):
+    return "id,city\n" + "".join(f"{id},a\n" for id in ids)
+
+
+def ids_in(t):
+    return [id for (id,) in t.cluster.query(f"SELECT id FROM {t.name} ORDER BY 1")]
+
+
+def load(t, store, key):
+    words = "--table", t.name, "--batch", key, f"s3://lake/{key}"
+    return t.cluster.run("load", *words, env=store.environment, check=False, timeout=60)
+
+
+@pytest.mark.parametrize("reply", NO_LISTINGS)
+def test_only_a_complete_listing_is_loaded(table, store, reply):
+    store.objects = {f"v/{n}.csv": facts(n) for n in range(8)}
+    store.fault = lambda request: "continuation-token" in request.query and NO_LISTINGS[reply]
+    t = table()
+    assert "no complete listing" in load(t, store, "v/").stderr
+    assert ids_in(t) == []
+    once = [NO_LISTINGS[reply]]
+    store.fault = lambda request: "continuation-token" in request.query and once and once.pop()
+    load(t, store, "v/")
+    assert ids_in(t) == list(range(8))
+
+
+def test_an_empty_page_hides_no_folder(table, store):
+    store.objects = {f"{at}/0{n}": None for n in range(7) for at in ("d/_delta_log", "plain")}
+    store.objects |= {"d/_delta_log/9.json": "{}", "d/p/a.csv": facts(1), "plain/a.csv": facts(2)}
+    t = table()
+    assert "Delta Lake" in load(t, store, "d/p").stderr
+    load(t, store, "plain")
+    assert ids_in(t) == [2]
+
+
+def test_only_a_lack_of_rights_excuses_the_search_for_a_log(table, store):
+    def fail_with(reply):
+        store.fault = lambda request: "_delta_log" in request.path and reply
+        return load(t, store, "d/a.csv").stderr
+
+    store.objects, t = {"d/a.csv": facts(1)}, table()
+    assert "error" in fail_with(error(400, "Unwell")) and ids_in(t) == []
+    assert "Could not look" in fail_with(error(403, "AccessDenied")) and ids_in(t) == [1]
+
+
+def test_an_object_never_stands_for_the_folder_of_its_name(table, store):
+    store.objects = {"v": facts(9), "v/a.csv": facts(1), "marked": "", "marked/a.csv": facts(2)}
+    t = table()
+    assert "both an object and a folder" in load(t, store, "v").stderr
+    assert "no file in a folder could" in load(t, store, "v//a.csv").stderr
+    load(t, store, "v/")
+    load(t, store, "marked")
+    assert ids_in(t) == [1, 2]
+
+
+def test_a_busy_store_is_asked_again_for_a_short_object(table, store):
+    store.objects, once, t = {"a.csv": facts(1)}, [error(503, "SlowDown")], table()
+    store.fault = lambda request: "Range" in request.headers and once and once.pop()
+    load(t, store, "a.csv")
+    assert ids_in(t) == [1]
+
+
+@pytest.mark.parametrize("command", ["withdraw", "infer"])
+def test_a_list_that_is_replaced_as_it_is_read_is_refused(table, file, store, command):
+    t = table()
+    t.load(file(facts(100, 1002, 100871)))
+    store.objects = {"left.csv": "id\n1002\n1003\n"}
+    later = {"left.csv": "id\n100234\n100871\n1002\n1003\n"}
+    store.fault = lambda request: "Range" in request.headers and store.objects.update(later)
+    words = ["--table", t.name, "--only", "--file"] if command == "withdraw" else []
+    said = t.cluster.refusal(command, *words, "s3://lake/left.csv", env=store.environment)
+    assert "changed while it was read" in said
+    assert ids_in(t) == [100, 1002, 100871]
+
+
+def test_a_reply_that_is_not_the_object_withdraws_nobody(table, file, store):
+    t = table()
+    t.load(file(facts(10, 1002)))
+    store.objects = {"left.csv": "1002\n"}
+    store.fault = lambda request: "Range" in request.headers and (200, "10\n\n\n\n", {})
+    words = "--table", t.name, "--only", "--file", "s3://lake/left.csv"
+    assert "other bytes" in t.cluster.refusal("withdraw", *words, env=store.environment)
+    assert ids_in(t) == [10, 1002]
