@@ -166,7 +166,11 @@ Result<json> Etcd::Call(std::string_view path, const json& request) {
 }
 
 Result<Outcome> Etcd::Apply(const Transaction& transaction) {
-  const json reply = SC_TRY(Call("kv/txn", EncodeTransaction(transaction, key_prefix_)));
+  const json request = EncodeTransaction(transaction, key_prefix_);
+  // A member that is cut off would judge the guards by its own, old copy.
+  if (request["success"].empty())
+    return Fail(code::kInvalid, "a transaction in the catalog must read or write");
+  const json reply = SC_TRY(Call("kv/txn", request));
   Outcome outcome{.applied = Field(reply, "succeeded") == true,
                   .revision = Number(Field(reply, "header"), "revision"),
                   .term = Number(Field(reply, "header"), "raft_term") ^
