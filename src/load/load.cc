@@ -37,9 +37,10 @@ cluster::Nodes RelaysOf(std::uint32_t part, const cluster::Config& config) {
   return part == 1 || nodes.empty() ? cluster::Nodes() : cluster::RelaysFor(nodes, part - 2);
 }
 
-// Calls `work` unless the batch is already in the table.
+// Calls `work` unless the batch is already in the table, and `arrive` before it looks at the files.
 Result<Loaded> UnlessRepeat(const Session& session, LoadRequest request, LoadProgress& progress,
-                            const std::function<Result<pb::Batch>(Part&, const pb::Table&)>& work) {
+                            const std::function<Result<pb::Batch>(Part&, const pb::Table&)>& work,
+                            const std::function<Status(TableId)>& arrive = {}) {
   SC_TRY(CheckBatchName(request.batch));
   if (request.replace == request.batch) {
     return Fail(code::kInvalid,
@@ -50,6 +51,7 @@ Result<Loaded> UnlessRepeat(const Session& session, LoadRequest request, LoadPro
                                       RelaysOf(request.part, session.config));
   const pb::Table table = SC_TRY(session.FindTable(request.table));
   request.read.keys = SC_TRY(KeyColumns(table.schema(), request.replace_by));
+  if (arrive && FindBatch(table, request.batch) == nullptr) SC_TRY(arrive(TableId{table.id()}));
   std::vector<std::filesystem::path> files =
       SC_TRY(ListFiles(request.paths, &table.schema(), progress.notes));
   std::jthread watch =
@@ -96,9 +98,21 @@ Result<pb::Batch> Rehearse(Part& part) {
 }  // namespace
 
 Result<Loaded> Load(const Session& session, const LoadRequest& request, LoadProgress& progress) {
-  return UnlessRepeat(session, request, progress, [](Part& part, const pb::Table& table) {
-    return part.request.part == 1 ? WriteBatch(part, table) : FollowWriter(part);
-  });
+  if (request.part != 1) {
+    return UnlessRepeat(session, request, progress,
+                        [](Part& part, const pb::Table&) { return FollowWriter(part); });
+  }
+  // Or a small batch would pass a large one while that is being listed and hashed.
+  cluster::ChangeOptions queued;
+  const auto queue = [&](TableId table) -> Status {
+    if (!queued.place) queued = SC_TRY(QueueBatch(session, request, table));
+    return {};
+  };
+  const auto write = [&](Part& part, const pb::Table& table) -> Result<pb::Batch> {
+    SC_TRY(queue(part.table));  // A recovery may have undone the batch that it seemed to repeat.
+    return WriteBatch(part, table, std::move(queued));
+  };
+  return UnlessRepeat(session, request, progress, write, queue);
 }
 
 Result<Loaded> DryRun(const Session& session, const LoadRequest& request, LoadProgress& progress) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 
+#include "cluster/commit/place.h"
 #include "load/source.h"
 #include "schema/schema.h"
 
@@ -52,6 +53,14 @@ cluster::ChangeOptions Session::Options(std::string purpose, TableId table,
           .lock_patience = timeout,
           .patience = timeout,
           .on_wait = tell};
+}
+
+cluster::ChangeOptions Session::InTurn(std::string purpose, TableId table, pb::TableLock lock,
+                                       cluster::Order order) const {
+  cluster::ChangeOptions options = Options(std::move(purpose), table, lock);
+  options.place = std::make_shared<cluster::Place>();
+  options.order = order;
+  return options;
 }
 
 bool Session::Patience::Outwait(const Error& error) {

@@ -29,9 +29,12 @@ struct Session {
 
   [[nodiscard]] cluster::ChangeOptions Options(std::string purpose, TableId table,
                                                pb::TableLock lock) const;
+  // The same, with a place in the table's queue. Make them once, for all of a command's tries.
+  [[nodiscard]] cluster::ChangeOptions InTurn(std::string purpose, TableId table,
+                                              pb::TableLock lock, cluster::Order order) const;
 
   // Repeats `attempt` while it fails for a passing reason, for up to `timeout` after the first
-  // time.
+  // time. Requires: nothing in it can fail after a commit that mustn't be made twice.
   template <class T>
   Result<T> Persist(const std::function<Result<T>()>& attempt) const {
     Patience patience(*this);

@@ -28,8 +28,11 @@ class CatalogServer::Client final : public cluster::Catalog {
     }
     if (std::ranges::contains(transaction.read_prefixes, cluster::kPinsPrefix))
       Reach(Moment::kPinsRead);
-    return Call<Outcome>(
-        [transaction](CatalogServer& server) { return server.Apply(transaction); });
+    Result<Outcome> outcome =
+        Call<Outcome>([transaction](CatalogServer& server) { return server.Apply(transaction); });
+    if (outcome && outcome->applied && std::ranges::any_of(transaction.puts, AsksForLock))
+      server_.on_queued();
+    return outcome;
   }
 
   Result<LeaseId> Grant(std::chrono::seconds lifetime) override {
@@ -86,6 +89,12 @@ class CatalogServer::Client final : public cluster::Catalog {
     return reply->arrival <= Now() ? std::move(reply->answer) : Unreachable();
   }
 
+  static bool AsksForLock(const Transaction::Put& put) {
+    pb::StagingRecord record;
+    return put.key.starts_with(cluster::kChangesPrefix) && record.ParseFromString(put.value) &&
+           record.lock() != pb::TABLE_LOCK_NONE;
+  }
+
   static std::unexpected<Error> Unreachable() { return Fail(code::kUnavailable, "no catalog"); }
 
   CatalogServer& server_;
@@ -108,6 +117,12 @@ void CatalogServer::BeginOutage() {
 
 void CatalogServer::EndOutage() {
   if (--outages_ == 0) Restart(data_);
+}
+
+void CatalogServer::EndLeasesUnder(std::string_view prefix) {
+  for (const auto& [key, entry] : auto(data_.entries)) {
+    if (key.starts_with(prefix) && entry.lease != LeaseId::kNone) Revoke(entry.lease);
+  }
 }
 
 Result<Outcome> CatalogServer::Apply(const Transaction& transaction) {

@@ -34,10 +34,13 @@ class CatalogServer {
   void Restart(Data data);
   void BeginOutage();
   void EndOutage();
+  void EndLeasesUnder(std::string_view prefix);
 
   const Host host{.name = "catalog"};
   // Told of each root that is about to be sent, on the sender's thread.
   std::function<void(const std::string& root)> on_root;
+  // Told in the same way, once a process has heard that it is in the queue for a table's lock.
+  std::function<void()> on_queued;
 
  private:
   class Client;

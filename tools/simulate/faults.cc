@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/commit/records.h"
 #include "simulate/machine/moments.h"
 #include "simulate/report.h"
 
@@ -31,7 +32,8 @@ Faults::Faults(World& world, Referee& referee) : world_(world), referee_(referee
          {&Faults::Kill, &Faults::Pause, &Faults::Isolate, &Faults::Partition, &Faults::SlowLinks,
           &Faults::SlowDisk, &Faults::FillDisks, &Faults::BreakDisk, &Faults::FlipBits,
           &Faults::KillNodes, &Faults::PauseNodes, &Faults::KillAll, &Faults::SpoilDisk,
-          &Faults::StopCatalog, &Faults::RewindCatalog, &Faults::Revive, &Faults::EmptyCatalog}) {
+          &Faults::StopCatalog, &Faults::RewindCatalog, &Faults::Revive, &Faults::EmptyCatalog,
+          &Faults::EndChanges, &Faults::LoseAnswers}) {
       if (OneIn(3)) kinds_.push_back(kind);
     }
   }
@@ -267,6 +269,21 @@ Faults::Mend Faults::EmptyCatalog(Machine& /*victim*/) {
   if (OneIn(2)) return empty;
   empty();
   return [] {};
+}
+
+// A moment later, so that a commit may apply first.
+Faults::Mend Faults::EndChanges(Machine& /*victim*/) {
+  Thread* ender = Spawn([this] {
+    Sleep(Between(1ms, 2s));
+    spdlog::warn("FAULT: the catalog ends the lease of every change");
+    world_.catalog.EndLeasesUnder(cluster::kChangesPrefix);
+  });
+  return [ender] { Join(ender); };
+}
+
+// Its requests still arrive.
+Faults::Mend Faults::LoseAnswers(Machine& victim) {
+  return Disturb({.from = {&world_.catalog.host}, .to = {&victim.host}}, false);
 }
 
 }  // namespace shellcube::simulate

@@ -58,6 +58,8 @@ class Faults {
   Mend RewindCatalog(Machine& victim);
   Mend Revive(Machine& victim);
   Mend EmptyCatalog(Machine& victim);
+  Mend EndChanges(Machine& victim);
+  Mend LoseAnswers(Machine& victim);
 
   World& world_;
   Referee& referee_;

@@ -11,6 +11,7 @@
 namespace shellcube::simulate {
 
 inline constexpr const char* kTable = "visits";
+inline constexpr const char* kOtherTable = "other";  // It has no facts.
 inline constexpr int kCodes = 3;
 
 struct Fact {
@@ -26,9 +27,10 @@ struct Model {
   std::set<int> nights;  // All that were ever loaded.
   std::set<int> withdrawn;
   std::map<std::string, std::vector<Fact>> releases;
+  std::set<std::string> objects;  // Those that come and go under one name: see ObjectsIn.
 };
 
-// What a command's epoch does.
+// What a command's commit does.
 using Edit = std::function<void(Model&)>;
 
 }  // namespace shellcube::simulate

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "cluster/placement/membership.h"
+#include "cluster/rights/users.h"
 #include "cluster/transfer/optimize.h"
 #include "cluster/transfer/shape_logs.h"
 #include "load/commit/tables.h"
@@ -29,26 +30,58 @@ time = ["night integer"]
 place = ["site text"]
 diagnosis = ["code integer"]
 )";
+constexpr std::string_view kOtherSchema = R"(
+table = "{}"
+measures = ["cost bigint", {}]
+[dimensions]
+place = ["site text"]
+)";
 
 std::string BatchOf(int night) { return std::format("night-{}", night); }
 
-// `harmless` is the refusal that a repeat, or another operator's command, may rightly bring.
 template <class T>
-Result<Epoch> NoEpoch(const Result<T>& outcome, std::string_view harmless = {}) {
-  if (outcome || outcome.error().Is(harmless)) return Epoch();
+Result<Epoch> NoEpoch(const Result<T>& outcome) {
+  if (outcome) return Epoch();
   return std::unexpected(outcome.error());
+}
+
+pb::TableSchema Parse(const std::string& toml) {
+  return schema::ParseSchema(toml, "the schema").value();
+}
+
+pb::TableSchema OtherSchema(bool has_dose) {
+  return Parse(std::format(kOtherSchema, kOtherTable, has_dose ? R"("dose bigint")" : ""));
+}
+
+// Adds the object, or else removes it.
+Intent Toggling(const std::string& object, bool adds) {
+  return {.name = (adds ? "add " : "remove ") + object,
+          .edit =
+              [=](Model& model) {
+                model.objects.erase(object);
+                if (adds) model.objects.insert(object);
+                if (!model.objects.contains(kOtherTable)) model.objects.erase("dose");
+              },
+          .is_done = [=](const Model& model) { return model.objects.contains(object) == adds; }};
 }
 
 }  // namespace
 
+std::string Operators::Schema() const {
+  return std::format(kSchema, kTable, has_text_ids_ ? "text" : "bigint");
+}
+
+bool Operators::Lacks(const std::string& object) const {
+  return !referee_.latest().model.objects.contains(object);
+}
+
 void Operators::CreateTable() {
-  const std::string toml = std::format(kSchema, kTable, has_text_ids_ ? "text" : "bigint");
   const auto create = [&](const Session& session) -> Result<Epoch> {
-    SC_TRY(load::CreateTable(session, SC_TRY(schema::ParseSchema(toml, "the schema"))));
+    SC_TRY(load::CreateTable(session, Parse(Schema())));
     table_ = SC_TRY(session.FindTable(kTable));
     return Epoch();
   };
-  Give(world_.operators.front(), {.name = "create", .run = create});
+  Give(world_.operators.front(), {.intent = {.name = "create"}, .run = create});
   if (!OneIn(4)) Give(world_.operators.front(), Load());
 }
 
@@ -59,27 +92,30 @@ void Operators::Work(Machine& machine, const bool& is_over) {
 }
 
 void Operators::Give(Machine& machine, const Command& command) {
+  const std::string& name = command.intent.name;
   const auto run = [&](const Session& session) -> Status {
-    spdlog::info("COMMAND: {}", command.name);
-    referee_.Intend(command.edit);
-    referee_.NoteSeen(std::to_underlying(SC_TRY(command.run(session))));
-    spdlog::info("DONE: {}", command.name);
-    Require(command.is_done(referee_.latest().model), "'{}' succeeded, and is not published",
-            command.name);
-    return {};
+    spdlog::info("COMMAND: {}", name);
+    referee_.Begin(command.intent);
+    const Status outcome = command.run(session).transform(
+        [&](Epoch epoch) { referee_.NoteSeen(std::to_underlying(epoch)); });
+    if (outcome) spdlog::info("DONE: {}", name);
+    referee_.End(outcome);
+    return outcome;
   };
   for (Status outcome; !(outcome = world_.RunCommand(machine, run)); Sleep(Between(100ms, 5s))) {
-    spdlog::info("'{}' failed: {}", command.name, outcome.error().cause);
-    Require(load::IsPassing(outcome.error()) || outcome.error().Is(code::kDiskFull),
-            "'{}' failed for good, with {}: {}", command.name, outcome.error().sqlstate,
-            outcome.error().cause);
+    const Error& error = outcome.error();
+    spdlog::info("'{}' failed: {}", name, error.cause);
+    if (std::ranges::contains(command.harmless, error.sqlstate)) break;
+    Require(load::IsPassing(error) || error.Is(code::kDiskFull) ||
+                error.Is(code::kOutcomeUnknown) || error.Is(code::kOvertaken),
+            "'{}' failed for good, with {}: {}", name, error.sqlstate, error.cause);
   }
   ++report->commands;
   command.afterwards();
 }
 
 Operators::Command Operators::AnyCommand() {
-  switch (Below(11)) {
+  switch (Below(15)) {
     case 0:
     case 1:
       return Withdraw();
@@ -93,6 +129,12 @@ Operators::Command Operators::AnyCommand() {
       return ChangeNodes();
     case 6:
       return Optimize();
+    case 7:
+      return ChangeNulls();
+    case 8:
+      return Lacks(kOtherTable) || OneIn(3) ? ChangeOtherTable() : ChangeColumn();
+    case 9:
+      return ChangeUser();
     default:
       return Load();
   }
@@ -136,35 +178,36 @@ Operators::Command Operators::Load() {
       if (!model.withdrawn.contains(fact.person)) model.facts.push_back(fact);
     }
   };
-  return {.name = std::format("load {} over {}", request.batch,
-                              is_by_key       ? "its keys"
-                              : replaced != 0 ? request.replace
-                                              : "nothing"),
+  const std::string over = is_by_key ? "its keys" : replaced != 0 ? request.replace : "nothing";
+  return {.intent = {.name = std::format("load {} over {}", request.batch, over),
+                     .commits = Intent::Commits::kOneEpoch,
+                     .order = is_by_key ? cluster::Order::kOverrides : cluster::Order::kAdds,
+                     .edit = edit,
+                     .is_done = [=](const Model& model) { return model.nights.contains(night); }},
           .run = [request](const Session& session) -> Result<Epoch> {
             load::LoadProgress progress;
             return Epoch{SC_TRY(load::Load(session, request, progress)).batch.epoch()};
           },
-          .edit = edit,
-          .is_done = [=](const Model& model) { return model.nights.contains(night); },
           .afterwards = [=, this] { nights_.push_back(night); }};
 }
 
 Operators::Command Operators::Withdraw() {
   const int person = 1 + Below(people_);
-  const auto is_theirs = [=](const Fact& fact) { return fact.person == person; };
-  return {.name = std::format("withdraw {}", person),
-          .run = [=, this](const Session& session) -> Result<Epoch> {
-            const std::int64_t key =
-                SC_TRY(load::KeyOf(table_.schema().entity(), std::to_string(person)));
-            return SC_TRY(load::Withdraw(session, TableId{table_.id()}, {&key, 1})).epoch;
-          },
-          .edit =
-              [=](Model& model) {
-                model.withdrawn.insert(person);
-                std::erase_if(model.facts, is_theirs);
-                for (auto& [name, facts] : model.releases) std::erase_if(facts, is_theirs);
-              },
-          .is_done = [=](const Model& model) { return model.withdrawn.contains(person); }};
+  const auto edit = [=](Model& model) {
+    const auto is_theirs = [=](const Fact& fact) { return fact.person == person; };
+    model.withdrawn.insert(person);
+    std::erase_if(model.facts, is_theirs);
+    for (auto& [name, facts] : model.releases) std::erase_if(facts, is_theirs);
+  };
+  return {
+      .intent = {.name = std::format("withdraw {}", person),
+                 .edit = edit,
+                 .is_done = [=](const Model& model) { return model.withdrawn.contains(person); }},
+      .run = [=, this](const Session& session) -> Result<Epoch> {
+        const std::int64_t key =
+            SC_TRY(load::KeyOf(table_.schema().entity(), std::to_string(person)));
+        return SC_TRY(load::Withdraw(session, TableId{table_.id()}, {&key, 1})).epoch;
+      }};
 }
 
 Operators::Command Operators::RetractBatch() {
@@ -183,34 +226,81 @@ Operators::Command Operators::Retract(const load::Retractee& what,
   const auto is_left = [matches, earlier = referee_.latest().model.nights](const Fact& fact) {
     return matches(fact) && earlier.contains(fact.night);
   };
+  const auto is_done = [=](const Model& model) {
+    return std::ranges::none_of(model.facts, is_left);
+  };
   return {
-      .name = std::format("retract {}{}", what.batch, what.condition),
+      .intent = {.name = std::format("retract {}{}", what.batch, what.condition),
+                 .order = what.batch.empty() ? cluster::Order::kOverrides : cluster::Order::kAny,
+                 .edit = [=](Model& model) { std::erase_if(model.facts, matches); },
+                 .is_done = is_done},
       .run = [=, this](const Session& session) -> Result<Epoch> {
         return SC_TRY(load::Retract(session, TableId{table_.id()}, what)).epoch;
-      },
-      .edit = [=](Model& model) { std::erase_if(model.facts, matches); },
-      .is_done = [=](const Model& model) { return std::ranges::none_of(model.facts, is_left); }};
+      }};
 }
 
 Operators::Command Operators::ChangeReleases() {
-  if (!releases_.empty() && OneIn(2)) {
-    const std::string name = AnyOf(releases_);
-    std::erase(releases_, name);
-    return {.name = "drop " + name,
-            .run =
-                [=](const Session& session) {
-                  return NoEpoch(load::DropRelease(session, name), code::kNotFound);
-                },
-            .is_done = [=](const Model& model) { return !model.releases.contains(name); }};
+  const std::string name = std::format("release-{}", Below(3));
+  const auto has_it = [=](const Model& model) { return model.releases.contains(name); };
+  if (has_it(referee_.latest().model)) {
+    return {
+        .intent = {.name = "drop " + name,
+                   .edit = [=](Model& model) { model.releases.erase(name); },
+                   .is_done = std::not_fn(has_it)},
+        .run = [=](const Session& session) { return NoEpoch(load::DropRelease(session, name)); },
+        .harmless = {code::kNotFound}};
   }
-  const std::string name = std::format("release-{}", ++last_name_);
-  return {.name = "create " + name,
-          .run =
-              [=](const Session& session) {
-                return NoEpoch(load::CreateRelease(session, name, {}), code::kDuplicate);
-              },
-          .is_done = [=](const Model& model) { return model.releases.contains(name); },
-          .afterwards = [=, this] { releases_.push_back(name); }};
+  return {
+      .intent = {.name = "create " + name,
+                 .edit = [=](Model& model) { model.releases.emplace(name, model.facts); },
+                 .is_done = has_it},
+      .run =
+          [=](const Session& session) { return NoEpoch(load::CreateRelease(session, name, {})); },
+      .harmless = {code::kDuplicate}};
+}
+
+// No fact has that cost.
+Operators::Command Operators::ChangeNulls() {
+  const bool adds = Lacks("nulls");
+  Intent intent = Toggling("nulls", adds);
+  intent.order = cluster::Order::kOverrides;
+  const pb::TableSchema wanted = Parse(Schema() + (adds ? "[nulls]\ncost = ['-1']" : ""));
+  return {.intent = std::move(intent), .run = [=](const Session& session) {
+            return NoEpoch(load::AlterTable(session, wanted, {}));
+          }};
+}
+
+Operators::Command Operators::ChangeOtherTable() {
+  const bool adds = Lacks(kOtherTable);
+  const auto run = [=](const Session& session) {
+    return adds ? NoEpoch(load::CreateTable(session, OtherSchema(false)))
+                : load::DropTable(session, kOtherTable);
+  };
+  return {.intent = Toggling(kOtherTable, adds),
+          .run = run,
+          .harmless = {adds ? code::kDuplicate : code::kNotFound}};
+}
+
+Operators::Command Operators::ChangeColumn() {
+  const bool adds = Lacks("dose");
+  std::vector<pb::ColumnChange> changes;
+  if (!adds) changes.emplace_back().set_from("dose");
+  const auto run = [=](const Session& session) {
+    return NoEpoch(load::AlterTable(session, OtherSchema(adds), changes));
+  };
+  return {.intent = Toggling("dose", adds), .run = run, .harmless = {code::kNotFound}};
+}
+
+Operators::Command Operators::ChangeUser() {
+  const bool adds = Lacks("ann");
+  const auto edit = [=](pb::Access& access, const pb::State&) {
+    access.clear_users();
+    if (adds) access.add_users()->set_name("ann");
+    return Status();
+  };
+  return {.intent = Toggling("ann", adds), .run = [=](const Session& session) {
+            return NoEpoch(cluster::EditAccess(session.cluster, edit));
+          }};
 }
 
 Operators::Command Operators::Optimize() {
@@ -223,20 +313,23 @@ Operators::Command Operators::Optimize() {
     cluster::OptimizeProgress progress;
     return NoEpoch(cluster::Optimize(session.cluster, options, log.shapes, progress));
   };
-  return {.name = "optimize", .run = run};
+  return {.intent = {.name = "optimize", .commits = Intent::Commits::kLayouts}, .run = run};
 }
 
 Operators::Command Operators::ChangeNodes() {
   const cluster::Member& node = OneIn(2) ? world_.nodes.back().member : AnyOf(world_.nodes).member;
   const pb::Node* known = cluster::FindNode(referee_.latest().snapshot.state, NodeId{node.id});
   if (known == nullptr || known->draining()) {
-    return {.name = "add " + node.name, .run = [&node](const Session& session) {
+    return {.intent = {.name = "add " + node.name}, .run = [&node](const Session& session) {
               return NoEpoch(cluster::AddNodes(session.cluster, {&node, 1}, false));
             }};
   }
-  return {.name = "drain " + node.name, .run = [&node](const Session& session) {
-            return NoEpoch(cluster::DrainNodes(session.cluster, {&node.name, 1}), code::kInvalid);
-          }};
+  return {.intent = {.name = "drain " + node.name},
+          .run =
+              [&node](const Session& session) {
+                return NoEpoch(cluster::DrainNodes(session.cluster, {&node.name, 1}));
+              },
+          .harmless = {code::kInvalid}};
 }
 
 }  // namespace shellcube::simulate

@@ -1,4 +1,4 @@
-// People who load and remove facts, and add and drain nodes, with the product's own commands.
+// People who change facts, tables, releases, users and nodes, with the product's own commands.
 #pragma once
 
 #include <functional>
@@ -21,11 +21,10 @@ class Operators {
 
  private:
   struct Command {
-    std::string name;
+    Intent intent;
     std::function<Result<Epoch>(const load::Session&)> run;  // Gives the epoch that it made, or 0.
-    Edit edit = [](Model&) {};
-    // Must hold of the latest version once it has succeeded.
-    std::function<bool(const Model&)> is_done = [](const Model&) { return true; };
+    // The refusals that a repeat, or another operator's command, may rightly bring.
+    std::vector<std::string_view> harmless;
     std::function<void()> afterwards = [] {};
   };
 
@@ -37,9 +36,15 @@ class Operators {
   Command RetractWhere();
   Command Retract(const load::Retractee& what, const std::function<bool(const Fact&)>& matches);
   Command ChangeReleases();
+  Command ChangeNulls();
+  Command ChangeOtherTable();
+  Command ChangeColumn();
+  Command ChangeUser();
   Command ChangeNodes();
   Command Optimize();
   int TakeNight();
+  [[nodiscard]] bool Lacks(const std::string& object) const;
+  [[nodiscard]] std::string Schema() const;
 
   World& world_;
   Referee& referee_;
@@ -50,7 +55,6 @@ class Operators {
   int last_name_ = 0;
   // Those that are acknowledged, and that no command has been told to remove.
   std::vector<int> nights_;
-  std::vector<std::string> releases_;
 };
 
 }  // namespace shellcube::simulate

@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/file_digest.h"
 #include "cluster/commit/records.h"
 #include "cluster/witness/lineage.h"
 #include "cluster/witness/quorum.h"
+#include "schema/schema.h"
 #include "simulate/report.h"
 #include "store/file_name.h"
 
@@ -18,12 +20,28 @@ std::optional<store::FileName> NameAt(std::string_view path) {
   return store::FileName::Parse(path.substr(path.rfind('/') + 1));
 }
 
-// A new release has the facts as they are.
-void FollowReleases(const pb::State& state, Model& model) {
-  auto earlier = std::exchange(model.releases, {});
-  for (const pb::Release& release : state.releases()) {
-    model.releases.insert(*earlier.try_emplace(release.name(), model.facts).first);
+std::set<std::string> ObjectsIn(const pb::State& state) {
+  std::set<std::string> objects;
+  for (const pb::User& user : state.access().users()) objects.insert(user.name());
+  const pb::Table* table = cluster::FindTable(state, kTable);
+  if (table != nullptr && schema::PrintSchema(table->schema()).contains("[nulls]"))
+    objects.insert("nulls");
+  if (const pb::Table* other = cluster::FindTable(state, kOtherTable)) {
+    objects.insert(kOtherTable);
+    if (schema::FindColumn(other->schema(), "dose")) objects.insert("dose");
   }
+  return objects;
+}
+
+bool HasNamesOf(const pb::State& state, const Model& model) {
+  return ObjectsIn(state) == model.objects &&
+         std::ranges::is_permutation(state.releases(), std::views::keys(model.releases), {},
+                                     &pb::Release::name);
+}
+
+bool OrderMatters(cluster::Order one, cluster::Order other) {
+  using enum cluster::Order;
+  return one != kAny && other != kAny && (one == kOverrides || other == kOverrides);
 }
 
 }  // namespace
@@ -32,10 +50,43 @@ Referee::Referee(World& world) : world_(world), records_(world.nodes.size()) {
   for (Machine& node : world.nodes) {
     node.disk.on_durable = std::bind_front(&Referee::OnDurable, this, node.member.id);
   }
-  world.catalog.on_root = [this](const std::string& root) {
-    epochs_.try_emplace(cluster::DecodeRoot(root).value().epoch_lineage(),
-                        intents_[&Process::Current()]);
+  world.catalog.on_root = [this](const std::string& bytes) {
+    const pb::Root root = cluster::DecodeRoot(bytes).value();
+    authors_.try_emplace({root.version(), cluster::IdOf(root)}, run_of_[&Process::Current()]);
   };
+  world.catalog.on_queued = [this] {
+    if (Run* run = run_of_[&Process::Current()]) run->queued = std::min(run->queued, Now());
+  };
+}
+
+void Referee::Begin(const Intent& intent) {
+  run_of_[&Process::Current()] = &runs_.emplace_back(intent, latest().snapshot.root.version());
+}
+
+void Referee::End(const Status& outcome) {
+  Run& run = *run_of_.at(&Process::Current());
+  run.is_over = outcome || !outcome.error().Is(code::kOutcomeUnknown);
+  if (!run.is_over) return;
+  if (!outcome && !outcome.error().cause.starts_with("the change is committed")) {
+    return Require(!run.has_committed, "'{}' committed, and failed: {}", run.intent.name,
+                   outcome.error().cause);
+  }
+  const auto meanwhile = std::ranges::subrange(versions_.find(run.first_version), versions_.end());
+  Require(run.has_committed || std::ranges::any_of(std::views::values(meanwhile),
+                                                   run.intent.is_done, &Version::model),
+          "'{}' succeeded, and is not published", run.intent.name);
+}
+
+void Referee::Apply(Run& run, Model& model) {
+  const std::string& name = run.intent.name;
+  Require(!std::exchange(run.has_committed, true), "'{}' committed twice", name);
+  Require(!run.is_over, "'{}' committed after it had ended", name);
+  for (const Run& other : runs_) {
+    Require(!other.has_committed || other.began <= run.queued ||
+                !OrderMatters(run.intent.order, other.intent.order),
+            "'{}' committed after the later '{}'", name, other.intent.name);
+  }
+  run.intent.edit(model);
 }
 
 void Referee::NoteSeen(std::uint64_t epoch) {
@@ -155,12 +206,17 @@ void Referee::Publish(const pb::Root& root) {
     for (const pb::File& file : shard.files()) version.files.insert(DigestOf(file));
   }
   for (const Digest& file : version.files) CheckCopies(version, file, "a commit published");
-  if (root.epoch() != parent.snapshot.root.epoch()) {
-    const Edit& edit = epochs_[root.epoch_lineage()];
-    Require(edit != nullptr, "no command asked for epoch {}", root.epoch());
-    edit(version.model);
-  }
-  FollowReleases(version.snapshot.state, version.model);
+  Run* run = authors_[{root.version(), cluster::IdOf(root)}];
+  const auto commits = run != nullptr ? run->intent.commits : Intent::Commits::kLayouts;
+  const bool is_epoch = root.epoch() != parent.snapshot.root.epoch();
+  const bool is_empty = DigestOf(root.state()) == DigestOf(parent.snapshot.root.state());
+  Require(!is_epoch || commits != Intent::Commits::kLayouts, "no command asked for epoch {}",
+          root.epoch());
+  if (is_epoch || (commits == Intent::Commits::kOneVersion && !is_empty))
+    Apply(*run, version.model);
+  Require(HasNamesOf(version.snapshot.state, version.model),
+          "version {} has other tables, columns, users or releases than its commands asked for",
+          root.version());
 }
 
 const Disk::Contents* Referee::Find(std::uint32_t node, const Digest& file) const {

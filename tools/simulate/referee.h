@@ -15,6 +15,22 @@
 
 namespace shellcube::simulate {
 
+// What one run of a command may commit.
+struct Intent {
+  enum class Commits : std::uint8_t {
+    kOneVersion,
+    kOneEpoch,  // And any new layouts.
+    kLayouts,
+  };
+
+  std::string name;
+  Commits commits = Commits::kOneVersion;
+  cluster::Order order = cluster::Order::kAny;  // Among the commands on kTable.
+  Edit edit = [](Model&) {};
+  // If it succeeds with no commit, this must have held at some time while it ran.
+  std::function<bool(const Model&)> is_done = [](const Model&) { return true; };
+};
+
 class Referee {
  public:
   struct Version {
@@ -25,8 +41,9 @@ class Referee {
 
   explicit Referee(World& world);
 
-  // What any epoch does that the caller's process commits.
-  void Intend(Edit edit) { intents_[&Process::Current()] = std::move(edit); }
+  // The caller's process begins a run of a command, and ends it unless it is killed.
+  void Begin(const Intent& intent);
+  void End(const Status& outcome);
 
   // No statement that begins from now on may read an earlier epoch.
   void NoteSeen(std::uint64_t epoch);
@@ -59,6 +76,16 @@ class Referee {
     std::function<bool()> is_owed;
   };
 
+  struct Run {
+    Intent intent;
+    std::uint64_t first_version = 0;  // The latest when it began.
+    Time began = Now();
+    Time queued = kNever;
+    bool has_committed = false;
+    bool is_over = false;  // It has said whether it committed.
+  };
+
+  void Apply(Run& run, Model& model);
   void OnDurable(std::uint32_t node, const std::string& path);
   void OnRecord(std::uint32_t node, pb::Root root);
   void Publish(const pb::Root& root);
@@ -67,8 +94,10 @@ class Referee {
   void CheckCopies(const Version& version, const Digest& file, std::string_view event);
 
   World& world_;
-  std::map<const Process*, Edit> intents_;
-  std::map<std::uint64_t, Edit> epochs_;  // All that were proposed, by lineage.
+  std::list<Run> runs_;
+  std::map<const Process*, Run*> run_of_;
+  // Of each root, by version and id, its first sender's run. A member has none.
+  std::map<std::pair<std::uint64_t, std::uint32_t>, Run*> authors_;
   std::vector<pb::Root> records_;
   // The nodes that synced an endorsement in its own ballot, by version, id and ballot.
   std::map<std::array<std::uint64_t, 3>, std::set<std::uint32_t>> acceptors_;

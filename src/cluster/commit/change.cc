@@ -8,6 +8,7 @@
 #include <thread>
 #include <tuple>
 #include <utility>
+#include <variant>
 #include <vector>
 
 #include "base/file_digest.h"
@@ -15,6 +16,7 @@
 #include "base/random_id.h"
 #include "cluster/commit/commit_rules.h"
 #include "cluster/commit/lease.h"
+#include "cluster/commit/place.h"
 #include "cluster/commit/pulse.h"
 #include "cluster/commit/records.h"
 #include "cluster/placement/holders.h"
@@ -68,9 +70,10 @@ class Change::Impl {
     } else {
       cluster_.starved_changes() = 0;
     }
+    KeepPlace();
   }
 
-  Status Begin() {
+  Status Queue() {
     const int doublings =
         options_.fence ? 0 : std::min(cluster_.starved_changes().load(), kMostDoublings);
     change_.record.set_purpose(options_.purpose);
@@ -79,7 +82,14 @@ class Change::Impl {
     change_.record.set_lifetime_s(static_cast<std::uint32_t>(options_.lifetime.count())
                                   << doublings);
     change_.record.set_has_pulse(doublings > 0);
-    for (bool staged = false; !staged;) staged = SC_TRY(Patiently([&] { return TryStage(); }));
+    change_.revision = 0;
+    while (!is_staged_) is_staged_ = SC_TRY(Patiently([&] { return TryStage(); }));
+    if (place() != nullptr) *place() = {.number = PlaceOf(change_)};
+    return {};
+  }
+
+  Status Begin() {
+    SC_TRY(Queue());
     SC_TRY(AwaitLock());
     return ReadBase();
   }
@@ -96,15 +106,16 @@ class Change::Impl {
   }
 
   Result<SnapshotPtr> Commit(const Mutation& mutation) {
-    SnapshotPtr committed;
-    turn_ = {.yields_until = Clock::now() + kLongestYield};
-    for (; !committed; turn_.has_lost = true) {
-      committed = SC_TRY(Patiently([&] { return TryCommit(mutation); }));
+    for (turn_ = {.yields_until = Clock::now() + kLongestYield};; turn_.has_lost = true) {
+      Prepared prepared = SC_TRY(Patiently([&] { return Prepare(mutation); }));
+      if (const auto* unchanged = std::get_if<SnapshotPtr>(&prepared)) {
+        SC_TRY(Patiently([&] { return Publish((*unchanged)->root); }));
+        return *unchanged;
+      }
+      if (auto* proposal = std::get_if<Proposal>(&prepared)) {
+        if (SnapshotPtr committed = SC_TRY(Settle(std::move(*proposal)))) return committed;
+      }
     }
-    // The controller acknowledges nothing, and announces every version anyway.
-    const bool announce = !options_.fence;
-    SC_TRY(Patiently([&] { return cluster_.Publish(committed->root, announce); }));
-    return committed;
   }
 
   Result<SnapshotPtr> CommitLocked(pb::TableLock lock, const Mutation& mutation) {
@@ -128,6 +139,9 @@ class Change::Impl {
     Snapshot snapshot;
     Transaction transaction;
   };
+  struct LostRace {};
+  // The latest version stands for a mutation that has no effect.
+  using Prepared = std::variant<LostRace, SnapshotPtr, Proposal>;
 
   // Of one call of Commit.
   struct Turn {
@@ -150,6 +164,17 @@ class Change::Impl {
     return std::chrono::seconds(change_.record.lifetime_s());
   }
 
+  [[nodiscard]] Place* place() const {
+    return options_.lock == pb::TABLE_LOCK_NONE ? nullptr : options_.place.get();
+  }
+
+  // Leaves the staging record to the command, until it has another.
+  void KeepPlace() {
+    if (place() == nullptr || !std::exchange(is_staged_, false)) return;
+    place()->lease = std::move(lease_);
+    place()->pulse = std::move(pulse_);
+  }
+
   void Hold(LeaseId id) {
     change_.lease = id;
     lease_ = std::make_unique<Lease>(cluster_.catalog(), id, lifetime());
@@ -157,7 +182,8 @@ class Change::Impl {
 
   // A revision makes an id of its own only in the term in which a published root chose its base.
   Result<bool> TryStage() {
-    const StoredRoot stored = SC_TRY(ReadRoot(cluster_.catalog()));
+    const Outcome read = SC_TRY(cluster_.catalog().Apply({.read_prefixes = {kRootKey}}));
+    const StoredRoot stored = SC_TRY(RootIn(read));
     if (stored.root.version() == 0) return NoFirstVersion();
     if (stored.MayHaveGoneBack()) {
       SC_TRY(RuleOutLostChild(cluster_, stored, kWitnessPatience));
@@ -175,11 +201,21 @@ class Change::Impl {
     }
     change_.record.set_id_base(stored.root.id_base());
     change_.record.set_seen_version(stored.root.version());
+    if (place() != nullptr) {
+      change_.record.set_place(place()->number);
+      // This stands for the record's id, if that should go before this process has seen it.
+      if (place()->number == 0) place()->number = stored.root.id_base() + read.revision + 1;
+    }
     const std::string key = KeyUnder(kChangesPrefix, change_.lease);
     const auto staged = cluster_.catalog().Apply(
         {.guards = {{key, Transaction::Guard::kCreated, 0}},
          .puts = {{key, change_.record.SerializeAsString(), change_.lease}}});
-    if (staged) return staged->term == stored.term;
+    if (staged) {
+      if (staged->term != stored.term || place() == nullptr) return staged->term == stored.term;
+      const Result<OpenChange> own = FindOwn(SC_TRY(ReadChanges()));
+      if (own) change_ = *own;
+      return own.has_value();
+    }
     if (!staged.error().Is(code::kNotFound)) return std::unexpected(staged.error());
     lease_.reset();
     return Fail(code::kUnavailable, "the catalog is too slow to keep a lease");
@@ -203,6 +239,11 @@ class Change::Impl {
       const auto changes = SC_TRY(Patiently([&] { return ReadChanges(); }));
       change_ = SC_TRY(FindOwn(changes));
       EndPulseless(cluster_.catalog(), changes);
+      if (place() != nullptr && MustGiveWay(changes, change_)) {
+        KeepPlace();
+        SC_TRY(Queue());
+        continue;
+      }
       const OpenChange* blocker = Blocker(changes, change_);
       if (blocker == nullptr) return {};
       const std::string reason =
@@ -220,29 +261,30 @@ class Change::Impl {
     return {};
   }
 
-  // Null means that another commit got in first.
-  Result<SnapshotPtr> TryCommit(const Mutation& mutation) {
-    if (!proposal_) {
-      const std::optional<StoredRoot> stored = SC_TRY(ReadPublishedRoot());
-      if (!stored) return nullptr;
-      const SnapshotPtr parent = SC_TRY(cluster_.Open(stored->root));
-      pb::State state = parent->state;
-      const Effect effect = SC_TRY(mutation(state));
-      if (effect == Effect::kNone) return parent;
-      // Or each attempt would leave a state on the disks.
-      SC_TRY(CheckPublishable(cluster_.network(), RootOf(state, {}), kWitnessPatience));
-      Advance(state, effect);
-      if (state.epoch() != parent->state.epoch()) SetLineage(state, RandomId());
-      if (!options_.fence) state.add_commands(static_cast<std::uint32_t>(RandomId()));
-      if (!options_.moves_files) KeepHolders(parent->state, state);
-      if (const Tenure now = TenureIn(stored->term); std::exchange(confirmed_tenure_, now) != now) {
-        confirmed_until_ = {};
-        retagged_.clear();
-      }
-      SC_TRY(SecureNewFiles(parent->state, state));
-      if (!SC_TRY(Propose(*stored, std::move(state)))) return nullptr;
+  // The controller acknowledges nothing, and announces every version anyway.
+  Status Publish(const pb::Root& root) { return cluster_.Publish(root, !options_.fence); }
+
+  Result<Prepared> Prepare(const Mutation& mutation) {
+    const std::optional<StoredRoot> stored = SC_TRY(ReadPublishedRoot());
+    if (!stored) return LostRace();
+    const SnapshotPtr parent = SC_TRY(cluster_.Open(stored->root));
+    pb::State state = parent->state;
+    const Effect effect = SC_TRY(mutation(state));
+    if (effect == Effect::kNone) return parent;
+    SC_TRY(CheckNotOvertaken(parent->state, options_));
+    NoteServed(state, options_);
+    // Or each attempt would leave a state on the disks.
+    SC_TRY(CheckPublishable(cluster_.network(), RootOf(state, {}), kWitnessPatience));
+    Advance(state, effect);
+    if (state.epoch() != parent->state.epoch()) SetLineage(state, RandomId());
+    if (!options_.fence) state.add_commands(static_cast<std::uint32_t>(RandomId()));
+    if (!options_.moves_files) KeepHolders(parent->state, state);
+    if (const Tenure now = TenureIn(stored->term); std::exchange(confirmed_tenure_, now) != now) {
+      confirmed_until_ = {};
+      retagged_.clear();
     }
-    return Settle();
+    SC_TRY(SecureNewFiles(parent->state, state));
+    return Propose(*stored, std::move(state));
   }
 
   // The catalog's root, once it is published: no version commits before its parent is, so a change
@@ -333,8 +375,8 @@ class Change::Impl {
     return {};
   }
 
-  // False means that the catalog has moved on, or back, since `parent` was read.
-  Result<bool> Propose(const StoredRoot& parent, pb::State state) {
+  // The race is lost if the catalog has moved on, or back, since `parent` was read.
+  Result<Prepared> Propose(const StoredRoot& parent, pb::State state) {
     pb::Root root =
         SC_TRY(StoreState(cluster_.network(), id(), state, cluster_.witnesses().Responsive()));
     Descend(parent, RandomId(), root);
@@ -343,9 +385,8 @@ class Change::Impl {
     // A version that is committed and can't be published stops every query.
     SC_TRY(CheckPublishable(cluster_.network(), root, kWitnessPatience));
     const Outcome notice = SC_TRY(cluster_.catalog().Apply(NoticeOf(commit)));
-    if (!notice.applied || TenureIn(notice.term) != confirmed_tenure_) return false;
-    proposal_ = {{std::move(root), std::move(state)}, std::move(commit)};
-    return true;
+    if (!notice.applied || TenureIn(notice.term) != confirmed_tenure_) return LostRace();
+    return Proposal{{std::move(root), std::move(state)}, std::move(commit)};
   }
 
   // Copies new files to the nodes that have the rest of their shards. If that fails, repair does
@@ -394,34 +435,58 @@ class Change::Impl {
     }
   }
 
-  // A proposal is kept until its outcome is known. Once its guards have failed they fail for good,
-  // so no copy of it that is still on its way can commit later.
-  Result<SnapshotPtr> Settle() {
-    bool committed = SC_TRY(cluster_.catalog().Apply(proposal_->transaction)).applied;
-    if (!committed) {
-      const Result<OpenChange> own = FindOwn(SC_TRY(ReadChanges()));
-      if (!own) {
-        proposal_.reset();
-        return Ended();
-      }
-      committed = own->record.committed_version() == proposal_->snapshot.root.version();
+  // Sends the commit, and publishes it. Null means that it never will be. The catalog's answer
+  // can't settle that: it may have refused only a second copy, and it may lose what it took.
+  Result<SnapshotPtr> Settle(Proposal proposal) {
+    const Result<Outcome> sent = cluster_.catalog().Apply(proposal.transaction);
+    SnapshotPtr own;
+    if (sent && sent->applied) {
+      own = cluster_.snapshots().Adopt(std::exchange(proposal.snapshot, {}));
+      if (Publish(own->root)) return own;
     }
-    Proposal settled = *std::exchange(proposal_, std::nullopt);
-    if (!committed) return nullptr;
-    return cluster_.snapshots().Adopt(std::move(settled.snapshot));
+    const auto found = Patiently([&] { return LookFor(own ? *own : proposal.snapshot); });
+    if (!found) return Unknown(found.error());
+    if (!*found) return nullptr;
+    return own ? own : cluster_.snapshots().Adopt(std::move(proposal.snapshot));
+  }
+
+  // Whether the published history has it. That is certain once any version has its number.
+  Result<bool> LookFor(const Snapshot& proposed) {
+    SnapshotPtr latest = SC_TRY(cluster_.Latest());
+    while (latest->root.version() < proposed.root.version()) {
+      SC_TRY(RuleOutLostChild(cluster_, SC_TRY(ReadRoot(cluster_.catalog())), kWitnessPatience));
+      latest = SC_TRY(cluster_.Latest());
+    }
+    if (options_.fence) {  // Only the roots name the controller's commits, and only recent ones.
+      const std::uint64_t age = latest->root.version() - proposed.root.version();
+      if (std::cmp_less(age, latest->root.lineage_size()))
+        return Includes(latest->root, proposed.root);
+      return Fail(code::kLimit, "too many versions have followed");
+    }
+    if (!HasCommandsOf(latest->state, proposed.state)) return false;
+    SC_TRY(Publish(latest->root));
+    return true;
+  }
+
+  [[nodiscard]] std::unexpected<Error> Unknown(const Error& why) const {
+    return Fail(
+        code::kOutcomeUnknown,
+        std::format("the {} may or may not be committed, since {}", options_.purpose, why.cause),
+        std::format("{}{}Check whether it is before you run the command again.", why.remedy,
+                    why.remedy.empty() ? "" : " "));
   }
 
   Cluster& cluster_;
   const ChangeOptions options_;
   std::vector<Transaction::Guard> fences_;  // Further conditions of a commit.
   OpenChange change_;
+  bool is_staged_ = false;
   Tenure first_tenure_;
   std::unique_ptr<Lease> lease_;
   std::unique_ptr<Pulse> pulse_;
   SnapshotPtr base_;
 
   Turn turn_;
-  std::optional<Proposal> proposal_;
   std::vector<pb::Shard> confirmed_;
   Clock::time_point confirmed_until_;
   Tenure confirmed_tenure_;
@@ -436,6 +501,10 @@ Result<std::unique_ptr<Change>> Change::Begin(Cluster& cluster, ChangeOptions op
   auto impl = std::make_unique<Impl>(cluster, std::move(options));
   SC_TRY(impl->Begin());
   return std::unique_ptr<Change>(new Change(std::move(impl)));
+}
+
+Status Change::Queue(Cluster& cluster, ChangeOptions options) {
+  return Impl(cluster, std::move(options)).Queue();
 }
 
 Result<std::unique_ptr<Change>> Change::Join(Cluster& cluster, std::uint64_t id,

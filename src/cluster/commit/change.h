@@ -8,17 +8,38 @@
 #include <optional>
 #include <stop_token>
 #include <string>
+#include <string_view>
 
 #include "base/error.h"
 #include "base/ids.h"
 #include "cluster/cluster.h"
 
+namespace shellcube::code {
+// A commit was sent, and may or may not have happened. Never try its change again.
+inline constexpr std::string_view kOutcomeUnknown = "40003";
+// A later command has committed first, and this one must not follow it unasked.
+inline constexpr std::string_view kOvertaken = "40000";
+}  // namespace shellcube::code
+
 namespace shellcube::cluster {
+
+struct Place;
+
+// Which later commands of its table may commit before a command that has lost its place.
+enum class Order : std::uint8_t {
+  kAny,        // All may, and it may pass all.
+  kAdds,       // Those that only add facts, as it does.
+  kOverrides,  // Only those of kAny. It would undo what the others did.
+};
 
 struct ChangeOptions {
   std::string purpose;  // For `status`, such as "load of batch 2027-01-04".
   TableId table{};
   pb::TableLock lock = pb::TABLE_LOCK_NONE;  // Granted in order of arrival.
+  // Shared by a command's tries, which then get the lock before any command that came later. The
+  // lock stays taken between them, and until the last copy of this is gone.
+  std::shared_ptr<Place> place;
+  Order order = Order::kAny;  // Any other requires a place.
   // How long the change outlives the last process that holds it. Its lease is doubled for each of
   // this process's last changes that reached the catalog but could not renew one: see pulse.h.
   std::chrono::seconds lifetime{10};
@@ -53,6 +74,9 @@ class Change {
   // code::kConflict if the lock isn't free within `lock_patience`.
   static Result<std::unique_ptr<Change>> Begin(Cluster& cluster, ChangeOptions options);
 
+  // Takes `options.place` without waiting for the lock, for a command that has work to do first.
+  static Status Queue(Cluster& cluster, ChangeOptions options);
+
   // Holds a change that another process began, to add files to it or to commit it. It starts out
   // shared. Uses only the options' patience and on_wait. code::kConflict if the change has ended.
   static Result<std::unique_ptr<Change>> Join(Cluster& cluster, std::uint64_t id,
@@ -68,8 +92,9 @@ class Change {
 
   // Checks that each file that `mutation` adds is still on three nodes, and mends any that isn't.
   // Then stores the state, commits it, and publishes it. Success is the acknowledgement.
-  // code::kConflict if the change has ended. After a failure it may or may not have committed, and
-  // Commit must not be called again.
+  // It gives the version that the last run of `mutation` made, whatever has been committed since.
+  // After any failure but code::kOutcomeUnknown it has not committed and never will, so the caller
+  // may try again in a new change. code::kConflict if this one has ended.
   Result<SnapshotPtr> Commit(const Mutation& mutation);
   // The same, under a further lock on its table, which it holds for only that long.
   Result<SnapshotPtr> CommitLocked(pb::TableLock lock, const Mutation& mutation);

@@ -50,6 +50,17 @@ const OpenChange* Blocker(std::span<const OpenChange> changes, const OpenChange&
   return found == changes.end() ? nullptr : &*found;
 }
 
+std::uint64_t PlaceOf(const OpenChange& change) {
+  return change.record.place() != 0 ? change.record.place() : change.id();
+}
+
+bool MustGiveWay(std::span<const OpenChange> changes, const OpenChange& mine) {
+  return std::ranges::any_of(changes, [&](const OpenChange& other) {
+    return other.revision > mine.revision && PlaceOf(other) < PlaceOf(mine) &&
+           Excludes(other.record, mine.record);
+  });
+}
+
 void Advance(pb::State& state, Effect effect) {
   state.set_version(state.version() + 1);
   if (effect == Effect::kNewEpoch || effect == Effect::kErasure) state.set_epoch(state.epoch() + 1);
@@ -149,16 +160,19 @@ bool ApplyHolders(std::span<const pb::Shard> confirmed, std::span<const pb::Shar
 Transaction CommitOf(const pb::Root& root, std::uint64_t parent_revision,
                      const OpenChange& change) {
   const std::string key = KeyUnder(kChangesPrefix, change.lease);
-  pb::StagingRecord record = change.record;
-  record.set_committed_version(root.version());
   Transaction commit = ReplaceRoot(root, parent_revision);
   commit.guards.push_back({key, Transaction::Guard::kCreated, change.revision});
-  commit.puts.push_back({key, record.SerializeAsString(), change.lease});
+  commit.puts.push_back({key, change.record.SerializeAsString(), change.lease});
   return commit;
 }
 
 Transaction NoticeOf(const Transaction& commit) {
   return {.guards = commit.guards, .puts = {{.key = kProposalKey}}};
+}
+
+bool HasCommandsOf(const pb::State& later, const pb::State& state) {
+  const int last = state.commands_size() - 1;
+  return last < 0 || (last < later.commands_size() && later.commands(last) == state.commands(last));
 }
 
 }  // namespace shellcube::cluster

@@ -14,6 +14,12 @@ namespace shellcube::cluster {
 // that has its lock keeps it for as long as its staging record lasts.
 const OpenChange* Blocker(std::span<const OpenChange> changes, const OpenChange& mine);
 
+// The id of its command's first change.
+std::uint64_t PlaceOf(const OpenChange& change);
+
+// Whether a command that came before `mine` has queued again behind it, for a lock that conflicts.
+bool MustGiveWay(std::span<const OpenChange> changes, const OpenChange& mine);
+
 // Gives an edited copy of the parent's state its own version and epoch.
 void Advance(pb::State& state, Effect effect);
 
@@ -46,11 +52,14 @@ bool ApplyHolders(std::span<const pb::Shard> confirmed, std::span<const pb::Shar
                   pb::State& state);
 
 // Commits `root` if its parent, written at `parent_revision`, is the latest and the change lasts.
-// The staging record notes the version, which settles the outcome if the answer is lost.
+// It ends the change's claim to the next turn.
 Transaction CommitOf(const pb::Root& root, std::uint64_t parent_revision, const OpenChange& change);
 
 // Makes clean-up wait for the next version. Send `commit` only once this has applied, in the term
 // in which its files were checked: every clean-up that could delete them then knows of it.
 Transaction NoticeOf(const Transaction& commit);
+
+// Whether the last command that `state` has is in the history of `later`, however long before.
+bool HasCommandsOf(const pb::State& later, const pb::State& state);
 
 }  // namespace shellcube::cluster

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "cluster/commit/change.h"
+#include "cluster/commit/commit_rules.h"
 #include "cluster/rights/spare_access.h"
 #include "cluster/waiting.h"
 #include "schema/schema.h"
@@ -32,16 +33,13 @@ Result<SnapshotPtr> Commit(Cluster& cluster, const AccessAndFilesEdit& edit,
                            std::chrono::milliseconds patience) {
   const auto deadline = std::chrono::steady_clock::now() + patience;
   while (true) {
-    bool has_edited = false;
     auto committed = Change::Begin(cluster, {.purpose = "change of rights", .patience = patience})
                          .and_then([&](const std::unique_ptr<Change>& change) {
                            return change->Commit([&](pb::State& state) {
-                             has_edited = true;
                              return Mutate(cluster, edit, change->id(), state);
                            });
                          });
-    // An edit that may have been committed must not be made again, after somebody else's.
-    if (committed || has_edited || !committed.error().Is(code::kConflict) ||
+    if (committed || !committed.error().Is(code::kConflict) ||
         std::chrono::steady_clock::now() > deadline) {
       return committed;
     }
@@ -53,8 +51,12 @@ Result<SnapshotPtr> Commit(Cluster& cluster, const AccessAndFilesEdit& edit,
 Result<SnapshotPtr> PublishedWithAccess(Cluster& cluster) {
   SnapshotPtr published = SC_TRY(cluster.Published());
   if (published->state.access().settled()) return published;
-  return Commit(
+  Result<SnapshotPtr> settled = Commit(
       cluster, [](pb::Access&, pb::State&, std::uint64_t) { return Status(); }, kSettlingPatience);
+  // It is not the caller's own change, and a second try finds nothing to do.
+  if (!settled && settled.error().Is(code::kOutcomeUnknown))
+    return Fail(code::kUnavailable, "the rights are not settled yet", "See `shellcube status`.");
+  return settled;
 }
 
 void NoteEditOfAccess(pb::State& state) {
@@ -105,13 +107,16 @@ Result<SnapshotPtr> EditAccess(Cluster& cluster, const AccessEdit& edit) {
 
 Result<SnapshotPtr> EditAccessAndFiles(Cluster& cluster, const AccessAndFilesEdit& edit) {
   SnapshotPtr committed = SC_TRY(Commit(cluster, edit, kPatience));
-  if (const Status saved = Persist(kPatience, [&] { return SaveSpare(cluster); }); !saved) {
+  const Result<SnapshotPtr> saved = Persist(
+      kPatience, [&] { return SaveSpare(cluster).and_then([&] { return cluster.Published(); }); });
+  if (!saved) {
     return Fail(saved.error().sqlstate,
                 "the change is committed, but has no spare copy yet, since " + saved.error().cause,
                 saved.error().remedy);
   }
   // A recovery may have come before the copy.
-  SC_TRY(cluster.Publish(committed->root, /*announce=*/false));
+  if (!HasCommandsOf((*saved)->state, committed->state))
+    return Fail(code::kConflict, "a recovery has undone the change", "Run the same command again.");
   return committed;
 }
 

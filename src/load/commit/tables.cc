@@ -90,14 +90,18 @@ Result<bool> TryCreate(const Session& session, const pb::TableSchema& schema) {
   return is_new;
 }
 
-Result<schema::Alteration> TryAlter(const Session& session, TableId id,
-                                    const pb::TableSchema& wanted,
-                                    std::span<const pb::ColumnChange> changes) {
-  if (!changes.empty()) SC_TRY(cluster::PublishedWithAccess(session.cluster));
-  const auto change = SC_TRY(cluster::Change::Begin(
-      session.cluster, session.Options("change of schema", id, pb::TABLE_LOCK_REWRITE)));
+struct Altered {
   schema::Alteration done;
-  SC_TRY(change->Commit([&](pb::State& state) -> Result<Effect> {
+  pb::Table table;
+};
+
+Result<Altered> TryAlter(const Session& session, const cluster::ChangeOptions& options,
+                         const pb::TableSchema& wanted, std::span<const pb::ColumnChange> changes) {
+  if (!changes.empty()) SC_TRY(cluster::PublishedWithAccess(session.cluster));
+  const auto change = SC_TRY(cluster::Change::Begin(session.cluster, options));
+  const TableId id = options.table;
+  schema::Alteration done;
+  const auto committed = SC_TRY(change->Commit([&](pb::State& state) -> Result<Effect> {
     pb::Table& table = *SC_TRY(TableIn(state, id));
     const pb::TableSchema old = table.schema();
     done = SC_TRY(schema::Alter(old, wanted, changes));
@@ -110,12 +114,12 @@ Result<schema::Alteration> TryAlter(const Session& session, TableId id,
     cluster::PurgeLearned(session.cluster.network(), change->id(), state, table);
     return Effect::kErasure;
   }));
-  return done;
+  return Altered{std::move(done), *SC_TRY(TableIn(committed->state, id))};
 }
 
-Result<Epoch> TryDrop(const Session& session, TableId id) {
-  const auto change = SC_TRY(
-      cluster::Change::Begin(session.cluster, session.Options("drop", id, pb::TABLE_LOCK_REWRITE)));
+Result<Epoch> TryDrop(const Session& session, const cluster::ChangeOptions& options) {
+  const auto change = SC_TRY(cluster::Change::Begin(session.cluster, options));
+  const TableId id = options.table;
   const pb::State& base = change->base()->state;
   const auto locked = TableIn(base, id);
   pb::ErasureRecord record = locked ? LastRecordOf(session, base, **locked) : pb::ErasureRecord();
@@ -147,9 +151,11 @@ Result<schema::Alteration> AlterTable(const Session& session, const pb::TableSch
                                       std::vector<pb::ColumnChange> changes) {
   const TableId id{SC_TRY(session.FindTable(wanted.name())).id()};
   for (pb::ColumnChange& change : changes) change.set_id(RandomId());
-  schema::Alteration done = SC_TRY(
-      session.Persist<schema::Alteration>([&] { return TryAlter(session, id, wanted, changes); }));
-  const pb::Table table = SC_TRY(session.FindTable(wanted.name()));
+  auto options =
+      session.InTurn("change of schema", id, pb::TABLE_LOCK_REWRITE, cluster::Order::kOverrides);
+  const auto [done, table] =
+      SC_TRY(session.Persist<Altered>([&] { return TryAlter(session, options, wanted, changes); }));
+  options.place.reset();  // A new layout needs the lock.
   const bool has_lost_groups =
       table.layout().groups().empty() && std::ranges::contains(changes, "", &pb::ColumnChange::to);
   if (!table.has_layout() || (FollowsOverrides(table) && !has_lost_groups)) return done;
@@ -157,7 +163,10 @@ Result<schema::Alteration> AlterTable(const Session& session, const pb::TableSch
   const auto build = [&] { return cluster::Relayout(session.cluster, beside_loads); };
   // A drop must succeed on full disks, where it may be what makes room.
   if (!has_lost_groups) {
-    SC_TRY(session.Persist<void>(build));
+    SC_TRY(session.Persist<void>(build).transform_error([](Error error) {
+      error.cause = "the change is committed, but its new layout is not built: " + error.cause;
+      return error;
+    }));
   } else if (const Status built = build(); !built) {
     session.tell("warning: the mini-cubes are built after the purge, since " + built.error().cause);
   }
@@ -168,11 +177,7 @@ Result<pb::Release> CreateRelease(const Session& session, const std::string& nam
                                   std::optional<Epoch> epoch) {
   SC_TRY(session.Reach());
   const auto options = session.Options("naming of release " + name, {}, pb::TABLE_LOCK_NONE);
-  bool has_tried = false;
   const auto named = SC_TRY(Commit(session, options, [&](pb::State& state) -> Result<Effect> {
-    // An earlier try may have committed unheard, and a load have followed.
-    if (has_tried && !epoch && cluster::FindRelease(state, name)) return Effect::kNone;
-    has_tried = true;
     const bool is_new = SC_TRY(cluster::NameRelease(
         state, name, epoch.value_or(Epoch{state.epoch()}), std::time(nullptr)));
     return is_new ? Effect::kNewLayout : Effect::kNone;
@@ -181,10 +186,16 @@ Result<pb::Release> CreateRelease(const Session& session, const std::string& nam
 }
 
 Status DropRelease(const Session& session, const std::string& name) {
-  SC_TRY(cluster::FindRelease(SC_TRY(session.Reach())->state, name));
+  const pb::Release meant =
+      SC_TRY(session.Reach().and_then([&](const cluster::SnapshotPtr& latest) {
+        return cluster::FindRelease(latest->state, name).transform([](auto* found) {
+          return *found;
+        });
+      }));
   const auto options = session.Options("drop of release " + name, {}, pb::TABLE_LOCK_NONE);
   SC_TRY(Commit(session, options, [&](pb::State& state) {
-    if (!cluster::FindRelease(state, name)) return Effect::kNone;
+    const auto found = cluster::FindRelease(state, name);
+    if (!found || !cluster::IsSameRelease(**found, meant)) return Effect::kNone;
     if (cluster::DropRelease(state, name)) state.set_erasure_version(state.version() + 1);
     return Effect::kNewLayout;
   }));
@@ -193,7 +204,8 @@ Status DropRelease(const Session& session, const std::string& name) {
 
 Result<Epoch> DropTable(const Session& session, std::string_view name) {
   const TableId id{SC_TRY(session.FindTable(name)).id()};
-  return session.Persist<Epoch>([&] { return TryDrop(session, id); });
+  const auto options = session.InTurn("drop", id, pb::TABLE_LOCK_REWRITE, cluster::Order::kAny);
+  return session.Persist<Epoch>([&] { return TryDrop(session, options); });
 }
 
 }  // namespace shellcube::load

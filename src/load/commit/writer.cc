@@ -7,6 +7,7 @@
 #include <format>
 #include <future>
 
+#include "cluster/commit/place.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/relayout.h"
@@ -47,14 +48,17 @@ Result<pb::Layout> LayoutFromFiles(const Part& part, const pb::Table& table) {
 
 // A batch that dwarfs its table shouldn't be cut to a layout chosen from a trial file, and redoing
 // the rows already there costs less than the batch will. Steadier growth is the controller's job.
-Status RelayoutIfDwarfed(Part& part, const pb::Table& table) {
+Status RelayoutIfDwarfed(Part& part, const pb::Table& table,
+                         std::shared_ptr<cluster::Place> place) {
   const std::uint64_t stored = cluster::RowsOf(table);
   const std::uint64_t coming = EstimatedRows(part, *SC_TRY(part.Open(table.schema())));
   if (!table.has_layout() || coming < stored || !cluster::Outgrows(table, stored + coming)) {
     return {};
   }
+  auto options = part.session.Options("new layout", part.table, pb::TABLE_LOCK_REWRITE);
+  options.place = std::move(place);
   return cluster::Relayout(
-      part.session.cluster, part.session.Options("new layout", part.table, pb::TABLE_LOCK_REWRITE),
+      part.session.cluster, std::move(options),
       [&](const pb::Table& locked, cluster::Files&) { return LayoutFromFiles(part, locked); });
 }
 
@@ -199,7 +203,7 @@ class Attempt {
     std::vector<pb::FeedReceipt> receipts;
     std::vector<Digest> digests;
     for (pb::PartReport& report : reports) {
-      if (report.part() > 1) SC_TRY(loaded.Add(report.files()));
+      if (report.part() != part_.request.part) SC_TRY(loaded.Add(report.files()));
       batch.set_rows(batch.rows() + report.rows());
       batch.add_read_options(report.read_options());
       receipts.push_back(std::move(*report.mutable_receipt()));
@@ -300,35 +304,46 @@ class Attempt {
   std::shared_ptr<LabelBook> labels_;
 };
 
-Result<pb::Batch> TryBatch(Part& part, PartServer* server, bool is_retry) {
+Result<pb::Batch> TryBatch(Part& part, const cluster::ChangeOptions& options, PartServer* server,
+                           bool is_retry) {
   const Session& session = part.session;
-  cluster::ChangeOptions options =
-      session.Options(std::format("load of batch {}", part.request.batch), part.table,
-                      part.request.replace.empty() && part.key.empty() ? pb::TABLE_LOCK_APPEND
-                                                                       : pb::TABLE_LOCK_REWRITE);
-  // More parts keep the writer busier, and make the loss of its change dearer.
-  options.lifetime += std::chrono::seconds(std::min(part.request.parts / 20, 50U));
-  const auto change = SC_TRY(cluster::Change::Begin(session.cluster, std::move(options)));
+  const auto change = SC_TRY(cluster::Change::Begin(session.cluster, options));
   const pb::Table& table = *SC_TRY(TableIn(change->base()->state, part.table));
   if (const pb::Batch* committed = FindBatch(table, part.request.batch)) {
     SC_TRY(session.cluster.Publish(change->base()->root));
     return part.Recognise(*committed);
   }
+  SC_TRY(cluster::CheckNotOvertaken(change->base()->state, options));  // Before all the work.
   return Attempt(part, server, *change, table)
       .Run(is_retry ? Attempt::Kind::kRetry : Attempt::Kind::kFirst);
 }
 
 }  // namespace
 
-Result<pb::Batch> WriteBatch(Part& part, const pb::Table& table) {
+Result<cluster::ChangeOptions> QueueBatch(const Session& session, const LoadRequest& request,
+                                          TableId table) {
+  const bool is_by_key = !request.replace_by.empty();
+  // Replacing a batch by its name takes no fact from a later one.
+  cluster::ChangeOptions options = session.InTurn(
+      std::format("load of batch {}", request.batch), table,
+      is_by_key || !request.replace.empty() ? pb::TABLE_LOCK_REWRITE : pb::TABLE_LOCK_APPEND,
+      is_by_key ? cluster::Order::kOverrides : cluster::Order::kAdds);
+  // More parts keep the writer busier, and make the loss of its change dearer.
+  options.lifetime += std::chrono::seconds(std::min(request.parts / 20, 50U));
+  SC_TRY(cluster::Change::Queue(session.cluster, options));
+  return options;
+}
+
+Result<pb::Batch> WriteBatch(Part& part, const pb::Table& table, cluster::ChangeOptions queued) {
   std::unique_ptr<PartServer> server;
+  const cluster::ChangeOptions options = std::move(queued);  // So the lock goes before the server.
   if (part.request.parts > 1) server = SC_TRY(PartServer::Start(part.session, part.request));
   // The batch can go in without the better layout, which the controller will then choose.
-  if (const Status status = RelayoutIfDwarfed(part, table); !status && !IsPassing(status.error())) {
-    return std::unexpected(status.error());
-  }
+  const Status relaid = RelayoutIfDwarfed(part, table, options.place);
+  if (!relaid && !IsPassing(relaid.error())) return std::unexpected(relaid.error());
   int tries = 0;
-  return part.session.Persist<pb::Batch>([&] { return TryBatch(part, server.get(), tries++ > 0); });
+  return part.session.Persist<pb::Batch>(
+      [&] { return TryBatch(part, options, server.get(), tries++ > 0); });
 }
 
 Result<pb::Batch> TryOutBatch(Part& part) {

@@ -5,8 +5,12 @@
 
 namespace shellcube::load {
 
+// Takes the batch's place in its table's queue, and gives the options that hold it.
+Result<cluster::ChangeOptions> QueueBatch(const Session& session, const LoadRequest& request,
+                                          TableId table);
+
 // Starts again in a new change after each passing failure. `table` is a recent version of it.
-Result<pb::Batch> WriteBatch(Part& part, const pb::Table& table);
+Result<pb::Batch> WriteBatch(Part& part, const pb::Table& table, cluster::ChangeOptions queued);
 
 // Builds this part as a batch of its own, to count the facts that it replaces. It takes no lock,
 // and commits nothing.

@@ -246,8 +246,8 @@ Result<Erasure> PlanRetraction(const Retractee& what, const pb::Table& table,
 }
 
 Result<Erased> Erase(const Session& session, std::string purpose, TableId table,
-                     pb::TableLock first_lock, const Planner& plan) {
-  auto options = session.Options(std::move(purpose), table, first_lock);
+                     pb::TableLock first_lock, cluster::Order order, const Planner& plan) {
+  auto options = session.InTurn(std::move(purpose), table, first_lock, order);
   return session.Persist<Erased>([&]() -> Result<Erased> {
     if (auto erased = SC_TRY(TryErase(session, options, plan))) return *std::move(erased);
     options.lock = pb::TABLE_LOCK_REWRITE;
@@ -274,7 +274,7 @@ Result<std::int64_t> KeyOf(const pb::ColumnSchema& entity, std::string_view id) 
 
 Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::int64_t> keys,
                         Leaving leaving) {
-  return Erase(session, "withdrawal", table, pb::TABLE_LOCK_REWRITE,
+  return Erase(session, "withdrawal", table, pb::TABLE_LOCK_REWRITE, cluster::Order::kAny,
                std::bind_front(PlanWithdrawal, keys, leaving));
 }
 
@@ -282,7 +282,8 @@ Result<Erased> Retract(const Session& session, TableId table, const Retractee& w
   const auto plan = [&](const pb::State&, const pb::Table& locked, cluster::Files& files,
                         std::uint64_t) { return PlanRetraction(what, locked, files); };
   return Erase(session, what.batch.empty() ? "retraction" : "retraction of batch " + what.batch,
-               table, pb::TABLE_LOCK_NONE, plan);
+               table, pb::TABLE_LOCK_NONE,
+               what.batch.empty() ? cluster::Order::kOverrides : cluster::Order::kAny, plan);
 }
 
 Result<Erased> RehearseRetraction(const Session& session, TableId id, const Retractee& what) {

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <future>
 #include <limits>
 #include <set>
 #include <thread>
@@ -11,10 +12,12 @@
 #include "base/file_digest.h"
 #include "cluster/commit/bootstrap.h"
 #include "cluster/commit/commit_rules.h"
+#include "cluster/commit/place.h"
 #include "cluster/commit/records.h"
 #include "cluster/memory_catalog.h"
 #include "cluster/placement/holders.h"
 #include "cluster/placement/placement.h"
+#include "cluster/witness/lineage.h"
 #include "node/storage_nodes.h"
 
 namespace shellcube::node {
@@ -379,6 +382,122 @@ TEST_F(ChangeTest, AChangeNeverCommitsOnABaseFromBeforeTheCatalogWasPutRight) {
     const auto change = Change::Begin(writer, {}).value();
     const auto committed = change->Commit([](pb::State&) { return Effect::kNone; });
     EXPECT_TRUE(!committed || change->base()->root.epoch() == lost.epoch()) << reads_before;
+  }
+}
+
+// Its writer's first commit goes to `instead_`, and gets no answer.
+class LostAnswerTest : public ChangeTest {
+ protected:
+  struct Link : cluster::Catalog {
+    explicit Link(LostAnswerTest& test) : test(test) {}
+    Result<cluster::Outcome> Apply(const cluster::Transaction& transaction) override {
+      const auto silence = Fail(code::kUnavailable, "the catalog is silent");
+      if (test.is_cut_) return silence;
+      const bool is_commit = std::ranges::contains(transaction.puts, cluster::kRootKey,
+                                                   &cluster::Transaction::Put::key);
+      if (!is_commit || !test.instead_) return test.catalog_->Apply(transaction);
+      std::exchange(test.instead_, nullptr)(transaction);
+      return silence;
+    }
+    Result<cluster::LeaseId> Grant(std::chrono::seconds time) override {
+      return test.catalog_->Grant(time);
+    }
+    Result<bool> Renew(cluster::LeaseId /*lease*/) override { return true; }
+    Status Revoke(cluster::LeaseId lease) override { return test.catalog_->Revoke(lease); }
+    LostAnswerTest& test;
+  };
+
+  Result<cluster::SnapshotPtr> Commit(std::function<void(const cluster::Transaction&)> instead) {
+    instead_ = std::move(instead);
+    return cluster::CommitChange(writer_, {.patience = {}},
+                                 [](pb::State&) { return Effect::kNewEpoch; });
+  }
+  void EndLeases() { catalog_->RunOut(std::chrono::hours(1)); }
+
+  std::function<void(const cluster::Transaction&)> instead_;
+  std::atomic<bool> is_cut_ = false;
+  cluster::Cluster writer_{{}, *nodes_.admin, std::make_shared<Link>(*this)};
+};
+
+TEST_F(LostAnswerTest, ACommitIsFoundAfterMoreVersionsThanARootLists) {
+  const auto committed = Commit([&](const cluster::Transaction& commit) {
+    catalog_->Apply(commit).value();
+    EndLeases();
+    for (int version = 0; version < cluster::kLineageLength; ++version) {
+      RuleOutLostChild(cluster_, cluster::ReadRoot(*catalog_).value(), std::chrono::minutes(1))
+          .value();
+    }
+    Load("later");
+  });
+  ASSERT_TRUE(committed) << committed.error().cause;
+  EXPECT_EQ((*committed)->root.epoch(), 1);
+  EXPECT_EQ(cluster_.Latest().value()->root.epoch(), 2);
+}
+
+TEST_F(LostAnswerTest, AnotherCommandsCommitIsNotTakenForItsOwn) {
+  const auto committed = Commit([&](const cluster::Transaction&) {
+    EndLeases();
+    Load("other");
+  });
+  EXPECT_TRUE(committed.error_or(Error()).Is(code::kConflict));
+}
+
+TEST_F(LostAnswerTest, ACommitThatIsSaidToHaveFailedIsNeverPublished) {
+  cluster::MemoryCatalog::Disk with_it;
+  const auto committed = Commit([&](const cluster::Transaction& commit) {
+    const cluster::MemoryCatalog::Disk without = catalog_->Copy();
+    catalog_->Apply(commit).value();
+    with_it = catalog_->Copy();
+    catalog_->RestartFrom(without);
+    EndLeases();
+  });
+  EXPECT_TRUE(committed.error_or(Error()).Is(code::kConflict));
+  catalog_->RestartFrom(with_it);
+  EXPECT_EQ(cluster_.Latest().value()->root.epoch(), 0);
+}
+
+TEST_F(LostAnswerTest, AnOutcomeThatCannotBeLearntIsSaidToBeUnknown) {
+  const auto committed = Commit([&](const cluster::Transaction&) { is_cut_ = true; });
+  EXPECT_TRUE(committed.error_or(Error()).Is(code::kOutcomeUnknown));
+}
+
+cluster::ChangeOptions InTurn(cluster::Order order) {
+  return {.table = TableId{1},
+          .lock = pb::TABLE_LOCK_REWRITE,
+          .place = std::make_shared<cluster::Place>(),
+          .order = order};
+}
+
+Effect NewEpoch(pb::State& /*state*/) { return Effect::kNewEpoch; }
+
+TEST_F(ChangeTest, CommandsCommitInOrderOfArrivalHoweverOftenTheFirstTriesAgain) {
+  cluster::ChangeOptions first = InTurn(cluster::Order::kOverrides);
+  Change::Begin(cluster_, first).value();
+  std::vector<std::future<std::uint64_t>> later;
+  for (int count = 0; count < 3; ++count) {
+    cluster::ChangeOptions options = InTurn(cluster::Order::kOverrides);
+    Change::Queue(cluster_, options).value();
+    later.push_back(std::async(std::launch::async, [this, options = std::move(options)] mutable {
+      return CommitChange(cluster_, std::move(options), NewEpoch).value()->root.epoch();
+    }));
+  }
+  for (int tries = 0; tries < 3; ++tries) Change::Begin(cluster_, first).value();
+  EXPECT_EQ(CommitChange(cluster_, std::move(first), NewEpoch).value()->root.epoch(), 1);
+  for (std::uint64_t epoch = 2; auto& one : later) EXPECT_EQ(one.get(), epoch++);
+}
+
+TEST_F(ChangeTest, AnOvertakenCommandCommitsOnlyIfTheOrderMakesNoDifference) {
+  using enum cluster::Order;
+  for (const cluster::Order older : {kAny, kAdds, kOverrides}) {
+    for (const cluster::Order newer : {kAny, kAdds, kOverrides}) {
+      const cluster::ChangeOptions first = InTurn(older);
+      Change::Queue(cluster_, first).value();
+      catalog_->RunOut(first.lifetime);
+      CommitChange(cluster_, InTurn(newer), NewEpoch).value();
+      const bool matters = older != kAny && newer != kAny && (older != kAdds || newer != kAdds);
+      EXPECT_EQ(CommitChange(cluster_, first, NewEpoch).error_or(Error()).sqlstate,
+                matters ? code::kOvertaken : "");
+    }
   }
 }
 
