@@ -9,6 +9,7 @@ from analysts import add_analyst
 LEAST = 10
 COHORT = "pid IN (SELECT pid FROM visits WHERE dx LIKE 'A%' AND lab > 1.5)"
 NEAR = "SELECT count(*) FROM visits v WHERE EXISTS (SELECT FROM visits w WHERE w.pid = v.pid AND"
+SEVERAL = "SELECT count(*) FROM visits v WHERE (SELECT {} FROM visits w WHERE {}) > 1"
 # An aggregate, and which facts add to it.
 AGGREGATES = {
     "count(*)": "true",
@@ -61,6 +62,11 @@ REFUSED = [
     "SELECT count(*) FROM visits v WHERE EXISTS (SELECT FROM visits w WHERE w.cost = v.cost)",
     f"{NEAR} w.day > v.day + 2147483647)",
     f"{NEAR} w.pid = 5)",
+    SEVERAL.format("count(*)", "w.cost = v.cost"),
+    SEVERAL.format("count(1 / w.age)", "w.pid = v.pid"),
+    SEVERAL.format("count(*) FILTER (WHERE 1 / w.cost > 0)", "w.pid = v.pid"),
+    SEVERAL.format("count(*)", "w.pid = v.pid GROUP BY GROUPING SETS ((), ())"),
+    SEVERAL.format("count(*)", "w.pid = v.pid HAVING 1 / sum(w.cost) > 0"),
     "SELECT count(*) FROM visits WHERE pid IN (SELECT DISTINCT ON (age) pid FROM visits)",
     "SELECT percentile_cont(1) WITHIN GROUP (ORDER BY cost) FROM visits",
     "SELECT median(cost * age) FROM visits",
@@ -197,6 +203,8 @@ def test_a_share_of_the_total_comes_from_a_window(wards):
         """pid IN (SELECT pid FROM visits a WHERE cost > 500 AND EXISTS (
              SELECT 1 FROM visits b WHERE b.pid = a.pid
                AND b.day BETWEEN a.day + 1 AND a.day + 90))""",
+        """pid IN (SELECT pid FROM visits a WHERE (
+             SELECT count(*) FROM visits b WHERE b.pid = a.pid AND b.cost > 500) > 1)""",
     ],
 )
 def test_a_cohort_is_broken_down_without_its_small_groups(cluster, guest, condition):

@@ -65,6 +65,28 @@ Node* WithoutShortShifts(Node* node) {
   return MapChildren(node, WithoutShortShifts);
 }
 
+// (SELECT count(*) ...) > n is allowed where an EXISTS of those rows is. This gives that EXISTS,
+// which shares its tables, or null for any other condition.
+const SubLink* AsExists(Node* condition) {
+  const OpExpr* test = BinaryOperation(condition);
+  if (test == nullptr || test->opfuncid != F_INT84GT || !IsA(Nth(test->args, 1), Const))
+    return nullptr;
+  const auto* link = As<SubLink>(Nth(test->args, 0));
+  if (link == nullptr || link->subLinkType != EXPR_SUBLINK) return nullptr;
+  Query* rows = Shallow(As<Query>(link->subselect));
+  const auto* call = As<Aggref>(AsNode(Nth<TargetEntry>(rows->targetList, 0)->expr));
+  if (list_length(rows->targetList) != 1 || call == nullptr || call->aggfnoid != F_COUNT_ ||
+      call->aggfilter != nullptr) {
+    return nullptr;
+  }
+  rows->hasAggs = false;
+  rows->targetList = NIL;
+  SubLink* exists = Shallow(link);
+  exists->subLinkType = EXISTS_SUBLINK;
+  exists->subselect = AsNode(rows);
+  return exists;
+}
+
 // Says so once in each statement.
 void Tell(const char* notice) {
   static TimestampTz told = 0;
@@ -244,6 +266,7 @@ class Masker {
                                  [&](Node* part) { return IsSilent(source, part); });
     }
     if (const auto* link = As<SubLink>(condition)) return IsCohort(source, *link);
+    if (const SubLink* link = AsExists(condition)) return IsCohort(source, *link);
     if (const auto* test = As<NullTest>(condition);
         test != nullptr && source.IsEntity(AsNode(test->arg)))
       return true;
