@@ -10,7 +10,7 @@ import { type Catalog, fetchCatalog, ScopeContext } from "./data/catalog";
 import { emptyView, go, linkTo, useLinkedView, useView, type View } from "./data/view";
 import { DictionaryPage } from "./dictionary/DictionaryPage";
 import { Select } from "./parts/controls";
-import { Failed, Message, Reason, Waiting } from "./parts/Outcome";
+import { Failed, Message, Reason, TryAgain, Waiting } from "./parts/Outcome";
 import { PivotPage } from "./pivot/PivotPage";
 import { SignIn } from "./SignIn";
 
@@ -94,6 +94,7 @@ function Body({ catalog }: { catalog: Catalog }): ReactNode {
           {view.table ? `The table “${view.table}” doesn't exist or isn't` : "No table is"} granted
           to you. Ask the cluster's operator.
         </p>
+        <TryAgain />
       </Message>
     );
   }

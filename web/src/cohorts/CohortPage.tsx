@@ -2,7 +2,7 @@
 import { Plus } from "lucide-react";
 import type { ReactNode } from "react";
 import { Button } from "react-aria-components";
-import { useAnswer } from "../data/api";
+import { useAnswer } from "../data/answer";
 import { cohortsOf, useScope } from "../data/catalog";
 import { formatCount, formatNumber } from "../data/format";
 import { entityOf, stepsSql, where } from "../data/sql";
@@ -10,7 +10,8 @@ import { emptyView, go, linkTo, type Step, useView } from "../data/view";
 import { countCell, type Sheet } from "../data/workbook";
 import { Bar, Remove } from "../parts/controls";
 import { Outcome } from "../parts/Outcome";
-import { asCohort, SavedList, SaveForm } from "./Saved";
+import { asCohort, linked } from "./drafts";
+import { SavedList, SaveForm } from "./Saved";
 import { StepEditor } from "./StepEditor";
 
 type Counts = (string | null)[];
@@ -75,11 +76,14 @@ export function CohortPage(): ReactNode {
                 </a>
                 <a
                   className="button"
-                  href={linkTo({ page: "compare", cohort: draft, other: undefined })}
+                  href={linkTo({ page: "compare", cohort: linked(scope, draft), other: undefined })}
                 >
                   Compare with everyone else
                 </a>
-                <a className="button primary" href={linkTo({ page: "pivot", within: draft })}>
+                <a
+                  className="button primary"
+                  href={linkTo({ page: "pivot", within: linked(scope, draft) })}
+                >
                   Explore in the pivot
                 </a>
               </>

@@ -1,7 +1,8 @@
 // Two cohorts side by side on every dimension, with the largest differences first.
 import { Users } from "lucide-react";
 import type { ReactNode } from "react";
-import { type Row, useAnswer } from "../data/api";
+import { useAnswer } from "../data/answer";
+import type { Row } from "../data/api";
 import { cohortsOf, useScope } from "../data/catalog";
 import { counted, formatCount, formatNumber, labelOf } from "../data/format";
 import { entityOf, quoteText, stepsSql, where } from "../data/sql";
@@ -10,7 +11,7 @@ import { countCell, numberCell, type Sheet } from "../data/workbook";
 import { Select } from "../parts/controls";
 import { type Cell, Grid } from "../parts/Grid";
 import { Message, Outcome } from "../parts/Outcome";
-import { asCohort } from "./Saved";
+import { asCohort, linked } from "./drafts";
 
 const HEADINGS = [
   "Member",
@@ -131,15 +132,16 @@ interface ChooserProps {
 }
 
 function Chooser({ label, nothing, value, onChange }: ChooserProps): ReactNode {
+  const scope = useScope();
   const { draft } = useView();
   const keyOf = (cohort?: Cohort): string => JSON.stringify(cohort?.steps) ?? "";
   const entry = (text: string, cohort?: Cohort) => [keyOf(cohort), { text, cohort }] as const;
   const choices = new Map([
     entry(nothing),
-    ...[value, draft].flatMap((cohort) =>
-      cohort?.steps.length ? [entry(cohort.name || "Unsaved cohort", cohort)] : [],
+    ...[value, linked(scope, draft)].flatMap((cohort) =>
+      cohort?.steps.length ? [entry("Unsaved cohort", cohort)] : [],
     ),
-    ...cohortsOf(useScope()).map((saved) => entry(saved.sql, asCohort(saved))),
+    ...cohortsOf(scope).map((saved) => entry(saved.sql, asCohort(saved))),
   ]);
   return (
     <>

@@ -2,23 +2,36 @@
 import { useMutation } from "@tanstack/react-query";
 import { type ReactNode, useState } from "react";
 import { Button } from "react-aria-components";
-import { Failure, post, reloadCatalog } from "../data/api";
+import { Failure, isFailure, post, reloadCatalog } from "../data/api";
 import { cohortsOf, type SavedCohort, type Scope, useScope } from "../data/catalog";
 import { entityOf, peopleSql, quoteName, quoteText, stepsSql } from "../data/sql";
-import { type Cohort, go } from "../data/view";
+import { type Draft, go } from "../data/view";
 import { type Actions, Select, useMenu } from "../parts/controls";
 import { Reason } from "../parts/Outcome";
+import { asCohort, copiesOf, editing, ownNamed, savedFrom } from "./drafts";
 
 // PostgreSQL cuts a longer one, which could then replace another view.
 const MAX_NAME_BYTES = 63;
 
+// PostgreSQL's own words for these are about SQL that the analyst never wrote.
+const REFUSALS = [
+  new Failure("2BP01", "another cohort or view builds on this one", "Change or delete that first."),
+  new Failure(
+    "42P17",
+    "a cohort can't build on itself",
+    "Remove that step, or choose another name.",
+  ),
+];
+
 async function write(statements: string[]): Promise<void> {
-  await post("run", { statements, writes: true });
+  await post("run", { statements, writes: true }).catch((error) => {
+    throw REFUSALS.find(({ sqlstate }) => isFailure(error, sqlstate)) ?? error;
+  });
   await reloadCatalog();
 }
 
-/** Gives its name in SQL. It replaces only a view that the explorer has made. */
-async function save(scope: Scope, { name, steps }: Cohort, group: string): Promise<string> {
+/** It replaces only a view that the explorer has made. */
+async function save(scope: Scope, { name, steps }: Draft, group: string): Promise<void> {
   if (new Blob([name]).size > MAX_NAME_BYTES) {
     throw new Failure("42622", "the name is too long", `Use at most ${MAX_NAME_BYTES} bytes.`);
   }
@@ -26,38 +39,36 @@ async function save(scope: Scope, { name, steps }: Cohort, group: string): Promi
   const id = entityOf(scope.table);
   const query = peopleSql(scope.table, stepsSql(scope, steps));
   await write([
-    `CREATE ${isOwn(scope, name) ? "OR REPLACE " : ""}VIEW ${view} AS ${query}`,
+    `CREATE ${ownNamed(scope, name) ? "OR REPLACE " : ""}VIEW ${view} AS ${query}`,
     `COMMENT ON VIEW ${view} IS ${quoteText(JSON.stringify(steps))}`,
     // It fails if the view now reads itself.
     `SELECT count(*) FROM ${scope.table.sql} WHERE false AND ${id} IN (SELECT ${id} FROM ${view})`,
     ...(group ? [`SELECT shellcube.share(${quoteText(view)}, ${quoteText(group)})`] : []),
   ]);
-  return group ? `${quoteName(group)}.${quoteName(name)}` : view;
 }
 
-function isOwn({ catalog }: Scope, name: string): boolean {
-  return catalog.cohorts.some(
-    (each) => each.schema === catalog.user && each.name === name && each.steps,
-  );
-}
-
-export function asCohort({ name, sql }: SavedCohort): Cohort {
-  return { name, steps: [{ kind: "saved", never: false, name: sql }] };
-}
-
-export function SaveForm({ draft }: { draft: Cohort }): ReactNode {
+export function SaveForm({ draft }: { draft: Draft }): ReactNode {
   const scope = useScope();
-  const { groups } = scope.catalog;
+  const { groups, user } = scope.catalog;
   const [name, setName] = useState(draft.name);
-  const [group, setGroup] = useState("");
-  const saving = useMutation({ mutationFn: (cohort: Cohort) => save(scope, cohort, group) });
-  const isCurrent = JSON.stringify(saving.variables?.steps) === JSON.stringify(draft.steps);
+  const [chosen, setGroup] = useState<string>();
+  const own = ownNamed(scope, name);
+  const group = chosen ?? (own && copiesOf(scope, own).find((each) => each !== own)?.schema) ?? "";
+  const saving = useMutation({ mutationFn: (saved: Draft) => save(scope, saved, group) });
+  const copies = savedFrom(scope, { ...draft, name });
+  const saved = copies.find(({ schema }) => schema === (group || user));
+  const others = cohortsOf(scope).filter(
+    (each) => each.name === name && ![user, group].includes(each.schema) && !copies.includes(each),
+  );
   return (
     <form
       className="row wrap"
       onSubmit={(event) => {
         event.preventDefault();
-        saving.mutate({ name, steps: draft.steps });
+        const isMeant = !own || (draft.isOwn && name === draft.name);
+        if (!isMeant && !confirm(`Replace your saved cohort ${name}?`)) return;
+        const next = { name, steps: draft.steps, isOwn: true };
+        saving.mutate(next, { onSuccess: () => go({ draft: next }) });
       }}
     >
       <input
@@ -79,13 +90,18 @@ export function SaveForm({ draft }: { draft: Cohort }): ReactNode {
         />
       )}
       <Button type="submit" className="button" isPending={saving.isPending}>
-        {isOwn(scope, name) ? "Replace" : "Save"}
+        {own ? "Replace" : "Save"}
       </Button>
-      {saving.data && isCurrent && (
+      {saved && (
         <output>
-          Saved. In SQL it is <code>{saving.data}</code>.
+          Saved. In SQL it is <code>{saved.sql}</code>.
         </output>
       )}
+      {others.map(({ schema }) => (
+        <span className="muted" key={schema}>
+          The cohort of this name in {schema} has other steps.
+        </span>
+      ))}
       <span className="danger">{saving.error && <Reason error={saving.error} />}</span>
     </form>
   );
@@ -98,18 +114,20 @@ export function SavedList(): ReactNode {
   const bySchema = Map.groupBy(cohortsOf(scope), ({ schema }) => schema);
 
   function actions(saved: SavedCohort): Actions {
-    const { name, schema, sql, steps } = saved;
+    const { name, schema, sql } = saved;
+    const edit = editing(scope, saved);
     const remove = (question: string, statement: string) => () =>
       confirm(question) && removing.mutate([statement]);
     return {
-      Edit: steps && (() => go({ draft: { name, steps } })),
+      Edit: edit && (() => go(edit)),
       "Explore in the pivot": () => go({ page: "pivot", within: asCohort(saved) }),
       Compare: () => go({ page: "compare", cohort: asCohort(saved) }),
-      "Delete…": steps && remove(`Delete ${name}?`, `DROP VIEW ${sql}`),
+      "Delete…":
+        edit && schema === scope.catalog.user && remove(`Delete ${name}?`, `DROP VIEW ${sql}`),
       "Stop sharing…":
         schema !== scope.catalog.user &&
         remove(
-          `Take ${name} away from ${schema}?`,
+          `Take ${name} away from ${schema}? Cohorts that build on it are kept, but fail until it is shared again.`,
           `SELECT shellcube.unshare(${quoteText(name)}, ${quoteText(schema)})`,
         ),
     };

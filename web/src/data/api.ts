@@ -1,20 +1,14 @@
 // Requests to the explorer's server, which runs SQL as the analyst who has signed in.
-import {
-  keepPreviousData,
-  QueryCache,
-  QueryClient,
-  type UseQueryResult,
-  useQuery,
-} from "@tanstack/react-query";
-import { useView } from "./view";
+import { QueryCache, QueryClient } from "@tanstack/react-query";
 
 export type Row = (string | null)[];
 
+export const INVALID = "22023";
 export const NOT_SIGNED_IN = "28000";
 export const DENIED = "42501";
 export const TOO_LARGE = "54000";
 export const UNAVAILABLE = "08006";
-const EPOCH_MOVED = "40001";
+export const EPOCH_MOVED = "40001";
 
 export class Failure extends Error {
   constructor(
@@ -81,46 +75,3 @@ export const client: QueryClient = new QueryClient({
 
 /** Gives each statement's rows. */
 export type Run = (statements: string[]) => Promise<Row[][]>;
-
-export interface Answer<T> {
-  value: T;
-  epoch: string;
-  statements: string[];
-  /** The gateway's reason, if it has given NULL in place of any figure. */
-  masking: string | undefined;
-  milliseconds: number;
-}
-
-export type Asked<T> = UseQueryResult<Answer<T>>;
-
-/**
- * Calls `ask` whenever `key` changes, and cancels the statements of the call before. All that one
- * call runs is of one epoch: if a load comes between two of its requests, it starts again.
- */
-export function useAnswer<T>(key: unknown[], ask: (run: Run) => Promise<T>): Asked<T> {
-  const { release, table } = useView();
-  return useQuery({
-    queryKey: [...key, table, release],
-    placeholderData: keepPreviousData,
-    async queryFn({ signal }): Promise<Answer<T>> {
-      const began = performance.now();
-      const answer = {
-        epoch: "",
-        statements: [] as string[],
-        masking: undefined as string | undefined,
-      };
-      const value = await ask(async (statements) => {
-        const reply = await post<Reply>("run", { statements, release }, signal);
-        answer.epoch ||= reply.epoch;
-        if (reply.epoch !== answer.epoch) {
-          throw new Failure(EPOCH_MOVED, "the facts keep changing while this view is read");
-        }
-        answer.statements.push(...statements);
-        const [notice] = reply.notices;
-        answer.masking ??= notice && `${notice}, as are totals that may include them`;
-        return reply.results;
-      });
-      return { ...answer, value, milliseconds: performance.now() - began };
-    },
-  });
-}

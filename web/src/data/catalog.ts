@@ -33,6 +33,8 @@ export interface Measure extends Described {
   of?: string;
   /** Its values are timestamps, which are shown and sorted but not computed with. */
   isTime?: boolean;
+  /** It is from the schema's dictionary. */
+  isNamed?: boolean;
 }
 
 export interface Table extends Described {
@@ -51,11 +53,15 @@ export interface SavedCohort {
   name: string;
   schema: string;
   entity: string;
-  /** If the explorer made it. */
-  steps: Step[] | undefined;
+  /** Its SQL, if it or a namesake may have a recipe. A shared copy has none of its own. */
+  definition: string;
+  /** If the explorer made it: the table whose people it starts with, and its steps. */
+  recipe: { table: string; steps: Step[] } | undefined;
 }
 
 export interface Catalog {
+  /** It rises whenever any of the rest changes. */
+  edition: number;
   user: string;
   groups: string[];
   releases: string[];
@@ -74,7 +80,9 @@ ORDER BY ordinality`;
 const OWN_SCHEMAS = `SELECT n.oid, nspname FROM pg_namespace n JOIN pg_roles r ON rolname = nspname
   WHERE pg_has_role(r.oid, 'MEMBER') AND (rolname = current_user OR NOT rolcanlogin)`;
 
-const COHORTS = `SELECT c.oid::regclass, relname, nspname, attname, obj_description(c.oid, 'pg_class')
+const COHORTS = `SELECT c.oid::regclass, relname, nspname, attname, obj_description(c.oid, 'pg_class'),
+  CASE WHEN bool_or(obj_description(c.oid, 'pg_class') LIKE '[%') OVER (PARTITION BY relname)
+    THEN pg_get_viewdef(c.oid) END
 FROM (${OWN_SCHEMAS}) n JOIN pg_class c ON relnamespace = n.oid JOIN pg_attribute ON attrelid = c.oid
 WHERE relkind IN ('r', 'v', 'm') AND has_table_privilege(c.oid, 'SELECT')
   AND pg_get_userbyid(relowner) IN (current_user, 'shellcube keeper')
@@ -162,11 +170,20 @@ function readTable(name: string, rows: Row[]): Table {
     measures: [
       ...(people ? [people] : []),
       facts,
-      ...entries("named measure").map((entry) => ({ ...entry, accumulates: false })),
+      ...entries("named measure").map((entry) => ({ ...entry, accumulates: false, isNamed: true })),
       ...columns.filter((column) => column.role === "measure").flatMap(statisticsOf),
     ],
   };
 }
+
+function readRecipe(tables: Table[], comment: string, definition: string): SavedCohort["recipe"] {
+  const first = definition.match(/\n +FROM (?:public\.)?(.+)/)?.[1];
+  const table = tables.find(({ sql }) => sql === `public.${first}`);
+  const steps = parseSteps(comment);
+  return table && steps && { table: table.name, steps };
+}
+
+let last = { edition: 0, text: "" };
 
 export async function fetchCatalog(): Promise<Catalog> {
   const { results } = await post<Reply>("run", {
@@ -180,17 +197,24 @@ export async function fetchCatalog(): Promise<Catalog> {
   });
   const [user = [], groups = [], releases = [], entries = [], cohorts = []] = results;
   const names = (rows: Row[]): string[] => rows.map((row) => row[0] ?? "");
+  const text = JSON.stringify(results);
+  if (text !== last.text) last = { edition: last.edition + 1, text };
+  const tables = [...Map.groupBy(entries, (row) => row[0] ?? "")].map((table) =>
+    readTable(...table),
+  );
   return {
+    edition: last.edition,
     user: names(user).join(),
     groups: names(groups),
     releases: names(releases),
-    tables: [...Map.groupBy(entries, (row) => row[0] ?? "")].map((table) => readTable(...table)),
+    tables,
     cohorts: cohorts.map(texts).map((at) => ({
       sql: at(0),
       name: at(1),
       schema: at(2),
       entity: at(3),
-      steps: parseSteps(at(4)),
+      definition: at(5),
+      recipe: readRecipe(tables, at(4), at(5)),
     })),
   };
 }

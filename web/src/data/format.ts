@@ -2,13 +2,12 @@
 import type { Measure } from "./catalog";
 import type { Condition, Member } from "./view";
 
-const oneDecimal = { minimumFractionDigits: 1, maximumFractionDigits: 1 };
 const OPTIONS = {
   whole: {},
   decimal: { minimumFractionDigits: 2, maximumFractionDigits: 2 },
   small: { minimumSignificantDigits: 3, maximumSignificantDigits: 3 },
   difference: { minimumFractionDigits: 3, maximumFractionDigits: 3 },
-  percent: { style: "percent", ...oneDecimal },
+  percent: { style: "percent", minimumFractionDigits: 1 },
 } satisfies Record<string, Intl.NumberFormatOptions>;
 
 export type Style = keyof typeof OPTIONS;
@@ -18,6 +17,12 @@ export const TIME_LENGTH = 29;
 
 const formats = new Map<string, Intl.NumberFormat>();
 
+/** One, unless that would show some as none, or most as all. */
+export function percentPlaces(share: number): number {
+  const gap = Math.min(Math.abs(share), Math.abs(1 - Math.abs(share)));
+  return gap > 0 ? Math.max(1, Math.ceil(-Math.log10(200 * gap) + 1e-9)) : 1;
+}
+
 /** Given as text, a number keeps digits that a double would lose. */
 export function formatNumber(
   value: string | number,
@@ -26,11 +31,13 @@ export function formatNumber(
 ): string {
   const size = Math.abs(Number(value));
   const chosen = style === "decimal" && size > 0 && size < 1 ? "small" : style;
-  const key = chosen + signed;
+  const places = style === "percent" && percentPlaces(size);
+  const key = chosen + signed + places;
   const format =
     formats.get(key) ??
     new Intl.NumberFormat(undefined, {
       ...OPTIONS[chosen],
+      ...(places && { maximumFractionDigits: places }),
       signDisplay: signed ? "exceptZero" : "auto",
     });
   formats.set(key, format);
@@ -47,8 +54,10 @@ export function counted(count: string | null | undefined, measure: Measure): str
   return count ? `${formatNumber(count)} ${count === "1" ? one : many}` : formatCount(count);
 }
 
+/** No two members have the same. */
 export function labelOf(member: Member): string {
-  return member === "" ? "(empty)" : (member ?? "(missing)");
+  if (!member) return member === null ? "(missing)" : "(empty)";
+  return /^"*\((missing|empty)\)"*$/.test(member) ? `"${member}"` : member;
 }
 
 export function titleOf({ name, unit }: { name: string; unit: string }): string {

@@ -1,5 +1,5 @@
 // SQL for conditions and cohorts. Names come from the catalog, and members are always quoted.
-import { Failure } from "./api";
+import { Failure, INVALID } from "./api";
 import {
   type Column,
   cohortsOf,
@@ -76,6 +76,23 @@ function conditionSql(table: Table, condition: Condition): string[] {
     return [(condition.kind === "keep" ? isAmong : isNotAmong)(column, condition.members)];
   }
   const { from, to } = condition;
+  const { order } = column;
+  if (order.length) {
+    const unlisted = [from, to].find((bound) => bound && !order.includes(bound));
+    if (unlisted) {
+      throw new Failure(
+        INVALID,
+        `“${unlisted}” has no place in the order of ${column.name}`,
+        `It is: ${order.join(", ")}.`,
+      );
+    }
+    return [
+      isAmong(
+        column,
+        order.slice(from ? order.indexOf(from) : 0, to ? order.indexOf(to) + 1 : undefined),
+      ),
+    ];
+  }
   // A range of times includes all of its last day. A cast to date would be refused to a guest.
   const end = isTimestamp(column) ? { "<": to && `${to} 24:00` } : { "<=": to };
   return Object.entries({ ">=": from, ...end })
@@ -106,6 +123,9 @@ function dateOf(table: Table, event: Event): string {
   return isTimestamp(date) ? `${date.sql}::date` : date.sql;
 }
 
+// More could take a date out of its range.
+const MAX_DAYS = 100_000;
+
 function stepSql(scope: Scope, step: Step): string {
   const id = entityOf(scope.table);
   const test = `${id} ${step.never ? "NOT IN" : "IN"} (\n    SELECT ${id} FROM`;
@@ -118,15 +138,31 @@ function stepSql(scope: Scope, step: Step): string {
   if (!step.near) return `${test} ${source.sql}${where(tests, "    ")})`;
 
   const { event, from, to, side } = step.near;
+  if (from > to) {
+    throw new Failure(
+      INVALID,
+      `no day is from ${from} to ${to} days ${side} another`,
+      "Put the smaller number first.",
+    );
+  }
+  if (Math.max(-from, to) > MAX_DAYS) {
+    throw new Failure(INVALID, "a step has too many days", `Use at most ${MAX_DAYS}.`);
+  }
   const other = named(familyOf(scope), event.table);
   const day = `a.${dateOf(source, step.event)}`;
   const [first, last] = side === "after" ? [`+ ${from}`, `+ ${to}`] : [`- ${to}`, `- ${from}`];
-  const nearby = [
-    `b.${id} = a.${id}`,
+  const isNear = (fact: string): string[] => [
     ...conditionsSql(other, event.conditions),
-    `b.${dateOf(other, event)} BETWEEN ${day} ${first} AND ${day} ${last}`,
+    `${fact}.${dateOf(other, event)} BETWEEN ${day} ${first} AND ${day} ${last}`,
   ];
-  tests.push(`EXISTS (SELECT FROM ${other.sql} b${where(nearby, "        ")})`);
+  const nearby = `FROM ${other.sql} b${where([`b.${id} = a.${id}`, ...isNear("b")], "        ")}`;
+  tests.push(`EXISTS (SELECT ${nearby})`);
+  // A fact has no id, so one that may be near itself is told from another by counting.
+  const hasOneDate = dateOf(source, step.event) === dateOf(other, event);
+  if (other === source && (!hasOneDate || (from <= 0 && to >= 0))) {
+    const isNearItself = isNear("a").join(" AND ");
+    tests.push(`((${isNearItself}) IS NOT TRUE\n        OR (SELECT count(*) ${nearby}) > 1)`);
+  }
   return `${test} ${source.sql} a${where(tests, "    ")})`;
 }
 

@@ -32,7 +32,10 @@ const Step = z.discriminatedUnion("kind", [
   }),
 ]);
 
-const Cohort = z.object({ name: z.string(), steps: z.array(Step) });
+const Cohort = z.object({ steps: z.array(Step) });
+
+/** `isOwn` says that it began as the analyst's saved cohort of that name. */
+const Draft = z.object({ name: z.string(), steps: z.array(Step), isOwn: z.optional(z.boolean()) });
 
 const Axis = z.object({
   levels: z.array(z.string()),
@@ -59,7 +62,7 @@ const View = z.object({
   ),
   chart: z._default(z.enum(["table", "heat", "bars", "lines"]), "table"),
 
-  draft: z._default(Cohort, { name: "", steps: [] }),
+  draft: z._default(Draft, { name: "", steps: [] }),
   cohort: z.optional(Cohort),
   other: z.optional(Cohort),
 
@@ -72,6 +75,7 @@ export type Condition = z.infer<typeof Condition>;
 export type Event = z.infer<typeof Event>;
 export type Step = z.infer<typeof Step>;
 export type Cohort = z.infer<typeof Cohort>;
+export type Draft = z.infer<typeof Draft>;
 export type Axis = z.infer<typeof Axis>;
 export type View = z.infer<typeof View>;
 

@@ -1,6 +1,8 @@
 // A view as a spreadsheet. Its cells are typed, so that no label is taken for a formula, a number or
 // a date, as it would be in CSV.
-import { type Answer, Failure, TOO_LARGE } from "./api";
+import type { Answer } from "./answer";
+import { Failure, TOO_LARGE } from "./api";
+import { percentPlaces } from "./format";
 
 export type SheetCell = string | number | null | { value: number; format: string };
 export type Sheet = SheetCell[][];
@@ -12,9 +14,8 @@ const MAX_DIGITS = 15;
 
 export function numberCell(value: string | number, isPercent = false): SheetCell {
   const number = Number(value);
-  const isLongInteger = /^-?\d+$/.test(`${value}`) && Math.abs(number) >= 10 ** MAX_DIGITS;
-  if (isLongInteger || !Number.isFinite(number)) return `${value}`;
-  return isPercent ? { value: number, format: "0.0%" } : number;
+  if (!(Math.abs(number) < 10 ** MAX_DIGITS)) return `${value}`;
+  return isPercent ? { value: number, format: `0.${"0".repeat(percentPlaces(number))}%` } : number;
 }
 
 export function countCell(count: string | null = null): SheetCell {

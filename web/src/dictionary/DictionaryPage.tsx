@@ -1,10 +1,10 @@
 // What the table's dimensions and measures mean, and how well the facts cover them.
 import type { ReactNode } from "react";
-import { useAnswer } from "../data/api";
+import { useAnswer } from "../data/answer";
 import { type Column, hierarchyOf, named, type Table, useScope } from "../data/catalog";
 import { formatCount, formatNumber, labelOf, titleOf } from "../data/format";
 import { go, linkTo, useView } from "../data/view";
-import { countCell, type Sheet } from "../data/workbook";
+import { countCell, numberCell, type Sheet } from "../data/workbook";
 import { Bar } from "../parts/controls";
 import { Outcome } from "../parts/Outcome";
 import { place } from "../pivot/moves";
@@ -128,10 +128,17 @@ function NamedMeasures({ table }: { table: Table }): ReactNode {
 }
 
 function toSheet(table: Table, { level, members, columns, coverage }: Profile): Sheet {
-  const sizes = level
-    ? members.map(({ member, size }) => [labelOf(member), countCell(size)])
-    : columns.map(({ name }) => [name, countCell(coverage.get(name)?.size)]);
-  return [[level?.name ?? "Column", table.size.name], ...sizes];
+  if (level) {
+    return [
+      [level.name, table.size.name],
+      ...members.map(({ member, size }) => [labelOf(member), countCell(size)]),
+    ];
+  }
+  const rows = columns.map(({ name }) => {
+    const { size, missing } = coverage.get(name) ?? {};
+    return [name, countCell(size), missing === undefined ? null : numberCell(missing, true)];
+  });
+  return [["Column", table.size.name, "Facts without"], ...rows];
 }
 
 export function DictionaryPage(): ReactNode {

@@ -11,12 +11,12 @@ import {
   ListBoxSection,
   Popover,
 } from "react-aria-components";
-import { useAnswer } from "../data/api";
+import { shownOf, useAnswer } from "../data/answer";
 import { type Column, type Measure, type Table, useScope } from "../data/catalog";
 import { counted, formatNumber, labelOf, titleOf } from "../data/format";
 import type { Member } from "../data/view";
 import { SearchList } from "../parts/SearchList";
-import { type Coverage, fetchCoverage, findMembers } from "./queries";
+import { type Coverage, fetchCoverage, findMembers, MOST_FOUND } from "./queries";
 
 export type Found =
   | { kind: "level" | "number"; column: Column }
@@ -109,7 +109,7 @@ export function Finder({ label, kinds, takesFocus = false, onPick }: FinderProps
     fetchCoverage(run, table, covered),
   );
 
-  const found = members.isPlaceholderData ? undefined : members.data?.value;
+  const found = members.isOfLastQuestion ? undefined : shownOf(members);
   const sections = useMemo(() => {
     const items = (found ?? []).map(
       ({ level, member, size }): Item => ({
@@ -119,7 +119,8 @@ export function Finder({ label, kinds, takesFocus = false, onPick }: FinderProps
         found: { kind: "member", column: level, member },
       }),
     );
-    return items.length ? [...fields, { id: "Members", title: "Members", items }] : fields;
+    const title = items.length < MOST_FOUND ? "Members" : "Some members: type more";
+    return items.length ? [...fields, { id: "Members", title, items }] : fields;
   }, [table, fields, found]);
 
   function pick(id: string | number): void {
@@ -130,7 +131,7 @@ export function Finder({ label, kinds, takesFocus = false, onPick }: FinderProps
 
   function drawItem({ text: name, detail, depth = 0, found }: Item): ReactNode {
     const known =
-      found.kind !== "member" && "column" in found && coverage.data?.value.get(found.column.name);
+      found.kind !== "member" && "column" in found && shownOf(coverage)?.get(found.column.name);
     return (
       <ListBoxItem className="item stacked" textValue={name}>
         <span className="clip" title={detail} style={{ paddingLeft: text ? 0 : depth * 12 }}>
@@ -151,7 +152,7 @@ export function Finder({ label, kinds, takesFocus = false, onPick }: FinderProps
         rowHeight={text ? 44 : 26}
         takesFocus={takesFocus}
         items={sections}
-        dependencies={[coverage.data]}
+        dependencies={[shownOf(coverage)]}
         onAction={pick}
       >
         {({ title, items }) => (

@@ -41,13 +41,20 @@ export interface Counted {
   size: string | null;
 }
 
-const MOST_FOUND = 10;
+function folded(sql: string): string {
+  return `lower(${sql}::text COLLATE pg_c_utf8)`;
+}
 
+// The gateway takes a scan for every 32.
+export const MOST_FOUND = 256;
+
+/** Whole matches come first, and then the largest. */
 export async function findMembers(run: Run, table: Table, text: string): Promise<Counted[]> {
   if (!text) return [];
   const [rows = []] = await run([
     `SELECT level, member, ${table.entity ? "people" : "facts"}
-FROM shellcube.find_members(${quoteText(table.name)}, ${quoteText(text)}, ${MOST_FOUND})`,
+FROM shellcube.find_members(${quoteText(table.name)}, ${quoteText(text)}, ${MOST_FOUND}) WITH ORDINALITY
+ORDER BY ${folded("member")} <> ${folded(quoteText(text))}, 3 DESC NULLS LAST, ordinality`,
   ]);
   return rows.map(([level, member = null, size = null]) => ({
     level: named(table.columns, level ?? ""),
@@ -65,7 +72,6 @@ export async function listMembers(
   level: Column,
   text = "",
 ): Promise<Counted[]> {
-  const folded = (sql: string): string => `lower(${sql}::text COLLATE pg_c_utf8)`;
   const tests = text ? [`strpos(${folded(level.sql)}, ${folded(quoteText(text))}) > 0`] : [];
   const [rows = []] = await run([
     `SELECT ${level.sql}, ${table.size.sql} FROM ${table.sql}${where(tests)}

@@ -2,7 +2,7 @@
 import { Check } from "lucide-react";
 import { type ReactNode, useState } from "react";
 import { Button, Dialog, DialogTrigger, ListBoxItem, Popover } from "react-aria-components";
-import { useAnswer } from "../data/api";
+import { shownOf, useAnswer } from "../data/answer";
 import { type Column, isNumeric, isTimestamp, type Table, useScope } from "../data/catalog";
 import { describe, formatCount, formatNumber, labelOf } from "../data/format";
 import { isBlank } from "../data/sql";
@@ -49,7 +49,7 @@ function MemberPicker({ table, column, condition, onChange }: EditorProps<Listed
     const members = await listMembers(run, table, column, text);
     return members.map((each) => ({ ...each, id: JSON.stringify(each.member) }));
   });
-  const items = asked.data?.value ?? [];
+  const items = shownOf(asked) ?? [];
   const isCut = items.length >= MOST_LISTED;
   return (
     <>

@@ -14,15 +14,8 @@ import {
 } from "lucide-react";
 import { type ReactNode, useState } from "react";
 import { Button } from "react-aria-components";
-import {
-  type Answer,
-  type Asked,
-  client,
-  DENIED,
-  Failure,
-  TOO_LARGE,
-  UNAVAILABLE,
-} from "../data/api";
+import type { Answer, Asked } from "../data/answer";
+import { client, DENIED, Failure, TOO_LARGE, UNAVAILABLE } from "../data/api";
 import { formatNumber, sentence } from "../data/format";
 import { quoteText } from "../data/sql";
 import { useView } from "../data/view";
@@ -55,6 +48,14 @@ function askAgain(): void {
   void client.invalidateQueries();
 }
 
+export function TryAgain(): ReactNode {
+  return (
+    <Button className="button" onPress={askAgain}>
+      Try again
+    </Button>
+  );
+}
+
 export function Reason({ error }: { error: Error }): ReactNode {
   return (
     <p role="alert">
@@ -69,9 +70,7 @@ export function Failed({ error }: { error: Error }): ReactNode {
   return (
     <Message title={TITLES[sqlstate] ?? "This view failed"} icon={<Icon className="danger" />}>
       <Reason error={error} />
-      <Button className="button" onPress={askAgain}>
-        Try again
-      </Button>
+      <TryAgain />
     </Message>
   );
 }
@@ -143,10 +142,12 @@ interface OutcomeProps<T> {
 
 /** While it waits, the last answer stays in place, faded. */
 export function Outcome<T>({ name, asked, sheet, children }: OutcomeProps<T>): ReactNode {
-  const { data, error, isFetching } = asked;
+  const { data, error, isFetching, isOutdated } = asked;
+  // It is hidden and not removed, since it may have opened a window.
+  const style = isOutdated ? { visibility: "hidden" as const } : undefined;
   return (
     <section className="outcome" aria-busy={isFetching}>
-      <div className="answer">
+      <div className="answer" style={style}>
         {error ? <Failed error={error} /> : data && children(data.value)}
       </div>
       {isFetching && <Waiting />}
@@ -155,7 +156,7 @@ export function Outcome<T>({ name, asked, sheet, children }: OutcomeProps<T>): R
           <EyeOff /> {sentence(data.masking)}
         </p>
       )}
-      <footer className="bar source">
+      <footer className="bar source" style={style} inert={isFetching}>
         {data && !error && <Source name={name} answer={data} sheet={() => sheet(data.value)} />}
       </footer>
     </section>

@@ -10,7 +10,7 @@ import {
   SearchField,
   Virtualizer,
 } from "react-aria-components";
-import type { Asked } from "../data/api";
+import type { Asked } from "../data/answer";
 import { Reason } from "./Outcome";
 
 interface SearchListProps<T> extends ListBoxProps<T> {

@@ -2,7 +2,7 @@
 import * as Plot from "@observablehq/plot";
 import { type ReactNode, useEffect, useRef } from "react";
 import type { Measure } from "../data/catalog";
-import { formatNumber, titleOf } from "../data/format";
+import { formatNumber } from "../data/format";
 import { type Layout, nameOf, type Side } from "./layout";
 import { opposite } from "./moves";
 import type { Node } from "./query";
@@ -36,7 +36,7 @@ function draw(layout: Layout, kind: Kind, measure: Measure, width: number): Elem
     tickFormat: (place: number) => (nodes[place] ? nameOf(nodes[place]) : ""),
   });
   const figures = {
-    label: titleOf(measure),
+    label: layout.titleOf(measure),
     labelArrow: false,
     grid: true,
     zero: true,

@@ -1,6 +1,7 @@
 // The facts behind a cell or a total.
 import type { ReactNode } from "react";
-import { type Row, useAnswer } from "../data/api";
+import { useAnswer } from "../data/answer";
+import type { Row } from "../data/api";
 import { type Column, isNumeric, isTimestamp, named, toMember, useScope } from "../data/catalog";
 import { formatNumber, TIME_LENGTH } from "../data/format";
 import { where } from "../data/sql";

@@ -1,5 +1,5 @@
 import { lazy, type ReactNode, Suspense, useMemo } from "react";
-import { useAnswer } from "../data/api";
+import { useAnswer } from "../data/answer";
 import { type Table, useScope } from "../data/catalog";
 import { go, linkTo, useView, type View } from "../data/view";
 import { type Found, Sidebar } from "../dictionary/Finder";
@@ -69,6 +69,12 @@ function Figures({ layout }: { layout: Layout }): ReactNode {
   }
   return (
     <Suspense>
+      {layout.lacksEarlierPeriods() && (
+        <p className="note" role="alert">
+          The view has no earlier period to compare with. Put a level of time on the rows or the
+          columns, and let the filters keep the period before too.
+        </p>
+      )}
       {view.chart === "bars" || view.chart === "lines" ? (
         <Chart layout={layout} kind={view.chart} />
       ) : (

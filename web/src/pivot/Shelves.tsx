@@ -2,12 +2,13 @@
 import { ArrowLeftRight, Users } from "lucide-react";
 import type { ReactNode } from "react";
 import { Button } from "react-aria-components";
+import { editing, savedAs } from "../cohorts/drafts";
 import { useScope } from "../data/catalog";
 import { go, useView } from "../data/view";
 import { Add, type Found } from "../dictionary/Finder";
 import { Conditions } from "../parts/Conditions";
 import { type Actions, Remove, Segments, Select, useMenu } from "../parts/controls";
-import type { Side } from "./layout";
+import { SHOWN, type Side } from "./layout";
 import { addMeasure, opposite, place, relative, rollUp, setLevels } from "./moves";
 import { measuresOf, questionOf } from "./query";
 
@@ -88,7 +89,9 @@ function Values(): ReactNode {
 }
 
 export function Shelves(): ReactNode {
+  const scope = useScope();
   const { filters, within } = useView();
+  const saved = within && savedAs(scope, within);
   return (
     <div className="shelves">
       <Shelf title="Rows">
@@ -105,9 +108,16 @@ export function Shelves(): ReactNode {
           <span className="chip">
             <Button
               className="chip-text row"
-              onPress={() => go({ page: "cohorts", draft: within })}
+              onPress={() =>
+                go(
+                  (saved && editing(scope, saved)) ?? {
+                    page: "cohorts",
+                    draft: { name: "", ...within },
+                  },
+                )
+              }
             >
-              <Users /> <b>{within.name || "Unsaved cohort"}</b>
+              <Users /> <b>{saved?.name ?? "Unsaved cohort"}</b>
             </Button>
             <Remove what="the cohort" onPress={() => go({ within: undefined })} />
           </span>
@@ -142,15 +152,7 @@ export function Toolbar(): ReactNode {
       <Select
         label="Show"
         value={view.show}
-        options={[
-          ["values", "Values"],
-          ["total", "Share of total"],
-          ["row", "Share of row"],
-          ["column", "Share of column"],
-          ["change", "Change from previous"],
-          ["growth", "% change from previous"],
-          ["yearly", "% change on the year"],
-        ]}
+        options={[...SHOWN]}
         onChange={(show) => go({ show })}
       />
       <Select

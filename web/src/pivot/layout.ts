@@ -18,6 +18,15 @@ export interface Figure {
 
 const BLANK: Figure = { text: "" };
 const CHANGES: View["show"][] = ["change", "growth", "yearly"];
+export const SHOWN = new Map<View["show"], string>([
+  ["values", "Values"],
+  ["total", "Share of total"],
+  ["row", "Share of row"],
+  ["column", "Share of column"],
+  ["change", "Change from previous"],
+  ["growth", "% change from previous"],
+  ["yearly", "% change on the year"],
+]);
 
 export function memberOf(node: Node): Member {
   return node.path.at(-1) ?? null;
@@ -51,6 +60,17 @@ function millisecondsOf(time: string): number {
   const [, day, clock, hours = "+00", minutes = ":00"] =
     time.match(/^(\S+) ([\d:.]+)([+-]\d\d)?(:\d\d)?/) ?? [];
   return Date.parse(`${day}T${clock}${hours}${minutes}`);
+}
+
+/** It is exact for numbers that SQL writes without an exponent, however long. */
+function difference(a: string, b: string): string | number {
+  if (![a, b].every((text) => /^-?\d+(\.\d+)?$/.test(text))) return Number(a) - Number(b);
+  const places = Math.max(...[a, b].map((text) => text.split(".")[1]?.length ?? 0));
+  const scaled = (text: string): bigint => {
+    const [whole, fraction = ""] = text.split(".");
+    return BigInt(whole + fraction.padEnd(places, "0"));
+  };
+  return `${scaled(a) - scaled(b)}${places ? `e-${places}` : ""}`;
 }
 
 export class Layout {
@@ -119,16 +139,14 @@ export class Layout {
   }
 
   /** The members of a calendar begin with their year, as 2026, 2026-Q1 and 2026-03-01 do. */
-  private yearBefore(period: Node): Node | undefined {
-    const { chain, root } = this.pivot[this.periods];
+  private yearBefore({ chain, root }: Tree, period: Node): Node | undefined {
     const earlier = (member: Member, depth: number): Member =>
       member && chain[depth]?.dimension === this.calendar?.dimension
         ? member.replace(/^\d{4}/, (year) => `${Number(year) - 1}`)
         : member;
-    const found = period.path
+    return period.path
       .map(earlier)
       .reduce<Node | undefined>((node, member) => node?.children.get(member), root);
-    return found === period ? undefined : found;
   }
 
   /** Those that are shown without parts. */
@@ -145,9 +163,38 @@ export class Layout {
         show === "column" ? column : pivot.columns.root,
       ];
     }
-    const before = (period: Node): Node | undefined =>
-      show === "yearly" ? this.yearBefore(period) : this.previous.get(period);
-    return this.periods === "rows" ? [before(row), column] : [row, before(column)];
+    if (show === "yearly") {
+      const [down, across] = [
+        this.yearBefore(pivot.rows, row),
+        this.yearBefore(pivot.columns, column),
+      ];
+      return down === row && across === column ? [undefined, undefined] : [down, across];
+    }
+    return this.periods === "rows"
+      ? [this.previous.get(row), column]
+      : [row, this.previous.get(column)];
+  }
+
+  /** Whether changes are asked for, and no figure can have one. */
+  lacksEarlierPeriods(): boolean {
+    const { rows, columns } = this.pivot;
+    const hasBase = (row: Node, column: Node): boolean => this.baseOf(row, column).every(Boolean);
+    return (
+      CHANGES.includes(this.show) &&
+      !this.rows.some((row) => hasBase(row, columns.root)) &&
+      !this.columns.some((column) => hasBase(rows.root, column))
+    );
+  }
+
+  private showsValuesOf({ isTime, accumulates }: Measure): boolean {
+    return this.show === "values" || !!isTime || !(accumulates || CHANGES.includes(this.show));
+  }
+
+  /** It says what the figures are, for where the toolbar can't be seen. */
+  titleOf(measure: Measure): string {
+    if (this.showsValuesOf(measure)) return titleOf(measure);
+    const subject = this.show === "change" ? titleOf(measure) : measure.name;
+    return `${subject}, ${SHOWN.get(this.show)?.toLowerCase()}`;
   }
 
   figure(row: Node, column: Node, measure: Measure): Figure {
@@ -160,7 +207,7 @@ export class Layout {
     const own = row.cells.get(column)?.[place];
     if (own === null && masking) return masked;
     if (measure.isTime) return { text: own ?? "", hint: own ?? "" };
-    if (show === "values" || (!isChange && !measure.accumulates)) {
+    if (this.showsValuesOf(measure)) {
       return own ? { value: own, text: formatNumber(own, style), hint: own } : BLANK;
     }
 
@@ -168,11 +215,14 @@ export class Layout {
     if (!baseRow || !baseColumn) return BLANK;
     const base = baseRow.cells.get(baseColumn)?.[place];
     if (base === null && masking) return masked;
-    const absent = isChange && measure.accumulates ? 0 : Number.NaN;
-    const [now, then] = [Number(own ?? absent), Number(base ?? absent)];
+    const absent = isChange && measure.accumulates ? "0" : "NaN";
+    const [now, then] = [own ?? absent, base ?? absent];
     const isPercent = show !== "change";
-    const value = isChange ? (now - then) / (isPercent ? Math.abs(then) : 1) : now / then;
-    if (!Number.isFinite(value) || (!own && !base)) return BLANK;
+    const [amount, unit] = isChange
+      ? [difference(now, then), Math.abs(Number(then))]
+      : [now, Number(then)];
+    const value = isPercent ? Number(amount) / unit : amount;
+    if (!Number.isFinite(Number(value)) || (!own && !base)) return BLANK;
     const [part, whole] = [now, then].map((each) => formatNumber(each, style));
     const period = baseRow === row ? baseColumn : baseRow;
     return {
@@ -188,7 +238,7 @@ export class Layout {
     const levels = rows.chain.slice(0, Math.max(depthOf(this.rows), 1));
     const columns = this.columns.flatMap((node) => measures.map((measure) => ({ node, measure })));
     const heading = ({ node, measure }: (typeof columns)[number]): string =>
-      this.columns.length > 1 ? `${nameOf(node)}: ${titleOf(measure)}` : titleOf(measure);
+      this.columns.length > 1 ? `${nameOf(node)}: ${this.titleOf(measure)}` : this.titleOf(measure);
     return [
       [...levels.map(({ name }) => name), ...columns.map(heading)],
       ...this.rows.map((row) => [

@@ -1,6 +1,6 @@
 // A pivot's statements, and their rows as two trees. The cluster computes every cell and every
 // total: nothing is added up here, since distinct counts, means and medians don't add.
-import { Failure, type Row, type Run, TOO_LARGE } from "../data/api";
+import { Failure, INVALID, type Row, type Run, TOO_LARGE } from "../data/api";
 import {
   type Column,
   hierarchyOf,
@@ -11,7 +11,7 @@ import {
   toMember,
 } from "../data/catalog";
 import { formatNumber } from "../data/format";
-import { conditionsSql, isAmong, isUnderAny, stepsSql, where } from "../data/sql";
+import { conditionsSql, isAmong, isUnderAny, quoteText, stepsSql, where } from "../data/sql";
 import type { Axis, Condition, Member, Path, View } from "../data/view";
 
 const MAX_CELLS = 500_000;
@@ -178,16 +178,32 @@ GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT ${pivot.top.count}`,
   return rows.map(([member]) => toMember(level, member));
 }
 
+/** A named measure's formula may have been altered since the catalog was read. */
+async function fetchMeasures(run: Run, table: Table, names: string[]): Promise<Measure[]> {
+  const measures = names.map((name) => named(table.measures, name));
+  if (!measures.some(({ isNamed }) => isNamed)) return measures;
+  const [rows = []] = await run([
+    `SELECT name, sql, unit FROM shellcube.dictionary
+WHERE table_name = ${quoteText(table.name)} AND kind = 'named measure'`,
+  ]);
+  const present = rows.map(([name, sql, unit]) => ({
+    name: `${name}`,
+    sql: `${sql}`,
+    unit: unit ?? "",
+  }));
+  return measures.map((each) => (each.isNamed ? { ...each, ...named(present, each.name) } : each));
+}
+
 export async function fetchPivot(run: Run, scope: Scope, question: Question): Promise<Pivot> {
   const { table } = scope;
   const placed = [...question.rows.levels, ...question.columns.levels];
   if (new Set(placed).size < placed.length) {
-    throw new Failure("22023", "a level is in this view twice", "Remove one.");
+    throw new Failure(INVALID, "a level is in this view twice", "Remove one.");
   }
   const pivot: Pivot = {
     rows: newTree(table, question.rows, placed),
     columns: newTree(table, question.columns, placed),
-    measures: question.measures.map((name) => named(table.measures, name)),
+    measures: await fetchMeasures(run, table, question.measures),
     conditions: [
       ...conditionsSql(table, question.filters),
       ...stepsSql(scope, question.within?.steps ?? []),

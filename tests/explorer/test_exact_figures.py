@@ -1,0 +1,131 @@
+"""Figures that must say no more and no less than the facts do."""
+
+import pytest
+from selenium.webdriver import Keys
+
+from explorer.figures import expect_body, lines, shown
+from explorer.site import new_analyst
+
+SCHEMA = """
+table = "doses"
+entity = "who bigint"
+measures = ["rare integer", "usual integer", "huge bigint"]
+[dimensions]
+time = ["dose_year integer", "month text", "day date"]
+drug = ["compound text"]
+note = ["remark text"]
+"""
+FACTS = 10_000
+
+
+@pytest.fixture(scope="module")
+def analyst(cluster):
+    def fact(n):
+        year = 2016 if n % 5 < 2 else 2017
+        compound = f"ab{n}" if n < 163 else "the commonest of all tablets"
+        remark = ["", "(missing)", "(empty)"][n % 3]
+        huge = {0: 2**60, 2: 2**60 + 1}.get(n, "")
+        rare, usual = ("1", "") if n < 4 else ("", "1")
+        return f"{n},{year},{year}-01,{year}-01-15,{compound},{remark},{rare},{usual},{huge}\n"
+
+    cluster.create(SCHEMA)
+    path = cluster.folder / "doses.csv"
+    header = "who,dose_year,month,day,compound,remark,rare,usual,huge\n"
+    path.write_text(header + "".join(map(fact, range(FACTS))))
+    cluster.load("doses", "all", path)
+    account = new_analyst(cluster)
+    cluster.run("grant", "--user", account["user"], "--table", "doses")
+    return account
+
+
+def statin_again(first, last):
+    condition = {"kind": "keep", "column": "drug", "members": ["statin"]}
+    event = {"table": "visits", "conditions": [condition]}
+    near = {"event": event, "from": first, "to": last, "side": "after"}
+    return {"name": "", "steps": [{"kind": "event", "never": False, "event": event, "near": near}]}
+
+
+@pytest.mark.parametrize("is_guest", [False, True])
+def test_a_fact_is_not_its_own_second(page_of, cluster, is_guest):
+    account = new_analyst(cluster)
+    if is_guest:
+        cluster.run("policy add", "few", "--user", account["user"], "--min-participants", 10)
+    page = page_of(account)
+    doses = cluster.query(
+        "SELECT participant_id, visit_date FROM visits WHERE drug = 'statin' ORDER BY 1, 2"
+    )
+    again = {
+        a[0]
+        for a, b in zip(doses, doses[1:], strict=False)
+        if a[0] == b[0] and (b[1] - a[1]).days <= 90
+    }
+    page.open(page="cohorts", draft=statin_again(0, 90))
+    page.expect(lambda: page.texts("li strong")[1:], [shown(len(again))])
+    plan = cluster.query("EXPLAIN " + page.sql().split(";")[1])
+    assert "streamed rows" not in str(plan) and "Not Pushed" not in str(plan)
+
+
+@pytest.mark.parametrize(
+    ("days", "message"),
+    [((100, 30), "Put the smaller number first"), ((0, 2**40), "too many days")],
+)
+def test_impossible_days_are_refused(page, days, message):
+    page.open(page="cohorts", draft=statin_again(*days))
+    page.shows(message)
+
+
+def test_a_search_gives_the_largest_and_says_if_there_are_more(page):
+    page.press("/", "c0")
+    page.expect(
+        lambda: [text.lower() for text in page.texts(".list header")], ["some members: type more"]
+    )
+    page.open(table="doses")
+    page.shows("Epoch")
+    page.press("/", "ab")
+    wanted = f"the commonest of all tablets\ncompound · {FACTS - 163:,} people"
+    page.expect(lambda: page.texts("[role=option]")[:1], [wanted])
+    page.press(Keys.ESCAPE, "AB1")
+    page.expect(lambda: page.texts("[role=option]")[:1], ["ab1\ncompound · 1 person"])
+
+
+def test_some_is_not_shown_as_none_nor_most_as_all(page):
+    page.open(table="doses", page="dictionary", column="rare")
+    page.expect(lambda: [row[-1] for row in page.rows("Columns")[1:3]], ["99.96%", "0.04%"])
+    assert page.download()[1] == ["rare", 4, pytest.approx(0.9996)]
+
+
+def test_a_label_is_not_taken_for_a_missing_one(page):
+    page.open(table="doses", rows=["remark"])
+    page.shows("Epoch")
+    assert page.download()[2:] == [['"(empty)"', 3333], ['"(missing)"', 3333], ["(missing)", 3334]]
+
+
+def test_both_axes_go_back_a_year(page):
+    page.open(table="doses", rows=["month"], columns=["dose_year"], show="yearly")
+    wanted = [
+        ["Total", "", "", "+50.0%"],
+        ["2016-01", "", "", ""],
+        ["2017-01", "+50.0%", "", "+50.0%"],
+    ]
+    expect_body(page, wanted)
+    assert page.download()[0][-1] == "2017: People, % change on the year"
+    assert "no earlier period" not in page.text()
+
+
+@pytest.mark.parametrize("level", ["dose_year", "remark"])
+def test_a_change_from_nothing_is_explained(page, level):
+    one_year = {"kind": "keep", "column": "dose_year", "members": ["2017"]}
+    page.open(table="doses", rows=[level], filters=[one_year], show="yearly")
+    page.shows("no earlier period")
+
+
+def test_a_change_is_exact_and_is_called_one(page):
+    page.open(table="doses", rows=["dose_year"], measures=["Total huge"], show="change")
+    expect_body(page, [["Total", ""], ["2016", ""], ["2017", "+1"]])
+    assert page.download()[::3] == [["dose_year", "Total huge, change from previous"], ["2017", 1]]
+
+
+def test_a_range_of_bands_follows_their_order(page, cluster):
+    bands = {"kind": "range", "column": "urgency", "from": "soon", "to": ""}
+    page.open(rows=["sex"], filters=[bands])
+    expect_body(page, lines(cluster, "sex", where="urgency IN ('soon', 'immediate')"))

@@ -1,0 +1,121 @@
+"""A saved cohort changes only when that is asked for, and its name means what is saved now."""
+
+import pytest
+from selenium.webdriver import Keys
+
+from explorer.figures import expect_body, lines
+from explorer.page import eventually
+from explorer.site import new_analyst
+
+
+def taking(drug):
+    condition = {"kind": "keep", "column": "drug", "members": [drug]}
+    return {
+        "kind": "event",
+        "never": False,
+        "event": {"table": "visits", "conditions": [condition]},
+    }
+
+
+def had(condition):
+    return f"participant_id IN (SELECT participant_id FROM visits WHERE {condition})"
+
+
+STATIN, NORTHERN_STATIN = had("drug = 'statin'"), had("drug = 'statin' AND region = 'north'")
+
+
+@pytest.fixture
+def analyst(cluster):
+    return new_analyst(cluster)
+
+
+@pytest.fixture
+def expect_saved(cluster, analyst):
+    def check(view, where):
+        with cluster.connect(**analyst) as session:
+            people = session.execute(f"TABLE {view} ORDER BY 1").fetchall()
+        wanted = f"SELECT DISTINCT participant_id FROM visits WHERE {where} ORDER BY 1"
+        assert people == cluster.query(wanted)
+
+    return lambda where, schema=analyst["user"]: eventually(
+        lambda: check(f"{schema}.treated", where)
+    )
+
+
+def enter(page, name, *steps):
+    page.open(page="cohorts", draft={"name": "", "steps": steps}, rows=["sex"])
+    eventually(lambda: page.find("Name", "input")).send_keys(name, Keys.ENTER)
+
+
+def save(page, name, *steps):
+    enter(page, name, *steps)
+    page.shows("Saved.")
+
+
+def test_the_pivot_follows_a_cohort_that_is_replaced(page, cluster, analyst):
+    save(page, "treated", taking("statin"))
+    page.click("treated", "Edit", "Explore in the pivot")
+    expect_body(page, lines(cluster, "sex", where=STATIN))
+    page.click("Cohorts", "Compare with everyone else", "Cohorts")
+    page.pick("Add a condition", "north")
+    page.click("Replace")
+    page.shows("Saved.")
+    page.click("Pivot")
+    expect_body(page, wanted := lines(cluster, "sex", where=NORTHERN_STATIN))
+    page.click("Compare")
+    page.shows(f"A has {wanted[0][1]} people")
+    assert page.texts("[aria-label='Cohort A'] option")[1:] == [f"{analyst['user']}.treated"]
+
+
+def test_a_shared_cohort_is_replaced_for_the_group_too(page, cluster, analyst, expect_saved):
+    cluster.run("group add", "cardio", analyst["user"])
+    save(page, "treated", taking("statin"))
+    page.choose("Share with", "Share with cardio")
+    page.click("Replace")
+    page.shows("In SQL it is cardio.treated")
+    expect_saved(STATIN, "cardio")
+    page.open(page="cohorts")
+    page.click("treated", "Edit")
+    page.pick("Add a condition", "north")
+    page.click("Replace")
+    page.shows("In SQL it is cardio.treated")
+    expect_saved(NORTHERN_STATIN)
+    expect_saved(NORTHERN_STATIN, "cardio")
+
+
+def test_a_cohort_keeps_its_table(page, cluster, analyst, expect_saved):
+    cluster.create('table = "labs"\nentity = "participant_id bigint"\n[dimensions]\nd = ["d text"]')
+    (cluster.folder / "labs.csv").write_text("participant_id,d\n1,a\n")
+    cluster.load("labs", "one", cluster.folder / "labs.csv")
+    cluster.run("grant", "--user", analyst["user"], "--table", "labs")
+    save(page, "treated", taking("statin"))
+    page.choose("Table", "labs")
+    page.click("treated", "Edit")
+    page.pick("Add a condition", "north")
+    page.click("Replace")
+    expect_saved(NORTHERN_STATIN)
+
+
+def test_a_new_cohort_takes_an_old_ones_name_only_after_a_question(page, expect_saved):
+    save(page, "treated", taking("statin"))
+    for answer, where in ("dismiss", STATIN), ("accept", had("drug = 'insulin'")):
+        enter(page, "treated", taking("insulin"))
+        getattr(page.browser.switch_to.alert, answer)()
+        page.settle()
+        expect_saved(where)
+
+
+def test_the_page_says_what_is_saved_and_why_something_is_not(page, analyst):
+    in_treated = {"kind": "saved", "never": False, "name": f"{analyst['user']}.treated"}
+    save(page, "treated", taking("statin"))
+    enter(page, "treated", in_treated)
+    page.browser.switch_to.alert.accept()
+    page.shows("A cohort can't build on itself")
+    save(page, "narrower", in_treated, taking("insulin"))
+    page.expect(lambda: page.texts("h1"), ["narrower"])
+    page.click("treated", "Delete…")
+    page.browser.switch_to.alert.accept()
+    page.shows("Another cohort or view builds on this one")
+    page.click("narrower", "Delete…")
+    page.browser.switch_to.alert.accept()
+    page.expect(lambda: page.texts("output"), [])
