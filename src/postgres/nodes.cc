@@ -88,8 +88,11 @@ Node* Operator(const char* name, Node* left, Node* right) {
   const Oid op =
       OpernameGetOprid(ListOf(makeString(pstrdup("pg_catalog")), makeString(pstrdup(name))),
                        exprType(left), exprType(right));
-  auto* call = As<OpExpr>(make_opclause(op, get_op_rettype(op), false, AsExpr(left), AsExpr(right),
-                                        InvalidOid, exprCollation(left)));
+  const Oid type = get_op_rettype(op);
+  const Oid collation = exprCollation(left);
+  auto* call =
+      As<OpExpr>(make_opclause(op, type, false, AsExpr(left), AsExpr(right),
+                               type_is_collatable(type) ? collation : InvalidOid, collation));
   set_opfuncid(call);
   return AsNode(call);
 }

@@ -36,6 +36,10 @@ HOLDING = [
     f"SELECT count(DISTINCT (a.id, a.days)) > 9000 FROM {PAIRS.format('RIGHT JOIN')}",
     f"""SELECT bool_and(n % 5 = 0) FROM (SELECT count(*) AS n FROM {PAIRS.format("JOIN")}
         JOIN visits c ON c.id = a.id GROUP BY a.id) s""",
+    # Two calls are independent, whatever is computed below them.
+    """SELECT bool_or(arm > 0.5) FROM (
+         SELECT array_agg(code) AS codes, random() AS lot, random() AS arm FROM visits GROUP BY id
+       ) people WHERE cardinality(codes) > 1 AND lot < 0.5""",
 ]
 
 

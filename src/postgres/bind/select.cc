@@ -155,7 +155,7 @@ std::pair<Rel*, List*> Binder::Branch(Node* operation, Scope& scope) {
     values = lappend(
         values,
         plan_.Add({.definition = Passed{value}, .owner = rows, .part = part_, .position = i + 1},
-                  takes_steps() ? like : value));
+                  like));
   }
   return {rows, values};
 }

@@ -157,7 +157,7 @@ Steps::Defined Steps::AggregateValue(const Aggref& call) {
   return defined;
 }
 
-Steps::Defined Steps::FunctionValue(const WindowFunc& call) {
+Steps::Defined Steps::FunctionValue(const WindowFunc& call, const Var& column) {
   static constexpr auto kFunctions = std::to_array<std::pair<std::string_view, pb::Call::Function>>(
       {{"row_number", pb::Call::ROW_NUMBER},
        {"rank", pb::Call::RANK},
@@ -183,8 +183,9 @@ Steps::Defined Steps::FunctionValue(const WindowFunc& call) {
     const bool draws = function == pb::Call::RANDOM;
     const Term term = AddCall(
         function, {draws ? nullptr : term_of(0)}, nullptr, is_double, [&](pb::Call& message) {
+          // All calls get one number from PostgreSQL, and only their columns tell them apart.
           if (draws)
-            message.set_seed(static_cast<std::uint64_t>(term_of(0)->value()) + columns_.size());
+            message.set_seed(static_cast<std::uint64_t>(term_of(0)->value()) + column.varattno);
         });
     return {
         {.term = term, .type = call.wintype, .form = is_double ? Form::kDouble : Form::kInteger}};
@@ -238,7 +239,7 @@ Steps::Draft* Steps::AddWindow(const Step& step) {
     if (!IsRead(*column)) continue;
     frame_ = &frame;
     Define(*column) = IsA(value, Aggref) ? AggregateValue(*As<Aggref>(value))
-                                         : FunctionValue(*As<WindowFunc>(value));
+                                         : FunctionValue(*As<WindowFunc>(value), *column);
   }
   return Store(caller_, step.columns);
 }

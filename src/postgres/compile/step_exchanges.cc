@@ -1,8 +1,28 @@
-// Equal keys must have equal hashes in all of a request's exchanges. So each is given the first
-// one's encoding, and any that can't be is left out of all, which only spreads the rows less.
+// Equal keys must have equal hashes in all of a request's exchanges. So they are given one
+// encoding, and any that can't be is left out of all, which only spreads the rows less.
 #include "postgres/compile/steps.h"
 
 namespace shellcube::postgres {
+namespace {
+
+// Any two of these are equal if their operands are. Empty if there are no such terms.
+Vector<Term> EncodedAlike(Terms& terms, Vector<Operand> operands, Oid collation) {
+  Vector<Term> encoded;
+  const auto labelled =
+      std::ranges::find_if(operands, [](const Operand& each) { return each.labels != nullptr; });
+  if (labelled != operands.end()) {
+    for (const Operand& operand : operands) {
+      const auto both = EquatedTerms(terms, *labelled, operand, collation);
+      if (!both) return {};
+      encoded.push_back(both->second);
+    }
+  } else if (operands.size() == 1 || Unify(terms, operands, collation)) {
+    for (const Operand& operand : operands) encoded.push_back(GroupingTerm(terms, operand));
+  }
+  return encoded;
+}
+
+}  // namespace
 
 Steps::Draft* Steps::AddExchange(const Step& step) {
   const Vector<Draft*> outer = std::exchange(place_.outer, {});
@@ -14,29 +34,21 @@ Steps::Draft* Steps::AddExchange(const Step& step) {
     return compiler_.WithoutProbes([&] { return compiler_.ValueOf(key); });
   };
   exchange_keys_.resize(static_cast<std::size_t>(list_length(step.keys)));
-  for (auto [node, key] : std::views::zip(Each(step.keys), exchange_keys_)) {
+  Vector<Vector<Term>> encoded;
+  for (auto [node, operands] : std::views::zip(Each(step.keys), exchange_keys_)) {
     const std::optional<Operand> own =
-        exchanges_.empty() || !key.terms.empty() ? value_of(node) : std::nullopt;
-    if (own && exchanges_.empty()) {
-      key = {*own, {GroupingTerm(terms_, *own)}};
-      continue;
-    }
-    const auto both =
-        own ? EquatedTerms(terms_, key.first, *own, exprCollation(node)) : std::nullopt;
-    if (both && (exchanges_.size() == 1 || query::SameExpr(*both->first, *key.terms.front()))) {
-      key.terms.front() = both->first;
-      key.terms.push_back(both->second);
-    } else {
-      key.terms.clear();
-    }
+        operands.size() == exchanges_.size() ? value_of(node) : std::nullopt;
+    if (!own) continue;
+    operands.push_back(*own);
+    encoded.push_back(EncodedAlike(terms_, operands, exprCollation(node)));
   }
   Draft* draft = exchanges_.emplace_back(Above(input));
   program_.AddColumn(*draft, false);
   for (const auto& [number, exchange] : std::views::enumerate(exchanges_)) {
     auto& keys = *exchange->message->mutable_exchange()->mutable_keys();
     while (!keys.empty()) keys.UnsafeArenaReleaseLast();
-    for (const ExchangeKey& key : exchange_keys_) {
-      if (!key.terms.empty()) keys.UnsafeArenaAddAllocated(Shared(key.terms[number]));
+    for (const Vector<Term>& key : encoded) {
+      if (!key.empty()) keys.UnsafeArenaAddAllocated(Shared(key[number]));
     }
   }
   place_.outer = outer;

@@ -34,11 +34,6 @@ class Steps {
 
  private:
   using Draft = Program::Draft;
-  // One key of all the exchanges so far. It has no terms if they can't hash it alike.
-  struct ExchangeKey {
-    Operand first;
-    Vector<Term> terms;
-  };
 
   // steps.cc. Each leaves the place at the step that it returns.
   Draft* Add(const Step& step);
@@ -87,7 +82,7 @@ class Steps {
       pb::Call::Function function, std::initializer_list<Term> arguments, Term filter,
       bool is_double, absl::FunctionRef<void(pb::Call&)> adjust = [](pb::Call&) {});
   Defined AggregateValue(const Aggref& call);
-  Defined FunctionValue(const WindowFunc& call);
+  Defined FunctionValue(const WindowFunc& call, const Var& column);
   Operand Chosen(const Aggref& call, pb::Call::Function function, Term filter);
   Term Moment(const Aggref& call, Statistic statistic, Term filter);
 
@@ -114,7 +109,8 @@ class Steps {
   Vector<Defined> columns_;   // By attribute number.
   Vector<JoinPass*> tables_;  // The small ones, as they are defined.
   Vector<Draft*> exchanges_;
-  Vector<ExchangeKey> exchange_keys_;
+  // For each of their keys, its value in those that can compute it.
+  Vector<Vector<Operand>> exchange_keys_;
   Bitmapset* read_ = nullptr;
   Draft* caller_ = nullptr;  // The group or window whose calls are being compiled.
   const Frame* frame_ = nullptr;

@@ -4,6 +4,7 @@
 #include "postgres/compile/steps.h"
 #include "postgres/harmless.h"
 #include "postgres/session/statement.h"
+#include "query/relation/supplied_rows.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -40,6 +41,14 @@ struct Members {
             })};
   }
 };
+
+// A list's unmatched rows belong to an entity that has no label. An expression reads it only behind
+// a test, but its inputs are found without that.
+SqlValue InputValue(const Operand& operand, Value value) {
+  if (!value || (operand.labels != nullptr && *value == query::relation::kNullEntity))
+    return std::nullopt;
+  return Decode(operand, *value);
+}
 
 struct ProbeContext {
   const Request* request;
@@ -233,8 +242,7 @@ const Tabulation& Compiler::OverProbedRows(Node* node) {
        std::views::zip(Each(expressions), operands, found.keys)) {
     inputs.push_back({.expression = expression,
                       .make = Own<std::function<SqlValue(std::size_t)>>([&](std::size_t row) {
-                        return column[rows[row].second].transform(
-                            [&](std::int64_t value) { return Decode(operand, value); });
+                        return InputValue(operand, column[rows[row].second]);
                       })});
   }
   auto& table = *New<Tabulation>(index, std::move(codes), Vector<SqlValue>(found.rows));

@@ -19,17 +19,18 @@ std::optional<EntityValue> OfStored(Plan& plan, Rel& rel, AttrNumber attribute) 
   if (const auto* facts = rel.As<Facts>()) {
     const bool is_entity =
         attribute == (facts->table == plan.table ? plan.Entity() : EntityColumn(facts->table));
-    return is_entity ? std::optional(EntityValue{&rel, kNever}) : std::nullopt;
+    return is_entity ? std::optional(EntityValue{bms_make_singleton(rel.id), kNever})
+                     : std::nullopt;
   }
   const auto* gathered = rel.As<Gathered>();
   return gathered != nullptr && gathered->entity == attribute
-             ? std::optional(EntityValue{&rel, kTogether})
+             ? std::optional(EntityValue{bms_make_singleton(rel.id), kTogether})
              : std::nullopt;
 }
 
 std::optional<EntityValue> OfBoth(std::optional<EntityValue> a, std::optional<EntityValue> b) {
   if (!a || !b) return std::nullopt;
-  return EntityValue{a->source, std::max(a->nulls, b->nulls)};
+  return EntityValue{bms_union(a->sources, b->sources), std::max(a->nulls, b->nulls)};
 }
 
 // The first of them that isn't NULL. Each row of a full join has one side or the other.
@@ -40,7 +41,9 @@ std::optional<EntityValue> OfFirst(Plan& plan, const List* choices) {
   for (Node* choice : Each(choices)) {
     const std::optional<EntityValue> entity = AsEntity(plan, choice);
     if (!entity) return std::nullopt;
-    if (!best || entity->nulls < best->nulls) best = entity;
+    best = best ? EntityValue{bms_union(best->sources, entity->sources),
+                              std::min(best->nulls, entity->nulls)}
+                : entity;
     Column* column = plan.ColumnOf(WithoutWidening(choice));
     const auto* nullable = column != nullptr ? column->As<Nullable>() : nullptr;
     const auto* full = nullable != nullptr ? column->owner->As<FullJoin>() : nullptr;
@@ -51,7 +54,8 @@ std::optional<EntityValue> OfFirst(Plan& plan, const List* choices) {
   }
   if (join == nullptr) return best;
   const auto either = OfBoth(OfFirst(plan, sides[0]), OfFirst(plan, sides[1]));
-  return either && best && either->nulls < best->nulls ? either : best;
+  if (either && best) best->nulls = std::min(best->nulls, either->nulls);
+  return best;
 }
 
 List* Choices(Node* node) {
@@ -91,7 +95,7 @@ std::optional<EntityValue> AsEntity(Plan& plan, Node* expression) {
   if (const auto* outer = column->As<Outer>()) return AsEntity(plan, outer->value);
   if (const auto* nullable = column->As<Nullable>()) {
     return AsEntity(plan, nullable->value).transform([](const EntityValue& entity) {
-      return EntityValue{entity.source, kAnywhere};
+      return EntityValue{entity.sources, kAnywhere};
     });
   }
   if (const auto* passed = column->As<Passed>()) {
@@ -104,9 +108,9 @@ std::optional<EntityValue> AsEntity(Plan& plan, Node* expression) {
   return stored != nullptr ? OfStored(plan, *column->owner, stored->attribute) : std::nullopt;
 }
 
-Rel* EntityOf(Plan& plan, Node* expression) {
+Sources EntityOf(Plan& plan, Node* expression) {
   const std::optional<EntityValue> entity = AsEntity(plan, expression);
-  return entity && entity->nulls != kAnywhere ? entity->source : nullptr;
+  return entity && entity->nulls != kAnywhere ? entity->sources : nullptr;
 }
 
 std::optional<Tie> TieOf(Plan& plan, Node* condition) {
@@ -126,7 +130,7 @@ std::optional<Tie> TieOf(Plan& plan, Node* condition) {
   if ((equality->matches_null && surer != kNever && other == kAnywhere) ||
       (other != kNever && !plan.takes_steps))
     return std::nullopt;
-  Tie tie{.first = left->source, .second = right->source, .rest = NIL};
+  Tie tie{.first = left->sources, .second = right->sources};
   for (const auto& [side, nulls] :
        std::views::zip(Each(equality->test->args), std::array{left->nulls, right->nulls})) {
     if (nulls != kNever) tie.rest = lappend(tie.rest, IsNotNullTest(side));

@@ -1,7 +1,7 @@
 // Which expressions are the entity that a row is about.
 #pragma once
 
-#include "postgres/logical/plan.h"
+#include "postgres/logical/join_proof.h"
 
 namespace shellcube::postgres::logical {
 
@@ -12,21 +12,16 @@ struct EntityValue {
     kTogether,  // The rows that have NULL are all in one place, as if that were an entity.
     kAnywhere,  // An outer join has hidden the entity.
   };
-  Rel* source;  // Facts, or Gathered rows that have an entity.
+  Sources sources;  // Facts, or Gathered rows that have an entity. Any of them may give the value.
   Nulls nulls;
 };
 
 // Nothing unless the expression can be proved to be a source's entity wherever it isn't NULL.
 std::optional<EntityValue> AsEntity(Plan& plan, Node* expression);
-// The source, if rows that agree on the expression are one entity's. Otherwise null.
-Rel* EntityOf(Plan& plan, Node* expression);
+// The sources, if rows that agree on the expression are one entity's. Otherwise null.
+Sources EntityOf(Plan& plan, Node* expression);
 
-// A condition that holds only where two sources' rows are of one entity.
-struct Tie {
-  Rel* first;
-  Rel* second;
-  List* rest;  // What it still tests of such rows. NIL if neither entity can be NULL.
-};
+// If the condition equates two entities.
 std::optional<Tie> TieOf(Plan& plan, Node* condition);
 
 // If the condition equates an entity with a column of Gathered rows, makes that their entity.

@@ -1,5 +1,6 @@
 #include "postgres/logical/passes.h"
 #include "postgres/plan/limits.h"
+#include "postgres/statistic.h"
 
 namespace shellcube::postgres::logical {
 namespace {
@@ -7,6 +8,15 @@ namespace {
 const WindowFunc* FunctionOf(Column* column) {
   const auto* windowed = column != nullptr ? column->As<Windowed>() : nullptr;
   return windowed != nullptr ? As<WindowFunc>(windowed->call) : nullptr;
+}
+
+// Whether it is a window's, and may depend on the order of tied rows.
+bool HeedsTies(Column* column) {
+  const auto* windowed = column->As<Windowed>();
+  if (windowed == nullptr) return false;
+  const auto* total = As<Aggref>(windowed->call);
+  return total == nullptr || windowed->window->frame == WindowSpec::Frame::kOther ||
+         (!windowed->window->order.empty() && (!StatisticOf(*total) || HeedsOrder(*total)));
 }
 
 // `output` is a column of a Derived, whose other rows nothing needs unless it is 1.
@@ -18,7 +28,7 @@ void KeepFirstRanks(Plan& plan, Column& output) {
   const WindowFunc* call = FunctionOf(rank);
   // Any other function of order would have to agree with it on which of tied rows is first.
   const auto is_other = [&](Column* column) {
-    return column != rank && (plan.has_copies || FunctionOf(column) != nullptr);
+    return column != rank && (plan.has_copies || HeedsTies(column));
   };
   if (call == nullptr || !IsRank(*call) || rank->owner != *input ||
       std::ranges::any_of((*input)->columns, is_other)) {

@@ -1,73 +1,10 @@
 #include "postgres/logical/local_parts.h"
 
 #include "postgres/logical/entities.h"
+#include "postgres/logical/reach.h"
 
 namespace shellcube::postgres::logical {
 namespace {
-
-List* ValuesOf(std::span<const SortKey> order) {
-  List* values = NIL;
-  for (const SortKey& key : order) values = lappend(values, key.value);
-  return values;
-}
-
-// Those of its operator and of its columns, in a new list.
-List* ExpressionsOf(Rel& rel) {
-  List* all = NIL;
-  const auto add = [&](const auto& part) {
-    if constexpr (requires { part.conditions; }) all = lappend(all, part.conditions);
-    if constexpr (requires { part.on; }) all = lappend(all, part.on);
-    if constexpr (requires { part.keys; }) all = lappend(all, part.keys);
-    if constexpr (requires { part.call; }) all = lappend(all, part.call);
-    if constexpr (requires { part.value; }) all = lappend(all, part.value);
-    if constexpr (requires { part.values; })
-      all = lappend(all, ListOf(part.values[0], part.values[1]));
-    if constexpr (requires { part.partition; })
-      all = lappend(all, ListOf(part.partition, ValuesOf(part.order)));
-  };
-  std::visit(add, rel.op);
-  if (const auto* join = rel.As<Join>()) std::ranges::for_each(join->members, add);
-  for (Column* column : rel.columns) {
-    std::visit(add, column->definition);
-    if (const auto* windowed = column->As<Windowed>()) add(*windowed->window);
-  }
-  return all;
-}
-
-// All that some operators and expressions read.
-class Reach {
- public:
-  explicit Reach(const Plan& plan) : plan_(plan) {}
-
-  void Add(Rel& rel) {
-    check_stack_depth();
-    held_ = bms_add_member(held_, rel.id);
-    Add(AsNode(ExpressionsOf(rel)));
-    for (Rel* input : InputsOf(rel)) Add(*input);
-  }
-
-  void Add(Node* expression) {
-    if (expression == nullptr) return;
-    Column* column = plan_.ColumnOf(expression);
-    if (column == nullptr) return ForEachChild(expression, [&](Node* child) { Add(child); });
-    if (column->owner != nullptr) read_ = bms_add_member(read_, column->owner->id);
-    if (const auto* outer = column->As<Outer>()) Add(outer->value);
-    const auto* subquery = column->As<Subquery>();
-    if (subquery == nullptr || std::ranges::contains(subqueries, column)) return;
-    subqueries.push_back(column);
-    Add(*subquery->rows);
-    Add(subquery->value);
-  }
-
-  [[nodiscard]] bool is_closed() const { return bms_is_subset(read_, held_); }
-
-  Vector<Column*> subqueries;
-
- private:
-  const Plan& plan_;
-  Bitmapset* held_ = nullptr;
-  Bitmapset* read_ = nullptr;
-};
 
 class Finder {
  public:
@@ -121,17 +58,17 @@ class Finder {
   // The required members from `first` on that are tied to that one.
   Vector<Join::Member> TiedTo(const Join& join, std::size_t first) {
     Vector<Join::Member> tied{join.members[first]};
-    const auto has = [&](const Rel* rel) {
-      return std::ranges::any_of(
-          tied, [&](const Join::Member& member) { return Holds(*member.rows, rel); });
-    };
     for (std::size_t before = 0; std::exchange(before, tied.size()) != tied.size();) {
       for (Node* condition : Each(join.conditions)) {
         const std::optional<Tie> tie = TieOf(plan_, condition);
-        if (!tie || has(tie->first) == has(tie->second)) continue;
+        if (!tie) continue;
         for (const Join::Member& member : join.members | std::views::drop(first)) {
-          if (!member.is_optional && !has(member.rows) &&
-              (Holds(*member.rows, tie->first) || Holds(*member.rows, tie->second))) {
+          const auto is_linked = [&](const Join::Member& other) {
+            return tie->Links(*member.rows, *other.rows);
+          };
+          if (!member.is_optional &&
+              !std::ranges::contains(tied, member.rows, &Join::Member::rows) &&
+              std::ranges::any_of(tied, is_linked)) {
             tied.push_back(member);
           }
         }

@@ -41,8 +41,9 @@ bool KeepsOnlyUnmatched(Plan& plan, const Join& join, const Join::Member& member
                              ? plan.ColumnOf(AsNode(test->arg))
                              : nullptr;
         const auto* nullable = column != nullptr ? column->As<Nullable>() : nullptr;
-        return nullable != nullptr && nullable->side == member.rows &&
-               EntityOf(plan, nullable->value) != nullptr;
+        if (nullable == nullptr || nullable->side != member.rows) return false;
+        const std::optional<EntityValue> entity = AsEntity(plan, nullable->value);
+        return entity && entity->nulls == EntityValue::Nulls::kNever;
       });
 }
 

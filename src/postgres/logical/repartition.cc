@@ -3,8 +3,10 @@
 // mixes rows that differ in it. Then so will any list of such keys, which spreads the rows better.
 #include "postgres/compile/operand.h"
 #include "postgres/logical/estimates.h"
+#include "postgres/logical/join_proof.h"
 #include "postgres/logical/local_parts.h"
 #include "postgres/logical/passes.h"
+#include "postgres/logical/reach.h"
 #include "postgres/plan/limits.h"
 #include "postgres/plan/settle.h"
 #include "postgres/settings.h"
@@ -52,14 +54,14 @@ class Key {
     Match(seed, /*assigns=*/true);
     for (std::size_t round = 0; round < of_part_.size(); ++round) {
       for (const auto& [a, b] : equalities) {
-        if (PartOf(a) != nullptr) Match(b, /*assigns=*/true);
-        if (PartOf(b) != nullptr) Match(a, /*assigns=*/true);
+        if (PartsOf(a) != nullptr) Match(b, /*assigns=*/true);
+        if (PartsOf(b) != nullptr) Match(a, /*assigns=*/true);
       }
     }
     if (std::ranges::contains(of_part_, nullptr)) return false;
     for (Column* column : local_.other_subqueries) {
       Rel& rows = *column->As<Subquery>()->rows;
-      Require(!HasFacts(rows) || Prove(rows) != nullptr);
+      Require(!HasFacts(rows) || Prove(rows).is_bound);
     }
     Prove(*plan_.root);
     return holds_;
@@ -85,16 +87,16 @@ class Key {
     return is_name ? Below(passed->value) : expression;
   }
 
-  // A part whose key the expression is, or else null.
-  Rel* Match(Node* expression, bool assigns) {
+  // The parts whose key the expression may be. Null if it may be anything else.
+  Sources Match(Node* expression, bool assigns) {
     expression = Below(expression);
     Column* whole = plan_.ColumnOf(expression);
     if (whole != nullptr && whole->owner != nullptr && PartHolding(*whole) == nullptr) {
       const auto* operation = whole->owner->As<SetOperation>();
       if (operation == nullptr) return nullptr;
-      Rel* first = Match(Nth(operation->values[0], whole->position - 1), assigns);
-      return Match(Nth(operation->values[1], whole->position - 1), assigns) != nullptr ? first
-                                                                                       : nullptr;
+      const Sources first = Match(Nth(operation->values[0], whole->position - 1), assigns);
+      const Sources second = Match(Nth(operation->values[1], whole->position - 1), assigns);
+      return first != nullptr && second != nullptr ? bms_union(first, second) : nullptr;
     }
     const LocalPart* only = nullptr;
     for (Node* reference : Each(pull_var_clause(expression, 0))) {
@@ -105,93 +107,69 @@ class Key {
     if (only == nullptr) return nullptr;
     Node*& key = of_part_[static_cast<std::size_t>(only - local_.parts.data())];
     if (assigns && key == nullptr && CanHash(expression)) key = expression;
-    return equal(key, expression) ? only->rel : nullptr;
+    return equal(key, expression) ? bms_make_singleton(only->rel->id) : nullptr;
   }
 
-  Rel* PartOf(Node* expression) { return Match(expression, /*assigns=*/false); }
+  Sources PartsOf(Node* expression) { return Match(expression, /*assigns=*/false); }
 
   bool IsAmong(const Rel& rel, const List* keys) {
-    return std::ranges::any_of(Each(keys), [&](Node* key) { return Holds(rel, PartOf(key)); });
+    return std::ranges::any_of(Each(keys), [&](Node* key) { return HoldsAll(rel, PartsOf(key)); });
   }
 
-  void ForEachTie(const List* conditions, absl::FunctionRef<void(Rel*, Rel*)> use) {
-    for (Node* condition : Each(conditions)) {
-      const auto sides = Equated(condition);
-      if (sides && PartOf((*sides)[0]) != nullptr && PartOf((*sides)[1]) != nullptr)
-        use(PartOf((*sides)[0]), PartOf((*sides)[1]));
-    }
+  std::optional<Tie> TieOf(Node* condition) {
+    const auto sides = Equated(condition);
+    if (!sides) return std::nullopt;
+    const Tie tie{PartsOf((*sides)[0]), PartsOf((*sides)[1])};
+    return tie.first != nullptr && tie.second != nullptr ? std::optional(tie) : std::nullopt;
   }
 
   void Require(bool holds) { holds_ = holds_ && holds; }
 
-  // Returns a part outside `rel` whose key all its rows have, if its conditions name any.
-  Rel* Prove(Rel& rel) {
+  Proof Prove(Rel& rel) {
     check_stack_depth();
-    if (!HasFacts(rel) || std::ranges::contains(local_.parts, &rel, &LocalPart::rel))
-      return nullptr;
-    if (const auto* join = rel.As<Join>()) return Prove(rel, *join);
+    if (!HasFacts(rel) || std::ranges::contains(local_.parts, &rel, &LocalPart::rel)) return {};
+    if (rel.As<Join>() != nullptr) {
+      const JoinProof join = ProveJoin(
+          rel, [&](Rel& member) { return Prove(member); },
+          [&](Node* condition) { return TieOf(condition); });
+      Require(join.obstacle == nullptr && join.spanning == nullptr);
+      return join.proof;
+    }
     const Vector<Rel*> inputs = InputsOf(rel);
     if (inputs.size() == 2) return ProveBoth(rel, *inputs.front(), *inputs.back());
-    if (Rel* outer = Prove(*inputs.front())) return outer;
+    const Proof input = Prove(*inputs.front());
+    if (input.is_bound) return input;
     if (const auto* group = rel.As<Group>()) Require(IsAmong(rel, group->keys));
     if (const auto* first = rel.As<First>()) Require(IsAmong(rel, first->partition));
     for (Column* column : rel.columns) {
       auto* windowed = column->As<Windowed>();
       if (windowed == nullptr || IsAmong(rel, windowed->window->partition)) continue;
-      Require(may_span_(rel, *windowed) && !plan_.has_copies);
+      Reach reach(plan_);
+      reach.Add(rel);
+      Require(reach.is_closed() && may_span_(rel, *windowed) && !plan_.has_copies);
       spanning_.push_back(windowed);
     }
-    return nullptr;
+    return input;
   }
 
-  Rel* ProveBoth(Rel& rel, Rel& left, Rel& right) {
-    Require(HasFacts(left) && HasFacts(right) && Prove(left) == nullptr && Prove(right) == nullptr);
+  Proof ProveBoth(Rel& rel, Rel& left, Rel& right) {
+    const std::array sides{Prove(left), Prove(right)};
+    Require(HasFacts(left) && HasFacts(right) && !sides[0].is_bound && !sides[1].is_bound);
     bool is_tied = false;
-    const auto tie = [&](Rel* a, Rel* b) {
-      is_tied =
-          is_tied || (Holds(left, a) && Holds(right, b)) || (Holds(left, b) && Holds(right, a));
-    };
-    if (const auto* full = rel.As<FullJoin>()) ForEachTie(full->on, tie);
+    if (const auto* full = rel.As<FullJoin>()) {
+      for (Node* condition : Each(full->on)) {
+        const std::optional<Tie> tie = TieOf(condition);
+        is_tied = is_tied || (tie && tie->Links(left, right));
+      }
+    }
     if (const auto* operation = rel.As<SetOperation>()) {
       is_tied = operation->is_union_all();
       for (const auto& [a, b] :
            std::views::zip(Each(operation->values[0]), Each(operation->values[1])))
-        tie(PartOf(a), PartOf(b));
+        is_tied = is_tied || Tie{PartsOf(a), PartsOf(b)}.Links(left, right);
     }
     Require(is_tied);
-    return nullptr;
-  }
-
-  Rel* Prove(Rel& rel, const Join& join) {
-    // The members that have the same number are tied. The last stands for all outer queries.
-    Vector<std::size_t> sets(join.members.size() + 1);
-    std::ranges::iota(sets, 0);
-    const auto set_of = [&](Rel* part) {
-      const auto member = std::ranges::find_if(
-          join.members, [&](const Join::Member& each) { return Holds(*each.rows, part); });
-      return sets[static_cast<std::size_t>(member - join.members.begin())];
-    };
-    Rel* outer = nullptr;
-    const auto tie = [&](Rel* a, Rel* b) {
-      if (Holds(rel, a) != Holds(rel, b)) outer = Holds(rel, a) ? b : a;
-      if (Holds(rel, a) || Holds(rel, b)) std::ranges::replace(sets, +set_of(a), +set_of(b));
-    };
-    Vector<Rel*> tied;  // All must be, and the first is required.
-    for (const Join::Member& member : join.members) {
-      if (!HasFacts(*member.rows)) continue;
-      Rel* other = Prove(*member.rows);
-      ForEachTie(member.on, [&](Rel* a, Rel* b) {
-        if (Holds(*member.rows, a) != Holds(*member.rows, b))
-          other = Holds(*member.rows, a) ? b : a;
-      });
-      if (member.is_optional) Require(other != nullptr && !tied.empty());
-      if (!member.is_optional && other != nullptr) tie(member.rows, other);
-      tied.push_back(member.is_optional && other != nullptr ? other : member.rows);
-    }
-    ForEachTie(join.conditions, tie);
-    Require(
-        std::ranges::all_of(tied, [&](Rel* rows) { return set_of(rows) == set_of(tied.front()); }));
-    return outer;
+    return {.assumed = bms_union(sides[0].assumed, sides[1].assumed)};
   }
 
   Plan& plan_;

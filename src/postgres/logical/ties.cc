@@ -5,156 +5,153 @@
 
 #include "postgres/logical/entities.h"
 #include "postgres/logical/passes.h"
+#include "postgres/logical/reach.h"
 #include "postgres/logical/sources.h"
 #include "postgres/statistic.h"
 
 namespace shellcube::postgres::logical {
 namespace {
 
-constexpr const char* kOuterJoin = "an outer join";
-
+// It changes nothing but the plan's refusal until Apply, so every step of the proof sees all the
+// conditions that were written.
 class Ties {
  public:
   Ties(Plan& plan, MaySpan may_span) : plan_(plan), may_span_(may_span) {}
 
-  // Returns Facts outside `rel` whose entity all its rows are of, if its conditions name any.
-  Rel* Prove(Rel& rel) {
-    check_stack_depth();
-    rel.is_local = true;
-    return std::visit([&](auto& op) { return Prove(rel, op); }, rel.op);
+  void ProveAll(Rel& rel, std::span<Column* const> columns) {
+    // Subqueries come first, since leaving one to PostgreSQL costs less than leaving what holds it.
+    for (Column* column : columns) {
+      const auto* subquery = column->As<Subquery>();
+      if (subquery != nullptr && !Prove(*subquery->rows).is_bound && HasFacts(*subquery->rows))
+        plan_.Refuse(kCorrelated, column->part);
+    }
+    Prove(rel);
+    if (!HasFacts(rel)) plan_.Refuse("a query of no facts", {});
+  }
+
+  void Apply() {
+    for (bool* spans_entities : spanning_) *spans_entities = true;
+    for (Rel* rel : proved_) {
+      rel->is_local = true;
+      if (auto* full = rel->As<FullJoin>()) DropTies(full->on);
+      auto* join = rel->As<Join>();
+      if (join == nullptr) continue;
+      DropTies(join->conditions);
+      for (Join::Member& member : join->members) DropTies(member.on);
+    }
   }
 
  private:
-  static Rel* Prove(Rel& /*rel*/, Facts& /*facts*/) { return nullptr; }
-  static Rel* Prove(Rel& /*rel*/, Gathered& /*gathered*/) { return nullptr; }
-  static Rel* Prove(Rel& /*rel*/, Generated& /*generated*/) { return nullptr; }
-  Rel* Prove(Rel& /*rel*/, Derived& derived) { return Prove(*derived.input); }
-  static Rel* Prove(Rel& /*rel*/, Exchange& /*exchange*/) { return nullptr; }
-  Rel* Prove(Rel& /*rel*/, Sort& sort) { return Prove(*sort.input); }
-
-  Rel* Prove(Rel& rel, Group& group) {
-    Rel* outer = Prove(*group.input);
-    if (outer == nullptr && !HasOwnEntity(rel, group.keys))
-      plan_.Refuse("a subquery that isn't grouped by the entity", rel.part);
-    return outer;
+  Proof Prove(Rel& rel) {
+    check_stack_depth();
+    proved_.push_back(&rel);
+    return std::visit([&](auto& op) { return Prove(rel, op); }, rel.op);
   }
 
-  Rel* Prove(Rel& rel, First& first) {
-    Rel* outer = Prove(*first.input);
-    if (outer == nullptr && !HasOwnEntity(rel, first.partition))
+  static Proof Prove(Rel& /*rel*/, Facts& /*facts*/) { return {}; }
+  static Proof Prove(Rel& /*rel*/, Gathered& /*gathered*/) { return {}; }
+  static Proof Prove(Rel& /*rel*/, Generated& /*generated*/) { return {}; }
+  Proof Prove(Rel& /*rel*/, Derived& derived) { return Prove(*derived.input); }
+  static Proof Prove(Rel& /*rel*/, Exchange& /*exchange*/) { return {}; }
+  Proof Prove(Rel& /*rel*/, Sort& sort) { return Prove(*sort.input); }
+
+  Proof Prove(Rel& rel, Group& group) {
+    const Proof input = Prove(*group.input);
+    if (!input.is_bound && !HasOwnEntity(rel, group.keys))
+      plan_.Refuse("a subquery that isn't grouped by the entity", rel.part);
+    return input;
+  }
+
+  Proof Prove(Rel& rel, First& first) {
+    const Proof input = Prove(*first.input);
+    if (!input.is_bound && !HasOwnEntity(rel, first.partition))
       plan_.Refuse(first.partition == NIL ? "a subquery with LIMIT"
                                           : "the first row of groups of several entities",
                    rel.part);
-    return outer;
+    return input;
   }
 
-  Rel* Prove(Rel& rel, Window& window) {
-    Rel* outer = Prove(*window.input);
+  Proof Prove(Rel& rel, Window& window) {
+    const Proof input = Prove(*window.input);
     for (Column* column : rel.columns) {
       auto* windowed = column->As<Windowed>();
-      if (windowed == nullptr || outer != nullptr || HasOwnEntity(rel, windowed->window->partition))
+      if (windowed == nullptr || input.is_bound || HasOwnEntity(rel, windowed->window->partition))
         continue;
-      windowed->spans_entities = true;
-      if (!plan_.takes_steps || !may_span_(rel, *windowed))
+      spanning_.push_back(&windowed->spans_entities);
+      if (!CanSpan({{&rel}}) || !may_span_(rel, *windowed))
         plan_.Refuse(WindowObstacle(*windowed), column->part);
     }
-    return outer;
+    return input;
   }
 
-  Rel* Prove(Rel& rel, SetOperation& operation) {
+  Proof Prove(Rel& rel, SetOperation& operation) {
     const auto& [left, right] = operation.sides;
-    const std::array outer{Prove(*left), Prove(*right)};
+    const std::array sides{Prove(*left), Prove(*right)};
+    const Sources assumed = bms_union(sides[0].assumed, sides[1].assumed);
     const auto is_settled = [&](std::size_t side) {
-      return outer[side] != nullptr || !HasFacts(*operation.sides[side]);
+      return sides[side].is_bound || !HasFacts(*operation.sides[side]);
     };
     if (plan_.takes_steps && is_settled(0) && is_settled(1))
-      return outer[0] != nullptr ? outer[0] : outer[1];
+      return {.assumed = assumed, .is_bound = HasFacts(rel)};
     const auto is_entity = [&](const auto& values) {
-      return Holds(*left, EntityOf(plan_, std::get<0>(values))) &&
-             Holds(*right, EntityOf(plan_, std::get<1>(values)));
+      return HoldsAll(*left, EntityOf(plan_, std::get<0>(values))) &&
+             HoldsAll(*right, EntityOf(plan_, std::get<1>(values)));
     };
-    const bool only_appends = plan_.takes_steps && operation.kind == SETOP_UNION &&
-                              operation.keeps_repeats && HasFacts(*left) && HasFacts(*right);
+    const bool only_appends =
+        plan_.takes_steps && operation.is_union_all() && HasFacts(*left) && HasFacts(*right);
     if (!only_appends &&
         std::ranges::none_of(std::views::zip(Each(operation.values[0]), Each(operation.values[1])),
                              is_entity))
       plan_.Refuse("a subquery that doesn't select the entity", rel.part);
-    return nullptr;
+    return {.assumed = assumed};
   }
 
-  Rel* Prove(Rel& rel, FullJoin& join) {
+  Proof Prove(Rel& rel, FullJoin& join) {
     const auto& [left, right] = join.sides;
+    const std::array sides{Prove(*left), Prove(*right)};
+    const auto ties_sides = [&](Node* condition) {
+      const std::optional<Tie> tie = TieOf(plan_, condition);
+      return tie && tie->Links(*left, *right);
+    };
     // The rows of a list that nobody matches are given to one entity that stands for nobody.
-    if (plan_.takes_steps && HasFacts(*left) != HasFacts(*right)) {
-      if (Prove(*left) != nullptr || Prove(*right) != nullptr) plan_.Refuse(kOuterJoin, rel.part);
-      return nullptr;
-    }
-    const auto links = [&](Rel* a, Rel* b) { return Holds(*left, a) && Holds(*right, b); };
-    const bool is_alone = list_length(join.on) == 1;
-    bool is_tied = false;
-    TakeTies(join.on, [&](Rel* a, Rel* b) { is_tied = is_tied || links(a, b) || links(b, a); });
-    if (Prove(*left) != nullptr || Prove(*right) != nullptr || !is_tied ||
-        (!is_alone && !plan_.takes_steps)) {
-      plan_.Refuse(kOuterJoin, rel.part);
-    }
-    return nullptr;
+    const bool is_local = HasFacts(*left) != HasFacts(*right)
+                              ? CanSpan({{&rel}})
+                              : std::ranges::any_of(Each(join.on), ties_sides) &&
+                                    (plan_.takes_steps || list_length(join.on) == 1);
+    if (!is_local || sides[0].is_bound || sides[1].is_bound) plan_.Refuse(kOuterJoin, rel.part);
+    return {.assumed = bms_union(sides[0].assumed, sides[1].assumed)};
   }
 
-  Rel* Prove(Rel& rel, Join& join) {
-    // The members that have the same number are tied. The last stands for all outer queries.
-    Vector<std::size_t> sets(join.members.size() + 1);
-    std::ranges::iota(sets, 0);
-    Rel* outer = nullptr;
-    const auto set_of = [&](Rel* facts) {
-      const auto member = std::ranges::find_if(
-          join.members, [&](const Join::Member& each) { return Holds(*each.rows, facts); });
-      return sets[static_cast<std::size_t>(member - join.members.begin())];
-    };
-    const auto tie = [&](Rel* a, Rel* b) {
-      if (Holds(rel, a) != Holds(rel, b)) outer = Holds(rel, a) ? b : a;
-      const std::size_t from = set_of(a);
-      std::ranges::replace(sets, from, set_of(b));
-    };
-    Vector<Rel*> required;
+  Proof Prove(Rel& rel, Join& join) {
+    const JoinProof result = ProveJoin(
+        rel, [&](Rel& member) { return Prove(member); },
+        [&](Node* condition) { return TieOf(plan_, condition); });
+    Vector<Rel*> so_far;
+    bool has_facts = false;
     for (Join::Member& member : join.members) {
-      Rel* other = Prove(*member.rows);
-      if (member.is_optional) {
-        TakeTies(member.on, [&](Rel* a, Rel* b) {
-          if (Holds(*member.rows, a) != Holds(*member.rows, b))
-            other = Holds(*member.rows, a) ? b : a;
-        });
-        // A later tie to its entity holds only where it has a row.
-        if (other != nullptr) std::ranges::replace(sets, +set_of(member.rows), +set_of(other));
-        member.spans_entities =
-            plan_.takes_steps && other == nullptr && required.empty() && HasFacts(*member.rows);
-        if (member.spans_entities) required.push_back(member.rows);
-        const bool has_facts = HasFacts(*member.rows);
-        if (!member.spans_entities && (has_facts ? other == nullptr || required.empty()
-                                                 : required.empty() && !plan_.takes_steps))
-          plan_.Refuse(kOuterJoin, rel.part);
-      } else if (HasFacts(*member.rows)) {
-        required.push_back(member.rows);
-        if (other != nullptr) tie(member.rows, other);
-      }
+      so_far.push_back(member.rows);
+      if (&member == result.spanning ? !CanSpan(so_far, member.on)
+                                     : member.is_optional && !has_facts && !plan_.takes_steps)
+        plan_.Refuse(kOuterJoin, rel.part);
+      has_facts = has_facts || HasFacts(*member.rows);
     }
-    TakeTies(join.conditions, tie);
-    if (std::ranges::any_of(required,
-                            [&](Rel* rows) { return set_of(rows) != set_of(required.front()); }))
-      plan_.Refuse(kUntiedJoin, rel.part);
-    // One that is tied only to an outer query says nothing of the rows that it is joined to.
-    const auto is_apart = [&](const Join::Member& member) {
-      return member.is_optional && HasFacts(*member.rows) &&
-             set_of(member.rows) != set_of(required.front());
-    };
-    if (!required.empty() && std::ranges::any_of(join.members, is_apart))
-      plan_.Refuse(kOuterJoin, rel.part);
-    return outer;
+    if (result.obstacle != nullptr) plan_.Refuse(result.obstacle, rel.part);
+    if (result.spanning != nullptr) spanning_.push_back(&result.spanning->spans_entities);
+    return result.proof;
   }
 
-  void TakeTies(List*& conditions, absl::FunctionRef<void(Rel*, Rel*)> use) {
+  // What spans entities is computed once, so it mustn't depend on any row outside it.
+  [[nodiscard]] bool CanSpan(std::span<Rel* const> rels, List* conditions = NIL) const {
+    if (!plan_.takes_steps) return false;
+    Reach reach(plan_);
+    for (Rel* rel : rels) reach.Add(*rel);
+    reach.Add(AsNode(conditions));
+    return reach.is_closed();
+  }
+
+  void DropTies(List*& conditions) {
     for (Node* condition : Each(std::exchange(conditions, NIL))) {
       const std::optional<Tie> tie = TieOf(plan_, condition);
-      if (tie) use(tie->first, tie->second);
       conditions = list_concat(conditions, tie ? tie->rest : ListOf(condition));
     }
   }
@@ -163,11 +160,13 @@ class Ties {
     // Every entity has all the rows that come from no facts.
     if (plan_.takes_steps && !HasFacts(rel)) return true;
     return std::ranges::any_of(Each(keys),
-                               [&](Node* key) { return Holds(rel, EntityOf(plan_, key)); });
+                               [&](Node* key) { return HoldsAll(rel, EntityOf(plan_, key)); });
   }
 
   Plan& plan_;
   MaySpan may_span_;
+  Vector<Rel*> proved_;
+  Vector<bool*> spanning_;
 };
 
 // Returns whether it found any more.
@@ -202,27 +201,14 @@ void GiveEntitiesToLists(Plan& plan) {
 
 void TieEntities(Plan& plan, Rel& rel, std::span<Column* const> columns, MaySpan may_span) {
   Ties ties(plan, may_span);
-  // Subqueries come first, since leaving one to PostgreSQL costs less than leaving what holds it.
-  for (Column* column : columns) {
-    const auto* subquery = column->As<Subquery>();
-    if (subquery != nullptr && ties.Prove(*subquery->rows) == nullptr && HasFacts(*subquery->rows))
-      plan.Refuse(kCorrelated, column->part);
-  }
-  ties.Prove(rel);
-  if (!HasFacts(rel)) plan.Refuse("a query of no facts", {});
+  ties.ProveAll(rel, columns);
+  if (!plan.failed()) ties.Apply();
 }
 
-// It tries, and puts back all that trying has changed.
 bool CanTieEntities(const Plan& plan, Rel& rel, std::span<Column* const> columns,
                     MaySpan may_span) {
-  Vector<Rel::Op> operators;
-  for (const Rel* each : plan.rels()) operators.push_back(each->op);
   Plan trial = plan;
-  TieEntities(trial, rel, columns, may_span);
-  for (const auto& [each, op] : std::views::zip(plan.rels(), operators)) each->op = op;
-  for (Column* column : plan.columns()) {
-    if (auto* windowed = column->As<Windowed>()) windowed->spans_entities = false;
-  }
+  Ties(trial, may_span).ProveAll(rel, columns);
   return !trial.failed();
 }
 

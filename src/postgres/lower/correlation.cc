@@ -51,7 +51,7 @@ Node* Lowering::Subtractable(Node* date) {
 }
 
 // The condition as comparisons that have the scan's facts on the left only. NIL if it isn't such.
-List* Lowering::AsComparisons(Node* condition, int scan) {
+List* Lowering::AsComparisons(Node* condition, const Rel* scan) {
   const OpExpr* test = BinaryOperation(condition);
   if (test != nullptr && ReadsFactsOf(Nth(test->args, 1), scan)) test = Commuted(*test);
   if (test == nullptr || ReadsFactsOf(Nth(test->args, 1), scan)) return NIL;
@@ -148,7 +148,7 @@ Node* Lowering::CorrelatedCount(const Correlation& correlation) {
                                   : AggregateCall(F_COUNT_, NIL);
   if (correlation.own.filter != NIL)
     range.call->aggfilter = AsExpr(Conjunction(correlation.own.filter));
-  Node* count = Add(range);
+  Node* count = Add(range, correlation.own.scan);
   if (correlation.outer == NIL) return count;
   return Choice(Conjunction(correlation.outer), count, BigintConstant(0));
 }

@@ -25,7 +25,8 @@ Node* IsNotDistinct(Node* a, Node* b) {
 Rows Lowering::RowsOf(Rel& rel, const First& first) {
   RequireLocal(rel);
   const Rows rows = RowsOf(*first.input);
-  if (VaryingKeys(first.partition, rows) != NIL) Refuse("the first row of each part of an entity");
+  if (Varies(Value(AsNode(first.partition)), rows))
+    Refuse("the first row of each part of an entity");
   if (rows.per_entity) return rows;
   auto* fact = New<FirstFact>(rows, first.order);
   if (first.keeps_ties) return TiedWithFirst(*fact);
@@ -38,7 +39,7 @@ Node* Lowering::WindowValue(const Windowed& windowed, const Rows& rows) {
   const WindowSpec& window = *windowed.window;
   Node* call = Value(windowed.call);
   const auto* aggregate = As<Aggref>(call);
-  if (VaryingKeys(window.partition, rows) != NIL) return Refuse(WindowObstacle(windowed), call);
+  if (Varies(Value(AsNode(window.partition)), rows)) return Refuse(WindowObstacle(windowed), call);
   if (aggregate != nullptr && window.frame == kWholePartition &&
       (window.order.empty() || !HeedsOrder(*aggregate)))
     return AggregateOver(*aggregate, rows);
@@ -67,7 +68,7 @@ Rows Lowering::TiedWithFirst(FirstFact& first) {
   if (first.order.size() > kMaxPickedColumns) Refuse("the first fact by so many keys");
   for (const auto& [expression, clause] : first.order) {
     Node* key = Value(expression);
-    if (plan_.failed() || !ReadsFactsOf(key, first.rows.scan)) continue;
+    if (plan_.failed() || !Varies(key, first.rows)) continue;
     Node* value = FirstValue(key, *clause, tied());
     if (!plan_.failed()) first.picked.emplace_back(key, value);
   }
@@ -89,7 +90,7 @@ Node* Lowering::FirstValue(Node* key, const SortGroupClause& clause, const Rows&
 }
 
 Node* Lowering::Pick(FirstFact& first, Node* expression) {
-  if (plan_.failed() || !ReadsFactsOf(expression, first.rows.scan)) return expression;
+  if (plan_.failed() || !Varies(expression, first.rows)) return expression;
   const Rows tied = TiedWithFirst(first);
   for (const auto& [known, value] : first.picked) {
     if (!equal(known, expression)) continue;

@@ -10,7 +10,7 @@ Rows Lowering::RowsOf(Rel& rel, const Join& join) {
     if (member.is_optional) {
       RequireLocal(rel);
       AddOptional(member);
-    } else if (const Rows rows = RowsOf(*member.rows); rows.scan != 0) {
+    } else if (const Rows rows = RowsOf(*member.rows); rows.scan != nullptr) {
       members.push_back(rows);
     } else {
       conditions = list_concat(conditions, rows.filter);
@@ -44,7 +44,7 @@ void Lowering::AddOptional(const Join::Member& member) {
     return;
   }
   if (!rows.per_entity && !member.rows->ignores_repeats) Refuse(kJoinOfFacts);
-  if (!rows.per_entity) state.tested_scan = rows.scan;
+  if (!rows.per_entity) StateOf(*rows.scan).tested_by = part_;
   rows.filter = list_concat_copy(rows.filter, on);
   state.present = Membership(rows);
 }
@@ -57,20 +57,11 @@ Rows Lowering::Joined(Rel& rel, const Vector<Rows>& members, List* conditions) {
   }
   const Rows* main = tested.empty() ? &members.front() : nullptr;
   if (tested.size() > 1 && !rel.ignores_repeats) Refuse(kJoinOfFacts);
-  // The first that is read is the one to scan.
-  List* unreadable = NIL;
+  // The first that is read is the one to scan. Whatever reads another will be refused.
   for (Node* column : Each(tested.size() > 1 ? rel.As<Join>()->read_above : NIL)) {
     for (const Rows* member : tested) {
-      if (!ReadsFactsOf(Value(column), member->scan)) continue;
-      if (main == nullptr) main = member;
-      if (member != main) unreadable = lappend(unreadable, column);
+      if (main == nullptr && ReadsFactsOf(Value(column), member->scan)) main = member;
     }
-  }
-  if (unreadable != NIL) unreadable_.push_back(rel.part);
-  for (const auto* column : Each<Var>(unreadable)) {
-    Var* stand_in = WithVarno(*column, kUnreadableVarno);
-    stand_in->varattno = static_cast<AttrNumber>(unreadable_.size());
-    values_[static_cast<std::size_t>(column->varno - 1)] = AsNode(stand_in);
   }
   if (main == nullptr) main = tested.front();
   std::erase(tested, main);
@@ -83,6 +74,7 @@ Rows Lowering::Joined(Rel& rel, const Vector<Rows>& members, List* conditions) {
   }
   joined.filter = list_concat(joined.filter, conditions);
   for (const Rows* member : tested | std::views::reverse) {
+    StateOf(*member->scan).tested_by = rel.part;
     Rows matching = *member;
     matching.filter = list_copy(member->filter);
     for (Node* condition : Each(std::exchange(joined.filter, NIL))) {
@@ -100,7 +92,7 @@ Rows Lowering::RowsOf(Rel& rel, const FullJoin& join) {
   Rows rows;
   for (Rel* side : join.sides) {
     rows = RowsOf(*side);
-    if (!rows.per_entity || rows.scan == 0) Refuse("an outer join");
+    if (!rows.per_entity || rows.scan == nullptr) Refuse("an outer join");
     either = lappend(either, StateOf(*side).present = Membership(rows));
   }
   rows.filter = ListOf(make_orclause(either));

@@ -32,16 +32,28 @@ Request Lowering::Finish(Request results) {
   for (auto& [joined, rel] : tables_) {
     if (!joined.is_resolved) Resolve(joined, results.filter);
   }
-  if (scans_ > 1 || draft_.entity_aggregates != NIL) {
-    unified_.resize(static_cast<std::size_t>(list_length(draft_.entity_aggregates)));
-    for (List** list : {&results.filter, &results.keys, &results.outputs})
-      *list = AsList(Unified(AsNode(*list), results));
-    for (auto& [joined, rel] : tables_)
-      joined.table.keys = AsList(Unified(AsNode(joined.table.keys), results));
-  }
+  CheckReads(results, rows);
+  unified_.resize(static_cast<std::size_t>(list_length(draft_.entity_aggregates)));
+  for (List** list : {&results.filter, &results.keys, &results.outputs})
+    *list = AsList(Unified(AsNode(*list), results));
+  for (auto& [joined, rel] : tables_)
+    joined.table.keys = AsList(Unified(AsNode(joined.table.keys), results));
   AddTables(results);
   results.entity = plan_.entity_if_used();
   return results;
+}
+
+void Lowering::CheckReads(const Request& request, const Rows& rows) {
+  Vector<const Rel*> own{rows.per_entity ? nullptr : rows.scan};
+  List* evaluated = ListOf(request.filter, request.keys, request.outputs);
+  for (const auto& [joined, rel] : tables_) {
+    if (joined.table.is_lookup) continue;
+    own.push_back(rel);
+    evaluated = lappend(evaluated, MatchColumn(joined));
+  }
+  const auto is_other = [&](const Rel* read) { return !std::ranges::contains(own, read); };
+  if (const Rel* other = FindRead(AsNode(evaluated), is_other))
+    plan_.Refuse(kJoinOfFacts, StateOf(*other).tested_by);
 }
 
 Node* Lowering::Unified(Node* lowered, Request& request) {
@@ -49,10 +61,6 @@ Node* Lowering::Unified(Node* lowered, Request& request) {
   if (var == nullptr)
     return MapChildren(lowered, [&](Node* child) { return Unified(child, request); });
   const auto position = static_cast<std::size_t>(var->varattno - 1);
-  if (var->varno == kUnreadableVarno) {
-    plan_.Refuse(kJoinOfFacts, unreadable_[position]);
-    return NullLike(lowered);
-  }
   if (var->varno != kEntityVarno)
     return IsJoined(var->varno) ? lowered : AsNode(WithVarno(*var, kFactsVarno));
   if (unified_[position] == nullptr) {

@@ -2,6 +2,9 @@
 //
 // A lowered expression is as in a Request, except that each Facts operator is a scan with a varno
 // of its own. All the scans are of one entity at a time, which TieEntities has proved.
+//
+// A request has only one varno for facts, which means the scan of whatever evaluates it. So Add and
+// Finish refuse an expression that reads any other scan, and only then are the varnos made one.
 #pragma once
 
 #include "postgres/lower/lower.h"
@@ -9,15 +12,16 @@
 
 namespace shellcube::postgres::logical {
 
-// Stands for a column of facts that a join only tests. It is an obstacle if the request reads it.
-inline constexpr int kUnreadableVarno = kStepVarno + 1;
+// A scan's varno is this plus the id of its Facts.
+inline constexpr int kFirstScanVarno = kStepVarno + 1;
 inline constexpr const char* kJoinOfFacts = "a join of facts to facts";
 
 // Rows that pass a filter: facts or entities.
 struct Rows {
   bool per_entity = false;
   List* filter = NIL;
-  int scan = 0;  // The varno of the facts behind them. With none, there is at most one row.
+  const Rel* scan = nullptr;  // The Facts behind them. With none, there is at most one row.
+  const Rel* rel = nullptr;   // The operator that gives them.
 };
 
 class Lowering {
@@ -41,9 +45,9 @@ class Lowering {
   // What an operator's columns are lowered from.
   struct Lowered {
     Rows input;               // What its aggregates or windows range over, for each entity.
-    int varno = 0;            // Of Facts or of Gathered rows.
+    int varno = 0;            // Of Gathered rows.
     Node* present = nullptr;  // Of an optional side: when its columns aren't NULL.
-    int tested_scan = 0;      // Likewise: the facts that only decide that, and so can't be read.
+    Part tested_by;           // Of Facts that a join only tests: that join's.
     FirstFact* first = nullptr;
   };
   // The conditions on a subquery's facts, by what they read.
@@ -55,7 +59,7 @@ class Lowering {
 
   // operators.cc
   Rows RowsOf(Rel& rel);
-  Rows RowsOf(Rel& rel, const Facts& facts);
+  static Rows RowsOf(Rel& rel, const Facts& facts);
   Rows RowsOf(Rel& rel, const Generated& generated);
   Rows RowsOf(Rel& rel, const Derived& derived);
   Rows RowsOf(Rel& rel, const Group& group);
@@ -63,8 +67,6 @@ class Lowering {
   Rows RowsOf(Rel& rel, const Sort& sort);
   Rows RowsOf(Rel& rel, const SetOperation& operation);
   Rows RowsOf(Rel& rel, const Exchange& exchange);
-  // Those that change from one of the rows to the next.
-  List* VaryingKeys(const List* keys, const Rows& rows);
   void RequireLocal(const Rel& rel);
 
   // joins.cc
@@ -103,11 +105,16 @@ class Lowering {
   Node* ValueOf(Column& column, const Outer& outer);
   Node* ValueOf(Column& column, const Drawn& drawn);
   Node* AggregateOver(const Aggref& call, const Rows& rows);
-  Node* Add(const EntityAggregate& aggregate);
-  // Whether it changes from one row to the next of a scan, or a flat table, that passes `test`.
-  bool ReadsScan(Node* lowered, absl::FunctionRef<bool(int)> test);
-  bool ReadsFactsOf(Node* lowered, int scan);
-  bool ReadsOtherFacts(Node* lowered, int scan);
+  // Its call is evaluated on the facts of `scan`, and its bounds on the row that reads it.
+  Node* Add(const EntityAggregate& aggregate, const Rel* scan);
+
+  // reads.cc
+  // Of the Facts and Gathered operators whose rows decide the value, the first that passes `test`.
+  const Rel* FindRead(Node* lowered, absl::FunctionRef<bool(const Rel*)> test);
+  bool ReadsFactsOf(Node* lowered, const Rel* scan);
+  bool ReadsOtherFacts(Node* lowered, const Rel* scan);
+  // Whether it may differ between two of the rows for one entity. If not, the caller may drop it.
+  bool Varies(Node* lowered, const Rows& rows);
 
   // correlation.cc
   // Whether the entity has any of the rows.
@@ -115,10 +122,12 @@ class Lowering {
   Node* CorrelatedCount(const Correlation& correlation);
   Node* ExtremeTest(const Correlation& correlation);
   Correlation Correlate(const Rows& rows);
-  List* AsComparisons(Node* condition, int scan);
+  List* AsComparisons(Node* condition, const Rel* scan);
   Node* Subtractable(Node* date);
 
   // lower.cc
+  // Refuses a request that reads any rows but its own, and those of its flat tables.
+  void CheckReads(const Request& request, const Rows& rows);
   // Makes all scans one, and keeps in `request` only the entity aggregates that are read.
   Node* Unified(Node* lowered, Request& request);
   // Returns a placeholder for `expression`, or else for a condition.
@@ -128,9 +137,7 @@ class Lowering {
   Plan& plan_;
   Part part_;  // Of what is being lowered.
   Vector<Lowered> lowered_;
-  Vector<Node*> values_;     // Of each column, once it is lowered.
-  Vector<Part> unreadable_;  // The join that each Var of kUnreadableVarno comes from.
-  int scans_ = 0;
+  Vector<Node*> values_;                         // Of each column, once it is lowered.
   Request draft_;                                // Has the table, and the entity aggregates so far.
   Vector<Node*> unified_;                        // Each of those, once the request has it.
   Vector<std::pair<JoinedEntry, Rel*>> tables_;  // The first has kFirstJoinedVarno.

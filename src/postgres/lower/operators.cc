@@ -7,7 +7,8 @@ Rows Lowering::RowsOf(Rel& rel) {
   check_stack_depth();
   if (plan_.failed()) return {};
   const Part around = std::exchange(part_, rel.part);
-  const Rows rows = std::visit([&](const auto& op) { return RowsOf(rel, op); }, rel.op);
+  Rows rows = std::visit([&](const auto& op) { return RowsOf(rel, op); }, rel.op);
+  rows.rel = &rel;
   part_ = around;
   return rows;
 }
@@ -16,10 +17,7 @@ void Lowering::RequireLocal(const Rel& rel) {
   if (!rel.is_local) Refuse("a subquery that isn't tied to the entity");
 }
 
-Rows Lowering::RowsOf(Rel& rel, const Facts& /*facts*/) {
-  StateOf(rel).varno = ++scans_ == 1 ? kFactsVarno : kUnreadableVarno + scans_;
-  return {.scan = StateOf(rel).varno};
-}
+Rows Lowering::RowsOf(Rel& rel, const Facts& /*facts*/) { return {.scan = &rel}; }
 
 Rows Lowering::RowsOf(Rel& /*rel*/, const Generated& /*generated*/) {
   Refuse("a set-returning function");
@@ -37,23 +35,11 @@ Rows Lowering::RowsOf(Rel& /*rel*/, const Sort& /*sort*/) {
   return {};
 }
 
-List* Lowering::VaryingKeys(const List* keys, const Rows& rows) {
-  List* varying = NIL;
-  for (Node* key : Each(AsList(Value(AsNode(list_copy(keys)))))) {
-    if (ReadsFactsOf(key, rows.scan)) Intern(varying, key);
-    // A joined table's column is one value for a fact only if the fact matches one row.
-    for (const auto& [joined, rel] : tables_) {
-      if (JoinedVars(key, joined.table.varno) != NIL) rel->ignores_repeats = false;
-    }
-  }
-  return varying;
-}
-
 // A group is an entity.
 Rows Lowering::RowsOf(Rel& rel, const Group& group) {
   RequireLocal(rel);
   const Rows rows = StateOf(rel).input = RowsOf(*group.input);
-  if (VaryingKeys(group.keys, rows) != NIL) Refuse("a subquery grouped by more than the entity");
+  if (Varies(Value(AsNode(group.keys)), rows)) Refuse("a subquery grouped by more than the entity");
   return {.per_entity = true,
           .filter = group.keys != NIL ? ListOf(Membership(rows)) : NIL,
           .scan = rows.scan};

@@ -1,4 +1,5 @@
 // Columns, and the entity aggregates that most of them become.
+#include "postgres/logical/entities.h"
 #include "postgres/lower/lowering.h"
 #include "postgres/statistic.h"
 
@@ -28,12 +29,21 @@ List* Lowering::Conditions(const List* conditions) {
 }
 
 Node* Lowering::ValueOf(Column& column, const Stored& stored) {
-  Var* var = WithVarno(*column.reference, StateOf(*column.owner).varno);
+  Rel& table = *column.owner;
+  Var* var = WithVarno(*column.reference, table.As<Facts>() != nullptr ? kFirstScanVarno + table.id
+                                                                       : StateOf(table).varno);
   var->varattno = var->varattnosyn = stored.attribute;
   return AsNode(var);
 }
 
 Node* Lowering::ValueOf(Column& column, const Passed& passed) {
+  // Its one column is the entity. A side's own expression gives that only in that side's rows.
+  if (column.owner->As<SetOperation>() != nullptr) {
+    const int source = bms_next_member(EntityOf(plan_, passed.value), -1);
+    const Vector<Column*>& stored = plan_.rels()[static_cast<std::size_t>(source)]->columns;
+    const Column& entity = **std::ranges::find(stored, plan_.Entity(), &Column::position);
+    return CastTo(column.reference->vartype, Value(AsNode(entity.reference)));
+  }
   Node* value = Value(passed.value);
   const Lowered& owner = StateOf(*column.owner);
   return owner.first != nullptr ? Pick(*owner.first, value) : value;
@@ -52,7 +62,6 @@ Node* Lowering::ValueOf(Column& column, const Windowed& windowed) {
 Node* Lowering::ValueOf(Column& /*column*/, const Nullable& nullable) {
   const Lowered& side = StateOf(*nullable.side);
   Node* value = Value(nullable.value);
-  if (side.tested_scan != 0 && ReadsFactsOf(value, side.tested_scan)) Refuse(kJoinOfFacts);
   return side.present != nullptr ? Choice(side.present, value, NullLike(value)) : value;
 }
 
@@ -69,9 +78,12 @@ Node* Lowering::ValueOf(Column& /*column*/, const Outer& outer) { return Value(o
 
 Node* Lowering::ValueOf(Column& /*column*/, const Drawn& /*drawn*/) { return Refuse("random()"); }
 
-Node* Lowering::Add(const EntityAggregate& aggregate) {
+Node* Lowering::Add(const EntityAggregate& aggregate, const Rel* scan) {
+  Node* call = AsNode(aggregate.call);
+  if (ReadsOtherFacts(call, scan))
+    return Refuse(psprintf("%s for each entity", Describe(draft_, call)), call);
   if (std::cmp_equal(list_length(draft_.entity_aggregates), kMaxEntityAggregates))
-    return Refuse("so many aggregates for each entity", AsNode(aggregate.call));
+    return Refuse("so many aggregates for each entity", call);
   return AppendEntityAggregate(draft_, aggregate);
 }
 
@@ -87,35 +99,11 @@ Node* Lowering::AggregateOver(const Aggref& call, const Rows& rows) {
   const std::optional<Statistic> statistic = StatisticOf(call);
   const bool is_additive = statistic == Statistic::kSum || statistic == Statistic::kAverage;
   if (!statistic || statistic > Statistic::kAverage || (is_additive && call.aggdistinct != NIL) ||
-      AddsIntervals(call) || RiskySortKeys(call) != NIL || ReadsOtherFacts(like, rows.scan)) {
+      AddsIntervals(call) || RiskySortKeys(call) != NIL) {
     return Refuse(psprintf("%s for each entity", Describe(draft_, like)), like);
   }
-  const auto add = [&](Aggref* each) { return Add({.call = each}); };
+  const auto add = [&](Aggref* each) { return Add({.call = each}, rows.scan); };
   return statistic == Statistic::kAverage ? AverageFrom(*filtered, add) : add(filtered);
-}
-
-bool Lowering::ReadsScan(Node* lowered, absl::FunctionRef<bool(int)> test) {
-  const auto reads = [&](Node* part) { return ReadsScan(part, test); };
-  if (lowered == nullptr) return false;
-  const auto* var = As<Var>(lowered);
-  if (var == nullptr) return AnyChild(lowered, reads);
-  if (const std::optional<EntityAggregate> aggregate = EntityAggregateOf(draft_, lowered)) {
-    return reads(aggregate->low.value) || reads(aggregate->high.value);
-  }
-  if (var->varno == kUnreadableVarno) return false;
-  if (!IsJoined(var->varno)) return test(var->varno) && var->varattno != plan_.Entity();
-  const JoinedEntry& joined = TableOf(var->varno);
-  if (!joined.is_resolved || !joined.table.is_lookup) return test(var->varno);
-  return std::ranges::any_of(Each<List>(joined.table.keys),
-                             [&](const List* key) { return reads(UnpackKey(key).facts); });
-}
-
-bool Lowering::ReadsFactsOf(Node* lowered, int scan) {
-  return ReadsScan(lowered, [=](int read) { return read == scan; });
-}
-
-bool Lowering::ReadsOtherFacts(Node* lowered, int scan) {
-  return ReadsScan(lowered, [=](int read) { return read != scan; });
 }
 
 }  // namespace shellcube::postgres::logical

@@ -31,6 +31,46 @@ const OpExpr* OwnFirst(const OpExpr* test) {
   return suits ? test : nullptr;
 }
 
+// By how many keys, at most, the rows of the query's FROM come sorted. A WITH query that isn't in
+// sight, and the branches of a set operation, count as one.
+int SortKeysBelow(const Query& query) {
+  int most = 0;
+  for (const auto* entry : Each<RangeTblEntry>(query.rtable)) {
+    if (entry->rtekind == RTE_CTE) most = std::max(most, 1);
+    if (entry->rtekind != RTE_SUBQUERY) continue;
+    const Query& rows = *entry->subquery;
+    most = std::max({most, list_length(rows.sortClause), int{rows.setOperations != nullptr},
+                     SortKeysBelow(rows)});
+  }
+  return most;
+}
+
+// Where the query reads one sorted subquery, perhaps through others, adds that order to its own
+// ORDER BY. Otherwise it returns false, and leaves the query in pieces.
+bool SortAsSubquery(Query& query) {
+  const auto* entry =
+      list_length(query.rtable) == 1 ? Nth<RangeTblEntry>(query.rtable, 0) : nullptr;
+  if (entry == nullptr || entry->rtekind != RTE_SUBQUERY || ReadsWholeRow(query, 1)) return false;
+  Query& rows = *entry->subquery;
+  if (SortKeysBelow(rows) > list_length(rows.sortClause) &&
+      (!IsPlainSelect(rows) || IsGrouped(rows) || rows.distinctClause != NIL ||
+       !SortAsSubquery(rows)))
+    return false;
+  for (auto* target : Each<TargetEntry>(rows.targetList)) target->resjunk = false;
+  entry->eref->colnames = ColumnNames(rows);
+  for (auto* clause : Each<SortGroupClause>(Copy(rows.sortClause))) {
+    TargetEntry* key = makeTargetEntry(
+        AsExpr(makeVarFromTargetEntry(1, get_sortgroupclause_tle(clause, rows.targetList))),
+        static_cast<AttrNumber>(list_length(query.targetList) + 1), nullptr, true);
+    query.targetList = lappend(query.targetList, key);
+    clause->tleSortGroupRef = assignSortGroupRef(key, query.targetList);
+    query.sortClause = lappend(query.sortClause, clause);
+  }
+  const bool is_sorted = rows.sortClause != NIL;
+  if (IsPlainSelect(rows)) rows.sortClause = NIL;
+  return is_sorted;
+}
+
 class Rewrite {
  public:
   explicit Rewrite(const SubLink& link) : link_(link), query_(*As<Query>(link.subselect)) {}
@@ -140,6 +180,7 @@ class Rewrite {
 
   Node* Totals() {
     GroupBy(*(table_ = Uncorrelated()), keys_);
+    const bool loses_order = SortKeysBelow(query_) != 0;
     bool are_known = true;
     bool has_null = false;  // Where there are no rows.
     const auto add = [&](Node* call) { return Added(call); };
@@ -147,7 +188,8 @@ class Rewrite {
       const auto* call = As<Aggref>(node);
       if (call == nullptr) return IsA(node, SubLink) ? node : MapChildren(node, self);
       const std::optional<Statistic> statistic = StatisticOf(*call);
-      are_known = are_known && statistic && call->agglevelsup == 0;
+      are_known =
+          are_known && statistic && call->agglevelsup == 0 && !(loses_order && HeedsOrder(*call));
       has_null = has_null || (statistic != Statistic::kCount && statistic != Statistic::kPairCount);
       return add(node);
     };
@@ -161,6 +203,7 @@ class Rewrite {
     return Choice(Existence(), found, AsNode(of_none));
   }
 
+  // Sorting by the keys loses any order that the table's own ORDER BY doesn't have.
   Node* FirstValue() {
     table_ = Uncorrelated();
     table_->hasDistinctOn = true;
@@ -174,7 +217,10 @@ class Rewrite {
       clause->tleSortGroupRef = column.ressortgroupref = column.resno;
       table_->sortClause = lappend(table_->sortClause, clause);
     }
-    return LookUp(Added(Target()));
+    Node* value = Added(Target());
+    const bool has_whole_order =
+        SortKeysBelow(query_) <= list_length(query_.sortClause) || SortAsSubquery(*table_);
+    return has_whole_order ? LookUp(value) : nullptr;
   }
 
   [[nodiscard]] Node* Target() const {

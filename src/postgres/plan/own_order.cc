@@ -60,14 +60,6 @@ Query* Numbered(const Query& outer, RangeTblEntry& entry) {
   return query;
 }
 
-// `depth` counts the Queries between `node` and the one that has the entry.
-bool ReadsWholeRow(Node* node, int index, int depth) {
-  if (const auto* var = As<Var>(node))
-    return std::cmp_equal(var->varlevelsup, depth) && var->varno == index && var->varattno <= 0;
-  const int inner = IsA(node, Query) ? depth + 1 : depth;
-  return AnyChild(node, [&](Node* child) { return ReadsWholeRow(child, index, inner); });
-}
-
 // Whether the entry may give several rows, in an order that some ORDER BY in it has set.
 bool GivesSortedRows(const RangeTblEntry* entry) {
   if (entry->rtekind != RTE_SUBQUERY) return false;
@@ -96,9 +88,7 @@ bool FollowsList(const Query& query) {
 
 Query* SortedAsList(const Query& query) {
   const int index = LeadingEntry(query);
-  if (!KeepsRows(query) || query.hasWindowFuncs ||
-      ReadsWholeRow(AsNode(Shallow(&query)), index, -1))
-    return nullptr;
+  if (!KeepsRows(query) || query.hasWindowFuncs || ReadsWholeRow(query, index)) return nullptr;
   // The rows that one row of the list brings would tie in that sort.
   for (const auto* other : Each<RangeTblEntry>(query.rtable)) {
     if (other != rt_fetch(index, query.rtable) && GivesSortedRows(other)) return nullptr;

@@ -38,6 +38,14 @@ bool CountsRepeats(Node* node, Index depth) {
   return AnyChild(node, [&](Node* child) { return CountsRepeats(child, inner); });
 }
 
+// `depth` counts the Queries between `node` and the one that has the entry.
+bool ReadsWholeRow(Node* node, int index, int depth) {
+  if (const auto* var = As<Var>(node))
+    return std::cmp_equal(var->varlevelsup, depth) && var->varno == index && var->varattno <= 0;
+  const int inner = IsA(node, Query) ? depth + 1 : depth;
+  return AnyChild(node, [&](Node* child) { return ReadsWholeRow(child, index, inner); });
+}
+
 Query* SelectFromEntry(RangeTblEntry* entry) {
   Query* query = makeNode(Query);
   query->commandType = CMD_SELECT;
@@ -82,6 +90,10 @@ bool ReadsPlan(const Query& subquery, int depth) {
     return !IsA(node, Var) && AnyChild(node, [&](Node* child) { return self(child, inner); });
   };
   return reads(AsNode(Shallow(&subquery)), 0);
+}
+
+bool ReadsWholeRow(const Query& query, int index) {
+  return ReadsWholeRow(AsNode(Shallow(&query)), index, -1);
 }
 
 bool HasCorrelatedFacts(Node* expression) {

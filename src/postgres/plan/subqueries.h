@@ -18,6 +18,8 @@ bool IgnoresRepeats(const Query& query, bool reader_does);
 bool ReadsPlan(const Query& subquery, int depth);
 // Whether the expression has a subquery of facts that reads the current query's row.
 bool HasCorrelatedFacts(Node* expression);
+// Whether it reads entry `index` as one value, which would show any column that is added.
+bool ReadsWholeRow(const Query& query, int index);
 // A copy of a subquery, for the query that is `depth` levels further out than its own. Null if it
 // reads a column of that query or of one between.
 Query* AtRoot(const Query& subquery, int depth);

@@ -1,0 +1,27 @@
+// What a part of a plan reads, through its subqueries too.
+#pragma once
+
+#include "postgres/logical/plan.h"
+
+namespace shellcube::postgres::logical {
+
+class Reach {
+ public:
+  explicit Reach(const Plan& plan) : plan_(plan) {}
+
+  // With all that lies under it.
+  void Add(Rel& rel);
+  void Add(Node* expression);
+
+  // Whether every column that is read belongs to one of the operators, or to their subqueries.
+  [[nodiscard]] bool is_closed() const { return bms_is_subset(read_, held_); }
+
+  Vector<Column*> subqueries;
+
+ private:
+  const Plan& plan_;
+  Bitmapset* held_ = nullptr;
+  Bitmapset* read_ = nullptr;
+};
+
+}  // namespace shellcube::postgres::logical

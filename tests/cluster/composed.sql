@@ -1,0 +1,147 @@
+-- Statements over the tables of composed_sql, each under its name. A name that ends in
+-- "on the nodes" must also leave nothing to PostgreSQL.
+
+-- a look-up beside a self-join, on the nodes
+SELECT a.code, b.day, count(DISTINCT pid) FROM @placed a JOIN @visits b USING (pid) GROUP BY 1, 2;
+
+-- an own table beside a self-join, on the nodes
+SELECT DISTINCT a.cost, b.code
+FROM (SELECT v.pid, p.cost FROM @visits v LEFT JOIN @people p USING (code)) a JOIN @visits b USING (pid);
+
+-- a condition on the other side's look-up, on the nodes
+SELECT b.code, max(b.cost) FROM @placed a JOIN @visits b USING (pid) WHERE a.code IS NOT NULL GROUP BY 1;
+
+-- a look-up by a key from each side
+SELECT DISTINCT a.pid, c.cost FROM @visits a JOIN @visits b USING (pid)
+LEFT JOIN (VALUES (true, false, 1), (true, true, 2)) c (x, y, cost) ON x = (a.cost > 4) AND y = (b.cost > 4);
+
+-- the next visit after each, on the nodes
+SELECT code, count(*) FROM (
+  SELECT b.code, row_number() OVER (PARTITION BY a.pid, a.day ORDER BY b.day) n
+  FROM @visits a JOIN @visits b ON b.pid = a.pid AND b.day > a.day) t WHERE n = 1 GROUP BY 1;
+
+-- a rank by the other side, on the nodes
+SELECT max(cost), count(DISTINCT (cost, day)) FROM (
+  SELECT a.cost, a.day, rank() OVER (PARTITION BY a.pid ORDER BY b.day) n
+  FROM @visits a JOIN @visits b ON b.pid = a.pid AND b.day > a.day) t WHERE cost > 0 AND n = 1;
+
+-- DISTINCT by the other side, on the nodes
+SELECT count(*) FROM (SELECT DISTINCT pid, code FROM @pairs WHERE day IS NOT NULL) t;
+
+-- DISTINCT by an optional side, on the nodes
+SELECT count(*) FROM (SELECT DISTINCT a.pid, b.code FROM @visits a LEFT JOIN @visits b USING (pid)) t;
+
+-- DISTINCT by a count within a list's dates
+SELECT count(*) FROM (
+  SELECT DISTINCT v.pid, (SELECT count(*) FROM @visits f WHERE f.pid = v.pid AND f.day >= e.day)
+  FROM @visits v JOIN @episodes e USING (pid)) t;
+
+-- two subqueries of one side's column, on the nodes
+SELECT DISTINCT a.code, (SELECT count(*) FROM @visits x WHERE x.pid = b.pid AND x.day > b.day)
+FROM @visits a JOIN @visits b USING (pid)
+WHERE NOT EXISTS (SELECT FROM @visits x WHERE x.pid = b.pid AND x.day < b.day);
+
+-- a union after a full join, on the nodes
+SELECT count(DISTINCT pid) FROM (
+  SELECT pid FROM (SELECT DISTINCT pid FROM @visits WHERE pid = '1') a
+  FULL JOIN (SELECT DISTINCT pid FROM @visits WHERE pid = '2') b USING (pid)
+  UNION SELECT pid FROM @visits) u;
+
+-- a union after a left join, on the nodes
+SELECT max(pid) FROM (
+  SELECT coalesce(b.pid, a.pid) pid FROM @visits a LEFT JOIN @visits b ON b.pid = a.pid AND b.day > a.day
+  UNION SELECT pid FROM @visits) u;
+
+-- either of two ids
+SELECT count(*) FROM @visits c LEFT JOIN @visits b ON b.pid = c.pid AND b.cost > 4
+JOIN @visits a ON c.pid = coalesce(b.pid, a.pid);
+
+-- either of two ids that are tied, on the nodes
+SELECT count(*) FROM @visits a LEFT JOIN @visits b ON b.pid = a.pid AND b.cost > 4
+JOIN @visits c ON c.pid = coalesce(b.pid, a.pid);
+
+-- a union of two outer ids
+SELECT count(*) FROM @visits a, @visits b, LATERAL (SELECT a.pid UNION ALL SELECT b.pid) u WHERE u.pid = b.pid;
+
+-- branches of two outer participants
+SELECT count(*) FROM @visits a, @visits b, LATERAL (
+  SELECT pid FROM @visits WHERE pid = a.pid UNION ALL SELECT pid FROM @visits WHERE pid = b.pid) u
+WHERE u.pid = b.pid;
+
+-- a join of two outer participants
+SELECT count(*) FROM @visits a, @visits b, LATERAL (
+  SELECT c.pid FROM @visits c, @visits d WHERE c.pid = a.pid AND d.pid = b.pid) l WHERE l.pid = a.pid;
+
+-- a join of two outer codes
+SELECT count(DISTINCT a.cost * 10 + b.cost) FROM @visits a, @visits b, LATERAL (
+  SELECT c.code FROM @visits c, @visits d WHERE c.code = a.code AND d.code = b.code) l WHERE l.code = a.code;
+
+-- a rank over a partly correlated union
+SELECT a.pid, r.place FROM @visits a, LATERAL (
+  SELECT pid, rank() OVER (ORDER BY cost) place
+  FROM (SELECT * FROM @visits WHERE pid = a.pid UNION ALL SELECT * FROM @visits WHERE code = 'a') u) r
+WHERE r.pid = a.pid;
+
+-- a rank over rows that a correlated subquery has chosen
+SELECT a.pid, r.place FROM @visits a, LATERAL (
+  SELECT pid, rank() OVER (ORDER BY cost) place FROM @visits b
+  WHERE EXISTS (SELECT FROM @visits c WHERE c.pid = a.pid AND c.day = b.day)) r
+WHERE r.pid = a.pid;
+
+-- a list's unmatched rows inside a row
+SELECT l.code, count(DISTINCT (pid, day)), max(ARRAY[pid::text, day::text])
+FROM (VALUES ('a'), ('z')) l (code) LEFT JOIN @visits USING (code) GROUP BY 1;
+
+-- a digest of the id
+SELECT pid FROM @visits GROUP BY pid ORDER BY md5(pid::text) LIMIT 3;
+
+-- a digest of the id and a salt
+SELECT pid FROM @visits ORDER BY md5(pid || 'salt') LIMIT 5;
+
+-- a digest of two columns
+SELECT pid, cost FROM @visits ORDER BY md5(pid::text || cost::text) LIMIT 5;
+
+-- the first row of a sorted subquery, on the nodes
+SELECT DISTINCT code, (
+  SELECT cost FROM (SELECT code, cost FROM @visits ORDER BY day DESC, cost) n WHERE n.code = v.code LIMIT 1)
+FROM @visits v;
+
+-- the first row of a sorted subquery inside another, on the nodes
+SELECT DISTINCT code, (
+  SELECT cost FROM (SELECT code, cost FROM (SELECT * FROM @visits ORDER BY cost > 4, day DESC, cost) s) n
+  WHERE n.code = v.code LIMIT 1)
+FROM @visits v;
+
+-- ties that a sorted subquery breaks, on the nodes
+SELECT DISTINCT code, (
+  SELECT cost FROM (SELECT *, cost > 2 dear FROM @visits ORDER BY dear DESC, cost DESC) n
+  WHERE n.code = v.code ORDER BY dear DESC LIMIT 1)
+FROM @visits v;
+
+-- any value of a sorted subquery
+SELECT DISTINCT code, (
+  SELECT any_value(cost) FROM (SELECT * FROM @visits ORDER BY cost DESC) n WHERE n.code = v.code)
+FROM @visits v;
+
+-- the first of two branches
+SELECT DISTINCT code, (
+  SELECT cost FROM (SELECT code, max(cost) cost FROM @labs GROUP BY 1
+                    UNION ALL SELECT code, -1 FROM @visits) n WHERE n.code = v.code LIMIT 1)
+FROM @visits v;
+
+-- three exchanges, the first of a constant
+SELECT code, count(*), count(DISTINCT pid) FROM (
+  SELECT 'all' AS code, pid FROM @visits
+  UNION ALL SELECT code, v.pid FROM @visits v JOIN @labs l USING (code)) u GROUP BY 1;
+
+-- three exchanges of computed keys
+SELECT k, count(*), count(DISTINCT pid) FROM (
+  SELECT upper(code) k, pid FROM @visits
+  UNION ALL SELECT k, a.pid FROM (SELECT translate(code, 'ab', 'ee') k, pid FROM @visits) a
+  JOIN (SELECT lower(code) k FROM @visits) b USING (k)) u GROUP BY 1;
+
+-- a running total in the first row, on the nodes
+SELECT running, count(other) FROM (
+  SELECT row_number() OVER w n, count(*) OVER (w ROWS UNBOUNDED PRECEDING) running,
+         count(*) OVER (PARTITION BY pid ORDER BY code DESC) other
+  FROM @visits WINDOW w AS (PARTITION BY pid ORDER BY cost > 100)) t WHERE n = 1 GROUP BY 1;

@@ -1,0 +1,59 @@
+"""Composed statements give an ordinary table's answer, with any pass off and under any strategy.
+
+`python -m composed_sql` runs more of them: see CONTRIBUTING.md.
+"""
+
+import os
+import re
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from composed_sql import tables
+from composed_sql.search import Comparer, search
+from composed_sql.statements import PAIRS, deep_statement, small_statement
+
+CONNECTIONS = min(4, len(os.sched_getaffinity(0)))
+TIMEOUT_S = 300
+WRITTEN = dict(
+    re.findall(r"\n\n-- (.*)\n([^;]*);", Path(__file__).with_name("composed.sql").read_text())
+)
+
+
+@pytest.fixture(scope="module")
+def filled(make_module_cluster):
+    cluster = make_module_cluster(nodes=3, disks=1)
+    tables.fill(cluster, seed=0)
+    return cluster
+
+
+@pytest.fixture(scope="module")
+def comparer(filled):
+    with closing(Comparer(filled.url(), TIMEOUT_S)) as comparer:
+        yield comparer
+
+
+def check(trials):
+    """Returns the share of them that leave nothing to PostgreSQL."""
+    trials = list(trials)
+    assert not (wrong := [str(trial) for trial in trials if trial.wrong]), "\n".join(wrong)
+    # PostgreSQL refuses a few, such as a full join with no equality.
+    assert sum(trial.runs > 0 for trial in trials) >= 0.97 * len(trials)
+    return sum(trial.is_pushed for trial in trials) / len(trials)
+
+
+@pytest.mark.parametrize("name", WRITTEN)
+def test_a_written_statement(comparer, name):
+    pushed = check(comparer.compare(tables.named(WRITTEN[name], ids)) for ids in tables.ID_TYPES)
+    assert pushed == 1 or not name.endswith("on the nodes")
+
+
+def test_every_form_inside_every_other(filled):
+    statements = map(small_statement, range(len(PAIRS)))
+    assert check(search(filled.url(), statements, CONNECTIONS, TIMEOUT_S)) > 0.6
+
+
+def test_deeper_statements(filled):
+    statements = map(deep_statement, range(200))
+    assert check(search(filled.url(), statements, CONNECTIONS, TIMEOUT_S)) > 0.5
