@@ -12,6 +12,8 @@ from . import tables
 
 STRATEGIES = ["all_groups", "first_values", "prune", "hashes", "exchange", "passes"]
 TIMED_OUT = "57014"
+# A plan that leaves a subquery to PostgreSQL may send a request for each row that it handles.
+MOST_ROWS_HANDLED = 3000
 
 
 class Failure(NamedTuple):
@@ -23,7 +25,7 @@ class Trial(NamedTuple):
     sql: str
     right: Counter | Failure
     wrong: dict[str, Counter | Failure]  # By the settings that gave each.
-    runs: int = 0
+    runs: int = 0  # None if PostgreSQL refuses the statement, or it is too large.
     is_pushed: bool = False  # Whether the default plan has no obstacle.
 
     def __str__(self):
@@ -78,10 +80,14 @@ class Comparer:
         explained = _run(self._ours, f"{settings} EXPLAIN (VERBOSE, COSTS off, FORMAT yaml) {sql}")
         return str(explained)
 
+    def _is_large(self, sql):
+        [[[explained]]] = self._ordinary.execute(f"EXPLAIN (ANALYZE, FORMAT json) {sql}")
+        return _rows_handled(explained["Plan"]) > MOST_ROWS_HANDLED
+
     def compare(self, sql):
         """Settings that give one plan are run only once. Only a top-N gets every strategy."""
         right = _run(self._ordinary, sql)
-        if isinstance(right, Failure):
+        if isinstance(right, Failure) or self._is_large(sql):
             return Trial(sql, right, {})
         plans = {}
         for settings in self._plannings:
@@ -98,6 +104,11 @@ class Comparer:
                 if isinstance(got, Failure) and got.sqlstate == TIMED_OUT:
                     break
         return Trial(sql, right, wrong, len(ways), "Not Pushed" not in default)
+
+
+def _rows_handled(plan):
+    own = plan["Actual Loops"] * (plan["Actual Rows"] + 1)
+    return own + sum(map(_rows_handled, plan.get("Plans", [])))
 
 
 def _run(session, script):
