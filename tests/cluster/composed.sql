@@ -145,3 +145,32 @@ SELECT running, count(other) FROM (
   SELECT row_number() OVER w n, count(*) OVER (w ROWS UNBOUNDED PRECEDING) running,
          count(*) OVER (PARTITION BY pid ORDER BY code DESC) other
   FROM @visits WINDOW w AS (PARTITION BY pid ORDER BY cost > 100)) t WHERE n = 1 GROUP BY 1;
+
+-- two totals of one choice among ties
+SELECT DISTINCT t.paid + t.owed FROM @visits v, LATERAL (
+  SELECT sum(paid) paid, sum(owed) owed
+  FROM (SELECT DISTINCT ON (pid) pid, cost paid, -cost owed FROM @visits WHERE cost > 0) f
+  WHERE (f.pid > '3') = (v.pid > '3')) t;
+
+-- a count of first rows by another key, on the nodes
+SELECT v.code, sum((
+  SELECT count(*) FROM (SELECT DISTINCT ON (pid) * FROM @visits ORDER BY pid, day) f WHERE f.code = v.code))
+FROM @visits v GROUP BY 1;
+
+-- first values of two windows that sort alike, on the nodes
+SELECT paid + owed, count(*) FROM (
+  SELECT first_value(cost) OVER w paid,
+         first_value(-cost) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) owed
+  FROM @visits WHERE cost > 0 WINDOW w AS (PARTITION BY pid ORDER BY cost > 100)) t GROUP BY 1;
+
+-- pairs against a list that has a NULL id
+SELECT (pid, lower(code)) IN (SELECT pid, code FROM @episodes), count(*) FROM @visits GROUP BY 1;
+
+-- tiles below a later exchange
+WITH numbered AS (
+  SELECT translate(code, 'ab', 'zy') code, count(*) OVER (PARTITION BY translate(code, 'ab', 'zy') ORDER BY day) n
+  FROM @visits),
+tiled AS (SELECT code, ntile(4) OVER (ORDER BY n > 100) tile FROM numbered)
+SELECT tile, count(*), count(b.code) >= 0 FROM tiled t
+LEFT JOIN (SELECT code, row_number() OVER (PARTITION BY code) n FROM @visits) b ON b.code = t.code AND b.n % 100 = 2
+GROUP BY 1;

@@ -56,3 +56,11 @@ def test_every_form_inside_every_other(filled):
 def test_deeper_statements(filled):
     statements = map(deep_statement, range(200))
     assert check(search(filled.url(), statements, CONNECTIONS, TIMEOUT_S)) > 0.5
+
+
+def test_a_pair_is_compared_only_with_a_lists_rows_of_its_id_or_of_none(filled):
+    sql = """SELECT count(*) FROM @visits
+             WHERE (pid, lower(code)) NOT IN (SELECT pid, code FROM @episodes)"""
+    plan = str(filled.query(f"EXPLAIN (COSTS off) {tables.named(sql, 'bigint')}"))
+    assert plan.count("Own Table By Entity") == 2
+    assert re.search(r"Own Table where \(NOT \(\w+ IS NOT NULL", plan), plan

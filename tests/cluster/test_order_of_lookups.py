@@ -17,6 +17,7 @@ OWN = """CREATE TEMPORARY TABLE scores AS
     SELECT g::bigint pid, g * 37 % 200 score FROM generate_series(0, 199) g"""
 RANKED = "SELECT pid, sum(days) FROM {t} GROUP BY 1 ORDER BY 2 DESC, 1"
 BY_SCORE = "(SELECT * FROM scores ORDER BY score DESC) s"
+BY_BAND = "(SELECT *, pid % 3 band FROM scores ORDER BY band, score) s"
 LATEST = "(SELECT max(serial) FROM {t} v WHERE v.pid = s.pid)"
 STATEMENTS = {
     "the top ten": f"WITH s AS ({RANKED} LIMIT 10) SELECT *, {LATEST} FROM s",
@@ -31,6 +32,16 @@ STATEMENTS = {
     "an array mapped": f"SELECT ARRAY(SELECT {LATEST} FROM unnest(ARRAY[5, 3, 9, 1, 7]) s(pid))",
     "a list of look-ups": f"SELECT array_agg(n) FROM (SELECT {LATEST} n FROM {BY_SCORE}) l",
     "listed values": f"SELECT pid, {LATEST} FROM (VALUES (5), (3), (9), (1), (7)) s(pid)",
+    "the first of each band": f"SELECT DISTINCT ON (band) pid, {LATEST} FROM {BY_BAND}",
+    "ties of a limit": f"SELECT pid, {LATEST} FROM {BY_BAND} ORDER BY band LIMIT 5",
+    "ties of a window": f"""SELECT sum(pid * n) FROM (SELECT pid,
+        row_number() OVER (ORDER BY band) n FROM {BY_BAND} WHERE {LATEST} > 1900) w""",
+    "an outer WITH": f"""WITH s AS (SELECT * FROM scores ORDER BY score),
+        first AS (SELECT pid, {LATEST} FROM s LIMIT 3)
+        SELECT *, (SELECT count(*) FROM s) FROM first""",
+    "tiles in a subquery": f"""SELECT tile, max(score) FROM (SELECT score, ntile(4) OVER () tile
+        FROM {BY_SCORE} WHERE {LATEST} > 1900) w GROUP BY 1 ORDER BY 1""",
+    "any_value": f"SELECT any_value(pid) FROM {BY_SCORE} WHERE {LATEST} > 1900",
     "control: no look-up": f"SELECT * FROM ({RANKED}) s LIMIT 5",
     "control: the order above": f"SELECT pid, {LATEST} FROM {BY_SCORE} ORDER BY score DESC LIMIT 5",
     "control: by another column": "SELECT pid, (SELECT max(serial) FROM {t} WHERE days = score) "
@@ -61,7 +72,17 @@ def test_the_answer_is_postgresqls(session, name):
     assert got == wanted
 
 
-@pytest.mark.parametrize("name", ["the top ten", "the first of an own table", "an array mapped"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "the top ten",
+        "the first of an own table",
+        "an array mapped",
+        "the first of each band",
+        "ties of a limit",
+        "an outer WITH",
+    ],
+)
 def test_the_rows_are_still_looked_up_together(session, name):
     plan = session.execute("EXPLAIN " + STATEMENTS[name].format(t="visits")).fetchall()
     assert "Own Table By Entity" in str(plan)

@@ -31,6 +31,19 @@ STATEMENTS = {
         FROM (SELECT any_value(serial ORDER BY year) a FROM {EACH} GROUP BY pid) p""",
     "any_value of the latest few": """SELECT sum((SELECT any_value(serial) FROM (SELECT serial
         FROM {t} v WHERE v.pid = p.pid ORDER BY serial DESC LIMIT 4) l)) FROM {t} p""",
+    "a limit through a filter": f"""SELECT serial FROM (SELECT * FROM {LATEST} WHERE days > 0) f
+        ORDER BY year LIMIT 5""",
+    "row_number through a filter": f"""SELECT sum(serial) FROM (SELECT serial,
+        row_number() OVER (ORDER BY year) n FROM (SELECT * FROM {LATEST} WHERE days > 0) f) r
+        WHERE n <= 3""",
+    **{
+        f"a window in order of {key}": f"""SELECT sum(n * serial) FROM (SELECT serial,
+            row_number() OVER (PARTITION BY pid, year ORDER BY {key}) n FROM {EACH}) r"""
+        for key in ("(SELECT NULL)", "1", "year")
+    },
+    "a list in order of its group's key": """SELECT sum(a[1]) FROM (
+        SELECT array_agg(serial ORDER BY pid) a
+        FROM (SELECT * FROM {t} ORDER BY pid, serial DESC) s GROUP BY pid) p""",
     "two sorted branches": f"{FIRST} UNION ALL {LAST}",
     "with a limit": f"{FIRST} UNION ALL {LAST} LIMIT 5",
     "a list": f"SELECT array_agg(serial) FROM ({FIRST} UNION ALL {LAST}) s",

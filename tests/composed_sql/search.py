@@ -25,7 +25,7 @@ class Trial(NamedTuple):
     sql: str
     right: Counter | Failure
     wrong: dict[str, Counter | Failure]  # By the settings that gave each.
-    runs: int = 0  # None if PostgreSQL refuses the statement, or it is too large.
+    runs: int = 0  # 0 if PostgreSQL refuses the statement, or it is too large.
     is_pushed: bool = False  # Whether the default plan has no obstacle.
 
     def __str__(self):
@@ -69,6 +69,7 @@ class Comparer:
             "",
             *(f"SET LOCAL shellcube.disabled_passes = {names};" for names in off),
             exchange,
+            "SET LOCAL shellcube.repartition_rows = 1;",  # 0 lets no window span the keys.
             f"{exchange} SET LOCAL shellcube.disabled_passes = gather_tables;",
         ]
 
@@ -84,10 +85,10 @@ class Comparer:
         [[[explained]]] = self._ordinary.execute(f"EXPLAIN (ANALYZE, FORMAT json) {sql}")
         return _rows_handled(explained["Plan"]) > MOST_ROWS_HANDLED
 
-    def compare(self, sql):
+    def compare(self, sql, skips_large=False):
         """Settings that give one plan are run only once. Only a top-N gets every strategy."""
         right = _run(self._ordinary, sql)
-        if isinstance(right, Failure) or self._is_large(sql):
+        if isinstance(right, Failure) or (skips_large and self._is_large(sql)):
             return Trial(sql, right, {})
         plans = {}
         for settings in self._plannings:
@@ -130,7 +131,7 @@ def _start_worker(url, timeout_s):
 
 
 def _compare(sql):
-    return _worker["comparer"].compare(sql)
+    return _worker["comparer"].compare(sql, skips_large=True)
 
 
 def search(url, statements, connections, timeout_s):

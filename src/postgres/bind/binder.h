@@ -139,7 +139,9 @@ class Binder {
   Node* ArrayCohort(const ScalarArrayOpExpr& test, Scope& scope);
   Node* Planned(const SubLink& link, Scope& scope, bool only_truth);
   Node* Quantified(const SubLink& link, Scope& scope, bool only_truth);
-  Node* DecidingRows(const SubLink& link, Scope& scope, BoolTestType truth, Node*& test);
+  // With `lack_ids`, only the rows count that compare NULL with the entity.
+  Node* DecidingRows(const SubLink& link, Scope& scope, BoolTestType truth, Node*& test,
+                     bool lack_ids = false);
   // Whether an uncorrelated test of entities is NULL, where no row passes it.
   Node* MeetsNull(const SubLink& link, Scope& scope, const OpExpr& test);
   // These give null if PostgreSQL can't evaluate the subquery once, for all the facts.

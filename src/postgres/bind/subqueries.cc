@@ -34,6 +34,16 @@ Query* WithoutIdleLimit(Query* query) {
   return query;
 }
 
+// The second operand, if the condition equates an integer entity that is never NULL with it.
+Node* EquatedWithEntity(Plan& plan, Node* condition) {
+  const OpExpr* test = BinaryOperation(condition);
+  if (test == nullptr || BuiltinOperatorName(test->opno) != "=" ||
+      ComparisonFamily(exprType(Nth(test->args, 0))) != INT8OID)
+    return nullptr;
+  const std::optional<EntityValue> entity = AsEntity(plan, Nth(test->args, 0));
+  return entity && entity->nulls == EntityValue::Nulls::kNever ? Nth(test->args, 1) : nullptr;
+}
+
 // Otherwise a request for each outer row is the better hope.
 bool HasFewRows(const Decorrelated& look_up) {
   Plan plan;
@@ -148,7 +158,8 @@ Node* Binder::MeetsNull(const SubLink& link, Scope& scope, const OpExpr& test) {
 }
 
 // Whether the subquery has a row for which each part of the test has that truth.
-Node* Binder::DecidingRows(const SubLink& link, Scope& scope, BoolTestType truth, Node*& test) {
+Node* Binder::DecidingRows(const SubLink& link, Scope& scope, BoolTestType truth, Node*& test,
+                           bool lack_ids) {
   const auto& query = *As<Query>(link.subselect);
   // A list can stand for a single column. For several, PostgreSQL must supply a table.
   const bool is_of_rows = BinaryOperation(link.testexpr) == nullptr;
@@ -180,11 +191,25 @@ Node* Binder::DecidingRows(const SubLink& link, Scope& scope, BoolTestType truth
   if (takes_steps()) TakeEntityFrom(plan_, test);
 
   Join deciding{.members = {{entry.rel}}};
-  for (Node* condition : Each(Conjuncts(test)))
-    deciding.conditions = lappend(deciding.conditions,
-                                  truth == IS_TRUE ? condition : BooleanTestOf(condition, truth));
-  return plan_.Add({.definition = Subquery{.rows = plan_.Add(deciding, part_)}, .part = part_},
-                   makeBoolConst(true, false));
+  // A list's row that doesn't fail an equality with the entity has that entity, or else NULL.
+  // Taking those apart spares comparing every fact with the whole list.
+  const bool may_split =
+      truth == IS_NOT_FALSE && is_of_rows && takes_steps() && entry.inner == nullptr;
+  bool is_split = false;
+  for (Node* condition : Each(Conjuncts(test))) {
+    Node* id = may_split && !is_split ? EquatedWithEntity(plan_, condition) : nullptr;
+    is_split = is_split || id != nullptr;
+    if (id != nullptr && lack_ids) condition = Negation(IsNotNullTest(id));
+    deciding.conditions =
+        lappend(deciding.conditions,
+                truth == IS_TRUE || id != nullptr ? condition : BooleanTestOf(condition, truth));
+  }
+  Node* found =
+      plan_.Add({.definition = Subquery{.rows = plan_.Add(deciding, part_)}, .part = part_},
+                makeBoolConst(true, false));
+  if (!is_split || lack_ids) return found;
+  return AsNode(
+      make_orclause(ListOf(found, DecidingRows(link, scope, truth, test, /*lack_ids=*/true))));
 }
 
 Node* Binder::ArrayCohort(const ScalarArrayOpExpr& test, Scope& scope) {
@@ -246,7 +271,9 @@ Node* Binder::AsLookUp(const SubLink& link, Scope& scope) {
 }
 
 Binder::Entry Binder::AsLookUps(const Query& totals, Scope& scope) {
-  if (!totals.hasAggs || totals.sortClause != NIL || totals.distinctClause != NIL) return {};
+  if (!totals.hasAggs || totals.sortClause != NIL || totals.distinctClause != NIL ||
+      (list_length(totals.targetList) > 1 && !MayCopyRows(totals)))
+    return {};
   List* values = NIL;
   for (const auto* target : Each<TargetEntry>(totals.targetList)) {
     auto* link = As<SubLink>(ArraySubquery(Selecting(totals, AsNode(Copy(target->expr)), NIL)));

@@ -7,10 +7,14 @@
 namespace shellcube::postgres::logical {
 namespace {
 
-// With no order of its own, the first row is the one that the input gives first.
-bool FollowsInput(Plan& plan, const Vector<SortKey>& order) {
-  return std::ranges::all_of(
-      order, [&](const SortKey& key) { return EntityOf(plan, key.value) != nullptr; });
+// Whether it is the same in all the rows of one run of its query.
+bool IsConstant(const Plan& plan, Node* key) {
+  Column* column = plan.ColumnOf(key);
+  if (column == nullptr) return !AnyChild(key, [&](Node* part) { return !IsConstant(plan, part); });
+  const auto* passed = column->As<Passed>();
+  return column->As<Outer>() != nullptr ||
+         (passed != nullptr && column->owner->As<SetOperation>() == nullptr &&
+          IsConstant(plan, passed->value));
 }
 
 bool MayHeedOrder(const Aggref& call) {
@@ -23,18 +27,35 @@ using OwnKeys = int;
 constexpr OwnKeys kHeedsOrder = 0;
 constexpr OwnKeys kIgnoresOrder = PG_INT32_MAX;
 
+// PostgreSQL drops constant and repeated keys. With no order left, the first row is the one that
+// the input gives first.
+OwnKeys OwnKeysOf(Plan& plan, const List* partition, const Vector<SortKey>& order) {
+  List* keys = NIL;
+  const auto add = [&](Node* key) {
+    const int count = list_length(keys);
+    return !IsConstant(plan, key) && Intern(keys, key) == count;
+  };
+  std::ranges::for_each(Each(partition), add);
+  bool sorts = false;
+  for (const SortKey& key : order) sorts |= add(key.value) && EntityOf(plan, key.value) == nullptr;
+  return sorts ? list_length(keys) : kHeedsOrder;
+}
+
 OwnKeys OwnKeysOf(Plan& plan, const Windowed& windowed) {
   const WindowSpec& window = *windowed.window;
   const auto* call = As<Aggref>(windowed.call);
   if (call != nullptr && MayHeedOrder(*call)) return kHeedsOrder;
   if (call != nullptr && window.frame != WindowSpec::Frame::kOther) return kIgnoresOrder;
-  if (FollowsInput(plan, window.order)) return kHeedsOrder;
-  return list_length(window.partition) + static_cast<int>(window.order.size());
+  return OwnKeysOf(plan, window.partition, window.order);
 }
 
-OwnKeys OwnKeysOf(const Group& group, const Aggref& call) {
+OwnKeys OwnKeysOf(Plan& plan, const Group& group, const Aggref& call) {
   if (MayHeedOrder(call)) return kHeedsOrder;
-  return IsOrderedList(call) ? list_length(group.keys) + list_length(call.aggorder) : kIgnoresOrder;
+  if (!IsOrderedList(call)) return kIgnoresOrder;
+  Vector<SortKey> order;
+  for (auto* clause : Each<SortGroupClause>(call.aggorder))
+    order.emplace_back(get_sortgroupclause_expr(clause, call.args), clause);
+  return OwnKeysOf(plan, group.keys, order);
 }
 
 void DropSorts(Plan& plan, Rel& rel, OwnKeys own) {
@@ -44,13 +65,13 @@ void DropSorts(Plan& plan, Rel& rel, OwnKeys own) {
   const auto* operation = rel.As<SetOperation>();
   if (group != nullptr || (operation != nullptr && !operation->is_union_all())) own = kIgnoresOrder;
   if (const auto* first = rel.As<First>(); first != nullptr && !first->keeps_ties)
-    own = FollowsInput(plan, first->order) ? kHeedsOrder : static_cast<int>(first->order.size());
+    own = OwnKeysOf(plan, NIL, first->order);
   for (Column* column : rel.columns) {
     if (const auto* windowed = column->As<Windowed>())
       own = std::min(own, OwnKeysOf(plan, *windowed));
     if (const auto* aggregated = column->As<Aggregated>();
         aggregated != nullptr && group != nullptr)
-      own = std::min(own, OwnKeysOf(*group, *aggregated->call));
+      own = std::min(own, OwnKeysOf(plan, *group, *aggregated->call));
   }
   for (Rel* input : InputsOf(rel)) DropSorts(plan, *input, own);
 }

@@ -15,6 +15,7 @@ class Reach {
 
   // Whether every column that is read belongs to one of the operators, or to their subqueries.
   [[nodiscard]] bool is_closed() const { return bms_is_subset(read_, held_); }
+  [[nodiscard]] bool Has(const Rel& rel) const { return bms_is_member(rel.id, held_); }
 
   Vector<Column*> subqueries;
 

@@ -125,6 +125,18 @@ class Key {
 
   void Require(bool holds) { holds_ = holds_ && holds; }
 
+  // ntile settles ties by lots that follow from the keys' encoding, which a later Exchange may
+  // change.
+  bool CanSpan(Rel& rel, const Windowed& windowed) const {
+    Reach reach(plan_);
+    reach.Add(rel);
+    const auto* call = As<WindowFunc>(windowed.call);
+    const auto is_below = [&](const LocalPart& part) { return reach.Has(*part.rel); };
+    return reach.is_closed() && !plan_.has_copies &&
+           (call == nullptr || call->winfnoid != F_NTILE ||
+            std::ranges::all_of(local_.parts, is_below));
+  }
+
   Proof Prove(Rel& rel) {
     check_stack_depth();
     if (!HasFacts(rel) || std::ranges::contains(local_.parts, &rel, &LocalPart::rel)) return {};
@@ -144,9 +156,7 @@ class Key {
     for (Column* column : rel.columns) {
       auto* windowed = column->As<Windowed>();
       if (windowed == nullptr || IsAmong(rel, windowed->window->partition)) continue;
-      Reach reach(plan_);
-      reach.Add(rel);
-      Require(reach.is_closed() && may_span_(rel, *windowed) && !plan_.has_copies);
+      Require(CanSpan(rel, *windowed) && may_span_(rel, *windowed));
       spanning_.push_back(windowed);
     }
     return input;

@@ -47,12 +47,17 @@ Node* Lowering::WindowValue(const Windowed& windowed, const Rows& rows) {
   if (function == nullptr || function->winfnoid != F_FIRST_VALUE || window.order.empty() ||
       window.frame == kOther)
     return Refuse(WindowObstacle(windowed), call);
-  // Those of one window must agree on which fact is first.
-  auto known =
-      std::ranges::find(first_values_, &window, [](const auto& entry) { return entry.first; });
+  // Those that sort the same rows alike must agree on which fact is first.
+  const auto is_same = [](const SortKey& a, const SortKey& b) {
+    return equal(a.value, b.value) && a.clause->sortop == b.clause->sortop &&
+           a.clause->nulls_first == b.clause->nulls_first;
+  };
+  auto known = std::ranges::find_if(first_values_, [&](const FirstFact* first) {
+    return first->rows.rel == rows.rel && std::ranges::equal(first->order, window.order, is_same);
+  });
   if (known == first_values_.end())
-    known = first_values_.emplace(known, &window, New<FirstFact>(rows, window.order));
-  return Pick(*known->second, Nth(function->args, 0));
+    known = first_values_.insert(known, New<FirstFact>(rows, window.order));
+  return Pick(**known, Nth(function->args, 0));
 }
 
 // The facts that have every value that is known of the first, which includes its sort keys.

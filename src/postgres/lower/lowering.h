@@ -141,7 +141,7 @@ class Lowering {
   Request draft_;                                // Has the table, and the entity aggregates so far.
   Vector<Node*> unified_;                        // Each of those, once the request has it.
   Vector<std::pair<JoinedEntry, Rel*>> tables_;  // The first has kFirstJoinedVarno.
-  Vector<std::pair<const WindowSpec*, FirstFact*>> first_values_;
+  Vector<FirstFact*> first_values_;
 };
 
 }  // namespace shellcube::postgres::logical

@@ -71,6 +71,14 @@ bool SortAsSubquery(Query& query) {
   return is_sorted;
 }
 
+bool IsNeverNull(Node* total) {
+  if (const auto* call = As<Aggref>(total)) return StatisticOf(*call) == Statistic::kCount;
+  if (const auto* choice = As<CoalesceExpr>(total))
+    return std::ranges::any_of(Each(choice->args), IsNeverNull);
+  const auto* constant = As<Const>(strip_implicit_coercions(total));
+  return constant != nullptr && !constant->constisnull;
+}
+
 class Rewrite {
  public:
   explicit Rewrite(const SubLink& link) : link_(link), query_(*As<Query>(link.subselect)) {}
@@ -200,7 +208,13 @@ class Rewrite {
     SubLink* of_none = Shallow(&link_);
     of_none->subselect =
         AsNode(Selecting(*Uncorrelated(), Copy(Target()), ListOf(makeBoolConst(false, false))));
-    return Choice(Existence(), found, AsNode(of_none));
+    if (MayCopyRows(query_)) return Choice(Existence(), found, AsNode(of_none));
+    if (!IsNeverNull(Target())) return nullptr;
+    CoalesceExpr* either = makeNode(CoalesceExpr);
+    either->coalescetype = exprType(found);
+    either->coalescecollid = exprCollation(found);
+    either->args = ListOf(found, of_none);
+    return AsNode(either);
   }
 
   // Sorting by the keys loses any order that the table's own ORDER BY doesn't have.
@@ -237,6 +251,13 @@ class Rewrite {
 };
 
 }  // namespace
+
+bool MayCopyRows(const Query& query) {
+  Query rows = query;
+  rows.targetList = NIL;
+  rows.limitCount = nullptr;
+  return !DependsOnOrder(AsNode(&rows));
+}
 
 std::optional<Decorrelated> Decorrelate(const SubLink& link) {
   const Query& query = *As<Query>(link.subselect);

@@ -1,6 +1,7 @@
 #include "postgres/plan/limits.h"
 
 #include "postgres/numerics.h"
+#include "postgres/plan/own_order.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/switches.h"
 #include "postgres/statistic.h"
@@ -68,21 +69,6 @@ Node* RowsNeeded(const Query& query) {
   return Operator("+", capped(query.limitCount), capped(query.limitOffset));
 }
 
-// The expression of the subquery's columns, as one of the subquery's own. Null if it reads more.
-Node* Inside(Node* expression, const Query& subquery) {
-  bool reads_more = false;
-  const auto inside = [&](this auto self, Node* node) -> Node* {
-    const auto* var = As<Var>(node);
-    if (var == nullptr && !IsA(node, SubLink) && !IsA(node, WindowFunc))
-      return MapChildren(node, self);
-    reads_more = reads_more || var == nullptr || var->varlevelsup != 0 || var->varattno <= 0;
-    return reads_more ? node
-                      : AsNode(Copy(get_tle_by_resno(subquery.targetList, var->varattno)->expr));
-  };
-  Node* result = inside(expression);
-  return reads_more ? nullptr : result;
-}
-
 // Gives the subquery the query's filter and order. Returns false, changing nothing, if it can't.
 bool ShareOrder(const Query& query, Query& inner) {
   Node* filter = query.jointree->quals;
@@ -92,16 +78,18 @@ bool ShareOrder(const Query& query, Query& inner) {
       contain_volatile_functions(AsNode(Shallow(&query)))) {
     return false;
   }
+  const int index = Nth<RangeTblRef>(query.jointree->fromlist, 0)->rtindex;
   List* keys = NIL;
   for (auto* clause : Each<SortGroupClause>(query.sortClause)) {
-    keys = lappend(keys, Inside(get_sortgroupclause_expr(clause, query.targetList), inner));
+    keys = lappend(keys, Inside(get_sortgroupclause_expr(clause, query.targetList), index, inner));
   }
-  if (filter != nullptr && (filter = Inside(filter, inner)) == nullptr) return false;
+  if (filter != nullptr && (filter = Inside(filter, index, inner)) == nullptr) return false;
   if (list_member_ptr(keys, nullptr)) return false;
 
   Node*& condition = IsGrouped(inner) ? inner.havingQual : inner.jointree->quals;
   condition = make_and_qual(condition, filter);
-  if (query.limitOption == LIMIT_OPTION_COUNT && SubqueryBreaksTies(query)) return true;
+  if (query.limitOption == LIMIT_OPTION_COUNT && TieBreakersBelow(query, /*depth=*/1) > 0)
+    return true;
   if (keys != NIL) inner.sortClause = NIL;
   for (const auto& [clause, key] :
        std::views::zip(Each<SortGroupClause>(query.sortClause), Each(keys))) {
@@ -134,7 +122,7 @@ void LimitByRank(const Query& query, int index, Query& inner) {
   Query limited = inner;
   limited.sortClause = Copy(WindowOf(*test->call, inner).orderClause);
   limited.limitCount = BigintConstant(test->most);
-  const bool counts_rows = test->call->winfnoid == F_ROW_NUMBER && SubqueryBreaksTies(limited);
+  const bool counts_rows = test->call->winfnoid == F_ROW_NUMBER && TieBreakersBelow(limited) > 0;
   limited.limitOption = counts_rows ? LIMIT_OPTION_COUNT : LIMIT_OPTION_WITH_TIES;
   if (limited.sortClause != NIL && WindowsIgnoreLaterRows(limited)) inner = limited;
 }
@@ -240,22 +228,6 @@ void LimitRankedSubqueries(const Query& query) {
         entry.subquery->hasWindowFuncs && entry.subquery->limitCount == nullptr)
       LimitByRank(query, index, *entry.subquery);
   }
-}
-
-bool SubqueryBreaksTies(const Query& query) {
-  const Query* inner = IsGrouped(query) ? nullptr : OnlySubquery(query);
-  if (inner == nullptr || query.sortClause == NIL ||
-      list_length(inner->sortClause) <= list_length(query.sortClause))
-    return false;
-  const auto is_same = [&](const auto& clauses) {
-    const auto [own, other] = clauses;
-    return own->sortop == other->sortop && own->nulls_first == other->nulls_first &&
-           equal(Inside(get_sortgroupclause_expr(own, query.targetList), *inner),
-                 get_sortgroupclause_expr(other, inner->targetList));
-  };
-  return std::ranges::all_of(std::views::zip(Each<SortGroupClause>(query.sortClause),
-                                             Each<SortGroupClause>(inner->sortClause)),
-                             is_same);
 }
 
 void LimitBranches(const Query& query) {

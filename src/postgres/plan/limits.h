@@ -36,10 +36,6 @@ const Var* ColumnSortedBy(Node* key, SortGroupClause& clause, bool may_tie);
 // Whether the query only passes on the rows of subqueries, of which the innermost is grouped.
 bool SelectsFromGroups(const Query& query);
 
-// Whether FROM is one subquery whose ORDER BY begins as the query's does, and goes on. PostgreSQL
-// then doesn't sort again.
-bool SubqueryBreaksTies(const Query& query);
-
 // Copies the LIMIT of a UNION ALL that has no ORDER BY into its branches.
 void LimitBranches(const Query& query);
 

@@ -3,6 +3,7 @@
 #include "postgres/plan/joined_table.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/properties.h"
+#include "postgres/statistic.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -21,20 +22,112 @@ int LeadingEntry(const Query& query) {
   return first;
 }
 
-// Sorted facts are never gathered, and keep their order by other means.
-bool LeadsInOrder(const Query& query) {
-  const int index = LeadingEntry(query);
-  if (index == 0) return false;
-  const RangeTblEntry& entry = *rt_fetch(index, query.rtable);
-  if (entry.rtekind == RTE_FUNCTION || entry.rtekind == RTE_VALUES) return IsGatherable(entry);
-  const Query* rows = entry.rtekind == RTE_SUBQUERY ? entry.subquery : nullptr;
-  const bool is_own_with = entry.rtekind == RTE_CTE && entry.ctelevelsup == 0;
-  for (const auto* with : Each<CommonTableExpr>(is_own_with ? query.cteList : NIL)) {
-    if (strcmp(with->ctename, entry.ctename) == 0) rows = As<Query>(with->ctequery);
+struct Key {
+  Node* value;
+  const SortGroupClause* clause;
+};
+
+// Without the constant and repeated ones, which PostgreSQL drops.
+Vector<Key> KeysOf(const Query& query, const List* clauses) {
+  Vector<Key> keys;
+  for (auto* clause : Each<SortGroupClause>(clauses)) {
+    Node* value = get_sortgroupclause_expr(clause, query.targetList);
+    const bool varies = contain_vars_of_level(value, 0) || contain_aggs_of_level(value, 0) ||
+                        contain_windowfuncs(value) || contain_volatile_functions(value) ||
+                        expression_returns_set(value);
+    if (varies &&
+        std::ranges::none_of(keys, [&](const Key& key) { return equal(key.value, value); }))
+      keys.emplace_back(value, clause);
   }
-  if (rows == nullptr || rows->commandType != CMD_SELECT) return false;
-  if (rows->sortClause != NIL) return IsGatherable(entry);
-  return KeepsRows(*rows) && !rows->hasWindowFuncs && LeadsInOrder(*rows);
+  return keys;
+}
+
+struct Order {
+  int keys = 0;
+  bool is_of_list = false;  // Sorted facts are never gathered, and keep their order by other means.
+};
+
+// These give no order unless it begins with `keys`, as far as both go.
+Order OrderOfFrom(const Query& query, Vector<Key> keys, int depth);
+
+Order OrderOfResult(const Query& query, const Vector<Key>& keys, int depth) {
+  const Vector<Key> own = KeysOf(query, query.sortClause);
+  for (const auto& [a, b] : std::views::zip(keys, own)) {
+    if (a.clause->sortop != b.clause->sortop || a.clause->nulls_first != b.clause->nulls_first ||
+        !equal(a.value, b.value))
+      return {};
+  }
+  const Order below = query.commandType == CMD_SELECT && KeepsRows(query) && !query.hasWindowFuncs
+                          ? OrderOfFrom(query, own.size() > keys.size() ? own : keys, depth)
+                          : Order();
+  return below.keys > std::ssize(own) ? below : Order{.keys = static_cast<int>(own.size())};
+}
+
+Order OrderOfFrom(const Query& query, Vector<Key> keys, int depth) {
+  check_stack_depth();
+  const int index = depth > 0 ? LeadingEntry(query) : 0;
+  if (index == 0) return {};
+  const RangeTblEntry& entry = *rt_fetch(index, query.rtable);
+  Order order;
+  if (entry.rtekind == RTE_FUNCTION || entry.rtekind == RTE_VALUES) {
+    order.keys = 1;
+  } else if (entry.rtekind == RTE_CTE) {
+    order.keys = static_cast<int>(entry.enrtuples);  // Which they are isn't known.
+  } else if (entry.rtekind == RTE_SUBQUERY) {
+    for (Key& key : keys) key.value = Inside(key.value, index, *entry.subquery);
+    if (std::ranges::contains(keys, nullptr, &Key::value)) return {};
+    order = OrderOfResult(*entry.subquery, keys, depth - 1);
+  }
+  order.is_of_list = order.is_of_list || (order.keys > 0 && IsGatherable(entry));
+  return order;
+}
+
+// Whether a list's order decides among the rows that those SortGroupClauses leave tied.
+bool ListBreaksTies(const Query& query, const List* clauses) {
+  const Vector<Key> keys = KeysOf(query, clauses);
+  const Order order = OrderOfFrom(query, keys, INT_MAX);
+  return order.is_of_list && order.keys > std::ssize(keys);
+}
+
+// What its rows are sorted by, unless it has DISTINCT without ON.
+List* OwnOrder(const Query& query) {
+  return std::ranges::max(query.sortClause, query.distinctClause, {}, list_length);
+}
+
+// Whether the aggregate may give another value for the same rows in another order, and not only an
+// equal one.
+bool IsOfOrder(Oid aggregate) {
+  return aggregate == F_ANY_VALUE || aggregate >= FirstGenbkiObjectId ||
+         !StatisticNamed(FunctionName(aggregate));
+}
+
+bool HeedsTies(const WindowFunc& call, const WindowClause& window) {
+  static constexpr auto kOfPeers =
+      std::to_array<Oid>({F_RANK_, F_DENSE_RANK_, F_PERCENT_RANK_, F_CUME_DIST_});
+  return call.winagg ? IsOfOrder(call.winfnoid) || (window.frameOptions & FRAMEOPTION_ROWS) != 0
+                     : !std::ranges::contains(kOfPeers, call.winfnoid);
+}
+
+// `around` has the queries that hold the node, the innermost first.
+void NoteSortedWithQueries(Node* node, List* around) {
+  if (auto* entry = As<RangeTblEntry>(node)) {
+    if (entry->rtekind != RTE_CTE) return;
+    const Query& owner = *Nth<Query>(around, static_cast<int>(entry->ctelevelsup));
+    for (const auto* with : Each<CommonTableExpr>(owner.cteList)) {
+      // Only a named tuplestore uses that field.
+      if (strcmp(with->ctename, entry->ctename) == 0)
+        entry->enrtuples = OrderOfResult(*As<Query>(with->ctequery), {}, INT_MAX).keys;
+    }
+    return;
+  }
+  auto* query = As<Query>(node);
+  if (query != nullptr) around = lcons(query, list_copy(around));
+  const auto note = [&](Node* child) { NoteSortedWithQueries(child, around); };
+  // One may pass on the order of an earlier one, so they come before their readers.
+  Node* withs = query != nullptr ? AsNode(query->cteList) : nullptr;
+  ForEachChild(withs, note);
+  ForEachChildWithQueries(
+      node, [&](Node* child) { child != withs ? note(child) : void(); }, QTW_EXAMINE_RTES_BEFORE);
 }
 
 // SELECT *, row_number() OVER () FROM entry LIMIT ALL. The limit lets it be gathered.
@@ -77,18 +170,49 @@ bool GivesSortedRows(const RangeTblEntry* entry) {
 
 }  // namespace
 
+void NoteSortedWithQueries(Query& statement) { NoteSortedWithQueries(AsNode(&statement), NIL); }
+
+int TieBreakersBelow(const Query& query, int depth) {
+  if (IsGrouped(query) || query.sortClause == NIL) return 0;
+  const Vector<Key> keys = KeysOf(query, query.sortClause);
+  return std::max(OrderOfFrom(query, keys, depth).keys - static_cast<int>(keys.size()), 0);
+}
+
+bool ChoosesByList(const Query& query) {
+  if (!ListBreaksTies(query, NIL)) return false;
+  const auto chooses = [&](this auto self, Node* node) -> bool {
+    if (const auto* total = As<Aggref>(node))
+      return total->aggorder == NIL && total->aggdistinct == NIL && IsOfOrder(total->aggfnoid);
+    if (const auto* call = IsGrouped(query) ? nullptr : As<WindowFunc>(node)) {
+      const WindowClause& window = WindowOf(*call, query);
+      if (HeedsTies(*call, window) &&
+          ListBreaksTies(query, list_concat_copy(window.partitionClause, window.orderClause)))
+        return true;
+    }
+    return !IsA(node, Query) && AnyChild(node, self);
+  };
+  const bool takes_first =
+      query.hasDistinctOn || (query.distinctClause == NIL &&
+                              (query.limitCount != nullptr || query.limitOffset != nullptr));
+  return chooses(AsNode(ListOf(query.targetList, query.havingQual))) ||
+         (takes_first && !IsGrouped(query) && ListBreaksTies(query, OwnOrder(query)));
+}
+
 bool FollowsList(const Query& query) {
-  if (!LeadsInOrder(query)) return false;
+  if (!ListBreaksTies(query, NIL)) return false;
   if (IsGrouped(query)) return DependsOnOrder(AsNode(ListOf(query.targetList, query.havingQual)));
   if (query.hasWindowFuncs)
-    return std::ranges::contains(Each<WindowClause>(query.windowClause), NIL,
-                                 &WindowClause::orderClause);
-  return query.sortClause == NIL && (query.distinctClause == NIL || query.hasDistinctOn);
+    return ChoosesByList(query) || std::ranges::contains(Each<WindowClause>(query.windowClause),
+                                                         NIL, &WindowClause::orderClause);
+  return (query.distinctClause == NIL || query.hasDistinctOn) &&
+         ListBreaksTies(query, OwnOrder(query));
 }
 
 Query* SortedAsList(const Query& query) {
   const int index = LeadingEntry(query);
-  if (!KeepsRows(query) || query.hasWindowFuncs || ReadsWholeRow(query, index)) return nullptr;
+  if (IsGrouped(query) || query.hasWindowFuncs || query.limitOption == LIMIT_OPTION_WITH_TIES ||
+      ReadsWholeRow(query, index))
+    return nullptr;
   // The rows that one row of the list brings would tie in that sort.
   for (const auto* other : Each<RangeTblEntry>(query.rtable)) {
     if (other != rt_fetch(index, query.rtable) && GivesSortedRows(other)) return nullptr;
@@ -106,7 +230,8 @@ Query* SortedAsList(const Query& query) {
       AsExpr(makeVarFromTargetEntry(index, llast_node(TargetEntry, numbered->targetList))),
       static_cast<AttrNumber>(list_length(sorted->targetList) + 1), nullptr, true);
   sorted->targetList = lappend(sorted->targetList, key);
-  sorted->sortClause = ListOf(DefaultOrder(*key, assignSortGroupRef(key, sorted->targetList)));
+  sorted->sortClause = lappend(Copy(OwnOrder(query)),
+                               DefaultOrder(*key, assignSortGroupRef(key, sorted->targetList)));
   return sorted;
 }
 

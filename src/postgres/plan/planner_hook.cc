@@ -12,6 +12,7 @@
 #include "postgres/plan/medians.h"
 #include "postgres/plan/modifiers.h"
 #include "postgres/plan/obstacles.h"
+#include "postgres/plan/own_order.h"
 #include "postgres/plan/partial_groups.h"
 #include "postgres/plan/push.h"
 #include "postgres/plan/samples.h"
@@ -228,6 +229,7 @@ void PushEverywhere(Node* node, Place place) {
 }
 
 void PushEverywhere(Query& query) {
+  NoteSortedWithQueries(query);
   PushEverywhere(AsNode(&query), {.has_volatile = contain_volatile_functions(AsNode(&query))});
 }
 

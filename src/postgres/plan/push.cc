@@ -400,7 +400,7 @@ bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, con
         list_concat_copy(query.sortClause, SortByScan(binder.TieBreakers(), targets, results.keys));
   }
   const bool has_whole_order =
-      list_length(whole.sortClause) > list_length(query.sortClause) || !SubqueryBreaksTies(query);
+      list_length(whole.sortClause) >= list_length(query.sortClause) + TieBreakersBelow(query);
   const bool is_sorted = can_stop && query.sortClause != NIL;
   if (limit != nullptr) {
     OfferGroupLimit(query, *limit, targets, binder, plan, results);
@@ -429,6 +429,7 @@ bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, con
 const char* PushGrouping(Query& query, const char* obstacle_above, const GroupLimit* limit) {
   if (!IsGrouped(query) && query.hasDistinctOn) return "DISTINCT ON";
   if (!IsGrouped(query) && query.hasWindowFuncs) return "a window over facts";
+  if (ChoosesByList(query)) return kOrderOfList;
   bool has_gathered = false;
   const auto push = [&](bool allows_flat_joins, bool gathers_groups) {
     return Settle(query, {.gathers_groups = gathers_groups, .allows_flat_joins = allows_flat_joins},

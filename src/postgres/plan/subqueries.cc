@@ -109,6 +109,21 @@ Query* AtRoot(const Query& subquery, int depth) {
   return As<Query>(node);
 }
 
+Node* Inside(Node* expression, int index, const Query& subquery) {
+  bool reads_more = false;
+  const auto inside = [&](this auto self, Node* node) -> Node* {
+    const auto* var = As<Var>(node);
+    if (var == nullptr && !IsA(node, SubLink) && !IsA(node, WindowFunc))
+      return MapChildren(node, self);
+    reads_more = reads_more || var == nullptr || var->varlevelsup != 0 || var->varno != index ||
+                 var->varattno <= 0;
+    return reads_more ? node
+                      : AsNode(Copy(get_tle_by_resno(subquery.targetList, var->varattno)->expr));
+  };
+  Node* result = inside(expression);
+  return reads_more ? nullptr : result;
+}
+
 List* ColumnNames(const Query& query) {
   List* names = NIL;
   for (const auto* target : Each<TargetEntry>(query.targetList)) {

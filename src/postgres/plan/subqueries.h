@@ -20,6 +20,9 @@ bool ReadsPlan(const Query& subquery, int depth);
 bool HasCorrelatedFacts(Node* expression);
 // Whether it reads entry `index` as one value, which would show any column that is added.
 bool ReadsWholeRow(const Query& query, int index);
+// An expression of the columns of entry `index`, as one of its subquery's own. Null if it reads
+// more.
+Node* Inside(Node* expression, int index, const Query& subquery);
 // A copy of a subquery, for the query that is `depth` levels further out than its own. Null if it
 // reads a column of that query or of one between.
 Query* AtRoot(const Query& subquery, int depth);
