@@ -142,6 +142,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [table-life](table-life.md) | Does a table agree with a model through a random life? | |
 | [simulator](simulator.md) | How does the real code run from a seed, and what did that find? | |
 | [random-statements](random-statements.md) | What do random statements find, beside an ordinary table? | |
+| [composed-statements](composed-statements.md) | How are the planner's rewrites checked inside each other? | |
 | [quick-check](quick-check.md) | Where does a build's time go, and what is checked before a commit? | |
 | [old-cases](old-cases.md) | Do the bugs of 0.3.0 and 0.3.1 stay mended? | |
 | [leads](leads.md) | What became of the defects and leads that 0.3.0 left, and which were never tried? | |

@@ -16,7 +16,10 @@ def columns(pid="$a.pid", code="$a.code", day="$a.day", cost="$a.cost"):
 
 
 NO_CODE, NO_DAY = "text 'b'", "date '2024-01-05'"
-COMPUTED_CODE = "[lower($a.code)|translate($a.code, 'ab', 'ez')|coalesce($a.code, 'c')|text 'z']"
+COMPUTED_CODE = (
+    "[lower($a.code)|translate($a.code, 'ab', 'ez')|coalesce($a.code, 'c')|text 'z'"
+    "|left($a.code, $a.cost - 2)]"
+)
 ALL_KEYS = "$a.pid, $a.code, $a.day, $a.cost"
 DIRECTION = "[| DESC| NULLS FIRST]"
 PARTITION = "[PARTITION BY $a.pid|PARTITION BY $a.pid|PARTITION BY [$a.pid, |]$a.code|]"
@@ -115,8 +118,8 @@ FORMS = {
         *["@visits"] * 7,
         *["(SELECT * FROM @visits $a WHERE {plain_test a})"] * 5,
         *["(SELECT * FROM @visits $a WHERE {link a})"] * 6,
-        "@[placed|pairs]",
-        "@[labs|labs|people|episodes]",
+        "[@placed|@pairs|@placed|@pairs|@guarded|pg_temp.@dearer(2)]",
+        "@[labs|labs|labs|people|episodes|cohort]",
     ],
     "own": ["SELECT * FROM {rows x} $a WHERE {link a x}"],
     "link": [
@@ -140,7 +143,11 @@ FORMS = {
         "$x.cost [>= ALL|> ANY] (SELECT cost FROM ({own}) $a)",
         "$x.cost [>|=|<=] {total}",
     ],
-    "number": ["$x.cost + $y.cost", "CASE WHEN {test} THEN $x.cost ELSE 0 END", "{total}"],
+    "number": [
+        "[$x.cost + $y.cost|length(concat($x.pid, $x.code, $y.cost))]",
+        "CASE WHEN {test} THEN $x.cost ELSE 0 END",
+        "{total}",
+    ],
     "total": [
         *["(SELECT {aggregate a} FROM {rows x} $a WHERE {link a xy})"] * 2,
         "(SELECT count(*) FROM @visits $a WHERE $a.pid = $x.pid AND $a.day [<|>] $x.day)::int",

@@ -26,6 +26,16 @@ CREATE TEMPORARY VIEW @placed AS
   SELECT v.pid, c.code, v.day, c.cost FROM @visits v LEFT JOIN @clinics c USING (code);
 CREATE TEMPORARY VIEW @pairs AS
   SELECT pid, b.code, a.day, b.cost FROM @visits a JOIN @visits b USING (pid) WHERE a.day < b.day;
+CREATE TEMPORARY VIEW @guarded WITH (security_barrier) AS SELECT * FROM @visits WHERE cost <> 3;
+CREATE FUNCTION pg_temp.@dearer(integer) RETURNS SETOF @visits STABLE LANGUAGE sql
+  AS 'SELECT * FROM @visits WHERE cost > $1';
+"""
+# A partitioned table counts as large, so its rows are supplied to their slices.
+COHORT = """
+CREATE TABLE @cohort (LIKE @episodes) PARTITION BY LIST (code);
+CREATE TABLE @cohort_rows PARTITION OF @cohort DEFAULT;
+INSERT INTO @cohort TABLE @episodes;
+ANALYZE @cohort;
 """
 
 
@@ -69,6 +79,7 @@ def fill(cluster, seed):
                 _create(session, f"plain.{name}", id_type, rows)
             for table, rows in own.items():
                 _create(session, named(f"@{table}", id_type), own_type, rows)
+            session.execute(named(COHORT, id_type))
 
 
 def _load(cluster, name, pid, is_entity, rows):
