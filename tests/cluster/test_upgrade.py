@@ -133,7 +133,8 @@ def test_an_upgrade_of_one_member_at_a_time_gives_no_wrong_answer(releases):
         assert_no_answer(old, gateway)
 
     replace(new, "node-3", "node-4", "controller-1", "controller-2")
-    new.run("wait")
+    upgraded = [f"node-{n}" for n in range(5)] + [f"controller-{n}" for n in range(3)]
+    new.run("wait", "--name", *upgraded, "gateway-1")
     assert_status_names(new, "gateway-0")
     assert new.query(TOTALS, gateway=1) == totals(2)
     load_small(new, "third")
