@@ -114,7 +114,7 @@ void Network::Stop() {
   for (const auto& loop : impl_->loops) {
     const std::scoped_lock lock(loop->mutex);
     if (std::exchange(loop->stopped, true)) continue;
-    asio::post(loop->io, [this, loop] {
+    const auto close = [this, loop] {
       if (loop == impl_->loops.front()) {
         if (impl_->acceptor) impl_->acceptor->close();
         impl_->timers->Stop();
@@ -123,7 +123,10 @@ void Network::Stop() {
         connection->Close(Stopping());
       }
       loop->work.reset();
-    });
+    };
+    // What a running handler posts joins Asio's queue only when it returns. That may make a
+    // connection, so this goes to the back of the queue once more.
+    asio::post(loop->io, [loop, close] { asio::post(loop->io, close); });
   }
   impl_->threads.clear();
 }

@@ -191,6 +191,27 @@ TEST_F(RpcTest, AStoppedServerFailsOpenAndLaterRequests) {
   EXPECT_THAT(ErrorOf(*client_, pb::Node()).cause, HasSubstr("stopping"));
 }
 
+TEST_F(RpcTest, AStopEndsARequestThatANetworkThreadHasJustMade) {
+  client_ = client_->CreateSibling(1).value();
+  std::latch sent(1);
+  client_->After({}, [&] {
+    client_->Send<pb::Node>(address_, pb::Node(), {}, 60s, [this](const auto& reply) {
+      outcome_.set_value(reply.error_or(Error{}));
+    });
+    sent.count_down();
+    // Only once the stop has begun does a request fail at once.
+    for (const auto is_stopping = std::make_shared<std::atomic<bool>>(); !*is_stopping;
+         std::this_thread::sleep_for(1ms)) {
+      client_->Send<pb::Node>(address_, pb::Node(), {}, 60s,
+                              [is_stopping](const auto& reply) { *is_stopping = !reply; });
+    }
+  });
+  sent.wait();
+  const std::jthread stopper([this] { client_->Stop(); });
+  EXPECT_THAT(outcome_.get_future().get().cause, HasSubstr("stopping"));
+  server_->Stop();  // Or a connection that the stop had missed would hold it for ever.
+}
+
 TEST_F(RpcTest, BothSidesCheckRoles) {
   EXPECT_TRUE(ErrorOf(*authority_.Join("admin"), pb::Node()).Is(code::kDenied));
   EXPECT_TRUE(ErrorOf(*authority_.Join("guest"), pb::Node()).Is(code::kUnavailable));
