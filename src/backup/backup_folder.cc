@@ -25,7 +25,7 @@ namespace {
 constexpr std::string_view kKind = "SCBACK";
 // Earlier formats only lack fields. Their readers would skip those, such as a policy, so they are
 // never written.
-constexpr std::uint32_t kFormat = 4;
+constexpr std::uint32_t kFormat = 5;
 constexpr std::size_t kFormatDigits = 2;
 constexpr std::size_t kDigestDigits = 32;
 constexpr std::string_view kEpochs = "epochs";
@@ -73,11 +73,7 @@ std::string NameOf(BackupFolder::Manifest manifest) {
 }
 
 void AddFileNames(const pb::Backup& backup, std::set<std::string>& names) {
-  const auto add = [&](const pb::Shard& shard) {
-    for (const pb::File& file : shard.files()) names.insert(DigestOf(file).Hex());
-  };
-  for (const pb::Table& table : backup.tables()) std::ranges::for_each(table.shards(), add);
-  std::ranges::for_each(backup.shared_rows(), add);
+  for (const pb::File* file : FilesOf(backup)) names.insert(DigestOf(*file).Hex());
 }
 
 }  // namespace
@@ -163,14 +159,6 @@ Status BackupFolder::Claim(const pb::Backup& backup) const {
   return ReplaceFile(path_ / kClaims, std::string(kClaimsHeader) + absl::StrJoin(names, "\n"));
 }
 
-bool BackupFolder::IsUntouchedSince(const pb::File& file, Manifest manifest) const {
-  // After an error, a size is the greatest and a time the least.
-  std::error_code ignored;
-  return std::filesystem::file_size(PathOf(file), ignored) == file.bytes() &&
-         std::filesystem::last_write_time(PathOf(file), ignored) <
-             std::filesystem::last_write_time(PathOf(manifest), ignored);
-}
-
 Result<Bytes> BackupFolder::Read(const pb::File& file) const {
   Bytes bytes = Bytes::Own(SC_TRY(ReadFile(PathOf(file))));
   if (DigestOf(bytes.view) != DigestOf(file)) return Damaged(PathOf(file));
@@ -188,8 +176,7 @@ Status BackupFolder::RemoveManifest(Manifest manifest) const {
 
 Status BackupFolder::Prune(std::string_view cluster, std::size_t keep) const {
   const std::vector<Manifest> manifests = SC_TRY(Manifests());
-  const std::vector<std::uint64_t> epochs = EpochsOf(manifests);
-  const std::uint64_t first_kept = keep < epochs.size() ? epochs[epochs.size() - keep] : 0;
+  const std::uint64_t first_kept = FirstOfLatest(manifests, keep);
   std::set<std::string> needed;
   for (const Manifest manifest : manifests) {
     const pb::Backup backup = SC_TRY(ReadManifest(manifest));
@@ -244,6 +231,22 @@ std::vector<std::uint64_t> EpochsOf(const std::vector<BackupFolder::Manifest>& m
                 std::ranges::to<std::vector>();
   epochs.erase(std::ranges::unique(epochs).begin(), epochs.end());
   return epochs;
+}
+
+std::uint64_t FirstOfLatest(const std::vector<BackupFolder::Manifest>& manifests,
+                            std::size_t count) {
+  const std::vector<std::uint64_t> epochs = EpochsOf(manifests);
+  return count < epochs.size() ? epochs[epochs.size() - count] : 0;
+}
+
+std::vector<const pb::File*> FilesOf(const pb::Backup& backup) {
+  std::vector<const pb::File*> files;
+  const auto add = [&](const pb::Shard& shard) {
+    for (const pb::File& file : shard.files()) files.push_back(&file);
+  };
+  for (const pb::Table& table : backup.tables()) std::ranges::for_each(table.shards(), add);
+  std::ranges::for_each(backup.shared_rows(), add);
+  return files;
 }
 
 }  // namespace shellcube::backup

@@ -18,7 +18,7 @@ namespace shellcube::backup {
 // How many a backup or a restore moves at once. Each is held in memory.
 inline constexpr std::size_t kFilesAtOnce = 8;
 
-// Every write is durable. Thread-safety: IsUntouchedSince, Read and Write from any threads at once,
+// Every write is durable. Thread-safety: Read and Write from any threads at once,
 // and the rest from one at a time.
 class BackupFolder {
  public:
@@ -45,10 +45,6 @@ class BackupFolder {
 
   // Records that the backup's files are the folder's own, for when no manifest names them.
   [[nodiscard]] Status Claim(const pb::Backup& backup) const;
-
-  // Whether the folder has a file of that name and size, which nothing has written to since that
-  // manifest was. It reads neither.
-  [[nodiscard]] bool IsUntouchedSince(const pb::File& file, Manifest manifest) const;
 
   // Verified.
   [[nodiscard]] Result<Bytes> Read(const pb::File& file) const;
@@ -81,5 +77,11 @@ class BackupFolder {
 
 // Ascending, and each once. Requires: the manifests are in order.
 std::vector<std::uint64_t> EpochsOf(const std::vector<BackupFolder::Manifest>& manifests);
+// The first of the latest so many of those, or 0 if there are no others.
+std::uint64_t FirstOfLatest(const std::vector<BackupFolder::Manifest>& manifests,
+                            std::size_t count);
+
+// They point into it, and may repeat.
+std::vector<const pb::File*> FilesOf(const pb::Backup& backup);
 
 }  // namespace shellcube::backup

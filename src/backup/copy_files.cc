@@ -1,61 +1,56 @@
 #include "backup/copy_files.h"
 
-#include <algorithm>
 #include <atomic>
+#include <format>
+#include <ranges>
 #include <vector>
 
 #include "base/file_digest.h"
 #include "base/parallel.h"
-#include "base/random_id.h"
 
 namespace shellcube::backup {
 
 Result<Copied> CopyFiles(cluster::Files& files, const BackupFolder& folder,
-                         std::span<const pb::File> wanted, const std::string& verified_up_to,
-                         bool verify_all) {
+                         std::span<const pb::File> wanted, SoundFiles& sound) {
   std::atomic<std::uint64_t> copied_files = 0;
   std::atomic<std::uint64_t> copied_bytes = 0;
   std::atomic<std::uint64_t> verified_bytes = 0;
-  const auto verify_or_fetch = [&](std::span<const pb::File* const> some) {
-    return ParallelFor(some.size(), kFilesAtOnce, [&](std::size_t index) -> Status {
-      const pb::File& file = *some[index];
-      if (folder.Read(file)) {
-        verified_bytes += file.bytes();
-        return {};
-      }
-      ++copied_files;
-      copied_bytes += file.bytes();
-      return folder.Write(file, SC_TRY(files.Get(file)).view);
-    });
-  };
+  SC_TRY(ParallelFor(wanted.size(), kFilesAtOnce, [&](std::size_t index) -> Status {
+    const pb::File& file = wanted[index];
+    if (sound.contains(DigestOf(file)) || folder.Read(file)) {
+      verified_bytes += file.bytes();
+      return {};
+    }
+    ++copied_files;
+    copied_bytes += file.bytes();
+    return folder.Write(file, SC_TRY(files.Get(file)).view);
+  }));
+  for (const pb::File& file : wanted) sound.insert(DigestOf(file));
+  return Copied{.files = copied_files, .bytes = copied_bytes, .verified_bytes = verified_bytes};
+}
 
+Status VerifyEpochs(const BackupFolder& folder, std::size_t epochs, SoundFiles& sound) {
   const auto manifests = SC_TRY(folder.Manifests());
-  std::vector<const pb::File*> due;
-  std::vector<const pb::File*> old;
-  for (const pb::File& file : wanted) {
-    const bool is_old =
-        !verify_all && !manifests.empty() && folder.IsUntouchedSince(file, manifests.back());
-    (is_old ? old : due).push_back(&file);
+  const std::uint64_t first = FirstOfLatest(manifests, epochs);
+  for (const BackupFolder::Manifest manifest : manifests | std::views::reverse) {
+    if (manifest.epoch < first) break;
+    const pb::Backup backup = SC_TRY(folder.ReadManifest(manifest));
+    std::vector<const pb::File*> due = FilesOf(backup);
+    std::erase_if(due, [&](const pb::File* file) { return sound.contains(DigestOf(*file)); });
+    const Status read = ParallelFor(due.size(), kFilesAtOnce, [&](std::size_t index) -> Status {
+      SC_TRY(folder.Read(*due[index]));
+      return {};
+    });
+    if (!read) {
+      return Fail(read.error().sqlstate,
+                  std::format("the new backup is whole, but that of epoch {} can't be restored, "
+                              "since {}",
+                              manifest.epoch, read.error().cause),
+                  "Nothing was deleted. See \"A damaged folder\" in docs/guide/backup.md.");
+    }
+    for (const pb::File* file : due) sound.insert(DigestOf(*file));
   }
-  SC_TRY(verify_or_fetch(due));
-
-  const auto name_of = [](const pb::File* file) { return DigestOf(*file).Hex(); };
-  std::ranges::rotate(old, std::ranges::upper_bound(old, verified_up_to, {}, name_of));
-  std::uint64_t bytes = 0;
-  due.clear();
-  for (const pb::File* file : old) {
-    bytes += file->bytes();
-    // Always taking one large run would read more than small nights copy.
-    const bool may_exceed =
-        due.empty() && (copied_bytes == 0 || RandomId() % (bytes + 1) < copied_bytes);
-    if (bytes > copied_bytes && !may_exceed) break;
-    due.push_back(file);
-  }
-  SC_TRY(verify_or_fetch(due));
-  return Copied{.files = copied_files,
-                .bytes = copied_bytes,
-                .verified_bytes = verified_bytes,
-                .verified_up_to = due.empty() ? verified_up_to : name_of(due.back())};
+  return {};
 }
 
 }  // namespace shellcube::backup

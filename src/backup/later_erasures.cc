@@ -7,6 +7,7 @@
 #include "backup/lineage.h"
 #include "load/erasure/erase.h"
 #include "load/erasure/identity.h"
+#include "load/erasure/records.h"
 #include "load/session.h"
 
 namespace shellcube::backup {
@@ -47,34 +48,79 @@ void TakeWithdrawn(const Record& record, bool with_confined, const Record& then,
   }
 }
 
-// A batch is its table, its name and its files, whichever commit loaded them. `known` are the
-// retractions that the saved table's own backup records. One that left the table another commit of
-// the batch is no later removal.
-void TakeRetracted(const Record& record, std::span<const pb::Batch> known, const pb::Table& saved,
+// The saved table was restored in the knowledge of these, so they have nothing more to take from
+// it.
+using Settled = std::span<const Record* const>;
+
+void TakeRetracted(const Record& record, Settled settled, const pb::Table& saved,
                    Removals& removals) {
   for (const pb::Batch& retracted : record.retracted()) {
     const pb::Batch* batch = load::FindBatch(saved, retracted.name());
     const auto is_it = std::bind_front(load::IsSameCommit, std::cref(retracted));
+    const auto has_it = [&](const Record* one) {
+      return std::ranges::any_of(one->retracted(), is_it);
+    };
     if (batch == nullptr) {
       removals.unseen.emplace(retracted.name(), retracted);
-    } else if (batch->retracted_epoch() == 0 && batch->fingerprint() == retracted.fingerprint() &&
-               (is_it(*batch) || std::ranges::none_of(known, is_it))) {
-      removals.retracted.insert(batch->number());
-    }
-  }
-  for (const pb::Retraction& retraction : record.retractions()) {
-    if (!std::ranges::contains(saved.retractions(), retraction.id(), &pb::Retraction::id) &&
-        !std::ranges::contains(removals.retractions, retraction.id(), &pb::Retraction::id)) {
-      removals.retractions.push_back(retraction);
+    } else if (load::IsReached(*batch, retracted, retracted.retracted_stamp()) &&
+               (is_it(*batch) || retracted.retracted_stamp() != 0 ||
+                std::ranges::none_of(settled, has_it))) {
+      std::uint64_t& stamp = removals.retracted[batch->number()];
+      stamp = std::max(stamp, retracted.retracted_stamp());
     }
   }
 }
 
-void TakeColumnChanges(const Record& record, const pb::Table& saved, Removals& removals) {
-  for (const pb::ColumnChange& change : record.column_changes()) {
-    if (!std::ranges::contains(saved.schema().changes(), change.id(), &pb::ColumnChange::id) &&
-        !std::ranges::contains(removals.column_changes, change.id(), &pb::ColumnChange::id)) {
-      removals.column_changes.push_back(change);
+void TakeConditions(const std::shared_ptr<const Record>& record, Settled settled,
+                    const pb::Table& saved, Removals& removals) {
+  for (const pb::Retraction& retraction : record->retractions()) {
+    const auto has_it = [&](const auto* one) {
+      return std::ranges::contains(one->retractions(), retraction.id(), &pb::Retraction::id);
+    };
+    const auto is_it = [&](const Condition& one) { return one.retraction.id() == retraction.id(); };
+    if (!has_it(&saved) && std::ranges::none_of(settled, has_it) &&
+        std::ranges::none_of(removals.conditions, is_it) &&
+        !load::BatchesReached(saved, *record, retraction).empty()) {
+      removals.conditions.emplace_back(retraction, record);
+    }
+  }
+}
+
+void TakeCorrections(const Record& record, Settled settled, const pb::Table& saved,
+                     Removals& removals) {
+  for (const pb::Batch& batch : record.batches() | std::views::filter(load::IsCorrection)) {
+    const auto is_it = std::bind_front(load::IsSameCommit, std::cref(batch));
+    const auto has_it = [&](const Record* one) {
+      return std::ranges::any_of(one->batches(), is_it);
+    };
+    const pb::Batch* own = load::FindBatch(saved, batch.name());
+    if (own != nullptr && load::IsSameBatch(*own, batch) && load::IsCorrection(*own)) continue;
+    if (std::ranges::none_of(settled, has_it) &&
+        std::ranges::none_of(removals.corrections, is_it, &Correction::batch) &&
+        !load::BatchesReached(saved, record, batch).empty()) {
+      removals.corrections.push_back({.batch = batch});
+    }
+  }
+}
+
+// A drop holds in every history. A column keeps its saved name if that is the later one.
+void TakeColumnChanges(const Record& record, const pb::Table& saved, std::uint64_t saved_stamp,
+                       Removals& removals) {
+  const auto has = [](const auto& changes, const pb::ColumnChange& change) {
+    return std::ranges::contains(changes, change.id(), &pb::ColumnChange::id);
+  };
+  const bool has_forked = std::ranges::any_of(saved.schema().changes(), [&](const auto& own) {
+    return !own.from().empty() && !has(record.column_changes(), own);
+  });
+  auto& taken = removals.column_changes;
+  for (pb::ColumnChange change : record.column_changes()) {
+    if (has(saved.schema().changes(), change)) continue;
+    if (!change.to().empty() && (has_forked || change.stamp() < saved_stamp)) change.clear_column();
+    const auto known = std::ranges::find(taken, change.id(), &pb::ColumnChange::id);
+    if (known == taken.end()) {
+      taken.push_back(std::move(change));
+    } else if (known->column().empty()) {
+      *known = std::move(change);
     }
   }
 }
@@ -104,14 +150,13 @@ std::vector<std::int64_t> Removals::Undecided() const {
 }
 
 Result<LaterErasures> LaterErasures::After(const BackupFolder& folder, const pb::Backup& earlier) {
-  LaterErasures erasures(folder);
+  LaterErasures erasures(folder, earlier.last_stamp());
   for (const pb::Table& table : earlier.tables()) {
     erasures.tables_.push_back(
         {.saved = &table, .then = SC_TRY(folder.RecordOf(table, /*with_earlier=*/true))});
     Table& added = erasures.tables_.back();
     for (const Record& dropped : earlier.dropped_tables()) {
-      if (load::IsSameTable(dropped, added.then))
-        std::ranges::copy(dropped.retracted(), std::back_inserter(added.retracted_before));
+      if (load::IsSameTable(dropped, added.then)) added.settled.push_back(&dropped);
     }
   }
   SC_TRY(erasures.Add(earlier));
@@ -131,6 +176,9 @@ Status LaterErasures::Add(const pb::Backup& later) {
     if (table.saved->origin() != 0) continue;
     if (const pb::Table* successor = Successor(*table.saved, later)) {
       Apply(records, records.size(), live.at(successor), table);
+      if (table.removals.corrections.empty()) continue;
+      const auto copy = std::make_shared<const pb::Table>(*successor);
+      for (Correction& correction : table.removals.corrections) correction.See(*table.saved, copy);
     } else {
       Apply(records, EndOf(table.then, records), nullptr, table);
     }
@@ -195,12 +243,26 @@ void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, c
                           Table& table) const {
   for (const auto& [index, record] : std::views::enumerate(records)) {
     if (record == own || load::IsSameTable(*record, table.then)) {
-      TakeColumnChanges(*record, *table.saved, table.removals);
-      TakeRetracted(*record, table.retracted_before, *table.saved, table.removals);
+      const pb::Table& saved = *table.saved;
+      const auto identified = std::make_shared<Record>(*record);
+      load::IdentifyColumns(saved.schema(), *identified);
+      TakeColumnChanges(*identified, saved, last_stamp_, table.removals);
+      TakeConditions(identified, table.settled, saved, table.removals);
+      TakeCorrections(*record, table.settled, saved, table.removals);
+      TakeRetracted(*record, table.settled, saved, table.removals);
       TakeWithdrawn(*record, true, table.then, {}, PeersOf(*record, records), table.removals);
       continue;
     }
-    if (!load::IsSameEntity(record->entity(), table.then.entity())) continue;
+    if (!load::IsSameEntity(record->entity(), table.then.entity())) {
+      // The table may have been made again with the other type of ids.
+      const auto is_namesake = [&](const RecordPtr& other) {
+        return other->table() == table.then.table() &&
+               other->entity().name() == table.then.entity().name() &&
+               load::IsSameEntity(other->entity(), record->entity());
+      };
+      if (std::ranges::none_of(records.subspan(end), is_namesake)) continue;
+      table.removals.was_retyped = true;
+    }
     const auto is_alike = [&](const RecordPtr& other) { return IsAlike(*other, *record); };
     if (std::cmp_less(index, end)) {
       std::erase_if(table.beside, [&](const RecordPtr& other) {

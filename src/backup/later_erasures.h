@@ -1,4 +1,4 @@
-// What was withdrawn and retracted after a backup was made.
+// What was withdrawn, retracted and corrected after a backup was made.
 #pragma once
 
 #include <cstdint>
@@ -11,11 +11,18 @@
 #include <vector>
 
 #include "backup/backup_folder.h"
+#include "backup/corrections.h"
 #include "load/erasure/identity.h"
 
 namespace shellcube::backup {
 
 enum class Doubtful : std::uint8_t { kApply, kIgnore };
+
+// A `retract --where`, and the record that has its batches.
+struct Condition {
+  pb::Retraction retraction;
+  std::shared_ptr<const pb::ErasureRecord> record;
+};
 
 // What must leave one table.
 struct Removals {
@@ -23,9 +30,11 @@ struct Removals {
   std::set<std::int64_t> from_this_table;
   // They left another table, and nothing stored says whether that was meant for this one.
   std::set<std::int64_t> doubtful;
-  std::set<std::uint32_t> retracted;             // Batches' numbers.
-  std::map<std::string, pb::Batch> unseen;       // Loaded later and retracted, by their names.
-  std::vector<pb::Retraction> retractions;       // Of conditions.
+  bool was_retyped = false;  // Some keys may be of ids of the other type, text or integer.
+  std::map<std::uint32_t, std::uint64_t> retracted;  // Batches' numbers, and retractions' stamps.
+  std::map<std::string, pb::Batch> unseen;           // Loaded later and retracted, by their names.
+  std::vector<Condition> conditions;
+  std::vector<Correction> corrections;
   std::vector<pb::ColumnChange> column_changes;  // Oldest first.
 
   // With the doubtful.
@@ -63,12 +72,13 @@ class LaterErasures {
   struct Table {
     const pb::Table* saved;
     pb::ErasureRecord then;
-    std::vector<pb::Batch> retracted_before;  // Before it was last dropped and restored.
+    std::vector<const pb::ErasureRecord*> settled;  // Its own, which its last restore went by.
     std::vector<RecordPtr> beside;  // Other tables, as they were last seen while it was there.
     Removals removals;
   };
 
-  explicit LaterErasures(const BackupFolder& folder) : folder_(&folder) {}
+  LaterErasures(const BackupFolder& folder, std::uint64_t last_stamp)
+      : folder_(&folder), last_stamp_(last_stamp) {}
   // The records are in the order in which their tables ended, and it was there until `end` of them.
   void Apply(std::span<const RecordPtr> records, std::size_t end, const RecordPtr& own,
              Table& table) const;
@@ -78,6 +88,7 @@ class LaterErasures {
       const pb::ErasureRecord& record, std::span<const RecordPtr> records) const;
 
   const BackupFolder* folder_;
+  std::uint64_t last_stamp_;  // Of the earlier backup.
   std::vector<Table> tables_;
   load::ErasureRecords records_;
 };

@@ -129,6 +129,7 @@ Result<Alteration> Alter(const pb::TableSchema& current, pb::TableSchema wanted,
       done.added.push_back(column.name());
       continue;
     }
+    column.set_stamp(old->column->stamp());
     column.set_first_name(old->column->first_name());
     column.set_first_type(old->column->first_type());
     if (!Widens(*old->column, column)) continue;

@@ -63,6 +63,21 @@ ColumnId IdInKey(std::string_view key) {
   return ColumnId{id};
 }
 
+std::string IdentityOf(const pb::ColumnSchema& column) {
+  return std::format("{} {:x}", KeyOf(column), column.stamp());
+}
+
+std::optional<ColumnRef> FindByIdentity(const pb::TableSchema& schema, std::string_view identity) {
+  const std::optional<ColumnRef> found = FindColumn(schema, IdInKey(identity));
+  return found && IdentityOf(*found->column) == identity ? found : std::nullopt;
+}
+
+bool HasHad(const pb::TableSchema& schema, const pb::ColumnSchema& column) {
+  const std::string identity = IdentityOf(column);
+  const auto is_it = [&](const pb::ColumnSchema* one) { return IdentityOf(*one) == identity; };
+  return FindByIdentity(schema, identity) || std::ranges::any_of(DroppedColumns(schema), is_it);
+}
+
 std::uint64_t LastChange(const pb::TableSchema& schema) {
   return schema.changes().empty() ? 0 : schema.changes().rbegin()->id();
 }
@@ -84,8 +99,10 @@ bool IsDropped(const pb::TableSchema& schema, std::uint32_t column) {
 void ApplyChange(pb::ColumnChange change, pb::TableSchema& schema) {
   change.clear_dropped();
   const std::optional<ColumnRef> found = FindColumn(schema, change.from());
-  if (found && found->role != Role::kEntity && !FindColumn(schema, change.to())) {
+  if (found && !change.from().empty() && found->role != Role::kEntity &&
+      MutableColumn(schema, change.to()) == nullptr) {
     pb::ColumnSchema& column = *MutableColumn(schema, change.from());
+    change.set_column(IdentityOf(column));
     if (change.to().empty()) {
       *change.mutable_dropped() = column;
       change.set_was_level(found->role == Role::kLevel);
@@ -98,6 +115,16 @@ void ApplyChange(pb::ColumnChange change, pb::TableSchema& schema) {
     if (schema.has_data_dictionary()) FollowInDictionary(change, schema);
   }
   *schema.add_changes() = std::move(change);
+}
+
+void RepeatChange(pb::ColumnChange change, pb::TableSchema& schema) {
+  const std::optional<ColumnRef> found = FindByIdentity(schema, change.column());
+  if (found && !FindColumn(schema, change.to())) {
+    change.set_from(found->name());
+    ApplyChange(std::move(change), schema);
+  } else {
+    schema.add_changes()->set_id(change.id());
+  }
 }
 
 void AddDropped(const pb::ColumnChange& change, pb::TableSchema& schema) {

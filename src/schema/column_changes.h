@@ -18,6 +18,12 @@ namespace shellcube::schema {
 std::string KeyOf(const pb::ColumnSchema& column);
 ColumnId IdInKey(std::string_view key);
 
+// It also tells the column from one that another history has declared alike. Stored too.
+std::string IdentityOf(const pb::ColumnSchema& column);
+std::optional<ColumnRef> FindByIdentity(const pb::TableSchema& schema, std::string_view identity);
+// Whether it has that very column, or has dropped it.
+bool HasHad(const pb::TableSchema& schema, const pb::ColumnSchema& column);
+
 inline const std::string& FirstName(const pb::ColumnSchema& column) {
   return column.first_name().empty() ? column.name() : column.first_name();
 }
@@ -32,6 +38,10 @@ bool IsDropped(const pb::TableSchema& schema, std::uint32_t column);
 // Logs the change, and makes it if the table has such a column. A dimension goes with its last
 // level, and a named measure with any column that it reads. The result may not be valid.
 void ApplyChange(pb::ColumnChange change, pb::TableSchema& schema);
+
+// The same for a change from another history, whatever the column's name is here. It is logged as
+// passed over if the table lacks the column, or has given the new name to another.
+void RepeatChange(pb::ColumnChange change, pb::TableSchema& schema);
 
 // Adds the column that the change dropped. A level becomes a dimension of its own.
 void AddDropped(const pb::ColumnChange& change, pb::TableSchema& schema);

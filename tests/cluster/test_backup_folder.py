@@ -1,12 +1,14 @@
 """A backup replaces and deletes only what is of its own past."""
 
+import os
+import re
 import shutil
 import subprocess
 
 import pytest
 
 from backed_up import contents, drop, facts, load, people
-from harness import LAST, RELEASED
+from harness import LAST, LATEST, RELEASED
 from needs import each_release, needs_last
 
 
@@ -73,8 +75,8 @@ def test_the_way_back_from_an_upgrade_stays(make_cluster, tmp_path, release):
     back.run("restore", "--from", tmp_path, "--epoch", epoch, check=False)
     assert back.run("user list").stdout == ""
     (tmp_path / "epochs" / str(epoch + 1)).unlink()
-    if release == RELEASED:  # Those before it overlook a second manifest of one epoch.
-        (tmp_path / "epochs" / f"{epoch}.v4").unlink()
+    if release in (RELEASED, LATEST):  # Those before overlook a second manifest of one epoch.
+        (tmp_path / "epochs" / f"{epoch}.v5").unlink()
     back.run("restore", "--from", tmp_path)
     assert people(back, "visits") == [1, 2]
 
@@ -141,3 +143,41 @@ def test_only_files_that_a_backup_wrote_are_deleted(make_cluster, tmp_path):
     drop(cluster, "visits", "labs")
     cluster.run("backup", "--to", tmp_path, "--keep", 1)
     assert set(files.iterdir()) == theirs
+
+
+def test_what_a_backup_keeps_can_be_restored(make_cluster, tmp_path):
+    def back_up(*options):
+        told = cluster.run("backup", "--to", tmp_path, *options).stdout
+        return tuple(map(int, re.search(r"(\d+) bytes, and verified (\d+)", told).groups()))
+
+    def spoil(path):
+        """As a disk would, leaving its size and time."""
+        before, bytes_ = path.stat(), path.read_bytes()
+        path.write_bytes(bytes_[:-1] + bytes([bytes_[-1] ^ 1]))
+        os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+        return before.st_size
+
+    cluster = make_cluster(nodes=3, disks=1)
+    cluster.kill(*(one["name"] for one in cluster.status()["controllers"]))  # So no file changes.
+    load(cluster, "visits", "one", 1, 2)
+    whole, _ = back_up()
+    assert back_up() == (0, whole)
+    first = set((tmp_path / "files").iterdir())
+    for path in first:
+        size = spoil(path)
+        assert back_up() == (size, whole - size)
+
+    damaged = load(cluster, "labs", "one", 3)
+    back_up()
+    for path in set((tmp_path / "files").iterdir()) - first:
+        spoil(path)
+    drop(cluster, "labs")
+    before = contents(tmp_path)
+    for options in ["--keep", 2], ["--verify-all"]:
+        told = cluster.refusal("backup", "--to", tmp_path, *options)
+        assert f"epoch {damaged} can't be restored" in told
+        assert before.items() <= contents(tmp_path).items()
+    back_up("--keep", 1)
+    drop(cluster, "visits")
+    cluster.run("restore", "--from", tmp_path)
+    assert people(cluster, "visits") == [1, 2]

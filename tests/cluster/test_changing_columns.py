@@ -398,6 +398,7 @@ def test_a_restore_drops_no_column_that_a_release_needs(make_cluster, tmp_path, 
     cluster.run("backup", "--to", tmp_path)
     epoch = cluster.status()["epoch"]
     table.load("second", table.rows[:500])
+    unseen = [] if retracts_first else [row for row in table.rows[:500] if row["note"] == "r0"]
     cluster.run("release create", "paper")
     if retracts_first:
         retract()
@@ -405,7 +406,7 @@ def test_a_restore_drops_no_column_that_a_release_needs(make_cluster, tmp_path, 
     table.run("drop")
     cluster.run("restore", "--from", tmp_path, "--epoch", epoch)  # The release lacks this table.
     retract()
-    table.rows = [row for row in table.rows if row["note"] != "r0"]
+    table.rows = [row for row in table.rows if row["note"] != "r0"] + unseen
     table.drop("note", 'note = ["note text"]')
     table.run("drop")
     assert "kept for release paper" in cluster.refusal("restore", "--from", tmp_path)

@@ -84,7 +84,7 @@ def test_a_trial_takes_nobody_from_a_shared_cohort(make_cluster, tmp_path, optio
     assert people(target, "cardio.treated") == [1, 2, 3]
 
 
-def test_a_retracted_batch_stays_gone_though_a_standby_loaded_it(make_cluster, tmp_path):
+def test_a_batch_that_was_loaded_after_its_retraction_is_restored(make_cluster, tmp_path):
     main, standby = (make_cluster(nodes=3, disks=1) for _ in range(2))
     load(main, "visits", "one", 1)
     main.run("backup", "--to", tmp_path / "monday")
@@ -95,8 +95,17 @@ def test_a_retracted_batch_stays_gone_though_a_standby_loaded_it(make_cluster, t
     standby.run("backup", "--to", tmp_path / "tuesday")
 
     drop(main, "visits")
-    assert "retracted batch two" in main.run("restore", "--from", tmp_path / "tuesday").stdout
-    assert people(main, "visits") == [1]
+    main.run("restore", "--from", tmp_path / "tuesday")
+    assert people(main, "visits") == [1, 2]
+
+    # One that the standby had loaded before its retraction stays gone.
+    for cluster in main, standby:
+        load(cluster, "visits", "three", 3)
+    main.run("retract", "--table", "visits", "--batch", "three")
+    standby.run("backup", "--to", tmp_path / "tuesday")
+    drop(main, "visits")
+    assert "retracted batch three" in main.run("restore", "--from", tmp_path / "tuesday").stdout
+    assert people(main, "visits") == [1, 2]
 
 
 def test_another_studys_restore_leaves_the_clusters_own_withdrawals(make_cluster, tmp_path):
@@ -140,6 +149,24 @@ def test_a_trial_after_the_backup_takes_nobody_from_a_shared_cohort(make_cluster
     assert people(target, "cardio.treated") == [1, 2, 3]
     target.run("withdraw", "--table", "visits", "--only", 2)
     assert people(target, "cardio.treated") == [1, 3]
+
+
+def test_a_missing_tables_cohort_keeps_those_who_left_only_another(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3, disks=1)
+    before_trial = load(cluster, "visits", "one", 1, 2, 3)
+    cluster.run("backup", "--to", tmp_path)
+    load(cluster, "trial", "one", 1, 2, 3)
+    cluster.run("group add", "cardio")
+    share(cluster, "of_both")
+    with cluster.connect() as session:
+        session.execute("CREATE TABLE arms AS SELECT id FROM trial")
+        session.execute("""SELECT shellcube.share('arms', 'cardio', ids => '{"id": "trial"}')""")
+    cluster.run("withdraw", "--table", "visits", "--only", 2)
+    cluster.run("backup", "--to", tmp_path)
+    cluster.run("withdraw", "--table", "visits", 3)
+    drop(cluster, "visits", "trial")
+    cluster.run("restore", "--from", tmp_path, "--epoch", before_trial, "--rights", "backup")
+    assert people(cluster, "cardio.arms") == people(cluster, "cardio.of_both") == [1, 2]
 
 
 @each_release

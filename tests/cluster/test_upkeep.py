@@ -2,7 +2,6 @@
 
 import itertools
 import os
-import re
 import subprocess
 
 import duckdb
@@ -68,28 +67,6 @@ def test_the_first_query_after_a_start_reads_little(large):
 def cached_bytes(paths):
     listed = subprocess.check_output(["fincore", "--bytes", "--noheadings", "-o", "RES", *paths])
     return sum(map(int, listed.split()))
-
-
-def test_a_backup_verifies_its_old_files_in_rotation(large, tmp_path):
-    def back_up(*options):
-        told = large.run("backup", "--to", tmp_path, *options).stdout
-        return tuple(map(int, re.search(r"(\d+) bytes, and verified (\d+)", told).groups()))
-
-    def spoil(path, keeps_time):
-        before, bytes_ = path.stat(), path.read_bytes()
-        path.write_bytes(bytes_[:-1] + bytes([bytes_[-1] ^ 1]))
-        if keeps_time:
-            os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
-        return before.st_size
-
-    whole, _ = back_up()
-    files = sorted((tmp_path / "files").iterdir(), key=lambda path: path.stat().st_size)
-    assert back_up()[1] < whole / 3
-    size = spoil(files[-1], keeps_time=True)
-    assert any(back_up()[0] == size for _ in files)
-    assert spoil(files[-2], keeps_time=False) == back_up()[0]
-    size = spoil(files[-3], keeps_time=True)
-    assert back_up("--verify-all") == (size, whole - size)
 
 
 def test_releases_with_corrections_take_little_room(large):

@@ -61,6 +61,7 @@ class Life:
         )
         self.people = [f"<person{number}>" for number in range(300)]
         self.backups = {}  # By epoch: what restoring it would give.
+        self.missed = set()  # Facts that met a condition, but had been corrected before it.
         self.quoted = set()  # A condition's text is kept.
         self.traced = []
         self.tested = {}  # By release: the columns that have removed facts since.
@@ -223,7 +224,15 @@ class Life:
             self.quoted.add(value)
         keys = [level.key for level in levels]
         self.note_tested(levels)
-        self.lasting(lambda m: m.retract(lambda row: all(row.get(k) == like.get(k) for k in keys)))
+
+        def matching(model):
+            return {
+                row[SERIAL] for row in model.rows if all(row.get(k) == like.get(k) for k in keys)
+            }
+
+        taken = matching(self.model)
+        self.lasting(lambda model: model.retract(lambda row: row[SERIAL] in taken))
+        self.missed.update(*map(matching, self.backups.values()))
         self.run("retract", "--table", "life", "--where", " AND ".join(terms), needs_room=False)
 
     def release(self):
@@ -310,7 +319,11 @@ class Life:
         self.before = Model([])
         self.cluster.run("drop", "--table", "life")
         self.model, self.granted = self.backups[epoch].copy(), set()
-        self.run("restore", "--from", self.folder / "backup", "--epoch", epoch)
+        choices = "--epoch", epoch, "--corrected-facts", "restore"
+        self.run("restore", "--from", self.folder / "backup", *choices)
+        # The condition takes those whose correction no backup has.
+        lost = self.missed - {serial for (serial,) in self.cluster.query("SELECT serial FROM life")}
+        self.model.retract(lambda row: row[SERIAL] in lost)
         if self.policy and not self.model.column(self.policy):
             self.cluster.run("policy remove", "p", "--user", "ana")
             self.policy = None

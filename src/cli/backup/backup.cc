@@ -132,7 +132,7 @@ Status WarnOfWithdrawn(const backup::BackupFolder& folder, const pb::Backup& lat
 }
 
 Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cluster,
-                             const backup::BackupFolder& folder, bool verify_all) {
+                             const backup::BackupFolder& folder, backup::SoundFiles& sound) {
   const std::time_t began = std::time(nullptr);
   const cluster::SnapshotPtr pinned = SC_TRY(cluster::PublishedWithAccess(cluster));
   const std::optional<pb::Backup> last = SC_TRY(ReadLast(folder, config, pinned->state));
@@ -142,9 +142,11 @@ Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cl
   for (const cluster::Member& anchor : config.Anchors()) backup.add_anchors(anchor.Address());
   backup.set_taken_unix_s(began);
   backup.set_epoch(pinned->state.epoch());
+  backup.set_last_stamp(pinned->state.last_stamp());
   backup::SetLineage(backup, pinned->state);
   *backup.mutable_tables() = pinned->state.tables();
   *backup.mutable_releases() = pinned->state.releases();
+  *backup.mutable_dropped_releases() = pinned->state.dropped_releases();
   *backup.mutable_dropped_tables() = pinned->state.dropped_tables();
   const pb::Access& access = pinned->state.access();
   *backup.mutable_users() = access.users();
@@ -156,9 +158,7 @@ Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cl
   const std::vector<pb::File> wanted = DetachFiles(backup);
   SC_TRY(folder.Claim(backup));
   cluster::Files files(cluster.network(), pinned->state.nodes());
-  const backup::Copied copied = SC_TRY(
-      backup::CopyFiles(files, folder, wanted, last ? last->verified_up_to() : "", verify_all));
-  backup.set_verified_up_to(copied.verified_up_to);
+  const backup::Copied copied = SC_TRY(backup::CopyFiles(files, folder, wanted, sound));
   if (last && !last->has_lineage() && !SC_TRY(backup::Covers(folder, backup, *last))) {
     return GoneBack(*last, backup.epoch());
   }
@@ -174,8 +174,9 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   const auto folder =
       SC_TRY(backup::BackupFolder::Open(options.folder, backup::BackupFolder::Access::kWrite));
   const auto earlier = SC_TRY(folder.Manifests());
+  backup::SoundFiles sound;
   // The facts are safe first, however long a purge takes.
-  pb::Backup backup = SC_TRY(CopyEpoch(config, cluster, folder, options.verify_all));
+  pb::Backup backup = SC_TRY(CopyEpoch(config, cluster, folder, sound));
   std::vector<TableId> unpurged;
   for (const pb::Table& table : cluster::LiveTables(backup))
     std::ranges::copy(Unpurged(backup.tables(), table), std::back_inserter(unpurged));
@@ -185,7 +186,7 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
     purged = FinishPurges(cluster, unpurged);
     if (purged) {
       const backup::BackupFolder::Manifest first = SC_TRY(folder.Manifests()).back();
-      backup = SC_TRY(CopyEpoch(config, cluster, folder, /*verify_all=*/false));
+      backup = SC_TRY(CopyEpoch(config, cluster, folder, sound));
       // One command takes only one of the places that are kept.
       if (first.epoch != backup.epoch() &&
           !std::ranges::contains(earlier, first.epoch, &backup::BackupFolder::Manifest::epoch)) {
@@ -193,7 +194,9 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
       }
     }
   }
-  SC_TRY(folder.Prune(config.id, options.keep.value_or(SIZE_MAX)));
+  const std::size_t keep = options.keep.value_or(SIZE_MAX);
+  if (options.keep || options.verify_all) SC_TRY(backup::VerifyEpochs(folder, keep, sound));
+  SC_TRY(folder.Prune(config.id, keep));
   SC_TRY(WarnOfWithdrawn(folder, backup));
   if (purged || !options.keep) return {};
   return Fail(purged.error().sqlstate,
@@ -210,9 +213,8 @@ const Command kBackup("backup",
                         app.add_option("--keep", options->keep,
                                        "Then deletes all but this many latest epochs")
                             ->check(CLI::PositiveNumber);
-                        app.add_flag(
-                            "--verify-all", options->verify_all,
-                            "Verifies every file that is there already, and not only the next few");
+                        app.add_flag("--verify-all", options->verify_all,
+                                     "Verifies the folder's earlier epochs too, as --keep does");
                         return [options](const cluster::Config& config) {
                           const auto copy = [&](auto& cluster) {
                             const auto began = std::chrono::steady_clock::now();

@@ -10,6 +10,7 @@
 #include <span>
 
 #include "backup/backup_folder.h"
+#include "backup/erase_again.h"
 #include "base/parallel.h"
 #include "cli/await_gateways.h"
 #include "cli/backup/restore_rights.h"
@@ -17,15 +18,13 @@
 #include "cli/command.h"
 #include "cli/tables/table_session.h"
 #include "cluster/commit/change.h"
-#include "cluster/erasure/dropped_columns.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
 #include "cluster/rights/shared.h"
 #include "cluster/transfer/files.h"
 #include "cluster/transfer/shape_logs.h"
-#include "load/erasure/erase.h"
+#include "load/erasure/records.h"
 #include "load/session.h"
-#include "schema/column_changes.h"
 
 namespace shellcube::cli {
 namespace {
@@ -36,7 +35,12 @@ struct RestoreOptions {
   // These are empty unless the operator has chosen.
   std::string rights;
   std::string doubtful;
+  std::string corrected;
 
+  [[nodiscard]] backup::Corrected CorrectedFacts() const {
+    if (corrected.empty()) return backup::Corrected::kUnsaid;
+    return corrected == "omit" ? backup::Corrected::kStayGone : backup::Corrected::kComeBack;
+  }
   [[nodiscard]] std::optional<backup::Doubtful> ChoiceOnDoubtful() const {
     if (doubtful.empty()) return std::nullopt;
     return doubtful == "apply" ? backup::Doubtful::kApply : backup::Doubtful::kIgnore;
@@ -78,7 +82,7 @@ std::string SourceOf(const pb::Backup& backup, const Sequel& sequel,
                        one.has_lineage() ? one.lineage().last_command() : one.taken_unix_s());
   };
   std::string source = name(backup) + " " + name(sequel.latest);
-  for (const std::string& choice : {options.rights, options.doubtful}) {
+  for (const std::string& choice : {options.rights, options.doubtful, options.corrected}) {
     if (!choice.empty()) source += " " + choice;
   }
   return source;
@@ -136,20 +140,23 @@ Status AddReleases(const pb::State& base, const pb::Backup& backup, const Sequel
   *state.mutable_releases() = backup.releases();
   for (const pb::Release& release : backup.releases()) {
     // Up to 0.3.0, a cluster kept no record of the releases that it dropped.
-    const bool was_dropped = has(base.dropped_releases(), release) ||
-                             (sequel.is_own_past && !has(base.releases(), release));
+    const bool was_dropped = !has(base.releases(), release) &&
+                             (sequel.is_own_past || has(base.dropped_releases(), release));
     if (was_dropped || !has(sequel.latest.releases(), release)) {
       cluster::DropRelease(state, release.name());
     }
   }
   for (const pb::Release& own : base.releases()) {
-    if (has(backup.releases(), own)) continue;
+    if (has(backup.releases(), own) || has(sequel.latest.dropped_releases(), own)) continue;
     if (cluster::FindRelease(state, own.name())) {
       return Fail(code::kDuplicate,
                   std::format("the cluster has another release named {}", own.name()),
                   "Drop it first, or restore into a new cluster.");
     }
     *state.add_releases() = own;
+  }
+  for (const pb::Release& dropped : sequel.latest.dropped_releases()) {
+    if (!has(state.dropped_releases(), dropped)) *state.add_dropped_releases() = dropped;
   }
   return {};
 }
@@ -160,7 +167,8 @@ void MarkUnrelated(const pb::Backup& backup, const Sequel& sequel, pb::State& st
     pb::ErasureRecord& dropped = *state.mutable_dropped_tables(index);
     for (const pb::Table& table : cluster::LiveTables(backup)) {
       const pb::ErasureRecord identity = load::IdentityOf(table);
-      if (!dropped.withdrawn().empty() && load::IsSameEntity(dropped.entity(), identity.entity()) &&
+      if (!dropped.withdrawn().empty() &&
+          cluster::IsSameEntity(dropped.entity(), identity.entity()) &&
           std::ranges::none_of(dropped.unrelated(), std::bind_front(load::IsSameTable, identity))) {
         *dropped.add_unrelated() = identity;
       }
@@ -168,16 +176,22 @@ void MarkUnrelated(const pb::Backup& backup, const Sequel& sequel, pb::State& st
   }
 }
 
-// So that `create`, shared tables and later restores know who left the tables that are not back.
+// So that `create`, shared tables and later restores know who left the tables that are not back,
+// and so that loads and restores know what has left the others since the backup.
 void AddRecords(const pb::Backup& backup, const Sequel& sequel, pb::State& state) {
   for (pb::ErasureRecord record : sequel.erasures.records()) {
     const auto is_back = [&](const pb::Table& table) {
-      return load::IsSameTable(record, load::IdentityOf(table));
+      pb::ErasureRecord saved = load::IdentityOf(table);
+      if (!load::IsSameTable(record, saved)) return false;
+      load::RecordRemovals(table, saved);
+      // The table takes these in.
+      *saved.mutable_withdrawn() = record.withdrawn();
+      return load::HasRemovals(saved, record);
     };
     const auto is_known = [&](const auto& own) { return load::Supersedes(own, record); };
     if (record.dropped_epoch() == 0) {
-      if (record.withdrawn().empty() && record.retracted().empty() &&
-          record.retractions().empty() && record.column_changes().empty()) {
+      if (record.withdrawn().empty() && record.retracted().empty() && record.batches().empty() &&
+          record.column_changes().empty()) {
         continue;
       }
       if (std::ranges::any_of(cluster::LiveTables(backup), is_back)) continue;
@@ -207,51 +221,6 @@ Status StoreFiles(const backup::BackupFolder& folder, cluster::Files& files, std
   });
 }
 
-// Later rights go by the later names. Returns whether a column had to go.
-Result<bool> AlterAgain(std::span<const pb::ColumnChange> changes, TableId id, pb::State& state) {
-  if (changes.empty()) return false;
-  pb::Table& table = *cluster::FindTable(state, id);
-  pb::TableSchema altered = table.schema();
-  for (const pb::ColumnChange& change : changes) schema::ApplyChange(change, altered);
-  if (altered.dimensions().empty()) {
-    return Fail(code::kInvalid,
-                std::format("every level that table {} had then has been dropped", altered.name()),
-                "Nothing was restored. Choose a later epoch.");
-  }
-  const bool has_dropped = cluster::SetSchema(state, id, altered, Epoch{state.epoch() + 1});
-  if (has_dropped && table.has_layout()) cluster::ForgetLearned(table);
-  return has_dropped;
-}
-
-// Returns whether anything had to go.
-Result<bool> EraseAgain(const backup::Removals& removals, TableId id, cluster::Files& files,
-                        std::uint64_t change, pb::State& state) {
-  const Epoch epoch{state.epoch() + 1};
-  const auto erase = [&](const load::DueErasures& due) {
-    return load::EraseInAdvance(files, change, epoch, due, id, state);
-  };
-  bool has_erased = SC_TRY(AlterAgain(removals.column_changes, id, state));
-  has_erased |= SC_TRY(erase({.keys = removals.from_every_table | std::ranges::to<std::vector>()}));
-  has_erased |= SC_TRY(erase({.keys = removals.from_this_table | std::ranges::to<std::vector>(),
-                              .leaving = load::Leaving::kThisTable,
-                              .batches = removals.retracted | std::ranges::to<std::vector>(),
-                              .retractions = removals.retractions}));
-  pb::Table& table = *cluster::FindTable(state, id);
-  // The drop may be from a history in which the table had no such release.
-  if (const Status checked = cluster::CheckNoneNeedsDropped(state, table); !checked) {
-    return Fail(code::kInvalid,
-                "a column has been dropped since the backup, but " + checked.error().cause,
-                "Nothing was restored. Drop the release first, or choose another epoch.");
-  }
-  // Their names stay taken, so that repeating the loads since the backup can't bring them back.
-  for (const pb::Batch& unseen : removals.unseen | std::views::values) {
-    table.set_batches(table.batches() + 1);
-    pb::Batch& batch = *table.add_batch_log() = unseen;
-    batch.set_number(table.batches());
-  }
-  return has_erased || !removals.unseen.empty();
-}
-
 // The state that the cluster will have, but for its users and its epoch.
 struct Prepared {
   pb::State state;
@@ -261,21 +230,23 @@ struct Prepared {
 // What has since been erased is marked before the commit, so that no query ever sees it.
 Result<Prepared> Prepare(net::Network& network, const cluster::Change& change,
                          const backup::BackupFolder& folder, const pb::Backup& backup,
-                         const Sequel& sequel) {
+                         const Sequel& sequel, backup::Corrected corrected) {
   const pb::State& base = change.base()->state;
   Prepared prepared{.state = WithTables(base, backup)};
   pb::State& state = prepared.state;
+  state.set_last_stamp(std::max(base.last_stamp(), sequel.latest.last_stamp()));
   SC_TRY(AddReleases(base, backup, sequel, state));
   MarkUnrelated(backup, sequel, state);
   AddRecords(backup, sequel, state);
   cluster::AssignHomes(state);
   cluster::Files files(network, base.nodes());
   SC_TRY(StoreFiles(folder, files, change.id(), state));
+  const backup::Eraser eraser{
+      .folder = folder, .files = files, .change = change.id(), .corrected = corrected};
   for (const auto& [index, saved] : std::views::enumerate(backup.tables())) {
     if (saved.origin() != 0) continue;
-    prepared.has_erased |=
-        SC_TRY(EraseAgain(sequel.erasures.of(static_cast<int>(index)),
-                          NewId(base, backup, saved.id()), files, change.id(), state));
+    prepared.has_erased |= SC_TRY(eraser.EraseAgain(sequel.erasures.of(static_cast<int>(index)),
+                                                    NewId(base, backup, saved.id()), state));
   }
   return prepared;
 }
@@ -299,6 +270,7 @@ Status Commit(net::Network& network, cluster::Change& change, const backup::Back
     *state.mutable_dropped_tables() = restored.dropped_tables();
     *state.mutable_dropped_releases() = restored.dropped_releases();
     state.set_last_table_id(restored.last_table_id());
+    state.set_last_stamp(std::max(state.last_stamp(), restored.last_stamp()));
     cluster::AssignHomes(state);
     pb::Restore record;
     const RightsOf whose = SC_TRY(options.WhoseRights(state, backup, sequel));
@@ -323,32 +295,6 @@ Status Commit(net::Network& network, cluster::Change& change, const backup::Back
   }));
   for (const std::string& note : notes) std::println(stderr, "{}", note);
   return {};
-}
-
-void ReportRemovals(const pb::Backup& backup, const backup::LaterErasures& erasures) {
-  for (const auto& [index, saved] : std::views::enumerate(backup.tables())) {
-    const backup::Removals& removals = erasures.of(static_cast<int>(index));
-    const std::string& name = saved.schema().name();
-    if (const std::size_t count = removals.Withdrawn().size(); count != 0) {
-      std::println("withdrew {} from {}, as was done after the backup", Counted(count, "id"), name);
-    }
-    for (const pb::Batch& batch : saved.batch_log()) {
-      if (!removals.retracted.contains(batch.number())) continue;
-      std::println("retracted batch {} of {}, as was done after the backup", batch.name(), name);
-    }
-    for (const pb::Retraction& retraction : removals.retractions) {
-      std::println("retracted the facts of {} where {}, as was done after the backup", name,
-                   retraction.condition());
-    }
-    for (pb::TableSchema altered = saved.schema(); const auto& change : removals.column_changes) {
-      if (schema::FindColumn(altered, change.from())) {
-        std::println("{} column {} of {}{}, as was done after the backup",
-                     change.to().empty() ? "dropped" : "renamed", change.from(), name,
-                     change.to().empty() ? "" : " to " + change.to());
-      }
-      schema::ApplyChange(change, altered);
-    }
-  }
 }
 
 std::vector<std::string> SubjectsOf(const pb::Backup& backup, const pb::Backup& latest,
@@ -399,13 +345,18 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
     SC_TRY(AddCluster(session.config.id, base, backup, options.ChoiceOnDoubtful(), sequel));
     // The commit asks again. This refuses before any file is sent.
     whose = SC_TRY(options.WhoseRights(WithTables(base, backup), backup, sequel));
+    for (const auto& [index, saved] : std::views::enumerate(backup.tables())) {
+      SC_TRY(backup::CheckCorrections(saved, sequel.erasures.of(static_cast<int>(index)),
+                                      options.CorrectedFacts()));
+    }
   }
   const std::vector<std::string> subjects = SubjectsOf(backup, sequel.latest, whose);
   if (is_repeat) {
     std::println(stderr, "note: the cluster has restored this backup already, so nothing changes");
   } else {
     SC_TRY(CheckNamesAreFree(session.config, cluster, subjects));
-    const Prepared prepared = SC_TRY(Prepare(cluster.network(), *change, folder, backup, sequel));
+    const Prepared prepared = SC_TRY(
+        Prepare(cluster.network(), *change, folder, backup, sequel, options.CorrectedFacts()));
     SC_TRY(Commit(cluster.network(), *change, folder, backup, sequel, prepared, options));
     cluster::RestoreShapes(session.config, cluster.network(), backup,
                            [&](std::uint32_t saved) { return NewId(base, backup, saved); });
@@ -414,7 +365,11 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
   // It publishes an earlier try, and saves the spare copy of the users.
   const cluster::SnapshotPtr restored =
       SC_TRY(cluster::EditAccess(cluster, [](pb::Access&, const pb::State&) { return Status(); }));
-  ReportRemovals(backup, sequel.erasures);
+  for (const auto& [index, saved] : std::views::enumerate(backup.tables())) {
+    const backup::Removals& removals = sequel.erasures.of(static_cast<int>(index));
+    for (const std::string& line : backup::Describe(saved, removals, options.CorrectedFacts()))
+      std::println("{}", line);
+  }
   if (!sequel.is_complete) WarnOfWhatCameBack(sequel.latest);
   SC_TRY(AwaitGateways(session.config, cluster, subjects));
   std::println("restored epoch {} of the backup; the cluster is at epoch {}", backup.epoch(),
@@ -434,6 +389,9 @@ const Command kRestore(
       app.add_option("--doubtful-withdrawals", options->doubtful,
                      "What to do with withdrawals that may not be meant for these tables")
           ->check(CLI::IsMember({"apply", "ignore"}));
+      app.add_option("--corrected-facts", options->corrected,
+                     "What to do with the facts that --replace-by has taken since the backup")
+          ->check(CLI::IsMember({"omit", "restore"}));
       return WithSession(
           app, [options](const load::Session& session) { return Restore(session, *options); });
     });

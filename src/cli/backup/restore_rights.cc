@@ -9,22 +9,22 @@
 #include "cli/access_commands.h"
 #include "cluster/rights/column_rights.h"
 #include "cluster/rights/users.h"
+#include "load/erasure/records.h"
 #include "schema/column_changes.h"
 #include "schema/schema.h"
 
 namespace shellcube::cli {
 namespace {
 
-// Columns are matched by name: a table that was restored and then altered reuses their ids.
 pb::Grant GrantOn(const pb::Table& table, const pb::Grant& old, const pb::Table& successor) {
   pb::Grant grant;
   grant.set_table(table.id());
   grant.set_all_columns(old.all_columns());
-  for (const std::string& name : cluster::GrantedColumns(old, successor.schema())) {
-    const std::string present =
-        schema::PresentName(table.schema(), name, schema::LastChange(successor.schema()));
-    if (const auto column = schema::FindColumn(table.schema(), present))
-      grant.add_columns(column->column->id());
+  for (const schema::ColumnRef& granted : schema::Columns(successor.schema())) {
+    if (std::ranges::contains(old.columns(), granted.column->id()) &&
+        schema::FindByIdentity(table.schema(), schema::IdentityOf(*granted.column))) {
+      grant.add_columns(granted.column->id());
+    }
   }
   return grant;
 }
@@ -142,6 +142,10 @@ std::vector<std::string> RestoreRights(RightsOf whose, const pb::Backup& restore
   if (whose == RightsOf::kCluster) {
     notes.emplace_back(
         "note: the cluster keeps its own users, and nobody has a grant on the restored tables");
+    for (const pb::ErasureRecord& seen : sequel.last_seen) {
+      const pb::TableSchema& now = cluster::FindTable(state, seen.table())->schema();
+      cluster::FollowColumnChanges(*state.mutable_access(), load::NamedAsRecorded(now, seen), now);
+    }
   } else {
     *state.mutable_access() = RightsOfBackup(state, restored, latest);
     *state.mutable_shared_rows() = latest.shared_rows();

@@ -85,6 +85,10 @@ Status AddCluster(std::string_view id, const pb::State& state, const pb::Backup&
                        std::ranges::none_of(state.dropped_tables(), &pb::ErasureRecord::is_partial);
   for (const pb::Table& table : cluster::LiveTables(chosen)) {
     if (WasMadeAgain(state, table)) sequel.outdated.insert(table.schema().name());
+    const auto last = std::ranges::find_last(state.dropped_tables(), table.schema().name(),
+                                             &pb::ErasureRecord::table);
+    if (!last.empty() && load::IsSameTable(last.front(), load::IdentityOf(table)))
+      sequel.last_seen.push_back(last.front());
   }
 
   const auto is_foreign = [&](const pb::ErasureRecord& dropped) {

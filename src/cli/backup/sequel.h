@@ -21,6 +21,9 @@ struct Sequel {
   // The places in the cluster's dropped tables of those that have nothing to do with the backup's.
   std::vector<int> unrelated;
 
+  // The cluster's records of the backup's tables, if it has had no other of that name since.
+  std::vector<pb::ErasureRecord> last_seen;
+
   bool cluster_had_tables = false;  // Of the cluster that was backed up.
   bool is_own_past = false;         // The cluster came of the backup's state.
   bool is_complete = false;         // Its records have every removal since.

@@ -16,10 +16,10 @@ namespace {
 // A record is its kind, its format's number, a checksum of the message, and the message.
 constexpr std::string_view kRootKind = "SCROOT";
 constexpr std::string_view kStateKind = "SCSTAT";
-constexpr std::string_view kFormat = "04";
+constexpr std::string_view kFormat = "05";
 // They only lack fields. But their readers would skip those, such as a pending erasure, so they are
 // never written: an earlier release can't open what this one has changed.
-constexpr std::array<std::string_view, 3> kEarlierFormats = {"01", "02", "03"};
+constexpr std::array<std::string_view, 4> kEarlierFormats = {"01", "02", "03", "04"};
 constexpr std::size_t kHeaderBytes = 16;
 
 // Short, since any node that answers will do.

@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/erasure/marks.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
+#include "cluster/stamps.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/cuboid_upkeep.h"
 #include "cluster/transfer/relayout.h"
@@ -57,9 +59,21 @@ Status MergeLearnedAgain(net::Network& network, std::uint64_t change, const Node
   return {};
 }
 
+void StampWhatIsNew(const pb::TableSchema& old, std::uint64_t stamp, pb::TableSchema& schema) {
+  for (const schema::ColumnRef& column : schema::Columns(schema)) {
+    if (!schema::FindColumn(old, column.id()))
+      const_cast<pb::ColumnSchema*>(column.column)->set_stamp(stamp);
+  }
+  for (pb::ColumnChange& change :
+       *schema.mutable_changes() | std::views::drop(old.changes_size())) {
+    if (change.stamp() == 0) change.set_stamp(stamp);
+  }
+}
+
 }  // namespace
 
-bool SetSchema(pb::State& state, TableId id, const pb::TableSchema& schema, Epoch epoch) {
+bool SetSchema(pb::State& state, TableId id, pb::TableSchema schema, Epoch epoch) {
+  StampWhatIsNew(FindTable(state, id)->schema(), NextStamp(state), schema);
   bool has_dropped = false;
   for (pb::Table& table : *state.mutable_tables()) {
     if (TableId{table.id()} != id && TableId{table.origin()} != id) continue;

@@ -10,10 +10,10 @@
 
 namespace shellcube::cluster {
 
-// Says whether it drops a column. If so, the commit must be an erasure, at `epoch`, and the table's
-// learned cuboids must be forgotten or purged in it. No I/O. Requires: the state has the table,
-// from whose schema this one comes.
-bool SetSchema(pb::State& state, TableId id, const pb::TableSchema& schema, Epoch epoch);
+// Stamps its new columns and changes, and says whether it drops a column. If so, the commit must be
+// an erasure, at `epoch`, and the table's learned cuboids must be forgotten or purged in it. No
+// I/O. Requires: the state has the table, from whose schema this one comes.
+bool SetSchema(pb::State& state, TableId id, pb::TableSchema schema, Epoch epoch);
 
 // Writes their files again without the dropped columns, from those files alone. A cuboid goes if it
 // has a dropped level. All go if that fails, as on full disks, and are learned again.

@@ -16,6 +16,7 @@
 #include "cluster/erasure/marks.h"
 #include "cluster/placement/placement.h"
 #include "cluster/snapshot.h"
+#include "cluster/stamps.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -50,7 +51,9 @@ Status CheckIsWhole(const pb::State& state, std::uint64_t epoch) {
              batch.retracted_epoch() == 0;
     });
   }
-  if (plain_loads == state.epoch() - epoch) return {};
+  // Restored batches have the epochs of another history.
+  const bool is_own = state.restores().empty() || state.restores().rbegin()->epoch() <= epoch;
+  if (is_own && plain_loads == state.epoch() - epoch) return {};
   return Fail(
       code::kInvalid,
       std::format("epoch {} can't be had again, since more than loads has come after it", epoch),
@@ -179,6 +182,7 @@ Result<bool> NameRelease(pb::State& state, const std::string& name, Epoch named,
   release.set_name(name);
   release.set_epoch(epoch);
   release.set_named_unix_s(now_unix_s);
+  release.set_stamp(NextStamp(state));
   for (pb::Table& table : *state.mutable_tables()) {
     if (table.origin() != 0) continue;
     pb::ReleasedBatches part;
@@ -194,7 +198,8 @@ Result<bool> NameRelease(pb::State& state, const std::string& name, Epoch named,
 }
 
 bool IsSameRelease(const pb::Release& a, const pb::Release& b) {
-  return a.name() == b.name() && a.epoch() == b.epoch() && a.named_unix_s() == b.named_unix_s();
+  return a.name() == b.name() && a.epoch() == b.epoch() && a.named_unix_s() == b.named_unix_s() &&
+         a.stamp() == b.stamp();
 }
 
 bool DropRelease(pb::State& state, std::string_view name) {

@@ -79,12 +79,22 @@ void FollowColumnChanges(pb::Access& access, const pb::TableSchema& then,
                          const pb::TableSchema& now) {
   for (const auto& [policy, members] : TestsOf(access, then.name())) {
     const auto old = LevelOf(*members, then);
-    if (!old) continue;
-    const std::string name = schema::PresentName(now, old->name(), schema::LastChange(then));
-    if (name == members->level()) continue;
-    // The key of a dropped level lets nothing be read, whichever column takes its name.
+    if (!old) {
+      // Nor may it test a column that has only been renamed so.
+      const auto namesake = LevelOf(*members, now);
+      if (namesake && members->level_key().empty() &&
+          schema::FirstName(*namesake->column) != members->level()) {
+        members->set_level_key("none");
+      }
+      continue;
+    }
+    const auto own = schema::FindByIdentity(now, schema::IdentityOf(*old->column));
+    if (own && own->name() == members->level()) continue;
+    // One that is yet to be added again is found by its name.
+    if (!schema::HasHad(now, *old->column) && !schema::FindColumn(now, old->name())) continue;
+    // The key of a missing level lets nothing be read, whichever column takes its name.
     members->set_level_key(schema::KeyOf(*old->column));
-    if (!name.empty()) members->set_level(name);
+    if (own) members->set_level(own->name());
   }
 }
 

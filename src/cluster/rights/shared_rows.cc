@@ -17,7 +17,9 @@ namespace {
 // With it, a part is packed in a fraction of a second.
 constexpr int kCompressionLevel = 9;
 
-// The column of a list that has those who left before its table was made: see load::Leaving.
+// The columns of a list that have those who left only its table, and those who left before that was
+// made: see load::Leaving.
+constexpr std::uint32_t kConfined = 1;
 constexpr std::uint32_t kInherited = 2;
 
 // Each holds a part, unpacked.
@@ -130,14 +132,15 @@ Result<bool> DeleteRows(net::Network& network, std::uint64_t change, pb::State& 
   return std::ranges::any_of(rewritten, &std::optional<pb::File>::has_value);
 }
 
-Result<const WithdrawalKeys*> Withdrawn::ListOf(const pb::Table& table) const {
+Result<const Withdrawn::List*> Withdrawn::ListOf(const pb::Table& table) const {
   if (lists_.contains(table.id())) return &lists_.at(table.id());
   Files files(network_, state_.nodes());
   const auto list = SC_TRY(FetchDeltas(files, SoleShard(table, pb::SHARD_KIND_WITHDRAWN)));
-  WithdrawalKeys& keys = lists_[table.id()];
+  List& keys = lists_[table.id()];
   for (const pb::ColumnDelta& column : list.columns()) {
-    if (column.id() != kInherited || use_ == For::kNewShare)
-      keys.insert(column.values().begin(), column.values().end());
+    if (column.id() == kInherited && use_ != For::kNewShare) continue;
+    keys.all.insert(column.values().begin(), column.values().end());
+    if (column.id() != kConfined) keys.wide.insert(column.values().begin(), column.values().end());
   }
   return &keys;
 }
@@ -168,10 +171,23 @@ Result<WithdrawalKeys> Withdrawn::Of(const pb::IdColumn& column,
   }
   const std::vector<const pb::Table*>& tables = own.empty() ? others : own;
   WithdrawalKeys keys;
-  if (!tables.empty()) keys = *SC_TRY(ListOf(*tables.front()));
-  for (const pb::Table* table : tables | std::views::drop(1)) {
-    const WithdrawalKeys* listed = SC_TRY(ListOf(*table));
-    absl::erase_if(keys, [&](std::int64_t key) { return !listed->contains(key); });
+  WithdrawalKeys wide;
+  if (!tables.empty()) keys = SC_TRY(ListOf(*tables.front()))->all;
+  for (const pb::Table* table : tables) {
+    const List* listed = SC_TRY(ListOf(*table));
+    absl::erase_if(keys, [&](std::int64_t key) { return !listed->all.contains(key); });
+    wide.insert(listed->wide.begin(), listed->wide.end());
+  }
+  // Whoever left those with --only is still in a table that is missing, and may be restored.
+  for (const std::string& name : column.tables()) {
+    if (FindTable(state_, name) != nullptr && !own.empty()) continue;
+    absl::erase_if(keys, [&](std::int64_t key) {
+      return !wide.contains(key) &&
+             std::ranges::none_of(state_.dropped_tables(), [&](const pb::ErasureRecord& dropped) {
+               return dropped.table() == name &&
+                      std::ranges::binary_search(dropped.withdrawn(), key);
+             });
+    });
   }
   if (own.empty()) keys.merge(OfDroppedTables(column, entity));
   return keys;

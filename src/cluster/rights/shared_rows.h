@@ -86,11 +86,16 @@ class Withdrawn {
       : network_(network), state_(state), use_(use) {}
 
   // Those who have left all of the column's tables. If these have all been dropped, the other
-  // tables about the same people take their place.
+  // tables about the same people tell who has left every table.
   Result<WithdrawalKeys> operator()(const pb::IdColumn& column) const;
 
  private:
-  [[nodiscard]] Result<const WithdrawalKeys*> ListOf(const pb::Table& table) const;
+  struct List {
+    WithdrawalKeys all;
+    WithdrawalKeys wide;  // Less those who are known to have left with --only.
+  };
+
+  [[nodiscard]] Result<const List*> ListOf(const pb::Table& table) const;
   [[nodiscard]] Result<WithdrawalKeys> Of(const pb::IdColumn& column,
                                           const pb::ColumnSchema& entity) const;
   [[nodiscard]] WithdrawalKeys OfDroppedTables(const pb::IdColumn& column,
@@ -99,7 +104,7 @@ class Withdrawn {
   net::Network& network_;
   const pb::State& state_;
   For use_;
-  mutable std::map<std::uint32_t, WithdrawalKeys> lists_;
+  mutable std::map<std::uint32_t, List> lists_;
 };
 
 }  // namespace shellcube::cluster

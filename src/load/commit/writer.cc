@@ -9,6 +9,7 @@
 
 #include "cluster/commit/place.h"
 #include "cluster/placement/placement.h"
+#include "cluster/stamps.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/relayout.h"
 #include "cluster/transfer/shared_chunks.h"
@@ -19,6 +20,7 @@
 #include "load/commit/replacement.h"
 #include "load/commit/stored.h"
 #include "load/erasure/erase.h"
+#include "load/erasure/records.h"
 
 namespace shellcube::load {
 namespace {
@@ -238,6 +240,7 @@ class Attempt {
     spdlog::info("built after {:.2f} s", stopwatch_);
     const cluster::Marking marking = SC_TRY(MarkReplaced(batch, additions));
     batch.set_replaced_rows(marking.facts);
+    if (marking.facts != 0) batch.set_spared_batches(marking.rows.marks(0).first_batch() - 1);
     if (is_trial_) return batch;
     return Commit(std::move(batch), additions, marking);
   }
@@ -272,6 +275,7 @@ class Attempt {
     cluster::AppendFiles(table, additions);
     batch.set_epoch(state.epoch() + 1);
     batch.set_committed_unix_s(std::time(nullptr));
+    batch.set_stamp(cluster::NextStamp(state));
     table.set_batches(batch.number());
     *table.add_batch_log() = batch;
     return &table;
@@ -279,13 +283,16 @@ class Attempt {
 
   Result<pb::Batch> Commit(pb::Batch batch, std::span<const pb::Shard> additions,
                            const cluster::Marking& marking) {
+    Reloaded reloaded;
     SC_TRY(change_.Commit([&](pb::State& state) -> Result<cluster::Effect> {
       pb::Table& table = *SC_TRY(AddBatch(batch, additions, state));
-      if (replaced_ == 0 && marking.facts == 0) return cluster::Effect::kNewEpoch;
       marking.ApplyTo(state, part_.table, Epoch{batch.epoch()});
-      if (replaced_ != 0) NoteRetracted(table, replaced_, Epoch{batch.epoch()});
-      return cluster::Effect::kErasure;
+      if (replaced_ != 0) NoteRetracted(table, replaced_, Epoch{batch.epoch()}, batch.stamp());
+      reloaded = SC_TRY(RetractFromReloaded(files_, part_.table, state));
+      const bool has_erased = replaced_ != 0 || marking.facts != 0 || reloaded.has_erased;
+      return has_erased ? cluster::Effect::kErasure : cluster::Effect::kNewEpoch;
     }));
+    for (const std::string& note : reloaded.notes) part_.progress.notes.Add(note);
     return batch;
   }
 

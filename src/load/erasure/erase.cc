@@ -11,11 +11,12 @@
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
 #include "cluster/rights/shared.h"
+#include "cluster/stamps.h"
 #include "load/commit/stored.h"
 #include "load/erasure/identity.h"
 #include "load/erasure/mark_of_condition.h"
+#include "load/erasure/records.h"
 #include "load/facts_reader.h"
-#include "schema/column_changes.h"
 #include "schema/labels.h"
 #include "schema/schema.h"
 
@@ -30,8 +31,9 @@ struct Erasure {
   Leaving leaving = Leaving::kEveryTable;
   // The same entities in each frozen copy of the table, which may number text ids otherwise.
   std::map<TableId, pb::RowDrop> frozen_drops;
-  std::uint32_t batch = 0;    // That is retracted.
-  pb::Retraction retraction;  // Of a condition. Unless it is from a restore, it has no epoch yet.
+  std::uint32_t batch = 0;                   // That is retracted.
+  std::optional<std::uint64_t> first_stamp;  // Of that retraction, if a restore repeats it.
+  pb::Retraction retraction;                 // Of a condition, less what only the commit knows.
   Erased outcome;
 
   [[nodiscard]] bool IsDone(const cluster::Marking& marking) const {
@@ -105,14 +107,17 @@ Erasure OfBatch(std::uint32_t number) {
 }
 
 Result<Erasure> OfCondition(cluster::Files& files, const pb::Table& table,
-                            const pb::Retraction& retraction, std::uint32_t last_batch) {
-  Erasure erasure{.retraction = retraction};
-  if (last_batch == 0) return erasure;
-  pb::Table as_named = table;
-  *as_named.mutable_schema() =
-      schema::NamedAsOf(table.schema(), std::array{retraction.last_change()});
-  *erasure.drop.add_marks() = SC_TRY(
-      MarkOfCondition(files, as_named, SC_TRY(ParseCondition(retraction.condition())), last_batch));
+                            const std::string& condition) {
+  const std::vector<Term> terms = SC_TRY(ParseCondition(condition));
+  const std::vector<pb::ColumnSchema> levels = SC_TRY(LevelsOf(table.schema(), terms));
+  Erasure erasure;
+  if (table.batches() == 0) return erasure;
+  erasure.retraction.set_condition(condition);
+  erasure.retraction.set_id(RandomId());
+  erasure.retraction.mutable_columns()->Add(levels.begin(), levels.end());
+  *erasure.drop.add_marks() =
+      SC_TRY(MarkOfCondition(files, table, terms, levels, 1, table.batches()));
+  SC_TRY(CheckSize(erasure.drop.marks(0), terms));
   return erasure;
 }
 
@@ -132,13 +137,16 @@ Result<Erased> Apply(const Erasure& erasure, const cluster::Marking& marking, Ep
   erased.rows = marking.facts;
   erased.has_cubes = cluster::HasCubes(table);
   cluster::AppendFiles(table, erasure.additions);
-  if (erasure.batch != 0) NoteRetracted(table, erasure.batch, epoch);
+  if (erasure.batch != 0) {
+    NoteRetracted(table, erasure.batch, epoch,
+                  erasure.first_stamp ? *erasure.first_stamp : cluster::NextStamp(state));
+  }
   if (!erasure.retraction.condition().empty()) {
     pb::Retraction& logged = *table.add_retractions() = erasure.retraction;
-    if (logged.epoch() == 0) {
-      logged.set_epoch(std::to_underlying(epoch));
-      logged.set_spared_batches(marking.rows.marks(0).first_batch() - 1);
-    }
+    logged.set_epoch(std::to_underlying(epoch));
+    logged.set_stamp(cluster::NextStamp(state));
+    logged.set_spared_batches(marking.rows.marks(0).first_batch() - 1);
+    logged.set_last_batch(marking.rows.marks(0).last_batch());
   }
   // A restore gives up the cubes, and counts nothing. Nobody counts the rows that are only kept.
   const bool may_lose_facts = marking.facts > 0 || !marking.cubes || cluster::HasKeptRows(table);
@@ -233,14 +241,7 @@ Result<const pb::Batch*> BatchNamed(const pb::Table& table, const std::string& n
 
 Result<Erasure> PlanRetraction(const Retractee& what, const pb::Table& table,
                                cluster::Files& files) {
-  if (what.batch.empty()) {
-    SC_TRY(CheckCondition(table.schema(), SC_TRY(ParseCondition(what.condition))));
-    pb::Retraction retraction;
-    retraction.set_condition(what.condition);
-    retraction.set_id(RandomId());
-    retraction.set_last_change(schema::LastChange(table.schema()));
-    return OfCondition(files, table, retraction, table.batches());
-  }
+  if (what.batch.empty()) return OfCondition(files, table, what.condition);
   const pb::Batch& found = *SC_TRY(BatchNamed(table, what.batch));
   return found.retracted_epoch() == 0 ? OfBatch(found.number()) : Erasure();
 }
@@ -318,9 +319,10 @@ Result<std::uint32_t> NumberToReplace(const pb::Table& table, const std::string&
               "Load the new files without --replace.");
 }
 
-void NoteRetracted(pb::Table& table, std::uint32_t batch, Epoch epoch) {
-  std::ranges::find(*table.mutable_batch_log(), batch, &pb::Batch::number)
-      ->set_retracted_epoch(std::to_underlying(epoch));
+void NoteRetracted(pb::Table& table, std::uint32_t batch, Epoch epoch, std::uint64_t stamp) {
+  const auto logged = std::ranges::find(*table.mutable_batch_log(), batch, &pb::Batch::number);
+  logged->set_retracted_epoch(std::to_underlying(epoch));
+  logged->set_retracted_stamp(stamp);
 }
 
 Result<bool> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch epoch,
@@ -328,21 +330,8 @@ Result<bool> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch e
   const pb::Table& table = *SC_TRY(TableIn(state, id));
   std::vector erasures = {
       SC_TRY(PlanWithdrawal(due.keys, due.leaving, state, table, files, change))};
-  std::ranges::transform(due.batches, std::back_inserter(erasures), OfBatch);
-  for (const pb::Retraction& retraction : due.retractions) {
-    std::uint32_t last_batch = 0;
-    for (const pb::Batch& batch : table.batch_log()) {
-      if (batch.epoch() < retraction.epoch()) last_batch = batch.number();
-    }
-    erasures.push_back(SC_TRY(OfCondition(files, table, retraction, last_batch)));
-    // A mark of a dropped column can keep no row, so it must stay clear of the releases' batches.
-    const std::uint32_t spared =
-        std::min(retraction.spared_batches(), cluster::LastBatchReleased(state, id, epoch));
-    for (pb::Mark& mark : *erasures.back().drop.mutable_marks()) {
-      if (cluster::DroppedColumnOf(mark, table.schema()) != nullptr)
-        mark.set_first_batch(static_cast<std::int32_t>(spared) + 1);
-    }
-  }
+  for (const auto& [number, stamp] : due.batches)
+    erasures.emplace_back(OfBatch(number)).first_stamp = stamp;
   for (const Erasure& erasure : erasures) {
     SC_TRY(Apply(erasure, {.rows = erasure.drop}, epoch, id, state));
   }
@@ -385,11 +374,7 @@ pb::ErasureRecord RecordOf(const pb::Table& table, const pb::DictionaryDelta& wi
     if (leaving == Leaving::kThisTable) record.add_confined(key);
     if (leaving == Leaving::kEveryTable && table.uid() == 0) record.add_withdrawn(key);
   }
-  for (const pb::Batch& batch : table.batch_log()) {
-    if (batch.retracted_epoch() != 0) *record.add_retracted() = batch;
-  }
-  *record.mutable_retractions() = table.retractions();
-  *record.mutable_column_changes() = table.schema().changes();
+  RecordRemovals(table, record);
   return record;
 }
 

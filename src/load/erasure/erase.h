@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -50,15 +51,14 @@ Result<Erased> RehearseRetraction(const Session& session, TableId table, const R
 // Fails unless the table still holds that batch.
 Result<std::uint32_t> NumberToReplace(const pb::Table& table, const std::string& batch);
 
-// Requires: the table has that batch.
-void NoteRetracted(pb::Table& table, std::uint32_t batch, Epoch epoch);
+// Only a table that is never committed needs no stamp. Requires: it has that batch.
+void NoteRetracted(pb::Table& table, std::uint32_t batch, Epoch epoch, std::uint64_t stamp = 0);
 
 // What must leave a table before anybody sees it.
 struct DueErasures {
   std::vector<std::int64_t> keys;
   Leaving leaving = Leaving::kEveryTable;
-  std::vector<std::uint32_t> batches;
-  std::vector<pb::Retraction> retractions;  // Each is of the batches from before its epoch.
+  std::map<std::uint32_t, std::uint64_t> batches;  // Each with the stamp of its retraction.
 };
 
 // Withdraws and retracts from a table of a state that is not committed yet, and will be at `epoch`.

@@ -2,14 +2,24 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 
+#include "load/commit/fingerprint.h"
 #include "load/erasure/erase.h"
 
 namespace shellcube::load {
 
 bool IsSameCommit(const pb::Batch& a, const pb::Batch& b) {
   return a.name() == b.name() && a.epoch() == b.epoch() && a.fingerprint() == b.fingerprint() &&
-         a.committed_unix_s() == b.committed_unix_s();
+         a.committed_unix_s() == b.committed_unix_s() && a.stamp() == b.stamp();
+}
+
+bool IsSameBatch(const pb::Batch& a, const pb::Batch& b) {
+  return a.name() == b.name() && SumIn(a.fingerprint()) == SumIn(b.fingerprint());
+}
+
+bool IsReached(const pb::Batch& own, const pb::Batch& recorded, std::uint64_t stamp) {
+  return own.retracted_epoch() == 0 && IsSameBatch(own, recorded) && own.stamp() <= stamp;
 }
 
 pb::ErasureRecord IdentityOf(const pb::Table& table) {
@@ -66,9 +76,16 @@ bool HasRemovals(const pb::ErasureRecord& later, const pb::ErasureRecord& earlie
     return std::ranges::contains(later.retractions(), retraction.id(), &pb::Retraction::id);
   };
   const auto is_made = [&](const pb::ColumnChange& change) {
-    return std::ranges::contains(later.column_changes(), change.id(), &pb::ColumnChange::id);
+    return change.from().empty() || std::ranges::any_of(later.column_changes(), [&](auto& one) {
+             return one.id() == change.id() && !one.from().empty();
+           });
+  };
+  const auto first_batches = later.batches() | std::views::take(earlier.batches_size());
+  const auto is_same_load = [](const pb::Batch& a, const pb::Batch& b) {
+    return IsSameCommit(a, b) && a.replaced_rows() == b.replaced_rows();
   };
   return std::ranges::all_of(earlier.withdrawn(), is_withdrawn) &&
+         std::ranges::equal(earlier.batches(), first_batches, is_same_load) &&
          std::ranges::all_of(earlier.column_changes(), is_made) &&
          std::ranges::all_of(earlier.retractions(), is_logged) &&
          std::ranges::all_of(earlier.retracted(), is_retracted);

@@ -110,11 +110,14 @@ Status AddLabels(cluster::Files& files, const pb::Table& table, const Term& term
 
 }  // namespace
 
-Status CheckCondition(const pb::TableSchema& schema, std::span<const Term> terms) {
+Result<std::vector<pb::ColumnSchema>> LevelsOf(const pb::TableSchema& schema,
+                                               std::span<const Term> terms) {
+  std::vector<pb::ColumnSchema> named;
   for (const Term& term : terms) {
     const auto level = schema::FindColumn(schema, term.level);
     if (level && level->role == schema::Role::kLevel) {
       for (const Literal& literal : term.values) SC_TRY(ValueOf(literal, *level->column));
+      named.push_back(*level->column);
       continue;
     }
     std::vector<std::string> levels;
@@ -129,24 +132,31 @@ Status CheckCondition(const pb::TableSchema& schema, std::span<const Term> terms
         std::format("table {} has no level {}", schema.name(), Excerpt(term.level)),
         level ? std::string(kOnlyLevels) : schema::Suggest(term.level, levels, kOnlyLevels));
   }
-  return {};
+  return named;
 }
 
 Result<pb::Mark> MarkOfCondition(cluster::Files& files, const pb::Table& table,
-                                 std::span<const Term> terms, std::uint32_t last_batch) {
-  pb::Mark mark = cluster::MarkOfBatches(1, last_batch);
-  int ranges = 0;
-  for (const Term& term : terms) {
-    const auto level = schema::FindColumn(table.schema(), term.level);
+                                 std::span<const Term> terms,
+                                 std::span<const pb::ColumnSchema> levels,
+                                 std::uint32_t first_batch, std::uint32_t last_batch) {
+  pb::Mark mark = cluster::MarkOfBatches(first_batch, last_batch);
+  for (const auto& [term, level] : std::views::zip(terms, levels)) {
     pb::Mark::Test& test = *mark.add_tests();
-    test.set_column(level ? level->column->id() : schema::kMaxColumnId + 1);
+    test.set_column(level.id());
     if (term.test == Term::Test::kIsNull) {
       test.set_passes_null(!term.is_negated);
       if (term.is_negated) AddRange(Limits::min(), Limits::max(), test);
-    } else if (level) {
-      SC_TRY(level->type() == pb::TYPE_TEXT ? AddLabels(files, table, term, test)
-                                            : AddValues(term, *level->column, test));
+    } else {
+      SC_TRY(level.type() == pb::TYPE_TEXT ? AddLabels(files, table, term, test)
+                                           : AddValues(term, level, test));
     }
+  }
+  return mark;
+}
+
+Status CheckSize(const pb::Mark& mark, std::span<const Term> terms) {
+  int ranges = 0;
+  for (const auto& [term, test] : std::views::zip(terms, mark.tests())) {
     ranges += test.ranges_size() / 2;
     if (ranges > kMostRanges) {
       return Fail(code::kLimit,
@@ -155,7 +165,7 @@ Result<pb::Mark> MarkOfCondition(cluster::Files& files, const pb::Table& table,
                   "Retract them in several steps, or by a coarser level.");
     }
   }
-  return mark;
+  return {};
 }
 
 }  // namespace shellcube::load

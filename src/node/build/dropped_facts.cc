@@ -1,19 +1,16 @@
 #include "node/build/dropped_facts.h"
 
-#include <algorithm>
-#include <map>
-#include <numeric>
 #include <ranges>
 
 #include "base/parallel.h"
 #include "cluster/erasure/marks.h"
+#include "fragment/key_rows.h"
 #include "fragment/members.h"
 #include "fragment/periods.h"
 #include "fragment/run_builder.h"
 #include "fragment/run_columns.h"
 #include "node/build/marked_rows.h"
 #include "node/build/slice_numbers.h"
-#include "schema/schema.h"
 
 namespace shellcube::node {
 namespace {
@@ -25,40 +22,8 @@ struct Found {
 
 Result<Found> Describe(const RowNumbers& rows, const pb::Mark::Keys& keys,
                        const fragment::Run& run) {
-  const Column batches = SC_TRY(fragment::ColumnOf(run, kBatchColumn, rows));
-  Found found{.keys = SC_TRY(fragment::KeysOf(run, keys, rows))};
-  found.tally.set_facts(rows.size());
-  found.tally.set_first_batch(static_cast<std::int32_t>(std::ranges::min(batches.values)));
-  found.tally.set_last_batch(static_cast<std::int32_t>(std::ranges::max(batches.values)));
-  return found;
-}
-
-// They have only the keys' columns, and the negative of the batch that brought the keys.
-Result<fragment::Facts> KeyRows(const pb::TableSchema& schema, const pb::Mark::Keys& keys,
-                                const fragment::Keys& values) {
-  fragment::Facts facts{.rows = values.front().size()};
-  std::map<int, fragment::DimensionFacts> dimensions;
-  for (const auto& [id, column] : std::views::zip(keys.columns(), values)) {
-    const auto known = schema::FindColumn(schema, ColumnId{id});
-    if (!known) return Fail(code::kProtocol, "a mark's key is no column of its table");
-    if (known->role == schema::Role::kEntity) {
-      facts.entities.assign(column.values.begin(), column.values.end());
-    } else if (known->role == schema::Role::kMeasure) {
-      facts.measures.emplace_back(known->id(), known->type() == pb::TYPE_DOUBLE, column);
-    } else {
-      dimensions[known->dimension].levels.push_back(known->id());
-      dimensions[known->dimension].paths.push_back(column);
-    }
-  }
-  for (fragment::DimensionFacts& dimension : dimensions | std::views::values) {
-    dimension.members.resize(facts.rows);
-    std::ranges::iota(dimension.members, 0);
-    facts.dimensions.push_back(std::move(dimension));
-  }
-  Column& batches = facts.measures.emplace_back(kBatchColumn).column;
-  batches.resize(facts.rows);
-  std::ranges::fill(batches.values, -keys.batch());
-  return facts;
+  return Found{.tally = SC_TRY(fragment::TallyOf(run, rows)),
+               .keys = SC_TRY(fragment::KeysOf(run, keys, rows))};
 }
 
 Status StoreKeyRows(BuildJob& job, const pb::BuildTask& task, const fragment::Facts& all,
@@ -100,7 +65,8 @@ Result<pb::Mark> SurveySlice(BuildJob& job, const DroppedFacts& dropped, const p
   tally.add_slices(shard.key().id());
   if (!seen.empty()) {
     const pb::TableSchema& schema = job.request().plan().schema();
-    SC_TRY(StoreKeyRows(job, task, SC_TRY(KeyRows(schema, keys, distinct)), shard));
+    const auto rows = SC_TRY(fragment::KeyRows(schema, keys.columns(), distinct, -keys.batch()));
+    SC_TRY(StoreKeyRows(job, task, rows, shard));
   }
   return tally;
 }

@@ -1,0 +1,13 @@
+# `backup` succeeded, and pruned, while what it kept could not be restored
+
+**Found by** a model reading the manual, which admitted it.
+
+**How it showed.** A file in the folder was damaged with no change of its size or time. Backups went on succeeding until the rotation reached it, and `--keep` deleted the epochs that didn't need it.
+
+**Cause.** To save reading, a backup verified only a few of the files that were there.
+
+**Fix.** It verifies every file of its epoch. With `--keep` it verifies the other epochs that stay too, before it deletes anything. The rotation is deleted.
+
+**Cost.** Each backup reads from the folder all that it keeps, where it read about as much as it copied.
+
+**Test.** `test_what_a_backup_keeps_can_be_restored` in tests/cluster/test_backup_folder.py.

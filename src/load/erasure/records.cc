@@ -1,0 +1,282 @@
+#include "load/erasure/records.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <format>
+#include <ranges>
+#include <set>
+
+#include "cluster/erasure/marking.h"
+#include "load/cells.h"
+#include "load/erasure/identity.h"
+#include "load/erasure/mark_of_condition.h"
+#include "schema/column_changes.h"
+
+namespace shellcube::load {
+namespace {
+
+// Of the recorded batches after `spared`, up to `last`.
+std::vector<Reached> BatchesBetween(const pb::Table& table, const pb::ErasureRecord& record,
+                                    std::uint32_t spared, std::uint32_t last, std::uint64_t stamp) {
+  absl::flat_hash_map<std::string_view, const pb::Batch*> named;
+  for (const pb::Batch& one : record.batches() | std::views::take(last) | std::views::drop(spared))
+    named[one.name()] = &one;
+  std::vector<Reached> reached;
+  for (const pb::Batch& own : table.batch_log()) {
+    const auto found = named.find(own.name());
+    if (found != named.end() && IsReached(own, *found->second, stamp))
+      reached.emplace_back(&own, found->second);
+  }
+  return reached;
+}
+
+bool IsSameCondition(const pb::Retraction& a, const pb::Retraction& b) {
+  return a.condition() == b.condition() && !a.columns().empty() &&
+         std::ranges::equal(a.columns(), b.columns(), {}, schema::IdentityOf, schema::IdentityOf);
+}
+
+// Whether the batch came before the level, and so has only NULL in it.
+bool Predates(const Reached& batch, const pb::ColumnSchema& level, const pb::TableSchema& schema) {
+  if (batch.recorded == nullptr) return false;
+  if (level.stamp() != 0) return batch.recorded->stamp() < level.stamp();
+  // A table knows of every column that it had at any of its commits.
+  return IsSameCommit(*batch.own, *batch.recorded) && !schema::HasHad(schema, level);
+}
+
+// The level that a repeated `alter` has made for the same column of the same files.
+std::optional<schema::ColumnRef> AddedAgain(const pb::ColumnSchema& level,
+                                            const pb::TableSchema& schema) {
+  if (schema::HasHad(schema, level)) return std::nullopt;
+  const auto widest = [](pb::Type type) {
+    return type == pb::TYPE_INTEGER ? pb::TYPE_BIGINT : type;
+  };
+  std::vector<schema::ColumnRef> found = schema::Columns(schema);
+  std::erase_if(found, [&](const schema::ColumnRef& one) {
+    return one.role != schema::Role::kLevel || widest(one.type()) != widest(level.type()) ||
+           (one.name() != level.name() &&
+            schema::FirstName(*one.column) != schema::FirstName(level));
+  });
+  return found.size() == 1 ? std::optional(found.front()) : std::nullopt;
+}
+
+// For each term, the table's column that has the batch's values, unless those were all NULL.
+using Tested = std::vector<std::optional<ColumnId>>;
+
+Result<Tested> ColumnsFor(const Reached& batch, const pb::Retraction& retraction,
+                          const pb::TableSchema& schema) {
+  const bool is_reloaded = batch.recorded != nullptr && !IsSameCommit(*batch.own, *batch.recorded);
+  Tested tested;
+  for (const pb::ColumnSchema& level : retraction.columns()) {
+    std::optional<ColumnId>& id = tested.emplace_back();
+    if (Predates(batch, level, schema)) continue;
+    auto own = schema::FindByIdentity(schema, schema::IdentityOf(level));
+    if (!own && is_reloaded) own = AddedAgain(level, schema);
+    if (!own) {
+      return Fail(code::kNotFound,
+                  std::format("facts of batch {} of {} were retracted where {}, and can't be found "
+                              "without the level that was then named {}",
+                              batch.own->name(), schema.name(), retraction.condition(),
+                              Excerpt(level.name())));
+    }
+    id = own->id();
+  }
+  return tested;
+}
+
+}  // namespace
+
+void RecordRemovals(const pb::Table& table, pb::ErasureRecord& record) {
+  *record.mutable_retractions() = table.retractions();
+  *record.mutable_column_changes() = table.schema().changes();
+  *record.mutable_repeated_corrections() = table.repeated_corrections();
+  IdentifyColumns(table.schema(), record);
+  std::uint32_t needed = 0;
+  for (const pb::Batch& batch : table.batch_log()) {
+    if (batch.retracted_epoch() != 0) *record.add_retracted() = batch;
+    if (IsCorrection(batch)) needed = batch.number();
+  }
+  for (pb::Retraction& retraction : *record.mutable_retractions()) {
+    if (!retraction.has_last_batch()) {
+      const auto last = std::ranges::find_last_if(table.batch_log(), [&](const pb::Batch& one) {
+        return one.epoch() < retraction.epoch();
+      });
+      retraction.set_last_batch(last.empty() ? 0 : last.front().number());
+    }
+    needed = std::max(needed, retraction.last_batch());
+  }
+  for (const pb::Batch& batch : table.batch_log() | std::views::take(needed))
+    *record.add_batches() = batch;
+}
+
+void IdentifyColumns(const pb::TableSchema& schema, pb::ErasureRecord& record) {
+  pb::TableSchema names = schema::NamedAsOf(schema, {});
+  const auto identify_levels = [&](std::uint64_t last_change) {
+    for (pb::Retraction& retraction : *record.mutable_retractions()) {
+      if (retraction.last_change() != last_change || !retraction.columns().empty()) continue;
+      for (const Term& term :
+           ParseCondition(retraction.condition()).value_or(std::vector<Term>())) {
+        pb::ColumnSchema& level = *retraction.add_columns();
+        level.set_name(term.level);
+        if (const auto found = schema::FindColumn(names, term.level)) level = *found->column;
+      }
+    }
+  };
+  identify_levels(0);
+  bool is_shared = true;
+  for (auto [place, change] : std::views::enumerate(*record.mutable_column_changes())) {
+    if (!change.column().empty()) return;  // So has all that came after it.
+    if (change.has_dropped()) {
+      change.set_column(schema::IdentityOf(change.dropped()));
+    } else if (const auto found = schema::FindColumn(names, change.from());
+               found && !change.from().empty()) {
+      change.set_column(schema::IdentityOf(*found->column));
+    }
+    is_shared = is_shared && place < schema.changes_size() &&
+                schema.changes(static_cast<int>(place)).id() == change.id();
+    if (is_shared) {
+      names = schema::NamedAsOf(schema, std::array{change.id()});
+    } else {
+      schema::ApplyChange(change, names);
+    }
+    identify_levels(change.id());
+  }
+}
+
+pb::TableSchema NamedAsRecorded(const pb::TableSchema& schema, pb::ErasureRecord record) {
+  IdentifyColumns(schema, record);
+  std::vector<const pb::ColumnSchema*> columns = schema::DroppedColumns(schema);
+  for (const schema::ColumnRef& one : schema::Columns(schema)) columns.push_back(one.column);
+  const auto last_change = [&](const pb::ColumnSchema* column) {
+    return std::ranges::find_last(record.column_changes(), schema::IdentityOf(*column),
+                                  &pb::ColumnChange::column);
+  };
+  // The first of a name is found. Any others came after the histories had parted.
+  std::ranges::sort(columns, {}, [&](const pb::ColumnSchema* column) {
+    return std::pair(last_change(column).empty(), column->id());
+  });
+  pb::TableSchema named;
+  named.set_name(schema.name());
+  for (const pb::ColumnSchema* column : columns) {
+    const auto change = last_change(column);
+    pb::ColumnSchema& added = *named.add_measures() = *column;
+    added.set_first_name(schema::FirstName(*column));
+    added.set_name(change.empty() ? added.first_name() : change.front().to());
+  }
+  return named;
+}
+
+std::vector<Reached> BatchesReached(const pb::Table& table, const pb::ErasureRecord& record,
+                                    const pb::Retraction& retraction) {
+  std::vector<Reached> reached = BatchesBetween(table, record, retraction.spared_batches(),
+                                                retraction.last_batch(), retraction.stamp());
+  for (const pb::Batch& own : table.batch_log()) {
+    // Of a table that it dropped, 0.4.0 tells no more than this.
+    if (!retraction.has_last_batch() && own.stamp() == 0 && own.retracted_epoch() == 0 &&
+        own.epoch() < retraction.epoch() && own.committed_unix_s() <= record.dropped_unix_s()) {
+      reached.emplace_back(&own, nullptr);
+    }
+  }
+  // The table may have been given the same command.
+  for (const pb::Retraction& own : table.retractions()) {
+    if (!IsSameCondition(own, retraction)) continue;
+    std::erase_if(reached, [&](const Reached& batch) { return batch.own->stamp() < own.stamp(); });
+  }
+  return reached;
+}
+
+std::vector<Reached> BatchesReached(const pb::Table& table, const pb::ErasureRecord& record,
+                                    const pb::Batch& correction) {
+  return BatchesBetween(table, record, correction.spared_batches(), correction.number() - 1,
+                        correction.stamp());
+}
+
+Result<std::vector<pb::Mark>> MarksOfRetraction(cluster::Files& files, const pb::Table& table,
+                                                const pb::Retraction& retraction,
+                                                std::span<const Reached> batches) {
+  struct Stretch {
+    std::uint32_t first;
+    std::uint32_t last;
+    Tested tested;
+  };
+  std::vector<Stretch> stretches;
+  for (const Reached& batch : batches) {
+    const std::uint32_t number = batch.own->number();
+    Tested tested = SC_TRY(ColumnsFor(batch, retraction, table.schema()));
+    const auto goes_on = [&](const Stretch& stretch) {
+      return stretch.tested == tested &&
+             std::ranges::all_of(
+                 table.batch_log() | std::views::take(number - 1) | std::views::drop(stretch.last),
+                 [](const pb::Batch& one) { return one.retracted_epoch() != 0; });
+    };
+    if (stretches.empty() || !goes_on(stretches.back()))
+      stretches.emplace_back(number, number, std::move(tested));
+    stretches.back().last = number;
+  }
+
+  const std::vector<Term> all = SC_TRY(ParseCondition(retraction.condition()));
+  std::vector<pb::Mark> marks;
+  for (const Stretch& stretch : stretches) {
+    std::vector<Term> terms;
+    std::vector<pb::ColumnSchema> levels;
+    bool may_pass = true;
+    for (const auto& [term, level, id] :
+         std::views::zip(all, retraction.columns(), stretch.tested)) {
+      if (id) {
+        terms.push_back(term);
+        levels.emplace_back(level).set_id(std::to_underlying(*id));
+      } else if (term.test != Term::Test::kIsNull || term.is_negated) {
+        may_pass = false;
+      }
+    }
+    if (!may_pass) continue;
+    marks.push_back(
+        SC_TRY(MarkOfCondition(files, table, terms, levels, stretch.first, stretch.last)));
+  }
+  return marks;
+}
+
+Result<Reloaded> RetractFromReloaded(cluster::Files& files, TableId id, pb::State& state) {
+  const pb::Table& table = *cluster::FindTable(state, id);
+  const pb::Batch& batch = *table.batch_log().rbegin();
+  const pb::ErasureRecord identity = IdentityOf(table);
+  const auto of_batch = [&](const pb::ErasureRecord& record, const auto& removal) {
+    std::vector<Reached> reached = BatchesReached(table, record, removal);
+    std::erase_if(reached, [&](const Reached& one) { return one.own != &batch; });
+    return reached;
+  };
+  cluster::Marking marking;
+  std::set<std::string> notes;
+  for (const pb::ErasureRecord& record : state.dropped_tables()) {
+    if (!IsSameTable(record, identity) ||
+        !std::ranges::contains(record.batches(), batch.name(), &pb::Batch::name)) {
+      continue;
+    }
+    for (pb::Retraction retraction : record.retractions()) {
+      retraction.set_stamp(batch.stamp());  // This cluster loads the batch knowing of it.
+      auto marks = MarksOfRetraction(files, table, retraction, of_batch(record, retraction));
+      if (!marks) {
+        if (marks.error().Is(code::kNotFound)) {
+          marks.error().remedy =
+              "Add that level first, or give the batch another name to load all its facts.";
+        }
+        return std::unexpected(marks.error());
+      }
+      if (marks->empty()) continue;
+      marking.rows.mutable_marks()->Add(marks->begin(), marks->end());
+      notes.insert(std::format("Its facts where {} are retracted, as they were before the restore.",
+                               retraction.condition()));
+    }
+    for (pb::Batch correction : record.batches() | std::views::filter(IsCorrection)) {
+      correction.set_stamp(batch.stamp());
+      if (of_batch(record, correction).empty()) continue;
+      notes.insert(std::format("Before the restore, batch {} corrected it. Repeat that load too.",
+                               correction.name()));
+    }
+  }
+  marking.ApplyTo(state, id, Epoch{batch.epoch()});
+  return Reloaded{.has_erased = !marking.rows.marks().empty(),
+                  .notes = {notes.begin(), notes.end()}};
+}
+
+}  // namespace shellcube::load

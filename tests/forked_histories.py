@@ -1,0 +1,336 @@
+"""Two clusters change one table, back it up and restore each other's backups, as a seed says.
+
+The model knows facts and columns only by numbers that never recur, and each removal by the numbers
+that it took. The clusters see the same few names again and again.
+"""
+
+import copy
+import itertools
+import random
+import re
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+NAMES = "abcde"
+WEIGHTS = {
+    "load": 3,
+    "load_again": 2,
+    "correct": 2,
+    "retract_batch": 1,
+    "retract_where": 3,
+    "withdraw": 1,
+    "add_column": 2,
+    "rename": 3,
+    "drop_column": 1,
+    "release": 2,
+    "back_up": 4,
+    "restore": 5,
+}
+
+
+@dataclass(eq=False)
+class Deed:
+    """Something that a restore may have to repeat."""
+
+    kind: str
+    time: int
+    subject: object = None
+    took: frozenset = frozenset()  # Facts' serial numbers.
+    columns: frozenset = frozenset()
+    matches: Callable = lambda _: False
+
+
+@dataclass
+class Table:
+    columns: dict  # Names, by their numbers, in the table's order.
+    facts: set = field(default_factory=set)
+    batches: dict = field(default_factory=dict)  # When each was loaded, or None if it is retracted.
+    releases: dict = field(default_factory=dict)  # The facts of each (name, time).
+
+
+@dataclass
+class Backup:
+    table: Table
+    deeds: set
+    releases: set
+
+
+class Site:
+    def __init__(self, cluster, folder):
+        self.cluster, self.folder = cluster, folder
+        self.table, self.deeds = None, set()
+        self.releases = set()
+        self.backups = {}
+
+    def run(self, *command, check=True):
+        print(self.folder.name, *command, flush=True)
+        return self.cluster.run(*command, check=check)
+
+    def clear(self):
+        self.cluster.run("drop", "--table", "t", check=False)
+        for (name,) in self.cluster.query("SELECT release FROM shellcube.releases"):
+            self.cluster.run("release drop", name)
+
+
+class History:
+    def __init__(self, clusters, folder, seed):
+        self.sites = [Site(one, folder / f"site{place}") for place, one in enumerate(clusters)]
+        self.folder, self.chance = folder, random.Random(seed)
+        self.clock = itertools.count(1)
+        self.entity = f"id{seed}"  # So that other histories' withdrawals are of other people.
+        self.entity_type = ("bigint", "text", None)[seed % 3]
+        self.people = list(range(20))
+        self.rows = {}  # By serial number.
+        self.loads = []
+
+    def play(self, steps):
+        first, second = self.sites
+        for site in self.sites:
+            site.clear()
+        first.table = Table({next(self.clock): name for name in NAMES[:3]})
+        first.run("create", self.schema(first.table.columns))
+        self.load(first)
+        self.back_up(first)
+        self.restore(second)
+        for step in self.chance.choices(list(WEIGHTS), list(WEIGHTS.values()), k=steps):
+            site = self.chance.choice([first, first, second])
+            getattr(self, step if site.table else "restore")(site)
+            if site.table:
+                self.check(site)
+
+    def check(self, site):
+        table = site.table
+        versions = {"": table.facts} | {name: its for (name, _), its in table.releases.items()}
+        with site.cluster.connect() as session:
+            listed = session.execute("SELECT release FROM shellcube.releases").fetchall()
+            assert sorted(listed) == sorted((name,) for name, _ in site.releases)
+            for release, facts in versions.items():
+                session.execute(f"SET shellcube.release = '{release}'")
+                sql = f"SELECT serial, {', '.join(table.columns.values())} FROM t ORDER BY 1"
+                wanted = [(one, *map(self.rows[one].get, table.columns)) for one in sorted(facts)]
+                assert session.execute(sql, prepare=False).fetchall() == wanted, release
+                assert session.execute("SELECT count(*) FROM t").fetchone() == (len(facts),)
+
+    def note(self, site, kind, subject=None, columns=(), matches=lambda _: False):
+        took = frozenset(one for one in site.table.facts if matches(self.rows[one]))
+        site.table.facts -= took
+        if took or kind not in ("where", "correct"):
+            site.deeds.add(Deed(kind, next(self.clock), subject, took, frozenset(columns), matches))
+
+    def schema(self, columns):
+        lines = ['table = "t"']
+        if self.entity_type:
+            lines.append(f'entity = "{self.entity} {self.entity_type}"')
+        lines += ['measures = ["serial bigint"]', "[dimensions]"]
+        for key, name in columns.items():
+            lines.append(f'd{key} = ["{name} {"text" if key % 2 else "integer"}"]')
+        (path := self.folder / "t.toml").write_text("\n".join(lines))
+        return path
+
+    def draw_row(self, columns):
+        row = {key: (str if key % 2 else int)(self.chance.randrange(4)) for key in columns}
+        return row | {"person": self.chance.choice(self.people) if self.entity_type else 0}
+
+    def load_rows(self, site, rows, *options):
+        batch, columns = f"b{next(self.clock)}", dict(site.table.columns)
+        rows = {next(self.clock): row | {"batch": batch} for row in rows}
+        self.rows |= rows
+        lines = [[self.entity, "serial", *columns.values()]]
+        lines += [[row["person"], one, *map(row.get, columns)] for one, row in rows.items()]
+        path = self.folder / f"{batch}.csv"
+        text = "".join(",".join(map(str, line)) + "\n" for line in lines)
+        path.write_text(text.replace("None", ""))
+        command = "load", "--table", "t", "--batch", batch, "--skip-unknown", path, *options
+        site.run(*command)
+        site.table.facts |= rows.keys()
+        site.table.batches[batch] = next(self.clock)
+        return batch, columns, set(rows), command
+
+    def load(self, site):
+        rows = [self.draw_row(site.table.columns) for _ in range(40)]
+        self.loads.append(self.load_rows(site, rows))
+
+    def load_again(self, site):
+        """Repeats a load that another history has."""
+        table = site.table
+        for batch, columns, facts, command in self.loads:
+            if batch in table.batches or columns != table.columns:
+                continue
+            site.run(*command, *(["--skip-withdrawn"] if self.entity_type else []))
+            table.batches[batch] = next(self.clock)
+            table.facts |= facts
+            deeds = [deed for deed in site.deeds if deed.kind in ("where", "withdraw")]
+            for deed in deeds:
+                table.facts -= facts & (deed.took | self.withdrawn_by(deed))
+            self.settle_doubts(site, deeds)
+            return
+
+    def withdrawn_by(self, deed):
+        rows = self.rows.items() if deed.kind == "withdraw" else ()
+        return {one for one, row in rows if deed.matches(row)}
+
+    def some_facts(self, site, count):
+        facts = sorted(site.table.facts) or sorted(self.rows)
+        return [self.rows[one] for one in self.chance.choices(facts, k=count)]
+
+    def correct(self, site):
+        columns = site.table.columns
+        key = self.chance.sample(list(columns), min(len(columns), self.chance.randint(1, 2)))
+        rows = [
+            self.draw_row(columns) | {part: old.get(part) for part in ("person", *key)}
+            for old in self.some_facts(site, 4 if self.entity_type else 1)
+            if old["person"] in self.people
+        ]
+        if not rows:
+            return
+
+        def matches(old):
+            return any(all(old.get(part) == row[part] for part in ("person", *key)) for row in rows)
+
+        self.note(site, "correct", matches=matches)
+        self.load_rows(site, rows, "--replace-by", ",".join(columns[part] for part in key))
+        if self.chance.random() < 0.8:
+            self.back_up(site)
+
+    def retract_batch(self, site):
+        if held := [name for name, time in site.table.batches.items() if time][1:]:
+            batch = self.chance.choice(held)
+            site.table.batches[batch] = None
+            self.note(site, "batch", batch, matches=lambda row: row["batch"] == batch)
+            site.run("retract", "--table", "t", "--batch", batch)
+
+    def retract_where(self, site):
+        [like] = self.some_facts(site, 1)
+        keys = self.chance.choices(list(site.table.columns), k=2)
+        terms = [
+            site.table.columns[key] + (" IS NULL" if like.get(key) is None else f" = {like[key]!r}")
+            for key in keys
+        ]
+        self.note(
+            site, "where", None, keys, lambda row: all(row.get(k) == like.get(k) for k in keys)
+        )
+        site.run("retract", "--table", "t", "--where", " AND ".join(terms))
+
+    def withdraw(self, site):
+        if self.entity_type and len(self.people) > 5:
+            person = self.people.pop(self.chance.randrange(len(self.people)))
+            self.note(site, "withdraw", matches=lambda row: row["person"] == person)
+            for facts in site.table.releases.values():
+                facts -= {one for one in facts if self.rows[one]["person"] == person}
+            site.run("withdraw", "--table", "t", person)
+
+    def free_name(self, site):
+        free = [name for name in NAMES if name not in site.table.columns.values()]
+        return self.chance.choice(free)
+
+    def add_column(self, site):
+        if len(site.table.columns) < len(NAMES) - 1:
+            site.table.columns[next(self.clock)] = self.free_name(site)
+            site.run("alter", self.schema(site.table.columns))
+
+    def rename(self, site):
+        columns = site.table.columns
+        key, name = self.chance.choice(list(columns)), self.free_name(site)
+        option, columns[key] = f"{columns[key]}={name}", name
+        self.note(site, "rename", (key, name))
+        site.run("alter", self.schema(columns), "--rename", option)
+
+    def drop_column(self, site):
+        left = dict(site.table.columns)
+        if len(left) < 3:
+            return
+        name = left.pop(key := self.chance.choice(list(left)[1:]))
+        done = site.run("alter", self.schema(left), "--drop", name, check=False)
+        if done.returncode == 0:
+            site.table.columns = left
+            self.note(site, "drop", key)
+        else:
+            assert site.releases and "kept for release" in done.stderr, done.stderr
+
+    def release(self, site):
+        """Names one, or drops the one that has the name."""
+        name = self.chance.choice(["q1", "q2"]) + site.folder.name
+        if release := next((one for one in site.releases if one[0] == name), None):
+            site.releases.remove(release)
+            site.table.releases.pop(release, None)
+            self.note(site, "release", release)
+            site.run("release drop", name)
+        else:
+            site.releases.add(release := (name, next(self.clock)))
+            site.table.releases[release] = set(site.table.facts)
+            site.run("release create", name)
+
+    def back_up(self, site):
+        told = site.run("backup", "--to", site.folder).stdout
+        epoch = int(re.findall(r"backed up epoch (\d+)", told)[-1])
+        site.backups[epoch] = Backup(copy.deepcopy(site.table), set(site.deeds), set(site.releases))
+
+    def restore(self, site):
+        source = self.chance.choice([one for one in self.sites if one.backups])
+        epoch = self.chance.choice(list(source.backups)[-3:])
+        saved = source.backups[epoch]
+        known = site.deeds | source.backups[max(source.backups)].deeds
+        due = sorted(known - saved.deeds, key=lambda deed: deed.time)
+        if site.table:
+            site.run("drop", "--table", "t")
+            site.table = None
+        command = "restore", "--from", source.folder, "--epoch", epoch
+        for choice in [], ["--corrected-facts", "omit"], ["--corrected-facts", "restore"]:
+            done = site.run(*command, *choice, check=False)
+            if "--corrected-facts" not in done.stderr:
+                break
+            assert any(deed.kind == "correct" for deed in due), done.stderr
+        print(done.stdout, done.stderr if done.returncode else "")
+        if done.returncode != 0:
+            assert self.may_refuse(saved.table, due, done.stderr), done.stderr
+            return
+        if "restore" in choice:
+            due = [deed for deed in due if deed.kind != "correct"]
+        site.table, site.deeds = copy.deepcopy(saved.table), known
+        site.releases |= saved.releases
+        site.releases -= {deed.subject for deed in known if deed.kind == "release"}
+        for deed in due:
+            self.repeat(deed, site.table)
+        self.settle_names(site, saved.table, due)
+        self.settle_doubts(site, due)
+
+    def may_refuse(self, saved, due, told):
+        if "kept for release" in told:
+            return saved.releases and any(deed.kind == "drop" for deed in due)
+        lacks_level = any(deed.columns - saved.columns.keys() for deed in due)
+        return lacks_level and re.search("can't be found without|had given a value", told)
+
+    def repeat(self, deed, table):
+        loaded = {name for name, time in table.batches.items() if time and time < deed.time}
+        table.facts -= {one for one in deed.took if self.rows[one]["batch"] in loaded}
+        for facts in table.facts, *table.releases.values():
+            facts -= self.withdrawn_by(deed)
+        if deed.kind == "batch" and (deed.subject in loaded or deed.subject not in table.batches):
+            table.facts -= {one for one in table.facts if deed.matches(self.rows[one])}
+            table.batches[deed.subject] = None
+        elif deed.kind == "drop":
+            table.columns.pop(deed.subject, None)
+        elif deed.kind == "release":
+            table.releases.pop(deed.subject, None)
+
+    def settle_names(self, site, saved, due):
+        """A column has its saved name, or one that it got after the backup's last load."""
+        with site.cluster.connect() as session:
+            shown = [one.name for one in session.execute("TABLE t LIMIT 0").description]
+        names = [name for name in shown if name in NAMES]
+        site.table.columns = dict(zip(site.table.columns, names, strict=True))
+        since = max(time or 0 for time in saved.batches.values())
+        later = {deed.subject for deed in due if deed.kind == "rename" and deed.time > since}
+        assert site.table.columns.items() <= saved.columns.items() | later
+
+    def settle_doubts(self, site, repeated):
+        """A removal may also take a fact that it missed only because that had gone already."""
+        gone_once = {one for other in self.sites for deed in other.deeds for one in deed.took}
+        doubtful = {
+            one
+            for one, deed in itertools.product(gone_once & site.table.facts, repeated)
+            if deed.kind == "correct" or (deed.kind == "where" and deed.matches(self.rows[one]))
+        }
+        site.table.facts -= doubtful - {
+            one for (one,) in site.cluster.query("SELECT serial FROM t")
+        }
