@@ -118,7 +118,7 @@ def test_a_condition_that_is_not_understood_removes_nothing(shared):
     assert "no fact matches" in table.run("retract", "--where", "year = 1")
     table.fill("first", 100)
     for condition, cause in {
-        "": "nothing to retract",
+        "": "empty value",
         " ": "needs a level",
         "true": "needs a comparison",
         "year = 2020 OR year = 2021": "has OR",
