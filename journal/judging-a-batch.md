@@ -32,7 +32,7 @@ date, such as `05/01/2027`, never proves anything.
 | A format overrules the file | Not built. A table inferred from a German export would refuse a plain one |
 | A format settles only what is ambiguous, and not in a file that departs from another column's | Chosen |
 | `load` never asks other columns | Not built. 0.3.1's manual promises it, and columns that one program wrote do agree |
-| Other columns count only for dates of the same separator, padding and time, with a note | Chosen |
+| Other columns count only for dates of the same separator, padding and time, with a note | Chosen, and [later removed](bugs/another-column-settled-a-mark.md) |
 
 ## Identity
 
@@ -74,3 +74,19 @@ The thresholds are reasoned, and were fitted to no collection of files.
 
 Nothing in a file tells these from facts, so they are limits, which the manual states: an undeclared sentinel such as -1, a subtotal with no word and no grand total,
 a header or footer of free text, a failed job's files that have no mark, and two spellings of a time in a text level that has no zone.
+
+## The defaults, gone through again
+
+After 0.4.0, each default that changes or skips a value was asked whether a user could mean something else by it.
+
+| Default | Verdict |
+|---|---|
+| Another column settles a format; a column's values overrule its format | Removed |
+| `1.234` has a decimal point outside semicolons | Removed for [ids and keys](bugs/grouped-id-withdrew-another.md). Doubted too for `1.250` beside `850`, which no program writes for fractions. Kept elsewhere, since `%.3f` writes it. So a German sheet of tabs that shows no such sign still needs a format |
+| `-1`, `0`, a rare 999 and 1900-01-01 load | No bug. Each is a valid fact, and loads as it is written |
+| Averages, bare subtotals and free text load as facts | Kept. They are rows that fit the table, and each further guess refuses real facts |
+| A failed job's unmarked files load | Kept. Those that equal its repeat's are refused by their bytes, and the others look just like an appending job's |
+| A quoted empty string is NULL | Kept. Writers that quote every field write NULL so. PostgreSQL means an empty string, which only Parquet can bring |
+| `-`, `?` and `None` among numbers are NULL, with a note | Kept: no number is written so. A spreadsheet's accounting format shows 0 as a dash, and only the note tells of that |
+| `N/A` and padded text are labels; two spellings of a time are two labels in text | No bug. Text is kept as written, and a zone makes such a level one of times |
+| `_*` and `.*` files are skipped, each with a note | Kept. Spark, Hive and pyarrow skip them too |

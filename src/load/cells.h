@@ -34,6 +34,7 @@ struct CellType {
   int scale = 0;
   Spelling spelling = {.decimal_mark = DecimalMark::kLikelyPoint};
   std::optional<absl::TimeZone> zone;  // Of a timestamp that is an instant.
+  bool may_be_clock = false;  // Its writer is one of several, and some mean a clock's time.
 
   [[nodiscard]] bool IsTime() const { return kind == kDate || kind == kTimestamp; }
 };

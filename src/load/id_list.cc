@@ -66,7 +66,7 @@ Result<std::vector<std::string>> ReadColumn(Source& source, std::size_t column,
     const std::size_t rows = SC_TRY(piece->Open());
     const std::vector<bool> has_more = SC_TRY(RowsWithMore(source, *piece, column, rows));
     Cells cells = SC_TRY(piece->Read(column, false));
-    ApplyDeclaredNulls(entity, type, cells);
+    if (const auto& nulls = source.columns[column].nulls) nulls->Apply(cells);
     SC_TRY(CheckDoubts(*piece, source.columns[column], cells));
     std::vector<bool> may_be_null(cells.entries.size());
     for (const auto& [code, problem] : cells.doubts) may_be_null[code] = IsNullOrLabel(problem);
@@ -92,8 +92,9 @@ Result<std::vector<std::string>> ReadColumn(Source& source, std::size_t column,
   return ids;
 }
 
+// Sets `options.bare_column` if the file turns out to have no header.
 Result<std::vector<std::string>> ReadFile(const std::filesystem::path& path,
-                                          const pb::TableSchema& schema, ReadOptions options,
+                                          const pb::TableSchema& schema, ReadOptions& options,
                                           Notes& notes) {
   const Sources sources = SC_TRY(OpenSources({&path, 1}, options, &schema));
   Source& source = *sources.front();
@@ -116,7 +117,7 @@ Result<std::vector<std::string>> ReadFile(const std::filesystem::path& path,
   }
   if (source.is_csv && own == 1) {
     options.bare_column = entity;
-    return ReadFile(path, schema, std::move(options), notes);
+    return ReadFile(path, schema, options, notes);
   }
   return Fail(code::kBadData, std::format("{} has no column '{}'", path.string(), entity),
               "Name the column so, or list just one id on each line.");
@@ -133,9 +134,21 @@ Result<std::vector<std::string>> ReadIds(std::span<const std::filesystem::path> 
   const std::vector<Stamp> stamps = SC_TRY(StampsOf(files));
   std::vector<std::string> ids;
   const Status read = [&]() -> Status {
-    for (const std::filesystem::path& file : files)
-      std::ranges::move(SC_TRY(ReadFile(file, schema, options, notes)), std::back_inserter(ids));
-    return {};
+    const std::filesystem::path* bare = nullptr;
+    bool has_headers = false;
+    for (const std::filesystem::path& file : files) {
+      ReadOptions own = options;
+      std::ranges::move(SC_TRY(ReadFile(file, schema, own, notes)), std::back_inserter(ids));
+      if (std::ranges::contains(paths, file)) continue;
+      has_headers |= own.bare_column.empty();
+      if (!own.bare_column.empty()) bare = &file;
+    }
+    if (bare == nullptr || !has_headers) return {};
+    // It could as well hold a job's count of rows.
+    return Fail(code::kBadData,
+                std::format("{} has no column '{}', unlike other files of its folder",
+                            bare->string(), schema.entity().name()),
+                "Remove it or, if it lists ids, name the files as arguments.");
   }();
   SC_TRY(CheckStamps(files, stamps));
   SC_TRY(read);

@@ -43,35 +43,4 @@ std::string MarkRemark(std::string_view mark, pb::Type type) {
   return std::format("{} is kept as a value. If it means NULL, pass it to --null.", Excerpt(mark));
 }
 
-void ApplyDeclaredNulls(const pb::ColumnSchema& column, const CellType& type, Cells& cells) {
-  if (column.nulls().empty() || type.kind == CellType::kOther) return;
-  const bool is_text = column.type() == pb::TYPE_TEXT;
-  Spelling declared = DeclaredSpelling(column);
-  if (declared.decimal_mark == DecimalMark::kUnknown)
-    declared.decimal_mark = DecimalMark::kLikelyPoint;
-  std::vector<Value> values;
-  for (const std::string& null : column.nulls()) {
-    if (is_text || (IsNumber(column) && HasLeadingZero(null))) continue;
-    if (const Parsed<Value> value = ParseValue(null, column, declared)) values.push_back(*value);
-  }
-  const bool has_words = std::cmp_less(values.size(), column.nulls_size());
-  const auto is_listed = [&](std::int64_t value, std::string_view cell) {
-    if (column.type() != pb::TYPE_DOUBLE) return std::ranges::contains(values, value);
-    // A narrow float holds only the nearest that it can to a code such as -99.9.
-    const bool is_narrow = type.kind == CellType::kFloat && cell.size() == sizeof(float);
-    return std::ranges::any_of(values, [&](Value null) {
-      const double code = DecodeDouble(null.value_or(0));
-      return null == value ||
-             (null && DecodeDouble(value) == (is_narrow ? static_cast<float>(code) : code));
-    });
-  };
-  cells.MakeNull([&](std::string_view cell) {
-    const Parsed<Value> value = values.empty() ? Value() : Convert(cell, type, column);
-    if (value && *value && is_listed(**value, cell)) return true;
-    if (value && !has_words) return false;
-    const std::string text = Render(cell, type);
-    return std::ranges::contains(column.nulls(), is_text ? text : absl::StripAsciiWhitespace(text));
-  });
-}
-
 }  // namespace shellcube::load

@@ -26,10 +26,6 @@ inline constexpr Problem kNullOrLabel{
     .what = "could be a missing value or a label",
     .remedy = "Pass it to --null if it means NULL, or to --label if it is text."};
 
-// Makes NULL the rows whose value the schema lists under the column's `nulls`, however a number or
-// a date is written.
-void ApplyDeclaredNulls(const pb::ColumnSchema& column, const CellType& type, Cells& cells);
-
 // This doubt matters only in a column of text.
 inline bool IsNullOrLabel(const Problem& problem) { return problem.what == kNullOrLabel.what; }
 

@@ -15,6 +15,7 @@
 #include <set>
 
 #include "load/column_names.h"
+#include "load/input/s3.h"
 #include "load/missing.h"
 #include "load/timestamps.h"
 #include "schema/column_changes.h"
@@ -34,6 +35,38 @@ struct Constant {
 
 using Constants = std::vector<Constant>;
 
+// The names with an equals sign of the folders above the file, however it is spelt: the inner
+// first, and a link's own before those of its target.
+std::vector<std::string> FoldersAbove(const std::filesystem::path& file) {
+  std::vector ways = {file.parent_path()};
+  if (std::error_code ignored; !IsS3(file)) {
+    const std::filesystem::path folder = std::filesystem::absolute(file, ignored).parent_path();
+    Storage& disk = StorageOf(file);
+    ways = {folder.lexically_normal(), disk.RealPath(folder), disk.RealPath(file).parent_path()};
+  }
+  std::vector<std::string> names;
+  for (const std::filesystem::path& way : ways) {
+    for (const std::string name : way | std::views::reverse) {
+      if (name.contains('=') && !std::ranges::contains(names, name)) names.push_back(name);
+    }
+  }
+  return names;
+}
+
+// A column's format settles what has two readings. But programs name folders with a point, whatever
+// the files have.
+Spelling SpellingOfFolder(std::string_view written, const pb::ColumnSchema* column,
+                          const ReadOptions& options) {
+  const Spelling spelling = options.SpellingOf(column);
+  const std::string text = arrow::util::UriUnescape(written);
+  const bool speaks_for_itself =
+      spelling.date_order != DateOrder::kUnknown
+          ? DateOrderOf(text) != DateOrder::kUnknown
+          : DecimalMarkOf(text) != DecimalMark::kUnknown ||
+                (spelling.decimal_mark == DecimalMark::kComma && text.contains('.'));
+  return spelling.is_assumed && speaks_for_itself ? Spelling() : spelling;
+}
+
 // DuckDB and pandas have named the folder of NULLs "NULL" and "nan", which for Spark are labels.
 Constant ConstantOf(std::string_view written, const ReadOptions& options) {
   std::string value = arrow::util::UriUnescape(written);
@@ -46,17 +79,20 @@ Constant ConstantOf(std::string_view written, const ReadOptions& options) {
 }
 
 // Writers differ on how they name the folders of NULL and of the empty string.
-FolderClaim ClaimOf(const std::string& folder, std::size_t equals, const ReadOptions& options) {
+FolderClaim ClaimOf(const std::string& folder, std::size_t equals, const pb::ColumnSchema* column,
+                    const ReadOptions& options) {
   const std::string written = folder.substr(equals + 1);
   std::string text = arrow::util::UriUnescape(written);
-  const bool may_be_null = !ConstantOf(written, options).value ||
-                           absl::StripAsciiWhitespace(text).empty() ||
-                           MissingMarkOf(text) != MissingMark::kNone;
+  std::vector<std::string> nulls = options.nulls;
+  if (column != nullptr) std::ranges::copy(column->nulls(), std::back_inserter(nulls));
+  const bool may_be_null =
+      !ConstantOf(written, options).value || std::ranges::contains(nulls, text) ||
+      absl::StripAsciiWhitespace(text).empty() || MissingMarkOf(text) != MissingMark::kNone;
   return {.folder = folder,
           .text = std::move(text),
           .may_be_null = may_be_null,
-          .spelling = options.SpellingOfPrograms(),
-          .nulls = options.nulls};
+          .spelling = SpellingOfFolder(written, column, options),
+          .nulls = std::move(nulls)};
 }
 
 // A float's folder may have the digits of its 32 bits or of its 64, or only 15, as from R.
@@ -230,29 +266,30 @@ class PartitionSource : public Source {
 // Adds a column for each.
 Constants ConstantsOfFolders(const std::filesystem::path& file, const ReadOptions& options,
                              const pb::TableSchema* schema, std::vector<SourceColumn>& columns) {
-  if (!MayBePartitioned(file)) return {};
+  const std::vector<std::string> folders = FoldersAbove(file);
+  if (folders.empty()) return {};
   const ColumnNames names(schema);
   Constants constants;
-  const std::filesystem::path folders = file.parent_path().lexically_normal();
   // Of two folders that name one column, the inner counts.
-  for (const std::string folder : folders | std::views::reverse) {
+  for (const std::string& folder : folders) {
     const std::size_t equals = folder.find('=');
-    if (equals == 0 || equals == std::string::npos) continue;
+    if (equals == 0) continue;
     const std::string name = names.Resolve(arrow::util::UriUnescape(folder.substr(0, equals)));
     if (schema != nullptr && !names.Has(name)) continue;
     if (const auto known = std::ranges::find(columns, name, &SourceColumn::name);
         known != columns.end()) {
-      if (!known->is_from_folder && !known->claim) known->claim = ClaimOf(folder, equals, options);
+      if (!known->is_from_folder && !known->claim)
+        known->claim = ClaimOf(folder, equals, names.Find(name), options);
       continue;
     }
-    columns.push_back({.name = name,
-                       .type = {.spelling = options.SpellingOfPrograms()},
-                       .is_spelled = true,
-                       .is_from_folder = true});
+    const Spelling spelling =
+        SpellingOfFolder(folder.substr(equals + 1), names.Find(name), options);
+    columns.push_back(
+        {.name = name, .type = {.spelling = spelling}, .is_spelled = true, .is_from_folder = true});
     Constant& constant = constants.emplace_back(ConstantOf(folder.substr(equals + 1), options));
     constant.first_name = name;
     if (const auto ref = schema != nullptr ? schema::FindColumn(*schema, name) : std::nullopt) {
-      constant.normal = NormalForm(constant.value, *ref->column, options.SpellingOfPrograms());
+      constant.normal = NormalForm(constant.value, *ref->column, spelling);
       constant.column_id = ref->column->id();
       constant.first_name = schema::FirstName(*ref->column);
     }
@@ -263,7 +300,7 @@ Constants ConstantsOfFolders(const std::filesystem::path& file, const ReadOption
 // They only tell the file apart, as they did when it was loaded before the drop.
 void AddConstantsOfDropped(const Source& file, const ReadOptions& options,
                            const pb::TableSchema& schema, Constants& constants) {
-  if (!MayBePartitioned(file.path)) return;
+  if (schema.changes().empty() || !MayBePartitioned(file.path)) return;
   std::uint64_t before = 0;
   for (const auto& [place, change] : std::views::enumerate(schema.changes())) {
     const std::array seen{std::exchange(before, change.id())};
@@ -299,6 +336,8 @@ void AddMissing(const pb::TableSchema& schema, const ReadOptions& options, Sourc
 }
 
 }  // namespace
+
+bool MayBePartitioned(const std::filesystem::path& file) { return !FoldersAbove(file).empty(); }
 
 std::unique_ptr<Source> WithPartitionColumns(std::unique_ptr<Source> file,
                                              const ReadOptions& options,

@@ -9,9 +9,7 @@
 
 namespace shellcube::load {
 
-inline bool MayBePartitioned(const std::filesystem::path& file) {
-  return file.parent_path().native().contains('=');
-}
+bool MayBePartitioned(const std::filesystem::path& file);
 
 // `file`, with each such column that it lacks and, if there is a `schema`, that the table has.
 // One that the file has too gets a FolderClaim. With `missing_null`, the others that it lacks are

@@ -89,7 +89,7 @@ class PieceConverter {
     Cells cells = SC_TRY(piece_.Read(positions_[column.id()], repeats));
     for (const std::uint32_t row : skipped_) cells.codes[row] = Cells::kNull;
     SC_TRY(CheckFolder(column, cells));
-    ApplyDeclaredNulls(column, TypeOf(column), cells);
+    if (const auto& nulls = source_.columns[positions_[column.id()]].nulls) nulls->Apply(cells);
     return cells;
   }
 
@@ -217,7 +217,7 @@ class PieceConverter {
       values.nulls[code] = value->has_value() ? 0 : 1;
     }
     if (rules_.survey != nullptr) {
-      rules_.survey->sentinels.Read(column, cells, piece_, values);
+      rules_.survey->sentinels.Read(column, type, cells, piece_, values);
       rules_.survey->formats.Read(source_, source_.columns[positions_[column.id()]], column, cells,
                                   values);
     }

@@ -48,10 +48,14 @@ Result<std::unique_ptr<Source>> OpenSource(const fs::path& path, const ReadOptio
   return OpenCsv(path, options, schema);
 }
 
-void MarkSkipped(const pb::TableSchema& schema, const ReadOptions& options, Source& source) {
+void ApplySchema(const pb::TableSchema& schema, const ReadOptions& options, Source& source) {
   const ColumnNames names(&schema);
   for (SourceColumn& column : source.columns) {
-    if (names.Has(column.name)) continue;
+    if (const pb::ColumnSchema* known = names.Find(column.name)) {
+      if (!known->nulls().empty() || !options.nulls.empty())
+        column.nulls = std::make_shared<NullCodes>(*known, column.type, options.nulls);
+      continue;
+    }
     column.is_skipped = std::ranges::contains(schema.skipped(), LooseName(column.name), LooseName);
     if (column.is_skipped || !options.skip_unknown || IsArtefact(column.name)) continue;
     column.is_skipped = true;
@@ -87,7 +91,7 @@ Result<Sources> OpenSources(std::span<const fs::path> files, const ReadOptions& 
   Sources sources(files.size());
   SC_TRY(ParallelFor(files.size(), ThreadsFor(files), [&](std::size_t i) -> Status {
     sources[i] = WithPartitionColumns(SC_TRY(OpenSource(files[i], fitted, schema)), fitted, schema);
-    if (schema != nullptr) MarkSkipped(*schema, options, *sources[i]);
+    if (schema != nullptr) ApplySchema(*schema, options, *sources[i]);
     return {};
   }));
   return sources;

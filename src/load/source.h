@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "load/cells.h"
+#include "load/null_codes.h"
 #include "proto/table.pb.h"
 
 namespace shellcube::load {
@@ -86,7 +87,7 @@ struct FolderClaim {
   std::string text;
   bool may_be_null = false;
   Spelling spelling;
-  std::vector<std::string> nulls;  // The user's.
+  std::vector<std::string> nulls;  // The user's and the schema's.
 };
 
 struct SourceColumn {
@@ -98,6 +99,7 @@ struct SourceColumn {
   bool is_from_folder = false;
   bool is_skipped = false;
   std::optional<FolderClaim> claim;
+  std::shared_ptr<const NullCodes> nulls;  // If the table has the column, and there are any.
 };
 
 // An open Source holds no descriptor until its pieces are asked for.

@@ -127,6 +127,8 @@ Parsed<Value> ParseNumber(std::string_view text, const pb::ColumnSchema& column,
 Parsed<Value> ParseBoolean(std::string_view text) {
   constexpr std::array<std::string_view, 12> kWords = {"false", "true", "f", "t", "no",  "yes",
                                                        "n",     "y",    "0", "1", "off", "on"};
+  // pandas writes 0 and 1 so, in a column that has gaps.
+  if (text == "0.0" || text == "1.0") text.remove_suffix(2);
   const auto* word = std::ranges::find(kWords, absl::AsciiStrToLower(text));
   if (word == kWords.end()) {
     return std::unexpected(Problem{.what = "is not a boolean", .remedy = "Write true or false."});
@@ -248,7 +250,8 @@ Parsed<std::array<std::string_view, 3>> ArrangeDate(const std::vector<std::strin
   if (order == DateOrder::kUnknown &&
       WholeText<unsigned>(fields[0]) != WholeText<unsigned>(fields[1])) {
     return std::unexpected(Problem{.what = "could have the day or the month first",
-                                   .remedy = "Pass --date-order dmy or --date-order mdy."});
+                                   .remedy = "Pass --date-order dmy or --date-order mdy, or give "
+                                             "the column's order under [formats] in the schema."});
   }
   if (const DateOrder own = OrderOf(fields[0], fields[1]);
       own != DateOrder::kUnknown && own != order) {
@@ -322,6 +325,13 @@ Parsed<Value> ParseValue(std::string_view text, const pb::ColumnSchema& column, 
     if (const auto integer = WholeText<std::int64_t>(text)) return CheckRange(*integer, column);
   }
   return ParseNumber(text, column, spelling);
+}
+
+std::optional<WrittenTime> ReadTime(std::string_view text, const Spelling& spelling) {
+  text = absl::StripAsciiWhitespace(text);
+  const Parsed<DayAndTime> read = ReadDay(text, spelling);
+  if (!read || !read->date.ok()) return std::nullopt;
+  return WrittenOnDay(std::chrono::sys_days(read->date).time_since_epoch().count(), read->time);
 }
 
 Parsed<Value> CheckRange(Int128 value, const pb::ColumnSchema& column) {
@@ -424,7 +434,8 @@ Parsed<std::string> PlainNumber(std::string_view text, DecimalMark mark) {
     mark = DecimalMarkOf(digits);
     if (mark == DecimalMark::kUnknown && digits.find_first_of(".,") != kNone) {
       return std::unexpected(Problem{.what = "could have a decimal mark or a thousands separator",
-                                     .remedy = "Pass --decimal point or --decimal comma."});
+                                     .remedy = "Pass --decimal point or --decimal comma, or give "
+                                               "the column's mark under [formats] in the schema."});
     }
   }
   // Groups of three digits may be set apart by the other mark, an apostrophe or any space.

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <expected>
 #include <limits>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -58,6 +59,15 @@ using Parsed = std::expected<T, Problem>;
 
 // The engine's value for a column that isn't text. Blank text is NULL.
 Parsed<Value> ParseValue(std::string_view text, const pb::ColumnSchema& column, Spelling spelling);
+
+// Both are in microseconds since 1970.
+struct WrittenTime {
+  std::int64_t shown = 0;               // On its own clock.
+  std::optional<std::int64_t> instant;  // In UTC, if it has an offset.
+};
+
+// A date or a time as it is written, whatever column it is for.
+std::optional<WrittenTime> ReadTime(std::string_view text, const Spelling& spelling);
 
 // `value` if the column's type can hold it. A numeric is already scaled.
 Parsed<Value> CheckRange(Int128 value, const pb::ColumnSchema& column);

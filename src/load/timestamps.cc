@@ -22,6 +22,14 @@ constexpr Problem kNotTime{
     .what = "is not a time",
     .remedy = "Write times as 2026-01-31 09:30:00, and any zone as an offset such as +01:00."};
 
+constexpr Problem kSlot{.what = "has an offset that no zone has, and could be a range of times",
+                        .remedy = "Declare the column text, or export its start and end apart."};
+constexpr Problem kClockOrUtc{
+    .what = "could be in UTC or in the column's zone, since its file doesn't say",
+    .remedy =
+        "If it is in UTC, make that the column's zone under [zones]. Otherwise export the times as "
+        "text, or in Parquet's 64-bit form."};
+
 struct Clock {
   std::int64_t micros = 0;  // Since midnight.
   std::optional<std::int64_t> offset_s;
@@ -178,15 +186,46 @@ Parsed<Value> ConvertTimestamp(std::string_view cell, const CellType& type,
   if (IsInfiniteTime(cell, type)) return micros > 0 ? kInfinity : kMinusInfinity;
   if (type.scale == 9 && micros % 1000 != 0) return std::unexpected(kPastMicroseconds);
   if (type.scale != 6) micros = absl::ToUnixMicros(TimeOf(cell, type));
-  return Stored(micros, type.zone.has_value(), column);
+  if (type.may_be_clock && column.type() == pb::TYPE_TIMESTAMP)
+    return Stored(micros, false, column);
+  const Parsed<Value> value = Stored(micros, type.zone.has_value(), column);
+  if (value && type.may_be_clock && !column.zone().empty() &&
+      Stored(micros, false, column).value_or(Value()) != *value) {
+    return std::unexpected(kClockOrUtc);
+  }
+  return value;
 }
 
 Parsed<Value> TimeOnDay(std::int64_t day, std::string_view clock, const pb::ColumnSchema& column) {
-  return ParseClock(clock).and_then([&](const Clock& read) {
+  return ParseClock(clock).and_then([&](const Clock& read) -> Parsed<Value> {
+    // Since then, every zone in the west has been whole or half hours behind.
+    constexpr std::int64_t kFirstDayOf1980 = 3652;
+    if (day >= kFirstDayOf1980 && read.offset_s.value_or(0) % 1800 < 0)
+      return std::unexpected(kSlot);
     return Stored(
         (day * kMicrosInDay) + read.micros - (read.offset_s.value_or(0) * kMicrosInSecond),
         read.offset_s.has_value(), column);
   });
+}
+
+std::optional<WrittenTime> WrittenOnDay(std::int64_t day, std::string_view clock) {
+  const Parsed<Clock> read = ParseClock(clock);
+  if (!read) return std::nullopt;
+  const std::int64_t shown = (day * kMicrosInDay) + read->micros;
+  const auto in_utc = [&](std::int64_t offset_s) { return shown - (offset_s * kMicrosInSecond); };
+  return WrittenTime{.shown = shown, .instant = read->offset_s.transform(in_utc)};
+}
+
+bool MayBeSlot(std::string_view text) {
+  const std::size_t dash = text.rfind('-');
+  if (dash == std::string_view::npos) return false;
+  const std::string_view start = text.substr(0, dash);
+  const std::string_view end = text.substr(dash + 1);
+  if (std::ranges::count(start, ':') != std::ranges::count(end, ':')) return false;
+  // Programs that leave out the seconds put a T before the time. People's slots may pass noon or
+  // midnight.
+  const std::size_t mark = start.find_last_of("T ");
+  return mark == std::string_view::npos || start[mark] != 'T' || start.substr(mark + 1) < end;
 }
 
 Value InfinityNamed(std::string_view text) {
@@ -198,7 +237,7 @@ Value InfinityNamed(std::string_view text) {
 
 Parsed<std::string> LabelInZone(std::string_view cell, const CellType& type,
                                 const pb::ColumnSchema& column) {
-  if (type.kind == CellType::kTimestamp && type.zone)
+  if (type.kind == CellType::kTimestamp && type.zone && !type.may_be_clock)
     return RenderTime(TimeOf(cell, type), ZoneOf(column));
   pb::ColumnSchema instants;
   instants.set_type(pb::TYPE_TIMESTAMPTZ);

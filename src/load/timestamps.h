@@ -41,13 +41,18 @@ std::string RenderTimestamp(std::string_view cell, const CellType& type);
 // the type's zone.
 std::optional<absl::Time> ParseTimestamp(std::string_view text, const CellType& type);
 
-// These three give the engine's value. Requires: the column is a timestamp or a timestamptz.
+// These two give the engine's value. Requires: the column is a timestamp or a timestamptz.
 Parsed<Value> ConvertTimestamp(std::string_view cell, const CellType& type,
                                const pb::ColumnSchema& column);
 // `day` counts from 1970. `clock` is empty, or such as 9:30 PM or 21:30:00.5+01.
 Parsed<Value> TimeOnDay(std::int64_t day, std::string_view clock, const pb::ColumnSchema& column);
+// Nothing unless `clock` is such a time.
+std::optional<WrittenTime> WrittenOnDay(std::int64_t day, std::string_view clock);
 // Nothing unless the text is "infinity", with any sign and in any case.
 Value InfinityNamed(std::string_view text);
+
+// Whether a date's time, such as 09:00-09:30, could have the end of a slot in place of an offset.
+bool MayBeSlot(std::string_view text);
 
 // The one label of an instant in a text level that has a zone, however it is written.
 Parsed<std::string> LabelInZone(std::string_view cell, const CellType& type,

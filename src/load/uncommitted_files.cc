@@ -1,5 +1,6 @@
 #include "load/uncommitted_files.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/match.h>
 #include <arrow/buffer.h>
@@ -40,6 +41,19 @@ std::string OriginalOf(const std::string& name) {
   return may_match && std::regex_match(name, match, kSuffixed) ? match.str(1) + match.str(2) : "";
 }
 
+// The same for a.csv, a.csv.gz and a.parquet, as unpacking or converting a file leaves them.
+std::string WithoutFormat(std::string_view name) {
+  const auto take = [&](std::initializer_list<std::string_view> endings) {
+    const auto* ending = std::ranges::find_if(
+        endings, [&](std::string_view one) { return absl::EndsWithIgnoreCase(name, one); });
+    if (ending != endings.end()) name.remove_suffix(ending->size());
+    return ending != endings.end();
+  };
+  take({".gz", ".zst", ".bz2", ".lz4"});
+  const bool has_format = take({".csv", ".tsv", ".txt", ".parquet"});
+  return std::string(name) + (has_format ? "/" : "");
+}
+
 // Of a name such as part-00000-tid-7001-0b5e7d1c-c000.parquet. Empty if there is none.
 std::string TransactionOf(const std::string& name) {
   constexpr std::string_view kKey = "-tid-";
@@ -75,6 +89,7 @@ Names NamesOf(std::span<const fs::path> paths) {
 
 Status CheckFolderIsFinished(std::span<const fs::path> children) {
   const Names present = NamesOf(children);
+  absl::flat_hash_map<std::string, std::string> by_stem;
   const bool has_succeeded = present.contains("_SUCCESS");
   for (const fs::path& child : children) {
     const std::string name = child.filename();
@@ -89,7 +104,9 @@ Status CheckFolderIsFinished(std::span<const fs::path> children) {
       return absl::EndsWithIgnoreCase(name, ending);
     };
     if (begins(".") || begins("_") || name.contains('=')) continue;
-    if (const std::string original = OriginalOf(name); present.contains(original)) {
+    const auto [namesake, is_first] = by_stem.try_emplace(WithoutFormat(name), name);
+    if (const std::string original = is_first ? OriginalOf(name) : namesake->second;
+        present.contains(original)) {
       return Fail(code::kBadData,
                   std::format("{} is named like a copy of {}", child.string(), original),
                   "Remove one or, if both hold facts, name the files as arguments.");

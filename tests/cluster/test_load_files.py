@@ -114,7 +114,7 @@ SPELLINGS = {
 def test_every_spelling_gives_the_same_facts(table, tmp_path):
     for count, (name, write) in enumerate(SPELLINGS.items(), 1):
         write(tmp_path / name)
-        table.load(name, tmp_path / name)
+        table.load(name, "--again", tmp_path / name)
         assert table.rows() == dict.fromkeys(ROWS, count), name
 
 

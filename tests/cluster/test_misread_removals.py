@@ -61,6 +61,9 @@ def test_a_list_may_be_a_folder_and_have_nested_columns(table, file, tmp_path):
     unfinished = file("id\n3", "left/part-2.csv.tmp")
     assert "unfinished" in withdrawal_refusal(t, "--file", tmp_path / "left")
     unfinished.unlink()
+    count = file("3\n", "left/rows.txt")
+    assert "unlike other files" in withdrawal_refusal(t, "--file", tmp_path / "left")
+    count.unlink()
     assert left_after(t, "--file", tmp_path / "left") == [3]
 
 

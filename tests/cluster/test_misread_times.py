@@ -120,9 +120,12 @@ def test_a_date_proves_nothing_about_those_of_another_style(table, file, rows):
     assert "--date-order" in t.refusal(file(f"id,born,seen\n{rows}\n"))
 
 
-def test_an_order_from_a_column_of_the_same_style_is_noted(table, file):
-    t = table("id bigint", "born date", "seen date")
-    ((*_, seen),) = t.load(file("id,born,seen\n1,27/02/1960,03/05/2024\n"))
+def test_an_order_comes_from_no_other_column_and_one_from_the_schema_is_noted(table, file):
+    columns = "id bigint", "born date", "seen date"
+    path = file("id,born,seen\n1,27/02/1960,03/05/2024\n")
+    assert "--date-order" in table(*columns).refusal(path)
+    t = table(*columns, more="[formats]\nseen = 'dmy'")
+    ((*_, seen),) = t.load(path)
     assert seen == datetime.date(2024, 5, 3)
     assert "seen: '03/05/2024'" in t.said and "the day first" in t.said
 

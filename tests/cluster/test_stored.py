@@ -172,6 +172,8 @@ def test_a_stored_cluster_opens(archive, sole_use, make_cluster):
             analyst.execute("SELECT sum(cost) FROM visits")
 
     assert cluster.load("visits", "night", top / "night.csv") == 3
+    trimmed = "--table", "visits", "--batch", "night", "--trim", top / "night.csv"
+    assert "--replace" in cluster.refusal("load", *trimmed)
     again = ["--table", "visits", "--batch", "again", top / "history.csv"]
     assert re.search("already loaded, (as|in) batch 'history'", cluster.refusal("load", *again))
     again.append("--again")

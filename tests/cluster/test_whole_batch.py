@@ -89,7 +89,7 @@ def test_a_column_has_one_date_order(table, file):
 
 
 def test_a_borrowed_format_yields_to_another_files_proof(table, file):
-    t = table("id bigint", "born date", "seen date")
+    t = table("id bigint", "born date", "seen date", more="[formats]\nseen = 'dmy'")
     borrower = file("id,born,seen\n1,27/02/1960,03/05/2024\n", "1")
     assert "'03/05/2024'" in t.refusal(borrower, file("id,born,seen\n2,,03/25/2024\n", "2"))
 
@@ -167,3 +167,11 @@ def test_a_format_settles_nothing_against_a_column_that_has_none(
     (path := tmp_path / "facts.csv").write_text(f"x|y|d|e\n{row}\n")
     said = shared_cluster.refusal("load", "--table", "against", "--batch", column, path)
     assert f"column {column} (" in said
+
+
+@pytest.mark.parametrize("part", ["1/2", "2/2"])
+def test_any_part_of_a_correction_can_be_tried_out(table, file, part):
+    t = table()
+    t.load(file("id,city\n1,a\n2,b\n"))
+    words = "--table", t.name, "--batch", "b", "--dry-run", "--replace-by", "city", "--part", part
+    assert "1 earlier row" in t.cluster.run("load", *words, file("id,city\n1,a\n")).stdout

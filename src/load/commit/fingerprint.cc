@@ -11,6 +11,7 @@
 
 #include "base/parallel.h"
 #include "load/arrow_result.h"
+#include "load/csv/text_stream.h"
 
 namespace shellcube::load {
 namespace {
@@ -37,17 +38,27 @@ Result<Digest> HashBlock(const std::filesystem::path& path, std::uint64_t block)
   return DigestOf(std::string_view(buffer).substr(0, filled));
 }
 
+// `packed` is that of its own bytes.
+Result<Digest> HashUnpacked(const std::filesystem::path& path, Digest packed) {
+  const InputFile file = SC_TRY(OpenInput(path));
+  const auto content = SC_TRY(Unpacked(file, path));
+  if (content == file) return packed;
+  std::string buffer(kBlockBytes, '\0');
+  std::vector<Digest> blocks;
+  for (std::uint64_t filled = kBlockBytes; filled == kBlockBytes;) {
+    filled = SC_TRY(FromArrow(content->Read(kBlockBytes, buffer.data()), path));
+    blocks.push_back(DigestOf(std::string_view(buffer).substr(0, filled)));
+  }
+  return DigestOf(BytesOf(std::span<const Digest>(blocks)));
+}
+
 }  // namespace
 
 Result<HashedFiles> HashedFiles::Hash(std::vector<std::filesystem::path> paths) {
   HashedFiles files;
   files.paths_ = std::move(paths);
   const std::size_t threads = ThreadsFor(files.paths_);
-  files.stamps_.resize(files.paths_.size());
-  SC_TRY(ParallelFor(files.paths_.size(), threads, [&](std::size_t i) -> Status {
-    files.stamps_[i] = SC_TRY(StorageOf(files.paths_[i]).StampOf(files.paths_[i]));
-    return {};
-  }));
+  files.stamps_ = SC_TRY(StampsOf(files.paths_));
   std::vector<std::size_t> first_blocks = {0};
   for (const Stamp& stamp : files.stamps_)
     first_blocks.push_back(first_blocks.back() + (stamp.bytes / kBlockBytes) + 1);
@@ -62,6 +73,11 @@ Result<HashedFiles> HashedFiles::Hash(std::vector<std::filesystem::path> paths) 
                                       first_blocks[file + 1] - first_blocks[file]);
     files.digest_ = Sum(files.digest_, files.digests_.emplace_back(DigestOf(BytesOf(own))));
   }
+  files.unpacked_.resize(files.paths_.size());
+  SC_TRY(ParallelFor(files.paths_.size(), threads, [&](std::size_t i) -> Status {
+    files.unpacked_[i] = SC_TRY(HashUnpacked(files.paths_[i], files.digests_[i]));
+    return {};
+  }));
   return files;
 }
 
@@ -70,12 +86,7 @@ std::uint64_t HashedFiles::bytes() const {
                                [](const Stamp& stamp) { return stamp.bytes; });
 }
 
-Status HashedFiles::CheckUnchanged() const {
-  return ParallelFor(paths_.size(), ThreadsFor(paths_), [&](std::size_t i) -> Status {
-    if (SC_TRY(StorageOf(paths_[i]).StampOf(paths_[i])) == stamps_[i]) return {};
-    return ChangedWhileRead(paths_[i]);
-  });
-}
+Status HashedFiles::CheckUnchanged() const { return CheckStamps(paths_, stamps_); }
 
 std::string Fingerprint(std::span<const Digest> parts) {
   std::string fingerprint(BytesOf(std::accumulate(parts.begin(), parts.end(), Digest(), Sum)));

@@ -21,6 +21,8 @@ class HashedFiles {
   // The sum of the files' digests, so that the parts of a batch add up to the whole.
   [[nodiscard]] Digest digest() const { return digest_; }
   [[nodiscard]] const std::vector<Digest>& digests() const { return digests_; }
+  // The digests that they would have if they were not compressed.
+  [[nodiscard]] const std::vector<Digest>& unpacked() const { return unpacked_; }
   [[nodiscard]] std::uint64_t bytes() const;
   [[nodiscard]] const std::vector<std::filesystem::path>& paths() const { return paths_; }
 
@@ -31,6 +33,7 @@ class HashedFiles {
   std::vector<std::filesystem::path> paths_;
   std::vector<Stamp> stamps_;
   std::vector<Digest> digests_;
+  std::vector<Digest> unpacked_;
   Digest digest_;
 };
 

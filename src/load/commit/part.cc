@@ -14,15 +14,20 @@ namespace {
 
 pb::SourceList ListOf(const Sources& sources, const HashedFiles& files) {
   pb::SourceList list;
-  for (const auto& [source, bytes] : std::views::zip(sources, files.digests())) {
+  for (const auto& [source, unpacked, packed] :
+       std::views::zip(sources, files.unpacked(), files.digests())) {
     if (source->estimated_rows == 0) continue;
     pb::SourceFile& file = *list.add_files();
-    for (const std::string& partition : source->partitions) {
-      const Digest digest = partition.empty() ? bytes : DigestOf(bytes.Hex() + partition);
-      pb::SourceFile& named =
-          &partition == &source->partitions.front() ? file : *file.add_aliases();
-      named.set_digest_high(digest.high);
-      named.set_digest_low(digest.low);
+    bool is_first = true;
+    // Up to release 0.4.0, a compressed file was listed by its own bytes.
+    for (const Digest& bytes : {unpacked, packed}) {
+      for (const std::string& partition : source->partitions) {
+        const Digest digest = partition.empty() ? bytes : DigestOf(bytes.Hex() + partition);
+        pb::SourceFile& named = std::exchange(is_first, false) ? file : *file.add_aliases();
+        named.set_digest_high(digest.high);
+        named.set_digest_low(digest.low);
+      }
+      if (unpacked == packed) break;
     }
     file.set_path(source->path.string());
   }
@@ -139,9 +144,11 @@ Result<pb::Batch> Part::Recognise(const pb::Batch& batch) const {
         std::string(kReplaceBatch));
   }
   if (batch.read_options().empty() && DigestOfOptions(request.read) != DigestOfOptions({})) {
-    progress.notes.Add(
-        std::format("An earlier release loaded the batch, with options that may have differed. {}",
-                    kReplaceBatch));
+    return Fail(code::kDuplicate,
+                std::format("batch '{}' was already loaded at epoch {}, by a release that didn't "
+                            "record whether it had these options",
+                            batch.name(), batch.epoch()),
+                std::format("If it had, nothing is left to do. {}", kReplaceBatch));
   }
   return batch;
 }

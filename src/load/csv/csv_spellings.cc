@@ -26,6 +26,7 @@ class Proof {
     if (seen_.empty()) return otherwise;
     return seen_.size() == 1 ? *seen_.begin() : Habit::kUnknown;
   }
+  [[nodiscard]] bool Allows(Habit habit) const { return Or(habit) == habit; }
 
  private:
   std::set<Habit> seen_;
@@ -40,18 +41,21 @@ bool Spells(pb::Type type, std::string_view field, Spelling spelling) {
 // Of one column.
 struct Habits {
   Proof<DecimalMark> mark;
+  Proof<DecimalMark> mark_of_nulls;
   Proof<DateOrder> order;
   DateStyles proven_styles = 0;  // Of the dates that prove an order.
-  DateStyles padding = 0;        // Of any date.
   std::size_t plain_digits = 0;
-  // A column with no declared type speaks for the others only if it has nothing else.
+  bool has_points = false;
+  // No program writes the fraction 1.250 beside 850, but a sheet that groups thousands does.
+  bool has_last_zeros = false;
+  bool has_bare_integers = false;
+  // A column with no declared type casts doubt on the others only if it has nothing else.
   bool has_only_numbers = true;
   bool has_only_dates = true;
 
   void AddDate(std::string_view field) {
     const DateStyles styles = DateStylesOf(field);
     if (styles == 0) return;
-    padding |= styles & kAnyPadding;
     const DateOrder own = DateOrderOf(field);
     order.Add(own);
     if (own != DateOrder::kUnknown) proven_styles |= styles;
@@ -60,6 +64,9 @@ struct Habits {
   void Add(std::string_view field, pb::Type type) {
     if (schema::IsDated(type) || type == pb::TYPE_UNSPECIFIED) AddDate(field);
     if (schema::IsDated(type)) return;
+    has_points |= field.contains('.');
+    has_last_zeros |= field.contains('.') && field.ends_with('0');
+    has_bare_integers |= field >= "1" && std::ranges::all_of(field, absl::ascii_isdigit);
     const DecimalMark own = DecimalMarkOf(field);
     if (own != DecimalMark::kUnknown && Spells(pb::TYPE_DOUBLE, field, {.decimal_mark = own})) {
       mark.Add(own);
@@ -80,24 +87,24 @@ struct Habits {
   }
 };
 
-// What a file's columns say for those that prove nothing themselves.
+// What a file's columns say against the formats of those that prove nothing themselves.
 template <class Habit>
-class Neighbours {
+class Doubts {
  public:
   void Add(const Proof<Habit>& own, Habit declared) {
-    all_.Add(own);
     if (declared == Habit::kUnknown) undeclared_.Add(own);
-    departs_ |= declared != Habit::kUnknown && own.Or(declared) != declared;
+    departs_ |= declared != Habit::kUnknown && !own.Allows(declared);
   }
 
-  // A file that departs from one column's format may well depart from another's.
-  [[nodiscard]] Habit For(Habit declared, Habit usual) const {
-    if (declared == Habit::kUnknown) return all_.Or(usual);
-    return departs_ || undeclared_.Or(declared) != declared ? Habit::kUnknown : declared;
+  [[nodiscard]] Habit Settle(const Proof<Habit>& own, Habit declared) const {
+    if (declared == Habit::kUnknown) return own.Or(Habit::kUnknown);
+    // A file that departs from one column's format may well depart from another's.
+    const bool stands =
+        own.empty() ? !departs_ && undeclared_.Allows(declared) : own.Allows(declared);
+    return stands ? declared : Habit::kUnknown;
   }
 
  private:
-  Proof<Habit> all_;
   Proof<Habit> undeclared_;  // Of the columns that have no format in the schema.
   bool departs_ = false;
 };
@@ -105,42 +112,46 @@ class Neighbours {
 // Of all the columns.
 class FileHabits {
  public:
-  explicit FileHabits(char delimiter)
-      : delimiter_(delimiter),
-        usual_mark_(delimiter == ';' ? DecimalMark::kUnknown : DecimalMark::kLikelyPoint) {}
+  explicit FileHabits(char delimiter) : delimiter_(delimiter), may_have_commas_(delimiter == ';') {}
 
   void Add(const Habits& own, const Spelling& declared) {
-    if (own.has_only_numbers) marks_.Add(own.mark, declared.decimal_mark);
-    if (own.mark.empty() && declared.decimal_mark == DecimalMark::kComma)
-      usual_mark_ = DecimalMark::kUnknown;
-    if (!own.has_only_dates || own.order.empty()) return;
-    orders_.Add(own.order, declared.date_order);
-    styles_ |= own.proven_styles | (own.padding != 0 ? own.padding : kAnyPadding);
+    if (own.has_only_dates) orders_.Add(own.order, declared.date_order);
+    if (!own.has_only_numbers) return;
+    marks_.Add(own.mark, declared.decimal_mark);
+    may_have_commas_ |= own.mark.empty() ? declared.decimal_mark == DecimalMark::kComma ||
+                                               !own.mark_of_nulls.Allows(DecimalMark::kPoint)
+                                         : !own.mark.Allows(DecimalMark::kPoint);
   }
 
-  void SettleMark(const Habits& own, DecimalMark declared, Spelling& spelling) const {
-    // Programs choose the delimiter that doesn't clash with their decimal mark.
-    const bool is_unlikely = (declared == DecimalMark::kComma && delimiter_ == ',') ||
-                             (declared == DecimalMark::kPoint && delimiter_ == ';');
-    spelling.decimal_mark =
-        own.mark.Or(is_unlikely ? marks_.For(DecimalMark::kUnknown, DecimalMark::kUnknown)
-                                : marks_.For(declared, usual_mark_));
+  void SettleMark(const Habits& own, const pb::ColumnSchema& column, const ReadOptions& options,
+                  Spelling& spelling) const {
+    const DecimalMark declared = DeclaredSpelling(column).decimal_mark;
+    spelling.decimal_mark = marks_.Settle(own.mark, declared);
     spelling.is_assumed = own.mark.empty();
+    if (!spelling.is_assumed) return;
+    // Programs choose the delimiter that doesn't clash with their decimal mark.
+    if (declared == DecimalMark::kComma && delimiter_ == ',' && own.has_points)
+      spelling.decimal_mark = DecimalMark::kUnknown;
+    const bool may_be_grouped = own.has_last_zeros && own.has_bare_integers;
+    const bool is_whole = column.type() == pb::TYPE_INTEGER || column.type() == pb::TYPE_BIGINT;
+    const bool is_doubted =
+        may_have_commas_ || options.DoubtsPoint(column) ||
+        ((may_be_grouped || options.IsKey(column)) && (is_whole || delimiter_ != ','));
+    if (declared == DecimalMark::kUnknown && !is_doubted)
+      spelling.decimal_mark = DecimalMark::kLikelyPoint;
   }
 
   void SettleOrder(const Habits& own, DateOrder declared, Spelling& spelling) const {
-    spelling.date_order = own.order.Or(orders_.For(declared, DateOrder::kUnknown));
+    spelling.date_order = orders_.Settle(own.order, declared);
     spelling.is_assumed = own.order.empty();
-    if (spelling.date_order == declared) return;
-    spelling.date_styles = own.order.empty() ? styles_ : own.proven_styles | kAnyPadding;
+    if (declared == DateOrder::kUnknown) spelling.date_styles = own.proven_styles | kAnyPadding;
   }
 
  private:
   char delimiter_;
-  DecimalMark usual_mark_;
-  Neighbours<DecimalMark> marks_;
-  Neighbours<DateOrder> orders_;
-  DateStyles styles_ = 0;  // Those for which the columns prove an order.
+  bool may_have_commas_;  // For decimal marks.
+  Doubts<DecimalMark> marks_;
+  Doubts<DateOrder> orders_;
 };
 
 }  // namespace
@@ -156,12 +167,16 @@ void FindSpellings(const arrow::csv::BlockParser& rows, const ReadOptions& optio
   for (std::size_t i = 0; i < columns.size(); ++i) {
     const pb::Type type = declaration(i).type();
     if (type == pb::TYPE_TEXT || type == pb::TYPE_BOOLEAN) continue;
+    const NullCodes nulls(declaration(i), {.spelling = options.SpellingOf(&declaration(i))},
+                          options.nulls);
     std::ignore = rows.VisitColumn(
         static_cast<int>(i), [&](const std::uint8_t* data, std::uint32_t size, bool) {
           const std::string_view field(reinterpret_cast<const char*>(data), size);
           const std::string_view bare = absl::StripAsciiWhitespace(field);
-          if (!std::ranges::contains(options.nulls, field) &&
-              !std::ranges::contains(options.nulls, bare)) {
+          if (std::ranges::contains(options.nulls, field) || nulls.Has(bare)) {
+            if (Spells(pb::TYPE_DOUBLE, bare, {}))
+              columns[i].mark_of_nulls.Add(DecimalMarkOf(bare));
+          } else {
             columns[i].Add(bare, type);
           }
           return arrow::Status::OK();
@@ -170,21 +185,12 @@ void FindSpellings(const arrow::csv::BlockParser& rows, const ReadOptions& optio
   }
   for (std::size_t i = 0; i < columns.size(); ++i) {
     const pb::ColumnSchema& column = declaration(i);
-    const Spelling declared = DeclaredSpelling(column);
     Spelling& spelling = dialect.columns[i].type.spelling = options.spelling;
-    const bool stands_alone =
-        column.format().empty() && (options.IsKey(column) || options.DoubtsPoint(column));
     if (spelling.decimal_mark == DecimalMark::kUnknown && !schema::IsDated(column.type())) {
-      file.SettleMark(columns[i], declared.decimal_mark, spelling);
-      const bool is_doubted =
-          options.DoubtsPoint(column) || (options.IsKey(column) && dialect.syntax.delimiter != ',');
-      if (stands_alone && spelling.is_assumed &&
-          (is_doubted || spelling.decimal_mark == DecimalMark::kComma))
-        spelling.decimal_mark = DecimalMark::kUnknown;
+      file.SettleMark(columns[i], column, options, spelling);
     }
     if (spelling.date_order == DateOrder::kUnknown && !IsNumber(column)) {
-      file.SettleOrder(columns[i], declared.date_order, spelling);
-      if (stands_alone && spelling.is_assumed) spelling.date_order = DateOrder::kUnknown;
+      file.SettleOrder(columns[i], DeclaredSpelling(column).date_order, spelling);
     }
     if (std::ranges::contains(dialect.id_columns, i))
       spelling.plain_digits = columns[i].plain_digits;

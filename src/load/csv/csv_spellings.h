@@ -7,8 +7,9 @@
 
 namespace shellcube::load {
 
-// Sets each column's Spelling from the file's first rows. The user's word comes first, then the
-// column's own values, then its format in the schema, and then the other columns.
+// Sets each column's Spelling from the file's first rows. The user's word comes first. Then the
+// column's format in the schema and its own values settle it, unless they disagree. Other columns
+// and codes for NULL never do: they can only cast doubt on what would be assumed.
 void FindSpellings(const arrow::csv::BlockParser& rows, const ReadOptions& options,
                    CsvDialect& dialect);
 

@@ -4,6 +4,7 @@
 #include <arrow/io/compressed.h>
 #include <arrow/io/interfaces.h>
 #include <arrow/io/transform.h>
+#include <arrow/util/compression.h>
 #include <iconv.h>
 
 #include <algorithm>
@@ -79,6 +80,23 @@ class Decoder {
 
 }  // namespace
 
+Result<std::shared_ptr<arrow::io::InputStream>> Unpacked(const InputFile& file,
+                                                         const std::filesystem::path& path) {
+  const Buffer head = SC_TRY(FromArrow(file->Read(kMagicBytes), path));
+  SC_TRY(FromArrow(file->Seek(0), path));
+  const arrow::Compression::type compression = CompressionOf(std::string_view(*head));
+  if (compression == arrow::Compression::UNCOMPRESSED) return file;
+  struct Owner {
+    std::unique_ptr<arrow::util::Codec> codec;
+    std::shared_ptr<arrow::io::InputStream> stream;
+  };
+  const auto owner = std::make_shared<Owner>();
+  owner->codec = SC_TRY(FromArrow(arrow::util::Codec::Create(compression), path));
+  owner->stream =
+      SC_TRY(FromArrow(arrow::io::CompressedInputStream::Make(owner->codec.get(), file), path));
+  return std::shared_ptr<arrow::io::InputStream>(owner, owner->stream.get());
+}
+
 TextBlock::TextBlock(std::size_t bytes)
     : memory_(std::make_unique_for_overwrite<char[]>(kRoomBefore + bytes + 1 + kReadableAfter)),
       text_(&memory_[kRoomBefore], bytes) {}
@@ -113,14 +131,9 @@ Result<std::unique_ptr<TextStream>> TextStream::Open(const std::filesystem::path
 }
 
 Status TextStream::Rewind() {
-  text_ = file_ = SC_TRY(OpenInput(path_));
+  file_ = SC_TRY(OpenInput(path_));
   file_bytes_ = SC_TRY(FromArrow(file_->GetSize(), path_));
-  const Buffer head = SC_TRY(FromArrow(file_->Read(kMagicBytes), path_));
-  SC_TRY(FromArrow(file_->Seek(0), path_));
-  const arrow::Compression::type compression = CompressionOf(std::string_view(*head));
-  if (compression == arrow::Compression::UNCOMPRESSED) return {};
-  codec_ = SC_TRY(FromArrow(arrow::util::Codec::Create(compression), path_));
-  text_ = SC_TRY(FromArrow(arrow::io::CompressedInputStream::Make(codec_.get(), file_), path_));
+  text_ = SC_TRY(Unpacked(file_, path_));
   return {};
 }
 

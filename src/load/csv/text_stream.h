@@ -2,7 +2,6 @@
 #pragma once
 
 #include <arrow/io/type_fwd.h>
-#include <arrow/util/compression.h>
 
 #include <cstdint>
 #include <filesystem>
@@ -17,6 +16,10 @@
 namespace shellcube::load {
 
 inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
+// What the file holds, decompressed as its first bytes tell. If they tell nothing, it is `file`.
+Result<std::shared_ptr<arrow::io::InputStream>> Unpacked(
+    const std::shared_ptr<arrow::io::RandomAccessFile>& file, const std::filesystem::path& path);
 
 // Some text, with room to put the end of the block before it in front.
 class TextBlock {
@@ -67,7 +70,6 @@ class TextStream {
   std::filesystem::path path_;
   std::shared_ptr<arrow::io::RandomAccessFile> file_;
   std::uint64_t file_bytes_ = 0;
-  std::unique_ptr<arrow::util::Codec> codec_;
   std::shared_ptr<arrow::io::InputStream> text_;  // The file itself, if it is plain UTF-8.
   std::uint64_t file_position_ = 0;
   bool has_ended_ = false;

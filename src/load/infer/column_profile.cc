@@ -162,6 +162,7 @@ bool ColumnProfile::ObserveTime(std::string_view text, Spelling spelling) {
   }
   if (!has_times() && ObserveDate(text, spelling)) return true;
   seen_ |= kTime;
+  if (!MayBeSlot(text)) traits_ |= kNoSlot;
   ObserveOrder(text, spelling, time);
   return true;
 }
@@ -273,7 +274,7 @@ void ColumnProfile::ObserveTyped(std::string_view cell, const SourceColumn& colu
     }
     case CellType::kDate:
     case CellType::kTimestamp: {
-      if (type.zone) traits_ |= kZoned;
+      traits_ |= type.zone ? kNoSlot | kZoned : kNoSlot;
       const bool is_time = type.kind == CellType::kTimestamp;
       if (is_time && has_times()) break;
       const Kind otherwise = is_time ? kTime : kText;
@@ -352,7 +353,8 @@ pb::ColumnSchema ColumnProfile::BareType(Hint hint) const {
   if (seen_ == kBoolean && (traits_ & kSurelyBoolean) != 0) return kAsBoolean;
   if (seen_ == 0 || (seen_ & (kText | kBoolean)) != 0) return Typed(pb::TYPE_TEXT);
   if (has_times()) {
-    if ((seen_ & ~(kDate | kTime | kInfinite)) != 0 || hint == Hint::kKey || hint == Hint::kCode)
+    if ((seen_ & ~(kDate | kTime | kInfinite)) != 0 || (traits_ & kNoSlot) == 0 ||
+        hint == Hint::kKey || hint == Hint::kCode)
       return Typed(pb::TYPE_TEXT);
     return Typed((traits_ & kZoned) != 0 ? pb::TYPE_TIMESTAMPTZ : pb::TYPE_TIMESTAMP);
   }

@@ -58,6 +58,7 @@ class ColumnProfile {
     kLivingDate = 1 << 8,     // One of those, of the years in which people live.
     kNeedsFormat = 1 << 9,    // 31/01/2026, 1,5 or 1,234.5: the next such value may be ambiguous.
     kZoned = 1 << 10,         // A date or a time with a zone.
+    kNoSlot = 1 << 11,        // A time unlike 09:00-09:30.
   };
 
   void ObserveText(std::string_view text, Spelling spelling);

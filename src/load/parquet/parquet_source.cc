@@ -247,6 +247,7 @@ class ParquetSource : public Source {
     for (const int i : CountsOfTime(*metadata_)) columns[i].type.kind = CellType::kOther;
     for (const auto& [i, name] : Zones(*metadata_)) {
       columns[i].type.zone = FindZone(name);
+      columns[i].type.may_be_clock = MayBeClock(*metadata_, i);
       if (columns[i].type.zone) continue;
       throw parquet::ParquetException("column ", Excerpt(columns[i].header),
                                       " has the unknown time zone ", Excerpt(name));
@@ -254,6 +255,10 @@ class ParquetSource : public Source {
     reading_.options = options;
     for (int group = 0; group < metadata_->num_row_groups(); ++group) {
       Cut(group, static_cast<std::int64_t>(options.piece_rows));
+    }
+    if (std::cmp_not_equal(estimated_rows, metadata_->num_rows())) {
+      throw parquet::ParquetException("its row counts disagree: it has ", metadata_->num_rows(),
+                                      " rows, but its row groups have ", estimated_rows);
     }
     estimated_pieces = stretches_.size();
     if (const auto index = NamedRangeIndex(*metadata_);

@@ -34,13 +34,15 @@ void Doubt(Cells& cells, Problem problem, const auto& test) {
   }
 }
 
-// Dates and NaN have no one spelling.
+// Dates, numbers and NaN have no one spelling.
 absl::flat_hash_set<std::string> SpellingsOfNulls(const CellType& type,
                                                   const ReadOptions& options) {
   pb::ColumnSchema date;
   date.set_type(pb::TYPE_DATE);
-  absl::flat_hash_set<std::string> texts(options.nulls.begin(), options.nulls.end());
+  absl::flat_hash_set<std::string> texts;
   for (const std::string& null : options.nulls) {
+    const bool is_text = type.kind == CellType::kText || type.IsTime();
+    texts.insert(is_text ? null : PlainNumber(null, type.spelling.decimal_mark).value_or(null));
     if (type.kind == CellType::kFloat && absl::EqualsIgnoreCase(null, "nan")) {
       texts.insert({"nan", "-nan"});
     }

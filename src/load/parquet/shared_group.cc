@@ -116,6 +116,11 @@ void SharedGroup::Index(arrow::io::RandomAccessFile& file, int column) {
   if (chunk.dictionary && reader->NextPage()) {
     throw parquet::ParquetException("a dictionary is out of place");
   }
+  const std::int64_t rows = metadata_->RowGroup(group_)->num_rows();
+  if (chunk.metadata->num_values() != rows || pages.empty() || pages.back()->end_row != rows) {
+    throw parquet::ParquetException("its row counts disagree, in column ", column + 1,
+                                    " of row group ", group_ + 1);
+  }
   for (std::size_t i = 0; i < pages.size(); ++i) {
     const std::int64_t end = i + 1 < pages.size() ? pages[i + 1]->offset : *stream->Tell();
     pages[i]->bytes = end - pages[i]->offset;

@@ -10,6 +10,7 @@
 #include <parquet/exception.h>
 #include <parquet/schema.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <sstream>
 
@@ -69,10 +70,20 @@ std::string PandasZone(const parquet::FileMetaData& file, const std::string& col
   return "";
 }
 
+// Hive and Trino move a clock's times to UTC from a zone that they name. If that is UTC, as on most
+// servers, it says nothing of where the clock was.
+bool HasMovedToUtc(const parquet::FileMetaData& file) {
+  constexpr std::string_view kUtc[] = {"UTC", "Etc/UTC", "GMT", "Etc/GMT", "Z", "+00:00"};
+  return !std::ranges::contains(kUtc, Entry(file, "writer.time.zone").value_or("UTC"));
+}
+
 // Spark and Hive mean instants by Parquet's 96-bit form, and other programs a clock's time.
 bool HoldsInstants(const parquet::FileMetaData& file, const parquet::ColumnDescriptor& column) {
-  if (column.physical_type() == parquet::Type::INT96)
-    return file.created_by().starts_with("parquet-mr");
+  if (column.physical_type() == parquet::Type::INT96) {
+    const std::string& writer = file.created_by();
+    return writer.starts_with("parquet-mr") &&
+           (!writer.starts_with("parquet-mr-trino") || HasMovedToUtc(file));
+  }
   return static_cast<const parquet::TimestampLogicalType&>(*column.logical_type())
       .is_adjusted_to_utc();
 }
@@ -134,6 +145,13 @@ std::map<int, std::string> Zones(const parquet::FileMetaData& file) {
     if (!zone.empty()) zones[i] = std::move(zone);
   }
   return zones;
+}
+
+bool MayBeClock(const parquet::FileMetaData& file, int column) {
+  const parquet::ColumnDescriptor& own = *file.schema()->Column(column);
+  return own.physical_type() == parquet::Type::INT96 && HoldsInstants(file, own) &&
+         !HasMovedToUtc(file) && !Entry(file, "org.apache.spark.version") &&
+         !Entry(file, "org.apache.spark.sql.parquet.row.metadata");
 }
 
 // Spark left that calendar in 3.0, and in 3.1 for 96-bit times, but can be told to keep it. Its

@@ -37,6 +37,10 @@ std::vector<int> CountsOfTime(const parquet::FileMetaData& file);
 // keep their zones beside it. Throws if their entries are damaged.
 std::map<int, std::string> Zones(const parquet::FileMetaData& file);
 
+// Whether such a column's zone rests only on the name of Hive's library, which Athena, Presto and
+// Flink use for clocks' times.
+bool MayBeClock(const parquet::FileMetaData& file, int column);
+
 // Whether the column's early dates and times are in the Julian calendar, which Parquet's are not.
 bool HasLegacyCalendar(const parquet::FileMetaData& file, int column);
 

@@ -1,6 +1,7 @@
 #include "load/survey/formats.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
 
 #include <algorithm>
 #include <format>
@@ -23,10 +24,15 @@ constexpr Format kFormats[] = {{"dmy", "mdy", "the day first", "--date-order"},
                                {"point", "comma", "a decimal point", "--decimal"},
                                {"comma", "point", "a decimal comma", "--decimal"}};
 
-Status JudgeExamples(const pb::FormatExamples& part, const pb::FormatExamples& whole) {
+// Among all the numbers, it comes before the formats of columns that have one in the schema.
+// Those cast no doubt on each other.
+constexpr const char* kDeclared = "declared ";
+
+Status JudgeExamples(const pb::FormatExamples& part, const pb::FormatExamples& whole,
+                     const std::string& assumed_by = "", const std::string& shown_by = "") {
   for (const Format& format : kFormats) {
-    const auto assumed = part.assumed().find(format.name);
-    const auto shown = whole.shown().find(format.opposite);
+    const auto assumed = part.assumed().find(absl::StrCat(assumed_by, format.name));
+    const auto shown = whole.shown().find(absl::StrCat(shown_by, format.opposite));
     if (assumed == part.assumed().end() || shown == whole.shown().end()) continue;
     const Format& opposite = *std::ranges::find(kFormats, format.opposite, &Format::name);
     return Fail(code::kBadData,
@@ -70,7 +76,11 @@ void Formats::Read(const Source& source, const SourceColumn& read, const pb::Col
 
   const std::scoped_lock lock(mutex_);
   (*seen_.mutable_formats())[column.id()].MergeFrom(own);
-  if (!is_date && !read.is_spelled) seen_.mutable_parquet_numbers()->MergeFrom(own);
+  if (is_date || read.is_from_folder) return;
+  pb::FormatExamples& all = *seen_.mutable_numbers();
+  const std::string by = column.format().empty() ? "" : kDeclared;
+  for (const auto& [format, text] : own.shown()) (*all.mutable_shown())[by + format] = text;
+  for (const auto& [format, text] : own.assumed()) (*all.mutable_assumed())[by + format] = text;
 }
 
 void Formats::Report(pb::Evidence& evidence, Notes& notes) {
@@ -83,8 +93,8 @@ void Formats::Report(pb::Evidence& evidence, Notes& notes) {
           format.name == "point") {
         continue;
       }
-      notes.Add(std::format("In {} is read with {}, going by the schema or by other columns.",
-                            assumed->second, format.description));
+      notes.Add(std::format("In {} is read with {}, going by the schema.", assumed->second,
+                            format.description));
     }
   }
 }
@@ -92,7 +102,7 @@ void Formats::Report(pb::Evidence& evidence, Notes& notes) {
 void Formats::Merge(pb::Evidence& whole, const pb::Evidence& part) {
   for (const auto& [id, examples] : part.formats())
     (*whole.mutable_formats())[id].MergeFrom(examples);
-  whole.mutable_parquet_numbers()->MergeFrom(part.parquet_numbers());
+  whole.mutable_numbers()->MergeFrom(part.numbers());
 }
 
 Status Formats::Judge(const pb::ColumnSchema& column, const pb::Evidence& part,
@@ -100,7 +110,9 @@ Status Formats::Judge(const pb::ColumnSchema& column, const pb::Evidence& part,
   const auto own = part.formats().find(column.id());
   if (own == part.formats().end()) return {};
   SC_TRY(JudgeExamples(own->second, whole.formats().at(column.id())));
-  return JudgeExamples(part.parquet_numbers(), whole.parquet_numbers());
+  SC_TRY(JudgeExamples(part.numbers(), whole.numbers(), kDeclared, ""));
+  SC_TRY(JudgeExamples(part.numbers(), whole.numbers(), "", kDeclared));
+  return JudgeExamples(part.numbers(), whole.numbers());
 }
 
 }  // namespace shellcube::load

@@ -21,6 +21,8 @@ constexpr double kPositiveGap = 5;
 constexpr double kDateGap = 3652;
 // With fewer other values than this, or in one row only, 999 or -99 may well be real.
 constexpr std::uint64_t kEnoughValues = 10;
+// More than any column has spellings, unless it holds times of day on a day such as 1900-01-01.
+constexpr std::size_t kMostSuspects = 40;
 
 // Prices end in nines, and so do their refunds. So an amount has only the negative whole numbers.
 std::vector<std::string> SpellingsFor(const pb::ColumnSchema& column) {
@@ -54,6 +56,12 @@ Value ValueOf(std::string_view text, const pb::ColumnSchema& column, Spelling sp
   return ParseValue(text, column, spelling).value_or(Value());
 }
 
+// Any time of a suspected day is suspected, such as its last second.
+std::int64_t KeyOf(std::int64_t value, const pb::ColumnSchema& column) {
+  if (!schema::IsTimestamp(column.type())) return value;
+  return (value / kMicrosInDay) - (value % kMicrosInDay < 0 ? 1 : 0);
+}
+
 bool IsFarFrom(const pb::SentinelEvidence& seen, double number, const pb::ColumnSchema& column) {
   if (seen.others() == 0) return true;
   if (schema::IsDated(column.type())) {
@@ -73,38 +81,34 @@ void AddOthers(pb::SentinelEvidence& seen, std::uint64_t count, double least, do
 }  // namespace
 
 Sentinels::Sentinels(const pb::TableSchema& schema, const ReadOptions& options) {
-  const Spelling users = options.SpellingOfPrograms();
   for (const schema::ColumnRef& ref : schema::Columns(schema)) {
     const pb::ColumnSchema& column = *ref.column;
     const bool is_date = schema::IsDated(column.type());
     if (ref.role == schema::Role::kEntity || (!IsNumber(column) && !is_date)) continue;
     Watch& watch = watches_[column.id()];
-    for (const std::string& spelling : SpellingsFor(column)) {
-      if (const Value value = ValueOf(spelling, column, {.decimal_mark = DecimalMark::kPoint})) {
-        watch.suspects[*value] = spelling;
-      }
-    }
+    pb::ColumnSchema unzoned = column;
+    if (column.type() == pb::TYPE_TIMESTAMPTZ) unzoned.set_type(pb::TYPE_TIMESTAMP);
+    std::vector<Value> labels;
     for (const std::string& label : options.labels) {
-      if (const Value value = ValueOf(label, column, users)) watch.suspects.erase(*value);
+      const Value value = ValueOf(label, unzoned, options.SpellingOf(&column));
+      labels.push_back(value ? value : ValueOf(label, unzoned, {}));
     }
-    for (const std::string& null : options.nulls) {
-      if (!is_date && HasLeadingZero(null)) continue;
-      if (const Value value = ValueOf(null, column, users)) watch.nulls.push_back(*value);
+    for (const std::string& spelling : SpellingsFor(column)) {
+      const Value value = ValueOf(spelling, unzoned, {.decimal_mark = DecimalMark::kPoint});
+      if (!value || std::ranges::contains(labels, value)) continue;
+      const std::int64_t key = KeyOf(*value, column);
+      // An instant's own day may be the one before or after UTC's.
+      const int reach = column.type() == pb::TYPE_TIMESTAMPTZ ? 1 : 0;
+      for (int days = -reach; days <= reach; ++days) watch.suspects[key + days] = spelling;
     }
   }
 }
 
-void Sentinels::Read(const pb::ColumnSchema& column, const Cells& cells, Piece& piece,
-                     Column& values) {
+void Sentinels::Read(const pb::ColumnSchema& column, const CellType& type, const Cells& cells,
+                     Piece& piece, const Column& values) {
   const auto found = watches_.find(column.id());
-  if (found == watches_.end()) return;
+  if (found == watches_.end() || found->second.suspects.empty()) return;
   Watch& watch = found->second;
-  for (std::size_t code = 0; code < values.size() && !watch.nulls.empty(); ++code) {
-    if (!std::ranges::contains(watch.nulls, values.values[code])) continue;
-    values.values[code] = 0;
-    values.nulls[code] = 1;
-  }
-  if (watch.suspects.empty()) return;
   const AsDouble number(column);
   std::uint64_t others = 0;
   double least = std::numeric_limits<double>::infinity();
@@ -113,11 +117,11 @@ void Sentinels::Read(const pb::ColumnSchema& column, const Cells& cells, Piece& 
   for (std::size_t code = 0; code < values.size(); ++code) {
     const std::int64_t value = values.values[code];
     if (values.nulls[code] != 0) continue;
-    if (!watch.suspects.contains(value)) {
+    if (!watch.suspects.contains(KeyOf(value, column))) {
       ++others;
       least = std::min(least, number(value));
       most = std::max(most, number(value));
-    } else if (!std::ranges::contains(suspects, value)) {
+    } else if (suspects.size() < kMostSuspects && !std::ranges::contains(suspects, value)) {
       suspects.push_back(value);
     }
   }
@@ -127,14 +131,17 @@ void Sentinels::Read(const pb::ColumnSchema& column, const Cells& cells, Piece& 
   for (const std::int64_t suspect : suspects) {
     if (!IsFarFrom(watch.seen, number(suspect), column)) continue;
     const auto has_it = [&](std::uint32_t code) { return values[code] == suspect; };
+    const auto& sightings = watch.seen.sightings();
+    if (sightings.size() >= kMostSuspects && !sightings.contains(suspect)) continue;
     pb::SentinelEvidence::Sighting& sighting = (*watch.seen.mutable_sightings())[suspect];
     const bool is_first = sighting.rows() == 0;
     sighting.set_rows(sighting.rows() + std::ranges::count_if(cells.codes, has_it));
     if (!is_first) continue;
-    sighting.set_spelling(watch.suspects.at(suspect));
+    const auto first = std::ranges::find_if(cells.codes, has_it);
+    sighting.set_spelling(schema::IsTimestamp(column.type()) ? Render(cells.entries[*first], type)
+                                                             : watch.suspects.at(suspect));
     lock.unlock();  // It may wait for other pieces.
-    std::string place =
-        piece.Locate(std::ranges::find_if(cells.codes, has_it) - cells.codes.begin());
+    std::string place = piece.Locate(first - cells.codes.begin());
     lock.lock();
     watch.seen.mutable_sightings()->at(suspect).set_place(std::move(place));
   }

@@ -21,9 +21,9 @@ class Sentinels {
  public:
   Sentinels(const pb::TableSchema& schema, const ReadOptions& options);
 
-  // `values` has the value of each of the cells' entries. Those that the user has said are NULL
-  // become so, however they are spelt.
-  void Read(const pb::ColumnSchema& column, const Cells& cells, Piece& piece, Column& values);
+  // `values` has the value of each of the cells' entries.
+  void Read(const pb::ColumnSchema& column, const CellType& type, const Cells& cells, Piece& piece,
+            const Column& values);
 
   // These three are as in Survey. A likely sentinel is refused, and a possible one noted.
   void Report(pb::Evidence& evidence) const;
@@ -33,8 +33,7 @@ class Sentinels {
 
  private:
   struct Watch {
-    std::vector<std::int64_t> nulls;
-    absl::flat_hash_map<std::int64_t, std::string> suspects;  // With their spellings.
+    absl::flat_hash_map<std::int64_t, std::string> suspects;  // With their spellings. See KeyOf.
     pb::SentinelEvidence seen;
   };
 
