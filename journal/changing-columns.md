@@ -41,3 +41,5 @@ Every stored value has 64 bits, so only PostgreSQL needs changing, and its `ALTE
 
 The first version left any view that failed to parse as it was. That is safe on the table, where both PostgreSQL and the compiler check a column's type. On another view nothing checks, and `sum(integer)` turns from `bigint` into `numeric`.
 A view's column now keeps its type, through a cast, for any reader that isn't parsed again.
+
+That was 0.4.0. Parsing again [changed views' answers](bugs/widening-changed-a-views-answer.md), so the stored trees are now retyped instead, and a shared view [records its columns](bugs/shared-view-read-another-column.md).

@@ -8,6 +8,6 @@
 
 **Fix.** A column is known by [its option](recover-left-columns-in-old-order.md), which a rename leaves alone.
 
-**Cost.** None. A column that was renamed under an earlier release has no option, and still goes at a recovery.
+**Cost.** None. A column that was renamed under an earlier release has no option, and is [hidden, which drops no view](gateway-dropped-analysts-views.md).
 
 **Test.** `test_a_column_that_was_renamed_in_sql_costs_no_view` in tests/cluster/test_recovered_schemas.py.

@@ -8,7 +8,9 @@
 
 **Fix.** `alter` first asks each live gateway, and refuses, naming the column, before it changes anything.
 
-**Still open.** A gateway that is down isn't asked, and such a table may be made between the question and the commit. The gateway's log then names the column, and it recovers once that is dropped.
-Reading the column through a checked cast to its old type would mend both.
+A gateway that is down isn't asked, and such a table may be made between the question and the commit. That gateway now hands the old row type to an empty table with the old columns, and gives the fact table a new one.
+The stored rows stay readable. Whole rows of the fact table can no longer be added to that column, or passed to a function that was declared with the old type. A view's row type is treated alike.
 
-**Test.** `test_views_widen_with_their_columns` in `tests/cluster/test_changing_columns.py`. `test_a_stored_row_on_a_dead_gateway_does_not_stop_its_readers` there is expected to fail.
+**Not chosen.** Reading the column through a cast to its old type would have left that gateway failing on large values, and dividing sums otherwise than the rest.
+
+**Test.** `test_views_widen_with_their_columns` and `test_a_stored_row_on_a_dead_gateway_does_not_stop_its_readers` in `tests/cluster/test_changing_columns.py`.

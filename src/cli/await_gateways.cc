@@ -9,6 +9,7 @@
 #include "cluster/placement/gateways.h"
 #include "cluster/rights/column_rights.h"
 #include "cluster/rights/rights_lease.h"
+#include "cluster/rights/shared.h"
 #include "cluster/runtime/health_endpoint.h"
 #include "proto/access.pb.h"
 #include "proto/node.pb.h"
@@ -27,7 +28,7 @@ pb::RefreshGatewayRequest RequestFor(const std::vector<std::string>& subjects) {
 // False if the gateway is down or silent.
 Result<bool> Await(net::Network& network, const cluster::Member& gateway,
                    const pb::RefreshGatewayRequest& request) {
-  const auto deadline = std::chrono::steady_clock::now() + 1min;
+  auto deadline = std::chrono::steady_clock::now() + 1min;
   while (true) {
     const auto reply = AskGateway<pb::Done>(network, gateway, request);
     if (reply) return true;
@@ -35,6 +36,8 @@ Result<bool> Await(net::Network& network, const cluster::Member& gateway,
         !health && health.error().Is(code::kUnavailable)) {
       return false;
     }
+    if (reply.error().Is(cluster::kStillFilling))
+      deadline = std::chrono::steady_clock::now() + 1min;
     if (reply.error().Is(code::kDuplicate) || std::chrono::steady_clock::now() > deadline) {
       return Fail(reply.error().sqlstate,
                   std::format("the change is committed, but {} does not show it yet: {}",

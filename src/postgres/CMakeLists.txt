@@ -20,6 +20,6 @@ set_target_properties(shellcube_extension PROPERTIES PREFIX "" OUTPUT_NAME shell
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
 
 foreach(file shellcube.control shellcube--1.sql shellcube--1--2.sql shellcube--2--3.sql
-             shellcube--3--4.sql)
+             shellcube--3--4.sql shellcube--4--5.sql)
   configure_file(${file} ${CMAKE_BINARY_DIR}/share/extension/${file} COPYONLY)
 endforeach()

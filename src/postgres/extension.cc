@@ -10,13 +10,15 @@
 #include "postgres/plan/scan_entry.h"
 #include "postgres/plan/small_counts.h"
 #include "postgres/session/audit.h"
+#include "postgres/session/changed_columns.h"
 #include "postgres/session/copy.h"
 #include "postgres/session/data_dictionary.h"
 #include "postgres/session/directory.h"
 #include "postgres/session/lifetime.h"
 #include "postgres/session/locks.h"
-#include "postgres/session/new_columns.h"
+#include "postgres/session/retyping.h"
 #include "postgres/session/rights_hooks.h"
+#include "postgres/session/shared_views.h"
 #include "postgres/session/sharing.h"
 #include "postgres/session/site_secrets.h"
 #include "postgres/session/statement.h"
@@ -24,6 +26,7 @@
 #include "postgres/session/views.h"
 #include "postgres/session/widening.h"
 #include "postgres/session/wipe.h"
+#include "postgres/session/written_casts.h"
 #include "postgres/settings.h"
 #include "postgres/supply/table_versions.h"
 
@@ -47,7 +50,8 @@ void _PG_init() {
   InstallFallback();
   InstallStatementHooks();
   InstallEstimates();
-  InstallNewColumnsHooks();
+  InstallChangedColumnsHooks();
+  InstallWrittenCastsHooks();
   InstallWideningHooks();
   InstallTableListHook();
   InstallCopyHook();
@@ -133,7 +137,25 @@ Datum shellcube_check_rows_not_stored(FunctionCallInfo fcinfo) {
 
 PG_FUNCTION_INFO_V1(shellcube_widen);
 Datum shellcube_widen(FunctionCallInfo fcinfo) {
-  Entered([&] { Widen(PG_GETARG_OID(0), PG_GETARG_INT16(1), PG_GETARG_CSTRING(2)); });
+  Entered([&] { Widen(PG_GETARG_OID(0), NewTypes(PG_GETARG_DATUM(1), PG_GETARG_DATUM(2))); });
+  PG_RETURN_VOID();
+}
+
+PG_FUNCTION_INFO_V1(shellcube_with_field);
+Datum shellcube_with_field(FunctionCallInfo fcinfo) {
+  CheckHasField(get_fn_expr_argtype(fcinfo->flinfo, 0),
+                static_cast<AttrNumber>(PG_GETARG_INT64(1)));
+  return PG_GETARG_DATUM(0);
+}
+
+PG_FUNCTION_INFO_V1(shellcube_make_view);
+Datum shellcube_make_view(FunctionCallInfo fcinfo) {
+  return Entered([&] { return TextDatum(MakeView(TextOf(PG_GETARG_DATUM(0)))); });
+}
+
+PG_FUNCTION_INFO_V1(shellcube_announce_changes);
+Datum shellcube_announce_changes(FunctionCallInfo /*call*/) {
+  AnnounceChanges();
   PG_RETURN_VOID();
 }
 

@@ -264,27 +264,27 @@ def test_views_widen_with_their_columns(cluster):
             "SELECT max(day) FROM dates JOIN wide USING (wide_id)",
             "SELECT max(d) FROM (SELECT min(day) OVER (PARTITION BY wide_id) d FROM dates) s",
         ):
-            with pytest.raises((errors.SerializationFailure, errors.DatatypeMismatch)):
+            with pytest.raises(errors.NumericValueOutOfRange):
                 own.execute(sql)
     table.check_on(cluster, 1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=errors.SerializationFailure, reason="a gateway that is down isn't asked"
-)
 def test_a_stored_row_on_a_dead_gateway_does_not_stop_its_readers(cluster):
     table = Table(cluster, "held")
     with cluster.connect(1) as session:
         session.execute("CREATE TABLE holder AS SELECT held FROM held LIMIT 1")
+        session.execute("CREATE VIEW as_json AS SELECT to_jsonb(held) FROM held")
+        stored = session.execute("SELECT held::text, (held).days FROM holder").fetchall()
     cluster.kill("gateway-1")
     table.alter({"days integer": "days bigint"})
     cluster.run("start", "--name", "gateway-1", "--wait", 0)
     wait_until(lambda: subprocess.run(["pg_isready", "-d", cluster.url(1)]).returncode == 0)
+    table.load("large", [table.rows[0] | {"days": 2**40}])
     with cluster.connect(1) as session:
-        try:
-            table.check(session)
-        finally:
-            session.execute("DROP TABLE holder")
+        table.check(session)
+        assert session.execute("SELECT held::text, (held).days FROM holder").fetchall() == stored
+        assert max(row["days"] for (row,) in session.execute("TABLE as_json")) == 2**40
+    cluster.wait_until_healthy()
 
 
 @pytest.mark.parametrize("write", [pq.write_table, pyarrow.csv.write_csv])

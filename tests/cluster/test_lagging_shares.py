@@ -100,6 +100,33 @@ def test_every_way_to_read_waits_for_a_gateway_that_is_behind(team):
         assert len(copy.result()) == size - 1
 
 
+def test_a_gateway_that_is_behind_reads_nothing_that_has_been_replaced(make_cluster):
+    cluster = fill(make_cluster(nodes=3, disks=1, gateways=2))
+    cluster.run("group add", "team")
+    with ExitStack() as stack:
+        author, one, other = (stack.enter_context(cluster.connect(n)) for n in (0, 1, 1))
+        pool = stack.enter_context(ThreadPoolExecutor())
+
+        def offer(size):
+            for kind in "table", "view":
+                author.execute(f"""
+                    CREATE {kind} a_{kind} AS SELECT generate_series(1, {size}) participant_id;
+                    SELECT shellcube.share('a_{kind}', 'team'); DROP {kind} a_{kind}""")
+
+        offer(10)
+        wait_until(lambda: ask(other, "SELECT count(*) FROM team.a_view") == (10,))
+        cluster.pause("gateway-1")
+        try:
+            offer(3)
+            table = pool.submit(last_of, one, "SELECT count(*) FROM team.a_table")
+            view = pool.submit(last_of, other, "SELECT count(*) FROM team.a_view")
+            wait([table, view], timeout=1)
+        finally:
+            cluster.resume("gateway-1")
+        assert table.result() == (3,)
+        assert view.result() in [(3,), "42P01"]
+
+
 def last_of(session, statements):
     try:
         cursor = session.execute(statements)

@@ -42,6 +42,7 @@ def test_what_is_declared_again_has_its_new_form(make_cluster):
         with cluster.connect() as session:
             session.execute("CREATE VIEW stays AS SELECT n FROM study")
             session.execute("CREATE VIEW of_later AS SELECT n FROM later")
+            session.execute("CREATE VIEW every AS TABLE study")
 
     lose(cluster, add)
     cluster.run("recover", "--accept-loss")
@@ -59,6 +60,9 @@ def test_what_is_declared_again_has_its_new_form(make_cluster):
     assert cluster.query(f"SELECT sum(dose) FROM study JOIN {bands} ON n >= low") == [(3.0,)]
     assert cluster.query("TABLE stays") == [(2,)]
     assert cluster.query("TABLE later") == [("x", "a", 3)]
+    assert cluster.query("SELECT n, to_regclass('of_later') IS NULL FROM every") == [(2, False)]
+    with pytest.raises(psycopg.errors.UndefinedColumn):
+        cluster.query("SELECT dose FROM every")
     with pytest.raises(psycopg.errors.UndefinedTable):
         cluster.query("TABLE of_later")
     with pytest.raises(psycopg.errors.UndefinedColumn):

@@ -371,7 +371,11 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
       std::println("{}", line);
   }
   if (!sequel.is_complete) WarnOfWhatCameBack(sequel.latest);
-  SC_TRY(AwaitGateways(session.config, cluster, subjects));
+  std::vector<std::string> awaited = subjects;
+  for (const pb::Shared& shared : restored->state.access().shared()) {
+    if (shared.shard() != 0) awaited.push_back(cluster::SharedSubject(shared));
+  }
+  SC_TRY(AwaitGateways(session.config, cluster, awaited));
   std::println("restored epoch {} of the backup; the cluster is at epoch {}", backup.epoch(),
                restored->state.epoch());
   return {};

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "cli/access_commands.h"
 #include "cluster/rights/column_rights.h"
+#include "cluster/rights/shared_views.h"
 #include "cluster/rights/users.h"
 #include "load/erasure/records.h"
 #include "schema/column_changes.h"
@@ -50,6 +51,8 @@ pb::Access RightsOfBackup(const pb::State& state, const pb::Backup& restored,
   }
   for (const auto& [table, successor] : successors)
     cluster::FollowColumnChanges(access, successor->schema(), table->schema());
+  for (const pb::Table& table : cluster::LiveTables(latest))
+    cluster::BindSharedViews(access, table);
   ForEachHolder(access, [&](auto& holder) {
     const auto grants = std::exchange(*holder.mutable_grants(), {});
     for (const auto& [table, successor] : successors) {

@@ -8,6 +8,7 @@
 #include "cluster/erasure/marks.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
+#include "cluster/rights/shared_views.h"
 #include "cluster/stamps.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/cuboid_upkeep.h"
@@ -77,7 +78,9 @@ bool SetSchema(pb::State& state, TableId id, pb::TableSchema schema, Epoch epoch
   bool has_dropped = false;
   for (pb::Table& table : *state.mutable_tables()) {
     if (TableId{table.id()} != id && TableId{table.origin()} != id) continue;
+    if (table.origin() == 0) BindSharedViews(state, table);
     const pb::TableSchema old = std::exchange(*table.mutable_schema(), schema);
+    if (table.origin() == 0) BindSharedViews(state, table);
     if (table.has_layout()) RenameDimensions(old, schema, *table.mutable_layout());
     if (schema::DroppedColumns(old).size() == schema::DroppedColumns(schema).size()) continue;
     has_dropped = true;

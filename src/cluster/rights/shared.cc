@@ -10,8 +10,8 @@
 #include "cluster/placement/placement.h"
 #include "cluster/rights/shared_ids.h"
 #include "cluster/rights/shared_room.h"
+#include "cluster/rights/shared_views.h"
 #include "cluster/runtime/config.h"
-#include "schema/column_changes.h"
 #include "schema/schema.h"
 
 namespace shellcube::cluster {
@@ -46,6 +46,24 @@ Status MakeWay(pb::Access& access, const pb::Shared& shared, bool unshare) {
   return {};
 }
 
+void RecordSources(pb::Shared& view, const pb::State& state) {
+  pb::ViewSources sources = SourcesOf(view, state);
+  *view.mutable_sources() = std::move(sources);
+}
+
+// The backend has given its columns' keys.
+Status NameTables(pb::Shared& view, const pb::State& state) {
+  for (pb::ViewSource& source : *view.mutable_sources()->mutable_sources()) {
+    if (!source.group().empty()) continue;
+    const pb::Table* table = FindTable(state, source.name());
+    if (table == nullptr)
+      return Fail(code::kNotFound, std::format("table '{}' has been dropped", source.name()));
+    source.set_table_uid(table->uid());
+  }
+  RecordSources(view, state);
+  return {};
+}
+
 Result<WholeNumbers> NumbersIn(net::Network& network, const pb::State& state,
                                const pb::Shared& shared) {
   WholeNumbers numbers;
@@ -60,9 +78,17 @@ bool IsUnreviewed(const pb::Shared& shared, const pb::State& state) {
   return shared.query().empty() && shared.set_aside().empty();
 }
 
-bool AwaitsReview(const pb::State& state) {
+bool LacksSources(const pb::Shared& shared) {
+  return !shared.query().empty() && !shared.has_sources();
+}
+
+bool IdsAwaitReview(const pb::State& state) {
   const auto is_unreviewed = [&](const pb::Shared& shared) { return IsUnreviewed(shared, state); };
   return std::ranges::any_of(state.access().shared(), is_unreviewed) && HasEntities(state);
+}
+
+bool AwaitsReview(const pb::State& state) {
+  return IdsAwaitReview(state) || std::ranges::any_of(state.access().shared(), LacksSources);
 }
 
 // Even if no shared table has the withdrawn now, an earlier copy of one may.
@@ -103,10 +129,7 @@ Result<std::uint64_t> Sharing::Commit(Cluster& cluster, const pb::SharingRequest
                                             std::uint64_t change) -> Status {
     pb::Shared shared = request.shared();
     shared.set_token(token);
-    for (const pb::Table& table : LiveTables(state)) {
-      if (!shared.query().empty() && !table.schema().changes().empty())
-        shared.add_last_changes(schema::LastChange(table.schema()));
-    }
+    if (!shared.query().empty()) SC_TRY(NameTables(shared, state));
     SC_TRY(MakeWay(access, shared, request.unshare()));
     if (request.unshare()) return {};
     if (shared.query().empty()) SC_TRY(Store(cluster.network(), change, state, shared));
@@ -196,10 +219,12 @@ Status ForgetWithdrawn(net::Network& network, std::uint64_t change, pb::State& s
 
 Result<bool> ReviewShared(net::Network& network, std::uint64_t change, pb::State& state) {
   const bool awaits_review = AwaitsReview(state);
+  const bool ids_await_review = IdsAwaitReview(state);
   const Withdrawn withdrawn(network, state, Withdrawn::For::kEarlierShare);
   bool has_deleted = false;
   for (pb::Shared& shared : *state.mutable_access()->mutable_shared()) {
-    if (awaits_review && IsUnreviewed(shared, state)) {
+    if (LacksSources(shared)) RecordSources(shared, state);
+    if (ids_await_review && IsUnreviewed(shared, state)) {
       const WholeNumbers numbers = SC_TRY(NumbersIn(network, state, shared));
       if (Result<pb::SharedIds> ids = ResolveIds(shared, numbers, state)) {
         *shared.mutable_ids() = *std::move(ids);

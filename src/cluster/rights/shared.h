@@ -10,6 +10,10 @@
 
 namespace shellcube::cluster {
 
+// A gateway's reply to a RefreshGatewayRequest while it is at work on large tables. That ends, or
+// fails, by itself.
+inline constexpr std::string_view kStillFilling = "55F01";
+
 // One backend's requests to share. Thread-safety: one thread at a time.
 class Sharing {
  public:
@@ -39,12 +43,13 @@ Status ForgetWithdrawn(net::Network& network, std::uint64_t change, pb::State& s
                        const pb::TableSchema& table, std::span<const std::int64_t> keys,
                        bool leave_every_table);
 
-// Records whose ids each shared table holds if that is not known yet, or else sets it aside. Then
-// deletes all the withdrawn. Says whether anything changed. Requires: it is called by a Mutation.
+// Records whose ids each shared table holds if that is not known yet, or else sets it aside, and
+// likewise which columns each view reads. Then deletes all the withdrawn. Says whether anything
+// changed. Requires: it is called by a Mutation.
 Result<bool> ReviewShared(net::Network& network, std::uint64_t change, pb::State& state);
 
-// Commits that, if a table was shared by an earlier release, or before any entity or one that it
-// names. Gives the SetAsideShares.
+// Commits that, if anything was shared by an earlier release, or a table before any entity or one
+// that it names. Gives the SetAsideShares.
 Result<std::vector<Error>> ReviewShared(Cluster& cluster);
 
 }  // namespace shellcube::cluster

@@ -62,15 +62,6 @@ constexpr std::string_view kStripHidden = R"(
   UPDATE pg_attribute SET attacl = NULL
   WHERE attrelid = {0}::regclass AND attisdropped AND attacl IS NOT NULL;)";
 
-// Views are parsed again, and may still name hidden columns, of any fact table.
-constexpr std::string_view kWithHiddenShown = R"(
-  UPDATE pg_attribute SET attisdropped = false, attname = '........hidden.' || attnum
-  WHERE attisdropped AND atttypid <> 0;
-  {}
-  UPDATE pg_attribute SET attisdropped = true,
-    attname = '........pg.dropped.' || attnum || '........'
-  WHERE attname = '........hidden.' || attnum AND xmin = pg_current_xact_id()::xid)";
-
 struct Attribute {
   std::string name;
   std::string type;
@@ -125,6 +116,18 @@ std::string Adding(const PostgresSession& session, const pb::TableSchema& table,
                      absl::StrJoin(definitions | std::views::values, ", "), missing.size());
 }
 
+// Gives the columns their names, and hides those that the table lacks.
+std::string NamingColumns(const PostgresSession& session, const pb::TableSchema& table) {
+  std::vector<std::string> names;
+  for (const schema::ColumnRef& column : schema::Columns(table)) {
+    names.push_back(std::format("({}, {})", session.Literal(schema::KeyOf(*column.column)),
+                                session.Literal(column.name())));
+  }
+  const std::string relation = Relation(session, table);
+  return std::format(kName, relation, std::format(kAttributes, relation),
+                     absl::StrJoin(names, ", "));
+}
+
 // COMMENT waits for no reader. A table without a dictionary keeps any that were given in SQL.
 std::string Commenting(const PostgresSession& session, const pb::TableSchema& table) {
   if (!table.has_data_dictionary()) return "";
@@ -157,23 +160,22 @@ Status ShowColumns(PostgresSession& session, const pb::TableSchema& table, bool 
   const ColumnsByKey columns = EveryColumn(table);
   ColumnsByKey missing = columns;
   std::string sql;
-  std::string widening;
+  std::vector<std::string> widened;
+  std::vector<std::string> types;
+  bool has_hidden = !schema::DroppedColumns(table).empty();
   bool is_lost = false;  // Then so are all that were added after it, even if they have come again.
   for (const Attribute& shown : SC_TRY(ListAttributes(session, table))) {
     const std::string key = shown.key.empty() ? KeyByName(columns, shown) : shown.key;
     is_lost = is_lost || (may_have_lost && !shown.key.empty() && !columns.contains(key));
-    if (!shown.is_hidden && (is_lost || (may_have_lost && key.empty()))) {
-      sql += std::format("ALTER FOREIGN TABLE {} DROP {} CASCADE;",
-                         TableName(session, table.name()), session.Name(shown.name));
+    // An empty key hides it for good. Release 0.3.1 added a column again if it had been renamed in
+    // SQL.
+    if (is_lost || key.empty() || (columns.contains(key) && missing.erase(key) == 0)) {
+      has_hidden = true;
+      if (!shown.is_hidden || !shown.key.empty())
+        sql += std::format(kSetOptions, "'{shellcube_id=}'", relation, shown.number);
       continue;
     }
-    if (!is_lost && !columns.contains(key)) continue;
-    // Release 0.3.1 added a column again if it had been renamed in SQL.
-    if (is_lost || missing.erase(key) == 0) {
-      sql +=
-          std::format(kSetOptions, is_lost ? "NULL" : "'{shellcube_id=}'", relation, shown.number);
-      continue;
-    }
+    if (!columns.contains(key)) continue;
     if (shown.key.empty()) {
       const std::string option = session.Literal("shellcube_id=" + key);
       sql +=
@@ -182,14 +184,17 @@ Status ShowColumns(PostgresSession& session, const pb::TableSchema& table, bool 
     const pb::ColumnSchema& column = *columns.at(key);
     if (const std::string type = schema::SqlTypeName(column);
         type != shown.type && !schema::IsDropped(table, column.id())) {
-      widening += std::format("SELECT \"shellcube private\".widen({}, '{}', {});", relation,
-                              shown.number, session.Literal(type));
+      widened.push_back(shown.number);
+      types.push_back(session.Literal(type));
     }
   }
   SC_TRY(session.Insist(sql + Adding(session, table, missing) + NamingColumns(session, table) +
                         std::format(kStripHidden, relation) + Commenting(session, table)));
-  // An analyst's table may be in its way, which must hold up nothing else.
-  if (!widening.empty()) SC_TRY(session.Insist(std::format(kWithHiddenShown, widening)));
+  // It waits for some readers, which must hold up nothing else.
+  if (widened.empty() && !has_hidden) return {};
+  SC_TRY(session.Insist(
+      std::format("SELECT \"shellcube private\".widen({}, '{{{}}}', ARRAY[{}]::text[])", relation,
+                  absl::StrJoin(widened, ","), absl::StrJoin(types, ", "))));
   return {};
 }
 
@@ -211,18 +216,6 @@ Result<std::map<std::uint32_t, std::string>> ShownNames(PostgresSession& session
     if (column != columns.end() && !shown.is_hidden) names[column->second->id()] = shown.name;
   }
   return names;
-}
-
-std::string NamingColumns(const PostgresSession& session, const pb::TableSchema& named) {
-  std::vector<std::string> names;
-  for (const schema::ColumnRef& column : schema::Columns(named)) {
-    if (column.name().empty()) continue;
-    names.push_back(std::format("({}, {})", session.Literal(schema::KeyOf(*column.column)),
-                                session.Literal(column.name())));
-  }
-  const std::string relation = Relation(session, named);
-  return std::format(kName, relation, std::format(kAttributes, relation),
-                     absl::StrJoin(names, ", "));
 }
 
 }  // namespace shellcube::gateway

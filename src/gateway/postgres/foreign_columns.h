@@ -19,9 +19,8 @@ Result<bool> HasOnlyColumnsOf(PostgresSession& session, const pb::TableSchema& t
 // The SQL that gives a foreign table with no columns all of the table's, and their comments.
 std::string AddingColumns(const PostgresSession& session, const pb::TableSchema& table);
 
-// Adds, renames, drops and widens. If the cluster `may_have_lost` some in a recovery, it first
-// drops those, with the views on them, and ends the transactions that have read the table. For what
-// widening waits for, see postgres/session/widening.h.
+// Adds, renames, hides and widens. If the cluster `may_have_lost` some in a recovery, it hides
+// those too. No view is dropped. For what widening waits for, see postgres/session/widening.h.
 Status ShowColumns(PostgresSession& session, const pb::TableSchema& table, bool may_have_lost);
 
 // Fails with code::kDuplicate if an object made in SQL keeps its integers from becoming bigints.
@@ -30,9 +29,5 @@ Status CheckMayWiden(PostgresSession& session, std::string_view table);
 // By their ids, the names that the table's columns have here for now.
 Result<std::map<std::uint32_t, std::string>> ShownNames(PostgresSession& session,
                                                         const pb::TableSchema& table);
-
-// The SQL that gives the columns their names in `named`, and hides those that it lacks. Nothing
-// else of them changes, so a transaction can go to other names and back.
-std::string NamingColumns(const PostgresSession& session, const pb::TableSchema& named);
 
 }  // namespace shellcube::gateway

@@ -8,10 +8,10 @@
 namespace shellcube::gateway {
 namespace {
 
-constexpr const char* kList = R"(
+constexpr std::string_view kList = R"(
   SELECT relname, option_value
   FROM pg_foreign_table JOIN pg_class ON pg_class.oid = ftrelid, pg_options_to_table(ftoptions)
-  WHERE option_name = 'shellcube_id' AND relnamespace = 'public'::regnamespace)";
+  WHERE option_name = 'shellcube_id' AND relnamespace = 'public'::regnamespace AND NOT {})";
 
 // Of one whose comment was overwritten. No table has it.
 constexpr std::string_view kUnknownId = "0";
@@ -54,7 +54,8 @@ Status Identify(PostgresSession& session, ForeignTable& unknown, const pb::Table
 
 Result<std::vector<ForeignTable>> ListForeignTables(PostgresSession& session) {
   std::vector<ForeignTable> tables;
-  for (const auto& row : SC_TRY(session.Run(kList))) tables.emplace_back(row[0], row[1]);
+  for (const auto& row : SC_TRY(session.Run(std::format(kList, IsSetAside("pg_class")))))
+    tables.emplace_back(row[0], row[1]);
   return tables;
 }
 
@@ -66,8 +67,15 @@ Status CreateForeignTable(PostgresSession& session, const pb::Table& table) {
   return {};
 }
 
+Status AnnounceChanges(PostgresSession& session) {
+  SC_TRY(session.Run(R"(SELECT "shellcube private".announce_changes())"));
+  return {};
+}
+
 Status SetAside(PostgresSession& session, const ForeignTable& table) {
-  SC_TRY(session.Insist(SettingAside(session, TableName(session, table.name))));
+  const std::string name = TableName(session, table.name);
+  SC_TRY(session.Insist(std::format("COMMENT ON FOREIGN TABLE {} IS {}; {}", name,
+                                    session.Literal(table.name), SettingAside(session, name))));
   return {};
 }
 

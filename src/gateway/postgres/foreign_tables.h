@@ -35,10 +35,13 @@ Status UpgradeForeignTables(PostgresSession& session);
 // columns agree. Otherwise it does nothing.
 Status Identify(PostgresSession& session, ForeignTable& unknown, const pb::Table& namesake);
 
-// Those set aside too.
+// But for those set aside.
 Result<std::vector<ForeignTable>> ListForeignTables(PostgresSession& session);
 
 Status CreateForeignTable(PostgresSession& session, const pb::Table& table);
+
+// Call it after committing such edits: see postgres/session/changed_columns.h.
+Status AnnounceChanges(PostgresSession& session);
 
 // Frees its name, and makes it unreadable.
 Status SetAside(PostgresSession& session, const ForeignTable& table);

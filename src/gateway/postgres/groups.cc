@@ -8,27 +8,29 @@
 #include "base/bytes.h"
 #include "base/file_digest.h"
 #include "cluster/rights/shared.h"
-#include "gateway/postgres/foreign_columns.h"
-#include "gateway/postgres/foreign_tables.h"
 #include "gateway/postgres/set_aside.h"
 #include "gateway/postgres/shared_rows.h"
-#include "schema/column_changes.h"
+#include "gateway/postgres/shared_views.h"
 
 namespace shellcube::gateway {
 namespace {
 
-// The last column says whether it reads something that has been set aside.
+// The fifth column says whether it reads something that has been set aside.
 constexpr std::string_view kObjects = R"(
   SELECT nspname, relname, relkind = 'v', obj_description(own.oid, 'pg_class'),
     EXISTS (SELECT FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid)
               JOIN pg_class used ON (refclassid, refobjid) = (used.tableoid, used.oid)
-            WHERE ev_class = own.oid AND {})
+            WHERE ev_class = own.oid
+              AND ({0} OR used.relnamespace = '"shellcube private"'::regnamespace)),
+    {1}
   FROM pg_class own JOIN pg_namespace ON pg_namespace.oid = relnamespace
-  WHERE relowner = '"shellcube keeper"'::regrole AND relkind IN ('r', 'v') AND NOT {})";
+  WHERE relowner = '"shellcube keeper"'::regrole AND relkind IN ('r', 'v') AND (NOT {1} OR {2}))";
 constexpr std::string_view kReaders = R"(
   SELECT DISTINCT coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC')
   FROM pg_class, aclexplode(relacl) WHERE oid = {}::regclass AND grantee <> relowner)";
-constexpr std::string_view kClosed = "Closed";
+// A retired one's label has its FormOf, and then this and its name.
+constexpr std::string_view kWas = "was ";
+constexpr std::string_view kOtherColumns = "42P16";
 
 std::string NameOf(const PostgresSession& session, const pb::Shared& shared) {
   return session.Name(shared.group()) + "." + session.Name(shared.name());
@@ -54,71 +56,78 @@ std::string FormOf(const pb::Shared& shared) {
   for (const auto& column : shared.columns()) form += column.SerializeAsString();
   return std::format("Shared {:016x} ", Checksum(form));
 }
+std::string LabelOf(const pb::Shared& shared, std::string_view contents) {
+  return std::format("{}{:016x} by {}\n", FormOf(shared), Checksum(contents), shared.author());
+}
 std::string LabelOf(const pb::Shared& shared, const cluster::SharedParts& parts) {
   std::string digests;
   for (const pb::File& part : parts.List(shared)) digests += DigestOf(part).Hex();
-  return std::format("{}{:016x} by {}\n", FormOf(shared), Checksum(digests), shared.author());
-}
-
-// A table's label goes on with what FillTable gave.
-Status Make(SqlTransaction& transaction, const pb::Shared& shared, cluster::SharedParts& parts,
-            const std::string* old_label) {
-  const PostgresSession& session = transaction.session();
-  const std::string name = NameOf(session, shared);
-  const bool is_view = !shared.query().empty();
-  std::string label = LabelOf(shared, parts);
-  std::string sql;
-  if (is_view) {
-    sql = std::format("CREATE OR REPLACE VIEW {} WITH (security_invoker) AS {};", name,
-                      shared.query());
-  } else if (old_label == nullptr) {
-    const auto define = [&](std::string* out, const pb::Shared::Column& column) {
-      *out += session.Name(column.name()) + " " + column.type();
-    };
-    SC_TRY(transaction.Change(
-        AsKeeper(session, std::format("CREATE TABLE {} ({});", name,
-                                      absl::StrJoin(shared.columns(), ", ", define)))));
-  }
-  if (!is_view)
-    label +=
-        SC_TRY(FillTable(transaction, name, shared, parts, old_label != nullptr ? *old_label : ""));
-  const std::string& reader = shared.set_aside().empty() ? shared.group() : shared.author();
-  if (!reader.empty()) sql += std::format("GRANT SELECT ON {} TO {};", name, session.Name(reader));
-  sql += std::format("COMMENT ON {} {} IS {}", is_view ? "VIEW" : "TABLE", name,
-                     session.Literal(label));
-  return is_view ? transaction.ChangeUnlessHeld(AsKeeper(session, sql))
-                 : transaction.Change(AsKeeper(session, sql));
+  return LabelOf(shared, digests);
 }
 
 struct Present {
   pb::Shared names;
   bool is_view = false;
-  std::string label;
+  std::string label;  // It goes on with what FillTable or MakeView gave.
   bool is_stale = false;
 
-  [[nodiscard]] bool Is(const pb::Shared& shared, const cluster::SharedParts& parts) const {
-    return !is_stale && label.starts_with(LabelOf(shared, parts));
+  [[nodiscard]] bool Is(std::string_view wanted) const {
+    return !is_stale && label.starts_with(wanted);
+  }
+  // Only PostgreSQL can tell whether a view's columns allow it.
+  [[nodiscard]] bool MayBecome(const pb::Shared& shared) const {
+    return is_view ? !shared.query().empty() : label.starts_with(FormOf(shared));
   }
 };
 
-Result<std::map<std::string, Present>> ListShared(PostgresSession& session) {
-  std::map<std::string, Present> present;
-  for (const auto& row :
-       SC_TRY(session.Run(std::format(kObjects, IsSetAside("used"), IsSetAside("own"))))) {
+struct Listing {
+  std::map<std::string, Present> in_use;  // By subject.
+  std::vector<Present> retired;           // Only those that something needs.
+
+  [[nodiscard]] const Present* Find(const pb::Shared& shared) const {
+    const auto found = in_use.find(cluster::SharedSubject(shared));
+    return found != in_use.end() ? &found->second : nullptr;
+  }
+};
+
+Result<Listing> ListShared(PostgresSession& session) {
+  Listing listing;
+  for (const auto& row : SC_TRY(session.Run(
+           std::format(kObjects, IsSetAside("used"), IsSetAside("own"), IsNeeded("own"))))) {
     Present object{.is_view = row[2] == "t", .label = row[3], .is_stale = row[4] == "t"};
     object.names.set_group(row[0]);
     object.names.set_name(row[1]);
-    present[cluster::SharedSubject(object.names)] = object;
+    (row[5] == "t" ? listing.retired.emplace_back()
+                   : listing.in_use[cluster::SharedSubject(object.names)]) = object;
   }
-  return present;
+  return listing;
 }
 
-// Others' views on it go when it is dropped.
+std::string Labelling(const PostgresSession& session, const pb::Shared& names, bool is_view,
+                      std::string_view label) {
+  return std::format("COMMENT ON {} {} IS {};", is_view ? "VIEW" : "TABLE", NameOf(session, names),
+                     session.Literal(label));
+}
+
+// Opens it to its readers.
+Status Finish(SqlTransaction& transaction, const pb::Shared& shared, const std::string& label) {
+  const PostgresSession& session = transaction.session();
+  std::string sql = Labelling(session, shared, !shared.query().empty(), label);
+  const std::string& reader = shared.set_aside().empty() ? shared.group() : shared.author();
+  if (!reader.empty())
+    sql += std::format("GRANT SELECT ON {} TO {}", NameOf(session, shared), session.Name(reader));
+  return transaction.Change(AsKeeper(session, sql));
+}
+
 Status Retire(SqlTransaction& transaction, const Present& old) {
   const PostgresSession& session = transaction.session();
   const std::string name = NameOf(session, old.names);
-  if (!old.is_view) SC_TRY(DeleteRows(transaction, name));
-  return transaction.Change(SettingAside(session, name));
+  // Only its statistics go now, since all analysts wait for this transaction.
+  if (!old.is_view) SC_TRY(transaction.Change(DeletingStatistics(session, name)));
+  const std::string label =
+      std::format("{}{}{}", old.label.substr(0, FormOf({}).size()), kWas, old.names.name());
+  return transaction.Change(Labelling(session, old.names, old.is_view, label) +
+                            SettingAside(session, name));
 }
 
 // Whether they are one object, which may have been set aside or shared again in between.
@@ -128,112 +137,163 @@ bool IsSameObject(const pb::Shared& a, const pb::Shared& b) {
           b.name() == cluster::SetAsideName(a.name()));
 }
 
-// A table is set aside and taken back in place, so that others' views on it stay. Nobody reads it
-// until Make has filled it again.
+bool WasSameObject(const Present& retired, const pb::Shared& shared) {
+  const std::size_t at = retired.label.find(kWas);
+  if (at == std::string::npos) return false;
+  pb::Shared names = retired.names;
+  names.set_name(retired.label.substr(at + kWas.size()));
+  return IsSameObject(names, shared);
+}
+
+// It takes the name in place, so that others' views on it stay. Nobody reads it until Finish.
 Status HandOver(SqlTransaction& transaction, const Present& old, const pb::Shared& shared) {
   PostgresSession& session = transaction.session();
   const std::string name = NameOf(session, old.names);
-  std::string sql = std::format("COMMENT ON TABLE {} IS '{}';", name, FormOf(shared));
+  std::string sql = Labelling(session, old.names, old.is_view, FormOf(shared));
   for (const auto& reader : SC_TRY(session.Run(std::format(kReaders, session.Literal(name)))))
     sql += std::format("REVOKE ALL ON {} FROM {} CASCADE;", name, reader[0]);
   return transaction.Change(sql + Renaming(session, name, shared.name()));
 }
 
-// A view is replaced in place if it can be, so that others' views on it stay.
-Status Show(SqlTransaction& transaction, const pb::Shared& shared, cluster::SharedParts& parts,
-            const Present* old) {
-  Status made = transaction.Try(
-      [&] { return Make(transaction, shared, parts, old != nullptr ? &old->label : nullptr); });
-  // 42P16 says that its columns differ.
-  if (made || old == nullptr || !made.error().Is("42P16")) return made;
-  return transaction.Try([&]() -> Status {
-    SC_TRY(Retire(transaction, *old));
-    return Make(transaction, shared, parts, nullptr);
-  });
-}
-
-// A view's text is read with the names that columns had when it was shared. No other session sees
-// those, since they don't outlast the transaction.
-Status ShowAsWritten(SqlTransaction& transaction, const pb::State& state, const pb::Shared& shared,
-                     cluster::SharedParts& parts, const Present* old) {
-  PostgresSession& session = transaction.session();
-  std::string there;
-  std::string back;
-  for (const pb::Table& table : cluster::LiveTables(state)) {
-    const std::uint64_t last = schema::LastChange(table.schema());
-    if (shared.query().empty() || last == 0 || std::ranges::contains(shared.last_changes(), last) ||
-        !std::ranges::contains(SC_TRY(ListForeignTables(session)), ForeignTable::For(table))) {
-      continue;
-    }
-    there += NamingColumns(session, schema::NamedAsOf(table.schema(), shared.last_changes()));
-    back += NamingColumns(session, table.schema());
-  }
-  if (there.empty()) return Show(transaction, shared, parts, old);
-  return transaction.Try([&]() -> Status {
-    SC_TRY(transaction.Change(there));
-    SC_TRY(Show(transaction, shared, parts, old));
-    return transaction.Change(back);
-  });
-}
-
-Status Close(SqlTransaction& transaction, const Present& view) {
-  if (view.label == kClosed) return {};
+Status ShowTable(SqlTransaction& transaction, const pb::Shared& shared, cluster::SharedParts& parts,
+                 const Listing& listing) {
   const PostgresSession& session = transaction.session();
-  return transaction.Change(std::format("REVOKE ALL ON {0} FROM {1}; COMMENT ON VIEW {0} IS '{2}'",
-                                        NameOf(session, view.names),
-                                        session.Name(view.names.group()), kClosed));
+  const std::string name = NameOf(session, shared);
+  const Present* old = listing.Find(shared);
+  const auto retired = std::ranges::find_if(listing.retired, [&](const Present& one) {
+    return WasSameObject(one, shared) && one.MayBecome(shared);
+  });
+  if (old == nullptr && retired != listing.retired.end()) {
+    SC_TRY(HandOver(transaction, *retired, shared));
+  } else if (old == nullptr) {
+    const auto define = [&](std::string* out, const pb::Shared::Column& column) {
+      *out += session.Name(column.name()) + " " + column.type();
+    };
+    SC_TRY(transaction.Change(
+        AsKeeper(session, std::format("CREATE TABLE {} ({});", name,
+                                      absl::StrJoin(shared.columns(), ", ", define)))));
+  }
+  const std::string held =
+      SC_TRY(FillTable(transaction, name, shared, parts, old != nullptr ? old->label : ""));
+  return Finish(transaction, shared, LabelOf(shared, parts) + held);
+}
+
+// A view is replaced in place if it can be, so that others' views on it go on working. That fails
+// while a transaction holds it.
+Status ShowView(SqlTransaction& transaction, const pb::Shared& view, const std::string& label,
+                const Listing& listing) {
+  const Present* old = listing.Find(view);
+  const auto make_of = [&](const Present* base) {
+    return transaction.Try([&]() -> Status {
+      if (old != nullptr && old != base) SC_TRY(Retire(transaction, *old));
+      if (base != nullptr) {
+        SC_TRY(transaction.ChangeUnlessHeld(std::format(
+            "ALTER VIEW {} SET (security_invoker)", NameOf(transaction.session(), base->names))));
+        if (base != old) SC_TRY(HandOver(transaction, *base, view));
+      }
+      return Finish(transaction, view, label + SC_TRY(MakeView(transaction, view)));
+    });
+  };
+  std::vector<const Present*> bases;
+  if (old != nullptr) bases.push_back(old);
+  for (const Present& retired : listing.retired) {
+    if (WasSameObject(retired, view) && retired.MayBecome(view)) bases.push_back(&retired);
+  }
+  for (const Present* base : bases) {
+    if (Status made = make_of(base); made || !made.error().Is(kOtherColumns)) return made;
+  }
+  return make_of(nullptr);
+}
+
+std::vector<std::string> NotesOfViews(const Listing& listing) {
+  std::vector<std::string> notes;
+  for (const Present& one : listing.in_use | std::views::values) {
+    if (one.is_view) notes.push_back(one.label.substr(one.label.rfind('\n') + 1));
+  }
+  return notes;
 }
 
 }  // namespace
 
+SharedFills::Labels LabelsOfLargeTables(const pb::Access& access,
+                                        const cluster::SharedParts& parts) {
+  SharedFills::Labels labels;
+  for (const pb::Shared& shared : Shown(access)) {
+    // The token tells it from the same rows in a later group of the same name.
+    if (shared.shard() != 0)
+      labels[cluster::SharedSubject(shared)] =
+          LabelOf(shared, parts) + std::to_string(shared.token());
+  }
+  return labels;
+}
+
 Status RetireShared(SqlTransaction& transaction, const pb::Access& access,
                     const cluster::SharedParts& parts) {
   const std::vector<pb::Shared> all = Shown(access);
-  for (const auto& [subject, old] : SC_TRY(ListShared(transaction.session()))) {
+  const Listing listing = SC_TRY(ListShared(transaction.session()));
+  for (const Present& old : listing.in_use | std::views::values) {
     const auto wanted = std::ranges::find_if(
         all, [&](const pb::Shared& shared) { return IsSameObject(shared, old.names); });
-    const bool stays =
-        wanted != all.end() &&
-        (old.is_view ? !wanted->query().empty() : old.label.starts_with(FormOf(*wanted)));
-    if (!stays) {
+    if (wanted == all.end() || !old.MayBecome(*wanted)) {
       SC_TRY(Retire(transaction, old));
     } else if (wanted->name() != old.names.name() ||
-               (!wanted->set_aside().empty() && !old.Is(*wanted, parts))) {
+               (!wanted->set_aside().empty() && !old.Is(LabelOf(*wanted, parts)) &&
+                old.label != FormOf(*wanted))) {
       SC_TRY(HandOver(transaction, old, *wanted));
     }
   }
   return {};
 }
 
-Result<bool> ShowShared(SqlTransaction& transaction, const pb::State& state,
-                        cluster::SharedParts& parts, bool may_put_off, Obstacles& obstacles) {
-  const pb::Access& access = state.access();
-  bool has_put_off = false;
-  const std::vector<pb::Shared> all = Shown(access);
-  std::map<std::string, Present> present;
+Result<std::vector<pb::Shared>> ShowShared(SqlTransaction& transaction, const pb::State& state,
+                                           cluster::SharedParts& parts, Obstacles& obstacles) {
+  const std::vector<pb::Shared> all = Shown(state.access());
+  Listing listing;
   Obstacles failed;
+  // Says whether anything has changed.
+  const auto show = [&](pb::Shared shared, std::span<const std::string> notes) -> Result<bool> {
+    const bool is_view = !shared.query().empty();
+    if (is_view) ResolveView(shared, state, notes);
+    const std::string label = is_view ? LabelOf(shared, MeaningOf(shared)) : LabelOf(shared, parts);
+    const Present* old = listing.Find(shared);
+    if (old != nullptr && old->Is(label)) return false;
+    const Status shown =
+        is_view ? ShowView(transaction, shared, label, listing)
+                : transaction.Try([&] { return ShowTable(transaction, shared, parts, listing); });
+    if (Note(failed, cluster::SharedSubject(shared), shown)) return true;
+    if (old != nullptr) SC_TRY(Retire(transaction, *old));
+    return old != nullptr;
+  };
   // A view may read others, which have to be made first, and made again if those are.
-  bool has_made_any = true;
-  for (int pass = 0; pass <= access.shared_size() && std::exchange(has_made_any, false); ++pass) {
-    present = SC_TRY(ListShared(transaction.session()));
+  bool has_changed = true;
+  for (std::size_t pass = 0; pass <= 2 * all.size() && std::exchange(has_changed, false); ++pass) {
+    listing = SC_TRY(ListShared(transaction.session()));
+    const std::vector<std::string> notes = NotesOfViews(listing);
     failed.clear();
     for (const pb::Shared& shared : all) {
-      const std::string subject = cluster::SharedSubject(shared);
-      const Present* old = present.contains(subject) ? &present.at(subject) : nullptr;
-      if (old != nullptr && old->Is(shared, parts)) continue;
-      const bool waits = may_put_off && shared.shard() != 0;
-      has_put_off |= waits;
-      if (!waits)
-        has_made_any |=
-            Note(failed, subject, ShowAsWritten(transaction, state, shared, parts, old));
+      if (shared.shard() == 0) has_changed |= SC_TRY(show(shared, notes));
     }
   }
-  for (const auto& [subject, old] : present) {
-    if (failed.contains(subject))
-      SC_TRY(old.is_view ? Close(transaction, old) : Retire(transaction, old));
+
+  std::vector<pb::Shared> waiting;
+  for (const pb::Shared& shared : all) {
+    const Present* old = listing.Find(shared);
+    if (shared.shard() != 0 && (old == nullptr || !old->Is(LabelOf(shared, parts))))
+      waiting.push_back(shared);
   }
-  if (!has_put_off) obstacles.merge(failed);
-  return has_put_off;
+  for (const pb::Shared& shared : all) {
+    if (!shared.query().empty() &&
+        std::ranges::contains(waiting, shared.group(), &pb::Shared::group) &&
+        failed.erase(cluster::SharedSubject(shared)) != 0)
+      waiting.push_back(shared);
+  }
+  obstacles.merge(failed);
+  return waiting;
+}
+
+Status ShowLargeTable(SqlTransaction& transaction, const pb::Shared& shared,
+                      cluster::SharedParts& parts) {
+  return ShowTable(transaction, shared, parts, SC_TRY(ListShared(transaction.session())));
 }
 
 }  // namespace shellcube::gateway

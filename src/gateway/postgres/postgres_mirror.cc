@@ -15,6 +15,7 @@
 #include "gateway/postgres/policy_table.h"
 #include "gateway/postgres/removed_users.h"
 #include "gateway/postgres/set_aside.h"
+#include "gateway/shown_version.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -34,12 +35,6 @@ std::string SchemasOf(const pb::State& state) {
     text += std::to_string(table.id()) + table.schema().SerializeAsString();
   }
   return text;
-}
-
-// Backends know by the server's row that rights have changed, and drop their plans.
-std::string Admission(const pb::Access& access, bool is_filling) {
-  return std::format("ALTER SERVER shellcube VERSION '{}{}{}'", access.serial(),
-                     is_filling ? " filling" : "", access.unconfirmed() ? " unconfirmed" : "");
 }
 
 // The subject that is out of step while a change fails as a whole.
@@ -88,6 +83,7 @@ Status Mirror::ShowTables(PostgresSession& session, const pb::State& state) {
                                  : CreateForeignTable(session, table),
                           subject));
     }
+    SC_TRY(AnnounceChanges(session));
     tables_ = std::move(next);
   }
   return ClearAway(session);
@@ -100,7 +96,21 @@ Status Mirror::ClearAway(PostgresSession& session) {
   return {};
 }
 
-Status Mirror::ShowUsers(PostgresSession& session, net::Network& network, const pb::State& state) {
+std::string Mirror::VersionFor(const pb::Access& access, const Lags& lags) const {
+  std::string version =
+      std::format("{}{}", access.serial(), access.unconfirmed() ? kUnconfirmed : "");
+  for (const auto& [subject, lag] : lags) {
+    if (lag.shared.shard() == 0) continue;
+    version += LagOf(lag.shared.group(), lag.shared.name());
+    version +=
+        fills_.failures().contains(subject) ? std::string(kFillFailed) : std::to_string(lag.serial);
+  }
+  return version;
+}
+
+Status Mirror::ShowUsers(PostgresSession& session, net::Network& network,
+                         const cluster::SnapshotPtr& snapshot) {
+  const pb::State& state = snapshot->state;
   const pb::Access& access = state.access();
   Progress users{.wanted = tables_.wanted + (access.unconfirmed() ? "?" : "!")};
   for (const auto& [subject, error] : tables_.obstacles) users.wanted += subject;
@@ -108,10 +118,16 @@ Status Mirror::ShowUsers(PostgresSession& session, net::Network& network, const 
   for (const pb::Group& group : access.groups()) users.wanted += group.SerializeAsString();
   Progress shared{.wanted = users.wanted + std::to_string(access.serial())};
   const bool are_users_shown = users.wanted == users_.wanted && users_.obstacles.empty();
-  if (are_users_shown && shared.wanted == shared_.wanted && shared_.obstacles.empty()) return {};
+  const bool is_all_tried =
+      are_users_shown && shared.wanted == shared_.wanted && shared_.obstacles.empty();
+  if (is_all_tried && lags_.empty()) return {};
 
   cluster::SharedParts parts(network, state);
-  bool is_filling = false;
+  const SharedFills::Labels labels = LabelsOfLargeTables(access, parts);
+  if (!fills_.Settle(labels) && is_all_tried && fills_.is_busy()) return {};
+  Lags lags;
+  std::string version;
+  bool has_changed = false;
   const auto show = [&](SqlTransaction& transaction) -> Status {
     if (!are_users_shown) {
       SC_TRY(ShowRoles(transaction, access, users.obstacles));
@@ -119,24 +135,32 @@ Status Mirror::ShowUsers(PostgresSession& session, net::Network& network, const 
       SC_TRY(ShowPolicies(transaction, access));
     }
     SC_TRY(RetireShared(transaction, access, parts));
-    const bool may_put_off =
-        admitted_ && admitted_ != access.serial() && admitted_ >= cluster::WithdrawalSerial(access);
-    is_filling = SC_TRY(ShowShared(transaction, state, parts, may_put_off, shared.obstacles));
-    if (!transaction.has_changed() && admitted_ == access.serial()) return {};
-    any_set_aside_ = true;
-    return transaction.Change(Admission(access, is_filling));
-  };
-  const auto fill = [&](SqlTransaction& transaction) -> Status {
-    SC_TRY(ShowShared(transaction, state, parts, /*may_put_off=*/false, shared.obstacles));
-    return transaction.Change(Admission(access, /*is_filling=*/false));
+    for (const pb::Shared& one : SC_TRY(ShowShared(transaction, state, parts, shared.obstacles))) {
+      const std::string subject = cluster::SharedSubject(one);
+      lags[subject] = {.shared = one,
+                       .serial = lags_.contains(subject) ? lags_.at(subject).serial : admitted_};
+    }
+    version = VersionFor(access, lags);
+    has_changed = transaction.has_changed() || version != version_;
+    // Backends know by the server's row that rights have changed, and drop their plans.
+    return transaction.Change(
+        has_changed ? "ALTER SERVER shellcube VERSION " + session.Literal(version) : "");
   };
   const auto show_all = [&]() -> Status {
     SC_TRY(SqlTransaction::Run(session, show));
-    if (is_filling) admitted_.reset();
-    if (!are_users_shown) SC_TRY(ClearAwayUsers(session));
-    if (is_filling) SC_TRY(SqlTransaction::Run(session, fill));
     admitted_ = access.serial();
-    return {};
+    version_ = version;
+    lags_ = lags;
+    any_set_aside_ |= has_changed;
+    for (const auto& [subject, lag] : lags_) {
+      if (lag.shared.shard() == 0) continue;
+      fills_.Start(subject, labels.at(subject), [&network, snapshot, lag](SqlTransaction& own) {
+        cluster::SharedParts files(network, snapshot->state);
+        return ShowLargeTable(own, lag.shared, files);
+      });
+    }
+    if (has_changed) SC_TRY(AnnounceChanges(session));
+    return are_users_shown ? Status() : ClearAwayUsers(session);
   };
   const Status shown = show_all();
   if (!Note(users_.obstacles, kEveryone, shown)) return shown;
@@ -162,7 +186,29 @@ Obstacles Mirror::obstacles() const {
   all.insert(settings_.begin(), settings_.end());
   all.insert(users_.obstacles.begin(), users_.obstacles.end());
   all.insert(shared_.obstacles.begin(), shared_.obstacles.end());
+  for (const auto& failure : fills_.failures()) {
+    if (lags_.contains(failure.first)) all.insert(failure);
+  }
   return all;
+}
+
+std::vector<std::string> Mirror::pending() const {
+  std::vector<std::string> subjects;
+  for (const auto& [subject, lag] : lags_) {
+    if (!fills_.failures().contains(subject)) subjects.push_back(subject);
+  }
+  return subjects;
+}
+
+bool Mirror::is_filling() const {
+  return std::ranges::any_of(
+      pending(), [&](const std::string& subject) { return lags_.at(subject).shared.shard() != 0; });
+}
+
+bool Mirror::HasRowsBefore(std::uint64_t serial) const {
+  return std::ranges::any_of(lags_, [&](const auto& one) {
+    return one.second.shared.shard() != 0 && one.second.serial < serial;
+  });
 }
 
 Status CheckNameIsFree(PostgresSession& session, const std::string& subject) {

@@ -3,10 +3,12 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/error.h"
+#include "cluster/snapshot.h"
+#include "gateway/postgres/shared_fills.h"
 #include "gateway/postgres/sql_transaction.h"
 #include "net/rpc.h"
 #include "proto/access.pb.h"
@@ -22,22 +24,32 @@ Result<PostgresSession> OpenDatabase(std::uint16_t port, const std::string& admi
 // up no other, and is tried again by the next call. Thread-safety: one thread at a time.
 class Mirror {
  public:
+  // `wake` is called, on any thread, when ShowUsers should be called again.
+  Mirror(std::uint16_t port, std::function<void()> wake) : fills_(port, std::move(wake)) {}
+
   // Columns stand in the order in which they were added, so that all gateways agree on `SELECT *`.
-  // Dropping a table drops the views on it. No reader's transaction holds this up.
+  // Views on a dropped table stay, and fail. No reader's transaction holds this up.
   Status ShowTables(PostgresSession& session, const pb::State& state);
 
   // Changes roles, memberships, grants, policies and what is shared in one transaction, which
   // leaves nobody a right that the state lacks. In it the serial becomes the foreign server's
   // version, for which analysts' statements wait: see postgres/session/rights.h.
-  // So large tables are filled afterwards, unless they may have somebody who has been withdrawn.
-  // Requires: ShowTables has had `state`.
-  Status ShowUsers(PostgresSession& session, net::Network& network, const pb::State& state);
+  // Large shared tables are filled meanwhile, and later calls take them up.
+  // Requires: ShowTables has had the state, and `network` outlives this.
+  Status ShowUsers(PostgresSession& session, net::Network& network,
+                   const cluster::SnapshotPtr& snapshot);
 
   // Notes whether PostgreSQL refuses its files of settings. It then goes on with the earlier ones,
   // and would fail at its next start.
   Status CheckSettings(PostgresSession& session);
 
   [[nodiscard]] Obstacles obstacles() const;
+  // The subjects that have no obstacle, and only wait for large tables to be filled.
+  [[nodiscard]] std::vector<std::string> pending() const;
+  // Whether a table is being filled for the first time since it changed.
+  [[nodiscard]] bool is_filling() const;
+  // Whether a shared table may still have rows from before that serial.
+  [[nodiscard]] bool HasRowsBefore(std::uint64_t serial) const;
 
  private:
   // What was last asked for, and what of it failed.
@@ -46,13 +58,24 @@ class Mirror {
     Obstacles obstacles;
   };
 
+  // What waits for a fill, and the last serial at which it was in step.
+  struct Lag {
+    pb::Shared shared;
+    std::uint64_t serial = 0;
+  };
+  using Lags = std::map<std::string, Lag>;  // By subject.
+
   Status ClearAway(PostgresSession& session);
+  [[nodiscard]] std::string VersionFor(const pb::Access& access, const Lags& lags) const;
 
   Progress tables_;
   bool any_set_aside_ = false;
   Progress users_;
   Progress shared_;
-  std::optional<std::uint64_t> admitted_;
+  std::uint64_t admitted_ = 0;  // The serial in `version_`.
+  std::string version_;         // The foreign server's.
+  Lags lags_;
+  SharedFills fills_;
   Obstacles settings_;
 };
 

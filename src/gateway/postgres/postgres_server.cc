@@ -10,6 +10,7 @@
 
 #include "cluster/placement/gateways.h"
 #include "cluster/rights/column_rights.h"
+#include "cluster/rights/shared.h"
 #include "cluster/rights/users.h"
 #include "cluster/runtime/metrics.h"
 #include "gateway/postgres/foreign_columns.h"
@@ -36,10 +37,11 @@ constexpr int kMaxFailedStarts = 5;
 class Supervisor {
  public:
   Supervisor(const cluster::Daemon& daemon, cluster::Cluster& cluster, PostgresAccount account,
-             ErasureProgress& erasures)
+             ErasureProgress& erasures, std::function<void()> wake)
       : daemon_(daemon),
         cluster_(cluster),
         erasures_(erasures),
+        wake_(std::move(wake)),
         process_(daemon.config(), daemon.self(), account) {}
 
   // Whether PostgreSQL still runs, with its port open.
@@ -59,13 +61,16 @@ class Supervisor {
           [&](cluster::SnapshotPtr settled) { snapshot = std::move(settled); });
     }
     erasures_.known = snapshot->state.erasure_version();
-    const Status tables = mirror_.ShowTables(*session_, snapshot->state);
-    if (users) users = mirror_.ShowUsers(*session_, cluster_.network(), snapshot->state);
-    if (users) erasures_.shown = snapshot->state.erasure_version();
+    const Status tables = mirror_->ShowTables(*session_, snapshot->state);
+    if (users) users = mirror_->ShowUsers(*session_, cluster_.network(), snapshot);
+    if (users && !mirror_->HasRowsBefore(cluster::WithdrawalSerial(snapshot->state.access())))
+      erasures_.shown = snapshot->state.erasure_version();
     if (session_->broken()) return Fail(code::kUnavailable, "PostgreSQL has ended the session");
     if (SC_TRY(process_.Configure())) settings_checked_ = false;
+    if (!process_.open() && mirror_->is_filling())
+      return Fail(code::kUnavailable, "shared tables are being filled");
     if (!process_.open()) SC_TRY(OpenPort());
-    if (!settings_checked_) settings_checked_ = mirror_.CheckSettings(*session_).has_value();
+    if (!settings_checked_) settings_checked_ = mirror_->CheckSettings(*session_).has_value();
     open_ = true;
     failed_starts_ = 0;
     return tables ? users : tables;
@@ -78,18 +83,21 @@ class Supervisor {
                  ? CheckMayWiden(*session_, subject.substr(cluster::kRowTypeSubject.size()))
                  : CheckNameIsFree(*session_, subject));
     }
+    const auto is_awaited = [&](const std::string& subject) {
+      return !request.has_awaited() || std::ranges::contains(request.awaited().names(), subject);
+    };
     for (const auto& [subject, error] : obstacles()) {
-      if (!request.has_awaited() || std::ranges::contains(request.awaited().names(), subject)) {
-        return std::unexpected(error);
-      }
+      if (is_awaited(subject)) return std::unexpected(error);
     }
+    if (std::ranges::any_of(mirror_->pending(), is_awaited))
+      return Fail(cluster::kStillFilling, "shared tables are being filled");
     return {};
   }
 
   [[nodiscard]] bool open() const { return open_; }
   [[nodiscard]] Obstacles obstacles() const {
     Obstacles all = process_.unreadable_files();
-    all.merge(mirror_.obstacles());
+    all.merge(mirror_->obstacles());
     return all;
   }
 
@@ -106,7 +114,7 @@ class Supervisor {
     const std::string password = SC_TRY(daemon_.config().AdministratorPassword());
     if (session_ && !session_->broken() && password == password_) return {};
     session_.reset();
-    mirror_ = {};
+    mirror_ = std::make_unique<Mirror>(daemon_.self().sql_port, wake_);
     settings_checked_ = false;
     session_ = SC_TRY(OpenDatabase(daemon_.self().sql_port, password));
     password_ = password;
@@ -133,6 +141,7 @@ class Supervisor {
   const cluster::Daemon& daemon_;
   cluster::Cluster& cluster_;
   ErasureProgress& erasures_;
+  std::function<void()> wake_;
   PostgresProcess process_;
   std::optional<PostgresSession> session_;
   Clock::time_point next_start_;
@@ -140,7 +149,7 @@ class Supervisor {
   bool settings_checked_ = false;
   int failed_starts_ = 0;
   std::string password_;  // The administrator's, as PostgreSQL has it.
-  Mirror mirror_;
+  std::unique_ptr<Mirror> mirror_ = std::make_unique<Mirror>(daemon_.self().sql_port, wake_);
 };
 
 }  // namespace
@@ -247,7 +256,7 @@ Result<std::unique_ptr<Postgres>> Postgres::Start(const cluster::Daemon& daemon,
   SC_TRY(cluster.network().Listen(daemon.self().ListenAddress(), daemon.self().id));
   postgres->supervisor_ =
       std::jthread([&daemon, &cluster, account, mailbox, erasures](const std::stop_token& stop) {
-        Supervisor supervisor(daemon, cluster, account, *erasures);
+        Supervisor supervisor(daemon, cluster, account, *erasures, [mailbox] { mailbox->Wake(); });
         mailbox->Supervise(stop, supervisor);
       });
   return postgres;

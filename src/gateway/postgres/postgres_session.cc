@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
@@ -28,13 +29,15 @@ std::string Complaint(const char* message) {
 
 }  // namespace
 
-Result<PostgresSession> PostgresSession::Connect(std::uint16_t port, std::string_view database) {
+Result<PostgresSession> PostgresSession::Connect(std::uint16_t port, std::string_view database,
+                                                 std::chrono::seconds limit) {
   // Statements stay out of the log, since some carry verifiers. A site's settings are for its
   // clients, so those that would stop our work or change what our text means are overridden.
   const std::string parameters = std::format(
       "host=/proc/self/cwd/postgres hostaddr='' port={} dbname={} user={} sslmode=disable "
       "connect_timeout=10 client_encoding=UTF8 application_name=shellcube-gateway "
-      "options='-c lock_timeout=500ms -c statement_timeout=0 -c idle_session_timeout=0 "
+      "options='-c lock_timeout=500ms -c statement_timeout={}s -c idle_session_timeout=0 "
+      "-c idle_in_transaction_session_timeout=0 "
       "-c transaction_timeout=0 -c default_transaction_isolation=read\\\\ committed "
       "-c default_transaction_read_only=off -c exit_on_error=off -c array_nulls=on "
       "-c intervalstyle=postgres -c xmloption=content -c quote_all_identifiers=off "
@@ -43,7 +46,7 @@ Result<PostgresSession> PostgresSession::Connect(std::uint16_t port, std::string
       "-c log_min_duration_sample=-1 -c log_transaction_sample_rate=0 "
       "-c debug_print_parse=off -c debug_print_rewritten=off -c debug_print_plan=off "
       "-c log_min_duration_statement=-1 -c log_statement=none'",
-      port, database, cluster::kAdministrator);
+      port, database, cluster::kAdministrator, limit.count());
   PostgresSession session(PQconnectdb(parameters.c_str()));
   if (!session.broken()) return session;
   return Fail(code::kUnavailable, Complaint(PQerrorMessage(session.connection_.get())));
@@ -80,6 +83,16 @@ Status PostgresSession::Copy(const std::string& sql, std::string_view text) {
     if (const Result<Rows> rows = RowsOf(result); !rows) outcome = std::unexpected(rows.error());
   }
   return outcome;
+}
+
+// In such a transaction COMMIT succeeds, and any other statement fails.
+Status PostgresSession::Commit() {
+  SC_TRY(Run("SELECT; COMMIT"));
+  return {};
+}
+
+Descriptor PostgresSession::Socket() const {
+  return Descriptor(fcntl(PQsocket(connection_.get()), F_DUPFD_CLOEXEC, 0));
 }
 
 Status PostgresSession::EndBlockers() const {

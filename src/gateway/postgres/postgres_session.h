@@ -3,6 +3,7 @@
 
 #include <libpq-fe.h>
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/file.h"
 
 namespace shellcube::gateway {
 
@@ -18,8 +20,13 @@ class PostgresSession {
  public:
   using Rows = std::vector<std::vector<std::string>>;
 
+  // Limits on each statement: for work on the catalogs, and for work on whole shared tables.
+  static constexpr std::chrono::seconds kShortWork = std::chrono::minutes(1);
+  static constexpr std::chrono::seconds kLongWork = std::chrono::minutes(30);
+
   // Requires: the working directory is the gateway's folder.
-  static Result<PostgresSession> Connect(std::uint16_t port, std::string_view database);
+  static Result<PostgresSession> Connect(std::uint16_t port, std::string_view database,
+                                         std::chrono::seconds limit = kShortWork);
 
   // Several statements run as one transaction, and the last one's rows are returned.
   Result<Rows> Run(const std::string& sql);
@@ -30,6 +37,12 @@ class PostgresSession {
 
   // Runs a COPY FROM STDIN with that text.
   Status Copy(const std::string& sql, std::string_view text);
+
+  // Fails if an earlier error has made it a rollback.
+  Status Commit();
+
+  // Another descriptor of its socket, by which any thread can cut it off.
+  [[nodiscard]] Descriptor Socket() const;
 
   [[nodiscard]] bool broken() const { return PQstatus(connection_.get()) != CONNECTION_OK; }
 

@@ -7,6 +7,7 @@
 
 #include "base/file.h"
 #include "gateway/postgres/postgres_session.h"
+#include "gateway/postgres/set_aside.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -75,7 +76,8 @@ Status Purge::Complete(std::uint64_t erasure) {
     progress_->awaited_deletion = 0;
     last_log_file_.clear();
   }
-  PostgresSession session = SC_TRY(PostgresSession::Connect(port_, cluster::kDatabase));
+  PostgresSession session =
+      SC_TRY(PostgresSession::Connect(port_, cluster::kDatabase, PostgresSession::kLongWork));
   if (last_log_file_.empty()) {
     SC_TRY(Wipe(session, erasure));
     last_log_file_ = SC_TRY(EndLogFiles(session));
@@ -91,6 +93,7 @@ Status Purge::Complete(std::uint64_t erasure) {
 }
 
 Status Purge::Wipe(PostgresSession& session, std::uint64_t erasure) {
+  SC_TRY(EmptyThoseSetAside(session));
   const PostgresSession::Rows wiped = SC_TRY(session.Run(
       std::format("SELECT shellcube.wipe_deleted('{}')", progress_->awaited_deletion.load())));
   std::uint32_t awaited = 0;

@@ -109,10 +109,14 @@ Result<bool> ClearAwayGroups(PostgresSession& session) {
   bool any_left = false;
   for (const auto& [name, role] : SC_TRY(ListRoles(session))) {
     if (role.kind != Role::kRemovedGroup) continue;
-    any_left |=
-        !session.Run(std::format("SET LOCAL lock_timeout = 10; DROP SCHEMA IF EXISTS {0} CASCADE;"
-                                 "DROP OWNED BY {0}; DROP ROLE {0}",
-                                 session.Name(name)));
+    const std::string contents = std::format(
+        "SELECT FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass "
+        "AND refobjid = to_regnamespace({}) AND deptype = 'n'",
+        session.Literal(session.Name(name)));
+    any_left |= !SC_TRY(session.Run(contents)).empty() ||
+                !session.Run(std::format("SET LOCAL lock_timeout = 10; DROP SCHEMA IF EXISTS {0};"
+                                         "DROP OWNED BY {0}; DROP ROLE {0}",
+                                         session.Name(name)));
   }
   return any_left;
 }

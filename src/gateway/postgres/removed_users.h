@@ -20,7 +20,7 @@ Status RemoveRole(SqlTransaction& transaction, const std::string& name, Role rol
 // Ends the sessions of removed users, and drops those who own nothing.
 Status ClearAwayUsers(PostgresSession& session);
 
-// Drops removed groups whose schemas no transaction holds. Returns whether any is left.
+// Drops removed groups whose schemas have become empty. Returns whether any is left.
 Result<bool> ClearAwayGroups(PostgresSession& session);
 
 Result<pb::Leftovers> LeftoversOf(PostgresSession& session, std::string_view token);

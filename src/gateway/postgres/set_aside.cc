@@ -2,6 +2,7 @@
 
 #include <format>
 
+#include "gateway/postgres/shared_rows.h"
 #include "gateway/set_aside_name.h"
 
 namespace shellcube::gateway {
@@ -12,12 +13,32 @@ constexpr std::string_view kRename = R"(
   UPDATE pg_type SET typname = {1} WHERE typrelid = {0}::regclass;
   UPDATE pg_class SET relname = {1} WHERE oid = {0}::regclass;)";
 
+// Its own rule and constraints depend on it too, and go with it.
+constexpr std::string_view kIsNeeded = R"(EXISTS (
+  SELECT FROM pg_type t, LATERAL (VALUES ({0}.tableoid, {0}.oid), (t.tableoid, t.oid),
+                                         (t.tableoid, t.typarray)) part (catalog, object)
+    JOIN pg_depend d ON (refclassid, refobjid, deptype) = (catalog, object, 'n')
+  WHERE t.oid = {0}.reltype AND NOT EXISTS (
+    SELECT FROM pg_depend WHERE (classid, objid) = (d.classid, d.objid) AND deptype IN ('i', 'a')
+      AND (refclassid, refobjid) = ({0}.tableoid, {0}.oid))))";
+
+// A fact table that is needed leaves its schema, where clients would list it. Its comment is its
+// old name.
 constexpr std::string_view kDrops = R"(
-  SELECT format('DROP %s IF EXISTS %s CASCADE',
-                CASE relkind WHEN 'f' THEN 'FOREIGN TABLE' WHEN 'v' THEN 'VIEW' ELSE 'TABLE' END,
-                oid::regclass),
-    oid IN (SELECT relation FROM pg_locks WHERE relation IS NOT NULL)
-  FROM pg_class c WHERE {} AND (relkind = 'f' OR relowner = '"shellcube keeper"'::regrole))";
+  SELECT CASE WHEN oid IN (SELECT relation FROM pg_locks WHERE relation IS NOT NULL) THEN NULL
+    WHEN NOT {} THEN format('DROP %s %s',
+      CASE relkind WHEN 'f' THEN 'FOREIGN TABLE' WHEN 'v' THEN 'VIEW' ELSE 'TABLE' END, oid::regclass)
+    WHEN pg_relation_size(oid) > 0 THEN format('TRUNCATE ONLY %s', oid::regclass)
+    WHEN relnamespace = 'public'::regnamespace
+      THEN format('ALTER TABLE %s SET SCHEMA %2$I; ALTER TABLE %2$I.%3$I RENAME TO %4$I',
+        oid::regclass, 'shellcube private', relname,
+        format('%s (dropped, %s)', CASE WHEN octet_length(was) <= 40 THEN was END, oid)) END
+  FROM pg_class c, obj_description(oid, 'pg_class') was WHERE relname LIKE '{}%' AND {}
+    AND (relkind = 'f' OR relowner = '"shellcube keeper"'::regrole))";
+
+constexpr std::string_view kTables = R"(
+  SELECT oid::regclass FROM pg_class c
+  WHERE relkind = 'r' AND relowner = '"shellcube keeper"'::regrole AND {})";
 
 }  // namespace
 
@@ -36,13 +57,23 @@ std::string IsSetAside(std::string_view alias) {
   return std::format("{0}.relname = '{1}' || {0}.oid", alias, kSetAside);
 }
 
+std::string IsNeeded(std::string_view alias) { return std::format(kIsNeeded, alias); }
+
 Result<bool> DropThoseSetAside(PostgresSession& session) {
-  bool any_left = false;
-  for (const auto& row : SC_TRY(session.Run(std::format(kDrops, IsSetAside("c"))))) {
-    // A view on it may still be held, so the wait is bounded too.
-    any_left |= row[1] == "t" || !session.Run("SET LOCAL lock_timeout = 10;" + row[0]);
+  // One may have been needed only by another.
+  for (bool has_done_any = false;; has_done_any = false) {
+    const auto steps =
+        SC_TRY(session.Run(std::format(kDrops, IsNeeded("c"), kSetAside, IsSetAside("c"))));
+    for (const auto& step : steps)
+      has_done_any |= !step[0].empty() && session.Run("SET LOCAL lock_timeout = 10;" + step[0]);
+    if (!has_done_any) return !steps.empty();
   }
-  return any_left;
+}
+
+Status EmptyThoseSetAside(PostgresSession& session) {
+  for (const auto& table : SC_TRY(session.Run(std::format(kTables, IsSetAside("c")))))
+    SC_TRY(session.Run(DeletingRows(session, table[0])));
+  return {};
 }
 
 }  // namespace shellcube::gateway

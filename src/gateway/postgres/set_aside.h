@@ -2,7 +2,7 @@
 //
 // PostgreSQL's own DROP waits for every transaction that has read the relation, and holds up all
 // later readers meanwhile. So it is renamed in the catalogs, which waits for nobody, and dropped
-// later. Backends refuse to read it by then: see postgres/session/rights.h.
+// once nothing depends on it. Backends refuse to read it meanwhile: see postgres/session/rights.h.
 #pragma once
 
 #include <string>
@@ -21,7 +21,14 @@ std::string Renaming(const PostgresSession& session, const std::string& relation
 // A condition that the row of pg_class with that alias has been set aside.
 std::string IsSetAside(std::string_view alias);
 
-// Drops those that no transaction holds, with the views on them. Returns whether any is left.
+// A condition that something else depends on that row's relation, such as an analyst's view.
+std::string IsNeeded(std::string_view alias);
+
+// Drops those that no transaction holds, or empties them if they are needed. Returns whether any is
+// left.
 Result<bool> DropThoseSetAside(PostgresSession& session);
+
+// Deletes the rows of those that are left.
+Status EmptyThoseSetAside(PostgresSession& session);
 
 }  // namespace shellcube::gateway

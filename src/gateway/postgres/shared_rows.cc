@@ -66,13 +66,14 @@ Status KeepOnly(SqlTransaction& transaction, const std::string& name, HeldParts&
     writers.push_back(held.writer);
     rows += held.rows;
   }
-  SC_TRY(DeleteRows(transaction, name,
-                    std::format("NOT xmin = ANY ('{{{}}}')", absl::StrJoin(writers, ","))));
+  SC_TRY(transaction.Change(
+      DeletingRows(transaction.session(), name,
+                   std::format("NOT xmin = ANY ('{{{}}}')", absl::StrJoin(writers, ",")))));
   if (SC_TRY(transaction.session().Run("SELECT count(*) FROM ONLY " + name))[0][0] ==
       std::to_string(rows))
     return {};
   parts.clear();
-  return DeleteRows(transaction, name);
+  return transaction.Change(DeletingRows(transaction.session(), name));
 }
 
 }  // namespace
@@ -82,13 +83,15 @@ std::string AsKeeper(const PostgresSession& session, const std::string& sql) {
 }
 
 // Its statistics quote values too. The lock keeps out an ANALYZE that has read the rows.
-Status DeleteRows(SqlTransaction& transaction, const std::string& name,
-                  const std::string& condition) {
-  const PostgresSession& session = transaction.session();
-  return transaction.Change(
-      std::format("LOCK ONLY {} IN SHARE UPDATE EXCLUSIVE MODE; {} {}", name,
-                  AsKeeper(session, std::format("DELETE FROM {} WHERE {}", name, condition)),
-                  std::format(kDeleteStatistics, session.Literal(name))));
+std::string DeletingStatistics(const PostgresSession& session, const std::string& name) {
+  return std::format("LOCK ONLY {} IN SHARE UPDATE EXCLUSIVE MODE; {};", name,
+                     std::format(kDeleteStatistics, session.Literal(name)));
+}
+
+std::string DeletingRows(const PostgresSession& session, const std::string& name,
+                         const std::string& condition) {
+  return DeletingStatistics(session, name) +
+         AsKeeper(session, std::format("DELETE FROM {} WHERE {}", name, condition));
 }
 
 Result<std::string> FillTable(SqlTransaction& transaction, const std::string& name,

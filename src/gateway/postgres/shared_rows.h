@@ -10,9 +10,10 @@ namespace shellcube::gateway {
 // For a role that has no rights.
 std::string AsKeeper(const PostgresSession& session, const std::string& sql);
 
-// `name` is quoted. Their statistics go too.
-Status DeleteRows(SqlTransaction& transaction, const std::string& name,
-                  const std::string& condition = "true");
+// These give statements. `name` is quoted. The statistics go with any rows.
+std::string DeletingStatistics(const PostgresSession& session, const std::string& name);
+std::string DeletingRows(const PostgresSession& session, const std::string& name,
+                         const std::string& condition = "true");
 
 // Leaves the table with just those parts. `held` says which it has, and is what the last call gave,
 // or empty.

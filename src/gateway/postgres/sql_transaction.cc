@@ -6,11 +6,16 @@ namespace shellcube::gateway {
 
 Status SqlTransaction::Run(PostgresSession& session,
                            absl::FunctionRef<Status(SqlTransaction&)> body) {
+  const Status outcome = Prepare(session, body).and_then([&] { return session.Commit(); });
+  if (!outcome) SC_TRY(session.Run("ROLLBACK"));
+  return outcome;
+}
+
+Status SqlTransaction::Prepare(PostgresSession& session,
+                               absl::FunctionRef<Status(SqlTransaction&)> body) {
   SC_TRY(session.Run("BEGIN"));
   SqlTransaction transaction(session);
-  const Status outcome = body(transaction);
-  SC_TRY(session.Run(outcome ? "COMMIT" : "ROLLBACK"));
-  return outcome;
+  return body(transaction);
 }
 
 Status SqlTransaction::Change(const std::string& sql) {

@@ -18,6 +18,8 @@ class SqlTransaction {
  public:
   // Commits only if `body` succeeds.
   static Status Run(PostgresSession& session, absl::FunctionRef<Status(SqlTransaction&)> body);
+  // The same, but it leaves the commit to the caller.
+  static Status Prepare(PostgresSession& session, absl::FunctionRef<Status(SqlTransaction&)> body);
 
   // As PostgresSession::Insist. Empty text is no change.
   Status Change(const std::string& sql);

@@ -7,6 +7,7 @@
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
 #include "cluster/rights/column_rights.h"
+#include "cluster/rights/shared_views.h"
 #include "cluster/rights/users.h"
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
@@ -130,6 +131,7 @@ Result<Epoch> TryDrop(const Session& session, const cluster::ChangeOptions& opti
     for (const pb::Table& table : state.tables()) {
       if (goes(table)) cluster::NoteDrop(state, table, Epoch{state.epoch() + 1});
       if (TableId{table.id()} == id) cluster::DetachPoliciesFrom(state, table.schema());
+      if (TableId{table.id()} == id) cluster::BindSharedViews(state, table);
     }
     if (google::protobuf::erase_if(*state.mutable_tables(), goes) == 0) return Effect::kNone;
     record.set_dropped_epoch(state.epoch() + 1);

@@ -37,7 +37,7 @@ bool IsKnown(const RangeTblEntry& entry) {
   using E = RangeTblEntry;
   return HasOnly<&E::alias, &E::eref, &E::rtekind, &E::relid, &E::inh, &E::relkind, &E::rellockmode,
                  &E::perminfoindex, &E::subquery, &E::security_barrier, &E::lateral, &E::inFromCl,
-                 &E::enrname>(entry);
+                 &E::enrname, &E::enrtuples>(entry);
 }
 
 bool IsKnown(const Aggref& call) {

@@ -2,6 +2,7 @@
 
 #include "cluster/rights/rights_lease.h"
 #include "gateway/set_aside_name.h"
+#include "gateway/shown_version.h"
 #include "postgres/nodes.h"
 #include "postgres/plan/small_counts.h"
 #include "postgres/session/schema_rights.h"
@@ -37,14 +38,6 @@ bool IsShownWith(std::string_view word) {
   const ForeignServer* server = GetForeignServerByName("shellcube", /*missing_ok=*/true);
   return server != nullptr && server->serverversion != nullptr &&
          std::string_view(server->serverversion).contains(word);
-}
-
-void PauseForGateway() {
-  static const std::uint32_t kWaitEvent = WaitEventExtensionNew("ShellcubeGrants");
-  WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kMirrorPollMs, kWaitEvent);
-  ResetLatch(MyLatch);
-  CHECK_FOR_INTERRUPTS();
-  AcceptInvalidationMessages();
 }
 
 bool StillExists(Oid relation) {
@@ -86,21 +79,13 @@ void UnderOneState(absl::FunctionRef<void()> check) {
 
 [[noreturn]] void RaiseDropped() {
   Raise(ERRCODE_UNDEFINED_TABLE, "a table that the statement reads has been dropped",
-        "If another has taken its name, run the statement again in a new transaction.");
+        "If another has taken its name, run the statement again in a new transaction. If it still "
+        "fails, make again the view or function that reads the table.");
 }
 
 // Whether a right that the cluster gives may lead to it. A login is such a right.
 bool IsGuarded(Oid relation) {
   return relation >= FirstNormalObjectId && !isTempNamespace(get_rel_namespace(relation));
-}
-
-bool IsSetAside(Oid relation) {
-  char* name = get_rel_name(relation);
-  const std::string_view prefix = gateway::kSetAside;
-  const bool is_it =
-      std::string_view(name).starts_with(prefix) && atooid(name + prefix.size()) == relation;
-  pfree(name);
-  return is_it;
 }
 
 // Those that choose which of a table's own policies apply to the user. None if it has no such
@@ -124,7 +109,8 @@ Vector<Oid> RolesForRowSecurity(Oid relation, Oid user) {
 void CheckRelation(RTEPermissionInfo needed, Oid user) {
   CHECK_FOR_INTERRUPTS();
   const Oid relation = needed.relid;
-  if (TableIdOf(relation) ? !StillExists(relation) : IsShared(relation) && IsSetAside(relation))
+  if (TableIdOf(relation) ? !StillExists(relation)
+                          : IsShared(relation) && IsSetAside(relation) && !IsGatewaysOwn())
     RaiseDropped();
   if (!OidIsValid(needed.checkAsUser)) needed.checkAsUser = user;
   CheckSchemaOfRelation(relation, needed.checkAsUser);
@@ -152,7 +138,7 @@ void CheckLogin() {
   LatestPolicies();
   if (IsRemoved(GetSessionUserId()))
     Raise(ERRCODE_INSUFFICIENT_PRIVILEGE, "your user has been removed");
-  if (IsShownWith("unconfirmed")) {
+  if (IsShownWith(gateway::kUnconfirmed)) {
     Raise(ERRCODE_INSUFFICIENT_PRIVILEGE,
           "analysts can read nothing, since a recovery may have undone changes of rights",
           "Ask the operator to check them, and to run `shellcube user confirm`.");
@@ -274,9 +260,21 @@ void CatchUpAsAnalyst(Snapshot::Clock::time_point since) {
 
 }  // namespace
 
-void AwaitSharedTables(std::uint64_t serial) {
-  AwaitSerial(serial);
-  while (IsShownWith("filling")) PauseForGateway();
+void PauseForGateway() {
+  static const std::uint32_t kWaitEvent = WaitEventExtensionNew("ShellcubeGrants");
+  WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kMirrorPollMs, kWaitEvent);
+  ResetLatch(MyLatch);
+  CHECK_FOR_INTERRUPTS();
+  AcceptInvalidationMessages();
+}
+
+bool IsSetAside(Oid relation) {
+  char* name = get_rel_name(relation);
+  const std::string_view prefix = gateway::kSetAside;
+  const bool is_it =
+      std::string_view(name).starts_with(prefix) && atooid(name + prefix.size()) == relation;
+  pfree(name);
+  return is_it;
 }
 
 void AwaitSerial(std::uint64_t serial) {
@@ -297,6 +295,14 @@ void CatchUpWithRights(Snapshot::Clock::time_point since) {
     AcceptInvalidationMessages();
   }
   if (!IsAdministrator()) AwaitSerial(Snapshot::Latest().access_serial);
+}
+
+void CatchUpWithNames() {
+  if (MyProcPort == nullptr || IsGatewaysOwn() ||
+      GetForeignServerByName("shellcube", true) == nullptr)
+    return;
+  CatchUpWithRights(Snapshot::Clock::now());
+  AwaitSerial(Snapshot::Latest().access_serial);
 }
 
 const PoliciesPtr& CheckRights(const PlannedStmt& plan, Oid user) {

@@ -15,10 +15,17 @@ namespace shellcube::postgres {
 // or raises. The administrator doesn't wait for the users, having no right that could be withdrawn.
 void CatchUpWithRights(Snapshot::Clock::time_point since);
 
+// The same for anyone but the gateway, before a text is parsed for good. Renaming a column counts
+// as a change of users.
+void CatchUpWithNames();
+
 // Returns once this gateway shows the users as of that serial, or raises.
 void AwaitSerial(std::uint64_t serial);
-// The same, and then waits for it to fill large shared tables.
-void AwaitSharedTables(std::uint64_t serial);
+// Sleeps briefly, and takes up what the gateway has changed meanwhile.
+void PauseForGateway();
+
+// See gateway/postgres/set_aside.h.
+bool IsSetAside(Oid relation);
 
 // Raises unless every relation in the plan still exists, and `user` may still read what the plan
 // reads of it. Gives the policies that go with those rights, and raises if a statement that runs

@@ -90,6 +90,9 @@ void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
     if (IsA(statement, TransactionStmt)) return;
     BeginStatement();
     if (IsA(statement, FetchStmt)) ConfirmIfStored(castNode(FetchStmt, statement)->portalname);
+    if (IsA(statement, ViewStmt) || (IsA(statement, CreateFunctionStmt) &&
+                                     castNode(CreateFunctionStmt, statement)->sql_body != nullptr))
+      CatchUpWithNames();
     const auto* copy = As<CopyStmt>(statement);
     if (copy != nullptr && !copy->is_from && copy->relation != nullptr)
       ConfirmTable(RangeVarGetRelid(copy->relation, NoLock, true));

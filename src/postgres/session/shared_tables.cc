@@ -1,5 +1,6 @@
 #include "postgres/session/shared_tables.h"
 
+#include "gateway/shown_version.h"
 #include "postgres/nodes.h"
 #include "postgres/session/rights.h"
 
@@ -15,25 +16,32 @@ bool IsSharedTable(const RTEPermissionInfo* read) {
   return get_rel_relkind(read->relid) == RELKIND_RELATION && IsShared(read->relid);
 }
 
-// The gateway changes it in the transaction that changes the shared tables. Large ones may be as
-// they were at an earlier serial.
-std::uint64_t SerialSeenBy(::Snapshot snapshot) {
+// The serial that a table's rows are of, by the server's version. Nothing if its fill has failed.
+std::optional<std::uint64_t> SerialOf(const char* group, const char* name, const char* version) {
+  if (version == nullptr) return 0;
+  const std::string lag = gateway::LagOf(group, name);
+  if (const char* word = strstr(version, lag.c_str())) version = word + lag.size();
+  if (std::string_view(version).starts_with(gateway::kFillFailed)) return std::nullopt;
+  return strtou64(version, nullptr, 10);
+}
+
+// The gateway changes it no sooner than the shared tables.
+const char* VersionSeenBy(::Snapshot snapshot) {
   const Oid server = get_foreign_server_oid("shellcube", false);
   Relation servers = table_open(ForeignServerRelationId, AccessShareLock);
   SysScanDesc scan = systable_beginscan(servers, InvalidOid, false, snapshot, 0, nullptr);
-  std::uint64_t serial = 0;
+  const char* seen = nullptr;
   while (HeapTuple row = systable_getnext(scan)) {
     bool is_null = false;
     const Datum version =
         heap_getattr(row, Anum_pg_foreign_server_srvversion, RelationGetDescr(servers), &is_null);
     if (reinterpret_cast<Form_pg_foreign_server>(GETSTRUCT(row))->oid == server && !is_null) {
-      const std::string_view text = TextOf(version);
-      serial = strtou64(CString(text), nullptr, 10) - (text.contains("filling") ? 1 : 0);
+      seen = TextDatumGetCString(version);
     }
   }
   systable_endscan(scan);
   table_close(servers, AccessShareLock);
-  return serial;
+  return seen;
 }
 
 // To an older snapshot a new table looks empty. Its row type is as old as its first rows.
@@ -71,15 +79,41 @@ bool IsGatewaysOwn() {
   return MyProcPort != nullptr && MyProcPort->raddr.addr.ss_family == AF_UNIX;
 }
 
+bool AwaitSharedTable(const char* group, const char* name, std::uint64_t serial) {
+  AwaitSerial(serial);
+  for (;; PauseForGateway()) {
+    const auto shown =
+        SerialOf(group, name, GetForeignServerByName("shellcube", false)->serverversion);
+    if (!shown || *shown >= serial) return shown.has_value();
+  }
+}
+
 bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew) {
   const auto reads = Each<RTEPermissionInfo>(query.plannedstmt->permInfos);
   // The gateway's own session must never wait for the gateway. A worker has its leader's snapshot.
-  if (MyProcPort == nullptr || IsGatewaysOwn() || std::ranges::none_of(reads, IsSharedTable)) {
+  if (MyProcPort == nullptr || IsGatewaysOwn() ||
+      std::ranges::none_of(reads, IsShared, &RTEPermissionInfo::relid)) {
     return false;
   }
   epoch.PinVersion();
-  const bool is_behind = SerialSeenBy(query.snapshot) < epoch.erasure_serial();
-  if (is_behind) AwaitSharedTables(epoch.erasure_serial());
+  const std::uint64_t wanted =
+      may_renew ? Snapshot::Latest().access_serial : epoch.erasure_serial();
+  // A view that has been replaced is then out of use, which the check of rights will find.
+  AwaitSerial(Snapshot::Latest().access_serial);
+  const char* seen = VersionSeenBy(query.snapshot);
+  bool is_behind = false;
+  for (const auto* read : reads | std::views::filter(IsSharedTable)) {
+    const char* group = get_namespace_name(get_rel_namespace(read->relid));
+    const char* name = get_rel_name(read->relid);
+    if (SerialOf(group, name, seen) >= wanted) continue;
+    is_behind = true;
+    if (AwaitSharedTable(group, name, wanted)) continue;
+    Raise(
+        ERRCODE_CONNECTION_FAILURE,
+        psprintf("this gateway has not been able to fill %s",
+                 quote_qualified_identifier(group, name)),
+        "It keeps trying, and its log says what is in its way. Try again, or use another gateway.");
+  }
   if (is_behind && may_renew) Renew(query);
   for (const auto* read : reads) {
     if (IsSharedTable(read)) CheckSnapshotHas(read->relid, query.snapshot);

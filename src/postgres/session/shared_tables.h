@@ -14,9 +14,13 @@ bool IsShared(Oid relation);
 // Whether this is a session of the gateway's, which writes the shared tables.
 bool IsGatewaysOwn();
 
-// If the plan reads a shared table, pins `epoch`, and makes sure that the query's snapshot has that
-// table and has seen the epoch's withdrawals. With `may_renew` it replaces one that hasn't, and
-// says so. Otherwise it raises. Requires: the query's executor has not started.
+// Waits until this gateway shows the table as of that serial. False if it has failed to fill it.
+bool AwaitSharedTable(const char* group, const char* name, std::uint64_t serial);
+
+// If the plan reads anything shared, pins `epoch`, and makes sure that the query's snapshot has
+// each such table and has seen the epoch's withdrawals, or else raises. With `may_renew` it
+// replaces a snapshot that has missed any change of one, and says so. Requires: the query's
+// executor has not started.
 bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew);
 
 }  // namespace shellcube::postgres

@@ -4,6 +4,8 @@
 #include "postgres/plan/tables.h"
 #include "postgres/session/coordinator.h"
 #include "postgres/session/rights.h"
+#include "postgres/session/shared_tables.h"
+#include "postgres/session/shared_views.h"
 #include "postgres/session/statement.h"
 
 extern "C" {
@@ -41,6 +43,10 @@ void CheckType(Oid type) {
 void CheckPortable(Node* node, Oid group_schema) {
   if (const auto* entry = As<RangeTblEntry>(node)) {
     if (entry->tablesample != nullptr) Refuse("TABLESAMPLE");
+    if (entry->rtekind == RTE_RELATION &&
+        (IsSetAside(entry->relid) ||
+         (TableIdOf(entry->relid) && get_rel_namespace(entry->relid) != PG_PUBLIC_NAMESPACE)))
+      Refuse("what has been dropped or taken back");
     if (entry->rtekind != RTE_RELATION || get_rel_namespace(entry->relid) == group_schema ||
         TableIdOf(entry->relid)) {
       return;
@@ -234,15 +240,14 @@ const char* Share(Oid relation, const char* group, std::optional<Datum> ids) {
     Query* query = Copy(get_view_query(source));
     AcquireRewriteLocks(query, false, false);
     CheckPortable(AsNode(query), get_namespace_oid(group, true));
-    sharing.mutable_shared()->set_query(
-        TextOf(DirectFunctionCall1(pg_get_viewdef, ObjectIdGetDatum(relation))));
+    DescribeView(source, *sharing.mutable_shared());
   } else {
     if (ids) ReadIds(DatumGetJsonbP(*ids), *sharing.mutable_shared()->mutable_ids());
     rows = ReadRows(source, request);
   }
   AtEOXact_GUC(true, level);
   table_close(source, NoLock);
-  AwaitSharedTables(Send(request).pin().access_serial());
+  AwaitSharedTable(group, name, Send(request).pin().access_serial());
   return psprintf("%s is %s", quote_qualified_identifier(group, name), Summary(sharing, rows));
 }
 

@@ -47,15 +47,6 @@ std::shared_ptr<const FactTables> TablesOf(const pb::PinReply& reply) {
   return tables;
 }
 
-// See gateway/postgres/foreign_columns.h. Empty if it has none.
-std::string_view KeyOf(Oid relation, AttrNumber attribute) {
-  if (attribute <= 0) return {};
-  for (const auto* option : Each<DefElem>(GetForeignColumnOptions(relation, attribute))) {
-    if (strcmp(option->defname, "shellcube_id") == 0) return strVal(option->arg);
-  }
-  return {};
-}
-
 }  // namespace
 
 FactTable::FactTable(pb::PinnedTable table) : table_(std::move(table)) {
@@ -85,6 +76,14 @@ const schema::ColumnDictionary& FactTable::Members(const schema::ColumnRef& colu
     dictionary_ = mapped.emplace_back(std::make_shared<schema::Dictionary>(std::move(opened)));
   }
   return dictionary_.lock()->column(column.id());
+}
+
+std::string_view KeyOf(Oid relation, AttrNumber attribute) {
+  if (attribute <= 0) return {};
+  for (const auto* option : Each<DefElem>(GetForeignColumnOptions(relation, attribute))) {
+    if (strcmp(option->defname, "shellcube_id") == 0) return strVal(option->arg);
+  }
+  return {};
 }
 
 std::optional<std::uint32_t> TableIdOf(Oid relation) {

@@ -35,6 +35,8 @@ class FactTable {
 
 using FactTables = std::vector<std::unique_ptr<FactTable>>;
 
+// The schema::KeyOf of a foreign table's column. Empty if it has none.
+std::string_view KeyOf(Oid relation, AttrNumber attribute);
 // The id of the table that a foreign table was made for. A later namesake has another.
 std::optional<std::uint32_t> TableIdOf(Oid relation);
 // Null if it is not among them, or if the gateway has set that foreign table aside.

@@ -2,6 +2,7 @@
 
 #include "postgres/plan/small_counts.h"
 #include "postgres/session/audit.h"
+#include "postgres/session/changed_columns.h"
 #include "postgres/session/epochs.h"
 #include "postgres/session/rights.h"
 #include "postgres/session/shared_tables.h"
@@ -65,6 +66,7 @@ const Snapshot& Read(Statement& statement) {
   const auto since = Snapshot::Clock::now();
   statement.snapshot->Pin();
   ConfirmRights(statement, since);
+  if (statement.query != nullptr) CheckNamesAreCurrent(*statement.query->plannedstmt);
   AuditQuery(statement.query, running_with_text, statement.snapshot->epoch());
   statement.has_read = statement.audited = true;
   return *statement.snapshot;

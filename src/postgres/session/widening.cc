@@ -2,20 +2,23 @@
 
 #include "postgres/compile/evaluate.h"
 #include "postgres/nodes.h"
+#include "postgres/session/retyping.h"
+#include "postgres/session/rights.h"
+#include "postgres/session/shared_tables.h"
 #include "postgres/session/sharing.h"
 #include "postgres/session/snapshot.h"
 
 extern "C" {
-#include <access/genam.h>
 #include <catalog/indexing.h>
+#include <catalog/objectaddress.h>
+#include <catalog/pg_policy.h>
 #include <catalog/pg_rewrite.h>
+#include <commands/comment.h>
 #include <commands/tablecmds.h>
-#include <commands/view.h>
 #include <executor/spi.h>
-#include <parser/analyze.h>
 #include <parser/parse_type.h>
 #include <storage/lmgr.h>
-#include <tcop/tcopprot.h>
+#include <utils/inval.h>
 }
 
 namespace shellcube::postgres {
@@ -32,25 +35,67 @@ constexpr const char* kViews = R"(
       JOIN pg_rewrite r ON (classid, objid) = ('pg_rewrite'::regclass, r.oid)
       JOIN pg_class c ON c.oid = ev_class
     WHERE relkind = 'v' AND ev_type = '1' AND ev_class <> relation
-      AND (depth > 0 OR refobjsubid = %d) AND depth < 100)
+      AND (depth > 0 OR refobjsubid = ANY ('{%s}')) AND depth < 100)
   SELECT relation FROM readers WHERE depth > 0 GROUP BY 1 ORDER BY max(depth))";
 
-// The view that reads each column of a relation, or 0 for anything else that does.
 constexpr const char* kReaders = R"(
-  SELECT coalesce(c.oid, 0), refobjsubid::oid FROM pg_depend
-    LEFT JOIN pg_rewrite r ON (classid, objid, ev_type) = ('pg_rewrite'::regclass, r.oid, '1')
-    LEFT JOIN pg_class c ON (c.oid, relkind) = (ev_class, 'v')
-  WHERE (refclassid, refobjid) = ('pg_class'::regclass, %u) AND refobjsubid > 0)";
+  SELECT DISTINCT classid, objid FROM pg_depend
+  WHERE (refclassid, refobjid, deptype) = ('pg_class'::regclass, %u, 'n'))";
 
-// Row after row.
-Vector<Oid> SelectOids(const char* sql) {
+// A stored row has its type's number in it. So an empty table with the same columns takes over that
+// type, and gives the relation its own. Names and schemas move in turn, so that none clash.
+constexpr const char* kGiveUpRowType = R"(
+  DO $$ DECLARE
+    own pg_class := (SELECT c FROM pg_class c WHERE oid = %u);
+    name text := format('"shellcube private"."earlier row %%s"', own.reltype);
+    heir pg_class;
+    pairs oid[];
+  BEGIN
+    EXECUTE format('CREATE TABLE %%s (%%s)', name,
+      (SELECT string_agg(format('"........%%s" int', n), ', ') FROM generate_series(1, own.relnatts) n));
+    SELECT * INTO heir FROM pg_class WHERE oid = name::regclass;
+    UPDATE pg_attribute a
+    SET (attname, atttypid, atttypmod, attlen, attbyval, attalign, attstorage, attcollation, attisdropped) = (
+      SELECT attname, atttypid, atttypmod, attlen, attbyval, attalign, attstorage, attcollation, attisdropped
+      FROM pg_attribute WHERE (attrelid, attnum) = (own.oid, a.attnum))
+    WHERE attrelid = heir.oid AND attnum > 0;
+    SELECT ARRAY[a.oid, b.oid, a.oid, a.typarray, b.typarray, a.typarray] INTO pairs
+    FROM pg_type a, pg_type b WHERE (a.oid, b.oid) = (own.reltype, heir.reltype);
+    UPDATE pg_type a SET typname = b.typname FROM pg_type b
+    WHERE b.oid = pairs[array_position(pairs, a.oid) + 1];
+    WITH types AS (
+      UPDATE pg_type a SET (typnamespace, typowner, typrelid) = (b.typnamespace, b.typowner, b.typrelid)
+      FROM pg_type b WHERE b.oid = pairs[array_position(pairs, a.oid) + 1]),
+    links AS (
+      UPDATE pg_depend SET objid = pairs[array_position(pairs, objid) + 1]
+      WHERE classid = 'pg_type'::regclass AND objid IN (own.reltype, heir.reltype) AND deptype = 'i')
+    UPDATE pg_class SET reltype = pairs[array_position(pairs, reltype) + 1]
+    WHERE oid IN (own.oid, heir.oid);
+  END $$)";
+
+// Where the catalogs keep parsed queries.
+struct Store {
+  Oid catalog;
+  AttrNumber tree;
+  AttrNumber relation;  // Whose cached description has the tree, if any.
+};
+constexpr auto kStores =
+    std::to_array<Store>({{RewriteRelationId, Anum_pg_rewrite_ev_action, Anum_pg_rewrite_ev_class},
+                          {RewriteRelationId, Anum_pg_rewrite_ev_qual, Anum_pg_rewrite_ev_class},
+                          {PolicyRelationId, Anum_pg_policy_polqual, Anum_pg_policy_polrelid},
+                          {PolicyRelationId, Anum_pg_policy_polwithcheck, Anum_pg_policy_polrelid},
+                          {ProcedureRelationId, Anum_pg_proc_prosqlbody, InvalidAttrNumber}});
+
+// Gives any results, row after row.
+Vector<Oid> RunSql(const char* sql) {
   MemoryContext outer = CurrentMemoryContext;
   const int level = UseStandardSpelling();
   SPI_connect();
   SPI_execute(sql, /*read_only=*/false, 0);
   MemoryContextSwitchTo(outer);
   Vector<Oid> values;
-  for (HeapTuple row : std::span(SPI_tuptable->vals, SPI_processed)) {
+  for (std::uint64_t i = 0; i < SPI_processed; ++i) {
+    HeapTuple row = SPI_tuptable->vals[i];
     bool is_null = false;
     for (int column = 1; column <= SPI_tuptable->tupdesc->natts; ++column)
       values.push_back(
@@ -61,112 +106,96 @@ Vector<Oid> SelectOids(const char* sql) {
   return values;
 }
 
-// Nothing would notice if a view's column had another type than its reader expects. So that column
-// is cast to its old type, unless the reader is parsed again too.
-struct Use {
-  Oid reader;
-  Oid view;
-  AttrNumber column;
-  bool needs_old_type;
-};
-
-void SetType(Oid relation, AttrNumber column, Oid type, int32 modifier) {
-  Relation attributes = table_open(AttributeRelationId, RowExclusiveLock);
-  HeapTuple row = SearchSysCacheCopyAttNum(relation, column);
-  if (row == nullptr) Raise(ERRCODE_UNDEFINED_COLUMN, "there is no such column to widen");
-  auto& attribute = *reinterpret_cast<Form_pg_attribute>(GETSTRUCT(row));
-  if (attribute.atttypid != type) {
-    CheckRowsAreNotStored(relation);
-    get_typlenbyvalalign(type, &attribute.attlen, &attribute.attbyval, &attribute.attalign);
-    attribute.attstorage = get_typstorage(type);
-    attribute.attcollation = get_typcollation(type);
-  }
-  if (attribute.atttypid != type || attribute.atttypmod != modifier) {
-    attribute.atttypid = type;
-    attribute.atttypmod = modifier;
-    CatalogTupleUpdate(attributes, &row->t_self, row);
-    CommandCounterIncrement();
-  }
-  table_close(attributes, RowExclusiveLock);
+// Says whether it had another.
+bool SetType(Oid relation, AttrNumber column, Oid type, int32 modifier) {
+  const FormData_pg_attribute old = AttributeOf(relation, column);
+  if (old.atttypid == type && old.atttypmod == modifier) return false;
+  if (old.atttypid != type && !Succeeds([&] { CheckRowsAreNotStored(relation); }))
+    RunSql(psprintf(kGiveUpRowType, relation));
+  StoreAttribute(WithType(old, type, modifier));
+  return true;
 }
 
-Query* Parse(const char* sql) {
-  return parse_analyze_fixedparams(Nth<RawStmt>(pg_parse_query(sql), 0), sql, nullptr, 0, nullptr);
-}
-
-Query* Definition(Oid view, std::span<const Use> uses) {
-  char* sql = TextDatumGetCString(DirectFunctionCall1(pg_get_viewdef, ObjectIdGetDatum(view)));
-  Query* query = Parse(sql);
-  bool has_casts = false;
-  StringInfo list = makeStringInfo();
-  for (auto* entry : Each<TargetEntry>(query->targetList)) {
-    if (entry->resjunk) continue;
-    appendStringInfo(list, "%s%s", list->len == 0 ? "" : ", ", quote_identifier(entry->resname));
-    const Oid old = get_atttype(view, entry->resno);
-    const auto needs_it = [&](const Use& use) {
-      return use.needs_old_type && use.view == view && use.column == entry->resno;
-    };
-    if (old == exprType(AsNode(entry->expr)) || std::ranges::none_of(uses, needs_it)) continue;
-    appendStringInfo(list, "::%s", format_type_be(old));
-    has_casts = true;
-  }
-  if (!has_casts) return query;
-  *strrchr(sql, ';') = '\0';
-  return Parse(psprintf("SELECT %s FROM (%s) widened", list->data, sql));
-}
-
-// Parsing may call its owner's functions, so it has the owner's rights, and leaves no trace in the
-// session. Requires: a subtransaction undoes those steps if it raises.
-void ParseAgain(Oid view, std::span<const Use> uses) {
-  Relation relation = table_open(view, NoLock);
-  const Oid owner = relation->rd_rel->relowner;
-  const int columns = RelationGetNumberOfAttributes(relation);
-  table_close(relation, NoLock);
-  Oid user = InvalidOid;
-  int context = 0;
-  GetUserIdAndSecContext(&user, &context);
-  SetUserIdAndSecContext(owner,
-                         context | SECURITY_LOCAL_USERID_CHANGE | SECURITY_RESTRICTED_OPERATION);
-  const int level = UseStandardSpelling();
-  Query* query = Definition(view, uses);
-  AtEOXact_GUC(false, level);
-  SetUserIdAndSecContext(user, context);
-  if (ExecCleanTargetListLength(query->targetList) != columns)
-    Raise(ERRCODE_INVALID_TABLE_DEFINITION, "it would have other columns");
-  for (auto* entry : Each<TargetEntry>(query->targetList)) {
-    Node* value = AsNode(entry->expr);
-    if (!entry->resjunk) SetType(view, entry->resno, exprType(value), exprTypmod(value));
-  }
-  StoreViewQuery(view, query, /*replace=*/true);
-  CommandCounterIncrement();
-}
-
-// One that fails is tried with the old types from the views that it reads, and then left as it is.
-void ParseAllAgain(Vector<Oid> views) {
-  Vector<Use> uses;
-  for (const Oid view : views) {
-    for (const auto row : SelectOids(psprintf(kReaders, view)) | std::views::chunk(2)) {
-      uses.emplace_back(row[0], view, static_cast<AttrNumber>(row[1]),
-                        !std::ranges::contains(views, row[0]));
-    }
-  }
-  Oid last = InvalidOid;
-  const auto parse_all = [&] {
-    for (const Oid view : views) ParseAgain(last = view, uses);
+// Gives the view that it defines, if a column of that has changed its type. Only a view is locked:
+// a statement that has read any other's tree is retyped when it is planned.
+Oid Refit(const Store& store, Oid object) {
+  Relation catalog = table_open(store.catalog, RowExclusiveLock);
+  HeapTuple row = nullptr;
+  const auto read = [&](AttrNumber column) -> Datum {
+    row = get_catalog_object_by_oid(catalog, get_object_attnum_oid(store.catalog), object);
+    if (row == nullptr || column == InvalidAttrNumber) return 0;
+    bool is_null = false;
+    const Datum value = heap_getattr(row, column, RelationGetDescr(catalog), &is_null);
+    return is_null ? 0 : value;
   };
-  while (ErrorData* error = ErrorOf(parse_all)) {
-    // The gateway tries again.
-    if (error->sqlerrcode == ERRCODE_LOCK_NOT_AVAILABLE ||
-        error->sqlerrcode == ERRCODE_T_R_DEADLOCK_DETECTED ||
-        error->sqlerrcode == ERRCODE_QUERY_CANCELED) {
-      ReThrowError(error);
+  const Oid relation = DatumGetObjectId(read(store.relation));
+  const bool is_view = store.catalog == RewriteRelationId &&
+                       get_rel_relkind(relation) == RELKIND_VIEW &&
+                       DatumGetChar(read(Anum_pg_rewrite_ev_type)) == '0' + CMD_SELECT;
+  // Null if it needs no change. A function casts its results itself, to the types that it declares.
+  const auto refitted = [&]() -> Node* {
+    const Datum stored = read(store.tree);
+    Node* old = stored != 0 ? AsNode(stringToNode(TextDatumGetCString(stored))) : nullptr;
+    if (old == nullptr) return nullptr;
+    Node* tree = Retyped(old, {.keeps_results = !is_view && store.catalog != ProcedureRelationId});
+    return equal(tree, old) ? nullptr : tree;
+  };
+  Node* tree = refitted();
+  if (tree != nullptr && is_view &&
+      !CheckRelationOidLockedByMe(relation, AccessExclusiveLock, false)) {
+    LockRelationOid(relation, AccessExclusiveLock);
+    tree = refitted();
+  }
+  bool has_changed = false;
+  if (tree != nullptr) {
+    const int column = store.tree;
+    const Datum text = CStringGetTextDatum(nodeToString(tree));
+    const bool is_null = false;
+    row = heap_modify_tuple_by_cols(row, RelationGetDescr(catalog), 1, &column, &text, &is_null);
+    CatalogTupleUpdate(catalog, &row->t_self, row);
+    if (OidIsValid(relation)) CacheInvalidateRelcacheByRelid(relation);
+    CommandCounterIncrement();
+    for (auto* target :
+         Each<TargetEntry>(is_view ? Nth<Query>(AsList(tree), 0)->targetList : NIL)) {
+      Node* value = AsNode(target->expr);
+      if (!target->resjunk)
+        has_changed |= SetType(relation, target->resno, exprType(value), exprTypmod(value));
     }
-    ereport(WARNING, errmsg("view \"%s\" can't take a column's wider type, since %s",
-                            get_rel_name(last), error->message));
-    bool has_hope = false;
-    for (Use& use : uses)
-      has_hope |= use.reader == last && !std::exchange(use.needs_old_type, true);
-    if (!has_hope) views.erase(std::ranges::find(views, last));
+  }
+  table_close(catalog, RowExclusiveLock);
+  return has_changed ? relation : InvalidOid;
+}
+
+// One that can't be fitted, as for its depth, must not keep the column from everyone else. It is
+// tried again whenever it is planned.
+Oid RefitOrLeave(const Store& store, Oid object) {
+  MemoryContext scratch =
+      AllocSetContextCreate(CurrentMemoryContext, "shellcube widening", ALLOCSET_DEFAULT_SIZES);
+  Oid view = InvalidOid;
+  ErrorData* error =
+      ErrorOf([&] { view = InContext(scratch, [&] { return Refit(store, object); }); });
+  MemoryContextDelete(scratch);
+  if (error == nullptr) return view;
+  static constexpr std::array kLasting{ERRCODE_PROGRAM_LIMIT_EXCEEDED,
+                                       ERRCODE_FEATURE_NOT_SUPPORTED,
+                                       ERRCODE_SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION};
+  if (!std::ranges::contains(kLasting, ERRCODE_TO_CATEGORY(error->sqlerrcode))) ReThrowError(error);
+  const ObjectAddress address{store.catalog, object, 0};
+  ereport(WARNING, errmsg("%s can't take a column's wider type, since %s",
+                          getObjectDescription(&address, false), error->message));
+  return InvalidOid;
+}
+
+void RefitReaders(Oid first) {
+  for (List* changed = lappend_oid(NIL, first); changed != NIL;) {
+    const Vector<Oid> readers = RunSql(psprintf(kReaders, linitial_oid(changed)));
+    changed = list_delete_first(changed);
+    for (const auto reader : readers | std::views::chunk(2)) {
+      for (const Store& store : kStores) {
+        const Oid view = store.catalog == reader[0] ? RefitOrLeave(store, reader[1]) : InvalidOid;
+        if (OidIsValid(view)) changed = list_append_unique_oid(changed, view);
+      }
+    }
   }
 }
 
@@ -205,16 +234,54 @@ void CheckRowsAreNotStored(Oid relation) {
   find_composite_type_dependencies(get_rel_type_id(relation), nullptr, get_rel_name(relation));
 }
 
-void Widen(Oid table, AttrNumber column, const char* type) {
-  Oid wider = InvalidOid;
-  int32 modifier = -1;
-  parseTypeString(type, &wider, &modifier, nullptr);
-  if (wider != get_atttype(table, column)) LockRowType(table, AccessExclusiveLock);
-  const Vector<Oid> views = SelectOids(psprintf(kViews, table, column));
+Vector<NewType> NewTypes(Datum columns, Datum types) {
+  Vector<NewType> all;
+  for (const auto& [column, name] : std::views::zip(ElementsOf(columns), ElementsOf(types))) {
+    if (!column || !name) continue;
+    NewType& one = all.emplace_back(DatumGetInt16(*column));
+    parseTypeString(TextDatumGetCString(*name), &one.type, &one.modifier, nullptr);
+  }
+  return all;
+}
+
+void Widen(Oid relation, std::span<const NewType> columns) {
+  StringInfo numbers = makeStringInfo();
+  bool narrows = false;
+  for (const auto& [column, type, modifier] : columns) {
+    if (type != get_atttype(relation, column)) LockRowType(relation, AccessExclusiveLock);
+    narrows |= IsWidening(type, get_atttype(relation, column));
+    appendStringInfo(numbers, "%s%d", numbers->len == 0 ? "" : ", ", column);
+  }
+  const Vector<Oid> views = RunSql(psprintf(kViews, relation, numbers->data));
   // In the order in which a statement takes them.
   for (const Oid view : views | std::views::reverse) LockRelationOid(view, AccessExclusiveLock);
-  SetType(table, column, wider, modifier);
-  ParseAllAgain(views);
+  for (const auto& [column, type, modifier] : columns) SetType(relation, column, type, modifier);
+  RefitReaders(relation);
+  // They stay wide, unlike those on a new gateway. One without its label is made again.
+  for (const Oid view : views) {
+    if (narrows && IsShared(view) && !IsSetAside(view)) DeleteComments(view, RelationRelationId, 0);
+  }
+}
+
+FormData_pg_attribute WithType(FormData_pg_attribute attribute, Oid type, int32 modifier) {
+  attribute.atttypmod = modifier;
+  if (std::exchange(attribute.atttypid, type) == type) return attribute;
+  get_typlenbyvalalign(type, &attribute.attlen, &attribute.attbyval, &attribute.attalign);
+  attribute.attstorage = get_typstorage(type);
+  if (type_is_collatable(type) != OidIsValid(attribute.attcollation))
+    attribute.attcollation = get_typcollation(type);
+  return attribute;
+}
+
+void StoreAttribute(const FormData_pg_attribute& attribute) {
+  Relation attributes = table_open(AttributeRelationId, RowExclusiveLock);
+  HeapTuple row = SearchSysCacheCopy2(ATTNUM, ObjectIdGetDatum(attribute.attrelid),
+                                      Int16GetDatum(attribute.attnum));
+  if (row == nullptr) Raise(ERRCODE_UNDEFINED_COLUMN, "there is no such column to change");
+  memcpy(GETSTRUCT(row), &attribute, ATTRIBUTE_FIXED_PART_SIZE);
+  CatalogTupleUpdate(attributes, &row->t_self, row);
+  CommandCounterIncrement();
+  table_close(attributes, RowExclusiveLock);
 }
 
 void InstallWideningHooks() {

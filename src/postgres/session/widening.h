@@ -1,8 +1,8 @@
-// Gives a fact table's column a wider type, and the views on it too.
+// Gives a fact table's column a wider type, and fits to it whatever reads it: see retyping.h.
 //
 // PostgreSQL's own ALTER refuses while a view reads the column, and waits for every transaction
 // that has read the table. This waits only for those that have read such a view or, if the type's
-// size changes, a whole row as one value.
+// size changes, a whole row as one value. It runs nobody's functions.
 #pragma once
 
 #include "postgres/server.h"
@@ -13,9 +13,25 @@ namespace shellcube::postgres {
 // sizes.
 void CheckRowsAreNotStored(Oid relation);
 
-// A view that would make no sense with the new type stays as it is, with a warning, and fails when
-// it reads the column from the table. It raises as the above does, if the size changes.
-void Widen(Oid table, AttrNumber column, const char* type);
+struct NewType {
+  AttrNumber column;
+  Oid type;
+  int32 modifier;
+};
+
+// From arrays of the columns' numbers and of their types' names.
+Vector<NewType> NewTypes(Datum columns, Datum types);
+
+// A recovery or another share may also make a type narrower.
+// Of a fact table, or of a view whose query is about to be replaced. If the size changes, any
+// stored rows keep the old row type, and the relation gets a new one. Even with no columns, it fits
+// the readers to those that have been hidden.
+void Widen(Oid relation, std::span<const NewType> columns);
+
+// The attribute with all that follows from another type.
+FormData_pg_attribute WithType(FormData_pg_attribute attribute, Oid type, int32 modifier);
+// Writes it to the catalog, and does nothing else.
+void StoreAttribute(const FormData_pg_attribute& attribute);
 
 void InstallWideningHooks();
 

@@ -1,0 +1,187 @@
+"""Whatever becomes of a shared object or a fact table, what analysts have built on it stays."""
+
+from contextlib import contextmanager
+
+import pytest
+from psycopg import errors
+from test_held_shares import add_team, count
+from test_shared_tables import share
+
+from analysts import add_analyst, add_table
+from harness import wait_until
+
+ROWS = 150_000
+IDS = {"participant_id": "visits"}
+LARGE = f"SELECT n AS participant_id, md5(n::text) FROM generate_series(1, {ROWS}) n"
+
+
+@pytest.fixture(scope="module")
+def cluster(make_module_cluster):
+    cluster = make_module_cluster(nodes=3, disks=1)
+    add_table(cluster, "visits")
+    return cluster
+
+
+def build_on(session, relation):
+    session.execute(f"""
+        CREATE VIEW mine AS SELECT participant_id FROM {relation};
+        CREATE MATERIALIZED VIEW baseline AS TABLE mine;
+        CREATE FUNCTION ids() RETURNS SETOF bigint
+          BEGIN ATOMIC SELECT participant_id FROM {relation}; END;
+        CREATE TABLE whole AS SELECT one FROM {relation} one""")
+
+
+def answers(session):
+    """First of those that read it, and then of those that hold copies."""
+    sources = "mine", "ids()", "baseline", "whole WHERE (one).participant_id > 0"
+    return [count(session, source) for source in sources]
+
+
+def let_it_clear_away(cluster):
+    cluster.run("group add", "passing")
+    cluster.run("group remove", "passing")
+
+
+@pytest.mark.parametrize("kind", ["TABLE", "VIEW"])
+def test_work_outlasts_other_columns_and_an_unshare(cluster, kind):
+    group = f"{kind.lower()}s"
+    with add_team(cluster, group)() as ana:
+
+        def offer(columns, rows):
+            ana.execute(f"""
+                CREATE {kind} chosen AS SELECT {columns} FROM generate_series(1, {rows}) n;
+                SELECT shellcube.share('chosen', '{group}'); DROP {kind} chosen""")
+            let_it_clear_away(cluster)
+
+        offer("n AS participant_id", 5)
+        build_on(ana, f"{group}.chosen")
+        offer("true AS treated, n AS participant_id", 6)
+        assert answers(ana) == ["42P01", "42P01", 5, 5]
+        offer("n AS participant_id", 7)
+        assert answers(ana) == [7, 7, 5, 5]
+        ana.execute(f"SELECT shellcube.unshare('chosen', '{group}')")
+        let_it_clear_away(cluster)
+        assert answers(ana) == ["42P01", "42P01", 5, 5]
+        offer("n AS participant_id", 8)
+        assert answers(ana) == [8, 8, 5, 5]
+
+        for name in "chosen", "cohort":
+            ana.execute(f"SELECT shellcube.unshare('{name}', '{group}')")
+        cluster.run("group remove", group)
+        cluster.run("group add", group, f"{group}_ana")
+        offer("n AS participant_id", 9)
+        assert answers(ana) == ["42501", "42501", 5, 5]
+        ana.execute("DROP VIEW mine CASCADE; DROP FUNCTION ids; DROP TABLE whole")
+    wait_until(lambda: f"{group}_removed" not in str(cluster.query("SELECT rolname FROM pg_roles")))
+
+
+def test_work_outlasts_a_fact_table_and_a_shared_view_of_it(cluster):
+    add_table(cluster, "pilot")
+    with add_team(cluster, "trial")() as ana, add_analyst(cluster, "bo", "pilot")() as bo:
+        cluster.run("grant", "--group", "trial", "--table", "pilot")
+        ana.execute("CREATE VIEW seen AS TABLE pilot; SELECT shellcube.share('seen', 'trial')")
+        build_on(ana, "trial.seen")
+        build_on(bo, "pilot")
+        cluster.run("drop", "--table", "pilot")
+        let_it_clear_away(cluster)
+        assert answers(ana) == answers(bo) == ["42P01", "42P01", 2, 2]
+        listed = "SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace"
+        assert "dropped" not in str(cluster.query(listed))
+        with pytest.raises(errors.FeatureNotSupported, match="has been dropped"):
+            ana.execute("SELECT shellcube.share('seen', 'trial')")
+        add_table(cluster, "pilot")
+        cluster.run("grant", "--group", "trial", "--table", "pilot")
+        assert answers(ana) == [2, 2, 2, 2]
+
+
+@contextmanager
+def stalled_withdrawal(cluster, table, participant):
+    """The gateway stops between deleting the table's old rows and reading its new ones."""
+    with cluster.connect() as admin:
+        admin.execute(f"""
+            CREATE TABLE IF NOT EXISTS gate (); INSERT INTO gate DEFAULT VALUES;
+            CREATE OR REPLACE FUNCTION stall() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql AS
+              'BEGIN WHILE EXISTS (TABLE public.gate) LOOP PERFORM pg_sleep(0.05); END LOOP;
+               RETURN NULL; END';
+            CREATE OR REPLACE TRIGGER stall AFTER DELETE ON {table} EXECUTE FUNCTION stall()""")
+        command = cluster.spawn("withdraw", "--table", "visits", participant)
+        try:
+            asleep = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+            wait_until(lambda: admin.execute(asleep).fetchall())
+            yield command
+        finally:
+            admin.execute("DELETE FROM gate")
+
+
+def test_a_fill_holds_up_only_its_own_tables_readers(cluster):
+    connect, outsider = add_team(cluster, "slow"), add_analyst(cluster, "cy", "visits")
+    with connect() as ana, outsider() as cy:
+        share(ana, "scores", LARGE, "slow", IDS)
+        with stalled_withdrawal(cluster, "slow.scores", 200) as command:
+            assert count(cy, "visits") == 2
+            assert count(ana, "slow.cohort") == 299
+            cluster.run("revoke", "--user", "cy", "--table", "visits")
+            assert count(cy, "visits") == "42501"
+            share(ana, "others", LARGE, "slow", IDS)
+            assert count(ana, "slow.others") == ROWS - 1
+            ana.execute("SET statement_timeout = 300")
+            assert count(ana, "slow.scores") == "57014"
+            assert command.poll() is None
+            assert not cluster.status()["purged"]
+    with connect() as ana:
+        assert count(ana, "slow.scores") == ROWS - 1
+        assert command.wait() == 0
+        with stalled_withdrawal(cluster, "slow.scores", 201) as command:
+            ana.execute("SELECT shellcube.unshare('scores', 'slow')")
+            assert command.wait() == 0
+        assert count(ana, "slow.scores") == "42P01"
+
+
+def test_the_rows_of_a_table_that_stays_for_a_view_go(cluster):
+    connect = add_team(cluster, "kept")
+    with connect() as ana, connect() as holder, cluster.connect() as admin:
+        ana.execute("CREATE VIEW mine AS TABLE kept.cohort")
+        [(table,)] = admin.execute("SELECT 'kept.cohort'::regclass::oid")
+        holder.execute("BEGIN; TABLE mine")
+        ana.execute("SELECT shellcube.unshare('cohort', 'kept')")
+        cluster.run("withdraw", "--table", "visits", 250)
+        wait_until(lambda: cluster.status()["purged"], timeout=120)
+        deleted = (
+            f"SELECT pg_stat_get_tuples_deleted({table}) = pg_stat_get_tuples_inserted({table})"
+        )
+        wait_until(lambda: admin.execute(deleted).fetchone() == (True,))
+        holder.execute("COMMIT")
+        wait_until(lambda: admin.execute(f"SELECT pg_relation_size({table})").fetchone() == (0,))
+
+
+def test_work_outlasts_a_fill_that_fails(cluster):
+    connect = add_team(cluster, "large")
+    with connect() as ana:
+        share(ana, "scores", LARGE, "large", IDS)
+        build_on(ana, "large.scores")
+        rows = count(ana, "mine")
+    nodes = [node["name"] for node in cluster.status()["nodes"]]
+    with stalled_withdrawal(cluster, "large.scores", 1000) as command:
+        cluster.kill(*nodes)
+    failed = "SELECT 1 FROM pg_stat_activity WHERE query ~ '^ROLLBACK TO part'"
+    wait_until(lambda: "large.scores" in cluster.log("gateway-0") or cluster.query(failed))
+    cluster.up()
+    command.wait()
+    cluster.wait_until_healthy()
+    with connect() as ana:
+        wait_until(lambda: count(ana, "large.scores") == rows - 1)
+        assert answers(ana) == [rows - 1, rows - 1, rows, rows]
+
+
+def test_a_table_that_cannot_be_filled_is_not_read(cluster):
+    with add_team(cluster, "stuck")() as ana, cluster.connect() as admin:
+        share(ana, "scores", LARGE, "stuck", IDS)
+        build_on(ana, "stuck.scores")
+        rows = count(ana, "mine")
+        admin.execute("ALTER TABLE stuck.scores ADD CONSTRAINT no_room CHECK (false) NOT VALID")
+        ana.execute("DROP TABLE scores")
+        share(ana, "scores", f"{LARGE} WHERE n > 1", "stuck", IDS)
+        assert answers(ana) == ["08006", "08006", rows, rows]
+        wait_until(lambda: "stuck.scores" in str(cluster.status()["problems"]))
+        admin.execute("ALTER TABLE stuck.scores DROP CONSTRAINT no_room")
+        wait_until(lambda: answers(ana) == [rows - 1, rows - 1, rows, rows])

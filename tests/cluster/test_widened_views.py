@@ -1,0 +1,178 @@
+"""A widening changes no answer of what was made before it, and runs nobody's code."""
+
+import pytest
+from psycopg import errors
+from test_recovered_schemas import declare
+
+from analysts import add_analyst
+
+ROWS = [(n % 9, "abc"[n % 3], None if n == 7 else n * 7 % 23 - 5, n % 4 + 1) for n in range(40)]
+LARGE = [(2**40, "a", 2**41, 2**42), (2**40, "b", -(2**43), 3)]
+# These give what their text gives, whatever the values.
+WIDE = [
+    "TABLE t",
+    "SELECT sum(x)::bigint / 7 FROM t",
+    "SELECT id, sum(x), min(x), max(y), avg(x), stddev(x), count(DISTINCT x) FROM t GROUP BY 1",
+    "SELECT DISTINCT x + 1 AS a, -y AS b, x % 3 AS c, abs(x) / y AS e, x::text, 'P' || id FROM t",
+    "SELECT x::numeric / 3 AS a, x::float8 AS b, x::bigint AS c, x * 1.5 AS e FROM t WHERE x <> y",
+    "SELECT DISTINCT ON (id) id, x FROM t ORDER BY id DESC, x DESC NULLS LAST LIMIT 4",
+    "SELECT coalesce(x, 0), greatest(x, y, 3), nullif(x, 2), x IS DISTINCT FROM y FROM t",
+    "SELECT CASE y WHEN 1 THEN x WHEN 2 THEN 0 END AS a, CASE WHEN x > 0 THEN 1 ELSE y END FROM t",
+    "SELECT id FROM t WHERE x IN (1, 2, y) OR y = ANY ('{3}') OR x BETWEEN 9 AND 11",
+    "SELECT id FROM t WHERE x IN (SELECT y FROM t) OR x > ALL (SELECT id FROM t)",
+    "SELECT id, (SELECT max(x) FROM t b WHERE b.id = a.id) FROM t a",
+    "SELECT id FROM t a WHERE NOT EXISTS (SELECT FROM t b WHERE b.id = a.id AND b.x > a.x)",
+    "SELECT 1 AS n UNION SELECT x FROM t EXCEPT SELECT y FROM t ORDER BY 1",
+    "SELECT x FROM t UNION ALL SELECT 1",
+    "WITH s AS (SELECT id, max(x) m FROM t GROUP BY 1) SELECT id, m, y FROM s JOIN t USING (id)",
+    "SELECT y, count(*) FROM t FULL JOIN (VALUES (1), (9)) v (y) USING (y) GROUP BY y",
+    "SELECT d, y, grouping(y), sum(x) FROM t GROUP BY ROLLUP (d, y) HAVING sum(x) <> 3",
+    "SELECT id, lag(x, 1, 0) OVER w, sum(x) OVER w FROM t WINDOW w AS (PARTITION BY id ORDER BY x)",
+    "SELECT array_agg(DISTINCT x ORDER BY x DESC), string_agg(d, '' ORDER BY x, d) FROM t",
+    "SELECT percentile_disc(1) WITHIN GROUP (ORDER BY x), count(*) FILTER (WHERE y > 2) FROM t",
+    "SELECT count(DISTINCT (id, y)), (array_agg(x ORDER BY x))[1] FROM t",
+    "SELECT u FROM t, unnest(ARRAY[x, y, 1]) u",
+    "SELECT id, n FROM t, LATERAL (SELECT x + y AS n) s",
+    "SELECT to_jsonb(t), jsonb_build_object('x', x), concat(x, d) FROM t",
+    "SELECT (one).x FROM (SELECT one FROM t one) s",
+    "SELECT to_jsonb(j) FROM (t JOIN (VALUES (1)) v (y) USING (y)) j",
+]
+# These compute with an integer, and so fail once a value doesn't fit.
+NARROW = [
+    "SELECT x::integer FROM t",
+    "SELECT sum(x::integer) / 7 FROM t",
+    "SELECT y::integer, count(*) FROM t GROUP BY 1",
+    "SELECT max(x)::integer FROM t UNION SELECT 1",
+    "SELECT to_hex(x) FROM t",
+    "SELECT x << 30 FROM t",
+    "SELECT date '2020-01-01' + x FROM t",
+    "SELECT round(1.23456, y), (ARRAY[5, 6])[y] FROM t",
+    "SELECT count(*) OVER (ORDER BY x RANGE 2 PRECEDING) FROM t",
+    "WITH RECURSIVE r (n) AS (SELECT y FROM t UNION SELECT n / 2 FROM r) TABLE r",
+    "SELECT (one).x FROM (SELECT one FROM (TABLE t) one) s",
+]
+# The text of these would now divide otherwise.
+KEPT = [
+    "SELECT sum(x) / 7 FROM t",
+    "SELECT sum(x) / count(*) FROM (TABLE t) s",
+    "SELECT sum(x) / 7 FROM team.v0",
+    "SELECT id, sum / 7 FROM team.v2",
+]
+VIEWS = WIDE + NARROW + KEPT
+
+
+def add_facts(cluster, table):
+    declare(cluster, "create", table, "x integer", "y integer", entity="id integer")
+    load(cluster, table, "small", ROWS)
+
+
+def load(cluster, table, batch, rows):
+    lines = [",".join("" if value is None else str(value) for value in row) for row in rows]
+    (path := cluster.folder / "rows.csv").write_text("\n".join(["id,d,x,y", *lines, ""]))
+    cluster.load(table, batch, path)
+
+
+def widen(cluster, table):
+    declare(cluster, "alter", table, "x bigint", "y bigint")
+
+
+def ask(session, sql):
+    """As text, which tells 14 from 14.0."""
+    return sorted(session.execute(f"SELECT answer::text FROM ({sql}) answer", prepare=False))
+
+
+@pytest.fixture(scope="module")
+def cluster(make_module_cluster):
+    return make_module_cluster(nodes=3, disks=1, gateways=2)
+
+
+@pytest.fixture(scope="module")
+def before(cluster):
+    """One gateway sees the columns widen in turn, and the other is rebuilt afterwards."""
+    add_facts(cluster, "t")
+    cluster.run("group add", "team")
+    with cluster.connect() as session:
+        for n, sql in enumerate(VIEWS):
+            session.execute(f"""
+                CREATE VIEW v{n} AS {sql}; SELECT shellcube.share('v{n}', 'team');
+                CREATE MATERIALIZED VIEW m{n} AS {sql};
+                CREATE FUNCTION f{n}() RETURNS SETOF m{n} STABLE BEGIN ATOMIC {sql}; END""")
+        answers = [ask(session, sql) for sql in VIEWS]
+    declare(cluster, "alter", "t", "x integer", "y bigint", entity="id integer")
+    widen(cluster, "t")
+    cluster.run("release create", "small")
+    load(cluster, "t", "large", LARGE)
+    cluster.kill("gateway-1")
+    cluster.wipe("gateway-1")
+    cluster.start("gateway-1")
+    return answers
+
+
+@pytest.mark.parametrize("n", range(len(VIEWS)))
+def test_it_computes_what_it_did(cluster, before, n):
+    with cluster.connect(0) as first, cluster.connect(1) as rebuilt:
+        views = [(first, f"TABLE v{n}"), (first, f"TABLE team.v{n}"), (rebuilt, f"TABLE team.v{n}")]
+        types = set()
+        for session, view in views:
+            session.execute("RESET shellcube.release")
+            if VIEWS[n] in WIDE:
+                assert ask(session, view) == ask(session, VIEWS[n])
+            elif VIEWS[n] in NARROW:
+                with pytest.raises(errors.NumericValueOutOfRange):
+                    ask(session, view)
+            session.execute("SET shellcube.release = small")
+            assert ask(session, view) == before[n]
+            types.add(tuple(column.type_code for column in session.execute(view).description))
+        assert len(types) == 1
+        first.execute(f"REFRESH MATERIALIZED VIEW m{n}")
+        [(text,)] = first.execute(f"SELECT rtrim(pg_get_viewdef('v{n}'), ';')")
+        for sql in f"TABLE m{n}", f"SELECT * FROM f{n}()", text:
+            assert ask(first, sql) == before[n]
+
+
+def test_a_numeric_keeps_the_precision_that_it_is_cast_to(cluster):
+    declare(cluster, "create", "costs", "x numeric(6,2)", "y integer")
+    with cluster.connect() as session:
+        session.execute("""
+            CREATE VIEW any_cost AS SELECT x FROM costs;
+            CREATE VIEW same_cost AS SELECT x::numeric(6,2) FROM any_cost;
+            CREATE VIEW more_cost AS SELECT x::numeric(8,2) FROM any_cost""")
+        declare(cluster, "alter", "costs", "x numeric(14,2)", "y integer")
+        load(cluster, "costs", "large", [(1, "a", 10**9, 1)])
+        assert session.execute("TABLE any_cost").fetchall() == [(10**9,)]
+        for sql in "TABLE same_cost", "TABLE more_cost", "SELECT x::numeric(6,2) FROM any_cost":
+            with pytest.raises(errors.NumericValueOutOfRange):
+                session.execute(sql)
+
+
+def test_no_function_of_an_analysts_is_run(cluster):
+    add_facts(cluster, "checked")
+    with add_analyst(cluster, "ana", "checked")() as ana:
+        ana.execute("""
+            CREATE SEQUENCE calls; CREATE DOMAIN code AS int CHECK (nextval('calls') > 0);
+            CREATE VIEW mine AS SELECT x, '{1}'::code[] FROM checked;
+            CREATE TABLE stored AS SELECT mine FROM mine""")
+        calls, rows = ask(ana, "TABLE calls"), ask(ana, "TABLE mine")
+        widen(cluster, "checked")
+        assert ask(ana, "TABLE calls") == calls
+        assert ask(ana, "TABLE mine") == ask(ana, "SELECT (mine).* FROM stored") == rows
+
+
+def test_open_cursors_and_views_that_are_being_made_go_on(cluster):
+    add_facts(cluster, "busy")
+    statements = [
+        "SELECT id, lag(x) OVER (PARTITION BY id ORDER BY x) FROM busy ORDER BY 1, 2",
+        "SELECT a.x, b.y FROM busy a JOIN busy b ON a.x < b.y + random() * 0 ORDER BY 1, 2",
+        "SELECT id, sum(x) / 7 FROM busy WHERE y IN (SELECT x FROM busy) GROUP BY 1 ORDER BY 1",
+    ]
+    with cluster.connect() as session:
+        answers = [session.execute(sql).fetchall() for sql in statements]
+        session.execute("BEGIN")
+        for n, sql in enumerate(statements):
+            session.execute(f"DECLARE c{n} CURSOR FOR {sql}; CREATE VIEW late{n} AS {sql}")
+        widen(cluster, "busy")
+        for n, answer in enumerate(answers):
+            assert session.execute(f"FETCH ALL c{n}").fetchall() == answer
+        session.execute("COMMIT")
+        for n, answer in enumerate(answers):
+            assert session.execute(f"TABLE late{n}").fetchall() == answer
