@@ -13,3 +13,4 @@ A copy that was also moved under the earlier release still passes, since nothing
 **Cost.** A cluster whose whole catalog has moved since its last backup needs a new folder. It can still restore from the old one.
 
 **Test.** `test_a_copy_deletes_none_of_the_originals_backups` in tests/cluster/test_copied_cluster.py, and `test_a_copy_leaves_an_earlier_releases_backups_alone` in tests/cluster/test_stored.py.
+tests/cluster/test_copy_moved_earlier.py shows what is left, and is expected to fail.

@@ -335,3 +335,58 @@ def test_a_condition_that_was_accepted_can_be_repeated(sites):
     source.back_up()
     target.restore(*first)
     assert target.one("SELECT count(*) FROM t") == (48_000,)
+
+
+@needs_latest
+def test_an_earlier_releases_backups_tell_of_its_removals(make_cluster, tmp_path):
+    site = Site(make_cluster(start=False), tmp_path)
+    present, site.cluster.program = site.cluster.program, LATEST / "bin/shellcube"
+    site.cluster.up("--nodes", 3, "--disks", 1)
+    site.run("create", site.schema())
+    site.load("a", "pid,site", [(1, "x"), (2, "x"), (3, "y")])
+    first = site.back_up()
+    site.load("b", "pid,site", [(1, "x")], "--replace-by", "site")
+    site.retract("site = 'y'")
+    site.back_up()
+    site.run("alter", site.schema(levels=["arm text"]))
+    site.load("c", "pid,site,arm", [(4, "x", "one")])
+    site.retract("arm = 'one'")
+    site.run("drop", "--table", "t")
+    site.cluster.down()
+    site.cluster.program = present
+    site.cluster.up()
+    site.restore(*first)
+    assert site.cluster.query("SELECT pid FROM t") == [(2,)]
+
+
+def test_a_repeated_load_fills_no_other_column(sites):
+    source, target = sites
+    source.run("create", source.schema("sys integer", "dia integer", "cost integer"))
+    first = source.back_up()
+    batch = "a", "pid,site,sys,dia,cost", [(1, "x", 80, 120, 7)]
+    source.load(*batch)
+    change_columns(source)
+    source.back_up()
+    target.restore(*first)
+    refused = target.load(*batch, "--skip-unknown", check=False)
+    assert refused.returncode == 1 and "'sys' was another column" in refused.stderr
+
+
+class TookMore(Exception):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TookMore, reason="journal/bugs/undone-correction-meets-a-condition.md"
+)
+def test_a_condition_spares_corrected_facts_that_no_backup_names(sites):
+    site = sites[0]
+    site.run("create", site.schema("visit integer"))
+    site.load("a", "pid,site,visit", [(1, "hull", 1), (2, "hull", 1)])
+    site.back_up()
+    site.load("b", "pid,site,visit", [(1, "york", 1)], "--replace-by", "visit")
+    site.retract("site = 'hull'")
+    site.restore(*BRING_BACK)
+    if not (left := site.cluster.query("SELECT pid FROM t")):
+        raise TookMore
+    assert left == [(1,)]

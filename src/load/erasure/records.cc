@@ -32,8 +32,9 @@ std::vector<Reached> BatchesBetween(const pb::Table& table, const pb::ErasureRec
 }
 
 bool IsSameCondition(const pb::Retraction& a, const pb::Retraction& b) {
-  return a.condition() == b.condition() && !a.columns().empty() &&
-         std::ranges::equal(a.columns(), b.columns(), {}, schema::IdentityOf, schema::IdentityOf);
+  if (a.condition() != b.condition()) return false;
+  if (a.columns().empty()) return b.stamp() == 0 && a.last_change() == b.last_change();
+  return std::ranges::equal(a.columns(), b.columns(), {}, schema::IdentityOf, schema::IdentityOf);
 }
 
 // Whether the batch came before the level, and so has only NULL in it.
@@ -60,16 +61,20 @@ std::optional<schema::ColumnRef> AddedAgain(const pb::ColumnSchema& level,
   return found.size() == 1 ? std::optional(found.front()) : std::nullopt;
 }
 
+bool PassesNull(const Term& term) { return term.test == Term::Test::kIsNull && !term.is_negated; }
+
 // For each term, the table's column that has the batch's values, unless those were all NULL.
 using Tested = std::vector<std::optional<ColumnId>>;
 
 Result<Tested> ColumnsFor(const Reached& batch, const pb::Retraction& retraction,
-                          const pb::TableSchema& schema) {
+                          std::span<const Term> terms, const pb::TableSchema& schema) {
   const bool is_reloaded = batch.recorded != nullptr && !IsSameCommit(*batch.own, *batch.recorded);
   Tested tested;
-  for (const pb::ColumnSchema& level : retraction.columns()) {
+  for (const auto& [term, level] : std::views::zip(terms, retraction.columns())) {
     std::optional<ColumnId>& id = tested.emplace_back();
     if (Predates(batch, level, schema)) continue;
+    // A record of 0.4.0 doesn't say whether a correction had filled the level in.
+    if (batch.recorded == nullptr && !schema::HasHad(schema, level) && !PassesNull(term)) continue;
     auto own = schema::FindByIdentity(schema, schema::IdentityOf(level));
     if (!own && is_reloaded) own = AddedAgain(level, schema);
     if (!own) {
@@ -84,6 +89,22 @@ Result<Tested> ColumnsFor(const Reached& batch, const pb::Retraction& retraction
   return tested;
 }
 
+// The files name columns as the table did when they were first loaded.
+Status CheckNamesMeanTheSame(const pb::TableSchema& schema, const pb::Batch& recorded) {
+  std::set<std::string_view> given_up;
+  for (const pb::ColumnChange& change : schema.changes()) {
+    if (change.stamp() <= recorded.stamp() || !given_up.insert(change.from()).second) continue;
+    const auto heir = schema::FindColumn(schema, change.from());
+    if (!heir || schema::IdentityOf(*heir->column) == change.column()) continue;
+    return Fail(
+        code::kInvalid,
+        std::format("batch '{}' was loaded before the restore, when '{}' was another column",
+                    recorded.name(), change.from()),
+        "Rename the columns as they were for this load, and then back.");
+  }
+  return {};
+}
+
 }  // namespace
 
 void RecordRemovals(const pb::Table& table, pb::ErasureRecord& record) {
@@ -91,10 +112,13 @@ void RecordRemovals(const pb::Table& table, pb::ErasureRecord& record) {
   *record.mutable_column_changes() = table.schema().changes();
   *record.mutable_repeated_corrections() = table.repeated_corrections();
   IdentifyColumns(table.schema(), record);
+  std::uint64_t last_altered = 0;
+  for (const pb::ColumnChange& change : record.column_changes())
+    last_altered = std::max(last_altered, change.from().empty() ? 0 : change.stamp());
   std::uint32_t needed = 0;
   for (const pb::Batch& batch : table.batch_log()) {
     if (batch.retracted_epoch() != 0) *record.add_retracted() = batch;
-    if (IsCorrection(batch)) needed = batch.number();
+    if (IsCorrection(batch) || batch.stamp() < last_altered) needed = batch.number();
   }
   for (pb::Retraction& retraction : *record.mutable_retractions()) {
     if (!retraction.has_last_batch()) {
@@ -180,7 +204,10 @@ std::vector<Reached> BatchesReached(const pb::Table& table, const pb::ErasureRec
   // The table may have been given the same command.
   for (const pb::Retraction& own : table.retractions()) {
     if (!IsSameCondition(own, retraction)) continue;
-    std::erase_if(reached, [&](const Reached& batch) { return batch.own->stamp() < own.stamp(); });
+    std::erase_if(reached, [&](const Reached& batch) {
+      return std::pair(batch.own->stamp(), batch.own->epoch()) <
+             std::pair(own.stamp(), own.epoch());
+    });
   }
   return reached;
 }
@@ -199,10 +226,11 @@ Result<std::vector<pb::Mark>> MarksOfRetraction(cluster::Files& files, const pb:
     std::uint32_t last;
     Tested tested;
   };
+  const std::vector<Term> all = SC_TRY(ParseCondition(retraction.condition()));
   std::vector<Stretch> stretches;
   for (const Reached& batch : batches) {
     const std::uint32_t number = batch.own->number();
-    Tested tested = SC_TRY(ColumnsFor(batch, retraction, table.schema()));
+    Tested tested = SC_TRY(ColumnsFor(batch, retraction, all, table.schema()));
     const auto goes_on = [&](const Stretch& stretch) {
       return stretch.tested == tested &&
              std::ranges::all_of(
@@ -214,7 +242,6 @@ Result<std::vector<pb::Mark>> MarksOfRetraction(cluster::Files& files, const pb:
     stretches.back().last = number;
   }
 
-  const std::vector<Term> all = SC_TRY(ParseCondition(retraction.condition()));
   std::vector<pb::Mark> marks;
   for (const Stretch& stretch : stretches) {
     std::vector<Term> terms;
@@ -225,7 +252,7 @@ Result<std::vector<pb::Mark>> MarksOfRetraction(cluster::Files& files, const pb:
       if (id) {
         terms.push_back(term);
         levels.emplace_back(level).set_id(std::to_underlying(*id));
-      } else if (term.test != Term::Test::kIsNull || term.is_negated) {
+      } else if (!PassesNull(term)) {
         may_pass = false;
       }
     }
@@ -248,10 +275,11 @@ Result<Reloaded> RetractFromReloaded(cluster::Files& files, TableId id, pb::Stat
   cluster::Marking marking;
   std::set<std::string> notes;
   for (const pb::ErasureRecord& record : state.dropped_tables()) {
-    if (!IsSameTable(record, identity) ||
-        !std::ranges::contains(record.batches(), batch.name(), &pb::Batch::name)) {
-      continue;
-    }
+    if (!IsSameTable(record, identity)) continue;
+    const auto recorded =
+        std::ranges::find_if(record.batches(), std::bind_front(IsSameBatch, std::cref(batch)));
+    if (recorded == record.batches().end()) continue;
+    SC_TRY(CheckNamesMeanTheSame(table.schema(), *recorded));
     for (pb::Retraction retraction : record.retractions()) {
       retraction.set_stamp(batch.stamp());  // This cluster loads the batch knowing of it.
       auto marks = MarksOfRetraction(files, table, retraction, of_batch(record, retraction));

@@ -12,7 +12,8 @@
 
 namespace shellcube::load {
 
-// Gives the record the table's retractions, corrections and changes of columns.
+// Gives the record the table's retractions, corrections and changes of columns, and the batches
+// that came before those.
 void RecordRemovals(const pb::Table& table, pb::ErasureRecord& record);
 
 // Release 0.4.0 recorded columns only by name. This adds the identities of those that `schema`, of
@@ -51,8 +52,8 @@ struct Reloaded {
 };
 
 // Takes from the table's last batch what conditions took from it before the table was restored
-// without it. Requires: the batch's files are stored, and the state is about to be committed with
-// it.
+// without it. It fails if a column's name has gone to another since.
+// Requires: the batch's files are stored, and the state is about to be committed with it.
 Result<Reloaded> RetractFromReloaded(cluster::Files& files, TableId id, pb::State& state);
 
 }  // namespace shellcube::load
