@@ -82,11 +82,12 @@ After 0.4.0, each default that changes or skips a value was asked whether a user
 | Default | Verdict |
 |---|---|
 | Another column settles a format; a column's values overrule its format | Removed |
-| `1.234` has a decimal point outside semicolons | Removed for [ids and keys](bugs/grouped-id-withdrew-another.md). Doubted too for `1.250` beside `850`, which no program writes for fractions. Kept elsewhere, since `%.3f` writes it. So a German sheet of tabs that shows no such sign still needs a format |
+| `1.234` has a decimal point outside semicolons | Removed for [ids and keys](bugs/grouped-id-withdrew-another.md). Doubted too for `1.250` beside `850`, which no program writes for fractions. Kept elsewhere, since `%.3f` writes it. So a German sheet of tabs that shows no such sign [still needs a format](bugs/grouping-point-with-no-sign.md) |
 | `-1`, `0`, a rare 999 and 1900-01-01 load | No bug. Each is a valid fact, and loads as it is written |
 | Averages, bare subtotals and free text load as facts | Kept. They are rows that fit the table, and each further guess refuses real facts |
 | A failed job's unmarked files load | Kept. Those that equal its repeat's are refused by their bytes, and the others look just like an appending job's |
 | A quoted empty string is NULL | Kept. Writers that quote every field write NULL so. PostgreSQL means an empty string, which only Parquet can bring |
-| `-`, `?` and `None` among numbers are NULL, with a note | Kept: no number is written so. A spreadsheet's accounting format shows 0 as a dash, and only the note tells of that |
+| `-`, `?` and `None` among numbers are NULL, with a note | Kept, since no number is written so, but for [a padded dash](bugs/accounting-zero-read-as-null.md) |
+| A total needs to match its sum only to nine digits | Kept, though it can refuse a huge real value. A tighter test would load totals that were summed before rounding |
 | `N/A` and padded text are labels; two spellings of a time are two labels in text | No bug. Text is kept as written, and a zone makes such a level one of times |
 | `_*` and `.*` files are skipped, each with a note | Kept. Spark, Hive and pyarrow skip them too |

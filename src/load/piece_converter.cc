@@ -29,6 +29,14 @@ constexpr Problem kInstantAsText{
     .remedy =
         "Declare a timestamptz measure, or give the level's zone under [zones] in the schema."};
 
+constexpr Problem kZeroOrNull{
+    .what = "could be a missing value, or 0 in a spreadsheet's accounting format",
+    .remedy = "Export plain numbers or, if it means NULL, pass --null=-."};
+
+bool IsPaddedDash(std::string_view cell) {
+  return cell.starts_with(' ') && cell.ends_with(' ') && absl::StripAsciiWhitespace(cell) == "-";
+}
+
 template <std::ranges::sized_range Positions>
 Column Gather(const Column& from, Positions&& positions) {
   Column column;
@@ -210,6 +218,8 @@ class PieceConverter {
     const bool is_spelled = source_.columns[positions_[column.id()]].is_spelled;
     for (const std::uint32_t code : used) {
       Parsed<Value> value = Convert(cells.entries[code], type, column);
+      if (!value && is_spelled && IsNumber(column) && IsPaddedDash(cells.entries[code]))
+        return Refuse(column, cells, code, kZeroOrNull);
       if (is_spelled && NoteMark(column, cells.entries[code]) && !value) value = Value();
       if (!value) return Refuse(column, cells, code, value.error());
       if (!is_spelled && !*value) return Refuse(column, cells, code, kBlankString);

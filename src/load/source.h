@@ -94,6 +94,7 @@ struct SourceColumn {
   std::string name;    // See ColumnNames. Spreadsheets write empty columns with no name.
   std::string header;  // As it is written.
   CellType type;
+  std::string zone;         // The name of the type's, if it has one.
   int precision = 0;        // Of a decimal, or the bits of an integer.
   bool is_spelled = false;  // Its text may stand for any type, as in CSV.
   bool is_from_folder = false;

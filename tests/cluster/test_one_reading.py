@@ -113,6 +113,31 @@ def test_a_point_that_may_group_thousands_is_doubted(read, file):
     assert read("float8", "", file(written("1.125", 850, delimiter="\t"))) == ["1.125", "850"]
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="taken for fractions"),
+    reason="a point among tabs is a decimal mark unless something casts doubt on it",
+)
+def test_a_point_among_tabs_is_doubted_with_no_other_sign(read, file):
+    grouped = ["1.234", "12.345"]
+    assert read("float8", "", file(written(*grouped, delimiter="\t"))) != grouped, (
+        "taken for fractions"
+    )
+
+
+def test_a_spreadsheets_dash_for_zero_is_not_taken_for_null(read, file):
+    path = file(written(" 12.50 ", " -   ", delimiter=","))
+    assert "accounting format" in read("numeric(9,2)", "", path)
+    assert read("numeric(9,2)", "", path, "--null=-") == ["12.50", None]
+
+
+def test_infer_gives_a_level_of_instants_its_zone(shared_cluster, file):
+    path = file({"person_id": [1], "at": pa.array([MORNING], pa.timestamp("us", "Asia/Tokyo"))})
+    shared_cluster.create(infer(path, "--table", "instants").stdout)
+    shared_cluster.load("instants", "a", path)
+    assert shared_cluster.query("SELECT at FROM instants") == [("2026-07-01 18:30:00+09:00",)]
+
+
 def test_a_decimal_comma_casts_doubt_from_another_file_too(table, file):
     files = file("id\tcost\tsteps\n1\t\t12.000\n", "a"), file("id\tcost\tsteps\n2\t5,0\t\n", "b")
     assert "--decimal" in table("id bigint", "cost integer", "steps integer").refusal(*files)

@@ -152,6 +152,10 @@ class Inference {
     pb::ColumnSchema column = profiles_[i].Type(hints_[i]);
     if (row_ids_.contains(i)) column.set_type(pb::TYPE_BIGINT);
     column.set_name(names_[i]);
+    if (column.type() == pb::TYPE_TEXT && profiles_[i].has_times() && i != entity_) {
+      column.set_zone(
+          std::ranges::find(sources_.front()->columns, names_[i], &SourceColumn::name)->zone);
+    }
     return column;
   }
 

@@ -246,6 +246,7 @@ class ParquetSource : public Source {
     }
     for (const int i : CountsOfTime(*metadata_)) columns[i].type.kind = CellType::kOther;
     for (const auto& [i, name] : Zones(*metadata_)) {
+      columns[i].zone = name;
       columns[i].type.zone = FindZone(name);
       columns[i].type.may_be_clock = MayBeClock(*metadata_, i);
       if (columns[i].type.zone) continue;

@@ -1,0 +1,13 @@
+# Open: a point that groups thousands, with nothing to show it
+
+**Found by** a model going through the defaults for reading files.
+
+**How it showed.** A German sheet saved with tabs, whose 1.234 means 1234, loads it as 1.234 into a column of fractions that has no format.
+
+**Cause.** Outside semicolons, a point is taken for a decimal mark unless something casts doubt on it.
+
+**Fix.** None for a batch with no such sign: its bytes are those that `%.3f` writes. Refusing them all would refuse ordinary files of tabs that load rightly today. `[formats]` or `--decimal` settles it.
+
+**Cost.** None.
+
+**Test.** `test_a_point_among_tabs_is_doubted_with_no_other_sign`, in `tests/cluster/test_one_reading.py`. It is expected to fail.
