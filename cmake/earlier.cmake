@@ -1,6 +1,7 @@
 # Gives an earlier release's build the precompiled header, which more than halves its time.
 function(precompile_large_targets)
   if(TARGET precompiled)  # It has its own.
+    target_compile_definitions(sc_base PRIVATE XXH_NO_INLINE_HINTS=1)  # -Og can't follow them.
     return()
   endif()
   foreach(target sc_base sc_cli sc_cluster sc_controller sc_cube sc_fragment sc_gateway sc_load
