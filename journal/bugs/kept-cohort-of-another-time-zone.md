@@ -13,8 +13,8 @@ mislabelled functions was not tried: it would have missed the frame and the colu
 
 A search of `pg_proc` for the same mistake found two more kinds, which depend on the catalog and not on a setting. `jsonb_object_agg` is immutable though its transition function
 is not, and prints an enum's labels, which can be renamed. `to_tsvector` reads a configuration that can be altered. Both gave stale cohorts. An aggregate now counts as
-its parts, and a query with an oid of any kind is not kept.
+its parts, and a query with an oid of any kind is not kept. A model testing that fix hid `to_tsvector` in a virtual column, so those that the query reads are now searched too.
 
 **Cost.** Sessions with different settings read the table once each. Nodes still fetch equal rows only once. Cohorts by text search or `jsonb_object_agg` are read for each statement.
 
-**Test.** tests/cluster/test_cohorts_of_other_sessions.py. Seven of its eight changes gave a wrong count before the fix; the other is `quote_ident`.
+**Test.** tests/cluster/test_cohorts_of_other_sessions.py. Each of its changes but that of `quote_ident` gave a wrong count before the fix.

@@ -9,13 +9,15 @@ from query_facts import metric
 STAYS = """
     CREATE TYPE ward AS ENUM ('east', 'west');
     CREATE TEXT SEARCH CONFIGURATION notes (COPY = english);
+    CREATE TEXT SEARCH CONFIGURATION letters (COPY = english);
     CREATE TABLE stays AS
     SELECT i::int8 person, t - (600 + i * 7919 % 240) * interval '1 hour' went_home, t came_back,
            i / 7::float8 score, (enum_range(NULL::ward))[i % 2 + 1] ward,
            (ARRAY['falls', 'fall', 'none'])[i % 3 + 1] note
     FROM generate_series(1, 20000) i,
          LATERAL (SELECT timestamptz '2023-02-20 00:00+00' + i * interval '22 min' t) s;
-    ALTER TABLE stays ADD shown text GENERATED ALWAYS AS (score::text) VIRTUAL
+    ALTER TABLE stays ADD shown text GENERATED ALWAYS AS (score::text) VIRTUAL,
+      ADD fell boolean GENERATED ALWAYS AS (to_tsvector('letters', note) @@ 'fall') VIRTUAL
 """
 NEW_YORK = "SET TimeZone = 'America/New_York'"
 CHANGES = {
@@ -38,6 +40,10 @@ CHANGES = {
     "an aggregate that prints labels": (
         "stays GROUP BY 1 HAVING jsonb_object_agg(ward, 1) ? 'east'",
         "ALTER TYPE ward RENAME VALUE 'east' TO 'north'",
+    ),
+    "text search in a virtual column": (
+        "stays WHERE fell",
+        "ALTER TEXT SEARCH CONFIGURATION letters ALTER MAPPING REPLACE english_stem WITH simple",
     ),
     "text search": (
         "stays WHERE to_tsvector('notes', note) @@ 'fall'",

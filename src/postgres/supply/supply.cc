@@ -88,12 +88,31 @@ bool FunctionMayVary(Oid function, void* /*context*/) {
   });
 }
 
+bool MayVary(Node* node);
+
+// The planner puts their expressions in the query only later.
+bool VirtualColumnsMayVary(const RTEPermissionInfo* read) {
+  Relation table = table_open(read->relid, NoLock);
+  bool may_vary = false;
+  for (int bit = -1; (bit = bms_next_member(read->selectedCols, bit)) >= 0;) {
+    const int column = bit + FirstLowInvalidHeapAttributeNumber;
+    may_vary |=
+        column > 0 &&
+        TupleDescAttr(table->rd_att, column - 1)->attgenerated == ATTRIBUTE_GENERATED_VIRTUAL &&
+        MayVary(build_generation_expression(table, column));
+  }
+  table_close(table, NoLock);
+  return may_vary;
+}
+
 bool MayVary(Node* node) {
   if (const auto* entry = As<RangeTblEntry>(node)) {
     return entry->tablesample != nullptr || entry->rtekind == RTE_NAMEDTUPLESTORE;
   }
   if (const auto* query = As<Query>(node)) {
     if (query->hasRowSecurity || query->rowMarks != NIL) return true;
+    if (std::ranges::any_of(Each<RTEPermissionInfo>(query->rteperminfos), VirtualColumnsMayVary))
+      return true;
   } else if (IsPlainValue(node)) {
     if (!IsFixedType(exprType(node)) || check_functions_in_node(node, FunctionMayVary, nullptr))
       return true;
@@ -113,8 +132,8 @@ void CheckAs(Oid user, Node* node) {
 }
 
 // The settings by which PostgreSQL reads, writes or reckons values. Whether a query follows them
-// can't be told from it: age() of two instants is marked immutable, and so is a virtual column that
-// casts a double to text.
+// can't be told from it: age() of two instants is marked immutable, and a window's frame has
+// functions of its own.
 void AppendSettings(StringInfo text) {
   for (const char* name :
        {"TimeZone", "timezone_abbreviations", "DateStyle", "IntervalStyle", "extra_float_digits",
