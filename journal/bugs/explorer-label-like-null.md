@@ -6,7 +6,7 @@
 
 **Cause.** On the page only their style differed.
 
-**Fix.** A label that is spelt like `(missing)` or `(empty)` is quoted, everywhere. A label `Total` is left as it is, since a total always stands before its parts.
+**Fix.** A label that is spelt like `(missing)`, `(empty)` or `Total` is quoted, everywhere. The first fix left `Total` alone, since a total stands before its parts. A model testing it showed that headings have no such order.
 
 **Cost.** None.
 

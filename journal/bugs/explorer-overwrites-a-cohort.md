@@ -6,7 +6,7 @@
 
 **Cause.** A draft didn't know whether it had begun as that cohort.
 
-**Fix.** It does, and otherwise the page asks first.
+**Fix.** It has that cohort's owner, name and steps, and otherwise the page asks first. The first fix kept only a flag, which a colleague's link carried too, as a model testing it found.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The range became `>=` on the text.
 
-**Fix.** It becomes a list of the members in the dictionary's order. A bound that isn't in that order is refused.
+**Fix.** It becomes a list of the members in the dictionary's order. Members that the order leaves out come last, as on the page. The first fix dropped those from an open range, which a model testing it found.
 
 **Cost.** None.
 

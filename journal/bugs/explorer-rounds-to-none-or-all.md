@@ -6,7 +6,7 @@
 
 **Cause.** Every percentage had one decimal.
 
-**Fix.** It gets as many as keep it from 0 and 100, in workbooks too. The dictionary's download of measures now has that share.
+**Fix.** It gets as many as keep it from 0 and 100, in workbooks too, up to 15. The first fix had no bound, and a model testing it blanked the page with a share of 1e-120. The dictionary's download of measures now has that share.
 
 **Cost.** None.
 

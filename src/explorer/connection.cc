@@ -62,6 +62,13 @@ void KeepNotice(void* kept, const PGresult* notice) {
     notices.push_back(text);
 }
 
+// It rises with whatever can change an answer. The server's version begins with the serial number
+// of the rights that the gateway has taken up.
+constexpr const char* kMoment =
+    "SELECT $1::numeric + shellcube.epoch() + split_part(coalesce(srvversion, '0'), ' ', "
+    "1)::numeric "
+    "FROM pg_catalog.pg_foreign_server WHERE srvname = 'shellcube'";
+
 void AppendElement(std::string& array, std::string_view element) {
   if (array.back() != '[') array += ',';
   array += element;
@@ -184,10 +191,14 @@ Result<std::string> Connection::Promptly(const std::string& sql,
 }
 
 Result<std::string> Connection::Transact(const Batch& batch, const IsAbandoned& is_abandoned) {
+  // A withdrawal changes a release, but not its epoch.
+  const std::string latest =
+      batch.release.empty() ? "0" : SC_TRY(Promptly("SELECT shellcube.epoch()"));
   SC_TRY(Promptly(batch.writes ? "BEGIN" : "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"));
   SC_TRY(Promptly("SELECT set_config('shellcube.release', $1, true)", {batch.release.c_str()}));
   const std::string epoch = SC_TRY(Promptly("SELECT shellcube.epoch()"));
-  std::string answer = std::format(R"({{"epoch":"{}","results":[)", epoch);
+  const std::string moment = SC_TRY(Promptly(kMoment, {latest.c_str()}));
+  std::string answer = std::format(R"({{"epoch":"{}","moment":"{}","results":[)", epoch, moment);
   for (const std::string& statement : batch.statements) {
     if (is_abandoned()) return Fail(code::kCancelled, "the request was abandoned");
     if (statement.contains('\0')) return Fail(code::kInvalid, "the statement has a NUL character");

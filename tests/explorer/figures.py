@@ -25,7 +25,8 @@ def figures(cluster, level, measures=PEOPLE, where="true"):
     source = f"{measures} FROM visits WHERE {where}"
     members = cluster.query(f"SELECT {level}, {source} GROUP BY 1 ORDER BY 1")
     total = cluster.query(f"SELECT 'Total', {source}")
-    return [[label(member), *values] for member, *values in total + members]
+    quoted = {"Total": '"Total"'}
+    return [*map(list, total), *([label(quoted.get(m, m)), *values] for m, *values in members)]
 
 
 def lines(*question, **options):

@@ -9,11 +9,13 @@ from explorer.site import new_analyst
 SCHEMA = """
 table = "doses"
 entity = "who bigint"
-measures = ["rare integer", "usual integer", "huge bigint"]
+measures = ["rare integer", "usual integer", "huge bigint", "p double precision"]
 [dimensions]
 time = ["dose_year integer", "month text", "day date"]
 drug = ["compound text"]
 note = ["remark text"]
+[dictionary.columns]
+compound = { order = ["ab7", "ab3"] }
 """
 FACTS = 10_000
 
@@ -25,12 +27,13 @@ def analyst(cluster):
         compound = f"ab{n}" if n < 163 else "the commonest of all tablets"
         remark = ["", "(missing)", "(empty)"][n % 3]
         huge = {0: 2**60, 2: 2**60 + 1}.get(n, "")
+        p = 1e-120 if year == 2016 else 1
         rare, usual = ("1", "") if n < 4 else ("", "1")
-        return f"{n},{year},{year}-01,{year}-01-15,{compound},{remark},{rare},{usual},{huge}\n"
+        return f"{n},{year},{year}-01,{year}-01-15,{compound},{remark},{rare},{usual},{huge},{p}\n"
 
     cluster.create(SCHEMA)
     path = cluster.folder / "doses.csv"
-    header = "who,dose_year,month,day,compound,remark,rare,usual,huge\n"
+    header = "who,dose_year,month,day,compound,remark,rare,usual,huge,p\n"
     path.write_text(header + "".join(map(fact, range(FACTS))))
     cluster.load("doses", "all", path)
     account = new_analyst(cluster)
@@ -123,6 +126,40 @@ def test_a_change_is_exact_and_is_called_one(page):
     page.open(table="doses", rows=["dose_year"], measures=["Total huge"], show="change")
     expect_body(page, [["Total", ""], ["2016", ""], ["2017", "+1"]])
     assert page.download()[::3] == [["dose_year", "Total huge, change from previous"], ["2017", 1]]
+
+
+def test_a_minute_share_is_drawn(page):
+    page.open(table="doses", rows=["dose_year"], measures=["Total p"], show="total")
+    expect_body(page, [["Total", "100.0%"], ["2016", "0.0%"], ["2017", "100.0%"]])
+
+
+def test_a_group_that_is_left_out_is_not_taken_for_none(page_of, cluster):
+    account = new_analyst(cluster)
+    cluster.run("policy add", "few", "--user", account["user"], "--min-participants", 10)
+    cluster.create(SCHEMA.replace("doses", "sparse"))
+    cells = [("a", 2016, 50), ("a", 2017, 9), ("b", 2016, 50), ("b", 2017, 20)]
+    facts = [f"{who},{remark},{year},1\n" for remark, year, size in cells for who in range(size)]
+    (path := cluster.folder / "sparse.csv").write_text(
+        "who,remark,dose_year,usual\n" + "".join(facts)
+    )
+    cluster.load("sparse", "all", "--missing-null", path)
+    cluster.run("grant", "--user", account["user"], "--table", "sparse")
+    page = page_of(account)
+    usual = {"kind": "range", "column": "usual", "from": "1", "to": ""}
+    page.open(
+        table="sparse", rows=["remark"], columns=["dose_year"], filters=[usual], show="change"
+    )
+    page.expect(lambda: [row[-1] for row in page.rows()[2:]], ["masked", "-30"])
+
+
+@pytest.mark.parametrize(
+    ("first", "last", "people"), [("ab3", "", FACTS - 1), ("", "ab0", 3), ("ab99", "", FACTS - 162)]
+)
+def test_members_that_the_order_leaves_out_come_last(page, first, last, people):
+    page.open(
+        table="doses", filters=[{"kind": "range", "column": "compound", "from": first, "to": last}]
+    )
+    expect_body(page, [["Total", shown(people)]])
 
 
 def test_a_range_of_bands_follows_their_order(page, cluster):

@@ -1,13 +1,15 @@
 """A page's figures are of one epoch and of today's definitions, and go when they can't be had."""
 
+import pytest
+
 from explorer.figures import PEOPLE, expect_body, lines, shown
 from explorer.site import COLUMNS, DICTIONARY, load, new_analyst
 
 WARFARIN = "drug = 'warfarin'"
 
 
-def expect_hit(page, cluster):
-    ((people,),) = cluster.query(f"SELECT {PEOPLE} FROM visits WHERE {WARFARIN}")
+def expect_hit(page, cluster, where=WARFARIN):
+    ((people,),) = cluster.query(f"SELECT {PEOPLE} FROM visits WHERE {where}")
     page.expect(lambda: page.texts("[role=option]"), [f"warfarin\ndrug · {shown(people)} people"])
 
 
@@ -31,6 +33,27 @@ def test_the_pivot_follows_a_search_and_a_cells_facts(page, cluster):
     load(cluster, "before a search", 100)
     page.press("/", "warf")
     expect_body(page, lines(cluster, "sex", "count(*)"))
+
+
+@pytest.mark.parametrize("change", ["withdrawal", "policy"])
+def test_the_search_follows_what_changes_a_release(page_of, cluster, change):
+    account = new_analyst(cluster)
+    cluster.run("release create", change)
+    page = page_of(account)
+    page.open(release=change)
+    page.shows("Epoch")
+    page.press("/", "warf")
+    expect_hit(page, cluster)
+    where = WARFARIN
+    if change == "withdrawal":
+        cluster.run("withdraw", "--table", "visits", *range(100, 200))
+    else:
+        cluster.run(
+            "policy add", "p", "--user", account["user"], "--table", "visits", "--where", "sex=F"
+        )
+        where += " AND sex = 'F'"
+    page.click("warfarin", "Keep only")
+    expect_hit(page, cluster, where)
 
 
 def test_a_named_measure_has_its_present_formula(page, cluster, tmp_path):

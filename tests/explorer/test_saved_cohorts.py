@@ -1,11 +1,13 @@
 """A saved cohort changes only when that is asked for, and its name means what is saved now."""
 
+import json
+
 import pytest
 from selenium.webdriver import Keys
 
 from explorer.figures import expect_body, lines
 from explorer.page import eventually
-from explorer.site import new_analyst
+from explorer.site import COLUMNS, DICTIONARY, new_analyst
 
 
 def taking(drug):
@@ -105,6 +107,35 @@ def test_a_new_cohort_takes_an_old_ones_name_only_after_a_question(page, expect_
         expect_saved(where)
 
 
+def test_a_colleagues_link_replaces_nothing_unasked(page_of, cluster, analyst, expect_saved):
+    save(page := page_of(new_analyst(cluster)), "treated", taking("insulin"))
+    page.expect(lambda: page.texts("h1"), ["treated"])
+    link = page.browser.current_url
+    save(page := page_of(analyst), "treated", taking("statin"))
+    page.browser.get(link)
+    page.shows("drug is insulin")
+    page.click("Replace")
+    page.browser.switch_to.alert.dismiss()
+    expect_saved(STATIN)
+
+
+def test_steps_are_not_taken_for_a_view_that_0_4_0_made_of_them(
+    page, cluster, analyst, expect_saved
+):
+    with cluster.connect(**analyst) as session:
+        session.execute(f"""
+            CREATE VIEW treated AS
+              SELECT DISTINCT participant_id FROM visits WHERE {NORTHERN_STATIN};
+            COMMENT ON VIEW treated IS '{json.dumps([taking("statin")])}'""")
+    page.open(page="cohorts")
+    page.click("treated", "Edit")
+    page.shows("may have other people")
+    page.click("Replace")
+    page.browser.switch_to.alert.accept()
+    page.shows("Saved.")
+    expect_saved(STATIN)
+
+
 def test_the_page_says_what_is_saved_and_why_something_is_not(page, analyst):
     in_treated = {"kind": "saved", "never": False, "name": f"{analyst['user']}.treated"}
     save(page, "treated", taking("statin"))
@@ -119,3 +150,21 @@ def test_the_page_says_what_is_saved_and_why_something_is_not(page, analyst):
     page.click("narrower", "Delete…")
     page.browser.switch_to.alert.accept()
     page.expect(lambda: page.texts("output"), [])
+
+
+def test_a_name_that_has_passed_to_another_column_changes_no_cohort_unasked(
+    page, cluster, expect_saved, tmp_path
+):
+    save(page, "treated", taking("statin"))
+    renamed = COLUMNS.replace('"drug text"', '"old_drug text"')
+    (schema := tmp_path / "schema.toml").write_text(renamed + DICTIONARY)
+    cluster.run("alter", schema, "--rename", "drug=old_drug")
+    schema.write_text(renamed + 'other = ["drug text"]' + DICTIONARY)
+    cluster.run("alter", schema)
+    page.open(page="cohorts")
+    page.click("treated", "Edit")
+    page.shows("may have other people")
+    assert "Saved." not in page.text()
+    page.click("Replace")
+    page.browser.switch_to.alert.dismiss()
+    expect_saved(had("old_drug = 'statin'"))

@@ -2,13 +2,22 @@
 import { useMutation } from "@tanstack/react-query";
 import { type ReactNode, useState } from "react";
 import { Button } from "react-aria-components";
-import { Failure, isFailure, post, reloadCatalog } from "../data/api";
+import { Failure, isFailure, post, type Reply, reloadCatalog } from "../data/api";
 import { cohortsOf, type SavedCohort, type Scope, useScope } from "../data/catalog";
-import { entityOf, peopleSql, quoteName, quoteText, stepsSql } from "../data/sql";
-import { type Draft, go } from "../data/view";
+import { entityOf, quoteName, quoteText } from "../data/sql";
+import { type Draft, go, type Note } from "../data/view";
 import { type Actions, Select, useMenu } from "../parts/controls";
 import { Reason } from "../parts/Outcome";
-import { asCohort, copiesOf, editing, ownNamed, savedFrom } from "./drafts";
+import {
+  asCohort,
+  copiesOf,
+  editing,
+  isAsSaved,
+  originOf,
+  ownNamed,
+  queryOf,
+  savedFrom,
+} from "./drafts";
 
 // PostgreSQL cuts a longer one, which could then replace another view.
 const MAX_NAME_BYTES = 63;
@@ -23,11 +32,10 @@ const REFUSALS = [
   ),
 ];
 
-async function write(statements: string[]): Promise<void> {
-  await post("run", { statements, writes: true }).catch((error) => {
+function write(statements: string[]): Promise<Reply> {
+  return post<Reply>("run", { statements, writes: true }).catch((error) => {
     throw REFUSALS.find(({ sqlstate }) => isFailure(error, sqlstate)) ?? error;
   });
-  await reloadCatalog();
 }
 
 /** It replaces only a view that the explorer has made. */
@@ -37,14 +45,19 @@ async function save(scope: Scope, { name, steps }: Draft, group: string): Promis
   }
   const view = `${quoteName(scope.catalog.user)}.${quoteName(name)}`;
   const id = entityOf(scope.table);
-  const query = peopleSql(scope.table, stepsSql(scope, steps));
-  await write([
+  const query = queryOf(scope, { steps });
+  const comment = (note: Note): string =>
+    `COMMENT ON VIEW ${view} IS ${quoteText(JSON.stringify(note))}`;
+  const { results } = await write([
     `CREATE ${ownNamed(scope, name) ? "OR REPLACE " : ""}VIEW ${view} AS ${query}`,
-    `COMMENT ON VIEW ${view} IS ${quoteText(JSON.stringify(steps))}`,
+    `SELECT pg_get_viewdef(${quoteText(view)}::regclass)`,
+    comment({ steps }),
     // It fails if the view now reads itself.
     `SELECT count(*) FROM ${scope.table.sql} WHERE false AND ${id} IN (SELECT ${id} FROM ${view})`,
     ...(group ? [`SELECT shellcube.share(${quoteText(view)}, ${quoteText(group)})`] : []),
   ]);
+  await write([comment({ steps, query, definition: `${results[1]?.[0]?.[0]}` })]);
+  await reloadCatalog();
 }
 
 export function SaveForm({ draft }: { draft: Draft }): ReactNode {
@@ -65,9 +78,11 @@ export function SaveForm({ draft }: { draft: Draft }): ReactNode {
       className="row wrap"
       onSubmit={(event) => {
         event.preventDefault();
-        const isMeant = !own || (draft.isOwn && name === draft.name);
+        const isMeant =
+          !own?.recipe ||
+          (isAsSaved(own) && draft.origin === originOf(user, { name, steps: own.recipe.steps }));
         if (!isMeant && !confirm(`Replace your saved cohort ${name}?`)) return;
-        const next = { name, steps: draft.steps, isOwn: true };
+        const next = { name, steps: draft.steps, origin: originOf(user, { ...draft, name }) };
         saving.mutate(next, { onSuccess: () => go({ draft: next }) });
       }}
     >
@@ -97,6 +112,13 @@ export function SaveForm({ draft }: { draft: Draft }): ReactNode {
           Saved. In SQL it is <code>{saved.sql}</code>.
         </output>
       )}
+      {own && !saved && name === draft.name && (
+        <span className="muted">
+          {isAsSaved(own)
+            ? "This is not what is saved."
+            : "The saved cohort may have other people than these steps, as after a column is renamed."}
+        </span>
+      )}
       {others.map(({ schema }) => (
         <span className="muted" key={schema}>
           The cohort of this name in {schema} has other steps.
@@ -110,7 +132,9 @@ export function SaveForm({ draft }: { draft: Draft }): ReactNode {
 export function SavedList(): ReactNode {
   const scope = useScope();
   const [menu, openMenu] = useMenu();
-  const removing = useMutation({ mutationFn: write });
+  const removing = useMutation({
+    mutationFn: (statements: string[]) => write(statements).then(reloadCatalog),
+  });
   const bySchema = Map.groupBy(cohortsOf(scope), ({ schema }) => schema);
 
   function actions(saved: SavedCohort): Actions {

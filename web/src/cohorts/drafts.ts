@@ -1,6 +1,7 @@
 // How a draft and a link stand to the saved cohorts. A link never copies a saved cohort's steps, so
 // a name always means what is saved under it now.
 import { cohortsOf, type SavedCohort, type Scope } from "../data/catalog";
+import { peopleSql, stepsSql } from "../data/sql";
 import { type Cohort, type Draft, emptyView, type View } from "../data/view";
 
 export function asCohort({ sql }: SavedCohort): Cohort {
@@ -28,10 +29,30 @@ export function copiesOf(scope: Scope, { name, definition }: SavedCohort): Saved
   return cohortsOf(scope).filter((each) => each.name === name && each.definition === definition);
 }
 
-/** The analyst's own comes first. */
-export function savedFrom(scope: Scope, { name, steps }: Draft): SavedCohort[] {
-  const own = ownNamed(scope, name);
-  return own && isSame(own.recipe, { table: scope.table.name, steps }) ? copiesOf(scope, own) : [];
+/** Steps name columns, so once a rename has changed the view, they may stand for other people. */
+export function isAsSaved({ recipe, definition }: SavedCohort): boolean {
+  return recipe?.definition === definition;
+}
+
+/** It differs for a colleague's namesake, and once the cohort has been replaced. */
+export function originOf(schema: string, { name, steps }: Draft): string {
+  return JSON.stringify([schema, name, steps]);
+}
+
+export function queryOf(scope: Scope, { steps }: Cohort): string {
+  return peopleSql(scope.table, stepsSql(scope, steps));
+}
+
+/** Those that have the draft's people. The analyst's own comes first. */
+export function savedFrom(scope: Scope, draft: Draft): SavedCohort[] {
+  const own = ownNamed(scope, draft.name);
+  try {
+    return own && isAsSaved(own) && own.recipe?.query === queryOf(scope, draft)
+      ? copiesOf(scope, own)
+      : [];
+  } catch {
+    return []; // The draft has no SQL, and its answer says why.
+  }
 }
 
 export function linked(scope: Scope, draft: Draft): Cohort {
@@ -48,6 +69,6 @@ export function editing(scope: Scope, saved: SavedCohort): Partial<View> | undef
     ...(table !== scope.table.name && cleared),
     page: "cohorts",
     table,
-    draft: { name: saved.name, steps, isOwn: saved.schema === scope.catalog.user },
+    draft: { name: saved.name, steps, origin: originOf(saved.schema, { name: saved.name, steps }) },
   };
 }

@@ -1,4 +1,4 @@
-// The answers on a page, which are all of one epoch.
+// The answers on a page, which are all of one epoch, and read under the same rights.
 import { keepPreviousData, useQuery } from "@tanstack/react-query";
 import { useEffect, useSyncExternalStore } from "react";
 import {
@@ -18,6 +18,7 @@ export interface Answer<T> {
   value: T;
   /** Empty if it ran no statement. */
   epoch: string;
+  moment: string;
   statements: string[];
   /** The gateway's reason, if it has given NULL in place of any figure. */
   masking: string | undefined;
@@ -35,7 +36,7 @@ export interface Asked<T> {
 }
 
 /** Empty after a refusal or an outage, since no figure is then known to hold. */
-let pageEpoch = "";
+let pageMoment = "";
 const listeners = new Set<() => void>();
 
 function subscribe(listener: () => void): () => void {
@@ -43,8 +44,8 @@ function subscribe(listener: () => void): () => void {
   return () => listeners.delete(listener);
 }
 
-function moveTo(epoch: string): void {
-  pageEpoch = epoch;
+function moveTo(moment: string): void {
+  pageMoment = moment;
   for (const listener of listeners) listener();
 }
 
@@ -55,10 +56,11 @@ async function fetchAnswer<T>(
   release: string | undefined,
   signal: AbortSignal,
 ): Promise<Answer<T>> {
-  const [began, epochBefore] = [performance.now(), pageEpoch];
+  const [began, momentBefore] = [performance.now(), pageMoment];
   const moved = new Failure(EPOCH_MOVED, "the facts keep changing while this view is read");
   const answer = {
     epoch: "",
+    moment: "",
     statements: [] as string[],
     masking: undefined as string | undefined,
   };
@@ -69,7 +71,8 @@ async function fetchAnswer<T>(
       throw error;
     });
     answer.epoch ||= reply.epoch;
-    if (reply.epoch !== answer.epoch) throw moved;
+    answer.moment ||= reply.moment;
+    if (reply.epoch !== answer.epoch || reply.moment !== answer.moment) throw moved;
     answer.statements.push(...statements);
     const [notice] = reply.notices;
     answer.masking ??= notice && `${notice}, as are totals that may include them`;
@@ -77,9 +80,9 @@ async function fetchAnswer<T>(
   });
   signal.throwIfAborted();
   if (answer.epoch) {
-    // A quicker answer has overtaken it. A release's epoch may be lower, but not that of one that came meanwhile.
-    if (pageEpoch !== epochBefore && BigInt(answer.epoch) < BigInt(pageEpoch)) throw moved;
-    moveTo(answer.epoch);
+    // A quicker answer has overtaken it. Otherwise a lower one is only another gateway's.
+    if (pageMoment !== momentBefore && BigInt(answer.moment) < BigInt(pageMoment)) throw moved;
+    moveTo(answer.moment);
   }
   return { ...answer, value, milliseconds: performance.now() - began };
 }
@@ -92,13 +95,13 @@ async function fetchAnswer<T>(
 export function useAnswer<T>(key: unknown[], ask: Ask<T>): Asked<T> {
   const { release, table } = useView();
   const { catalog } = useScope();
-  const epoch = useSyncExternalStore(subscribe, () => pageEpoch);
+  const moment = useSyncExternalStore(subscribe, () => pageMoment);
   const { data, error, isFetching, isPlaceholderData, refetch } = useQuery({
     queryKey: [...key, table, release, catalog.edition],
     placeholderData: keepPreviousData,
     queryFn: ({ signal }) => fetchAnswer(ask, release, signal),
   });
-  const isOutdated = !error && !!data?.epoch && data.epoch !== epoch;
+  const isOutdated = !error && !!data?.epoch && data.moment !== moment;
   useEffect(() => {
     if (isOutdated && !isFetching) void refetch({ cancelRefetch: false });
   }, [isOutdated, isFetching, refetch]);

@@ -42,6 +42,8 @@ export async function post<T>(call: string, body: object, signal?: AbortSignal):
 
 export interface Reply {
   epoch: string;
+  /** It rises with the latest epoch and with each change of rights, which reach a release too. */
+  moment: string;
   results: Row[][];
   notices: string[];
 }

@@ -1,7 +1,7 @@
 // The tables, measures, releases and saved cohorts that the analyst may read.
 import { createContext, use } from "react";
 import { DENIED, Failure, post, type Reply, type Row } from "./api";
-import { type Member, parseSteps, type Step } from "./view";
+import { type Member, type Note, parseNote } from "./view";
 
 interface Described {
   name: string;
@@ -55,8 +55,8 @@ export interface SavedCohort {
   entity: string;
   /** Its SQL, if it or a namesake may have a recipe. A shared copy has none of its own. */
   definition: string;
-  /** If the explorer made it: the table whose people it starts with, and its steps. */
-  recipe: { table: string; steps: Step[] } | undefined;
+  /** If the explorer made it: the table whose people it starts with, and its comment. */
+  recipe: (Note & { table: string }) | undefined;
 }
 
 export interface Catalog {
@@ -81,7 +81,7 @@ const OWN_SCHEMAS = `SELECT n.oid, nspname FROM pg_namespace n JOIN pg_roles r O
   WHERE pg_has_role(r.oid, 'MEMBER') AND (rolname = current_user OR NOT rolcanlogin)`;
 
 const COHORTS = `SELECT c.oid::regclass, relname, nspname, attname, obj_description(c.oid, 'pg_class'),
-  CASE WHEN bool_or(obj_description(c.oid, 'pg_class') LIKE '[%') OVER (PARTITION BY relname)
+  CASE WHEN bool_or(obj_description(c.oid, 'pg_class') ~ '^[[{]') OVER (PARTITION BY relname)
     THEN pg_get_viewdef(c.oid) END
 FROM (${OWN_SCHEMAS}) n JOIN pg_class c ON relnamespace = n.oid JOIN pg_attribute ON attrelid = c.oid
 WHERE relkind IN ('r', 'v', 'm') AND has_table_privilege(c.oid, 'SELECT')
@@ -179,8 +179,8 @@ function readTable(name: string, rows: Row[]): Table {
 function readRecipe(tables: Table[], comment: string, definition: string): SavedCohort["recipe"] {
   const first = definition.match(/\n +FROM (?:public\.)?(.+)/)?.[1];
   const table = tables.find(({ sql }) => sql === `public.${first}`);
-  const steps = parseSteps(comment);
-  return table && steps && { table: table.name, steps };
+  const note = parseNote(comment);
+  return table && note && { ...note, table: table.name };
 }
 
 let last = { edition: 0, text: "" };

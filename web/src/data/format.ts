@@ -17,10 +17,14 @@ export const TIME_LENGTH = 29;
 
 const formats = new Map<string, Intl.NumberFormat>();
 
+// A double has no more to tell.
+const MOST_PLACES = 15;
+
 /** One, unless that would show some as none, or most as all. */
 export function percentPlaces(share: number): number {
   const gap = Math.min(Math.abs(share), Math.abs(1 - Math.abs(share)));
-  return gap > 0 ? Math.max(1, Math.ceil(-Math.log10(200 * gap) + 1e-9)) : 1;
+  const places = gap > 0 ? Math.ceil(-Math.log10(200 * gap) + 1e-9) : 1;
+  return Math.min(Math.max(places, 1), MOST_PLACES);
 }
 
 /** Given as text, a number keeps digits that a double would lose. */
@@ -54,10 +58,10 @@ export function counted(count: string | null | undefined, measure: Measure): str
   return count ? `${formatNumber(count)} ${count === "1" ? one : many}` : formatCount(count);
 }
 
-/** No two members have the same. */
+/** No two members have the same, and none has a total's. */
 export function labelOf(member: Member): string {
   if (!member) return member === null ? "(missing)" : "(empty)";
-  return /^"*\((missing|empty)\)"*$/.test(member) ? `"${member}"` : member;
+  return /^"*(\(missing\)|\(empty\)|Total)"*$/.test(member) ? `"${member}"` : member;
 }
 
 export function titleOf({ name, unit }: { name: string; unit: string }): string {

@@ -66,6 +66,21 @@ export function isBlank(condition: Condition): boolean {
   return condition.kind === "range" ? !condition.from && !condition.to : !condition.members.length;
 }
 
+/** As memberOrder has them: those that the schema doesn't list come after those that it does. */
+function isWithinOrder(level: Column, from: string, to: string): string[] {
+  const { order, sql } = level;
+  const [first, last] = [order.indexOf(from), order.indexOf(to)];
+  const start =
+    first < 0
+      ? [isNotAmong(level, [...order, null]), `${sql} >= ${literal(level, from)}`]
+      : [isNotAmong(level, [...order.slice(0, first), null])];
+  const end =
+    last < 0
+      ? anyOf([isAmong(level, order), `${sql} <= ${literal(level, to)}`])
+      : isAmong(level, order.slice(0, last + 1));
+  return [...(from ? start : []), ...(to ? [end] : [])];
+}
+
 function conditionSql(table: Table, condition: Condition): string[] {
   if (condition.kind === "except") {
     const levels = condition.levels.map((name) => named(table.columns, name));
@@ -76,23 +91,7 @@ function conditionSql(table: Table, condition: Condition): string[] {
     return [(condition.kind === "keep" ? isAmong : isNotAmong)(column, condition.members)];
   }
   const { from, to } = condition;
-  const { order } = column;
-  if (order.length) {
-    const unlisted = [from, to].find((bound) => bound && !order.includes(bound));
-    if (unlisted) {
-      throw new Failure(
-        INVALID,
-        `“${unlisted}” has no place in the order of ${column.name}`,
-        `It is: ${order.join(", ")}.`,
-      );
-    }
-    return [
-      isAmong(
-        column,
-        order.slice(from ? order.indexOf(from) : 0, to ? order.indexOf(to) + 1 : undefined),
-      ),
-    ];
-  }
+  if (column.order.length) return isWithinOrder(column, from, to);
   // A range of times includes all of its last day. A cast to date would be refused to a guest.
   const end = isTimestamp(column) ? { "<": to && `${to} 24:00` } : { "<=": to };
   return Object.entries({ ">=": from, ...end })

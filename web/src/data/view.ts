@@ -34,8 +34,8 @@ const Step = z.discriminatedUnion("kind", [
 
 const Cohort = z.object({ steps: z.array(Step) });
 
-/** `isOwn` says that it began as the analyst's saved cohort of that name. */
-const Draft = z.object({ name: z.string(), steps: z.array(Step), isOwn: z.optional(z.boolean()) });
+/** `origin` is that of the saved cohort that it began as: see cohorts/drafts.ts. */
+const Draft = z.object({ name: z.string(), steps: z.array(Step), origin: z.optional(z.string()) });
 
 const Axis = z.object({
   levels: z.array(z.string()),
@@ -93,8 +93,18 @@ function parse<T>(shape: z.ZodMiniType<T>, json: () => string): T | undefined {
   }
 }
 
-export function parseSteps(json: string): Step[] | undefined {
-  return parse(z.array(Step), () => json);
+/** A saved cohort's comment: its steps, the SQL that they gave, and the view's text at that time. */
+const Note = z.object({
+  steps: z.array(Step),
+  query: z.optional(z.string()),
+  definition: z.optional(z.string()),
+});
+export type Note = z.infer<typeof Note>;
+
+/** Release 0.4.0 kept only the steps. */
+export function parseNote(json: string): Note | undefined {
+  const note = parse(z.union([Note, z.array(Step)]), () => json);
+  return Array.isArray(note) ? { steps: note } : note;
 }
 
 let shown: { hash: string; view: View | undefined } | undefined;

@@ -215,6 +215,7 @@ export class Layout {
     if (!baseRow || !baseColumn) return BLANK;
     const base = baseRow.cells.get(baseColumn)?.[place];
     if (base === null && masking) return masked;
+    if (isChange && masking && pivot.lacksGroups && !own !== !base) return masked;
     const absent = isChange && measure.accumulates ? "0" : "NaN";
     const [now, then] = [own ?? absent, base ?? absent];
     const isPercent = show !== "change";

@@ -38,6 +38,8 @@ export interface Pivot {
   measures: Measure[];
   conditions: string[];
   top: { count: number; by: string } | undefined;
+  /** If small counts are masked, their groups are left out. */
+  lacksGroups: boolean;
 }
 
 /** The part of a view that its statements depend on. */
@@ -152,7 +154,7 @@ function withDescendants(node: Node): Node[] {
  * statement, and this does it across them. A top may leave out masked rows, so its total goes too.
  * So do all totals if the gateway leaves out small groups.
  */
-function maskTotals({ rows, top }: Pivot, lacksGroups: boolean): void {
+function maskTotals({ rows, top, lacksGroups }: Pivot): void {
   if (top && rows.chain.length) for (const values of rows.root.cells.values()) values.fill(null);
   for (const row of withDescendants(rows.root)) {
     for (const [column, values] of row.cells) {
@@ -200,6 +202,8 @@ export async function fetchPivot(run: Run, scope: Scope, question: Question): Pr
   if (new Set(placed).size < placed.length) {
     throw new Failure(INVALID, "a level is in this view twice", "Remove one.");
   }
+  const isOfMeasure = (each: Condition): boolean =>
+    each.kind === "range" && named(table.columns, each.column).role !== "level";
   const pivot: Pivot = {
     rows: newTree(table, question.rows, placed),
     columns: newTree(table, question.columns, placed),
@@ -209,6 +213,7 @@ export async function fetchPivot(run: Run, scope: Scope, question: Question): Pr
       ...stepsSql(scope, question.within?.steps ?? []),
     ],
     top: question.top,
+    lacksGroups: !!question.within?.steps.length || question.filters.some(isOfMeasure),
   };
   const pairs = tiersOf(pivot.rows, await fetchLeaders(run, table, pivot)).flatMap((down) =>
     tiersOf(pivot.columns).map((across): [Tier, Tier] => [down, across]),
@@ -225,9 +230,6 @@ export async function fetchPivot(run: Run, scope: Scope, question: Question): Pr
       takeNode(pivot.rows, down, row).cells.set(takeNode(pivot.columns, across, row), row);
     }
   }
-  const isOfMeasure = (each: Condition): boolean =>
-    each.kind === "range" && named(table.columns, each.column).role !== "level";
-  const lacksGroups = !!question.within?.steps.length || question.filters.some(isOfMeasure);
-  if (results[pairs.length]?.[0]?.[0] === null) maskTotals(pivot, lacksGroups);
+  if (results[pairs.length]?.[0]?.[0] === null) maskTotals(pivot);
   return pivot;
 }
