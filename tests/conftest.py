@@ -32,12 +32,17 @@ def pytest_runtest_setup(item):
         require(*mark.args)
 
 
+def is_specific(raises):
+    if isinstance(raises, pytest.RaisesExc):
+        return raises.match is not None
+    return isinstance(raises, type) and not issubclass(AssertionError, raises)
+
+
 def pytest_collection_modifyitems(items):
     """Otherwise an expected failure would pass on any crash, or once its bug is gone."""
     for item in items:
         for mark in item.iter_markers("xfail"):
-            raises = mark.kwargs.get("raises")
-            if not mark.kwargs.get("strict") or raises in (None, Exception, AssertionError):
+            if not mark.kwargs.get("strict") or not is_specific(mark.kwargs.get("raises")):
                 raise pytest.UsageError(f"{item.nodeid} must be strict, and name its failure")
 
 

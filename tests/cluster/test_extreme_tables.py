@@ -4,6 +4,8 @@ import duckdb
 import psycopg
 import pytest
 
+from harness import wait_until
+
 STILL_COUNT = "a query's limits count removed labels until they are purged"
 SCHEMA = """
 table = "{}"
@@ -41,6 +43,8 @@ def test_the_labels_of_a_retracted_batch_no_longer_count(cluster):
     assert cluster.query("SELECT max(site) FROM visits") == [("a",)]
     load(cluster, "visits", "later", "'b' || n", 4_000_000)
     cluster.run("retract", "--table", "visits", "--batch", "later")
+    wait_until(lambda: cluster.status()["purged"], 180)
+    assert cluster.query("SELECT max(site) FROM visits") == [("a",)]
     load(cluster, "visits", "last", "['', chr(1) || '7', 'z'][n + 1]", 3)
     for sql, expected in {
         "SELECT min(site), max(site) FROM visits": [("", "z")],

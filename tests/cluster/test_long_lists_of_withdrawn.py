@@ -13,7 +13,7 @@ from small_disks import cluster_on_small_disks, leave_room
 SCHEMA = (
     'table = "t"\nentity = "pid text"\nmeasures = ["n integer"]\n[dimensions]\ns = ["s text"]\n'
 )
-NO_ROOM = pytest.RaisesExc(AssertionError, match=r"'withdraw'.*\n.*error: .*(room|space|full)")
+NO_ROOM = pytest.RaisesExc(AssertionError, match=r"'withdraw'.*\n.*error: .* (room|space|full)\b")
 NO_RESERVE = "no room is kept for rewriting a large shared table's parts"
 REASON = "the ids of one withdrawal take more room than a disk's reserve"
 

@@ -79,16 +79,23 @@ def test_a_gateway_that_comes_late_undoes_no_later_edit(make_cluster):
     cluster = make_cluster(nodes=5, disks=1)
     cluster.create(SCHEMA.format("visits"))
     bob, cat = add_analyst(cluster, "bob", "visits"), add_analyst(cluster, "cat")
-    lose(cluster, lambda: cluster.run("grant", "--user", "cat", "--table", "visits"))
+    ana = add_analyst(cluster, "ana", "visits")
+
+    def edit():
+        cluster.run("user remove", "ana")
+        cluster.run("grant", "--user", "cat", "--table", "visits")
+
+    lose(cluster, edit)
     lose_the_catalog(cluster)
     cluster.run("recover", "--accept-loss")
     cluster.start("controller-0")
     cluster.run("revoke", "--user", "bob", "--table", "visits")
     dan = add_analyst(cluster, "dan", "visits")
+    cluster.run("user remove", "ana")  # No node or catalog member has the first.
     cluster.run("user confirm")
     cluster.up()
     wait_until(lambda: count(dan) == 0)
-    assert (count(bob), count(cat)) == ("42501", "42501")
+    assert (count(ana), count(bob), count(cat)) == ("refused", "42501", "42501")
     assert cluster.run("user list").stdout == "bob: nothing\ncat: nothing\ndan: visits\n"
 
 

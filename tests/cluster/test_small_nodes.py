@@ -8,12 +8,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from psycopg import errors
 
 from drawn_tables import declare, draw
 
 pytestmark = pytest.mark.quiet
 
 MEMORY_MIB = 64
+STARVED = errors.QueryCanceled, errors.OutOfMemory
 LEVELS = [f"d{k}" for k in range(8)]
 QUESTIONS = [
     "SELECT {0}, count(DISTINCT id) FROM t GROUP BY 1 ORDER BY 2 LIMIT 3",
@@ -68,6 +70,8 @@ def test_nodes_stay_within_their_memory_while_they_load_and_answer(make_cluster)
                 load(cluster, batch)
         finally:
             stop.set()
-    assert peak.result() <= MEMORY_MIB, "too much memory"
     for asker in askers:
-        asker.result()
+        if not isinstance(asker.exception(), STARVED):
+            asker.result()
+    assert peak.result() <= MEMORY_MIB, "too much memory"
+    assert not any(asker.exception() for asker in askers), "builds took too much memory"

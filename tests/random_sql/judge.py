@@ -133,7 +133,7 @@ def properties(outcome, ordered):
     return found
 
 
-def contents(outcome):
+def contents(outcome, is_blind):
     """What an answer has, in pieces so small that one of PostgreSQL's runs should show each.
 
     Each cell may choose among equal values by itself, and a list among the orders of its elements.
@@ -143,7 +143,7 @@ def contents(outcome):
         return cell and tuple(sorted(re.split(rb"([,>{}])", cell)))
 
     found = set()
-    plain = by_value(outcome, is_blind=True)[0]
+    plain = by_value(outcome, is_blind)[0]
     for at, (result, values) in enumerate(zip(outcome.results, plain.results, strict=True)):
         found.add((at, "tag", result.tag))
         for row in result.rows:
@@ -207,7 +207,7 @@ class Judge:
         return self.compare(statement, self.ours.run(sql, settings), right)
 
     def compare(self, statement, got, right):
-        sql, ordered = statement.sql(), is_ordered(statement.sql())
+        sql = statement.sql()
 
         def difference(kind):
             return Verdict(kind, True, *contrast(got, right))
@@ -227,19 +227,19 @@ class Judge:
         if right.error:
             for stand_in in "null", "value":
                 runs = self._runs(statement.sql(lenient=True), _leniency(stand_in))
-                if not _is_among(got, runs, ordered):
+                if not _is_among(got, runs, sql):
                     return difference(f"missed error {right.error}")
             return NEEDLESS_ERROR
         if [result.columns for result in got.results] != [r.columns for r in right.results]:
             return Verdict(
                 "other columns", True, *(str(o.results[0].columns) for o in (got, right))
             )
-        if _is_among(got, [right], ordered):
+        if _is_among(got, [right], sql):
             return SAME_ANSWER
-        if _is_among(got, itertools.chain([right], self._runs(sql)), ordered):
+        if _is_among(got, itertools.chain([right], self._runs(sql)), sql):
             return OTHER_CHOICE
         varying = with_varying_keys(statement)
-        if varying and _is_among(got, self._runs(varying, _leniency("null")), ordered):
+        if varying and _is_among(got, self._runs(varying, _leniency("null")), sql):
             return CONSTANT_KEY
         if self._spells_otherwise(statement, got, right):
             return OTHER_SPELLING
@@ -250,7 +250,7 @@ class Judge:
         is_blind = "COLLATE blind" in sql
         plain, ours = by_value(got, is_blind)
         runs = (by_value(run, is_blind)[0] for run in itertools.chain([right], self._runs(sql)))
-        if not _is_among(plain, runs, is_ordered(sql)):
+        if not _is_among(plain, runs, sql):
             return False
         theirs = by_value(right, is_blind)[1]
         unseen = [cells | theirs[key] for key, cells in ours.items() if cells - theirs[key]]
@@ -322,9 +322,9 @@ def _leniency(stand_in, raised=""):
     return f"SET LOCAL lenient.stand_in = '{stand_in}'; SET LOCAL lenient.raise = '{raised}';"
 
 
-def _is_among(got, runs, ordered):
+def _is_among(got, runs, sql):
     """Whether `got` has all that the runs' answers share, and only what some of them have."""
-    lacking = None
+    ordered, is_blind, lacking = is_ordered(sql), "COLLATE blind" in sql, None
     for run in runs:
         if run.error:
             continue
@@ -332,11 +332,11 @@ def _is_among(got, runs, ordered):
             return True
         if lacking is None:
             rounded = rounded_like(got, got)
-            ours, unseen = properties(rounded, ordered), contents(rounded)
+            ours, unseen = properties(rounded, ordered), contents(rounded, is_blind)
         rounded = rounded_like(run, got)
         theirs = properties(rounded, ordered)
         lacking = theirs - ours if lacking is None else lacking & theirs
-        unseen -= contents(rounded)
+        unseen -= contents(rounded, is_blind)
         if not lacking and not unseen:
             return True
     return False
