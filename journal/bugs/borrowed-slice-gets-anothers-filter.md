@@ -17,4 +17,6 @@ The earlier reading took the groups and the hashes to be out of a loan's reach. 
 
 **Cost.** None: eight bytes for each level.
 
-**Test.** tests/unit/query/codebooks_test.cc makes the second codebook in the first one's memory, so it doesn't depend on the allocator. All three of its tests failed before the fix.
+**Test.** tests/unit/query/codebooks_test.cc makes the second codebook in the first one's memory, so it doesn't depend on the allocator. All three of its tests failed before the fix. So did tests/cluster/test_borrowed_slices.py, on a dozen nodes.
+
+Its first forms borrowed nothing. Fresh tables of two families get the same homes, and a table that is loaded again with the same rows has the same files.
