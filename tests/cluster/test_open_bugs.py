@@ -1,0 +1,89 @@
+"""Known leaks and false errors that no other file has a place for."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from psycopg import errors
+from test_lost_rights import wire
+
+from analysts import add_analyst, audit_records
+from drawn_tables import declare, draw
+from harness import wait_until
+
+
+def asserting(message):
+    return pytest.RaisesExc(AssertionError, match=message)
+
+
+@pytest.fixture(scope="module")
+def cluster(make_module_cluster):
+    cluster = make_module_cluster(nodes=3, disks=1)
+    declare(cluster, "visits", "id bigint", levels=["clinic text", "dx text"])
+    clinic = "CASE i WHEN 0 THEN 'isle a' WHEN 1 THEN 'isle b' ELSE 'city' END"
+    draw(cluster, "visits", 30, f"i id, {clinic} clinic, if(i = 1, 'rare flu', 'hiv') dx", "first")
+    return cluster
+
+
+def load(cluster, table, batch, text, *options):
+    (path := cluster.folder / f"{table}.csv").write_text(text)
+    return cluster.run("load", "--table", table, "--batch", batch, *options, path, check=False)
+
+
+@pytest.mark.xfail(strict=True, raises=asserting("is audited"), reason="inner statements are")
+def test_a_search_copies_no_label_to_the_audit_log(cluster):
+    with add_analyst(cluster, "ana", "visits")() as session:
+        assert session.execute("SELECT shellcube.find_members('visits', 'r')").fetchall()
+    assert "rare flu" not in str(audit_records(cluster, "ana")), "the label is audited"
+
+
+@pytest.mark.xfail(strict=True, raises=asserting("total tells"), reason="it sees left-out groups")
+def test_a_total_does_not_tell_of_a_group_that_is_left_out(cluster):
+    connect = add_analyst(cluster, "guest", "visits")
+    cluster.run("policy add", "few", "--user", "guest", "--min-participants", 10)
+    sql = """SELECT clinic, count(*) FROM visits WHERE clinic IN ('city', 'isle {}')
+             AND id IN (SELECT id FROM visits WHERE dx = 'hiv') GROUP BY ROLLUP (1) ORDER BY 1"""
+    with connect() as session:
+        one, other = (session.execute(sql.format(isle)).fetchall() for isle in "ab")
+    assert one == other, "the total tells"
+
+
+@pytest.mark.xfail(strict=True, raises=asserting("is back"), reason="only its hash is listed")
+def test_an_id_with_leading_zeros_stays_withdrawn_as_an_integer(cluster):
+    declare(cluster, "retyped", "pid text", levels=["site text"])
+    assert load(cluster, "retyped", "first", "pid,site\n000123,york\n").returncode == 0
+    cluster.run("withdraw", "--table", "retyped", "000123")
+    cluster.run("drop", "--table", "retyped")
+    declare(cluster, "retyped", "pid bigint", levels=["site text"])
+    load(cluster, "retyped", "first", "pid,site\n123,york\n")
+    assert cluster.query("SELECT count(*) FROM retyped") == [(0,)], "the participant is back"
+
+
+@pytest.mark.xfail(strict=True, raises=errors.ProgramLimitExceeded, reason="it is tabulated")
+def test_a_capped_length_of_stay_runs_on_the_nodes(cluster):
+    declare(cluster, "stays", "id bigint", ["came timestamp", "went timestamp"], ["ward integer"])
+    times = "make_timestamp(97_000_000 * i) came, make_timestamp(98_000_000 * i) went"
+    draw(cluster, "stays", 2_200_000, f"i % 1000 id, 1 ward, {times}", "first")
+    sql = "SELECT max(least(went - came, interval '14 days')) = '14 days' FROM stays"
+    assert cluster.query(sql) == [(True,)]
+
+
+@pytest.mark.xfail(strict=True, raises=asserting("40001"), reason="it has no second plan")
+def test_a_fetch_size_outlasts_a_look_up_that_gains_repeated_keys(cluster):
+    cluster.create("""table = "clinics"
+        measures = ["weight integer"]
+        [dimensions]
+        place = ["region text", "clinic text"]""")
+    others = "".join(f"east,c{n},{n}\n" for n in range(20))
+    load(cluster, "clinics", "first", f"region,clinic,weight\nnorth,city,1\n{others}")
+    join = "SELECT region, sum(id * weight) n FROM visits JOIN clinics USING (clinic) GROUP BY 1"
+    prepare = f"BEGIN; PREPARE q AS SELECT (SELECT sum(n) FROM ({join}) j) + (SELECT gated())"
+    with cluster.connect() as gate, ThreadPoolExecutor() as pool:
+        gate.execute("""SELECT pg_advisory_lock(1);
+            CREATE FUNCTION gated() RETURNS int IMMUTABLE LANGUAGE plpgsql
+              AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN 0; END'""")
+        with wire(cluster.connect, prepare) as execute:
+            answer = pool.submit(execute, b"", 100, b"q")
+            wait_until(lambda: cluster.query("SELECT FROM pg_locks WHERE NOT granted"))
+            load(cluster, "clinics", "second", "region,clinic,weight\nsouth,city,0\n")
+            gate.execute("SELECT pg_advisory_unlock(1)")
+            assert answer.result() == [str(sum(range(2, 30)))]
