@@ -1,16 +1,24 @@
 #include "backup/copy_files.h"
 
 #include <atomic>
+#include <chrono>
 #include <format>
 #include <ranges>
 #include <vector>
 
 #include "base/file_digest.h"
 #include "base/parallel.h"
+#include "cluster/waiting.h"
 
 namespace shellcube::backup {
+namespace {
 
-Result<Copied> CopyFiles(cluster::Files& files, const BackupFolder& folder,
+// Outlasts a restart of a file's holders, or a short cut in the network.
+constexpr std::chrono::seconds kPatience{20};
+
+}  // namespace
+
+Result<Copied> CopyFiles(cluster::PinnedReader& files, const BackupFolder& folder,
                          std::span<const pb::File> wanted, SoundFiles& sound) {
   std::atomic<std::uint64_t> copied_files = 0;
   std::atomic<std::uint64_t> copied_bytes = 0;
@@ -23,7 +31,8 @@ Result<Copied> CopyFiles(cluster::Files& files, const BackupFolder& folder,
     }
     ++copied_files;
     copied_bytes += file.bytes();
-    return folder.Write(file, SC_TRY(files.Get(file)).view);
+    const auto get = [&] { return files.Get(file); };
+    return folder.Write(file, SC_TRY(cluster::Persist(kPatience, get)).view);
   }));
   for (const pb::File& file : wanted) sound.insert(DigestOf(file));
   return Copied{.files = copied_files, .bytes = copied_bytes, .verified_bytes = verified_bytes};

@@ -7,7 +7,7 @@
 #include <span>
 
 #include "backup/backup_folder.h"
-#include "cluster/transfer/files.h"
+#include "cluster/placement/pinned_reader.h"
 
 namespace shellcube::backup {
 
@@ -22,7 +22,7 @@ struct Copied {
 
 // Verifies the files, and fetches those that the folder lacks, or has damaged.
 // Requires: they are distinct, and have been claimed.
-Result<Copied> CopyFiles(cluster::Files& files, const BackupFolder& folder,
+Result<Copied> CopyFiles(cluster::PinnedReader& files, const BackupFolder& folder,
                          std::span<const pb::File> wanted, SoundFiles& sound);
 
 // Fails unless every file of the latest so many epochs is sound.

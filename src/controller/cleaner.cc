@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -53,7 +54,7 @@ class Cleaning {
     // Until it is published, new statements still read its parent.
     if (!SC_TRY(cluster::Reconcile(cluster_, stored, kWitnessPatience))) return true;
     const cluster::SnapshotPtr latest = SC_TRY(cluster_.Open(stored.root));
-    const bool are_pins_known = SC_TRY(AwaitPins(*latest, stop));
+    const bool are_pins_known = SC_TRY(AwaitPins(*latest, GraceFor(stored), stop));
     if (stop.stop_requested()) return false;
 
     Liveness liveness = survey_.liveness();
@@ -104,12 +105,24 @@ class Cleaning {
     Clock::time_point repeat_at;
   };
 
+  // A catalog that was replaced, or had an election, may have lost pins. Nobody lists the commands
+  // that have any, so they all get the time to record theirs again.
+  Millis GraceFor(const cluster::StoredRoot& stored) {
+    // The first version after the founding has the last base of ids that no such event gave.
+    const bool has_kept = last_read_ ? cluster::HasKeptPins(*last_read_, stored)
+                                     : stored.root.id_base() <= cluster::IdBaseAt(2);
+    if (!has_kept) pins_due_ = Clock::now() + cluster::kPinLifetime;
+    last_read_ = stored;
+    return std::max<Millis>(kPinGrace, std::chrono::ceil<Millis>(pins_due_ - Clock::now()));
+  }
+
   // Whether the gateways have recorded every earlier version that they use than this published one.
-  Result<bool> AwaitPins(const cluster::Snapshot& latest, const std::stop_token& stop) {
+  Result<bool> AwaitPins(const cluster::Snapshot& latest, Millis grace,
+                         const std::stop_token& stop) {
     const std::uint64_t version = latest.root.version();
     const std::vector<cluster::Member> gateways = cluster::GatewaysOf(config_, latest.state);
     if (std::exchange(awaited_version_, version) != version) awaited_since_ = Clock::now();
-    for (Millis pause = kPinGrace; cluster::Sleep(stop, pause); pause = kPinPollInterval) {
+    for (Millis pause = grace; cluster::Sleep(stop, pause); pause = kPinPollInterval) {
       const bool has_waited = Clock::now() > awaited_since_ + cluster::kPinLifetime;
       const cluster::Recorded recorded =
           cluster::RecordedUpTo(version, SC_TRY(cluster::ReadPins(cluster_.catalog())), gateways);
@@ -191,6 +204,8 @@ class Cleaning {
   Survey& survey_;
   PinnedVersions& pins_;
   std::map<std::uint32_t, Obeyed> obeyed_;
+  std::optional<cluster::StoredRoot> last_read_;
+  Clock::time_point pins_due_;
   std::uint64_t awaited_version_ = 0;
   Clock::time_point awaited_since_;
   std::uint64_t erasure_ = 0;

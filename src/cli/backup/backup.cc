@@ -157,7 +157,7 @@ Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cl
   cluster::BackUpShapes(config, cluster.network(), backup);
   const std::vector<pb::File> wanted = DetachFiles(backup);
   SC_TRY(folder.Claim(backup));
-  cluster::Files files(cluster.network(), pinned->state.nodes());
+  cluster::PinnedReader files(cluster, pinned);
   const backup::Copied copied = SC_TRY(backup::CopyFiles(files, folder, wanted, sound));
   if (last && !last->has_lineage() && !SC_TRY(backup::Covers(folder, backup, *last))) {
     return GoneBack(*last, backup.epoch());
