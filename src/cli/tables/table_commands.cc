@@ -12,6 +12,7 @@
 #include "cluster/rights/users.h"
 #include "load/commit/tables.h"
 #include "load/erasure/erase.h"
+#include "load/erasure/identity.h"
 #include "load/timestamps.h"
 #include "schema/schema.h"
 
@@ -32,7 +33,7 @@ auto OnSchema(const std::function<Status(const load::Session&, const pb::TableSc
   };
 }
 
-auto OnTable(Status (*work)(const load::Session&, const std::string&)) {
+auto OnTable(const std::function<Status(const load::Session&, const std::string&)>& work) {
   return [work](CLI::App& app) -> ClusterAction {
     auto table = std::make_shared<std::string>();
     AddTableOption(app, *table);
@@ -42,6 +43,15 @@ auto OnTable(Status (*work)(const load::Session&, const std::string&)) {
 
 // Those who left every table are barred already. Only the operator knows about the others.
 Status ConsiderWithdrawn(const load::Session& session, const pb::TableSchema& schema, bool bar) {
+  for (const auto latest = SC_TRY(session.Reach());
+       const pb::ErasureRecord& dropped : latest->state.dropped_tables()) {
+    if (!dropped.is_partial() || !load::IsSameEntity(dropped.entity(), schema.entity())) continue;
+    std::println(
+        stderr,
+        "warning: {} was dropped without its whole list of the withdrawn, so {} may accept "
+        "them. Withdraw them again.",
+        dropped.table(), schema.name());
+  }
   const TableId table{SC_TRY(session.FindTable(schema.name())).id()};
   const std::vector<std::int64_t> keys = SC_TRY(load::WithdrawnElsewhere(session, table));
   if (keys.empty()) return {};
@@ -133,18 +143,27 @@ Status Show(const load::Session& session, const std::string& table) {
   return {};
 }
 
-Status Drop(const load::Session& session, const std::string& table) {
-  const Epoch epoch = SC_TRY(load::DropTable(session, table));
+Status Drop(const load::Session& session, const std::string& table, bool accepts_loss) {
+  const Epoch epoch = SC_TRY(load::DropTable(session, table, accepts_loss));
   SC_TRY(AwaitGateways(session.config, session.cluster,
                        {cluster::TableSubject(absl::AsciiStrToLower(table))}));
   std::println("epoch {}: dropped table {}", std::to_underlying(epoch), table);
   return {};
 }
 
+ClusterAction DeclareDrop(CLI::App& app) {
+  auto accepts_loss = std::make_shared<bool>();
+  app.add_flag("--accept-loss", *accepts_loss,
+               "Goes on without its list of the withdrawn, if those nodes are gone for good");
+  return OnTable([accepts_loss](const auto& session, const auto& table) {
+    return Drop(session, table, *accepts_loss);
+  })(app);
+}
+
 const Command kCreate("create", "Declares a table", DeclareCreate);
 const Command kAlter("alter", "Adds, renames, widens or drops a table's columns", DeclareAlter);
 const Command kSchema("schema", "Prints a table's schema", OnTable(Show));
-const Command kDrop("drop", "Removes a table and all its facts, for good", OnTable(Drop));
+const Command kDrop("drop", "Removes a table and all its facts, for good", DeclareDrop);
 
 }  // namespace
 }  // namespace shellcube::cli

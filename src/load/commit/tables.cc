@@ -13,6 +13,7 @@
 #include "cluster/transfer/relayout.h"
 #include "load/erasure/erase.h"
 #include "load/erasure/identity.h"
+#include "load/erasure/last_record.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -37,21 +38,6 @@ bool FollowsOverrides(const pb::Table& table) {
   return std::ranges::all_of(schema.groups(), is_built) &&
          (schema.fragment_by().empty() ||
           std::ranges::equal(schema.fragment_by(), table.layout().fragment_by()));
-}
-
-// A table whose files are lost can still be dropped.
-pb::ErasureRecord LastRecordOf(const Session& session, const pb::State& state,
-                               const pb::Table& table) {
-  cluster::Files files(session.cluster.network(), state.nodes());
-  const auto withdrawn = FetchDeltas(files, cluster::SoleShard(table, pb::SHARD_KIND_WITHDRAWN));
-  if (!withdrawn) {
-    session.tell(
-        "warning: a restore will know only of the withdrawals that backups record, since " +
-        withdrawn.error().cause);
-  }
-  pb::ErasureRecord record = RecordOf(table, withdrawn.value_or(pb::DictionaryDelta()));
-  record.set_is_partial(!withdrawn);
-  return record;
 }
 
 // In the table's own commit, so that no load and no withdrawal comes in between.
@@ -118,12 +104,14 @@ Result<Altered> TryAlter(const Session& session, const cluster::ChangeOptions& o
   return Altered{std::move(done), *SC_TRY(TableIn(committed->state, id))};
 }
 
-Result<Epoch> TryDrop(const Session& session, const cluster::ChangeOptions& options) {
+Result<Epoch> TryDrop(const Session& session, const cluster::ChangeOptions& options,
+                      bool accepts_loss) {
   const auto change = SC_TRY(cluster::Change::Begin(session.cluster, options));
   const TableId id = options.table;
-  const pb::State& base = change->base()->state;
-  const auto locked = TableIn(base, id);
-  pb::ErasureRecord record = locked ? LastRecordOf(session, base, **locked) : pb::ErasureRecord();
+  pb::ErasureRecord record;
+  if (const auto locked = TableIn(change->base()->state, id)) {
+    record = SC_TRY(LastRecordOf(session, change->base(), **locked, accepts_loss));
+  }
   const auto dropped = SC_TRY(change->Commit([&](pb::State& state) -> Result<Effect> {
     const auto goes = [&](const pb::Table& table) {
       return TableId{table.id()} == id || TableId{table.origin()} == id;
@@ -204,10 +192,10 @@ Status DropRelease(const Session& session, const std::string& name) {
   return {};
 }
 
-Result<Epoch> DropTable(const Session& session, std::string_view name) {
+Result<Epoch> DropTable(const Session& session, std::string_view name, bool accepts_loss) {
   const TableId id{SC_TRY(session.FindTable(name)).id()};
   const auto options = session.InTurn("drop", id, pb::TABLE_LOCK_REWRITE, cluster::Order::kAny);
-  return session.Persist<Epoch>([&] { return TryDrop(session, options); });
+  return session.Persist<Epoch>([&] { return TryDrop(session, options, accepts_loss); });
 }
 
 }  // namespace shellcube::load

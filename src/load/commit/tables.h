@@ -16,7 +16,8 @@ Result<schema::Alteration> AlterTable(const Session& session, const pb::TableSch
                                       std::vector<pb::ColumnChange> changes);
 
 // The state keeps a record of what the table had withdrawn and retracted, for a later restore.
-Result<Epoch> DropTable(const Session& session, std::string_view name);
+// See LastRecordOf for `accepts_loss`.
+Result<Epoch> DropTable(const Session& session, std::string_view name, bool accepts_loss = false);
 
 // Names `epoch`, or else the latest. A repeat succeeds if that is the same.
 Result<pb::Release> CreateRelease(const Session& session, const std::string& name,
