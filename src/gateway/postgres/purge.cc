@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include <algorithm>
 #include <asio/post.hpp>
 #include <format>
 
@@ -29,6 +30,15 @@ Result<std::string> EndLogFiles(PostgresSession& session) {
   return last;
 }
 
+// A folder may outlive its cluster, so the record counts only in the history that it was made in.
+std::uint64_t RecordedVersion(const std::filesystem::path& record, const pb::State& state) {
+  const std::string text = ReadFile(record).value_or("");
+  const std::uint64_t lineage = FigureIn(text, "lineage").value_or(0);
+  const bool is_ours = lineage != 0 && (lineage == state.lineage() ||
+                                        std::ranges::contains(state.earlier_lineages(), lineage));
+  return is_ours ? FigureIn(text, "version").value_or(0) : 0;
+}
+
 }  // namespace
 
 std::shared_ptr<Purge> Purge::Serve(net::Network& network, const cluster::Member& self,
@@ -50,9 +60,7 @@ Purge::Purge(const cluster::Member& self, const ViewKeeper& views,
     : port_(self.sql_port),
       record_(self.folder / "postgres" / "shellcube_purged"),
       views_(views),
-      progress_(std::move(progress)) {
-  report_.set_purged_version(ReadFigure(record_, "version").value_or(0));
-}
+      progress_(std::move(progress)) {}
 
 void Purge::Answer(std::uint64_t erasure, const std::shared_ptr<net::Call>& call) {
   const std::scoped_lock lock(mutex_);
@@ -70,6 +78,11 @@ void Purge::Answer(std::uint64_t erasure, const std::shared_ptr<net::Call>& call
 }
 
 Status Purge::Complete(std::uint64_t erasure) {
+  std::uint64_t lineage = 0;
+  if (const ViewPtr view = views_.Current()) {
+    if (RecordedVersion(record_, view->state()) >= erasure) return {};
+    lineage = view->state().lineage();
+  }
   if (views_.OldestVersion() < erasure || progress_->shown < erasure)
     return Fail(code::kUnavailable, "it still has an earlier version");
   if (std::exchange(begun_, erasure) != erasure) {
@@ -88,7 +101,8 @@ Status Purge::Complete(std::uint64_t erasure) {
                 "PostgreSQL keeps earlier files in pg_wal, for its archive or a replication slot");
   }
   // Without the record, the next start only repeats the work.
-  std::ignore = ReplaceFile(record_, std::format("version {}\n", erasure), 0644);
+  std::ignore =
+      ReplaceFile(record_, std::format("version {}\nlineage {}\n", erasure, lineage), 0644);
   return {};
 }
 
