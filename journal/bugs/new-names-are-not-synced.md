@@ -6,7 +6,7 @@
 
 **Cause.** `MakeFolder`, the export's rename and `rekey`'s copy ended without one.
 
-**Fix.** Each syncs what it made, as does the log of changes. The name of a gateway's new data folder and the gateways' audit log are still not synced.
+**Fix.** Each syncs what it made, as does the log of changes. The name of a gateway's new data folder and the gateways' audit log were [mended later](audit-record-not-synced.md).
 
 **Cost.** None.
 

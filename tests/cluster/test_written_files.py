@@ -12,6 +12,7 @@ import pytest
 
 from backed_up import load
 from harness import wait_until
+from held_up import held_up
 from needs import needs
 
 
@@ -81,3 +82,13 @@ def test_new_names_are_synced(make_cluster, tmp_path):
     assert str(cluster.folder / "logs") in files
     saved = list((cluster.folder / "rekey" / "old").iterdir())
     assert saved and all(any(f"saved/{one.name}" in path for path in files) for one in saved)
+
+
+@needs(shutil.which("strace"), "strace")
+def test_no_fact_leaves_before_its_audit_record_is_synced(small):
+    with small.connect() as session, ThreadPoolExecutor() as pool:
+        with held_up(session.info.backend_pid, "fdatasync") as trace:
+            answer = pool.submit(session.execute, "SELECT count(*) FROM visits")
+            wait_until(lambda: "/audit-" in trace() or answer.done())
+            assert not answer.done()
+        assert answer.result().fetchall() == [(2,)]

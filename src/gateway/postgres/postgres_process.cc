@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
@@ -166,6 +167,8 @@ Status PostgresProcess::Initialize() {
     fs::rename(data_, remains, ignored);
   }
   if (rename(fresh.c_str(), data_.c_str()) != 0) return FailFromErrno("rename", fresh);
+  const Descriptor parent = SC_TRY(Descriptor::Open(self_.folder, O_RDONLY | O_DIRECTORY));
+  if (fsync(parent.get()) != 0) return FailFromErrno("sync", self_.folder);
   return {};
 }
 

@@ -34,6 +34,7 @@ constexpr std::size_t kCutBytes = 8 << 10;
 
 Descriptor log_file;
 std::string log_date;
+bool is_name_synced = false;  // Whoever made the file may have died before it did that.
 
 bool IsAudited() { return *CurrentSettings().audit_directory != '\0' && MyProcPort != nullptr; }
 
@@ -113,6 +114,7 @@ bool Append(std::string_view line) {
     if (file < 0) return false;
     log_file = Descriptor(file);
     log_date = date;
+    is_name_synced = false;
   }
   if (AuditLogIsTorn().exchange(false) && write(log_file.get(), "\n", 1) != 1) {
     AuditLogIsTorn() = true;
@@ -126,13 +128,22 @@ bool Append(std::string_view line) {
   return false;
 }
 
+// False sets errno.
+bool Sync() {
+  if (fdatasync(log_file.get()) != 0) return false;
+  if (is_name_synced) return true;
+  const Descriptor folder(open(CurrentSettings().audit_directory, O_RDONLY | O_CLOEXEC));
+  return is_name_synced = folder.get() >= 0 && fsync(folder.get()) == 0;
+}
+
 enum class Written : std::uint8_t { kYes, kOverAllowance, kFailed };
 
 Written Write(const Record& record) {
   std::string_view line = LineOf(record, /*whole=*/true);
   if (AllowanceAfter(line.size()) != Allowance::kAmple) line = LineOf(record, /*whole=*/false);
   if (AllowanceAfter(line.size()) == Allowance::kSpent) return Written::kOverAllowance;
-  return Append(line) ? Written::kYes : Written::kFailed;
+  // No fact leaves while a power cut could undo its record. That sync takes all earlier ones along.
+  return Append(line) && (!record.epoch || Sync()) ? Written::kYes : Written::kFailed;
 }
 
 // An administrator must still be able to work on a gateway whose log is full.
