@@ -128,11 +128,16 @@ def ask_etcd(cluster, name, path, **request):
         return None
 
 
-def test_a_catalog_member_that_kept_one_lost_commit_rejoins(cluster, tmp_path):
+@pytest.mark.parametrize("megabytes", [0, 5])
+def test_a_catalog_member_that_kept_one_lost_commit_rejoins(cluster, tmp_path, megabytes):
     """It has applied an entry that its log doesn't mark as committed, so it can follow them."""
     facts = loaded(cluster, 3000)
     cluster.run("down", "--name", *CONTROLLERS, "gateway-0")
     wait_until(lambda: "leases" not in ask_etcd(cluster, "catalog-4", "lease/leases"))
+    value = base64.b64encode(bytes(10**6)).decode()
+    for number in range(megabytes):
+        put = {"key": base64.b64encode(b"filler-%d" % number).decode(), "value": value}
+        wait_until(lambda put=put: ask_etcd(cluster, "catalog-4", "kv/put", **put))
     time.sleep(0.5)  # For the others to have applied as much.
     restores = [copy_disks(cluster, name, tmp_path) for name in CATALOG[:4]]
     key = base64.b64encode(b"lost").decode()

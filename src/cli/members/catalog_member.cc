@@ -338,8 +338,20 @@ Result<json> KeysAt(const Config& config, const Member& member, const std::strin
   constexpr std::string_view kLeastKey = "AA==";  // As both ends of a range, it means every key.
   const std::string revision = SC_TRY(Call(config, member, "kv/range", {{"key", mark}}))
                                    .value("/kvs/0/mod_revision"_json_pointer, "0");
-  const json all = {{"key", kLeastKey}, {"range_end", kLeastKey}, {"revision", revision}};
-  return SC_TRY(Call(config, member, "kv/range", all)).value("kvs", json());
+  // etcd's JSON gateway passes on 4 MiB at most, and a value may have 1.5 MiB.
+  json request = {
+      {"key", kLeastKey}, {"range_end", kLeastKey}, {"revision", revision}, {"limit", 2}};
+  json keys = json::array();
+  while (true) {
+    const json page = SC_TRY(Call(config, member, "kv/range", request));
+    for (const json& entry : page.value("kvs", json::array())) keys.push_back(entry);
+    if (keys.empty() || !page.value("more", false)) return keys;
+    std::string last;
+    if (!absl::Base64Unescape(keys.back().value("key", ""), &last)) {
+      return Fail(code::kCorrupt, member.name + " gave a key that can't be read");
+    }
+    request["key"] = absl::Base64Escape(last + '\0');
+  }
 }
 
 // Whether a majority have the same keys as this member. It fails unless a majority agree on some.
