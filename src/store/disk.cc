@@ -254,9 +254,11 @@ Status Disk::Write(const FileName& name, std::string_view bytes) {
 }
 
 Status Disk::WriteOnce(const FileName& name, std::string_view bytes) {
-  const auto temporary = folder_ / std::format("{}{}", ++all_temporaries, kTemporary);
+  const auto temporary = folder_ / std::format("{}-{}{}", mark_, ++all_temporaries, kTemporary);
   SC_TRY(Observe(CheckMarks()));
   Status status = WriteTimed(temporary, bytes);
+  // The file is then on our disk, so the renaming finds nothing on any that takes its place.
+  if (status) status = CheckMarks();
   if (status) status = Exclusively([&] { return Install(temporary, name); });
   if (status) status = file_system_.SyncFolder(folder_);
   if (status) status = CheckMarks();
@@ -280,7 +282,7 @@ Status Disk::WriteTimed(const std::filesystem::path& path, std::string_view byte
 // A disk that is thought slow gets no files, so nothing else would show that it has recovered.
 void Disk::RetryIfSlow() {
   if (last_write_us_ < kDoubtfulWriteUs || !healthy()) return;
-  const auto temporary = folder_ / std::format("{}{}", ++all_temporaries, kTemporary);
+  const auto temporary = folder_ / std::format("{}-{}{}", mark_, ++all_temporaries, kTemporary);
   std::ignore = WriteTimed(temporary, std::string(kTrialBytes, 'x'));
   std::ignore = file_system_.Remove(temporary);
 }

@@ -1,5 +1,6 @@
 #include "cluster/witness/record.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -28,8 +29,7 @@ constexpr auto kLaggardPatience = 1s;
 constexpr auto kWritePatience = 4s;
 
 // What passes the old end goes first, so that the old record stays whole if there is no room.
-bool Overwrite(const fs::path& path, std::string_view bytes) {
-  const auto file = Descriptor::Open(path, O_WRONLY);
+bool Overwrite(const Result<Descriptor>& file, std::string_view bytes) {
   const off_t end = file ? lseek(file->get(), 0, SEEK_END) : -1;
   if (end < 0) return false;
   const auto write_from = [&](off_t offset) {
@@ -105,16 +105,41 @@ WitnessRecord::Reading WitnessRecord::Read() const {
   return reading;
 }
 
+// Another owner's disk may take this one's place at any moment, but an open file stays where it is.
+Result<Descriptor> WitnessRecord::OpenOwn(std::size_t disk, const fs::path& path, int flags) const {
+  Descriptor file = SC_TRY(Descriptor::Open(path, flags));
+  if (!is_usable_(disk)) return Fail(code::kUnavailable, "the disk is out of use");
+  return file;
+}
+
+// As ReplaceFile. The renaming finds nothing on a disk that has come since the file was opened.
+Status WitnessRecord::Replace(std::size_t disk, std::string_view bytes) const {
+  const fs::path path = disks_[disk] / kFileName;
+  const fs::path temporary = std::format("{}.{}.tmp", path.string(), gettid());
+  absl::Cleanup remover = [&] { unlink(temporary.c_str()); };
+  const Descriptor file = SC_TRY(OpenOwn(disk, temporary, O_WRONLY | O_CREAT | O_TRUNC));
+  while (!bytes.empty()) {
+    const ssize_t written = write(file.get(), bytes.data(), bytes.size());
+    if (written < 0) return FailFromErrno("write", temporary);
+    bytes.remove_prefix(written);
+  }
+  if (fsync(file.get()) != 0 || rename(temporary.c_str(), path.c_str()) != 0 || !SyncName(path)) {
+    return FailFromErrno("replace", path);
+  }
+  std::move(remover).Cancel();
+  return {};
+}
+
 // A full disk has no room for a second file, and clean-up can't make any until a version is
 // published. So the old file is then overwritten. If that tears, it reads as an empty disk.
 bool WitnessRecord::Keep(std::size_t disk, const pb::Root& root) const {
   const fs::path path = disks_[disk] / kFileName;
   const std::string bytes = EncodeRoot(root);
-  const Status replaced = ReplaceFile(path, bytes);
+  const Status replaced = Replace(disk, bytes);
   if (replaced || !replaced.error().Is(code::kDiskFull)) return replaced.has_value();
-  if (Overwrite(path, bytes)) return true;
+  if (Overwrite(OpenOwn(disk, path, O_WRONLY), bytes)) return true;
   make_room_(disk);
-  return ReplaceFile(path, bytes) || Overwrite(path, bytes);
+  return Replace(disk, bytes) || Overwrite(OpenOwn(disk, path, O_WRONLY), bytes);
 }
 
 bool WitnessRecord::WriteDisk(std::size_t disk, const pb::Root& root, bool is_current) const {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/file.h"
 #include "proto/state.pb.h"
 
 namespace shellcube::cluster {
@@ -44,6 +45,9 @@ class WitnessRecord {
  private:
   [[nodiscard]] Result<pb::Root> ReadDisk(std::size_t disk) const;
   [[nodiscard]] bool WriteDisk(std::size_t disk, const pb::Root& root, bool is_current) const;
+  [[nodiscard]] Result<Descriptor> OpenOwn(std::size_t disk, const std::filesystem::path& path,
+                                           int flags) const;
+  [[nodiscard]] Status Replace(std::size_t disk, std::string_view bytes) const;
   [[nodiscard]] bool Keep(std::size_t disk, const pb::Root& root) const;
   [[nodiscard]] std::string LineOf(std::size_t disk) const;
   [[nodiscard]] bool Enrol(const std::string& lines);
