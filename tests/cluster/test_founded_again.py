@@ -23,16 +23,43 @@ def has_key(cluster, key):
     return "kvs" in reply
 
 
+def forget_founding(cluster):
+    for mark in "founded", "run/founded":
+        (cluster.folder / mark).unlink(missing_ok=True)
+
+
+def test_nothing_is_founded_while_data_and_run_are_not_mounted(make_cluster, tmp_path):
+    cluster = fill(make_cluster(nodes=3, disks=1, options=SMALL))
+    cluster.down()
+    for name in "data", "run":
+        shutil.move(cluster.folder / name, tmp_path / name)
+    cluster.start(*CATALOG)
+    launch(cluster, *CONTROLLERS, *FIRST)
+    wait_until(
+        lambda: (
+            has_key(cluster, "cluster/root")
+            or any("the cluster has existed" in cluster.log(name) for name in CONTROLLERS)
+        )
+    )
+    assert not has_key(cluster, "cluster/root")
+    cluster.down()
+    for name in "data", "run":
+        shutil.rmtree(cluster.folder / name)
+        shutil.move(tmp_path / name, cluster.folder / name)
+    cluster.up()
+    assert cluster.query(TOTALS) == totals(1)
+
+
 @pytest.mark.parametrize("kept_hosts", ["catalog", "controllers"])
 def test_an_old_cluster_toml_founds_no_second_history(make_cluster, kept_hosts):
     cluster = fill(make_cluster(nodes=3, disks=1, options=SMALL))
-    own = shutil.ignore_patterns("data", "logs", "run")
+    own = shutil.ignore_patterns("data", "logs", "run", "founded")
     stale = Cluster(shutil.copytree(cluster.folder, cluster.folder.with_name("stale"), ignore=own))
     try:
         cluster.run("down", "--name", *CONTROLLERS)
         # So that only catalog members have written to the one folder, and controllers to the other.
         cluster.run("down", "--name", *CATALOG)
-        (cluster.folder / "run" / "founded").unlink(missing_ok=True)
+        forget_founding(cluster)
         cluster.start(*CATALOG)
         stale.start(*CONTROLLERS)
         cluster.run("node add", "--count", 3, *SMALL)
@@ -40,7 +67,7 @@ def test_an_old_cluster_toml_founds_no_second_history(make_cluster, kept_hosts):
         stale.run("down", "--name", *CONTROLLERS)
         cluster.run("down", "--name", *CATALOG)
         replaced = stale if kept_hosts == "catalog" else cluster
-        (replaced.folder / "run" / "founded").unlink(missing_ok=True)
+        forget_founding(replaced)
         cluster.run("reset-catalog")
         cluster.start(*CATALOG)
         if kept_hosts == "catalog":
@@ -68,7 +95,7 @@ def test_new_hosts_found_nothing_while_a_catalog_host_is_silent(make_cluster):
     cluster.down()
     new = make_cluster(start=False)
     shutil.copytree(
-        cluster.folder, new.folder, ignore=shutil.ignore_patterns("data", "logs", "run")
+        cluster.folder, new.folder, ignore=shutil.ignore_patterns("data", "logs", "run", "founded")
     )
     launch(new, *FIRST, *CATALOG[:4])
     new.run("wait", "--name", *CATALOG[:4])
@@ -91,6 +118,7 @@ def test_a_cluster_that_never_had_a_version_is_founded_after_a_reset(make_cluste
     cluster.down()
     for name in ("data", "run"):
         shutil.rmtree(cluster.folder / name)
+    forget_founding(cluster)
     cluster.start(*CATALOG)
     cluster.down()
     cluster.run("reset-catalog")

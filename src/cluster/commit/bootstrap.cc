@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 #include <ranges>
+#include <tuple>
 
 #include "base/file.h"
 #include "base/random_id.h"
@@ -78,10 +79,18 @@ std::filesystem::path FoundedMarkOf(const Config& config) {
   return config.folder / "run" / "founded";
 }
 
+// This one goes with the folder to new hosts, and outlasts data/ and run/. It may be read-only.
+std::filesystem::path SharedMarkOf(const Config& config) { return config.folder / "founded"; }
+
+Result<bool> IsMarkedFounded(const Config& config) {
+  if (SC_TRY(IsPresent(FoundedMarkOf(config)))) return true;
+  return IsPresent(SharedMarkOf(config));
+}
+
 // Hosts that were retired and erased look new, and an old configuration may name no other nodes.
 // Silence proves nothing, so every anchor must have said that it has never seen a root.
 Status CheckNeverFounded(Catalog& catalog, const Config& config) {
-  if (IsPresent(FoundedMarkOf(config)).value_or(true) || SC_TRY(catalog.Get(kFoundedKey))) {
+  if (IsMarkedFounded(config).value_or(true) || SC_TRY(catalog.Get(kFoundedKey))) {
     return Fail(code::kUnavailable,
                 "the cluster has existed, but no node in this cluster.toml has its last version",
                 "Restart the controllers with the current cluster.toml, put the nodes' disks back, "
@@ -124,9 +133,11 @@ Status Found(Cluster& cluster, const Config& config, std::vector<pb::Node> nodes
 }  // namespace
 
 Result<bool> VoteOnFounding(Catalog& catalog, const Config& config, const std::string& member) {
-  const bool is_marked = SC_TRY(IsPresent(FoundedMarkOf(config)));
+  const bool is_marked = SC_TRY(IsMarkedFounded(config));
   if (SC_TRY(catalog.Get(kRootKey))) {
-    if (!is_marked) SC_TRY(ReplaceFile(FoundedMarkOf(config), ""));
+    if (IsPresent(SharedMarkOf(config)) == false)
+      std::ignore = ReplaceFile(SharedMarkOf(config), "", 0644);
+    if (!SC_TRY(IsPresent(FoundedMarkOf(config)))) SC_TRY(ReplaceFile(FoundedMarkOf(config), ""));
     return true;
   }
   const std::string vote = is_marked ? kFoundedKey : kNewPrefix + member;
