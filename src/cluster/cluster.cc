@@ -12,6 +12,7 @@
 #include "cluster/catalog/owned_catalog.h"
 #include "cluster/commit/bootstrap.h"
 #include "cluster/commit/records.h"
+#include "cluster/placement/twins.h"
 #include "cluster/snapshots.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/bystanders.h"
@@ -180,7 +181,14 @@ Result<SnapshotPtr> Cluster::Published() {
 
 Result<SnapshotPtr> Cluster::Latest() {
   witnesses().Learn(SC_TRY(RootOfCatalog(catalog())));
-  return Open(*SC_TRY(witnesses().Run(Inquiry::Kind::kRead, kWitnessPatience)));
+  const RootPtr root = SC_TRY(witnesses().Run(Inquiry::Kind::kRead, kWitnessPatience));
+  SnapshotPtr latest = SC_TRY(Open(*root));
+  // Only a command reads its configuration afresh. A member's may be from before the nodes moved.
+  const Config& config = impl_->config;
+  if (network().credentials().certificate == config.CredentialsFor(net::Role::kAdmin).certificate) {
+    SC_TRY(CheckNoTwin(config, network(), latest->state));
+  }
+  return latest;
 }
 
 Result<SnapshotPtr> Cluster::Unconfirmed() { return Open(SC_TRY(RootOfCatalog(catalog()))); }
@@ -194,8 +202,8 @@ Status Cluster::Publish(const pb::Root& root, bool announce) {
     return Fail(code::kConflict, "the change is not among the versions that were last published",
                 "Run the same command again.");
   }
-  if (announce) Announce(network(), *SC_TRY(Open(root)), kAnnouncementPatience);
-  return {};
+  if (!announce) return {};
+  return Announce(network(), *SC_TRY(Open(root)), kAnnouncementPatience);
 }
 
 Result<pb::Health> Cluster::Health(bool fresh) {

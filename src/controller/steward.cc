@@ -1,6 +1,7 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -36,7 +37,7 @@ Duty Steward(cluster::Cluster& cluster, Office& office, Survey& survey) {
     const cluster::SnapshotPtr latest = SC_TRY(cluster.Open(stored.root));
     // Well before clean-up can leave earlier versions without their files.
     if (std::exchange(announced, latest->root.version()) != latest->root.version()) {
-      cluster::Announce(cluster.network(), *latest, /*patience=*/{});
+      std::ignore = cluster::Announce(cluster.network(), *latest, /*patience=*/{});
     }
     const Liveness liveness = survey.liveness();
     const bool must_store = StateNeedsStoring(latest->root, latest->state, liveness);

@@ -15,14 +15,16 @@ Node::Node(const cluster::Config& config, const cluster::Member& self, net::Netw
       store_(self.disks, std::format("{}-of-{}", self.name, config.id), file_system,
              config.folder / "run"),
       queries_(network, store_, threads, memory_bytes),
-      storage_(network, store_,
-               {.name = self.name,
-                .threads = static_cast<std::size_t>(threads),
-                .memory_bytes = memory_bytes / 2,
-                .caught_up = [this] { return witness_->caught_up(); },
-                .has_queries = [this] { return queries_.backlog() > 0; },
-                .describe_cpu = [this](pb::NodeStatus& status) { trial_->Describe(status); },
-                .on_clean = std::bind_front(&QueryService::ForgetErased, &queries_)}) {
+      storage_(
+          network, store_,
+          {.name = self.name,
+           .threads = static_cast<std::size_t>(threads),
+           .memory_bytes = memory_bytes / 2,
+           .caught_up = [this] { return witness_->caught_up(); },
+           .is_leaving = [this](std::uint64_t version) { return witness_->IsLeaving(version); },
+           .has_queries = [this] { return queries_.backlog() > 0; },
+           .describe_cpu = [this](pb::NodeStatus& status) { trial_->Describe(status); },
+           .on_clean = std::bind_front(&QueryService::ForgetErased, &queries_)}) {
   trial_.emplace(storage_);
   const auto neighbours =
       std::ranges::count(config.WithRole(net::Role::kNode), self.host, &cluster::Member::host);

@@ -117,3 +117,17 @@ def test_a_copy_that_keeps_a_catalog_address_or_its_catalogs_data_is_refused(mak
     assert load_small(original, "second") != copy.status()["epoch"]
     original.wait_until_healthy()
     assert original.query(TOTALS) == totals(2)
+
+
+def test_a_copy_that_keeps_the_catalogs_addresses_changes_nothing(make_cluster):
+    original, there = fill(make_cluster(nodes=3, disks=1)), own_address(36)
+    entries = (original.folder / "cluster.toml").read_text().split("[[member]]")
+    catalog = [entry for entry in entries if "'catalog'" in entry]
+    copy = copy_of(original, make_cluster, str)
+    original.up()
+    for kept in catalog[1:], catalog:
+        moved = (one if one in kept else one.replace("127.0.0.1", there) for one in entries)
+        (copy.folder / "cluster.toml").write_text("[[member]]".join(moved))
+        for command in ["drop", "--table", "visits"], ["node add", "--name", *NODES]:
+            assert "another copy of this cluster" in copy.refusal(*command)
+    assert original.query(TOTALS) == totals(1)

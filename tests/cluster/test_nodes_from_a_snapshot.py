@@ -3,9 +3,11 @@
 import shutil
 
 import pytest
+from test_lost_disks import CONTROLLERS
 
-from backed_up import drop, load, people
+from backed_up import SCHEMA, drop, load, people
 from harness import wait_until
+from held_up import held_up, needs_strace
 
 NODES = [f"node-{number}" for number in range(3)]
 CATALOG = [f"catalog-{number}" for number in range(5)]
@@ -128,3 +130,35 @@ def test_a_purge_reaches_the_state_of_a_recovery_that_failed(make_cluster, tmp_p
     assert people(cluster, "visits") == [1, 3]
     wait_until(lambda: cluster.status()["purged"])
     assert [file for file in left if file.exists()] == []
+
+
+@needs_strace
+def test_recover_takes_no_state_that_was_never_committed(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3, disks=1)
+    load(cluster, "visits", "one", 1)
+    tables = [f"t{number}" for number in range(5)]
+    for table in tables:
+        cluster.create(SCHEMA.format(table))
+    cluster.kill(*CONTROLLERS)  # So that nothing is cleaned up.
+
+    def states():
+        return {path.name for path in cluster.folder.glob("data/node-1/*/files-v1/0-0-0-*")}
+
+    # A trial, and commands that die, store states with the number that the next commit takes.
+    cluster.run("status", "--check", check=False)
+    with held_up(cluster.pid("node-0"), "fsync"):
+        for table in tables:
+            before = states()
+            with cluster.spawn("drop", "--table", table) as loser:
+                wait_until(lambda before=before: states() - before)
+                loser.kill()
+    load(cluster, "visits", "two", 2)
+    save(cluster, tmp_path)
+    load(cluster, "visits", "three", 3)
+    put_back(cluster, tmp_path, "controller-0")
+    for old in tmp_path.glob("node-*/*/witness"):
+        record = cluster.folder / "data" / old.relative_to(tmp_path)
+        wait_until(lambda old=old, record=record: old.read_bytes() != record.read_bytes())
+    cluster.run("recover", "--accept-loss")
+    cluster.up()
+    assert people(cluster, "visits") == [1, 2]

@@ -56,6 +56,7 @@ void PrintPlan(Cluster& cluster, const TakeoverPlan& plan) {
     std::println("  The last batch of {} is then '{}'.", table.schema().name(),
                  table.batch_log().rbegin()->name());
   }
+  if (plan.promised_epoch > 0) std::println("An earlier recovery was interrupted.");
   if (!plan.silent.empty()) {
     std::println("These witnesses don't answer: {}. Make sure that they are stopped, not cut off.",
                  absl::StrJoin(plan.silent, ", "));
@@ -76,6 +77,10 @@ void PrintPlan(Cluster& cluster, const TakeoverPlan& plan) {
   }
   if (plan.last_epoch > state.epoch()) {
     std::println("Epoch {} is known to have existed, and is lost.", plan.last_epoch);
+  }
+  if (!plan.silent_holders.empty()) {
+    std::println("A later version's state may be on these nodes, which don't answer: {}.",
+                 absl::StrJoin(plan.silent_holders, ", "));
   }
   std::println(
       "Any load, withdrawal, retraction or drop that epoch {} lacks may be lost for good, even if "
@@ -128,6 +133,12 @@ Status AbandonWitnesses(Cluster& cluster, const Config& config, std::span<const 
   }
   if (!plan.is_needed) {
     return Fail(code::kInvalid, "the witnesses can do without those nodes", "Drain them instead.");
+  }
+  for (const std::string& holder : plan.silent_holders) {
+    if (std::ranges::contains(lost, holder)) continue;
+    return Fail(code::kInvalid,
+                std::format("{} doesn't answer, and may have the state of a later version", holder),
+                "Start it, or name it too if it is gone for good.");
   }
   PrintPlan(cluster, plan);
   return CarryOut(cluster, plan, lost);

@@ -134,7 +134,8 @@ Status TryChanging(cluster::Cluster& cluster) {
   const cluster::SnapshotPtr latest =
       SC_TRY(change->Commit([](pb::State&) { return cluster::Effect::kNone; }));
   pb::State next = latest->state;
-  next.set_version(next.version() + 1);  // A file that a node has already is not written.
+  next.set_version(0);             // Or `recover` could take it for a commit's.
+  next.set_lineage(change->id());  // A file that a node has already is not written.
   SC_TRY(
       cluster::StoreState(cluster.network(), change->id(), next, cluster.witnesses().Responsive()));
   return {};

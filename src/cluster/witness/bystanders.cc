@@ -16,7 +16,9 @@
 #include "cluster/commit/records.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/transfer/peers.h"
+#include "cluster/witness/promises.h"
 #include "cluster/witness/quorum.h"
+#include "store/takeover_tag.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -82,18 +84,21 @@ Status CheckPublishable(net::Network& network, const pb::Root& root,
   };
   return Fail(code::kUnavailable,
               std::format("a commit goes to three nodes or more, and needs the witnesses {}, which "
-                          "are down, catching up or without a working disk",
+                          "are down, catching up, awaiting a recovery or without a working disk",
                           absl::StrJoin(missing, ", ", name)),
               std::format("Start them: {} of the {} must answer.",
                           WriteQuorum(root.witnesses_size()), root.witnesses_size()));
 }
 
-void Announce(net::Network& network, const Snapshot& snapshot, std::chrono::milliseconds patience) {
+Status Announce(net::Network& network, const Snapshot& snapshot,
+                std::chrono::milliseconds patience) {
   struct Tally {
     std::mutex mutex;
     std::condition_variable changed;
     int open = 0;
     int synced = 0;
+    bool has_leapt = false;
+    std::vector<pb::Node> unable;
   };
   const auto& ring = snapshot.state.ring();
   const auto tally = std::make_shared<Tally>();
@@ -103,22 +108,37 @@ void Announce(net::Network& network, const Snapshot& snapshot, std::chrono::mill
   request.mutable_root()->set_published(true);
   request.set_known_version(snapshot.root.version());
   for (const pb::Node& node : snapshot.state.nodes()) {
-    network.Send<pb::WitnessReply>(net::NodeAt(node.address(), node.id()), request, {},
-                                   kAnnouncementTimeout,
-                                   [tally, counts = std::ranges::contains(ring, node.id()),
-                                    version = snapshot.root.version()](const auto& reply) {
-                                     if (!counts) return;
-                                     const std::scoped_lock lock(tally->mutex);
-                                     --tally->open;
-                                     if (reply && reply->message.version() >= version)
-                                       ++tally->synced;
-                                     tally->changed.notify_one();
-                                   });
+    network.Send<pb::WitnessReply>(
+        net::NodeAt(node.address(), node.id()), request, {}, kAnnouncementTimeout,
+        [tally, node, counts = std::ranges::contains(ring, node.id()),
+         version = snapshot.root.version()](const auto& reply) {
+          if (!counts) return;
+          const std::scoped_lock lock(tally->mutex);
+          --tally->open;
+          if (reply && reply->message.version() >= version) {
+            ++tally->synced;
+            tally->has_leapt |= store::HasLeapt(version, reply->message.version());
+          } else if (reply && reply->message.cannot_sync()) {
+            tally->unable.push_back(node);
+          }
+          tally->changed.notify_one();
+        });
   }
   std::unique_lock lock(tally->mutex);
   tally->changed.wait_for(lock, patience, [&] {
     return tally->open == 0 || tally->synced >= WriteQuorum(ring.size());
   });
+  // A takeover that heard fewer than three of these witnesses can't keep them from publishing.
+  if (tally->has_leapt) {
+    return Fail(code::kConflict, "the cluster was recovered while the change was being published",
+                "Run the same command again.");
+  }
+  if (tally->synced >= WriteQuorum(ring.size()) || patience == 0ms) return {};
+  const std::vector<pb::Node> unable = tally->unable;
+  lock.unlock();
+  if (AskForPromises(network, unable).empty()) return {};
+  return Fail(code::kUnavailable, "a recovery is under way, or was interrupted",
+              "Start the nodes that are down, or run 'shellcube recover' again.");
 }
 
 Canvass::Canvass(const Config& config, net::Network& network)

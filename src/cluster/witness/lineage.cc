@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "cluster/witness/state_mark.h"
+
 namespace shellcube::cluster {
 namespace {
 
@@ -30,6 +32,7 @@ void SetLineage(pb::Root& root, const pb::Root& parent, std::uint64_t random) {
   root.clear_endorsed();
   root.set_parent_epoch_lineage(parent.epoch_lineage());
   root.clear_lineage();
+  if (root.state().hash_low() != parent.state().hash_low()) random = WithMark(random, root.state());
   root.add_lineage(std::max(static_cast<std::uint32_t>(random), 1U));
   for (const std::uint32_t id : parent.lineage() | std::views::take(kLineageLength - 1)) {
     root.add_lineage(id);

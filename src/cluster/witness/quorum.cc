@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "store/takeover_tag.h"
+
 namespace shellcube::cluster {
 namespace {
 
@@ -53,9 +55,11 @@ bool SameWitnesses(const pb::Root& a, const pb::Root& b) {
 }
 
 bool WitnessMemory::Takes(const pb::WitnessRequest& request) const {
-  return Replaces(request.root(), root_) &&
-         (request.takeover() ||
-          (caught_up_ && fork_.version() == 0 && !Diverge(request.root(), root_)));
+  if (!Replaces(request.root(), root_)) return false;
+  // An order names the stamp of the node's vote. After a restart it may be far behind the cluster.
+  if (request.takeover()) return (request.boot() ^ stamp_) >> 32U == 0;
+  return caught_up_ && !Diverge(request.root(), root_) &&
+         (fork_.version() == 0 || store::HasLeapt(fork_.version(), request.root().version()));
 }
 
 void WitnessMemory::OnRead(pb::Root stored, bool is_whole, bool has_past) {

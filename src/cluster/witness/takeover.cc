@@ -21,6 +21,8 @@
 #include "cluster/transfer/ask_all.h"
 #include "cluster/transfer/files.h"
 #include "cluster/witness/bystanders.h"
+#include "cluster/witness/promises.h"
+#include "cluster/witness/state_mark.h"
 #include "cluster/witness/witness_client.h"
 
 namespace shellcube::cluster {
@@ -29,6 +31,8 @@ namespace {
 // Long enough for a witness that has just started to catch up, if it can.
 constexpr std::chrono::seconds kPatience{3};
 constexpr std::chrono::seconds kListTimeout{30};
+// Long enough for a slow disk's sync.
+constexpr std::chrono::seconds kVoteTimeout{10};
 
 using Census = std::map<std::string, pb::WitnessReply>;  // By the node's name.
 
@@ -62,26 +66,39 @@ std::optional<Snapshot> LatestReadable(net::Network& network, std::vector<pb::Ro
 }
 
 // Nodes that were put back from a snapshot take a later root from whoever knows one, and then no
-// root names the state that they have.
-std::optional<Snapshot> LatestStored(net::Network& network, const std::vector<pb::Node>& nodes) {
+// root names the state that they have. Changes that lost a race leave states of the same number.
+// The ancestors that `roots` list tell which won. Failing that, the one that holds more is taken.
+std::optional<Snapshot> LatestStored(net::Network& network, const std::vector<pb::Node>& nodes,
+                                     std::span<const pb::Root> roots) {
   const auto lists = AskAll<pb::Inventory>(network, nodes, kListTimeout,
                                            [](const pb::Node&) { return pb::InventoryRequest(); });
   std::map<Digest, pb::File> states;
+  std::set<Digest> of_takeovers;
   for (const auto& [node, list] : std::views::zip(nodes, lists)) {
     if (!list) continue;
     for (const pb::StoredFile& stored : list->files()) {
       if (stored.shard().kind() != pb::SHARD_KIND_STATE) continue;
+      if (store::IsTakeoverTag(stored.change())) of_takeovers.insert(DigestOf(stored.file()));
       states.try_emplace(DigestOf(stored.file()), stored.file())
           .first->second.add_holders(node.id());
     }
   }
   const Nodes sources(nodes.begin(), nodes.end());
   Files files(network, sources);
+  const auto rank = [&](const pb::State& state, const pb::File& file) {
+    const bool is_listed = std::ranges::any_of(
+        roots, [&](const pb::Root& root) { return ListsState(root, state.version(), file); });
+    // A takeover may have failed, and has no facts beyond the last version that it heard of.
+    const bool is_doubtful = !is_listed && of_takeovers.contains(DigestOf(file));
+    return std::tuple(state.version() - (is_doubtful ? kTakeoverLeap : 0), is_listed, state.epoch(),
+                      state.commands_size());
+  };
   std::optional<Snapshot> latest;
   for (const pb::File& file : std::views::values(states)) {
     auto state =
         files.Get(file).and_then([](const Bytes& bytes) { return DecodeState(bytes.view); });
-    if (!state || (latest && latest->state.version() >= state->version())) continue;
+    if (!state || state->version() == 0) continue;
+    if (latest && rank(latest->state, latest->root.state()) >= rank(*state, file)) continue;
     latest = {RootOf(*state, file), *std::move(state)};
   }
   return latest;
@@ -102,7 +119,9 @@ void CallRoll(const Census& replies, TakeoverPlan& plan) {
   }
   const auto votes = [&](std::uint32_t id) {
     const auto node = std::ranges::find(plan.answering, id, &pb::Node::id);
-    return node != plan.answering.end() && replies.at(node->name()).caught_up();
+    if (node == plan.answering.end()) return false;
+    const pb::WitnessReply& reply = replies.at(node->name());
+    return reply.caught_up() && !(plan.promised_epoch > 0 && reply.cannot_sync());
   };
   plan.is_needed = !plan.is_confirmed || !HasWriteQuorum(root, votes);
 }
@@ -152,6 +171,16 @@ class Poll {
   std::set<std::pair<std::string, std::string>> asked_;  // Names and addresses.
 };
 
+void NoteHistory(const pb::Root& root, TakeoverPlan& plan) {
+  plan.last_version = std::max(plan.last_version, root.version());
+  plan.last_epoch = std::max(plan.last_epoch, root.epoch());
+  plan.heard.insert(root.lineage().begin(), root.lineage().end());
+  std::vector<std::uint32_t> jury;
+  std::ranges::copy_if(root.witnesses(), std::back_inserter(jury),
+                       [&](std::uint32_t node) { return plan.stamps.contains(node); });
+  if (!jury.empty()) plan.juries.insert(std::move(jury));
+}
+
 // `roots` are those from elsewhere than the poll.
 Result<TakeoverPlan> ChooseBase(net::Network& network, const Poll& poll,
                                 std::vector<pb::Root> roots, const std::string& keep) {
@@ -161,10 +190,9 @@ Result<TakeoverPlan> ChooseBase(net::Network& network, const Poll& poll,
     roots.push_back(reply.root());
     plan.last_version = std::max(plan.last_version, reply.fork().version());
   }
-  for (const pb::Root& root : roots) {
-    plan.last_version = std::max(plan.last_version, root.version());
-    plan.last_epoch = std::max(plan.last_epoch, root.epoch());
-  }
+  for (const pb::Node& node : plan.answering)
+    plan.stamps[node.id()] = replies.at(node.name()).stamp();
+  for (const pb::Root& root : roots) NoteHistory(root, plan);
   if (keep.empty()) {
     SC_TRY(CheckOneHistory(replies));
     // The catalog's root may be of a history that no node has any longer.
@@ -182,17 +210,26 @@ Result<TakeoverPlan> ChooseBase(net::Network& network, const Poll& poll,
   plan.is_confirmed = base && std::ranges::none_of(roots, [&](const pb::Root& root) {
                         return root.version() > base->root.version();
                       });
-  if (!base && keep.empty()) base = LatestStored(network, poll.answering);
+  if (!base && keep.empty()) base = LatestStored(network, poll.answering, roots);
   if (!base) {
     return Fail(code::kUnavailable, "no version is left whose state can be read",
                 "Start the nodes that are down, or restore a backup into a new cluster.");
   }
   plan.base = *std::move(base);
-  plan.last_version = std::max(plan.last_version, plan.base.root.version());
-  plan.last_epoch = std::max(plan.last_epoch, plan.base.root.epoch());
+  NoteHistory(plan.base.root, plan);
+  for (const pb::Root& root : roots) {
+    if (root.version() <= plan.base.root.version()) continue;
+    for (const pb::Node& node : root.contacts()) {
+      if (std::ranges::contains(root.state().holders(), node.id()) &&
+          !replies.contains(node.name())) {
+        plan.silent_holders.insert(node.name());
+      }
+    }
+  }
   return plan;
 }
 
+// It hears the nodes that have no vote too, and stops no commit if it fails.
 Status CheckStill(net::Network& network, const TakeoverPlan& plan) {
   for (const auto& reply : AskForRoots(network, plan.answering)) {
     if (!reply || reply->version() <= plan.last_version) continue;
@@ -200,6 +237,34 @@ Status CheckStill(net::Network& network, const TakeoverPlan& plan) {
                 "Make sure that the nodes that don't answer are stopped, and run this again.");
   }
   return {};
+}
+
+Status Propose(net::Network& network, const TakeoverPlan& plan, const pb::Root& root) {
+  pb::TakeoverProposal proposal;
+  proposal.mutable_heard()->Assign(plan.heard.begin(), plan.heard.end());
+  pb::Takeover& takeover = *proposal.mutable_takeover();
+  *takeover.mutable_root() = root;
+  takeover.mutable_nodes()->Assign(plan.answering.begin(), plan.answering.end());
+  *takeover.add_juries()->mutable_nodes() = root.witnesses();
+  for (const std::vector<std::uint32_t>& jury : plan.juries) {
+    takeover.add_juries()->mutable_nodes()->Assign(jury.begin(), jury.end());
+  }
+  const auto votes =
+      AskAll<pb::TakeoverVote>(network, plan.answering, kVoteTimeout, [&](const pb::Node& node) {
+        proposal.set_stamp(plan.stamps.at(node.id()));
+        return proposal;
+      });
+  const Verdict verdict = Conclude(network, takeover, votes);
+  if (verdict == Verdict::kAgreed) return {};
+  const auto failed = std::ranges::find(votes, false, &Result<pb::TakeoverVote>::has_value);
+  if (verdict == Verdict::kRefused || failed == votes.end()) {
+    return Fail(code::kConflict,
+                "nodes have committed or restarted meanwhile, so nothing was changed",
+                "Run this again.");
+  }
+  return Fail(code::kUnavailable,
+              "the recovery may or may not take effect, since " + failed->error().cause,
+              "Run this again.");
 }
 
 }  // namespace
@@ -220,6 +285,12 @@ Result<TakeoverPlan> PlanTakeover(Cluster& cluster, const Config& config, const 
     TakeoverPlan plan = SC_TRY(ChooseBase(cluster.network(), poll, roots, keep));
     if (poll.Ask(plan.base.state.nodes())) continue;
     plan.is_confirmed &= confirmed && Includes(plan.base.root, **confirmed);
+    // An earlier takeover may yet take effect, so this one must outrank it.
+    for (const pb::Root& promised : AskForPromises(cluster.network(), plan.answering)) {
+      plan.heard.insert(IdOf(promised));
+      plan.last_version = std::max(plan.last_version, promised.version());
+      plan.promised_epoch = std::max(plan.promised_epoch, promised.epoch());
+    }
     CallRoll(poll.replies, plan);
     if (!plan.is_confirmed) {
       NoteStrangers(poll.answering, plan);
@@ -249,7 +320,7 @@ Result<pb::Root> TakeOver(Cluster& cluster, const TakeoverPlan& plan,
   state.mutable_witnesses()->Assign(witnesses.begin(), witnesses.end());
   state.clear_outgoing_witnesses();
   state.set_version(plan.last_version + kTakeoverLeap);
-  state.set_epoch(plan.last_epoch + kTakeoverLeap);
+  state.set_epoch(std::max(plan.last_epoch, plan.promised_epoch) + kTakeoverLeap);
   // A gateway that was away would take a new table for the lost one that had its name and id.
   state.set_last_table_id(
       std::max(state.last_table_id(), static_cast<std::uint32_t>(state.version())));
@@ -257,14 +328,11 @@ Result<pb::Root> TakeOver(Cluster& cluster, const TakeoverPlan& plan,
   state.clear_earlier_lineages();
   if (!plan.is_confirmed) Unsettle(state);
 
-  pb::WitnessRequest order;
-  order.set_takeover(true);
-  pb::Root& root = *order.mutable_root() =
-      SC_TRY(StoreState(cluster.network(), IdBaseAt(state.version()), state, members));
+  pb::Root root = SC_TRY(StoreState(cluster.network(), IdBaseAt(state.version()), state, members));
   root.set_id_base(IdBaseAt(state.version()));
   SetLineage(root, {}, RandomId());
   SC_TRY(CheckStill(cluster.network(), plan));
-  AskForRoots(cluster.network(), plan.answering, order);
+  SC_TRY(Propose(cluster.network(), plan, root));
   SC_TRY(cluster.Publish(root));
   // If the catalog is down, the controller does this once it is back.
   if (const auto stored = ReadRoot(cluster.catalog())) {

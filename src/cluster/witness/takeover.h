@@ -3,6 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -20,15 +22,21 @@ struct TakeoverPlan {
   // The highest of any history that was heard of.
   std::uint64_t last_version = 0;
   std::uint64_t last_epoch = 0;
-  bool is_confirmed = false;  // A read quorum vouches for `base`, so nothing is given up.
-  bool is_needed = true;      // Otherwise the cluster can go on by itself.
+  std::uint64_t promised_epoch = 0;  // Of an earlier takeover that is not settled, or 0.
+  bool is_confirmed = false;         // A read quorum vouches for `base`, so nothing is given up.
+  bool is_needed = true;             // Otherwise the cluster can go on by itself.
   std::vector<pb::Node> answering;
+  std::map<std::uint32_t, std::uint64_t> stamps;  // Of their replies.
+  std::set<std::uint32_t> heard;                  // See TakeoverProposal.
+  // Of each set of witnesses that was heard of, those that answer.
+  std::set<std::vector<std::uint32_t>> juries;
   // Not in the base, so perhaps added in a lost version. They join as draining, for purges to
   // reach.
   std::vector<pb::Node> strangers;
   std::vector<std::string> silent;  // Of the base's witnesses.
   std::vector<std::string> unread;
   std::vector<std::string> empty;
+  std::set<std::string> silent_holders;  // Of the state of a later version than the base.
 };
 
 // Asks every node that the configuration, a root or the base names for its root. The base is the
@@ -37,8 +45,8 @@ struct TakeoverPlan {
 Result<TakeoverPlan> PlanTakeover(Cluster& cluster, const Config& config, const std::string& keep);
 
 // Publishes the base's facts as a new epoch, with the nodes `lost` draining, and with witnesses of
-// which a write quorum answer. If it fails it can be planned and tried again. It does if a node
-// has heard of a later version since the plan was made.
+// which a write quorum answer. If it fails it can be planned and tried again. It does if the
+// cluster has committed since the plan was made. If it is interrupted, the nodes finish or drop it.
 Result<pb::Root> TakeOver(Cluster& cluster, const TakeoverPlan& plan,
                           std::span<const std::string> lost);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <thread>
 #include <tuple>
@@ -14,8 +15,10 @@
 #include "cluster/commit/records.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/bystanders.h"
+#include "cluster/witness/promises.h"
 #include "cluster/witness/quorum.h"
 #include "cluster/witness/witness_client.h"
+#include "store/takeover_tag.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -48,6 +51,7 @@ class Witness::Impl {
         name_(self.name),
         record_(self.disks, std::move(is_usable), std::move(make_room),
                 config.LockOf(self).replace_extension("roster")),
+        promises_(config.LockOf(self).replace_extension("promises")),
         peers_(std::make_shared<WitnessClient>(config, network)),
         canvass_(config, network),
         memory_({}, boot_) {
@@ -57,6 +61,7 @@ class Witness::Impl {
         [this](pb::WitnessRequest request, std::shared_ptr<net::Call> call) {
           Serve(std::move(request), std::move(call));
         });
+    ServeTakeovers();
     catcher_ = std::jthread([this](const std::stop_token& stop) {
       CatchUp(stop);
       GuardRecord(stop);
@@ -68,6 +73,10 @@ class Witness::Impl {
     return memory_.caught_up() && has_record_;
   }
 
+  bool IsLeaving(std::uint64_t version) {
+    return promises_.is_bound(version) || store::HasLeapt(version, Remembered().version());
+  }
+
  private:
   struct Waiting {
     pb::WitnessRequest request;
@@ -76,21 +85,74 @@ class Witness::Impl {
 
   void Serve(pb::WitnessRequest request, std::shared_ptr<net::Call> call) {
     std::unique_lock lock(mutex_);
-    if (memory_.Takes(request)) {
+    if (memory_.Takes(request) && !promises_.is_bound(request.root().version())) {
       std::erase_if(waiting_, [](const Waiting& old) { return old.call->cancelled().load(); });
       waiting_.push_back({std::move(request), std::move(call)});
       news_.notify_one();
       return;
     }
-    pb::WitnessReply reply = memory_.Answer(request);
+    const pb::WitnessReply reply = Answer(request);
     lock.unlock();
-    reply.set_cannot_sync(!has_record_);
     call->Respond(reply);
+  }
+
+  // Requires: mutex_ is held.
+  pb::WitnessReply Answer(const pb::WitnessRequest& request) {
+    pb::WitnessReply reply = memory_.Answer(request);
+    reply.set_cannot_sync(!has_record_ || promises_.is_bound(reply.version()));
+    return reply;
+  }
+
+  void ServeTakeovers() {
+    ServeOnSyncer<pb::TakeoverProposal>({net::Role::kAdmin}, [this](const auto& proposal) {
+      return Vote([&](const pb::WitnessReply& own) {
+        return promises_.Vote(proposal, id_, own.root(), own.stamp());
+      });
+    });
+    ServeOnSyncer<pb::TakeoverVoteRequest>({net::Role::kNode}, [this](const auto& request) {
+      return Vote([&](const pb::WitnessReply& own) { return promises_.Vote(request, own.root()); });
+    });
+    ServeOnSyncer<pb::PromisesRequest>(
+        {net::Role::kAdmin, net::Role::kGateway, net::Role::kController},
+        [this](const auto&) { return promises_.Beyond(Remembered().version()); });
+  }
+
+  // For requests that wait for a disk. `answer` gives the Result of a message.
+  template <class Request, class Handler>
+  void ServeOnSyncer(std::vector<net::Role> allowed, Handler answer) {
+    network_.Handle<Request>(
+        std::move(allowed), [this, answer](Request request, std::shared_ptr<net::Call> call) {
+          const std::lock_guard lock(mutex_);
+          chores_.emplace_back([answer, request = std::move(request), call = std::move(call)] {
+            const auto reply = answer(request);
+            if (!reply) return call->Fail(reply.error());
+            call->Respond(*reply);
+          });
+          news_.notify_one();
+        });
+  }
+
+  Result<pb::TakeoverVote> Vote(
+      const std::function<Result<bool>(const pb::WitnessReply&)>& decide) {
+    const std::lock_guard writing(disk_mutex_);
+    std::unique_lock lock(mutex_);
+    const pb::WitnessReply own = memory_.Answer({});
+    lock.unlock();
+    pb::TakeoverVote vote;
+    vote.set_is_for(SC_TRY(decide(own)));
+    vote.set_version(own.version());
+    vote.set_stamp(own.stamp());
+    return vote;
   }
 
   void SyncNews(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    while (news_.wait(lock, stop, [&] { return !waiting_.empty(); })) {
+    while (news_.wait(lock, stop, [&] { return !waiting_.empty() || !chores_.empty(); })) {
+      for (const auto& chore : std::exchange(chores_, {})) {
+        lock.unlock();
+        chore();
+        lock.lock();
+      }
       std::vector<Waiting> batch = std::exchange(waiting_, {});
       // The highest goes first, so that one sync serves them all.
       std::ranges::stable_sort(batch, Outranks, [](const Waiting& one) -> const pb::Root& {
@@ -103,7 +165,7 @@ class Witness::Impl {
         const bool synced = takes && Sync(one.request.root());
         lock.lock();
         if (synced && one.request.takeover()) memory_.OnCaughtUp();
-        const pb::WitnessReply reply = memory_.Answer(one.request);
+        const pb::WitnessReply reply = Answer(one.request);
         lock.unlock();
         one.call->Respond(reply);
         lock.lock();
@@ -115,10 +177,12 @@ class Witness::Impl {
   bool Sync(const pb::Root& root, bool is_confirmed = false) {
     const std::lock_guard writing(disk_mutex_);
     const pb::Root own = Remembered();
+    if (Outranks(root, own) && promises_.is_bound(root.version())) return false;
     if (!record_.Write(Outranks(root, own) ? root : own, is_confirmed || HasCaughtUp())) {
       spdlog::warn("no disk can keep the witness's record of version {}", root.version());
       return false;
     }
+    promises_.Fulfil(root.version());
     const std::lock_guard lock(mutex_);
     memory_.OnSynced(root);
     return true;
@@ -134,6 +198,7 @@ class Witness::Impl {
   // A disk may be emptied, damaged or swapped under a running node, and one may come late.
   void GuardRecord(const std::stop_token& stop) {
     while (Sleep(stop, kRecordCheckInterval)) {
+      promises_.Settle(network_, Remembered().version());
       const WitnessRecord::Reading reading = record_.Read();
       std::ranges::for_each(reading.roots, std::bind_front(&Impl::HearFromDisk, this));
       const std::lock_guard writing(disk_mutex_);
@@ -171,6 +236,7 @@ class Witness::Impl {
   void CatchUp(const std::stop_token& stop) {
     for (std::size_t attempt = 0; !stop.stop_requested() && !HasCaughtUp(); ++attempt) {
       ReadRecord();
+      promises_.Settle(network_, Remembered().version());
       const Result<pb::Root> root = TryToCatchUp(attempt);
       if (root && CheckHistory(*root) && Sync(*root, true)) {
         spdlog::info("the witness has caught up, at version {}", root->version());
@@ -257,6 +323,7 @@ class Witness::Impl {
   const std::uint32_t id_;
   const std::string name_;
   WitnessRecord record_;
+  Promises promises_;
   const std::uint64_t boot_ = RandomId();
   const std::shared_ptr<WitnessClient> peers_;
   Canvass canvass_;
@@ -266,6 +333,7 @@ class Witness::Impl {
   std::condition_variable_any news_;
   WitnessMemory memory_;
   std::vector<Waiting> waiting_;
+  std::vector<std::function<void()>> chores_;
   std::atomic<bool> has_record_ = true;
 
   std::jthread syncer_{[this](const std::stop_token& stop) { SyncNews(stop); }};
@@ -280,5 +348,6 @@ Witness::Witness(const Config& config, net::Network& network, const Member& self
 Witness::~Witness() = default;
 
 bool Witness::caught_up() const { return impl_->caught_up(); }
+bool Witness::IsLeaving(std::uint64_t version) const { return impl_->IsLeaving(version); }
 
 }  // namespace shellcube::cluster

@@ -2,6 +2,7 @@
 // says whose count.
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <string_view>
 
@@ -25,6 +26,8 @@ class Witness {
 
   // Whether it has caught up, and a disk has its root.
   [[nodiscard]] bool caught_up() const;
+  // Whether a takeover has given up that version's history, or is about to.
+  [[nodiscard]] bool IsLeaving(std::uint64_t version) const;
 
  private:
   class Impl;

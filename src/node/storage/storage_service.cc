@@ -108,6 +108,9 @@ void StorageService::ServeFiles() {
                 [this](const auto& put, auto& sent) { return Put(put, sent.attachment()); });
   });
   writes_.Serve<pb::CleanRequest>(network_, Directors(), [this](const auto& request, auto&) {
+    if (options_.is_leaving(request.version())) {  // The takeover may need other files.
+      return Result<pb::CleanResponse>(Fail(code::kUnavailable, "a recovery is under way"));
+    }
     options_.on_clean(request.erasure_version());
     pb::CleanResponse response = store_.Clean(request);
     if (!staging_.Clean(request)) response.set_complete(false);

@@ -22,6 +22,8 @@ struct StorageOptions {
   std::size_t threads = 1;         // The node's share of its machine's cores.
   std::uint64_t memory_bytes = 0;  // For staging and building.
   std::function<bool()> caught_up = [] { return true; };
+  // See Witness::IsLeaving.
+  std::function<bool(std::uint64_t)> is_leaving = [](std::uint64_t /*version*/) { return false; };
   std::function<bool()> has_queries = [] { return false; };
   std::function<void(pb::NodeStatus&)> describe_cpu = [](pb::NodeStatus&) {};
   // Told, with each order to clean, the last version that removed facts for good.

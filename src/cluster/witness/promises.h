@@ -1,0 +1,73 @@
+// A takeover's root outranks the whole history that it leaves, so none may exist until that history
+// has stopped. Nodes therefore first promise to take no more of it. Their votes are final, and
+// whoever counts them finds the same outcome. docs/internals/epochs.md has the reasoning.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <mutex>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "base/error.h"
+#include "net/rpc.h"
+#include "proto/takeover.pb.h"
+
+namespace shellcube::cluster {
+
+enum class Verdict : std::uint8_t { kOpen, kAgreed, kRefused };
+
+// `votes` are those of the takeover's nodes, in order.
+Verdict CountVotes(const pb::Takeover& takeover, std::span<const Result<pb::TakeoverVote>> votes);
+
+// The same, and if it is agreed, gives its root to those that voted.
+// Requires: this is no network thread.
+Verdict Conclude(net::Network& network, const pb::Takeover& takeover,
+                 std::span<const Result<pb::TakeoverVote>> votes);
+
+// The roots of the takeovers that any of them is bound by. Requires: this is no network thread.
+std::vector<pb::Root> AskForPromises(net::Network& network, std::span<const pb::Node> nodes);
+
+// One node's promises, which it keeps in a file until they are settled.
+// Thread-safety: any thread, but all except is_bound may wait for the disk.
+class Promises {
+ public:
+  explicit Promises(std::filesystem::path file);
+
+  // Whether the node must not take a root of that version. It takes none while the file is unread.
+  [[nodiscard]] bool is_bound(std::uint64_t version) const { return version < least_version_; }
+  // Those that a node of that version has yet to fulfil.
+  Result<pb::Promises> Beyond(std::uint64_t version);
+
+  // Whether the node votes for it. Requires: it takes no other root than `own` meanwhile.
+  Result<bool> Vote(const pb::TakeoverProposal& proposal, std::uint32_t node, const pb::Root& own,
+                    std::uint64_t stamp);
+  Result<bool> Vote(const pb::TakeoverVoteRequest& request, const pb::Root& own);
+
+  // Forgets those that a node of that version has fulfilled.
+  void Fulfil(std::uint64_t own_version);
+  // The same, and it forgets those that are refused, and tries to conclude any whose command
+  // hasn't done so in time.
+  void Settle(net::Network& network, std::uint64_t own_version);
+
+ private:
+  // These require the lock.
+  Status Read();
+  Status Write(pb::Promises promises);
+  void Forget(const std::function<bool(const pb::Takeover&)>& is_settled);
+  void Hold(pb::Promises promises);
+
+  const std::filesystem::path file_;
+  std::atomic<std::uint64_t> least_version_;
+
+  std::mutex mutex_;
+  pb::Promises held_;
+  std::set<std::uint32_t> refused_;  // A restart refuses all that were planned before it.
+  std::chrono::steady_clock::time_point settle_after_;
+};
+
+}  // namespace shellcube::cluster
