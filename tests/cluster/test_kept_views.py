@@ -1,5 +1,6 @@
 """Whatever becomes of a shared object or a fact table, what analysts have built on it stays."""
 
+import json
 from contextlib import contextmanager
 
 import pytest
@@ -185,3 +186,22 @@ def test_a_table_that_cannot_be_filled_is_not_read(cluster):
         wait_until(lambda: "stuck.scores" in str(cluster.status()["problems"]))
         admin.execute("ALTER TABLE stuck.scores DROP CONSTRAINT no_room")
         wait_until(lambda: answers(ana) == [rows - 1, rows - 1, rows, rows])
+
+
+def test_a_large_tables_rows_go_only_to_a_file_that_a_purge_would_find_after_a_crash(cluster):
+    with add_team(cluster, "fresh")() as ana, cluster.connect() as admin:
+        admin.execute(f"""
+            CREATE TABLE makers (maker xid8);
+            CREATE FUNCTION note_maker() RETURNS event_trigger SECURITY DEFINER LANGUAGE plpgsql AS
+              'BEGIN INSERT INTO public.makers VALUES (pg_current_xact_id()); END';
+            CREATE TABLE scores AS {LARGE};
+            CREATE EVENT TRIGGER made ON ddl_command_end WHEN tag IN ('CREATE TABLE', 'GRANT')
+              EXECUTE FUNCTION note_maker()""")
+        admin.execute("SELECT shellcube.share('scores', 'fresh', %s)", [json.dumps(IDS)])
+        admin.execute("DROP EVENT TRIGGER made")
+        # The grant is in the transaction that has the rows.
+        assert admin.execute("SELECT count(*), count(DISTINCT maker) FROM makers").fetchone() == (
+            2,
+            2,
+        )
+        assert count(ana, "fresh.scores WHERE participant_id > 5000") == ROWS - 5000

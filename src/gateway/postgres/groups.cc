@@ -155,23 +155,31 @@ Status HandOver(SqlTransaction& transaction, const Present& old, const pb::Share
   return transaction.Change(sql + Renaming(session, name, shared.name()));
 }
 
-Status ShowTable(SqlTransaction& transaction, const pb::Shared& shared, cluster::SharedParts& parts,
-                 const Listing& listing) {
-  const PostgresSession& session = transaction.session();
-  const std::string name = NameOf(session, shared);
-  const Present* old = listing.Find(shared);
-  const auto retired = std::ranges::find_if(listing.retired, [&](const Present& one) {
+const Present* RetiredTableFor(const pb::Shared& shared, const Listing& listing) {
+  const auto found = std::ranges::find_if(listing.retired, [&](const Present& one) {
     return WasSameObject(one, shared) && one.MayBecome(shared);
   });
-  if (old == nullptr && retired != listing.retired.end()) {
-    SC_TRY(HandOver(transaction, *retired, shared));
-  } else if (old == nullptr) {
-    const auto define = [&](std::string* out, const pb::Shared::Column& column) {
-      *out += session.Name(column.name()) + " " + column.type();
-    };
-    SC_TRY(transaction.Change(
-        AsKeeper(session, std::format("CREATE TABLE {} ({});", name,
-                                      absl::StrJoin(shared.columns(), ", ", define)))));
+  return found != listing.retired.end() ? &*found : nullptr;
+}
+
+Status CreateTable(SqlTransaction& transaction, const pb::Shared& shared) {
+  const PostgresSession& session = transaction.session();
+  const auto define = [&](std::string* out, const pb::Shared::Column& column) {
+    *out += session.Name(column.name()) + " " + column.type();
+  };
+  return transaction.Change(
+      AsKeeper(session, std::format("CREATE TABLE {} ({});", NameOf(session, shared),
+                                    absl::StrJoin(shared.columns(), ", ", define))));
+}
+
+Status ShowTable(SqlTransaction& transaction, const pb::Shared& shared, cluster::SharedParts& parts,
+                 const Listing& listing) {
+  const std::string name = NameOf(transaction.session(), shared);
+  const Present* old = listing.Find(shared);
+  if (old == nullptr) {
+    const Present* retired = RetiredTableFor(shared, listing);
+    SC_TRY(retired != nullptr ? HandOver(transaction, *retired, shared)
+                              : CreateTable(transaction, shared));
   }
   const std::string held =
       SC_TRY(FillTable(transaction, name, shared, parts, old != nullptr ? old->label : ""));
@@ -293,7 +301,19 @@ Result<std::vector<pb::Shared>> ShowShared(SqlTransaction& transaction, const pb
 
 Status ShowLargeTable(SqlTransaction& transaction, const pb::Shared& shared,
                       cluster::SharedParts& parts) {
-  return ShowTable(transaction, shared, parts, SC_TRY(ListShared(transaction.session())));
+  PostgresSession& session = transaction.session();
+  Listing listing = SC_TRY(ListShared(session));
+  if (listing.Find(shared) == nullptr && RetiredTableFor(shared, listing) == nullptr) {
+    // After a crash, the files of a table that was never committed stay where no purge looks. So it
+    // is first committed empty, and set aside.
+    SC_TRY(CreateTable(transaction, shared));
+    Present& empty = listing.retired.emplace_back();
+    empty.names.set_group(shared.group());
+    empty.names.set_name(SC_TRY(SetAsideForLater(session, NameOf(session, shared))));
+    empty.label = std::format("{}{}{}", FormOf(shared), kWas, shared.name());
+    SC_TRY(session.Run("COMMIT AND CHAIN"));
+  }
+  return ShowTable(transaction, shared, parts, listing);
 }
 
 }  // namespace shellcube::gateway

@@ -151,7 +151,7 @@ Status Mirror::ShowUsers(PostgresSession& session, net::Network& network,
     admitted_ = access.serial();
     version_ = version;
     lags_ = lags;
-    any_set_aside_ |= has_changed;
+    any_set_aside_ |= has_changed || !lags.empty();
     for (const auto& [subject, lag] : lags_) {
       if (lag.shared.shard() == 0) continue;
       fills_.Start(subject, labels.at(subject), [&network, snapshot, lag](SqlTransaction& own) {

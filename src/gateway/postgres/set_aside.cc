@@ -25,7 +25,8 @@ constexpr std::string_view kIsNeeded = R"(EXISTS (
 // A fact table that is needed leaves its schema, where clients would list it. Its comment is its
 // old name.
 constexpr std::string_view kDrops = R"(
-  SELECT CASE WHEN oid IN (SELECT relation FROM pg_locks WHERE relation IS NOT NULL) THEN NULL
+  SELECT CASE WHEN oid IN (SELECT relation FROM pg_locks WHERE relation IS NOT NULL)
+      OR was IN (SELECT 'Kept for ' || pid FROM pg_stat_activity) THEN NULL
     WHEN NOT {} THEN format('DROP %s %s',
       CASE relkind WHEN 'f' THEN 'FOREIGN TABLE' WHEN 'v' THEN 'VIEW' ELSE 'TABLE' END, oid::regclass)
     WHEN pg_relation_size(oid) > 0 THEN format('TRUNCATE ONLY %s', oid::regclass)
@@ -35,6 +36,10 @@ constexpr std::string_view kDrops = R"(
         format('%s (dropped, %s)', CASE WHEN octet_length(was) <= 40 THEN was END, oid)) END
   FROM pg_class c, obj_description(oid, 'pg_class') was WHERE relname LIKE '{}%' AND {}
     AND (relkind = 'f' OR relowner = '"shellcube keeper"'::regrole))";
+
+constexpr std::string_view kKeeping = R"(
+  SELECT format('COMMENT ON TABLE %s IS %L;', own, 'Kept for ' || pg_backend_pid()), own::oid
+  FROM to_regclass({}) own)";
 
 constexpr std::string_view kTables = R"(
   SELECT oid::regclass FROM pg_class c
@@ -46,6 +51,12 @@ std::string SettingAside(const PostgresSession& session, const std::string& rela
   const std::string literal = session.Literal(relation);
   return std::format(kRename, literal,
                      std::format("'{}' || {}::regclass::oid", kSetAside, literal));
+}
+
+Result<std::string> SetAsideForLater(PostgresSession& session, const std::string& table) {
+  const auto keeping = SC_TRY(session.Run(std::format(kKeeping, session.Literal(table))))[0];
+  SC_TRY(session.Run(keeping[0] + SettingAside(session, table)));
+  return kSetAside + keeping[1];
 }
 
 std::string Renaming(const PostgresSession& session, const std::string& relation,

@@ -14,7 +14,10 @@ namespace shellcube::gateway {
 // The statements that free its name. Requires: `relation` is quoted for SQL.
 std::string SettingAside(const PostgresSession& session, const std::string& relation);
 
-// The statements that rename it in that way, and leave it in use. Requires: the same.
+// Sets a table aside that is not to be dropped while this session lasts. Gives its new name.
+Result<std::string> SetAsideForLater(PostgresSession& session, const std::string& table);
+
+// The statements that rename it in that way, and leave it in use. Requires: it is quoted.
 std::string Renaming(const PostgresSession& session, const std::string& relation,
                      const std::string& name);
 
