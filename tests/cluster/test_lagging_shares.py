@@ -100,11 +100,20 @@ def test_every_way_to_read_waits_for_a_gateway_that_is_behind(team):
         assert len(copy.result()) == size - 1
 
 
-def test_a_gateway_that_is_behind_reads_nothing_that_has_been_replaced(make_cluster):
-    cluster = fill(make_cluster(nodes=3, disks=1, gateways=2))
+@pytest.fixture(scope="module")
+def after_a_pause(make_module_cluster):
+    """What a gateway counts, if 10 rows were replaced by 3 while it was paused."""
+    questions = {
+        "table": "SELECT count(*) FROM team.a_table",
+        "view": "SELECT count(*) FROM team.a_view",
+        "transaction": "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM team.a_table",
+        "function": "SELECT size()",
+    }
+    cluster = fill(make_module_cluster(nodes=3, disks=1, gateways=2))
     cluster.run("group add", "team")
     with ExitStack() as stack:
-        author, one, other = (stack.enter_context(cluster.connect(n)) for n in (0, 1, 1))
+        author, *readers = (stack.enter_context(cluster.connect(n)) for n in (0, 1, 1, 1, 1))
+        watcher = stack.enter_context(cluster.connect(1))
         pool = stack.enter_context(ThreadPoolExecutor())
 
         def offer(size):
@@ -114,17 +123,32 @@ def test_a_gateway_that_is_behind_reads_nothing_that_has_been_replaced(make_clus
                     SELECT shellcube.share('a_{kind}', 'team'); DROP {kind} a_{kind}""")
 
         offer(10)
-        wait_until(lambda: ask(other, "SELECT count(*) FROM team.a_view") == (10,))
+        wait_until(lambda: ask(readers[0], questions["view"]) == (10,))
+        readers[0].execute(
+            f"CREATE FUNCTION size() RETURNS bigint STABLE RETURN ({questions['table']})"
+        )
         cluster.pause("gateway-1")
         try:
             offer(3)
-            table = pool.submit(last_of, one, "SELECT count(*) FROM team.a_table")
-            view = pool.submit(last_of, other, "SELECT count(*) FROM team.a_view")
-            wait([table, view], timeout=1)
+            asked = list(map(pool.submit, repeat(last_of), readers, questions.values()))
+            begun = "SELECT count(backend_xmin) FROM pg_stat_activity WHERE pid = ANY (%s)"
+            pids = [reader.info.backend_pid for reader in readers]
+            waiting = f"{begun} AND wait_event_type = 'Extension'"
+            wait_until(lambda: watcher.execute(waiting, [pids]).fetchone() == (len(pids),))
         finally:
             cluster.resume("gateway-1")
-        assert table.result() == (3,)
-        assert view.result() in [(3,), "42P01"]
+        return dict(zip(questions, (one.result() for one in asked), strict=True))
+
+
+def test_a_gateway_that_is_behind_reads_nothing_that_has_been_replaced(after_a_pause):
+    assert after_a_pause["table"] == (3,)
+    assert after_a_pause["view"] in [(3,), "42P01"]
+    assert after_a_pause["transaction"] in [(3,), "40001"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its snapshot can't be replaced")
+def test_nor_does_a_stable_function(after_a_pause):
+    assert after_a_pause["function"] in [(3,), "40001"]
 
 
 def last_of(session, statements):

@@ -6,6 +6,7 @@
 
 extern "C" {
 #include <access/genam.h>
+#include <catalog/pg_description.h>
 #include <catalog/pg_foreign_server.h>
 }
 
@@ -57,6 +58,21 @@ void CheckSnapshotHas(Oid relation, ::Snapshot snapshot) {
   }
 }
 
+// Each fill writes the table's comment.
+bool SeesLastFill(Oid relation, ::Snapshot snapshot) {
+  ScanKeyData key;
+  ScanKeyInit(&key, Anum_pg_description_objoid, BTEqualStrategyNumber, F_OIDEQ,
+              ObjectIdGetDatum(relation));
+  Relation comments = table_open(DescriptionRelationId, AccessShareLock);
+  SysScanDesc scan = systable_beginscan(comments, DescriptionObjIndexId, true, nullptr, 1, &key);
+  bool sees_it = true;
+  while (HeapTuple row = systable_getnext(scan))
+    sees_it &= !XidInMVCCSnapshot(HeapTupleHeaderGetXmin(row->t_data), snapshot);
+  systable_endscan(scan);
+  table_close(comments, AccessShareLock);
+  return sees_it;
+}
+
 void Renew(QueryDesc& query) {
   PushCopiedSnapshot(GetTransactionSnapshot());
   GetActiveSnapshot()->curcid = query.snapshot->curcid;
@@ -96,8 +112,9 @@ bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew) {
     return false;
   }
   epoch.PinVersion();
-  const std::uint64_t wanted =
-      may_renew ? Snapshot::Latest().access_serial : epoch.erasure_serial();
+  const std::uint64_t wanted = may_renew                     ? Snapshot::Latest().access_serial
+                               : IsolationUsesXactSnapshot() ? epoch.access_serial()
+                                                             : epoch.erasure_serial();
   // A view that has been replaced is then out of use, which the check of rights will find.
   AwaitSerial(Snapshot::Latest().access_serial);
   const char* seen = VersionSeenBy(query.snapshot);
@@ -105,9 +122,13 @@ bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew) {
   for (const auto* read : reads | std::views::filter(IsSharedTable)) {
     const char* group = get_namespace_name(get_rel_namespace(read->relid));
     const char* name = get_rel_name(read->relid);
-    if (SerialOf(group, name, seen) >= wanted) continue;
-    is_behind = true;
-    if (AwaitSharedTable(group, name, wanted)) continue;
+    const std::optional<std::uint64_t> serial = SerialOf(group, name, seen);
+    if (serial >= wanted) continue;
+    if (AwaitSharedTable(group, name, wanted)) {
+      is_behind |= may_renew || serial < epoch.erasure_serial() ||
+                   !SeesLastFill(read->relid, query.snapshot);
+      continue;
+    }
     Raise(
         ERRCODE_CONNECTION_FAILURE,
         psprintf("this gateway has not been able to fill %s",
@@ -120,7 +141,8 @@ bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew) {
   }
   if (is_behind && !may_renew) {
     Raise(ERRCODE_T_R_SERIALIZATION_FAILURE,
-          "shared tables may have lost rows to a withdrawal since this transaction began",
+          "shared tables may have been replaced, or lost rows to a withdrawal, since this "
+          "transaction began",
           "Run it again.");
   }
   return is_behind;

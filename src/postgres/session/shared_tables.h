@@ -18,9 +18,9 @@ bool IsGatewaysOwn();
 bool AwaitSharedTable(const char* group, const char* name, std::uint64_t serial);
 
 // If the plan reads anything shared, pins `epoch`, and makes sure that the query's snapshot has
-// each such table and has seen the epoch's withdrawals, or else raises. With `may_renew` it
-// replaces a snapshot that has missed any change of one, and says so. Requires: the query's
-// executor has not started.
+// each such table and has seen the epoch's withdrawals, or else raises. A whole transaction's
+// snapshot must have seen its shares too. With `may_renew` it replaces a snapshot that has missed
+// either, and says so. Requires: the query's executor has not started.
 bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew);
 
 }  // namespace shellcube::postgres

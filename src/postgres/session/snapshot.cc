@@ -174,6 +174,7 @@ void Snapshot::PinVersion() {
   known.asked = asked;
   version_ = pin.version();
   erasure_serial_ = pin.erasure_serial();
+  access_serial_ = pin.access_serial();
   present_ = {.epoch = pin.epoch(), .tables = known.tables};
   ++pins;
 }

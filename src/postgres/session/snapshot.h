@@ -72,11 +72,12 @@ class Snapshot {
   // `shellcube.release` names. Raises if that has changed since the first call. The rest require
   // it.
   void Pin();
-  // Only the first half, which is enough for the next two.
+  // Only the first half, which is enough for the next three.
   void PinVersion();
 
   // The rights of this serial or later have none of the shared rows that the version has lost.
   [[nodiscard]] std::uint64_t erasure_serial() const { return erasure_serial_; }
+  [[nodiscard]] std::uint64_t access_serial() const { return access_serial_; }
   [[nodiscard]] std::uint64_t version() const { return version_; }
   [[nodiscard]] bool reads_release() const { return !read_.release.empty(); }
   [[nodiscard]] std::uint64_t epoch() const { return read_.epoch; }
@@ -101,6 +102,7 @@ class Snapshot {
   std::uint64_t connection_ = 0;
   std::uint64_t version_ = 0;
   std::uint64_t erasure_serial_ = 0;
+  std::uint64_t access_serial_ = 0;
   Facts present_;
   Facts read_;
 };
