@@ -12,6 +12,8 @@ A tree that escapes, such as a view made in an open transaction, is retyped when
 
 **Not chosen.** Casting the column back in every view is far simpler, but every saved cohort would fail on the first large id.
 
+**Mistakes in the first fix.** A model that tested it found two. Kept casts made views of ordinary tables read-only, so they are now kept only where a widening can reach. And a shared view whose `numeric` got another scale was replaced in place, so that a materialized view of it rounded.
+
 **Cost.** The planner walks each statement once more. A view that calls a function outside the list fails on large values until it is made again. A view made by 0.4.0 has already lost its idle casts, so its `x::integer` counts as `x`.
 
 **Test.** `tests/cluster/test_widened_views.py`.

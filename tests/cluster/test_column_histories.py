@@ -303,10 +303,20 @@ def test_a_dropped_column_is_neither_read_nor_shared(cluster):
             CREATE VIEW every AS TABLE shrunk;
             CREATE VIEW keys AS SELECT y FROM shrunk LEFT JOIN (VALUES (5::bigint)) v (y) USING (y);
             CREATE FUNCTION keys() RETURNS SETOF bigint STABLE LANGUAGE sql AS 'TABLE keys';
+            CREATE VIEW merged AS SELECT x FROM shrunk UNION SELECT y FROM shrunk;
+            CREATE VIEW listed AS SELECT array_agg(DISTINCT y) FROM shrunk;
             CREATE VIEW fields AS SELECT (one).y FROM (SELECT one FROM shrunk one) s;
             CREATE FUNCTION field(one shrunk) RETURNS integer RETURN one.y""")
         alter(cluster, "shrunk", ["x integer"], "--drop", "y")
-        for source in "every", "keys", "keys()", "fields", "shrunk, field(shrunk)":
+        for source in (
+            "every",
+            "keys",
+            "keys()",
+            "merged",
+            "listed",
+            "fields",
+            "shrunk, field(shrunk)",
+        ):
             assert ask(session, f"SELECT * FROM {source}") == "42703"
         assert ask(session, "SELECT shellcube.share('every', 'team')") == "55000"
 

@@ -76,6 +76,35 @@ def test_work_outlasts_other_columns_and_an_unshare(cluster, kind):
     wait_until(lambda: f"{group}_removed" not in str(cluster.query("SELECT rolname FROM pg_roles")))
 
 
+def test_work_comes_back_after_a_view_has_had_fewer_columns_or_more_decimals(cluster):
+    with add_team(cluster, "doses")() as ana:
+
+        def offer(columns):
+            ana.execute(f"""
+                CREATE VIEW given AS SELECT {columns};
+                SELECT shellcube.share('given', 'doses'); DROP VIEW given""")
+
+        offer(both := "1::numeric(8,2) AS dose, 2 AS days")
+        ana.execute("CREATE MATERIALIZED VIEW mine AS SELECT dose FROM doses.given")
+        for columns in "1::numeric(8,2) AS dose", "0.0049::numeric(8,4) AS dose, 2 AS days":
+            offer(columns)
+            with pytest.raises(errors.UndefinedTable):
+                ana.execute("REFRESH MATERIALIZED VIEW mine")
+            offer(both)
+            ana.execute("REFRESH MATERIALIZED VIEW mine")
+
+
+@pytest.mark.xfail(strict=True, raises=errors.UndefinedTable, reason="no view can lose a column")
+def test_work_comes_back_after_a_view_has_had_more_columns(cluster):
+    with add_team(cluster, "longer")() as ana:
+        for number, columns in enumerate(["1 AS dose", "1 AS dose, 2 AS days", "1 AS dose"]):
+            ana.execute(f"""
+                CREATE VIEW given AS SELECT {columns};
+                SELECT shellcube.share('given', 'longer'); DROP VIEW given""")
+            ana.execute(f"CREATE VIEW mine{number} AS SELECT dose FROM longer.given")
+        assert ana.execute("TABLE mine0").fetchall() == [(1,)]
+
+
 def test_work_outlasts_a_fact_table_and_a_shared_view_of_it(cluster):
     add_table(cluster, "pilot")
     with add_team(cluster, "trial")() as ana, add_analyst(cluster, "bo", "pilot")() as bo:

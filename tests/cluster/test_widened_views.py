@@ -176,3 +176,29 @@ def test_open_cursors_and_views_that_are_being_made_go_on(cluster):
         session.execute("COMMIT")
         for n, answer in enumerate(answers):
             assert session.execute(f"TABLE late{n}").fetchall() == answer
+
+
+def test_rows_that_are_already_values_are_never_misread(cluster):
+    add_facts(cluster, "whole")
+    with cluster.connect() as held, cluster.connect() as reader:
+        held.execute("""
+            CREATE FUNCTION every() RETURNS SETOF whole LANGUAGE sql AS 'TABLE whole';
+            CREATE VIEW fixed AS SELECT ('(1,a,2,3)'::whole).x;
+            DECLARE rows CURSOR WITH HOLD FOR SELECT whole FROM whole;
+            DECLARE numbers CURSOR WITH HOLD FOR SELECT max(y) FROM whole""")
+        reader.execute("BEGIN; DECLARE rows CURSOR FOR SELECT e FROM every() e; FETCH rows")
+        widen(cluster, "whole")
+        assert held.execute("TABLE fixed").fetchall() == [(2,)]
+        assert held.execute("FETCH numbers").fetchall() == [(4,)]
+        with pytest.raises(errors.SerializationFailure):
+            held.execute("FETCH rows")
+        with pytest.raises(errors.OperationalError):
+            reader.execute("FETCH rows")
+
+
+def test_a_cast_keeps_no_view_of_an_ordinary_table_from_being_written_to(cluster):
+    with cluster.connect() as session:
+        session.execute("""
+            CREATE TABLE codes (code integer); CREATE VIEW below AS SELECT code::integer FROM codes;
+            CREATE VIEW above AS SELECT code::integer FROM below; INSERT INTO above VALUES (7)""")
+        assert session.execute("TABLE codes").fetchall() == [(7,)]

@@ -22,7 +22,7 @@ constexpr std::string_view kObjects = R"(
               JOIN pg_class used ON (refclassid, refobjid) = (used.tableoid, used.oid)
             WHERE ev_class = own.oid
               AND ({0} OR used.relnamespace = '"shellcube private"'::regnamespace)),
-    {1}
+    {1}, {2}
   FROM pg_class own JOIN pg_namespace ON pg_namespace.oid = relnamespace
   WHERE relowner = '"shellcube keeper"'::regrole AND relkind IN ('r', 'v') AND (NOT {1} OR {2}))";
 constexpr std::string_view kReaders = R"(
@@ -70,6 +70,7 @@ struct Present {
   bool is_view = false;
   std::string label;  // It goes on with what FillTable or MakeView gave.
   bool is_stale = false;
+  bool is_needed = false;
 
   [[nodiscard]] bool Is(std::string_view wanted) const {
     return !is_stale && label.starts_with(wanted);
@@ -94,7 +95,10 @@ Result<Listing> ListShared(PostgresSession& session) {
   Listing listing;
   for (const auto& row : SC_TRY(session.Run(
            std::format(kObjects, IsSetAside("used"), IsSetAside("own"), IsNeeded("own"))))) {
-    Present object{.is_view = row[2] == "t", .label = row[3], .is_stale = row[4] == "t"};
+    Present object{.is_view = row[2] == "t",
+                   .label = row[3],
+                   .is_stale = row[4] == "t",
+                   .is_needed = row[6] == "t"};
     object.names.set_group(row[0]);
     object.names.set_name(row[1]);
     (row[5] == "t" ? listing.retired.emplace_back()
@@ -203,10 +207,10 @@ Status ShowView(SqlTransaction& transaction, const pb::Shared& view, const std::
     });
   };
   std::vector<const Present*> bases;
-  if (old != nullptr) bases.push_back(old);
   for (const Present& retired : listing.retired) {
     if (WasSameObject(retired, view) && retired.MayBecome(view)) bases.push_back(&retired);
   }
+  if (old != nullptr) bases.insert(old->is_needed ? bases.begin() : bases.end(), old);
   for (const Present* base : bases) {
     if (Status made = make_of(base); made || !made.error().Is(kOtherColumns)) return made;
   }

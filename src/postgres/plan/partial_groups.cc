@@ -8,6 +8,7 @@
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/switches.h"
 #include "postgres/plan/tables.h"
+#include "postgres/session/changed_columns.h"
 #include "postgres/statistic.h"
 
 namespace shellcube::postgres {
@@ -282,9 +283,7 @@ class PartialGroups {
     RangeTblEntry* group = makeNode(RangeTblEntry);
     group->rtekind = RTE_GROUP;
     group->eref = makeAlias("*GROUP*", NIL);
-    List* columns = NIL;
-    expandRTE(&entry_, 1, 0, VAR_RETURNING_DEFAULT, -1, true, nullptr, &columns);
-    columns = list_truncate(columns, width_);  // A stored view lacks those that were added later.
+    List* columns = list_truncate(ColumnsOfEntry(entry_, 1), width_);
     query->targetList = NIL;
     for (AttrNumber number = 1; Node* column : Each(list_concat(columns, Copy(partials_)))) {
       auto* target = makeTargetEntry(AsExpr(number > width_ ? column : NullLike(column)), number,

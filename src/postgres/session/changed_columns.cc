@@ -163,6 +163,21 @@ void KeepPlannedTypes(ForeignScanState& scan, const List* keys) {
   }
 }
 
+List* ColumnsOfEntry(RangeTblEntry& entry, int varno) {
+  List* columns = NIL;
+  expandRTE(&entry, varno, 0, VAR_RETURNING_DEFAULT, -1, true, nullptr, &columns);
+  columns = list_truncate(columns, list_length(entry.eref->colnames));
+  for (AttrNumber number = 0; ListCell& column : Cells(columns)) {
+    ++number;
+    if (entry.rtekind != RTE_RELATION || IsA(column.ptr_value, Var)) continue;
+    const FormData_pg_attribute hidden = AttributeOf(entry.relid, number);
+    if (OidIsValid(hidden.atttypid))
+      column.ptr_value =
+          makeVar(varno, number, hidden.atttypid, hidden.atttypmod, hidden.attcollation, 0);
+  }
+  return columns;
+}
+
 void InstallChangedColumnsHooks() {
   next_analysed = std::exchange(post_parse_analyze_hook, Analysed);
   next_info = std::exchange(get_relation_info_hook, LeaveRoom);

@@ -18,6 +18,10 @@ void CheckNamesAreCurrent(const PlannedStmt& plan);
 // were planned. `keys` are the columns that the scan fills.
 void KeepPlannedTypes(ForeignScanState& scan, const List* keys);
 
+// A Var for each column that the entry was parsed with. Unlike expandRTE, it gives one for a hidden
+// column too, which a view may name. One that PostgreSQL has dropped is a NULL.
+List* ColumnsOfEntry(RangeTblEntry& entry, int varno);
+
 void InstallChangedColumnsHooks();
 
 }  // namespace shellcube::postgres

@@ -5,6 +5,7 @@
 #include "gateway/shown_version.h"
 #include "postgres/nodes.h"
 #include "postgres/plan/small_counts.h"
+#include "postgres/session/retyping.h"
 #include "postgres/session/schema_rights.h"
 #include "postgres/session/shared_tables.h"
 
@@ -13,6 +14,7 @@ extern "C" {
 #include <catalog/pg_auth_members.h>
 #include <catalog/pg_foreign_server.h>
 #include <storage/lmgr.h>
+#include <tcop/pquery.h>
 #include <utils/catcache.h>
 #include <utils/inval.h>
 #include <utils/rls.h>
@@ -187,6 +189,32 @@ void CheckAllButFacts(const PlannedStmt& plan, Oid user) {
   }
 }
 
+std::vector<Oid> ColumnTypes(Oid relation) {
+  Vector<Oid> types;
+  while (const AttrNumber column =
+             AttributeOf(relation, static_cast<AttrNumber>(types.size() + 1)).attnum)
+    types.push_back(AttributeOf(relation, column).atttypid);
+  return {types.begin(), types.end()};
+}
+
+// A held cursor has no lock that would keep a widening from changing how its rows are read.
+void CheckHeldRows(TupleDesc columns, const PortalReads& reads) {
+  bool has_rows = false;
+  for (int i = 0; i < columns->natts; ++i) {
+    const Oid type = TupleDescAttr(columns, i)->atttypid;
+    has_rows |= type_is_rowtype(type) || type_is_rowtype(get_base_element_type(type));
+  }
+  if (!has_rows) return;
+  for (const PortalReads::Read& read : reads.relations) {
+    for (AttrNumber column = 1; const Oid type : read.types) {
+      const Oid now = AttributeOf(read.relation, column++).atttypid;
+      if (!IsWidening(type, now) && !IsWidening(now, type)) continue;
+      Raise(ERRCODE_T_R_SERIALIZATION_FAILURE,
+            "a column of the rows that the cursor holds has been widened", "Declare it again.");
+    }
+  }
+}
+
 // With `policies`, the plan's fact tables too.
 void NoteReads(const PlannedStmt& plan, Oid user, const PoliciesPtr* policies,
                const List* lenders) {
@@ -222,6 +250,8 @@ void NoteReads(const PlannedStmt& plan, Oid user, const PoliciesPtr* policies,
                              .roles = {roles.begin(), roles.end()}};
       for (int bit = -1; (bit = bms_next_member(needed->selectedCols, bit)) >= 0;)
         read.columns.push_back(bit);
+      if (ActivePortal != nullptr && (ActivePortal->cursorOptions & CURSOR_OPT_HOLD) != 0)
+        read.types = ColumnTypes(relation);
       reads.relations.insert(std::move(read));
     }
   });
@@ -340,6 +370,8 @@ void ConfirmPortal(Portal portal) {
   if (reads == nullptr || reads->relations.empty()) return;
   (reads->policies ? CatchUpWithRights : CatchUpAsAnalyst)(Snapshot::Clock::now());
   UnderOneState([&] { CheckReads(*reads); });
+  if (portal->holdStore != nullptr && portal->tupDesc != nullptr)
+    CheckHeldRows(portal->tupDesc, *reads);
   reads->confirmed_in = GetCurrentStatementStartTimestamp();
   // Its rows become those of whatever fetches them.
   ForEachRunningPortal([&](PortalReads& other) {

@@ -96,6 +96,11 @@ void Describe(Oid relation, const Reads& reads, std::string_view text, pb::ViewS
   }
 }
 
+// Whether a cast between these modifiers of a numeric could round. The scale has the low 11 bits.
+bool DifferInScale(int32 one, int32 other) {
+  return one != other && (one < 0 || other < 0 || (one - other) % (1 << 11) != 0);
+}
+
 [[noreturn]] void RaiseUnfit(int sqlstate, const pb::ViewSource& source, const char* why) {
   Raise(sqlstate,
         psprintf("\"%s\" %s, so the view must be shared again", source.name().c_str(), why));
@@ -133,8 +138,12 @@ Attributes AsWritten(Oid relation, const pb::ViewSource& source, const pb::Share
     Oid type = InvalidOid;
     int32 modifier = -1;
     parseTypeString(column.type().c_str(), &type, &modifier, nullptr);
-    if (!IsWidening(type, now[place].atttypid) &&
-        !can_coerce_type(1, &now[place].atttypid, &type, COERCION_IMPLICIT))
+    // A recursive WITH keeps its columns' types.
+    const bool may_round = type == NUMERICOID && modifier >= 0 &&
+                           DifferInScale(modifier, now[place].atttypmod) &&
+                           shared.query().contains("WITH RECURSIVE");
+    if (may_round || (!IsWidening(type, now[place].atttypid) &&
+                      !can_coerce_type(1, &now[place].atttypid, &type, COERCION_IMPLICIT)))
       RaiseUnfit(ERRCODE_DATATYPE_MISMATCH, source, psprintf("has another type for \"%s\"", name));
     then[place] = WithType(now[place], type, modifier);
     then[place].attisdropped = false;
@@ -187,7 +196,8 @@ void GiveTypesOf(const Query& query, Oid view) {
     const Oid type = exprType(AsNode(target->expr));
     const int32 modifier = exprTypmod(AsNode(target->expr));
     if (IsWidening(old.atttypid, type) || IsWidening(type, old.atttypid) ||
-        (type == NUMERICOID && old.atttypid == type && old.atttypmod != modifier))
+        (type == NUMERICOID && old.atttypid == type && old.atttypmod != modifier &&
+         !DifferInScale(old.atttypmod, modifier)))
       columns.emplace_back(target->resno, type, modifier);
   }
   if (columns.empty()) return;

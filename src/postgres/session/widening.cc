@@ -10,6 +10,7 @@
 
 extern "C" {
 #include <catalog/indexing.h>
+#include <catalog/objectaccess.h>
 #include <catalog/objectaddress.h>
 #include <catalog/pg_policy.h>
 #include <catalog/pg_rewrite.h>
@@ -25,6 +26,7 @@ namespace shellcube::postgres {
 namespace {
 
 ExecutorStart_hook_type next_start = nullptr;
+object_access_hook_type next_access = nullptr;
 
 // Each comes after those that it reads. Views can be made to read each other, hence the bound.
 constexpr const char* kViews = R"(
@@ -41,6 +43,15 @@ constexpr const char* kViews = R"(
 constexpr const char* kReaders = R"(
   SELECT DISTINCT classid, objid FROM pg_depend
   WHERE (refclassid, refobjid, deptype) = ('pg_class'::regclass, %u, 'n'))";
+
+// The views and functions that have a constant of a row type, which is a stored row too.
+constexpr const char* kRowConstants = R"(
+  SELECT objid FROM pg_type t
+    JOIN pg_depend ON refclassid = t.tableoid AND refobjid IN (t.oid, t.typarray)
+  WHERE concat((SELECT ev_action FROM pg_rewrite r WHERE (r.tableoid, r.oid) = (classid, objid)),
+               (SELECT concat(prosqlbody, proargdefaults) FROM pg_proc p
+                WHERE (p.tableoid, p.oid) = (classid, objid))) ~ (':consttype ' || refobjid || ' ')
+    AND t.oid = %u)";
 
 // A stored row has its type's number in it. So an empty table with the same columns takes over that
 // type, and gives the relation its own. Names and schemas move in turn, so that none clash.
@@ -106,12 +117,21 @@ Vector<Oid> RunSql(const char* sql) {
   return values;
 }
 
+// A row that has been made into a value would be misread once a field's size has changed.
+void LockRowType(Oid table, LOCKMODE mode) {
+  LockDatabaseObject(TypeRelationId, get_rel_type_id(table), 0, mode);
+}
+
 // Says whether it had another.
 bool SetType(Oid relation, AttrNumber column, Oid type, int32 modifier) {
   const FormData_pg_attribute old = AttributeOf(relation, column);
   if (old.atttypid == type && old.atttypmod == modifier) return false;
-  if (old.atttypid != type && !Succeeds([&] { CheckRowsAreNotStored(relation); }))
-    RunSql(psprintf(kGiveUpRowType, relation));
+  if (old.atttypid != type) {
+    LockRowType(relation, AccessExclusiveLock);
+    if (!Succeeds([&] { CheckRowsAreNotStored(relation); }) ||
+        !RunSql(psprintf(kRowConstants, get_rel_type_id(relation))).empty())
+      RunSql(psprintf(kGiveUpRowType, relation));
+  }
   StoreAttribute(WithType(old, type, modifier));
   return true;
 }
@@ -199,9 +219,13 @@ void RefitReaders(Oid first) {
   }
 }
 
-// A row that has been made into a value would be misread once a field's size has changed.
-void LockRowType(Oid table, LOCKMODE mode) {
-  LockDatabaseObject(TypeRelationId, get_rel_type_id(table), 0, mode);
+// Such a function's rows are whole, however it has read them.
+void NoteAccess(ObjectAccessType access, Oid catalog, Oid object, int part, void* argument) {
+  if (next_access != nullptr) next_access(access, catalog, object, part, argument);
+  if (access != OAT_FUNCTION_EXECUTE || object < FirstNormalObjectId) return;
+  const Oid result = get_func_rettype(object);
+  const Oid relation = get_typ_typrelid(type_is_array(result) ? get_element_type(result) : result);
+  if (OidIsValid(relation)) LockRowType(relation, AccessShareLock);
 }
 
 // A view asks for rights on each column that it names, and nobody has any on a dropped one. The
@@ -285,6 +309,7 @@ void StoreAttribute(const FormData_pg_attribute& attribute) {
 }
 
 void InstallWideningHooks() {
+  next_access = std::exchange(object_access_hook, NoteAccess);
   next_start = ReplaceHook(ExecutorStart_hook, Start, standard_ExecutorStart);
 }
 

@@ -1,8 +1,11 @@
 #include "postgres/session/written_casts.h"
 
+#include "postgres/session/shared_tables.h"
+
 extern "C" {
 #include <parser/analyze.h>
 #include <parser/parse_type.h>
+#include <rewrite/rewriteHandler.h>
 }
 
 namespace shellcube::postgres {
@@ -79,10 +82,28 @@ Node* WithCasts(Node* node, const List* casts) {
                                 COERCE_EXPLICIT_CAST));
 }
 
+// Otherwise a cast would only keep the view's column from being written to.
+bool ReadsWhatMayWiden(Node* node, List*& seen) {
+  const auto* entry = As<RangeTblEntry>(node);
+  if (entry == nullptr) {
+    return AnyChildWithQueries(
+        node, [&](Node* child) { return ReadsWhatMayWiden(child, seen); }, QTW_EXAMINE_RTES_BEFORE);
+  }
+  if (entry->relkind != RELKIND_VIEW || list_member_oid(seen, entry->relid))
+    return entry->relkind == RELKIND_FOREIGN_TABLE || entry->rtekind == RTE_FUNCTION;
+  seen = lappend_oid(seen, entry->relid);
+  Relation view = table_open(entry->relid, AccessShareLock);
+  Query* query = Copy(get_view_query(view));
+  table_close(view, AccessShareLock);
+  return IsShared(entry->relid) || ReadsWhatMayWiden(AsNode(query), seen);
+}
+
 void Analysed(ParseState* state, Query* query, JumbleState* jumble) {
   if (next_analysed != nullptr) next_analysed(state, query, jumble);
   if (pending.casts == NIL || pending.source != state->p_sourcetext) return;
-  *query = *As<Query>(WithCasts(AsNode(query), std::exchange(pending.casts, NIL)));
+  const List* casts = std::exchange(pending.casts, NIL);
+  if (List* seen = NIL; ReadsWhatMayWiden(AsNode(query), seen))
+    *query = *As<Query>(WithCasts(AsNode(query), casts));
 }
 
 void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
