@@ -9,7 +9,7 @@
 **Fix.** After hiding a column, and at each start, the gateway fits the stored trees: such a field gets a check that raises 42703, and such a key a form that the rewriter leaves alone.
 A check in the planner's hook alone would have missed the SQL functions that PostgreSQL inlines later.
 
-A model that tested this fix found another crash, in views with a `UNION` or an `array_agg(DISTINCT y)`. The pass that groups facts early took its keys from `expandRTE`, which gives a NULL constant for a dropped column. It now gets the hidden column, which the scan refuses.
+A model that tested this fix found another crash, in views with a `UNION` or an `array_agg(DISTINCT y)`. The pass that groups facts early took its keys from `expandRTE`, which gives a NULL constant for a dropped column. It now gets the hidden column, which the scan refuses. The same model found NULLs from an inlined function that returns the table's rows, whose column now counts as such a field.
 
 **Cost.** A drop ends a session whose transaction has read such a view.
 

@@ -305,6 +305,8 @@ def test_a_dropped_column_is_neither_read_nor_shared(cluster):
             CREATE FUNCTION keys() RETURNS SETOF bigint STABLE LANGUAGE sql AS 'TABLE keys';
             CREATE VIEW merged AS SELECT x FROM shrunk UNION SELECT y FROM shrunk;
             CREATE VIEW listed AS SELECT array_agg(DISTINCT y) FROM shrunk;
+            CREATE FUNCTION whole() RETURNS SETOF shrunk STABLE LANGUAGE sql AS 'TABLE shrunk';
+            CREATE VIEW results AS SELECT count(y) FROM whole();
             CREATE VIEW fields AS SELECT (one).y FROM (SELECT one FROM shrunk one) s;
             CREATE FUNCTION field(one shrunk) RETURNS integer RETURN one.y""")
         alter(cluster, "shrunk", ["x integer"], "--drop", "y")
@@ -314,6 +316,7 @@ def test_a_dropped_column_is_neither_read_nor_shared(cluster):
             "keys()",
             "merged",
             "listed",
+            "results",
             "fields",
             "shrunk, field(shrunk)",
         ):

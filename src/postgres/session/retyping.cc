@@ -265,6 +265,7 @@ class Retyper {
     check_stack_depth();
     switch (nodeTag(node)) {
       case T_Var:
+        if (FieldSelect* field = AsHiddenResult(*As<Var>(node))) return Free(AsNode(field));
         FitColumn(*As<Var>(node));
         return node;
       case T_Param:
@@ -335,6 +336,23 @@ class Retyper {
       default:
         return Parts(node);
     }
+  }
+
+  // If PostgreSQL inlines a function, it gives NULL for a hidden column of its rows too.
+  [[nodiscard]] FieldSelect* AsHiddenResult(const Var& column) const {
+    RangeTblEntry* entry = EntryOf(column, scopes_);
+    if (entry == nullptr || column.varattno <= 0 || list_length(entry->functions) != 1 ||
+        entry->funcordinality)
+      return nullptr;
+    Var* row = makeWholeRowVar(entry, column.varno, column.varlevelsup, false);
+    if (!IsHiddenField(row->vartype, column.varattno)) return nullptr;
+    row->varnullingrels = column.varnullingrels;
+    return New<FieldSelect>(FieldSelect{.xpr = {T_FieldSelect},
+                                        .arg = AsExpr(row),
+                                        .fieldnum = column.varattno,
+                                        .resulttype = column.vartype,
+                                        .resulttypmod = column.vartypmod,
+                                        .resultcollid = column.varcollid});
   }
 
   void FitColumn(Var& column) const {
@@ -605,7 +623,9 @@ class Retyper {
       }
     }
     for (ListCell& column : Cells(entry.joinaliasvars)) {
-      if (column.ptr_value != nullptr) column.ptr_value = Wide(AsNode(column.ptr_value));
+      const auto* plain = As<Var>(column.ptr_value);
+      if (column.ptr_value != nullptr && (plain == nullptr || AsHiddenResult(*plain) == nullptr))
+        column.ptr_value = Wide(AsNode(column.ptr_value));
     }
     KeepHiddenKeys(entry, *Nth<Query>(scopes_, 0));
     for (auto* function : Each<RangeTblFunction>(entry.functions))
