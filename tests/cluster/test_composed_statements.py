@@ -11,8 +11,10 @@ from pathlib import Path
 import pytest
 
 from composed_sql import tables
-from composed_sql.search import Comparer, search
+from composed_sql.search import Comparer, Failure, search
+from composed_sql.self_joins import self_joins
 from composed_sql.statements import PAIRS, deep_statement, small_statement
+from query_facts import metric
 
 CONNECTIONS = min(4, len(os.sched_getaffinity(0)))
 TIMEOUT_S = 300
@@ -38,6 +40,8 @@ def check(trials):
     """Returns the share of them that leave nothing to PostgreSQL."""
     trials = list(trials)
     assert not (wrong := [str(trial) for trial in trials if trial.wrong]), "\n".join(wrong)
+    # PostgreSQL refuses only a full join that has no plain equality.
+    assert {t.right.sqlstate for t in trials if isinstance(t.right, Failure)} <= {"0A000"}
     assert sum(trial.runs > 0 for trial in trials) >= 0.75 * len(trials)
     return sum(trial.is_pushed for trial in trials) / len(trials)
 
@@ -53,9 +57,22 @@ def test_every_form_inside_every_other(filled):
     assert check(search(filled.url(), statements, CONNECTIONS, TIMEOUT_S)) > 0.6
 
 
+def test_every_small_join_on_the_participant(filled):
+    assert check(search(filled.url(), self_joins(), CONNECTIONS, TIMEOUT_S)) == 1
+
+
 def test_deeper_statements(filled):
     statements = map(deep_statement, range(200))
     assert check(search(filled.url(), statements, CONNECTIONS, TIMEOUT_S)) > 0.5
+
+
+def test_a_dozen_nodes_that_borrow_slices(make_cluster):
+    cluster = make_cluster(nodes=12, disks=1)
+    tables.fill(cluster, seed=1, labs_apart=True)
+    statements = [sql for sql in map(small_statement, range(len(PAIRS))) if "int_labs" in sql]
+    check(search(cluster.url(), statements[:150], CONNECTIONS, TIMEOUT_S))
+    running = [node["name"] for node in cluster.status()["nodes"] if node["pid"]]
+    assert any(metric(cluster, node, "node_borrowed_bytes_total") for node in running)
 
 
 def test_a_pair_is_compared_only_with_a_lists_rows_of_its_id_or_of_none(filled):
@@ -64,3 +81,16 @@ def test_a_pair_is_compared_only_with_a_lists_rows_of_its_id_or_of_none(filled):
     plan = str(filled.query(f"EXPLAIN (COSTS off) {tables.named(sql, 'bigint')}"))
     assert plan.count("Own Table By Entity") == 2
     assert re.search(r"Own Table where \(NOT \(\w+ IS NOT NULL", plan), plan
+
+
+def test_a_clock_time_that_a_zone_skips_is_compared_as_its_instant(filled):
+    sql = """SELECT count(*) FROM {0} o WHERE EXISTS (
+               SELECT FROM {0} v WHERE v.pid = o.pid
+               AND timestamp '2024-03-10 02:50' + v.cost % 2 * interval '20 min'
+                   > timestamptz '2024-03-10 03:30' + o.cost * interval '1 min')"""
+    with filled.connect(options="-c timezone=America/New_York") as session:
+        got, right = (
+            session.execute(sql.format(table)).fetchall()
+            for table in ("bigint_visits", "plain.bigint_visits")
+        )
+    assert got == right

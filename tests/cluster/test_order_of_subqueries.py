@@ -44,6 +44,11 @@ STATEMENTS = {
     "a list in order of its group's key": """SELECT sum(a[1]) FROM (
         SELECT array_agg(serial ORDER BY pid) a
         FROM (SELECT * FROM {t} ORDER BY pid, serial DESC) s GROUP BY pid) p""",
+    "a first key that a filter fixes": """SELECT serial
+        FROM (SELECT * FROM {t} ORDER BY city, year, serial DESC) s
+        WHERE city = 'oslo' ORDER BY year LIMIT 5""",
+    "an own key that a filter fixes": """SELECT serial
+        FROM (SELECT * FROM {t} ORDER BY serial DESC) s WHERE year = 2021 ORDER BY year LIMIT 5""",
     "two sorted branches": f"{FIRST} UNION ALL {LAST}",
     "with a limit": f"{FIRST} UNION ALL {LAST} LIMIT 5",
     "a list": f"SELECT array_agg(serial) FROM ({FIRST} UNION ALL {LAST}) s",

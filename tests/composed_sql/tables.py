@@ -5,6 +5,7 @@ A participant's facts differ in every column, so a value that comes from the wro
 
 import csv
 import random
+import re
 
 # The type of the facts' ids, and of the analyst's. Each has tables of its own, such as text_visits.
 ID_TYPES = {"bigint": "bigint", "integer": "bigint", "text": "text"}
@@ -30,6 +31,7 @@ CREATE TEMPORARY VIEW @guarded WITH (security_barrier) AS SELECT * FROM @visits 
 CREATE FUNCTION pg_temp.@dearer(integer) RETURNS SETOF @visits STABLE LANGUAGE sql
   AS 'SELECT * FROM @visits WHERE cost > $1';
 """
+LABS_APART = "CREATE VIEW @labs AS SELECT subject AS pid, code, day, cost FROM @labs_apart"
 # A partitioned table counts as large, so its rows are supplied to their slices.
 COHORT = """
 CREATE TABLE @cohort (LIKE @episodes) PARTITION BY LIST (code);
@@ -41,7 +43,7 @@ ANALYZE @cohort;
 
 def named(sql, id_type):
     """In `sql`, @ goes before each table's name."""
-    return sql.replace("@", f"{id_type}_")
+    return re.sub(r"@\b", f"{id_type}_", sql)
 
 
 def rows_of_tables(seed):
@@ -68,14 +70,19 @@ def rows_of_tables(seed):
     return facts, loaded, own
 
 
-def fill(cluster, seed):
+def fill(cluster, seed, labs_apart=False):
+    """With `labs_apart`, the labs' entity has another name, so that joins must borrow slices."""
     facts, loaded, own = rows_of_tables(seed)
     with cluster.connect() as session:
         session.execute("CREATE SCHEMA plain")
         for id_type, own_type in ID_TYPES.items():
             for table, rows in (facts | loaded).items():
                 name = named(f"@{table}", id_type)
-                _load(cluster, name, f"pid {id_type}", table in facts, rows)
+                if table == "labs" and labs_apart:
+                    _load(cluster, f"{name}_apart", f"subject {id_type}", True, rows)
+                    session.execute(named(LABS_APART, id_type))
+                else:
+                    _load(cluster, name, f"pid {id_type}", table in facts, rows)
                 _create(session, f"plain.{name}", id_type, rows)
             for table, rows in own.items():
                 _create(session, named(f"@{table}", id_type), own_type, rows)
@@ -87,7 +94,7 @@ def _load(cluster, name, pid, is_entity, rows):
     cluster.create(SCHEMA.format(name=name, entity=entity, level=level))
     path = cluster.folder / f"{name}.csv"
     with path.open("w") as file:
-        csv.writer(file).writerows([("pid", "code", "day", "cost"), *rows])
+        csv.writer(file).writerows([(pid.split()[0], "code", "day", "cost"), *rows])
     cluster.load(name, "all", path)
 
 

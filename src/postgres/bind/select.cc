@@ -101,7 +101,7 @@ void Binder::ChooseRows(Scope& scope, std::int64_t limit, std::int64_t offset) {
   }
   if (!has_limit) {
     if (query.sortClause != NIL)
-      scope.rows = plan_.Add(Sort{scope.rows, list_length(query.sortClause)}, part_);
+      scope.rows = plan_.Add(Sort{scope.rows, CountSortKeys(query)}, part_);
     return;
   }
   First first{.input = scope.rows,

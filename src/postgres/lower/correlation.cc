@@ -109,7 +109,10 @@ Node* Lowering::ExtremeTest(const Correlation& correlation) {
   const auto& test = *Nth<OpExpr>(correlation.comparisons, 0);
   const std::string_view name = BuiltinOperatorName(test.opno);
   Node* own = Nth(test.args, 0);
-  if (name == "=" || !OidIsValid(BuiltinFunction("min", exprType(own))) ||
+  // A clock time that a zone skips is a later instant than those just after the gap.
+  const bool is_reordered =
+      exprType(own) == TIMESTAMPOID && exprType(Nth(test.args, 1)) == TIMESTAMPTZOID;
+  if (name == "=" || is_reordered || !OidIsValid(BuiltinFunction("min", exprType(own))) ||
       test.inputcollid != exprCollation(own)) {
     return nullptr;
   }

@@ -1,5 +1,6 @@
 #include "postgres/plan/own_order.h"
 
+#include "postgres/compile/operand.h"
 #include "postgres/plan/joined_table.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/properties.h"
@@ -27,66 +28,115 @@ struct Key {
   const SortGroupClause* clause;
 };
 
+bool IsConstant(Node* value) {
+  return !contain_vars_of_level(value, 0) && !contain_aggs_of_level(value, 0) &&
+         !contain_windowfuncs(value) && !contain_volatile_functions(value) &&
+         !expression_returns_set(value);
+}
+
 // Without the constant and repeated ones, which PostgreSQL drops.
 Vector<Key> KeysOf(const Query& query, const List* clauses) {
   Vector<Key> keys;
   for (auto* clause : Each<SortGroupClause>(clauses)) {
     Node* value = get_sortgroupclause_expr(clause, query.targetList);
-    const bool varies = contain_vars_of_level(value, 0) || contain_aggs_of_level(value, 0) ||
-                        contain_windowfuncs(value) || contain_volatile_functions(value) ||
-                        expression_returns_set(value);
-    if (varies &&
+    if (!IsConstant(value) &&
         std::ranges::none_of(keys, [&](const Key& key) { return equal(key.value, value); }))
       keys.emplace_back(value, clause);
   }
   return keys;
 }
 
-struct Order {
-  int keys = 0;
-  bool is_of_list = false;  // Sorted facts are never gathered, and keep their order by other means.
+// Appends the expressions that the query's WHERE holds to one value, as a sort would compare them.
+List* AddFixed(const Query& query, List* fixed) {
+  for (Node* condition : Each(Conjuncts(query.jointree->quals))) {
+    const OpExpr* test = BinaryOperation(condition);
+    if (test == nullptr || BuiltinOperatorName(test->opno) != "=") continue;
+    for (const int side : {0, 1}) {
+      Node* own = Nth(test->args, side);
+      Node* other = Nth(test->args, 1 - side);
+      const Oid family = ComparisonFamily(exprType(own));
+      if (IsConstant(other) && OidIsValid(family) && family == ComparisonFamily(exprType(other)) &&
+          test->inputcollid == exprCollation(own))
+        fixed = lappend(fixed, own);
+    }
+  }
+  return fixed;
+}
+
+// What a reader sorts by, in terms of some query below it.
+struct Wanted {
+  Vector<Key> keys;
+  List* fixed = NIL;    // It gets only one value of each, so they count as no keys.
+  int depth = INT_MAX;  // How many more subqueries to look into.
+
+  [[nodiscard]] Vector<Key> Varying(Vector<Key> all) const {
+    std::erase_if(all, [&](const Key& key) { return list_member(fixed, key.value); });
+    return all;
+  }
 };
 
-// These give no order unless it begins with `keys`, as far as both go.
-Order OrderOfFrom(const Query& query, Vector<Key> keys, int depth);
+// The keys that follow the wanted ones, in an order that begins with those.
+struct TieBreakers {
+  int count = 0;
+  bool are_of_list =
+      false;  // Sorted facts are never gathered, and keep their order by other means.
+};
 
-Order OrderOfResult(const Query& query, const Vector<Key>& keys, int depth) {
-  const Vector<Key> own = KeysOf(query, query.sortClause);
+TieBreakers OfFrom(const Query& query, Wanted wanted);
+
+TieBreakers OfResult(const Query& query, Wanted wanted) {
+  if (query.commandType != CMD_SELECT) return {};
+  wanted.fixed = AddFixed(query, wanted.fixed);
+  const Vector<Key> keys = wanted.Varying(wanted.keys);
+  const Vector<Key> own = wanted.Varying(KeysOf(query, query.sortClause));
   for (const auto& [a, b] : std::views::zip(keys, own)) {
     if (a.clause->sortop != b.clause->sortop || a.clause->nulls_first != b.clause->nulls_first ||
         !equal(a.value, b.value))
       return {};
   }
-  const Order below = query.commandType == CMD_SELECT && KeepsRows(query) && !query.hasWindowFuncs
-                          ? OrderOfFrom(query, own.size() > keys.size() ? own : keys, depth)
-                          : Order();
-  return below.keys > std::ssize(own) ? below : Order{.keys = static_cast<int>(own.size())};
+  wanted.keys = own.size() > keys.size() ? own : keys;
+  TieBreakers found =
+      KeepsRows(query) && !query.hasWindowFuncs ? OfFrom(query, wanted) : TieBreakers();
+  found.count += static_cast<int>(wanted.keys.size() - keys.size());
+  return found;
 }
 
-Order OrderOfFrom(const Query& query, Vector<Key> keys, int depth) {
+// Requires: `wanted` has what the query's WHERE fixes.
+TieBreakers OfFrom(const Query& query, Wanted wanted) {
   check_stack_depth();
-  const int index = depth > 0 ? LeadingEntry(query) : 0;
+  const int index = wanted.depth-- > 0 ? LeadingEntry(query) : 0;
   if (index == 0) return {};
   const RangeTblEntry& entry = *rt_fetch(index, query.rtable);
-  Order order;
+  wanted.keys = wanted.Varying(wanted.keys);
+  TieBreakers found;
   if (entry.rtekind == RTE_FUNCTION || entry.rtekind == RTE_VALUES) {
-    order.keys = 1;
+    found.count = int{wanted.keys.empty()};
   } else if (entry.rtekind == RTE_CTE) {
-    order.keys = static_cast<int>(entry.enrtuples);  // Which they are isn't known.
+    // Only the number of its keys is known.
+    found.count =
+        std::max(static_cast<int>(entry.enrtuples) - static_cast<int>(wanted.keys.size()), 0);
   } else if (entry.rtekind == RTE_SUBQUERY) {
-    for (Key& key : keys) key.value = Inside(key.value, index, *entry.subquery);
-    if (std::ranges::contains(keys, nullptr, &Key::value)) return {};
-    order = OrderOfResult(*entry.subquery, keys, depth - 1);
+    for (Key& key : wanted.keys) key.value = Inside(key.value, index, *entry.subquery);
+    if (std::ranges::contains(wanted.keys, nullptr, &Key::value)) return {};
+    for (Node* value : Each(std::exchange(wanted.fixed, NIL))) {
+      if (Node* own = Inside(value, index, *entry.subquery))
+        wanted.fixed = lappend(wanted.fixed, own);
+    }
+    found = OfResult(*entry.subquery, wanted);
   }
-  order.is_of_list = order.is_of_list || (order.keys > 0 && IsGatherable(entry));
-  return order;
+  found.are_of_list = found.are_of_list || (found.count > 0 && IsGatherable(entry));
+  return found;
 }
 
-// Whether a list's order decides among the rows that those SortGroupClauses leave tied.
+// Among the rows of its FROM that those SortGroupClauses leave tied.
+TieBreakers TieBreakersOf(const Query& query, const List* clauses, int depth = INT_MAX) {
+  const int index = LeadingEntry(query);
+  if (index == 0 || rt_fetch(index, query.rtable)->rtekind == RTE_RELATION) return {};
+  return OfFrom(query, {KeysOf(query, clauses), AddFixed(query, NIL), depth});
+}
+
 bool ListBreaksTies(const Query& query, const List* clauses) {
-  const Vector<Key> keys = KeysOf(query, clauses);
-  const Order order = OrderOfFrom(query, keys, INT_MAX);
-  return order.is_of_list && order.keys > std::ssize(keys);
+  return TieBreakersOf(query, clauses).are_of_list;
 }
 
 // What its rows are sorted by, unless it has DISTINCT without ON.
@@ -116,7 +166,7 @@ void NoteSortedWithQueries(Node* node, List* around) {
     for (const auto* with : Each<CommonTableExpr>(owner.cteList)) {
       // Only a named tuplestore uses that field.
       if (strcmp(with->ctename, entry->ctename) == 0)
-        entry->enrtuples = OrderOfResult(*As<Query>(with->ctequery), {}, INT_MAX).keys;
+        entry->enrtuples = OfResult(*As<Query>(with->ctequery), {}).count;
     }
     return;
   }
@@ -172,10 +222,13 @@ bool GivesSortedRows(const RangeTblEntry* entry) {
 
 void NoteSortedWithQueries(Query& statement) { NoteSortedWithQueries(AsNode(&statement), NIL); }
 
+int CountSortKeys(const Query& query) {
+  return static_cast<int>(KeysOf(query, query.sortClause).size());
+}
+
 int TieBreakersBelow(const Query& query, int depth) {
   if (IsGrouped(query) || query.sortClause == NIL) return 0;
-  const Vector<Key> keys = KeysOf(query, query.sortClause);
-  return std::max(OrderOfFrom(query, keys, depth).keys - static_cast<int>(keys.size()), 0);
+  return TieBreakersOf(query, query.sortClause, depth).count;
 }
 
 bool ChoosesByList(const Query& query) {

@@ -15,6 +15,9 @@ inline constexpr const char* kOrderOfList = "what follows the order of a list";
 // Lets the others see the order of a WITH query, from any level that reads it.
 void NoteSortedWithQueries(Query& statement);
 
+// Those of its ORDER BY, without any constant, which PostgreSQL drops.
+int CountSortKeys(const Query& query);
+
 // Where that order begins as the query's ORDER BY does, how many more keys it has. PostgreSQL then
 // doesn't sort again. It looks through `depth` subqueries.
 int TieBreakersBelow(const Query& query, int depth = INT_MAX);
