@@ -6,8 +6,8 @@
 
 **Cause.** A sort is dropped if its reader has as many keys. Constant and repeated keys were counted, which PostgreSQL drops.
 
-**Fix.** They aren't counted.
+**Fix.** They aren't counted. Nor, when two orders are compared, is a key that `WHERE` holds to one value. Where only such keys differ, the reader sorts by the subquery's keys too.
 
-**Cost.** PostgreSQL does such a sort, as for a window with no `ORDER BY`.
+**Cost.** Where it can't, PostgreSQL does the sort, as for a window with no `ORDER BY`.
 
 **Test.** `tests/cluster/test_order_of_subqueries.py`: "a window in order of".

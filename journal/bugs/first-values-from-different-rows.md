@@ -6,7 +6,7 @@
 
 **Cause.** Calls shared their first fact only if they had the same window clause.
 
-**Fix.** They share it if they sort the same rows by the same keys.
+**Fix.** They share it if they sort the same rows by the same keys. The participant counts as no key, here or in steps.
 
 **Cost.** None.
 

@@ -6,8 +6,10 @@
 
 **Cause.** Each column became a look-up with its own copy of the `FROM`. Entity aggregates break ties by the columns that are read, so the copies chose differently.
 
-**Fix.** `MayCopyRows` allows copies only where no order can change the rows. A count, which took a second copy to tell it whether there were rows, then does with one.
+**Fix.** Where an order can change the rows, each look-up reads the same table of all the totals. Equal arguments are evaluated once.
 
-**Cost.** Several totals over a `DISTINCT ON`, a `LIMIT` or a window, correlated by another key than the participant, take a request for each outer row.
+**What failed on the way.** At first such a subquery wasn't decorrelated at all. That took a request for each outer row, and a model testing the fix got 54000 on 5 million facts.
+
+**Cost.** None was seen.
 
 **Test.** `tests/cluster/test_composed_statements.py`: "two totals of one choice among ties".

@@ -146,7 +146,7 @@ SELECT running, count(other) FROM (
          count(*) OVER (PARTITION BY pid ORDER BY code DESC) other
   FROM @visits WINDOW w AS (PARTITION BY pid ORDER BY cost > 100)) t WHERE n = 1 GROUP BY 1;
 
--- two totals of one choice among ties
+-- two totals of one choice among ties, on the nodes
 SELECT DISTINCT t.paid + t.owed FROM @visits v, LATERAL (
   SELECT sum(paid) paid, sum(owed) owed
   FROM (SELECT DISTINCT ON (pid) pid, cost paid, -cost owed FROM @visits WHERE cost > 0) f
@@ -174,3 +174,39 @@ tiled AS (SELECT code, ntile(4) OVER (ORDER BY n > 100) tile FROM numbered)
 SELECT tile, count(*), count(b.code) >= 0 FROM tiled t
 LEFT JOIN (SELECT code, row_number() OVER (PARTITION BY code) n FROM @visits) b ON b.code = t.code AND b.n % 100 = 2
 GROUP BY 1;
+
+-- the highest double of a union by another key, on the nodes
+SELECT count(*) FROM @visits a WHERE cost = (
+  SELECT max(cost::float8) FROM (TABLE @visits UNION ALL TABLE @visits) b WHERE b.code = a.code);
+
+-- the least of joined first rows by another key, on the nodes
+SELECT count(*) FROM @visits a WHERE cost = (
+  SELECT b.cost FROM (SELECT DISTINCT ON (pid) * FROM @visits ORDER BY pid, cost, code) b
+  JOIN @visits USING (pid) WHERE b.code = a.code ORDER BY 1 LIMIT 1);
+
+-- any name of a listed code, on the nodes
+SELECT id, any_value(name), count(DISTINCT pid) FROM (VALUES ('a', 'North'), ('b', 'South')) c (id, name),
+LATERAL (SELECT * FROM @visits WHERE code = id) v GROUP BY id;
+
+-- a look-up in order of its own key, on the nodes
+SELECT DISTINCT code, (
+  SELECT cost FROM (SELECT * FROM @visits ORDER BY cost DESC) s WHERE s.code = v.code ORDER BY code LIMIT 1)
+FROM @visits v;
+
+-- a look-up in order of its participant, on the nodes
+SELECT sum((
+  SELECT cost FROM (SELECT *, cost > 2 dear FROM @visits ORDER BY dear, cost DESC) s
+  WHERE s.pid = v.pid ORDER BY pid, dear LIMIT 1))
+FROM @visits v;
+
+-- first values of windows that differ by the id, on the nodes
+SELECT paid + owed, count(*) FROM (
+  SELECT first_value(cost) OVER (PARTITION BY pid ORDER BY cost > 100) paid,
+         first_value(-cost) OVER (PARTITION BY pid ORDER BY pid, cost > 100) owed
+  FROM @visits WHERE cost > 0) t GROUP BY 1;
+
+-- a first row and its lag, in windows that differ by the id, on the nodes
+SELECT count(before), count(r) FROM (
+  SELECT row_number() OVER (PARTITION BY pid ORDER BY cost > 100) n, rank() OVER (PARTITION BY pid ORDER BY cost) r,
+         lag(cost) OVER (PARTITION BY pid ORDER BY pid, cost > 100) before
+  FROM @visits) t WHERE n = 1 AND r > 0;

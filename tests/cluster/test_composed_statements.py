@@ -9,7 +9,9 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from psycopg.errors import InsufficientPrivilege
 
+from analysts import add_analyst
 from composed_sql import tables
 from composed_sql.search import Comparer, Failure, search
 from composed_sql.self_joins import self_joins
@@ -94,3 +96,29 @@ def test_a_clock_time_that_a_zone_skips_is_compared_as_its_instant(filled):
             for table in ("bigint_visits", "plain.bigint_visits")
         )
     assert got == right
+
+
+def test_a_pairs_function_is_not_evaluated_for_each_row_of_a_list(filled):
+    calls = []
+    with filled.connect() as session:
+        session.execute("""
+            CREATE FUNCTION pg_temp.loud(text) RETURNS text STABLE LANGUAGE plpgsql
+              AS $$ BEGIN RAISE NOTICE 'called'; RETURN upper($1); END $$;
+            CREATE TEMPORARY TABLE list AS SELECT n, 'A' code FROM generate_series(1, 500) n""")
+        session.add_notice_handler(calls.append)
+        session.execute("""SELECT count(*) FROM text_visits
+                           WHERE (cost, pg_temp.loud(code)) NOT IN (TABLE list)""")
+    assert 0 < len(calls) < 500
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InsufficientPrivilege, reason="the labs would be gathered by participant"
+)
+def test_a_guest_may_ask_for_a_cohort_across_tables_of_text_ids(filled):
+    connect = add_analyst(filled, "guest", "text_visits", "text_labs")
+    filled.run("policy add", "few", "--user", "guest", "--min-participants", 2)
+    sql = """SELECT count(DISTINCT pid) FROM text_visits WHERE pid IN (
+               SELECT pid FROM text_visits a
+               WHERE (SELECT count(*) FROM text_labs b WHERE b.pid = a.pid) > 1)"""
+    with connect() as session:
+        assert session.execute(sql).fetchall() == filled.query(sql)

@@ -42,6 +42,8 @@ STATEMENTS = {
     "tiles in a subquery": f"""SELECT tile, max(score) FROM (SELECT score, ntile(4) OVER () tile
         FROM {BY_SCORE} WHERE {LATEST} > 1900) w GROUP BY 1 ORDER BY 1""",
     "any_value": f"SELECT any_value(pid) FROM {BY_SCORE} WHERE {LATEST} > 1900",
+    "the first listed of each": f"""SELECT DISTINCT ON (k) pid, {LATEST}
+        FROM (VALUES (1, 50), (1, 3), (1, 20), (2, 70), (2, 1), (3, 2), (3, 90)) s (k, pid)""",
     "control: no look-up": f"SELECT * FROM ({RANKED}) s LIMIT 5",
     "control: the order above": f"SELECT pid, {LATEST} FROM {BY_SCORE} ORDER BY score DESC LIMIT 5",
     "control: by another column": "SELECT pid, (SELECT max(serial) FROM {t} WHERE days = score) "

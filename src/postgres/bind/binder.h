@@ -147,7 +147,7 @@ class Binder {
   // These give null if PostgreSQL can't evaluate the subquery once, for all the facts.
   Node* Evaluated(const SubLink& link, const Query& uncorrelated, Scope& scope);
   Node* ExistsAsList(const SubLink& link, Scope& scope);
-  Node* AsLookUp(const SubLink& link, Scope& scope);
+  Node* AsLookUp(const SubLink& link, Scope& scope, const List* totals = NIL);
   // For a LATERAL subquery of aggregates. It has no `rel` unless each column can be looked up.
   Entry AsLookUps(const Query& totals, Scope& scope);
   bool IsEntity(Node* expression, Scope& scope);

@@ -1,6 +1,7 @@
 // PostgreSQL doesn't sort rows that are in order already, so the further keys of a subquery's
 // ORDER BY decide its reader's ties.
 #include "postgres/bind/binder.h"
+#include "postgres/plan/own_order.h"
 #include "postgres/plan/subqueries.h"
 
 namespace shellcube::postgres::logical {
@@ -21,13 +22,16 @@ Vector<SortKey> Binder::TieBreakers(const List* clauses, Scope& scope) {
            equal(get_tle_by_resno(sorted.targetList, column->varattno)->expr,
                  get_sortgroupclause_expr(given, sorted.targetList));
   };
-  if (!std::ranges::equal(
-          Each<SortGroupClause>(clauses),
-          Each<SortGroupClause>(list_copy_head(sorted.sortClause, list_length(clauses))), is_same))
-    return {};
+  const bool begins_alike = std::ranges::equal(
+      Each<SortGroupClause>(clauses),
+      Each<SortGroupClause>(list_copy_head(sorted.sortClause, list_length(clauses))), is_same);
+  // They may differ only in keys that PostgreSQL drops.
+  Query reader = query;
+  reader.sortClause = list_copy(clauses);
+  if (!begins_alike && TieBreakersBelow(reader, /*depth=*/1) == 0) return {};
   Vector<SortKey> keys;
-  for (auto* clause :
-       Each<SortGroupClause>(list_copy_tail(sorted.sortClause, list_length(clauses)))) {
+  for (auto* clause : Each<SortGroupClause>(
+           list_copy_tail(sorted.sortClause, begins_alike ? list_length(clauses) : 0))) {
     Var* column =
         makeVarFromTargetEntry(only->rtindex, get_sortgroupclause_tle(clause, sorted.targetList));
     keys.emplace_back(EntryValue(*column, entry), clause);

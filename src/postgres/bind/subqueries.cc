@@ -250,10 +250,10 @@ Node* Binder::Evaluated(const SubLink& link, const Query& uncorrelated, Scope& s
 }
 
 // What it binds is made anew for each plan, so no part of that could be left out.
-Node* Binder::AsLookUp(const SubLink& link, Scope& scope) {
+Node* Binder::AsLookUp(const SubLink& link, Scope& scope, const List* totals) {
   const bool may =
       !plan_.failed() && IsEnabled(PlannerPass::kDecorrelate) && ReadsFacts(link.subselect);
-  const std::optional<Decorrelated> rewritten = may ? Decorrelate(link) : std::nullopt;
+  const std::optional<Decorrelated> rewritten = may ? Decorrelate(link, totals) : std::nullopt;
   if (!rewritten || !HasFewRows(*rewritten)) return nullptr;
   const auto bind_part = [&](const SubLink* part) {
     const Query* alone = AtRoot(*As<Query>(part->subselect), scope.depth);
@@ -271,14 +271,12 @@ Node* Binder::AsLookUp(const SubLink& link, Scope& scope) {
 }
 
 Binder::Entry Binder::AsLookUps(const Query& totals, Scope& scope) {
-  if (!totals.hasAggs || totals.sortClause != NIL || totals.distinctClause != NIL ||
-      (list_length(totals.targetList) > 1 && !MayCopyRows(totals)))
-    return {};
+  if (!totals.hasAggs || totals.sortClause != NIL || totals.distinctClause != NIL) return {};
   List* values = NIL;
   for (const auto* target : Each<TargetEntry>(totals.targetList)) {
     auto* link = As<SubLink>(ArraySubquery(Selecting(totals, AsNode(Copy(target->expr)), NIL)));
     link->subLinkType = EXPR_SUBLINK;
-    Node* value = AsLookUp(*link, scope);
+    Node* value = AsLookUp(*link, scope, totals.targetList);
     if (value == nullptr) return {};
     values = lappend(values, value);
   }

@@ -85,6 +85,10 @@ std::optional<Vector<Term>> Steps::TestsForEachRow(Node* condition, const JoinPa
 }
 
 bool Steps::AddMatches(Node* condition, const Step& step, Draft& join, Vector<Term>& tests) {
+  // A NULL label would pass it for every row, which no list of labels can say.
+  if (const auto* test = As<BooleanTest>(condition);
+      test != nullptr && test->booltesttype == IS_NOT_FALSE)
+    return false;
   const JoinPass* table = nullptr;
   std::int64_t most_labels = 0;
   const bool reads_other = AnyColumn(condition, [&](const Var& column) {

@@ -2,6 +2,7 @@
 //
 // The first fact has the least of the first sort key. Among those that do, it has the least of the
 // second, and so on. SQL leaves ties open, so each other column that is read breaks them further.
+#include "postgres/logical/entities.h"
 #include "postgres/lower/lowering.h"
 #include "postgres/statistic.h"
 
@@ -52,8 +53,11 @@ Node* Lowering::WindowValue(const Windowed& windowed, const Rows& rows) {
     return equal(a.value, b.value) && a.clause->sortop == b.clause->sortop &&
            a.clause->nulls_first == b.clause->nulls_first;
   };
+  const auto beside_entity =
+      std::views::filter([&](const SortKey& key) { return EntityOf(plan_, key.value) == nullptr; });
   auto known = std::ranges::find_if(first_values_, [&](const FirstFact* first) {
-    return first->rows.rel == rows.rel && std::ranges::equal(first->order, window.order, is_same);
+    return first->rows.rel == rows.rel &&
+           std::ranges::equal(first->order | beside_entity, window.order | beside_entity, is_same);
   });
   if (known == first_values_.end())
     known = first_values_.insert(known, New<FirstFact>(rows, window.order));

@@ -2,6 +2,7 @@
 
 #include "postgres/bind/known_fields.h"
 #include "postgres/compile/operand.h"
+#include "postgres/plan/own_order.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/properties.h"
 #include "postgres/statistic.h"
@@ -31,12 +32,12 @@ const OpExpr* OwnFirst(const OpExpr* test) {
   return suits ? test : nullptr;
 }
 
-// By how many keys, at most, the rows of the query's FROM come sorted. A WITH query that isn't in
-// sight, and the branches of a set operation, count as one.
+// By how many keys, at most, the rows of the query's FROM come sorted. The branches of a set
+// operation count as one.
 int SortKeysBelow(const Query& query) {
   int most = 0;
   for (const auto* entry : Each<RangeTblEntry>(query.rtable)) {
-    if (entry->rtekind == RTE_CTE) most = std::max(most, 1);
+    if (entry->rtekind == RTE_CTE) most = std::max(most, SortKeysOfWith(*entry));
     if (entry->rtekind != RTE_SUBQUERY) continue;
     const Query& rows = *entry->subquery;
     most = std::max({most, list_length(rows.sortClause), int{rows.setOperations != nullptr},
@@ -71,19 +72,20 @@ bool SortAsSubquery(Query& query) {
   return is_sorted;
 }
 
-bool IsNeverNull(Node* total) {
-  if (const auto* call = As<Aggref>(total)) return StatisticOf(*call) == Statistic::kCount;
-  if (const auto* choice = As<CoalesceExpr>(total))
-    return std::ranges::any_of(Each(choice->args), IsNeverNull);
-  const auto* constant = As<Const>(strip_implicit_coercions(total));
-  return constant != nullptr && !constant->constisnull;
+// Whether tables that are made from its FROM and WHERE have the same rows, whichever columns they
+// read. A choice among tied rows may depend on those.
+bool MayCopyRows(const Query& query) {
+  Query rows = query;
+  rows.targetList = NIL;
+  rows.limitCount = nullptr;
+  return !DependsOnOrder(AsNode(&rows));
 }
 
 class Rewrite {
  public:
   explicit Rewrite(const SubLink& link) : link_(link), query_(*As<Query>(link.subselect)) {}
 
-  std::optional<Decorrelated> Run() {
+  std::optional<Decorrelated> Run(const List* totals) {
     const bool is_test = link_.subLinkType == EXISTS_SUBLINK;
     if (!SplitConditions(is_test)) return std::nullopt;
     Node* value = nullptr;
@@ -96,7 +98,7 @@ class Rewrite {
     if (is_test) {
       if (!query_.hasAggs) value = Existence();
     } else if (query_.hasAggs) {
-      value = Totals();
+      value = Totals(totals);
     } else if (query_.limitCount != nullptr) {
       value = FirstValue();
     }
@@ -186,35 +188,44 @@ class Rewrite {
     return found != nullptr ? IsTrueTest(found) : nullptr;
   }
 
-  Node* Totals() {
+  Node* Totals(const List* others) {
     GroupBy(*(table_ = Uncorrelated()), keys_);
     const bool loses_order = SortKeysBelow(query_) != 0;
     bool are_known = true;
     bool has_null = false;  // Where there are no rows.
-    const auto add = [&](Node* call) { return Added(call); };
+    List* calls = NIL;
+    List* columns = NIL;
+    const auto add = [&](Node* call) {
+      const int position = Intern(calls, call);
+      if (position == list_length(columns)) columns = lappend(columns, Added(call));
+      return Nth(columns, position);
+    };
     const auto over_table = [&](this auto self, Node* node) -> Node* {
       const auto* call = As<Aggref>(node);
       if (call == nullptr) return IsA(node, SubLink) ? node : MapChildren(node, self);
       const std::optional<Statistic> statistic = StatisticOf(*call);
-      are_known =
-          are_known && statistic && call->agglevelsup == 0 && !(loses_order && HeedsOrder(*call));
+      are_known = are_known && statistic && call->agglevelsup == 0 &&
+                  !(loses_order && call->aggfnoid == F_ANY_VALUE);
       has_null = has_null || (statistic != Statistic::kCount && statistic != Statistic::kPairCount);
       return add(node);
     };
+    // Otherwise each look-up reads all the totals. Their rows are then one argument, computed once.
+    const bool may_copy = MayCopyRows(query_);
+    for (Node* other : Each(may_copy ? NIL : others)) over_table(other);
+    const auto look_up = [&](Node* value) {
+      return LookUp(may_copy ? value
+                             : Choice(IsNotNullTest(RowOf(columns)), value, NullLike(value)));
+    };
+    has_null = false;
     Node* value = over_table(Target());
-    Node* found = are_known ? LookUp(value) : nullptr;
+    Node* found = are_known ? look_up(value) : nullptr;
     if (found == nullptr || (has_null && !contain_nonstrict_functions(value))) return found;
     if (ReadsOuter(value)) return nullptr;
     SubLink* of_none = Shallow(&link_);
     of_none->subselect =
         AsNode(Selecting(*Uncorrelated(), Copy(Target()), ListOf(makeBoolConst(false, false))));
-    if (MayCopyRows(query_)) return Choice(Existence(), found, AsNode(of_none));
-    if (!IsNeverNull(Target())) return nullptr;
-    CoalesceExpr* either = makeNode(CoalesceExpr);
-    either->coalescetype = exprType(found);
-    either->coalescecollid = exprCollation(found);
-    either->args = ListOf(found, of_none);
-    return AsNode(either);
+    return Choice(may_copy ? Existence() : IsTrueTest(look_up(makeBoolConst(true, false))), found,
+                  AsNode(of_none));
   }
 
   // Sorting by the keys loses any order that the table's own ORDER BY doesn't have.
@@ -232,9 +243,13 @@ class Rewrite {
       table_->sortClause = lappend(table_->sortClause, clause);
     }
     Node* value = Added(Target());
-    const bool has_whole_order =
-        SortKeysBelow(query_) <= list_length(query_.sortClause) || SortAsSubquery(*table_);
-    return has_whole_order ? LookUp(value) : nullptr;
+    if (SortKeysBelow(query_) == 0) return LookUp(value);
+    if (Query* sorted = Copy(table_); SortAsSubquery(*sorted)) {
+      table_ = sorted;
+    } else if (query_.sortClause == NIL) {
+      return nullptr;
+    }
+    return LookUp(value);
   }
 
   [[nodiscard]] Node* Target() const {
@@ -252,21 +267,14 @@ class Rewrite {
 
 }  // namespace
 
-bool MayCopyRows(const Query& query) {
-  Query rows = query;
-  rows.targetList = NIL;
-  rows.limitCount = nullptr;
-  return !DependsOnOrder(AsNode(&rows));
-}
-
-std::optional<Decorrelated> Decorrelate(const SubLink& link) {
+std::optional<Decorrelated> Decorrelate(const SubLink& link, const List* totals) {
   const Query& query = *As<Query>(link.subselect);
   if ((link.subLinkType != EXISTS_SUBLINK && link.subLinkType != EXPR_SUBLINK) ||
       !IsKnownSubquery(query) || query.setOperations != nullptr || query.groupClause != NIL ||
       query.havingQual != nullptr || query.hasWindowFuncs || query.hasDistinctOn ||
       query.limitOffset != nullptr || !IsRepeatable(link.subselect))
     return std::nullopt;
-  return Rewrite(link).Run();
+  return Rewrite(link).Run(totals);
 }
 
 }  // namespace shellcube::postgres

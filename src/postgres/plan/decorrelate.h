@@ -12,11 +12,8 @@ struct Decorrelated {
   Node* value;   // Equal to the subquery. Its own subqueries read facts only in such tables.
 };
 
-// Whether tables that are made from its FROM and WHERE have the same rows, whichever columns they
-// read. A choice among tied rows may depend on those.
-bool MayCopyRows(const Query& query);
-
 // For EXISTS, aggregates with no GROUP BY, and LIMIT 1. Nothing for any other.
-std::optional<Decorrelated> Decorrelate(const SubLink& link);
+// If it is one column of a subquery, `totals` has all of those, which must come from the same rows.
+std::optional<Decorrelated> Decorrelate(const SubLink& link, const List* totals);
 
 }  // namespace shellcube::postgres

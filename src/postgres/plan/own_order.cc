@@ -113,8 +113,7 @@ TieBreakers OfFrom(const Query& query, Wanted wanted) {
     found.count = int{wanted.keys.empty()};
   } else if (entry.rtekind == RTE_CTE) {
     // Only the number of its keys is known.
-    found.count =
-        std::max(static_cast<int>(entry.enrtuples) - static_cast<int>(wanted.keys.size()), 0);
+    found.count = std::max(SortKeysOfWith(entry) - static_cast<int>(wanted.keys.size()), 0);
   } else if (entry.rtekind == RTE_SUBQUERY) {
     for (Key& key : wanted.keys) key.value = Inside(key.value, index, *entry.subquery);
     if (std::ranges::contains(wanted.keys, nullptr, &Key::value)) return {};
@@ -235,7 +234,8 @@ bool ChoosesByList(const Query& query) {
   if (!ListBreaksTies(query, NIL)) return false;
   const auto chooses = [&](this auto self, Node* node) -> bool {
     if (const auto* total = As<Aggref>(node))
-      return total->aggorder == NIL && total->aggdistinct == NIL && IsOfOrder(total->aggfnoid);
+      return total->aggorder == NIL && total->aggdistinct == NIL && IsOfOrder(total->aggfnoid) &&
+             ListBreaksTies(query, query.groupClause);
     if (const auto* call = IsGrouped(query) ? nullptr : As<WindowFunc>(node)) {
       const WindowClause& window = WindowOf(*call, query);
       if (HeedsTies(*call, window) &&
@@ -258,7 +258,7 @@ bool FollowsList(const Query& query) {
     return ChoosesByList(query) || std::ranges::contains(Each<WindowClause>(query.windowClause),
                                                          NIL, &WindowClause::orderClause);
   return (query.distinctClause == NIL || query.hasDistinctOn) &&
-         ListBreaksTies(query, OwnOrder(query));
+         ListBreaksTies(query, query.sortClause);
 }
 
 Query* SortedAsList(const Query& query) {

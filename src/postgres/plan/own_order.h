@@ -14,6 +14,8 @@ inline constexpr const char* kOrderOfList = "what follows the order of a list";
 
 // Lets the others see the order of a WITH query, from any level that reads it.
 void NoteSortedWithQueries(Query& statement);
+// Requires: the entry reads a WITH query.
+inline int SortKeysOfWith(const RangeTblEntry& entry) { return static_cast<int>(entry.enrtuples); }
 
 // Those of its ORDER BY, without any constant, which PostgreSQL drops.
 int CountSortKeys(const Query& query);
