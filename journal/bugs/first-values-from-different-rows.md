@@ -8,6 +8,8 @@
 
 **Fix.** They share it if they sort the same rows by the same keys. The participant counts as no key, here or in steps.
 
+**What failed on the way.** At first a window across participants lost that key too, which `test_sql_shapes.py` caught.
+
 **Cost.** None.
 
 **Test.** `tests/cluster/test_composed_statements.py`: "first values of two windows that sort alike".

@@ -210,3 +210,17 @@ SELECT count(before), count(r) FROM (
   SELECT row_number() OVER (PARTITION BY pid ORDER BY cost > 100) n, rank() OVER (PARTITION BY pid ORDER BY cost) r,
          lag(cost) OVER (PARTITION BY pid ORDER BY pid, cost > 100) before
   FROM @visits) t WHERE n = 1 AND r > 0;
+
+-- the first of each participant's sorted groups
+SELECT code, count(*) FROM (
+  SELECT DISTINCT ON (pid) * FROM (
+    SELECT pid, code, count(*) n FROM @visits GROUP BY 1, 2 ORDER BY pid, n DESC, code) s ORDER BY pid) t
+GROUP BY 1;
+
+-- an optional side that alone names the outer participant, on the nodes
+SELECT count(l.cost) FROM @visits a JOIN LATERAL (
+  SELECT r.pid, o.cost FROM @visits r LEFT JOIN (SELECT * FROM @visits WHERE pid = a.pid) o USING (pid)) l
+ON l.pid = a.pid;
+
+-- a rank across participants whose ties the id breaks, on the nodes
+SELECT max(place) FROM (SELECT dense_rank() OVER (ORDER BY cost > 4, pid) place FROM @visits) r;

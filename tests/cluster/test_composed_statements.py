@@ -111,6 +111,23 @@ def test_a_pairs_function_is_not_evaluated_for_each_row_of_a_list(filled):
     assert 0 < len(calls) < 500
 
 
+def test_a_participants_sorted_groups_are_not_gathered(filled):
+    sql = tables.named(WRITTEN["the first of each participant's sorted groups"], "bigint")
+    assert filled.query(f"EXPLAIN (COSTS off) {sql}")[0] == ("Custom Scan (Shellcube)",)
+
+
+def test_a_sort_key_does_not_grow_with_each_subquery(filled):
+    rows = "TABLE bigint_people"
+    for step in range(13):
+        cost = f"CASE WHEN cost > {step} THEN cost - 1 ELSE cost END AS cost"
+        rows = f"SELECT pid, {cost} FROM ({rows}) s OFFSET 0"
+    visits = "(SELECT count(*) FROM bigint_visits v WHERE v.pid = w.pid)"
+    with filled.connect() as session:
+        session.execute(f"SELECT cost, {visits} FROM ({rows}) w ORDER BY 1")
+        status = Path(f"/proc/{session.info.backend_pid}/status").read_text()
+    assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) < 300_000
+
+
 @pytest.mark.xfail(
     strict=True, raises=InsufficientPrivilege, reason="the labs would be gathered by participant"
 )

@@ -104,8 +104,12 @@ def test_a_limit_still_stops_the_nodes(session, sql):
         assert len(session.execute(sql).fetchall()) == 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DISTINCT ON passes on no order")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="other participants"),
+    reason="DISTINCT ON passes on no order",
+)
 def test_distinct_on_passes_on_the_order_of_its_subquery(session):
     sql = f"SELECT DISTINCT ON (pid) pid, serial FROM {EACH} LIMIT 20"
     got, wanted = (session.execute(sql.format(t=table)).fetchall() for table in ("visits", "plain"))
-    assert got == wanted
+    assert got == wanted, "other participants come first"

@@ -75,8 +75,8 @@ ROWS = [
     f"{BESIDE} {{table}} $a {JOIN} LATERAL (SELECT * FROM {{rows a}} $c) $b ON [true|{{link b a}}]",
     f"{BESIDE} {{rows}} $a {JOIN} LATERAL "
     f"({{own a}} ORDER BY [2|3|4]{DIRECTION}, 1, 2, 3, 4 LIMIT [1|1|2]) $b ON true",
-    f"SELECT $b.* FROM {{table}} $a JOIN LATERAL (SELECT {columns(cost='{window a}')} FROM {{rows a}} $a) $b "
-    "ON $b.pid = $a.pid",
+    f"SELECT $b.* FROM {{table}} $a JOIN LATERAL (SELECT {columns(cost='{window a}')} "
+    "FROM {rows a} $a) $b ON $b.pid = $a.pid",
     # Groups.
     f"SELECT DISTINCT {columns('$a.pid', f'[$a.code|{NO_CODE}]', NO_DAY, '[1|{number a}]')} "
     "FROM {rows} $a",

@@ -1,6 +1,7 @@
 // The clauses of a subquery above its FROM and WHERE.
 #include "postgres/bind/binder.h"
 #include "postgres/bind/known_fields.h"
+#include "postgres/logical/order.h"
 #include "postgres/plan/joined_table.h"
 #include "postgres/plan/own_order.h"
 #include "postgres/plan/subqueries.h"
@@ -52,13 +53,13 @@ Binder::Scope& Binder::Select(const Query& query, Scope& outer, bool only_existe
     Refuse("DISTINCT ON beside a set-returning call");
   } else if (!only_existence && HasEffects(query.targetList)) {
     Refuse("a subquery that calls a function for its effects");
-  } else if (!only_existence && !scope.is_small && ChoosesByList(query) &&
-             ReadsFacts(AsNode(&rest)) && !ReadsPlan(query, outer.depth)) {
-    // One that is correlated has all the list for each entity, and so keeps its order.
-    Refuse(kOrderOfList);
   }
   if (plan_.failed()) return scope;
   query.setOperations != nullptr ? SetOperations(scope) : From(scope);
+  // One that is correlated has all the list for each entity, and so keeps its order.
+  if (!only_existence && !scope.is_small && !LeadsWithFacts(*scope.rows) && ChoosesByList(query) &&
+      ReadsFacts(AsNode(&rest)) && !ReadsPlan(query, outer.depth))
+    Refuse(kOrderOfList);
 
   if (IsGrouped(query)) {
     List* keys = NIL;

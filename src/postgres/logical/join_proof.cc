@@ -88,7 +88,6 @@ JoinProof ProveJoin(Rel& rel, absl::FunctionRef<Proof(Rel&)> prove,
     if (!HasFacts(*member.rows)) continue;
     const Sources own = classes.held_by(position);
     Vector<Tie>& ties = choices.emplace_back();
-    if (proofs[position].is_bound) ties.push_back({own, proofs[position].assumed});
     const auto leads_out = [&](Sources from, Sources to) {
       return bms_is_subset(from, own) && !bms_overlap(to, own);
     };
@@ -97,6 +96,8 @@ JoinProof ProveJoin(Rel& rel, absl::FunctionRef<Proof(Rel&)> prove,
       if (tie && (leads_out(tie->first, tie->second) || leads_out(tie->second, tie->first)))
         ties.push_back(*tie);
     }
+    // This comes last, since a tie to an outer query may not reach the other members.
+    if (proofs[position].is_bound) ties.push_back({own, proofs[position].assumed});
     if (member.is_optional && ties.empty() != with_facts.empty()) return {.obstacle = kOuterJoin};
     if (member.is_optional && ties.empty()) result.spanning = &member;
     with_facts.push_back(position);

@@ -93,6 +93,11 @@ RowOrder OrderOf(Rel& rel) {
   return sorts(&rel) ? RowOrder::kSorted : RowOrder::kNone;
 }
 
+bool LeadsWithFacts(Rel& rel) {
+  const Vector<Rel*> inputs = InputsOf(rel);
+  return inputs.empty() ? rel.As<Facts>() != nullptr : LeadsWithFacts(*inputs.front());
+}
+
 void DropIdleSorts(Plan& plan) {
   DropSorts(plan, *plan.root, plan.reader.heeds_order ? kHeedsOrder : kIgnoresOrder);
   for (Column* column : plan.columns()) {

@@ -18,5 +18,7 @@ enum class RowOrder : std::uint8_t {
 
 // As PostgreSQL would give the operator's rows.
 RowOrder OrderOf(Rel& rel);
+// Whether its first table is Facts, so that the plan has each Sort that its rows follow.
+bool LeadsWithFacts(Rel& rel);
 
 }  // namespace shellcube::postgres::logical

@@ -115,11 +115,15 @@ TieBreakers OfFrom(const Query& query, Wanted wanted) {
     // Only the number of its keys is known.
     found.count = std::max(SortKeysOfWith(entry) - static_cast<int>(wanted.keys.size()), 0);
   } else if (entry.rtekind == RTE_SUBQUERY) {
-    for (Key& key : wanted.keys) key.value = Inside(key.value, index, *entry.subquery);
+    // Each level may multiply an expression's size, and nobody sorts by so large a one twice.
+    constexpr std::int64_t kMostNodes = 1000;
+    const auto inside = [&](Node* value) {
+      return CountNodes(value) <= kMostNodes ? Inside(value, index, *entry.subquery) : nullptr;
+    };
+    for (Key& key : wanted.keys) key.value = inside(key.value);
     if (std::ranges::contains(wanted.keys, nullptr, &Key::value)) return {};
     for (Node* value : Each(std::exchange(wanted.fixed, NIL))) {
-      if (Node* own = Inside(value, index, *entry.subquery))
-        wanted.fixed = lappend(wanted.fixed, own);
+      if (Node* own = inside(value)) wanted.fixed = lappend(wanted.fixed, own);
     }
     found = OfResult(*entry.subquery, wanted);
   }

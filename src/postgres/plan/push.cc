@@ -160,6 +160,7 @@ class Grouping {
 
   // Changes the query, unless the plan is refused.
   void Push(const char* obstacle_above, const GroupLimit* limit) {
+    if (!LeadsWithFacts(*plan_.root) && ChoosesByList(query_)) Refuse(kOrderOfList);
     if (plan_.failed()) return;
     AddKeys();
     List* targets = Targets();
@@ -429,7 +430,6 @@ bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, con
 const char* PushGrouping(Query& query, const char* obstacle_above, const GroupLimit* limit) {
   if (!IsGrouped(query) && query.hasDistinctOn) return "DISTINCT ON";
   if (!IsGrouped(query) && query.hasWindowFuncs) return "a window over facts";
-  if (ChoosesByList(query)) return kOrderOfList;
   bool has_gathered = false;
   const auto push = [&](bool allows_flat_joins, bool gathers_groups) {
     return Settle(query, {.gathers_groups = gathers_groups, .allows_flat_joins = allows_flat_joins},

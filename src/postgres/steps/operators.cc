@@ -201,8 +201,8 @@ void StepLowering::AddOrder(std::span<const SortKey> order, Step& step) {
   for (const auto& [key, clause] : order) {
     if (!IsDefaultOrder(*clause, exprType(key))) Refuse("such an order");
     Node* lowered = Value(key, step.inputs.front());
-    const bool is_idle =
-        list_member(step.keys, lowered) || Keys(ListOf(key), step.inputs.front()) == NIL;
+    const bool is_idle = list_member(step.keys, lowered) ||
+                         (step.kind != kAcross && Keys(ListOf(key), step.inputs.front()) == NIL);
     if (is_idle && order.size() > 1) continue;
     step.order = lappend(step.order, lowered);
     step.directions = lappend(step.directions, Shallow(clause));
