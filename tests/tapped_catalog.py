@@ -20,6 +20,11 @@ def _keys(parts):
     return [base64.b64decode(part["key"]).decode() for part in parts]
 
 
+def reads_of(request):
+    steps = request.get("success", [])
+    return _keys(step["request_range"] for step in steps if "request_range" in step)
+
+
 class _Handler(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
@@ -55,20 +60,32 @@ class Tap(http.server.ThreadingHTTPServer):
         self.is_cut = False
         # If set, the next of those is applied and its leases ended, and this replaces the answer.
         self.after_commit = None
+        self.before_request = lambda request: None
+        self.after_staging = lambda record: None  # Called before the answer is passed on.
 
     def _ask(self, path, request):
         with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self._etcd_port)) as etcd:
             etcd.request("POST", path, json.dumps(request))
             return etcd.getresponse().read()
 
+    def revoke_leases_under(self, prefix):
+        every_key = {"key": "AA==", "range_end": "AA==", "keys_only": True}
+        entries = json.loads(self._ask("/v3/kv/range", every_key))["kvs"]
+        for key, entry in zip(_keys(entries), entries, strict=True):
+            if prefix in key:
+                self._ask("/v3/lease/revoke", {"ID": entry["lease"]})
+
     def answer(self, path, request):
         if self.is_cut:
             return None
+        self.before_request(request)
         answer = self._ask(path, request)
         puts = [step["request_put"] for step in request.get("success", []) if "request_put" in step]
         is_commit = len(puts) == 2 and _keys(puts)[0].endswith("/cluster/root")
         guards = _keys(request.get("compare", []))
         is_upkeep = any(key.endswith("/leader") for key in guards)
+        if len(puts) == 1 and "/cluster/changes/" in _keys(puts)[0]:
+            self.after_staging(base64.b64decode(puts[0]["value"]))
         if not is_commit or is_upkeep or not json.loads(answer).get("succeeded"):
             return answer
         self.commits += 1

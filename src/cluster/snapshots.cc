@@ -8,9 +8,14 @@
 
 namespace shellcube::cluster {
 
-Result<std::vector<pb::PinRecord>> ReadPins(Catalog& catalog) {
+Result<std::vector<pb::PinRecord>> ReadPins(Catalog& catalog, std::vector<Entry> earlier) {
+  std::vector<Entry> entries = SC_TRY(catalog.List(kPinsPrefix));
+  for (Entry& entry : earlier) {
+    if (!std::ranges::contains(entries, entry.key, &Entry::key))
+      entries.push_back(std::move(entry));
+  }
   std::vector<pb::PinRecord> all;
-  for (const Entry& entry : SC_TRY(catalog.List(kPinsPrefix))) {
+  for (const Entry& entry : entries) {
     pb::PinRecord record;
     if (!record.ParseFromString(entry.value)) return Fail(code::kCorrupt, "a pin is damaged");
     if (!record.roots().empty()) all.push_back(std::move(record));
@@ -78,9 +83,9 @@ Status Snapshots::RecordPins() {
     recorded_.clear();
   }
   // An earlier write may have arrived late, or the catalog may have gone back. The stale record
-  // would hold up clean-up until the next version.
+  // would hold up clean-up until the next version. A revoked one must be back within kPinGrace.
   if (const auto now = std::chrono::steady_clock::now(); lease_ && now >= next_check_) {
-    next_check_ = now + kPinLifetime / 2;
+    next_check_ = now + kPinGrace / 4;
     recorded_ = SC_TRY(catalog_.Get(KeyUnder(kPinsPrefix, lease_->id()))).value_or(Entry()).value;
   }
   std::string record = PinRecord();
@@ -89,7 +94,9 @@ Status Snapshots::RecordPins() {
     lease_ = std::make_unique<Lease>(catalog_, SC_TRY(catalog_.Grant(kPinLifetime)), kPinLifetime);
   }
   recorded_ = "unknown";
-  SC_TRY(catalog_.Put(KeyUnder(kPinsPrefix, lease_->id()), record, lease_->id()));
+  const Status put = catalog_.Put(KeyUnder(kPinsPrefix, lease_->id()), record, lease_->id());
+  if (!put && put.error().Is(code::kNotFound)) lease_.reset();
+  SC_TRY(put);
   recorded_ = std::move(record);
   return {};
 }

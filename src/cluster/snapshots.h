@@ -24,8 +24,13 @@ namespace shellcube::cluster {
 // Longer keeps a dead process's files from clean-up. Shorter loses the pins of one that is paused.
 inline constexpr std::chrono::seconds kPinLifetime{20};
 
+// For a process to record a new pin, or one whose lease the catalog has revoked.
+inline constexpr std::chrono::seconds kPinGrace{4};
+
 // What each process has told the catalog. None is empty, and its roots are oldest first.
-Result<std::vector<pb::PinRecord>> ReadPins(Catalog& catalog);
+// An etcd whose leader has stalled revokes leases that were renewed, so one reading can't show that
+// a pin is gone. This adds those of the `earlier` entries under kPinsPrefix that have vanished.
+Result<std::vector<pb::PinRecord>> ReadPins(Catalog& catalog, std::vector<Entry> earlier = {});
 
 // Whether the records list all the versions before a published one that gateways use.
 enum class Recorded : std::uint8_t {

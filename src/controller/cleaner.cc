@@ -23,9 +23,8 @@ namespace {
 
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
+using cluster::kPinGrace;
 
-// For a reader that has just been given an older version to record its pin.
-constexpr auto kPinGrace = 4s;
 constexpr auto kPinPollInterval = 500ms;
 constexpr auto kWitnessPatience = 2s;
 constexpr auto kCleanTimeout = 15s;
@@ -42,8 +41,8 @@ class Cleaning {
     // Before the catalog is read. If that goes back afterwards, ids below the horizon are given
     // again, and only this tells their files from those of changes that have ended.
     const Liveness before = survey_.liveness();
-    const cluster::Outcome read = SC_TRY(
-        cluster_.catalog().Apply({.read_prefixes = {cluster::kRootKey, cluster::kChangesPrefix}}));
+    const cluster::Outcome read = SC_TRY(cluster_.catalog().Apply(
+        {.read_prefixes = {cluster::kRootKey, cluster::kChangesPrefix, cluster::kPinsPrefix}}));
     const cluster::StoredRoot stored = SC_TRY(cluster::RootIn(read));
     if (stored.root.version() == 0) return false;
     // A lost version could yet be published, and would need its files. The steward ends that.
@@ -61,7 +60,7 @@ class Cleaning {
     Holdings kept;
     AddHoldings(latest->root, latest->state, kept);
     // Only older versions matter. A later version's files are the latest's, or above the horizon.
-    const auto pinned = SC_TRY(pins_.Read(*latest));
+    const auto pinned = SC_TRY(pins_.Read(*latest, read.reads[2]));
     if (!cluster::HasKeptPins(stored, SC_TRY(cluster::ReadRoot(cluster_.catalog())))) return true;
     for (const cluster::Snapshot& version : pinned) AddHoldings(version.root, version.state, kept);
     pb::State retired = RetiredFiles(latest->state, pinned);

@@ -15,9 +15,11 @@ auto KeyOf(const pb::Root& root) { return std::pair(root.version(), cluster::IdO
 
 }  // namespace
 
-Result<std::vector<cluster::Snapshot>> PinnedVersions::Read(const cluster::Snapshot& latest) {
+Result<std::vector<cluster::Snapshot>> PinnedVersions::Read(const cluster::Snapshot& latest,
+                                                            std::vector<cluster::Entry> earlier) {
   std::map<std::pair<std::uint64_t, std::uint32_t>, pb::Root> pinned;
-  for (const pb::PinRecord& pins : SC_TRY(cluster::ReadPins(cluster_.catalog()))) {
+  for (const pb::PinRecord& pins :
+       SC_TRY(cluster::ReadPins(cluster_.catalog(), std::move(earlier)))) {
     for (const pb::Root& root : pins.roots()) {
       if (root.version() < latest.root.version()) pinned[KeyOf(root)] = root;
     }

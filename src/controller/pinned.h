@@ -15,8 +15,9 @@ class PinnedVersions {
   explicit PinnedVersions(cluster::Cluster& cluster) : cluster_(cluster) {}
 
   // Those below `latest` that the catalog lists now, oldest first. This pins none of them.
-  // It fails if one can't be read and may still exist.
-  Result<std::vector<cluster::Snapshot>> Read(const cluster::Snapshot& latest);
+  // It fails if one can't be read and may still exist. `earlier` is as for cluster::ReadPins.
+  Result<std::vector<cluster::Snapshot>> Read(const cluster::Snapshot& latest,
+                                              std::vector<cluster::Entry> earlier = {});
 
  private:
   cluster::Cluster& cluster_;

@@ -18,6 +18,7 @@
 #include "cluster/placement/membership.h"
 #include "cluster/placement/pinned_files.h"
 #include "cluster/runtime/process.h"
+#include "cluster/snapshots.h"
 
 namespace shellcube::cli {
 namespace {
@@ -93,12 +94,19 @@ Status AwaitUnneeded(Cluster& cluster, const Config& config,
   const Members gateways = cluster::GatewaysOf(config, SC_TRY(cluster.Published())->state);
   std::optional<cluster::StoredRoot> seen;
   std::chrono::steady_clock::time_point since;
+  std::chrono::steady_clock::time_point pins_due;  // Any that were revoked are then back.
   return Persist([&]() -> Status {
     if (!seen) {
       seen = SC_TRY(cluster::ReadRoot(cluster.catalog()));
       since = std::chrono::steady_clock::now();
     }
-    const Status moved = cluster::CheckPinnedFilesMoved(cluster, gateways, version, since);
+    const bool is_early = std::chrono::steady_clock::now() < pins_due;
+    Status moved = cluster::CheckPinnedFilesMoved(cluster, gateways, version, since);
+    if (!moved) {
+      pins_due = std::chrono::steady_clock::now() + cluster::kPinGrace;
+    } else if (is_early) {
+      moved = Fail(code::kUnavailable, "an earlier epoch was in use just now");
+    }
     if (cluster::HasKeptPins(*seen, SC_TRY(cluster::ReadRoot(cluster.catalog())))) return moved;
     seen.reset();
     return Fail(code::kUnavailable, "the catalog has changed, and may lack the gateways' pins");
