@@ -44,6 +44,9 @@ Each patch in `experiments/simulator/` undoes one fix. Apply it with `git apply`
 | `unread-pin-taken-for-gone` | 358 and 391, of 500 | The same |
 | `commit-that-cannot-be-published` | 21, 48, 107 and seven more, of 200 | Queries had stopped although a read quorum was up |
 
+Three bugs are also planted in every run of the tests. The linker's `--wrap` sends the product's calls of one function to `tools/simulate/planted.cc`, so there is no second build, and no switch in the product.
+Two other plants were caught by no seed in four minutes, and were dropped: a notice that writes nothing, and a commit that doesn't ask for a write quorum. The patches for those each take out a second guard too.
+
 ## What it found
 
 - [A witness counted a record as synced that a killed process had written](bugs/witness-counts-an-unsynced-record.md).
@@ -68,7 +71,7 @@ A seed covers about 66 simulated seconds, 9 faults, 12 commands and 58 checked a
   lately kept a read waiting. So limits on memory and CPU time are not tested. A static lock that is held across a wait would stop every member if its holder were killed.
 - **Computing takes no time, and threads switch only at locks and waits.** It finds no data races.
 - **It is not built under the sanitizers,** which replace the same functions of the C library.
-- **etcd is a model,** and PostgreSQL, TLS, backups, `recover` and loads in several parts are absent. There is one table, of a few dozen facts.
+- **etcd is a model,** and PostgreSQL, TLS, backups, `recover` and loads in several parts are absent. Only one table has facts, a few dozen.
 - **It needs glibc,** and a system that lets a process turn off address randomization.
 - The old simulation also had one seed of 1,000 nodes. The unit tests now go up to 40.
 - The simulation of the witnesses' decisions stays, since it calls the real code and runs far more rounds a second.

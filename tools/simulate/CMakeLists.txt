@@ -9,9 +9,23 @@ set_target_properties(shellcube-simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${C
 set_source_files_properties(machine/small_files.cc machine/threads_and_clocks.cc
                             PROPERTIES COMPILE_OPTIONS -Wno-unused-parameter)
 
-foreach(first 1 51 101 151)
-  add_test(NAME simulate.Simulation.SeedsFrom${first} COMMAND shellcube-simulate --seed ${first} --seeds 50)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS planted.cc)
+file(READ planted.cc planted)
+string(REGEX REPLACE "\"[ \n]+\"" "" planted "${planted}")
+string(REGEX MATCHALL "_ZN[0-9A-Za-z_]+" wrapped "${planted}")
+list(TRANSFORM wrapped PREPEND LINKER:--wrap=)
+target_link_options(shellcube-simulate PRIVATE ${wrapped})
+
+foreach(first RANGE 1 1201 100)
+  add_test(NAME simulate.Simulation.SeedsFrom${first} COMMAND shellcube-simulate --seed ${first} --seeds 100)
 endforeach()
+# Each stops at the first seed that catches its bug, which is mostly among the first hundred.
+function(shellcube_plant bug failure)
+  add_test(NAME simulate.Catches.${bug} COMMAND shellcube-simulate --seeds 2000 --plant ${bug} --until ${failure})
+endfunction()
+shellcube_plant(commits-again "committed twice")
+shellcube_plant(overtakes "committed after the later")
+shellcube_plant(ignores-pins "clean-up left the pinned")
 add_test(NAME simulate.Simulation.ASeedReplaysExactly COMMAND shellcube-simulate --seeds 10 --twice)
 # From 32 nodes on, homes are placed otherwise, and a lost node is awaited.
 add_test(NAME simulate.Simulation.FortyNodes COMMAND shellcube-simulate --seeds 3 --nodes 40)

@@ -32,6 +32,11 @@ class CatalogServer::Client final : public cluster::Catalog {
         Call<Outcome>([transaction](CatalogServer& server) { return server.Apply(transaction); });
     if (outcome && outcome->applied && std::ranges::any_of(transaction.puts, AsksForLock))
       server_.on_queued();
+    if (server_.commit_silences > 0 && transaction.puts.size() == 2 &&
+        transaction.puts.front().key == cluster::kRootKey) {
+      server_.Revoke(transaction.puts.back().lease);
+      return Unreachable();
+    }
     return outcome;
   }
 
@@ -119,10 +124,8 @@ void CatalogServer::EndOutage() {
   if (--outages_ == 0) Restart(data_);
 }
 
-void CatalogServer::EndLeasesUnder(std::string_view prefix) {
-  for (const auto& [key, entry] : auto(data_.entries)) {
-    if (key.starts_with(prefix) && entry.lease != LeaseId::kNone) Revoke(entry.lease);
-  }
+void CatalogServer::RevokeAll() {
+  while (!data_.leases.empty()) Revoke(data_.leases.begin()->first);
 }
 
 Result<Outcome> CatalogServer::Apply(const Transaction& transaction) {

@@ -34,9 +34,10 @@ class CatalogServer {
   void Restart(Data data);
   void BeginOutage();
   void EndOutage();
-  void EndLeasesUnder(std::string_view prefix);
+  void RevokeAll();
 
   const Host host{.name = "catalog"};
+  int commit_silences = 0;  // Meanwhile a commit applies, but ends its lease and gets no answer.
   // Told of each root that is about to be sent, on the sender's thread.
   std::function<void(const std::string& root)> on_root;
   // Told in the same way, once a process has heard that it is in the queue for a table's lock.

@@ -3,7 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
-#include "cluster/commit/records.h"
+#include "cluster/snapshots.h"
 #include "simulate/machine/moments.h"
 #include "simulate/report.h"
 
@@ -33,7 +33,7 @@ Faults::Faults(World& world, Referee& referee) : world_(world), referee_(referee
           &Faults::SlowDisk, &Faults::FillDisks, &Faults::BreakDisk, &Faults::FlipBits,
           &Faults::KillNodes, &Faults::PauseNodes, &Faults::KillAll, &Faults::SpoilDisk,
           &Faults::StopCatalog, &Faults::RewindCatalog, &Faults::Revive, &Faults::EmptyCatalog,
-          &Faults::EndChanges, &Faults::LoseAnswers}) {
+          &Faults::RevokeLeases, &Faults::LoseAnswers}) {
       if (OneIn(3)) kinds_.push_back(kind);
     }
   }
@@ -271,19 +271,23 @@ Faults::Mend Faults::EmptyCatalog(Machine& /*victim*/) {
   return [] {};
 }
 
-// A moment later, so that a commit may apply first.
-Faults::Mend Faults::EndChanges(Machine& /*victim*/) {
-  Thread* ender = Spawn([this] {
-    Sleep(Between(1ms, 2s));
-    spdlog::warn("FAULT: the catalog ends the lease of every change");
-    world_.catalog.EndLeasesUnder(cluster::kChangesPrefix);
+// As etcd does when a stalled leader goes on, which takes longer than a lease lasts. It may come a
+// moment later, so that a commit may apply first.
+Faults::Mend Faults::RevokeLeases(Machine& /*victim*/) {
+  if (Now() < next_revocation_) return [] {};
+  next_revocation_ = Now() + cluster::kPinLifetime;
+  Thread* revoker = Spawn([this] {
+    if (OneIn(2)) Sleep(Between(1ms, 2s));
+    spdlog::warn("FAULT: the catalog revokes every lease");
+    world_.catalog.RevokeAll();
   });
-  return [ender] { Join(ender); };
+  return [revoker] { Join(revoker); };
 }
 
-// Its requests still arrive.
-Faults::Mend Faults::LoseAnswers(Machine& victim) {
-  return Disturb({.from = {&world_.catalog.host}, .to = {&victim.host}}, false);
+Faults::Mend Faults::LoseAnswers(Machine& /*victim*/) {
+  spdlog::warn("FAULT: commits get no answer");
+  ++world_.catalog.commit_silences;
+  return [this] { --world_.catalog.commit_silences; };
 }
 
 }  // namespace shellcube::simulate

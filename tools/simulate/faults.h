@@ -58,7 +58,7 @@ class Faults {
   Mend RewindCatalog(Machine& victim);
   Mend Revive(Machine& victim);
   Mend EmptyCatalog(Machine& victim);
-  Mend EndChanges(Machine& victim);
+  Mend RevokeLeases(Machine& victim);
   Mend LoseAnswers(Machine& victim);
 
   World& world_;
@@ -68,6 +68,7 @@ class Faults {
   std::map<std::uint32_t, std::vector<Disk::Files>> old_disks_;  // Of the two nodes.
   std::vector<CatalogServer::Data> old_catalogs_;
   std::map<const Host*, Hindrance> hindrances_;
+  Time next_revocation_{};
   Time last_change_ = Now();
 };
 

@@ -15,6 +15,7 @@
 
 #include "base/error.h"
 #include "simulate/machine/scheduler.h"
+#include "simulate/planted.h"
 #include "simulate/report.h"
 #include "simulate/scenario.h"
 
@@ -38,6 +39,7 @@ struct Options {
   int nodes = 0;
   int verbosity = 0;
   bool twice = false;
+  std::string until;
 };
 
 // Hash tables are salted with addresses, so those must be the same in every run.
@@ -84,7 +86,8 @@ class Runner {
   explicit Runner(const Options& options) : options_(options) {}
 
   bool RunAll() {
-    for (std::uint64_t seed = options_.first; seed < options_.first + options_.count; ++seed) {
+    std::uint64_t seed = options_.first;
+    for (; seed < options_.first + options_.count && !has_found_; ++seed) {
       for (int runs = options_.twice ? 2 : 1; runs > 0; --runs) {
         if (running_.size() == options_.jobs) Collect();
         Start(seed);
@@ -94,9 +97,9 @@ class Runner {
     std::println(
         "{} seeds, {} failures: {} simulated seconds, {} faults, {} commands, {} versions, {} "
         "answers, hash {:016x}",
-        options_.count, failures_, total_.seconds, total_.faults, total_.commands, total_.versions,
-        total_.answers, total_.hash);
-    return failures_ == 0;
+        seed - options_.first, failures_, total_.seconds, total_.faults, total_.commands,
+        total_.versions, total_.answers, total_.hash);
+    return options_.until.empty() ? failures_ == 0 : has_found_;
   }
 
  private:
@@ -135,6 +138,7 @@ class Runner {
     if (!failure.empty()) {
       std::println("seed {}: {}", seed, failure);
       ++failures_;
+      has_found_ |= !options_.until.empty() && failure.contains(options_.until);
     }
     for (const auto figure : {&Report::hash, &Report::seconds, &Report::faults, &Report::commands,
                               &Report::versions, &Report::answers}) {
@@ -148,6 +152,7 @@ class Runner {
   std::map<std::uint64_t, std::uint64_t> hashes_;
   Report total_;
   int failures_ = 0;
+  bool has_found_ = false;
 };
 
 int Main(int count, char** arguments) {
@@ -162,6 +167,10 @@ int Main(int count, char** arguments) {
   app.add_flag("-v", options.verbosity,
                "Print the members' logs. Twice, also each request and file");
   app.add_flag("--twice", options.twice, "Run each seed twice, and fail if the runs differ");
+  app.add_option("--plant", planted, "Give the product this bug")
+      ->transform(CLI::CheckedTransformer(BugsByName()));
+  app.add_option("--until", options.until,
+                 "Stop at a failure with these words, and succeed only then");
   CLI11_PARSE(app, count, arguments);
   SetUpLog(options.verbosity);
   return Runner(options).RunAll() ? 0 : 1;
