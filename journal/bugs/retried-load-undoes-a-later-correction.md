@@ -17,7 +17,7 @@ A place can't outlast its lease, or a dead loader would stop its table for good.
 | Number a place by a read of the catalog | Two loads that start together could get the lock in the other order, and one would be refused with no fault |
 | Refuse only if the two share a key | The facts that a correction removed may be purged by then |
 
-**Cost.** A load makes about five more calls to the catalog. Its table is held while it hashes its files, and while it tries again, for up to its `--timeout`.
+**Cost.** A load makes about five more calls to the catalog. Its table is held while it lists and hashes its files, which takes minutes if an S3 server has stalled, and while it tries again, for up to its `--timeout`.
 After a pause of over ten seconds, a load, correction or `alter` may be refused where it used to commit. The state has two more numbers for each table.
 
 **Tests.** tests/cluster/test_order_of_arrival.py, the last two tests of tests/unit/node/change_test.cc, and the simulator, which catches `--plant overtakes`.

@@ -4,14 +4,15 @@ import itertools
 import re
 import signal
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
+import threading
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import pytest
 import test_learned_cuboids as learned
 from test_recovered_schemas import lose
 
 from backed_up import SCHEMA, facts, load, people
-from harness import BIN
+from harness import BIN, wait_until
 from tapped_catalog import tapped
 
 HOSTS = ["node,gateway", "node,gateway", "node", "node", "node"]
@@ -73,6 +74,15 @@ CASES = {
 }
 # Each has the test that is named after it, below.
 SPECIAL = {"gateway remove", "node remove", "optimize", "restore", "user confirm"}
+# By the purpose of its change: those that prepare, the one that is paused, and the later ones.
+OVERTAKEN = {
+    "retraction": ([CREATE, FIRST], ("retract", *TABLE, "--where", "d = 'a'"), [SECOND]),
+    "drop": ([CREATE], DROP, [FIRST]),
+    "change of schema": ([CREATE], ADD_COLUMN, [("alter", "narrow.toml")]),
+    "creation": ([], CREATE, [CREATE, DROP]),
+    "naming": ([CREATE, FIRST], NAME, [NAME, UNNAME]),
+    "change of rights": ([CREATE, USER], GRANT, [REVOKE]),
+}
 NUMBERS = itertools.count()
 
 
@@ -156,19 +166,23 @@ def test_restore(shared, make_cluster, tmp_path):
     assert cluster.status()["tables"] == []
 
 
-@pytest.mark.parametrize("case", CASES)
-def test_it_does_not_undo_what_came_meanwhile(shared, tmp_path, monkeypatch, case):
-    cluster, tap = shared
+def spell_out(folder, *commands):
+    """Gives the commands new names, and writes their files."""
     name = f"case{next(NUMBERS)}"
-    monkeypatch.chdir(tmp_path)
-    (tmp_path / "narrow.toml").write_text(SCHEMA.format(name))
-    (tmp_path / "wide.toml").write_text(SCHEMA.format(name).replace('r"]', 'r", "m integer"]'))
-    for batch in "123":
-        (tmp_path / f"{batch}.csv").write_text(f"id,d,n\n1,a,{batch}\n1{batch},b,1\n")
+    files = {f"{batch}.csv": f"id,d,n\n1,a,{batch}\n1{batch},b,1\n" for batch in "123"}
+    files["narrow.toml"] = SCHEMA.format(name)
+    files["wide.toml"] = SCHEMA.format(name).replace('r"]', 'r", "m integer"]')
+    paths = {file: folder / f"{name}-{file}" for file in files}
+    for file, text in files.items():
+        paths[file].write_text(text)
+    return [[paths.get(word, word.format(name)) for word in words] for words in commands]
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_it_does_not_undo_what_came_meanwhile(shared, tmp_path, case):
+    cluster, tap = shared
     before, command, other = CASES[case]
-    *before, command, other = (
-        [word.format(name) for word in words] for words in (*before, command, other)
-    )
+    *before, command, other = spell_out(tmp_path, *before, command, other)
     for words in before:
         cluster.run(*words)
 
@@ -177,6 +191,36 @@ def test_it_does_not_undo_what_came_meanwhile(shared, tmp_path, monkeypatch, cas
         return everything(cluster)
 
     assert unanswered(cluster, tap, command, meanwhile) == [everything(cluster)]
+
+
+@pytest.mark.parametrize("purpose", OVERTAKEN)
+def test_one_that_is_paused_before_its_commit_undoes_no_later_one(shared, tmp_path, purpose):
+    cluster, tap = shared
+    before, command, later = OVERTAKEN[purpose]
+    command, *others = spell_out(tmp_path, command, *before, *later)
+    for words in others[: len(before)]:
+        cluster.run(*words)
+    started, paused = Future(), threading.Event()
+
+    def pause(record):
+        if purpose.encode() in record and not paused.is_set():
+            started.result().send_signal(signal.SIGSTOP)
+            paused.set()
+
+    tap.after_staging = pause
+    started.set_result(process := cluster.spawn(*command))
+    try:
+        assert paused.wait(60)
+        wait_until(lambda: purpose not in str(cluster.status()["changes"]))
+        for words in others[len(before) :]:
+            cluster.run(*words)
+        wanted = everything(cluster)
+        process.send_signal(signal.SIGCONT)
+        said = process.communicate(timeout=60)[1]
+    finally:
+        process.kill()
+    assert (process.returncode, everything(cluster)) == (1, wanted)
+    assert re.search("error: .*(lost its turn|has expired)", said)
 
 
 def test_an_outcome_that_cannot_be_learnt_is_reported_and_not_tried_again(shared):

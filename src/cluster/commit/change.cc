@@ -217,6 +217,8 @@ class Change::Impl {
       return own.has_value();
     }
     if (!staged.error().Is(code::kNotFound)) return std::unexpected(staged.error());
+    // An earlier copy may have been listed, and have expired. Only a place makes it safe to go on.
+    if (!options_.fence && !options_.place) return Ended();
     lease_.reset();
     return Fail(code::kUnavailable, "the catalog is too slow to keep a lease");
   }

@@ -31,14 +31,16 @@ Result<Effect> Mutate(Cluster& cluster, const AccessAndFilesEdit& edit, std::uin
 
 Result<SnapshotPtr> Commit(Cluster& cluster, const AccessAndFilesEdit& edit,
                            std::chrono::milliseconds patience) {
-  const auto deadline = std::chrono::steady_clock::now() + patience;
+  const ChangeOptions options{.purpose = "change of rights", .patience = patience};
+  // After a pause that can end a lease, it may have been taken for dead, and countermanded.
+  const auto deadline = std::chrono::steady_clock::now() +
+                        std::min<std::chrono::milliseconds>(patience, options.lifetime * 4 / 5);
   while (true) {
-    auto committed = Change::Begin(cluster, {.purpose = "change of rights", .patience = patience})
-                         .and_then([&](const std::unique_ptr<Change>& change) {
-                           return change->Commit([&](pb::State& state) {
-                             return Mutate(cluster, edit, change->id(), state);
-                           });
-                         });
+    auto committed =
+        Change::Begin(cluster, options).and_then([&](const std::unique_ptr<Change>& change) {
+          return change->Commit(
+              [&](pb::State& state) { return Mutate(cluster, edit, change->id(), state); });
+        });
     if (committed || !committed.error().Is(code::kConflict) ||
         std::chrono::steady_clock::now() > deadline) {
       return committed;

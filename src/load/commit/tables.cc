@@ -1,6 +1,7 @@
 #include "load/commit/tables.h"
 
 #include <format>
+#include <ranges>
 
 #include "base/random_id.h"
 #include "cluster/erasure/dropped_columns.h"
@@ -56,7 +57,14 @@ Status AddBarringWithdrawn(const Session& session, std::uint64_t change, pb::Sta
   return {};
 }
 
-Result<bool> TryCreate(const Session& session, const pb::TableSchema& schema) {
+std::unexpected<Error> DroppedMeanwhile(const std::string& what) {
+  return Fail(code::kOvertaken,
+              std::format("the command lost its turn, and {} was dropped meanwhile", what),
+              "It has changed nothing. Run it again only if it should come after that drop.");
+}
+
+Result<bool> TryCreate(const Session& session, const pb::TableSchema& schema,
+                       std::span<const std::uint64_t> known_drops) {
   const auto change = SC_TRY(cluster::Change::Begin(
       session.cluster,
       session.Options("creation of table " + schema.name(), {}, pb::TABLE_LOCK_NONE)));
@@ -65,6 +73,10 @@ Result<bool> TryCreate(const Session& session, const pb::TableSchema& schema) {
     const pb::Table* existing = cluster::FindTable(state, schema.name());
     is_new = existing == nullptr;
     if (is_new) {
+      for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
+        if (dropped.table() == schema.name() && !std::ranges::contains(known_drops, dropped.uid()))
+          return DroppedMeanwhile("table " + schema.name());
+      }
       SC_TRY(AddBarringWithdrawn(session, change->id(), state, schema));
       return Effect::kNewLayout;
     }
@@ -92,7 +104,8 @@ Result<Altered> TryAlter(const Session& session, const cluster::ChangeOptions& o
     pb::Table& table = *SC_TRY(TableIn(state, id));
     const pb::TableSchema old = table.schema();
     done = SC_TRY(schema::Alter(old, wanted, changes));
-    if (schema::PrintSchema(old) == schema::PrintSchema(wanted)) return Effect::kNone;
+    // It still commits, so that an earlier `alter` that has lost its turn can't follow it.
+    if (schema::PrintSchema(old) == schema::PrintSchema(wanted)) return Effect::kNewLayout;
     if (done.schema.changes_size() != old.changes_size())
       SC_TRY(cluster::AlterRights(state, old, done.schema));
     if (!cluster::SetSchema(state, id, done.schema, Epoch{state.epoch() + 1}))
@@ -133,8 +146,10 @@ Result<Epoch> TryDrop(const Session& session, const cluster::ChangeOptions& opti
 }  // namespace
 
 Result<bool> CreateTable(const Session& session, const pb::TableSchema& schema) {
-  SC_TRY(session.Reach());
-  return session.Persist<bool>([&] { return TryCreate(session, schema); });
+  const auto known_drops = SC_TRY(session.Reach())->state.dropped_tables() |
+                           std::views::transform(&pb::ErasureRecord::uid) |
+                           std::ranges::to<std::vector>();
+  return session.Persist<bool>([&] { return TryCreate(session, schema, known_drops); });
 }
 
 Result<schema::Alteration> AlterTable(const Session& session, const pb::TableSchema& wanted,
@@ -165,11 +180,15 @@ Result<schema::Alteration> AlterTable(const Session& session, const pb::TableSch
 
 Result<pb::Release> CreateRelease(const Session& session, const std::string& name,
                                   std::optional<Epoch> epoch) {
-  SC_TRY(session.Reach());
+  const auto drops_in = [&](const pb::State& state) {
+    return std::ranges::count(state.dropped_releases(), name, &pb::Release::name);
+  };
+  const auto known_drops = drops_in(SC_TRY(session.Reach())->state);
   const auto options = session.Options("naming of release " + name, {}, pb::TABLE_LOCK_NONE);
   const auto named = SC_TRY(Commit(session, options, [&](pb::State& state) -> Result<Effect> {
     const bool is_new = SC_TRY(cluster::NameRelease(
         state, name, epoch.value_or(Epoch{state.epoch()}), std::time(nullptr)));
+    if (is_new && drops_in(state) > known_drops) return DroppedMeanwhile("release " + name);
     return is_new ? Effect::kNewLayout : Effect::kNone;
   }));
   return *SC_TRY(cluster::FindRelease(named->state, name));
@@ -194,7 +213,8 @@ Status DropRelease(const Session& session, const std::string& name) {
 
 Result<Epoch> DropTable(const Session& session, std::string_view name, bool accepts_loss) {
   const TableId id{SC_TRY(session.FindTable(name)).id()};
-  const auto options = session.InTurn("drop", id, pb::TABLE_LOCK_REWRITE, cluster::Order::kAny);
+  const auto options =
+      session.InTurn("drop", id, pb::TABLE_LOCK_REWRITE, cluster::Order::kOverrides);
   return session.Persist<Epoch>([&] { return TryDrop(session, options, accepts_loss); });
 }
 

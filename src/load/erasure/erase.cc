@@ -248,7 +248,10 @@ Result<Erasure> PlanRetraction(const Retractee& what, const pb::Table& table,
 
 Result<Erased> Erase(const Session& session, std::string purpose, TableId table,
                      pb::TableLock first_lock, cluster::Order order, const Planner& plan) {
-  auto options = session.InTurn(std::move(purpose), table, first_lock, order);
+  auto options = session.InTurn(std::move(purpose), table, pb::TABLE_LOCK_REWRITE, order);
+  // It reads beside earlier loads. It would take the facts of later ones too, so those wait.
+  if (order == cluster::Order::kOverrides) SC_TRY(cluster::Change::Queue(session.cluster, options));
+  options.lock = first_lock;
   return session.Persist<Erased>([&]() -> Result<Erased> {
     if (auto erased = SC_TRY(TryErase(session, options, plan))) return *std::move(erased);
     options.lock = pb::TABLE_LOCK_REWRITE;
