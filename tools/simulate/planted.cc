@@ -20,9 +20,9 @@ std::map<std::string, Bug> BugsByName() {
 
 SC_WRAP(HasCommandsOf, "_ZN9shellcube7cluster13HasCommandsOfERKNS_2pb5StateES4_");
 bool PlantedHasCommandsOf(const pb::State& later, const pb::State& state) {
-  // Only of removals, or the first change of rights would show it with no fault at all.
-  const bool is_removal = state.erasure_version() == state.version();
-  return !(planted == Bug::kCommitsAgain && is_removal) && RealHasCommandsOf(later, state);
+  // A change of rights asks this after every commit, and so would fail with no fault at all.
+  const bool is_of_rights = state.access().serial() == state.version();
+  return (planted != Bug::kCommitsAgain || is_of_rights) && RealHasCommandsOf(later, state);
 }
 
 SC_WRAP(CheckNotOvertaken,
