@@ -68,12 +68,17 @@ class Tap(http.server.ThreadingHTTPServer):
             etcd.request("POST", path, json.dumps(request))
             return etcd.getresponse().read()
 
+    def _entries_under(self, prefix):
+        entries = json.loads(self._ask("/v3/kv/range", {"key": "AA==", "range_end": "AA=="}))["kvs"]
+        return [one for key, one in zip(_keys(entries), entries, strict=True) if prefix in key]
+
+    def has_change(self, purpose):
+        records = (base64.b64decode(one["value"]) for one in self._entries_under("/changes/"))
+        return any(purpose.encode() in record for record in records)
+
     def revoke_leases_under(self, prefix):
-        every_key = {"key": "AA==", "range_end": "AA==", "keys_only": True}
-        entries = json.loads(self._ask("/v3/kv/range", every_key))["kvs"]
-        for key, entry in zip(_keys(entries), entries, strict=True):
-            if prefix in key:
-                self._ask("/v3/lease/revoke", {"ID": entry["lease"]})
+        for entry in self._entries_under(prefix):
+            self._ask("/v3/lease/revoke", {"ID": entry["lease"]})
 
     def answer(self, path, request):
         if self.is_cut:

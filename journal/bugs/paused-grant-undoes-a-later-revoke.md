@@ -6,7 +6,7 @@
 
 **Cause.** A change of rights began again after a conflict for 15 s, and a lease lasts 10. The first fix widened that to changes whose edit had already run.
 
-**Fix.** It begins again only for 8 s, the shortest pause that can end a lease. That alone failed the test: a change that was paused as it staged took a new lease by itself. One with no place now ends instead.
+**Fix.** It begins again only for 8 s, the shortest pause that can end a lease. By reading, a change that was paused as it staged also took a new lease by itself. One with no place now ends instead.
 
 **Cost.** After a longer pause, or the loss of the catalog, the operator must run it again.
 

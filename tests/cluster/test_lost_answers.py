@@ -211,7 +211,7 @@ def test_one_that_is_paused_before_its_commit_undoes_no_later_one(shared, tmp_pa
     started.set_result(process := cluster.spawn(*command))
     try:
         assert paused.wait(60)
-        wait_until(lambda: purpose not in str(cluster.status()["changes"]))
+        wait_until(lambda: not tap.has_change(purpose))
         for words in others[len(before) :]:
             cluster.run(*words)
         wanted = everything(cluster)
