@@ -21,4 +21,5 @@ before it runs the mutation again or reports a failure. So every failure means "
 **Cost.** No format changes. A commit that fails costs one more read of the witnesses, and an empty version if nothing else has been committed. A command that can't learn its outcome within its time-out stops, where it went on trying.
 
 **Tests.** tests/cluster/test_lost_answers.py withholds the answer from each command that `shellcube --help` lists. `LostAnswerTest` is in tests/unit/node/change_test.cc.
-The simulator had missed this, since its referee applied a command to the model for every epoch that it committed. It now catches the bug as `--plant commits-again`.
+The simulator had missed this, since its referee applied a command to the model for every epoch that it committed. `--plant commits-again` now fails about one seed in twelve, mostly by an `alter` or a node's command.
+None of 1,200 failed by a `retract --where`. One of 57 did in a trial build, which ran only loads and retractions, paused after a lost answer, and also let commands overtake.
