@@ -20,6 +20,9 @@ Each needed two or three relational forms inside each other, such as a rank over
 | Every form inside every other, when there were 35 forms | 1,225 | 29 |
 | Every small join on the participant, under every reader | 1,134 | over 70 |
 
+With the fixes, 12,000 more pairs and 2,500 deeper statements, on other facts, gave no wrong answer in 74,000 runs. About 900 of them were left out, as too large or refused by PostgreSQL.
+Six runs passed a limit of 3 or 4 s on a crowded machine, each with a pass off or a strategy forced.
+
 ## What failed
 
 - The pairs alone seldom reach entity aggregates over a self-join, since most choices lead to steps. So `self_joins.py` enumerates those in full.
