@@ -7,6 +7,7 @@
 #include <format>
 
 #include "base/file.h"
+#include "gateway/postgres/orphan_files.h"
 #include "gateway/postgres/postgres_session.h"
 #include "gateway/postgres/set_aside.h"
 
@@ -93,12 +94,19 @@ Status Purge::Complete(std::uint64_t erasure) {
       SC_TRY(PostgresSession::Connect(port_, cluster::kDatabase, PostgresSession::kLongWork));
   if (last_log_file_.empty()) {
     SC_TRY(Wipe(session, erasure));
+    SC_TRY(EmptyOrphanFiles(session, record_.parent_path()));
     last_log_file_ = SC_TRY(EndLogFiles(session));
   }
   SC_TRY(session.Run("CHECKPOINT"));  // It also writes the wiped pages.
   if (SC_TRY(session.Run(kLogFiles))[0][0] <= last_log_file_) {
     return Fail(code::kUnavailable,
                 "PostgreSQL keeps earlier files in pg_wal, for its archive or a replication slot");
+  }
+  // It may have the only copy of analysts' own tables, so it is for the operator to delete.
+  if (const auto remains = record_.parent_path() += ".old"; SC_TRY(IsPresent(remains))) {
+    return Fail(
+        code::kUnavailable,
+        std::format("its earlier database must first be deleted from {}", remains.string()));
   }
   // Without the record, the next start only repeats the work.
   std::ignore =
