@@ -87,3 +87,13 @@ def test_a_second_recovery_settles_one_whose_votes_are_out_of_reach(make_cluster
     cluster.up()
     cluster.wait_until_healthy()
     assert people(cluster, "visits") == [1, 2]
+
+
+def test_only_the_named_nodes_are_given_up(make_cluster):
+    cluster, up, away = without_three(make_cluster)
+    cluster.start(*away)
+    cluster.kill(*up[:3])  # They have the state.
+    refusal = cluster.refusal("node remove", "--lost-witnesses", *up[:2], timeout=60)
+    assert f"{up[2]} doesn't answer" in refusal
+    cluster.up()
+    assert people(cluster, "visits") == [1]

@@ -162,3 +162,19 @@ def test_recover_takes_no_state_that_was_never_committed(make_cluster, tmp_path)
     cluster.run("recover", "--accept-loss")
     cluster.up()
     assert people(cluster, "visits") == [1, 2]
+
+
+def test_recover_passes_over_a_state_that_a_controller_stored_again(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3, disks=1)
+    load(cluster, "visits", "one", 1, 2)
+    save(cluster, tmp_path)
+    load(cluster, "visits", "two", 3)
+    version = cluster.status()["version"]
+    cluster.kill(*NODES)
+    for node in NODES:
+        shutil.rmtree(cluster.folder / "data" / node)
+        shutil.copytree(tmp_path / node, cluster.folder / "data" / node)
+    cluster.run("start", "--wait", 0, "--name", *NODES)
+    wait_until(lambda: cluster.status()["version"] > version)
+    assert "Epoch 2 is known" in cluster.run("recover", "--accept-loss").stdout
+    assert people(cluster, "visits") == [1, 2]

@@ -220,14 +220,16 @@ Status Retire(Config& config, const Member& node) {
 
 Status Remove(Cluster& cluster, Config config, const NodeOptions& options) {
   const Members nodes = SC_TRY(NamedNodes(config, options.names));
-  // An interrupted run may have had some of them forgotten already.
-  std::vector<std::string> known;
-  for (const auto latest = SC_TRY(options.lost ? cluster.Unconfirmed() : cluster.Latest());
-       const Member& node : nodes) {
-    if (cluster::FindNode(latest->state, NodeId{node.id}) != nullptr) known.push_back(node.name);
+  if (options.lost) {
+    SC_TRY(AbandonWitnesses(cluster, config, options.names));
+  } else {
+    // An interrupted run may have had some of them forgotten already.
+    std::vector<std::string> known;
+    for (const auto latest = SC_TRY(cluster.Latest()); const Member& node : nodes) {
+      if (cluster::FindNode(latest->state, NodeId{node.id}) != nullptr) known.push_back(node.name);
+    }
+    SC_TRY(cluster::DrainNodes(cluster, known));
   }
-  SC_TRY(options.lost ? AbandonWitnesses(cluster, config, known)
-                      : cluster::DrainNodes(cluster, known));
   for (const Member& node : nodes) {
     SC_TRY(AwaitUnneeded(cluster, config, {node.name}));
     SC_TRY(Persist([&] { return cluster::RemoveNode(cluster, node.name); }));

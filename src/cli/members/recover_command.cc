@@ -141,7 +141,12 @@ Status AbandonWitnesses(Cluster& cluster, const Config& config, std::span<const 
                 "Start it, or name it too if it is gone for good.");
   }
   PrintPlan(cluster, plan);
-  return CarryOut(cluster, plan, lost);
+  std::vector<std::string> known;  // An interrupted run may have had some of them forgotten.
+  std::ranges::copy_if(lost, std::back_inserter(known), [&](const std::string& name) {
+    return std::ranges::contains(plan.base.state.nodes(), name, &pb::Node::name) ||
+           std::ranges::contains(plan.strangers, name, &pb::Node::name);
+  });
+  return CarryOut(cluster, plan, known);
 }
 
 }  // namespace shellcube::cli

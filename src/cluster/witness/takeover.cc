@@ -16,6 +16,7 @@
 #include "cluster/commit/change.h"
 #include "cluster/commit/records.h"
 #include "cluster/placement/membership.h"
+#include "cluster/placement/pinned_files.h"
 #include "cluster/placement/placement.h"
 #include "cluster/rights/spare_access.h"
 #include "cluster/transfer/ask_all.h"
@@ -65,11 +66,19 @@ std::optional<Snapshot> LatestReadable(net::Network& network, std::vector<pb::Ro
   return std::nullopt;
 }
 
+bool HasLostFiles(const pb::State& state, const Whereabouts& found) {
+  return std::ranges::any_of(ShardsOf(state), [&](const pb::Shard& shard) {
+    return std::ranges::any_of(shard.files(),
+                               [&](const pb::File& file) { return found.IsGone(state, file); });
+  });
+}
+
 // Nodes that were put back from a snapshot take a later root from whoever knows one, and then no
 // root names the state that they have. Changes that lost a race leave states of the same number.
 // The ancestors that `roots` list tell which won. Failing that, the one that holds more is taken.
+// None is taken that `found` shows to have lost files.
 std::optional<Snapshot> LatestStored(net::Network& network, const std::vector<pb::Node>& nodes,
-                                     std::span<const pb::Root> roots) {
+                                     std::span<const pb::Root> roots, const Whereabouts& found) {
   const auto lists = AskAll<pb::Inventory>(network, nodes, kListTimeout,
                                            [](const pb::Node&) { return pb::InventoryRequest(); });
   std::map<Digest, pb::File> states;
@@ -97,7 +106,7 @@ std::optional<Snapshot> LatestStored(net::Network& network, const std::vector<pb
   for (const pb::File& file : std::views::values(states)) {
     auto state =
         files.Get(file).and_then([](const Bytes& bytes) { return DecodeState(bytes.view); });
-    if (!state || state->version() == 0) continue;
+    if (!state || state->version() == 0 || HasLostFiles(*state, found)) continue;
     if (latest && rank(latest->state, latest->root.state()) >= rank(*state, file)) continue;
     latest = {RootOf(*state, file), *std::move(state)};
   }
@@ -210,7 +219,19 @@ Result<TakeoverPlan> ChooseBase(net::Network& network, const Poll& poll,
   plan.is_confirmed = base && std::ranges::none_of(roots, [&](const pb::Root& root) {
                         return root.version() > base->root.version();
                       });
-  if (!base && keep.empty()) base = LatestStored(network, poll.answering, roots);
+  if (keep.empty()) {
+    // A controller stores the latest state again from its memory, even if the files are gone.
+    const Whereabouts found = Whereabouts::Ask(network, poll.answering);
+    if (!base || HasLostFiles(base->state, found)) {
+      auto whole = LatestStored(network, poll.answering, roots, found);
+      // A later one means that the cluster has gone on, and cleaned up.
+      if (whole && (!base || whole->root.version() < base->root.version())) {
+        base = std::move(whole);
+        plan.is_confirmed = false;
+      }
+    }
+    if (!base) base = LatestStored(network, poll.answering, roots, {});
+  }
   if (!base) {
     return Fail(code::kUnavailable, "no version is left whose state can be read",
                 "Start the nodes that are down, or restore a backup into a new cluster.");
