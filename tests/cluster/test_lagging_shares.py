@@ -134,7 +134,12 @@ def after_a_pause(make_module_cluster):
             begun = "SELECT count(backend_xmin) FROM pg_stat_activity WHERE pid = ANY (%s)"
             pids = [reader.info.backend_pid for reader in readers]
             waiting = f"{begun} AND wait_event_type = 'Extension'"
-            wait_until(lambda: watcher.execute(waiting, [pids]).fetchone() == (len(pids),))
+            wait_until(
+                lambda: (
+                    watcher.execute(waiting, [pids]).fetchone()[0]
+                    == sum(not one.done() for one in asked)
+                )
+            )
         finally:
             cluster.resume("gateway-1")
         return dict(zip(questions, (one.result() for one in asked), strict=True))

@@ -202,3 +202,18 @@ def test_a_cast_keeps_no_view_of_an_ordinary_table_from_being_written_to(cluster
             CREATE TABLE codes (code integer); CREATE VIEW below AS SELECT code::integer FROM codes;
             CREATE VIEW above AS SELECT code::integer FROM below; INSERT INTO above VALUES (7)""")
         assert session.execute("TABLE codes").fetchall() == [(7,)]
+
+
+def test_a_rename_is_admitted_before_the_widening_beside_it_waits_for_readers(cluster):
+    add_facts(cluster, "mixed")
+    schema = cluster.run("schema", "--table", "mixed").stdout.replace("x integer", "z bigint")
+    (path := cluster.folder / "mixed.toml").write_text(schema)
+    version = "SELECT srvversion FROM pg_foreign_server"
+    with cluster.connect() as admin:
+        before = admin.execute(version).fetchone()
+        cluster.run("alter", path, "--rename", "x=z")
+        assert admin.execute(version).fetchone() != before
+        # Readers hold views while they wait for the version, and the widening waits for the views.
+        assert admin.execute("""
+            SELECT age(s.xmin) > age(a.xmin) FROM pg_foreign_server s, pg_attribute a
+            WHERE (attrelid, attname) = ('mixed'::regclass, 'z')""").fetchone() == (True,)

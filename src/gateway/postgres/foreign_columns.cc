@@ -155,7 +155,8 @@ std::string AddingColumns(const PostgresSession& session, const pb::TableSchema&
          Commenting(session, table);
 }
 
-Status ShowColumns(PostgresSession& session, const pb::TableSchema& table, bool may_have_lost) {
+Result<std::string> ShowColumns(PostgresSession& session, const pb::TableSchema& table,
+                                bool may_have_lost) {
   const std::string relation = Relation(session, table);
   const ColumnsByKey columns = EveryColumn(table);
   ColumnsByKey missing = columns;
@@ -190,12 +191,9 @@ Status ShowColumns(PostgresSession& session, const pb::TableSchema& table, bool 
   }
   SC_TRY(session.Insist(sql + Adding(session, table, missing) + NamingColumns(session, table) +
                         std::format(kStripHidden, relation) + Commenting(session, table)));
-  // It waits for some readers, which must hold up nothing else.
-  if (widened.empty() && !has_hidden) return {};
-  SC_TRY(session.Insist(
-      std::format("SELECT \"shellcube private\".widen({}, '{{{}}}', ARRAY[{}]::text[])", relation,
-                  absl::StrJoin(widened, ","), absl::StrJoin(types, ", "))));
-  return {};
+  if (widened.empty() && !has_hidden) return "";
+  return std::format("SELECT \"shellcube private\".widen({}, '{{{}}}', ARRAY[{}]::text[])",
+                     relation, absl::StrJoin(widened, ","), absl::StrJoin(types, ", "));
 }
 
 Status CheckMayWiden(PostgresSession& session, std::string_view table) {

@@ -19,9 +19,11 @@ Result<bool> HasOnlyColumnsOf(PostgresSession& session, const pb::TableSchema& t
 // The SQL that gives a foreign table with no columns all of the table's, and their comments.
 std::string AddingColumns(const PostgresSession& session, const pb::TableSchema& table);
 
-// Adds, renames, hides and widens. If the cluster `may_have_lost` some in a recovery, it hides
-// those too. No view is dropped. For what widening waits for, see postgres/session/widening.h.
-Status ShowColumns(PostgresSession& session, const pb::TableSchema& table, bool may_have_lost);
+// Adds, renames and hides. If the cluster `may_have_lost` some in a recovery, it hides those too.
+// No view is dropped. Gives any SQL that is still needed to widen them and fit their readers, which
+// waits for some transactions: see postgres/session/widening.h.
+Result<std::string> ShowColumns(PostgresSession& session, const pb::TableSchema& table,
+                                bool may_have_lost);
 
 // Fails with code::kDuplicate if an object made in SQL keeps its integers from becoming bigints.
 Status CheckMayWiden(PostgresSession& session, std::string_view table);

@@ -77,16 +77,29 @@ Status Mirror::ShowTables(PostgresSession& session, const pb::State& state) {
     for (const pb::Table& table : cluster::LiveTables(state)) {
       const bool exists = std::ranges::contains(present, ForeignTable::For(table));
       const std::string subject = cluster::TableSubject(table.schema().name());
-      Note(next.obstacles, subject,
-           WithClashNamed(exists ? ShowColumns(session, table.schema(),
-                                               state.epoch() >= cluster::kTakeoverLeap)
-                                 : CreateForeignTable(session, table),
-                          subject));
+      const auto show = [&]() -> Status {
+        if (!exists) return CreateForeignTable(session, table);
+        const std::string widening =
+            SC_TRY(ShowColumns(session, table.schema(), state.epoch() >= cluster::kTakeoverLeap));
+        if (!widening.empty()) widenings_[subject] = widening;
+        return {};
+      };
+      Note(next.obstacles, subject, WithClashNamed(show(), subject));
     }
     SC_TRY(AnnounceChanges(session));
     tables_ = std::move(next);
   }
   return ClearAway(session);
+}
+
+bool Mirror::WidenColumns(PostgresSession& session) {
+  const auto due = std::exchange(widenings_, {});
+  for (const auto& [subject, sql] : due) {
+    Note(tables_.obstacles, subject,
+         session.Insist(sql).and_then([&](const auto&) { return AnnounceChanges(session); }));
+    shared_.wanted.clear();
+  }
+  return !due.empty();
 }
 
 Status Mirror::ClearAway(PostgresSession& session) {

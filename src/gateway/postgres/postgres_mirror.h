@@ -39,6 +39,10 @@ class Mirror {
   Status ShowUsers(PostgresSession& session, net::Network& network,
                    const cluster::SnapshotPtr& snapshot);
 
+  // Completes ShowTables. It comes after ShowUsers, since a statement may hold a view while it
+  // waits for that. Says whether ShowUsers is needed again.
+  bool WidenColumns(PostgresSession& session);
+
   // Notes whether PostgreSQL refuses its files of settings. It then goes on with the earlier ones,
   // and would fail at its next start.
   Status CheckSettings(PostgresSession& session);
@@ -69,6 +73,7 @@ class Mirror {
   [[nodiscard]] std::string VersionFor(const pb::Access& access, const Lags& lags) const;
 
   Progress tables_;
+  std::map<std::string, std::string> widenings_;  // The SQL, by subject.
   bool any_set_aside_ = false;
   Progress users_;
   Progress shared_;

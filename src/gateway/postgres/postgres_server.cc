@@ -63,6 +63,8 @@ class Supervisor {
     erasures_.known = snapshot->state.erasure_version();
     const Status tables = mirror_->ShowTables(*session_, snapshot->state);
     if (users) users = mirror_->ShowUsers(*session_, cluster_.network(), snapshot);
+    if (mirror_->WidenColumns(*session_) && users)
+      users = mirror_->ShowUsers(*session_, cluster_.network(), snapshot);
     if (users && !mirror_->HasRowsBefore(cluster::WithdrawalSerial(snapshot->state.access())))
       erasures_.shown = snapshot->state.erasure_version();
     if (session_->broken()) return Fail(code::kUnavailable, "PostgreSQL has ended the session");
