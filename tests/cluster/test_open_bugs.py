@@ -1,5 +1,7 @@
-"""Known leaks and false errors that no other file has a place for."""
+"""Known bugs that no other file has a place for."""
 
+import os
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -87,3 +89,29 @@ def test_a_fetch_size_outlasts_a_look_up_that_gains_repeated_keys(cluster):
             load(cluster, "clinics", "second", "region,clinic,weight\nsouth,city,0\n")
             gate.execute("SELECT pg_advisory_unlock(1)")
             assert answer.result() == [str(sum(range(2, 30)))]
+
+
+@pytest.mark.xfail(strict=True, raises=asserting("is held"), reason="it locks before it lists")
+def test_a_load_whose_store_is_silent_holds_up_no_withdrawal(cluster, monkeypatch):
+    declare(cluster, "held", "who bigint", levels=["site text"])
+    with socket.create_server(("127.0.0.1", 0)) as store:
+        store.settimeout(60)
+        for name, value in {
+            "AWS_ENDPOINT_URL": f"http://127.0.0.1:{store.getsockname()[1]}",
+            "AWS_ACCESS_KEY_ID": "nobody",
+            "AWS_SECRET_ACCESS_KEY": "none",
+            "AWS_REGION": "us-east-1",
+            "AWS_EC2_METADATA_DISABLED": "true",
+            "AWS_CONFIG_FILE": os.devnull,
+            "no_proxy": "127.0.0.1",
+        }.items():
+            monkeypatch.setenv(name, value)
+        with cluster.spawn("load", "--table", "held", "--batch", "b", "s3://lake/d/") as loader:
+            try:
+                with store.accept()[0]:
+                    done = cluster.run(
+                        "withdraw", "--table", "held", "--timeout", 10, 1, check=False
+                    )
+            finally:
+                loader.kill()
+    assert done.returncode == 0, "the table is held"
