@@ -51,6 +51,11 @@ def differences(facts, a, b, levels=LEVELS):
     return found
 
 
+def compared(page):
+    """The page quotes a label that is spelt like a total."""
+    return [[m.replace('"Total"', "Total"), *rest] for m, *rest in page.rows("Comparison")[1:]]
+
+
 def test_the_count_after_each_step(page, facts):
     def expect(*cohorts):
         page.expect(lambda: page.texts("li strong"), [shown(len(each)) for each in cohorts])
@@ -128,7 +133,7 @@ def test_a_cohort_is_compared_with_everyone_else(page, facts):
     page.shows(f"A has {len(a):,} people, and B has {len(b):,} people")
     wanted = differences(facts, a, b)
     ranked = sorted((abs(difference.expected) for *_, difference in wanted.values()), reverse=True)
-    rows = page.rows("Comparison")[1:]
+    rows = compared(page)
     assert rows[0][:2] == ["statin", "drug"]
     for row, size in zip(rows[1:15], ranked[1:15], strict=True):
         in_a, in_b, difference = wanted[row[1], row[0]]
@@ -145,7 +150,7 @@ def test_two_cohorts_are_compared(page, cluster, analyst, facts):
     a, b = who(facts, drug="statin"), who(facts, region="south")
     page.shows(f"A has {len(a):,} people, and B has {len(b):,} people")
     wanted = differences(facts, a, b)
-    rows = page.rows("Comparison")[1:]
+    rows = compared(page)
     assert rows[0][:2] == ["statin", "drug"]
     for member, level, in_a, _, in_b, _, difference, _ in rows:
         *people, size = wanted[level, member]
@@ -210,7 +215,7 @@ def test_a_guest_saves_breaks_down_and_compares_a_cohort(page_of, cluster, facts
     page.open(page="cohorts", draft=STATIN_COHORT)
     page.click("Compare with everyone else")
     page.shows("Levels that have a member of too few people are left out")
-    rows = page.rows("Comparison")[1:]
+    rows = compared(page)
     assert {row[1] for row in rows} == levels
     for member, level, in_a, _, in_b, *_ in rows:
         assert [in_a, in_b] == [shown(people) for people in found[level, member][:2]]
