@@ -6,7 +6,7 @@ are left as they were written, so their figures are of the commit and the machin
 
 The last column gives each conclusion that was **later withdrawn**, and where.
 
-[The bugs](bugs/README.md) that were found in 0.3.0, and in the fixes for them, have an entry each.
+[The bugs](bugs/README.md) that were found since 0.3.0, and in the fixes for them, have an entry each.
 
 ## The whole
 
@@ -123,12 +123,16 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [sharing](sharing.md) | Where do a group's code lists, cohorts and views live? | |
 | [shared-ids](shared-ids.md) | How does a withdrawal find its rows in a shared table? | |
 | [under-systemd](under-systemd.md) | What did running the units find? | |
+| [forked-histories](forked-histories.md) | How does a restore tell columns, batches and removals apart? | |
+| [beyond-two-faults](beyond-two-faults.md) | Which losses can no fix reach? | |
 
 ## Measuring and checking
 
 | Entry | Asks | Withdrawn |
 |---|---|---|
 | [benchmark-tools](benchmark-tools.md) | How are facts and statements generated, and answers checked? | |
+| [composed-statements](composed-statements.md) | How are the planner's rewrites checked against each other? | |
+| [strict-tests](strict-tests.md) | Which tests had been loosened, or couldn't fail? | |
 | [hard-mix](hard-mix.md) | What did the first workload hide? | |
 | [peers](peers.md) | How were DuckDB and ClickHouse tuned? | |
 | [baseline](baseline.md) | How do commits compare with the first that did the whole job? | That AVX2 kept 96% and so memory was the limit: [that machine had no AVX-512](baseline.md#the-machine-had-no-avx-512) |
