@@ -33,6 +33,18 @@ std::optional<WrittenTime> WrittenTimeOf(std::string_view cell, const CellType& 
                      .instant = absl::ToUnixMicros(time)};
 }
 
+constexpr Problem kCodeOrValue{
+    .what = "could be a real value, or a code for NULL whose point or comma has two readings",
+    .remedy = "Write a code such as 9.999 as 9999 or 9.9990, or pass --decimal point or comma."};
+
+// Both readings of a code such as 1.000. None if it has one, or is no number.
+std::vector<double> TwoReadingsOf(std::string_view code) {
+  const auto point = NumberOf(code, {.spelling = {.decimal_mark = DecimalMark::kPoint}});
+  const auto comma = NumberOf(code, {.spelling = {.decimal_mark = DecimalMark::kComma}});
+  if (!point || !comma || point == comma) return {};
+  return {*point, *comma};
+}
+
 }  // namespace
 
 NullCodes::NullCodes(const pb::ColumnSchema& column, const CellType& type,
@@ -49,9 +61,11 @@ NullCodes::NullCodes(const pb::ColumnSchema& column, const CellType& type,
   }
   for (const std::string& code : users) {
     // They are for every column, and a 0 that is meant for numbers must leave "false" alone.
-    if (column.type() != pb::TYPE_BOOLEAN && AddValue(code, type.spelling)) continue;
+    const bool is_boolean = column.type() == pb::TYPE_BOOLEAN && ParseValue(code, column, {});
+    if (!is_boolean && AddValue(code, type.spelling)) continue;
     // Each format's reader has taken out the very word, but not with spaces around it.
-    if (!are_labels_ && type.kind == CellType::kText) words_.push_back(code);
+    if (!are_labels_ && (type.kind == CellType::kText || !TwoReadingsOf(code).empty()))
+      words_.push_back(code);
   }
 }
 
@@ -61,7 +75,8 @@ bool NullCodes::AddValue(const std::string& code, Spelling spelling) {
   const bool may_be_any = is_untyped && !are_labels_;
   const bool are_fractions = type_.kind == CellType::kFloat || (type_.scale > 0 && !type_.IsTime());
   const std::size_t before = values_.size() + numbers_.size() + times_.size();
-  if (IsNumber(typed_) || may_be_any || (is_untyped && are_fractions)) {
+  if (IsNumber(typed_) || typed_.type() == pb::TYPE_BOOLEAN || may_be_any ||
+      (is_untyped && are_fractions)) {
     if (HasLeadingZero(code) && !may_be_any) return false;
     if (const auto number = NumberOf(code, {.spelling = spelling})) numbers_.push_back(*number);
   }
@@ -117,6 +132,16 @@ bool NullCodes::Has(std::string_view cell) const {
 void NullCodes::Apply(Cells& cells) const {
   if (words_.empty() && spellings_.empty()) return;
   cells.MakeNull([&](std::string_view cell) { return Has(cell); });
+  if (!IsNumber(typed_)) return;
+  // A code whose decimal mark nothing has settled is still a word.
+  for (const std::string& word : words_) {
+    for (const double reading : TwoReadingsOf(word)) {
+      for (std::uint32_t code = 1; code < cells.entries.size(); ++code) {
+        if (NumberOf(cells.entries[code], type_) == reading)
+          cells.doubts.push_back({.code = code, .problem = kCodeOrValue});
+      }
+    }
+  }
 }
 
 }  // namespace shellcube::load

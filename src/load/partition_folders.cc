@@ -31,6 +31,7 @@ struct Constant {
   std::uint32_t column_id = 0;
   std::string first_name;       // The column's. Empty if no folder gives it a value.
   std::size_t drop = SIZE_MAX;  // Its place among the table's dropped columns.
+  std::size_t height = 0;       // Its folder's place in FoldersAbove.
 };
 
 using Constants = std::vector<Constant>;
@@ -214,18 +215,23 @@ class PartitionSource : public Source {
       : Source(*file), file_(std::move(file)), constants_(std::move(constants)) {
     columns = std::move(all);
     // The table may have lacked its later columns, or still had those that it has dropped. Release
-    // 0.3.0 went by the spelling.
+    // 0.3.0 went by the spelling, and up to 0.4.0 only the folders that the argument spelt counted.
     partitions.clear();
     std::set<std::uint32_t, std::greater<>> newest;
     std::set<std::size_t, std::greater<>> drops = {SIZE_MAX};
+    std::set<std::size_t, std::greater<>> heights;
     for (const Constant& constant : constants_) {
       if (constant.first_name.empty()) continue;
       newest.insert(constant.column_id);
       drops.insert(constant.drop);
+      heights.insert(constant.height);
     }
-    for (const auto [drop, id] : std::views::cartesian_product(drops, newest)) {
-      partitions.push_back(PartitionOf(&Constant::normal, id, drop));
-      partitions.push_back(PartitionOf(&Constant::value, id, drop));
+    for (const auto [drop, id, height] : std::views::cartesian_product(drops, newest, heights)) {
+      for (const auto form : {&Constant::normal, &Constant::value}) {
+        std::string partition = PartitionOf(form, id, drop, height);
+        if (!std::ranges::contains(partitions, partition))
+          partitions.push_back(std::move(partition));
+      }
     }
     partitions.emplace_back();
   }
@@ -243,11 +249,12 @@ class PartitionSource : public Source {
 
  private:
   [[nodiscard]] std::string PartitionOf(std::optional<std::string> Constant::* form,
-                                        std::uint32_t newest_column, std::size_t next_drop) const {
+                                        std::uint32_t newest_column, std::size_t next_drop,
+                                        std::size_t height) const {
     std::set<std::string> pairs;
     for (const Constant& constant : constants_) {
       if (constant.first_name.empty() || constant.column_id > newest_column ||
-          constant.drop < next_drop) {
+          constant.drop < next_drop || constant.height > height) {
         continue;
       }
       pairs.insert(constant.first_name + (constant.*form ? "=" + *(constant.*form) : "") + '\0');
@@ -271,7 +278,7 @@ Constants ConstantsOfFolders(const std::filesystem::path& file, const ReadOption
   const ColumnNames names(schema);
   Constants constants;
   // Of two folders that name one column, the inner counts.
-  for (const std::string& folder : folders) {
+  for (const auto& [height, folder] : std::views::enumerate(folders)) {
     const std::size_t equals = folder.find('=');
     if (equals == 0) continue;
     const std::string name = names.Resolve(arrow::util::UriUnescape(folder.substr(0, equals)));
@@ -288,6 +295,7 @@ Constants ConstantsOfFolders(const std::filesystem::path& file, const ReadOption
         {.name = name, .type = {.spelling = spelling}, .is_spelled = true, .is_from_folder = true});
     Constant& constant = constants.emplace_back(ConstantOf(folder.substr(equals + 1), options));
     constant.first_name = name;
+    constant.height = height;
     if (const auto ref = schema != nullptr ? schema::FindColumn(*schema, name) : std::nullopt) {
       constant.normal = NormalForm(constant.value, *ref->column, spelling);
       constant.column_id = ref->column->id();

@@ -104,6 +104,17 @@ Parsed<Clock> ParseClock(std::string_view text) {
   return clock;
 }
 
+// Since 1980, every zone in the west has been whole or half hours behind. A program may be set to
+// any of those, but a time that could be a slot needs one that a place has had.
+bool MayBeBehindBy(std::int64_t seconds, std::string_view clock) {
+  if (seconds % 1800 != 0) return false;
+  constexpr std::int64_t kHoursWithAHalf[] = {1, 2, 3, 4, 8, 9};
+  const std::int64_t hours = seconds / 3600;
+  const bool is_real =
+      seconds % 3600 == 0 ? hours <= 12 : std::ranges::contains(kHoursWithAHalf, hours);
+  return is_real || !MayBeSlot(clock);
+}
+
 // Finding one takes a lock, and a thread converts one column at a time.
 std::optional<absl::TimeZone> ZoneOf(const pb::ColumnSchema& column) {
   thread_local std::string name;
@@ -198,13 +209,12 @@ Parsed<Value> ConvertTimestamp(std::string_view cell, const CellType& type,
 
 Parsed<Value> TimeOnDay(std::int64_t day, std::string_view clock, const pb::ColumnSchema& column) {
   return ParseClock(clock).and_then([&](const Clock& read) -> Parsed<Value> {
-    // Since then, every zone in the west has been whole or half hours behind.
     constexpr std::int64_t kFirstDayOf1980 = 3652;
-    if (day >= kFirstDayOf1980 && read.offset_s.value_or(0) % 1800 < 0)
+    const std::int64_t offset_s = read.offset_s.value_or(0);
+    if (day >= kFirstDayOf1980 && offset_s < 0 && !MayBeBehindBy(-offset_s, clock))
       return std::unexpected(kSlot);
-    return Stored(
-        (day * kMicrosInDay) + read.micros - (read.offset_s.value_or(0) * kMicrosInSecond),
-        read.offset_s.has_value(), column);
+    return Stored((day * kMicrosInDay) + read.micros - (offset_s * kMicrosInSecond),
+                  read.offset_s.has_value(), column);
   });
 }
 
@@ -225,7 +235,12 @@ bool MayBeSlot(std::string_view text) {
   // Programs that leave out the seconds put a T before the time. People's slots may pass noon or
   // midnight.
   const std::size_t mark = start.find_last_of("T ");
-  return mark == std::string_view::npos || start[mark] != 'T' || start.substr(mark + 1) < end;
+  if (mark == std::string_view::npos || start[mark] != 'T') return true;
+  const Parsed<Clock> from = ParseClock(start.substr(mark + 1));
+  const Parsed<Clock> to = ParseClock(end);
+  if (!from || !to) return false;
+  // A night's shift lasts up to half a day.
+  return from->micros < to->micros || from->micros - to->micros >= kMicrosInDay / 2;
 }
 
 Value InfinityNamed(std::string_view text) {

@@ -49,8 +49,13 @@ std::string WithoutFormat(std::string_view name) {
     if (ending != endings.end()) name.remove_suffix(ending->size());
     return ending != endings.end();
   };
-  take({".gz", ".zst", ".bz2", ".lz4"});
-  const bool has_format = take({".csv", ".tsv", ".txt", ".parquet"});
+  bool has_format = false;
+  for (std::size_t before = 0; before != name.size();) {
+    before = name.size();
+    take({".gz", ".gzip", ".zst", ".zstd", ".bz2", ".bzip2", ".lz4", ".snappy", ".brotli"});
+    has_format |=
+        take({".csv", ".tsv", ".psv", ".tab", ".txt", ".parquet", ".parq", ".pqt", ".pq"});
+  }
   return std::string(name) + (has_format ? "/" : "");
 }
 

@@ -54,7 +54,7 @@ def typed(*values, type=None):
         ("numeric(9,3)", COMMA, ["--null=-99.9"], written("3,250", "-99.90"), ["3.250", None]),
         ("numeric(9,3)", COMMA, ["--null=9.999"], written("9,999", "9.999"), ["9.999", None]),
         ("numeric(9,3)", "", ["--null=9.999"], written("9,999", "0,5"), ["9.999", "0.500"]),
-        ("numeric(9,3)", COMMA, ["--null=9.999"], typed(9.999, 9999.0), ["9.999", None]),
+        ("numeric(9,3)", COMMA, ["--null=9999"], typed(9.999, 9999.0), ["9.999", None]),
         ("numeric(4,1)", "nulls.v=[9999]", [], written("70.5", "9999.0"), ["70.5", None]),
         ("numeric(4,1)", "", ["--null=9999"], written("70.5", "9999.0"), ["70.5", None]),
         ("integer", "nulls.v=['']", [], typed("1", ""), ["1", None]),
@@ -240,7 +240,18 @@ def test_a_packed_file_is_the_same_as_its_content(table, file, rows):
         assert "already loaded" in refusal_of_next(t, again)
 
 
-@pytest.mark.parametrize("copy", ["a.csv.gz", "a.parquet", "a.TSV"])
+@pytest.mark.parametrize(
+    "copy",
+    [
+        "a.csv.gz",
+        "a.parquet",
+        "a.TSV",
+        "a.snappy.parquet",
+        "a.csv.parquet",
+        "a.parquet.gzip",
+        "a.pq",
+    ],
+)
 def test_a_converted_copy_in_a_folder_is_refused(table, file, tmp_path, copy):
     files = file("id,city\n1,a\n"), file({"id": [1], "city": ["a"]}, copy)
     assert "like a copy" in table().refusal(tmp_path)

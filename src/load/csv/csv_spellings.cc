@@ -43,9 +43,11 @@ struct Habits {
   Proof<DecimalMark> mark;
   Proof<DecimalMark> mark_of_nulls;
   Proof<DateOrder> order;
+  Proof<DateOrder> order_of_nulls;
   DateStyles proven_styles = 0;  // Of the dates that prove an order.
   std::size_t plain_digits = 0;
   bool has_points = false;
+  bool has_commas = false;
   // No program writes the fraction 1.250 beside 850, but a sheet that groups thousands does.
   bool has_last_zeros = false;
   bool has_bare_integers = false;
@@ -61,10 +63,16 @@ struct Habits {
     if (own != DateOrder::kUnknown) proven_styles |= styles;
   }
 
+  void AddNull(std::string_view field) {
+    if (Spells(pb::TYPE_DOUBLE, field, {})) mark_of_nulls.Add(DecimalMarkOf(field));
+    if (ReadTime(field, {})) order_of_nulls.Add(DateOrderOf(field));
+  }
+
   void Add(std::string_view field, pb::Type type) {
     if (schema::IsDated(type) || type == pb::TYPE_UNSPECIFIED) AddDate(field);
     if (schema::IsDated(type)) return;
     has_points |= field.contains('.');
+    has_commas |= field.contains(',');
     has_last_zeros |= field.contains('.') && field.ends_with('0');
     has_bare_integers |= field >= "1" && std::ranges::all_of(field, absl::ascii_isdigit);
     const DecimalMark own = DecimalMarkOf(field);
@@ -115,7 +123,8 @@ class FileHabits {
   explicit FileHabits(char delimiter) : delimiter_(delimiter), may_have_commas_(delimiter == ';') {}
 
   void Add(const Habits& own, const Spelling& declared) {
-    if (own.has_only_dates) orders_.Add(own.order, declared.date_order);
+    if (own.has_only_dates)
+      orders_.Add(own.order.empty() ? own.order_of_nulls : own.order, declared.date_order);
     if (!own.has_only_numbers) return;
     marks_.Add(own.mark, declared.decimal_mark);
     may_have_commas_ |= own.mark.empty() ? declared.decimal_mark == DecimalMark::kComma ||
@@ -129,16 +138,23 @@ class FileHabits {
     spelling.decimal_mark = marks_.Settle(own.mark, declared);
     spelling.is_assumed = own.mark.empty();
     if (!spelling.is_assumed) return;
-    // Programs choose the delimiter that doesn't clash with their decimal mark.
-    if (declared == DecimalMark::kComma && delimiter_ == ',' && own.has_points)
-      spelling.decimal_mark = DecimalMark::kUnknown;
     const bool may_be_grouped = own.has_last_zeros && own.has_bare_integers;
+    if (declared != DecimalMark::kUnknown) {
+      const bool is_comma = declared == DecimalMark::kComma;
+      const bool has_other_mark = is_comma ? own.has_points : own.has_commas;
+      // Programs choose the delimiter that doesn't clash with their decimal mark.
+      const bool has_other_delimiter = delimiter_ == (is_comma ? ',' : ';');
+      if ((has_other_delimiter && (has_other_mark || own.has_bare_integers)) ||
+          (!own.mark_of_nulls.Allows(declared) && (has_other_mark || may_be_grouped))) {
+        spelling.decimal_mark = DecimalMark::kUnknown;
+      }
+      return;
+    }
     const bool is_whole = column.type() == pb::TYPE_INTEGER || column.type() == pb::TYPE_BIGINT;
     const bool is_doubted =
         may_have_commas_ || options.DoubtsPoint(column) ||
         ((may_be_grouped || options.IsKey(column)) && (is_whole || delimiter_ != ','));
-    if (declared == DecimalMark::kUnknown && !is_doubted)
-      spelling.decimal_mark = DecimalMark::kLikelyPoint;
+    if (!is_doubted) spelling.decimal_mark = DecimalMark::kLikelyPoint;
   }
 
   void SettleOrder(const Habits& own, DateOrder declared, Spelling& spelling) const {
@@ -174,8 +190,7 @@ void FindSpellings(const arrow::csv::BlockParser& rows, const ReadOptions& optio
           const std::string_view field(reinterpret_cast<const char*>(data), size);
           const std::string_view bare = absl::StripAsciiWhitespace(field);
           if (std::ranges::contains(options.nulls, field) || nulls.Has(bare)) {
-            if (Spells(pb::TYPE_DOUBLE, bare, {}))
-              columns[i].mark_of_nulls.Add(DecimalMarkOf(bare));
+            columns[i].AddNull(bare);
           } else {
             columns[i].Add(bare, type);
           }

@@ -236,7 +236,11 @@ class ParquetSource : public Source {
       }
       columns.push_back(Describe(descriptor));
       columns.back().name = names.Resolve(descriptor.name());
-      columns.back().type.spelling = options.SpellingOf(names.Find(columns.back().name));
+      CellType& type = columns.back().type;
+      type.spelling = options.SpellingOf(names.Find(columns.back().name));
+      // A format is about text. Among numbers, --null may follow it or be as programs show them.
+      if (type.kind != CellType::kText && type.spelling.decimal_mark == DecimalMark::kComma)
+        type.spelling.decimal_mark = options.spelling.decimal_mark;
       if (MayHoldIds(columns.back().name, schema)) reading_.id_columns.push_back(i);
       if (columns.back().type.kind == CellType::kText &&
           (i == 0 || NamesAPerson(columns.back().name) ||

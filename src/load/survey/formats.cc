@@ -1,5 +1,6 @@
 #include "load/survey/formats.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
 
@@ -44,6 +45,14 @@ Status JudgeExamples(const pb::FormatExamples& part, const pb::FormatExamples& w
   return {};
 }
 
+// The format that a code for NULL shows by itself. Empty if there is none, as for a word.
+std::string_view FormatOfCode(std::string_view text, bool is_date) {
+  const bool is_value =
+      is_date ? ReadTime(text, {}).has_value() : std::ranges::any_of(text, absl::ascii_isdigit);
+  const ValueFormat own = is_value ? FormatOf(text, is_date, {}) : ValueFormat();
+  return own.is_ambiguous ? "" : own.format;
+}
+
 }  // namespace
 
 void Formats::Read(const Source& source, const SourceColumn& read, const pb::ColumnSchema& column,
@@ -56,6 +65,8 @@ void Formats::Read(const Source& source, const SourceColumn& read, const pb::Col
   const bool is_settled = is_known && !spelling.is_assumed;
   std::map<std::string_view, std::string_view> shown;
   std::map<std::string_view, std::string_view> assumed;
+  const char grouping = spelling.decimal_mark == DecimalMark::kComma ? '.' : ',';
+  bool assumes_grouping = false;
   for (std::size_t code = 1; code < values.size() && (!is_settled || shown.empty()); ++code) {
     if (values.nulls[code] != 0) continue;
     const std::string_view text = cells.entries[code];
@@ -64,6 +75,18 @@ void Formats::Read(const Source& source, const SourceColumn& read, const pb::Col
     if (is_settled || !is_ambiguous) shown.try_emplace(format, text);
     // People mix 1.5 and 1,5 and mean both, but of two date orders one is a mistake.
     if (!is_settled && (is_ambiguous || is_date)) assumed.try_emplace(format, text);
+    assumes_grouping |= is_ambiguous && text.contains(grouping);
+  }
+  // Programs write -99.9 as it was given to them, even among decimal commas. So a number casts
+  // doubt only where its decimal mark would be taken to group thousands.
+  if (read.nulls && is_known && !is_settled && (is_date || assumes_grouping)) {
+    for (std::size_t code = 1; code < values.size(); ++code) {
+      const std::string_view text = cells.entries[code];
+      if (values.nulls[code] == 0) continue;
+      const std::string_view format = FormatOfCode(text, is_date);
+      if (!format.empty() && format != column.format() && read.nulls->Has(text))
+        shown.try_emplace(format, text);
+    }
   }
   if (shown.empty() && assumed.empty()) return;
   const auto example = [&](std::string_view text) {
@@ -80,6 +103,8 @@ void Formats::Read(const Source& source, const SourceColumn& read, const pb::Col
   pb::FormatExamples& all = *seen_.mutable_numbers();
   const std::string by = column.format().empty() ? "" : kDeclared;
   for (const auto& [format, text] : own.shown()) (*all.mutable_shown())[by + format] = text;
+  // A CSV file's own columns have had their say on a format, and another file's have none.
+  if (source.is_csv && !column.format().empty()) return;
   for (const auto& [format, text] : own.assumed()) (*all.mutable_assumed())[by + format] = text;
 }
 
