@@ -126,6 +126,22 @@ None of these has a test.
 | A restore's rule for retractions in another cluster's history can bring back a retracted batch | By reading |
 | `revoke` from a `cluster.toml` that lacks a gateway doesn't wait out that gateway's lease | By reading |
 
+## From the testing of 0.4.0 and its fixes
+
+None has been followed. Each was seen once, or comes from reading.
+
+| Part | Lead |
+|---|---|
+| Commands | `--replace-by` fixes its key's ids before it waits for the lock, and matches columns by name afterwards. A `retract --where` that matches nothing leaves no trace, so an older paused load follows it. Commands that start during an outage of the catalog queue in any order. `withdraw --timeout 20` waited 41 s |
+| Removals | In a text list, `A1,`, `'A1'` and `A1` with a no-break space remove nobody, with only a note. In a key of `--replace-by`, `?` and `#N/A` become NULL. `withdraw --file d` takes 3 from `d/pid=3/a.csv`. One list that is named twice is refused |
+| Recovery | In snapshots over 512 versions old, two rival states can tie. `node remove` just after `reset-catalog` may miss a backup's pin. A copy's `backup --keep` isn't refused. A disk that is out of use counts as purged |
+| Restores | A killed backup leaves `epochs/*.tmp`. `--keep 1` keeps an older format's manifest of the same epoch. Clocks order a load and a removal of two clusters that never met |
+| Views | A row constant in a cursor, or a PL/pgSQL row variable, is unguarded during a widening. Once a row type is given up, rows convert by place. Some widened views with `GROUPING()` can't be shared again. In an open transaction, a policy may test the level that used to have its name |
+| Order | A decorrelated `LIMIT 1` ignores the order of `LATERAL (VALUES ...)`. Tie-breakers are lost behind a constant column. A constant among a subquery's sort keys stops some pushes to the nodes |
+| Planning | About 100 random statements passed a limit of 3 or 8 s on a crowded machine. Two got 53200 where PostgreSQL found no rows, as did a chain of ten fenced steps over facts |
+| Files | A link `site=Oxford` to `site=ox` gives two values. `infer` makes `1,250` beside `70,5` an integer. An empty part refuses a folder. `20260131T093000Z`, Oracle's dotted times and Parquet's times of day are refused |
+| The explorer | A reversed range gives nobody, with no message. A download rounds a numeric of over 15 digits. A roll-up lifts the analyst's own filter |
+
 ## Seen in random statements, and not traced
 
 - Eleven of 215,000 statements [timed out](random-statements.md#040) on a busy machine, and were not replayed. 44329802969 is the shortest that was seen.
