@@ -9,7 +9,7 @@ import itertools
 import random
 import re
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 NAMES = "abcde"
 WEIGHTS = {
@@ -46,6 +46,7 @@ class Table:
     facts: set = field(default_factory=set)
     batches: dict = field(default_factory=dict)  # When each was loaded, or None if it is retracted.
     releases: dict = field(default_factory=dict)  # The facts of each (name, time).
+    dropped: dict = field(default_factory=dict)  # Columns' last names.
 
 
 @dataclass
@@ -82,12 +83,15 @@ class History:
         self.people = list(range(20))
         self.rows = {}  # By serial number.
         self.loads = []
+        self.first_names = {}  # By the columns' numbers.
+        self.known_to = {}  # For each added column, those that its table had had by then.
 
     def play(self, steps):
         first, second = self.sites
         for site in self.sites:
             site.clear()
         first.table = Table({next(self.clock): name for name in NAMES[:3]})
+        self.first_names |= first.table.columns
         first.run("create", self.schema(first.table.columns))
         self.load(first)
         self.back_up(first)
@@ -225,7 +229,8 @@ class History:
 
     def add_column(self, site):
         if len(site.table.columns) < len(NAMES) - 1:
-            site.table.columns[next(self.clock)] = self.free_name(site)
+            self.known_to[key := next(self.clock)] = {*site.table.columns, *site.table.dropped}
+            site.table.columns[key] = self.first_names[key] = self.free_name(site)
             site.run("alter", self.schema(site.table.columns))
 
     def rename(self, site):
@@ -242,7 +247,7 @@ class History:
         name = left.pop(key := self.chance.choice(list(left)[1:]))
         done = site.run("alter", self.schema(left), "--drop", name, check=False)
         if done.returncode == 0:
-            site.table.columns = left
+            site.table.columns, site.table.dropped[key] = left, name
             self.note(site, "drop", key)
         else:
             assert site.releases and "kept for release" in done.stderr, done.stderr
@@ -271,6 +276,8 @@ class History:
         saved = source.backups[epoch]
         known = site.deeds | source.backups[max(source.backups)].deeds
         due = sorted(known - saved.deeds, key=lambda deed: deed.time)
+        sequel = known if site is source else source.backups[max(source.backups)].deeds
+        due = [self.as_meant(deed, saved.table) if deed in sequel else deed for deed in due]
         if site.table:
             site.run("drop", "--table", "t")
             site.table = None
@@ -294,6 +301,26 @@ class History:
         self.settle_names(site, saved.table, due)
         self.settle_doubts(site, due)
 
+    def as_meant(self, deed, table):
+        """A cluster that went back and added a column again changes the first one with it."""
+        if deed.kind not in ("rename", "drop"):
+            return deed
+        key = deed.subject if deed.kind == "drop" else deed.subject[0]
+        had = table.columns | table.dropped
+        if key in had:
+            return deed
+        alike = {
+            one
+            for one, name in had.items()
+            if one not in self.known_to[key]
+            and self.first_names[key] in (self.first_names[one], name)
+        }
+        if not alike or min(alike) > key or alike & table.dropped.keys():
+            return deed
+        return replace(
+            deed, subject=min(alike) if deed.kind == "drop" else (min(alike), deed.subject[1])
+        )
+
     def may_refuse(self, saved, due, told):
         if "kept for release" in told:
             return saved.releases and any(deed.kind == "drop" for deed in due)
@@ -308,8 +335,8 @@ class History:
         if deed.kind == "batch" and (deed.subject in loaded or deed.subject not in table.batches):
             table.facts -= {one for one in table.facts if deed.matches(self.rows[one])}
             table.batches[deed.subject] = None
-        elif deed.kind == "drop":
-            table.columns.pop(deed.subject, None)
+        elif deed.kind == "drop" and deed.subject in table.columns:
+            table.dropped[deed.subject] = table.columns.pop(deed.subject)
         elif deed.kind == "release":
             table.releases.pop(deed.subject, None)
 

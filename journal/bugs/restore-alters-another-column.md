@@ -11,6 +11,6 @@ The changes that 0.4.0 logged are resolved by the names as of the last change th
 
 **What failed on the way.** The id, first name and first type looked like enough. They are equal when two histories run the same `alter`, which is just this case.
 
-**Cost.** Formats 05. A column that was added again after a restore is another column, so dropping it leaves the first one in that history's backups.
+**Cost.** Formats 05. Stamps alone [missed a column that was added again](dropped-column-returns-after-a-repeated-alter.md).
 
 **Test.** In tests/cluster/test_restore_removals.py: `test_a_standbys_own_changes_take_nothing_that_came_later`, `test_nor_do_those_that_an_earlier_release_recorded` and `test_a_drop_spares_a_column_that_another_history_declared_alike`.

@@ -202,16 +202,40 @@ pb::Mark::Keys KeysOfMark(const pb::Table& table, std::span<const LaterKeys> spa
   return keys;
 }
 
+// Whether the table has every fact that those of its batches brought, but for retracted batches.
+Result<bool> AreWhole(const BackupFolder& folder, const pb::Table& table, std::uint32_t first,
+                      std::uint32_t last) {
+  std::uint64_t loaded = 0;
+  for (const pb::Batch& one :
+       table.batch_log() | std::views::take(last) | std::views::drop(first - 1))
+    loaded += one.retracted_epoch() == 0 ? one.rows() : 0;
+  std::uint64_t held = 0;
+  const auto count = [&](const Run&, const RowNumbers& facts) {
+    held += facts.size();
+    return Status();
+  };
+  const auto read = [&](const pb::File& file) { return folder.Read(file); };
+  const pb::Table marked = cluster::WithMarksInSlices(table);
+  for (const pb::Shard& slice : marked.shards() | std::views::filter(cluster::IsFilledSlice))
+    SC_TRY(ForEachRun(read, slice, cluster::MarkOfBatches(first, last), count));
+  return held == loaded;
+}
+
 }  // namespace
 
-void Correction::See(const pb::Table& saved, const std::shared_ptr<const pb::Table>& later) {
+Status Correction::See(const BackupFolder& folder, const pb::Table& saved,
+                       const std::shared_ptr<const pb::Table>& later) {
   const auto own =
       std::ranges::find_if(later->batch_log(), std::bind_front(load::IsSameCommit, batch));
-  if (own == later->batch_log().end()) return;
-  for (const schema::ColumnRef& column : schema::Columns(later->schema())) {
-    if (column.column->stamp() <= batch.stamp() && !schema::HasHad(saved.schema(), *column.column))
+  if (own == later->batch_log().end()) return {};
+  const auto note_if_added = [&](const pb::ColumnSchema& column) {
+    if (column.stamp() <= batch.stamp() && !schema::HasHad(saved.schema(), column))
       added_column = column.name();
+  };
+  for (const pb::ColumnChange& change : later->schema().changes()) {
+    if (change.has_dropped() && change.stamp() >= batch.stamp()) note_if_added(change.dropped());
   }
+  for (const schema::ColumnRef& one : schema::Columns(later->schema())) note_if_added(*one.column);
   const auto is_kept = [&](std::uint32_t id) {
     const auto column = schema::FindColumn(later->schema(), ColumnId{id});
     return column && !(schema::IsDropped(saved.schema(), id) &&
@@ -221,11 +245,19 @@ void Correction::See(const pb::Table& saved, const std::shared_ptr<const pb::Tab
   *record.mutable_batches() = later->batch_log();
   const auto reached = load::BatchesReached(saved, record, batch);
   if (!std::ranges::all_of(batch.replace_by(), is_kept) || !load::IsCorrection(*own) ||
-      reached.empty() || reached.back().own->number() > SharedBatches(saved, *later)) {
-    return;
+      reached.empty()) {
+    return {};
   }
+  // Two commits of a batch number their labels apart, so its keys can't be compared.
+  std::set<std::uint32_t> reloaded;
+  for (const std::uint32_t shared = SharedBatches(saved, *later); const auto& one : reached) {
+    if (one.own->number() > shared) reloaded.insert(one.recorded->number());
+  }
+  if (!reloaded.empty() && !SC_TRY(AreWhole(folder, *later, *reloaded.begin(), *reloaded.rbegin())))
+    return {};
   last_after = later;
   if (!first_with_rows && own->retracted_epoch() == 0) first_with_rows = later;
+  return {};
 }
 
 LaterKeys KeysLeft(const pb::Table& saved, const Correction& correction) {

@@ -24,8 +24,10 @@ struct Correction {
   // Of a column that the table had gained by then. The load may only have filled that in.
   std::string added_column;
 
-  // Takes in the table of the next backup.
-  void See(const pb::Table& saved, const std::shared_ptr<const pb::Table>& later);
+  // Takes in the table of the next backup. It reads its runs only if it has loaded a saved batch
+  // anew.
+  Status See(const BackupFolder& folder, const pb::Table& saved,
+             const std::shared_ptr<const pb::Table>& later);
 };
 
 // The keys of a later table's facts in some of its batches.

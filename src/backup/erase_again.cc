@@ -125,7 +125,7 @@ Status CorrectAgain(const Eraser& eraser, const Removals& removals, TableId id, 
   for (const Correction& correction : removals.corrections) {
     table.add_repeated_corrections(correction.batch.stamp());
     const LaterKeys left = KeysLeft(table, correction);
-    if (std::ranges::contains(done, left)) continue;
+    if (left.last_batch == 0 || std::ranges::contains(done, left)) continue;
     done.push_back(left);
     const cluster::Marking marking =
         SC_TRY(MarkAllBut(eraser.folder, eraser.files, eraser.change, table,
@@ -179,6 +179,7 @@ Result<bool> Eraser::EraseAgain(const Removals& removals, TableId id, pb::State&
   // Their names stay taken, so that repeating the loads since the backup can't bring them back.
   pb::Table& table = *cluster::FindTable(state, id);
   for (const pb::Batch& unseen : removals.unseen | std::views::values) {
+    if (removals.repeatable.contains(unseen.name())) continue;  // See RetractFromReloaded.
     table.set_batches(table.batches() + 1);
     pb::Batch& batch = *table.add_batch_log() = unseen;
     batch.set_number(table.batches());

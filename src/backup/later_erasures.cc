@@ -9,6 +9,7 @@
 #include "load/erasure/identity.h"
 #include "load/erasure/records.h"
 #include "load/session.h"
+#include "schema/column_changes.h"
 
 namespace shellcube::backup {
 namespace {
@@ -62,6 +63,12 @@ void TakeRetracted(const Record& record, Settled settled, const pb::Table& saved
     };
     if (batch == nullptr) {
       removals.unseen.emplace(retracted.name(), retracted);
+      const auto may_return = [&](const pb::Batch& one) {
+        return one.number() > retracted.spared_batches() && one.number() < retracted.number() &&
+               one.retracted_epoch() == 0 && load::FindBatch(saved, one.name()) == nullptr;
+      };
+      if (load::IsCorrection(retracted) && std::ranges::any_of(record.batches(), may_return))
+        removals.repeatable.insert(retracted.name());
     } else if (load::IsReached(*batch, retracted, retracted.retracted_stamp()) &&
                (is_it(*batch) || retracted.retracted_stamp() != 0 ||
                 std::ranges::none_of(settled, has_it))) {
@@ -105,7 +112,7 @@ void TakeCorrections(const Record& record, Settled settled, const pb::Table& sav
 
 // A drop holds in every history. A column keeps its saved name if that is the later one.
 void TakeColumnChanges(const Record& record, const pb::Table& saved, std::uint64_t saved_stamp,
-                       Removals& removals) {
+                       bool is_sequel, Removals& removals) {
   const auto has = [](const auto& changes, const pb::ColumnChange& change) {
     return std::ranges::contains(changes, change.id(), &pb::ColumnChange::id);
   };
@@ -115,11 +122,12 @@ void TakeColumnChanges(const Record& record, const pb::Table& saved, std::uint64
   auto& taken = removals.column_changes;
   for (pb::ColumnChange change : record.column_changes()) {
     if (has(saved.schema().changes(), change)) continue;
+    change.set_column(load::ColumnMeant(saved, record, change, is_sequel));
     if (!change.to().empty() && (has_forked || change.stamp() < saved_stamp)) change.clear_column();
     const auto known = std::ranges::find(taken, change.id(), &pb::ColumnChange::id);
     if (known == taken.end()) {
       taken.push_back(std::move(change));
-    } else if (known->column().empty()) {
+    } else if (!schema::FindByIdentity(saved.schema(), known->column())) {
       *known = std::move(change);
     }
   }
@@ -175,19 +183,20 @@ Status LaterErasures::Add(const pb::Backup& later) {
   for (Table& table : tables_) {
     if (table.saved->origin() != 0) continue;
     if (const pb::Table* successor = Successor(*table.saved, later)) {
-      Apply(records, records.size(), live.at(successor), table);
+      Apply(records, records.size(), live.at(successor), /*is_sequel=*/true, table);
       if (table.removals.corrections.empty()) continue;
       const auto copy = std::make_shared<const pb::Table>(*successor);
-      for (Correction& correction : table.removals.corrections) correction.See(*table.saved, copy);
+      for (Correction& correction : table.removals.corrections)
+        SC_TRY(correction.See(*folder_, *table.saved, copy));
     } else {
-      Apply(records, EndOf(table.then, records), nullptr, table);
+      Apply(records, EndOf(table.then, records), nullptr, /*is_sequel=*/true, table);
     }
   }
   for (const RecordPtr& record : records) load::AddRecord(records_, *record);
   return {};
 }
 
-void LaterErasures::AddDropped(std::span<const Record> dropped,
+void LaterErasures::AddDropped(std::span<const Record> dropped, bool is_sequel,
                                const std::function<bool(const Record&)>& is_foreign) {
   std::vector<RecordPtr> all;
   std::vector<RecordPtr> related;
@@ -198,8 +207,8 @@ void LaterErasures::AddDropped(std::span<const Record> dropped,
   for (Table& table : tables_) {
     if (table.saved->origin() != 0) continue;
     Table widest = table;
-    Apply(all, EndOf(table.then, all), nullptr, widest);
-    Apply(related, EndOf(table.then, related), nullptr, table);
+    Apply(all, EndOf(table.then, all), nullptr, is_sequel, widest);
+    Apply(related, EndOf(table.then, related), nullptr, is_sequel, table);
     std::ranges::set_difference(
         widest.removals.Withdrawn(), table.removals.Withdrawn(),
         std::inserter(table.removals.doubtful, table.removals.doubtful.end()));
@@ -240,13 +249,13 @@ std::vector<const Record*> LaterErasures::PeersOf(const Record& record,
 }
 
 void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, const RecordPtr& own,
-                          Table& table) const {
+                          bool is_sequel, Table& table) const {
   for (const auto& [index, record] : std::views::enumerate(records)) {
     if (record == own || load::IsSameTable(*record, table.then)) {
       const pb::Table& saved = *table.saved;
       const auto identified = std::make_shared<Record>(*record);
       load::IdentifyColumns(saved.schema(), *identified);
-      TakeColumnChanges(*identified, saved, last_stamp_, table.removals);
+      TakeColumnChanges(*identified, saved, last_stamp_, is_sequel, table.removals);
       TakeConditions(identified, table.settled, saved, table.removals);
       TakeCorrections(*record, table.settled, saved, table.removals);
       TakeRetracted(*record, table.settled, saved, table.removals);

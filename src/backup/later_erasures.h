@@ -33,6 +33,8 @@ struct Removals {
   bool was_retyped = false;  // Some keys may be of ids of the other type, text or integer.
   std::map<std::uint32_t, std::uint64_t> retracted;  // Batches' numbers, and retractions' stamps.
   std::map<std::string, pb::Batch> unseen;           // Loaded later and retracted, by their names.
+  // Those of them that corrected a batch which may be loaded again. Only their files have the keys.
+  std::set<std::string> repeatable;
   std::vector<Condition> conditions;
   std::vector<Correction> corrections;
   std::vector<pb::ColumnChange> column_changes;  // Oldest first.
@@ -53,8 +55,9 @@ class LaterErasures {
   // Takes in later backups, oldest first. It fails if a list of the withdrawn can't be read.
   Status Add(const pb::Backup& later);
   // Takes in a cluster's records, in the order of their drops. The ids in those that are `foreign`
-  // may be other people's, so what they add is doubtful.
-  void AddDropped(std::span<const pb::ErasureRecord> dropped,
+  // may be other people's, so what they add is doubtful. The cluster `is_sequel` if the backup is
+  // of its own past.
+  void AddDropped(std::span<const pb::ErasureRecord> dropped, bool is_sequel,
                   const std::function<bool(const pb::ErasureRecord&)>& is_foreign);
 
   // Leaves none doubtful.
@@ -81,7 +84,7 @@ class LaterErasures {
       : folder_(&folder), last_stamp_(last_stamp) {}
   // The records are in the order in which their tables ended, and it was there until `end` of them.
   void Apply(std::span<const RecordPtr> records, std::size_t end, const RecordPtr& own,
-             Table& table) const;
+             bool is_sequel, Table& table) const;
   // Those of the earlier backup's tables that were there for every withdrawal that 0.3.0 or an
   // earlier release has made from the record's table since.
   [[nodiscard]] std::vector<const pb::ErasureRecord*> PeersOf(

@@ -372,6 +372,195 @@ def test_a_repeated_load_fills_no_other_column(sites):
     assert refused.returncode == 1 and "'sys' was another column" in refused.stderr
 
 
+@pytest.mark.parametrize(("place", "loads_again"), [(0, False), (1, True)])
+def test_changes_of_a_column_that_was_added_again_reach_the_first(sites, place, loads_again):
+    source, site = sites[0], sites[place]
+    source.run("create", source.schema())
+    source.load("a", "pid,site", [(1, "x")])
+    first = source.back_up()
+    batch = "b", "pid,site,nhs,kg", [(2, "x", 999, 70)]
+    source.run("alter", source.schema("nhs integer", "kg integer"))
+    source.load(*batch)
+    second = source.back_up()
+    site.restore(*first)
+    site.run("alter", site.schema("nhs integer", "kg integer"))
+    if loads_again:
+        site.load(*batch)
+    site.run("alter", site.schema("mass integer"), "--drop", "nhs", "--rename", "kg=mass")
+    for _ in range(2):
+        site.restore(*second)
+        assert site.one("SELECT * FROM t WHERE pid = 2") == (2, "x", 70)
+        assert site.one("SELECT sum(mass) FROM t") == (70,)
+
+
+def test_filling_in_a_column_that_was_then_dropped_needs_a_choice(sites):
+    site = sites[0]
+    site.run("create", site.schema())
+    site.load("a", "pid,site", [(1, "x")])
+    first = site.back_up()
+    site.run("alter", site.schema("arm integer"))
+    site.load("fill", "pid,site,arm", [(1, "x", 2)], "--replace-by", "site")
+    site.run("alter", site.schema(), "--drop", "arm")
+    site.back_up()
+    assert "fill in the new column arm" in site.restore(*first, check=False).stderr
+    site.restore(*first, *BRING_BACK)
+    assert site.cluster.query("TABLE t") == [(1, "x")]
+
+
+def test_a_replaced_correction_takes_its_facts_from_a_repeated_load(sites):
+    site, header = sites[0], "pid,site,kg"
+    site.run("create", site.schema("kg integer"))
+    site.load("a", header, [(1, "x", 1)])
+    first = site.back_up()
+    batch, better = ("b", header, [(2, "x", 700), (3, "x", 3)]), ("better", header, [(2, "x", 70)])
+    fix = "fix", header, [(2, "x", 7), (4, "x", 4)], "--replace-by", "site"
+    for load in batch, fix, (*better, "--replace", "fix"):
+        site.load(*load)
+    site.back_up()
+    site.restore(*first)
+    assert "another batch name" in site.load("fix", header, [(5, "x", 5)], check=False).stderr
+    assert "batch fix corrected it" in site.load(*batch).stderr
+    site.load(*fix)
+    assert "without --replace" in site.load(*better, "--replace", "fix", check=False).stderr
+    site.load(*better)
+    for _ in range(2):
+        assert site.one("SELECT count(*), sum(kg) FROM t") == (3, 74)
+        site.await_purge()
+
+
+def test_a_load_can_be_repeated_though_its_tested_level_took_anothers_name(sites):
+    site = sites[0]
+    site.run("create", site.schema(levels=["arm text"]))
+    first = site.back_up()
+    site.run("alter", site.schema(levels=["was text"]), "--rename", "arm=was")
+    wider = "alter", site.schema(levels=["was text", "arm text"])
+    batch = "b", "pid,site,was,arm", [(1, "x", "good", "bad"), (2, "x", "bad", "good")]
+    site.run(*wider)
+    site.load(*batch)
+    site.retract("arm = 'bad'")
+    site.restore(*first)
+    assert site.load(*batch, "--skip-unknown", check=False).returncode == 1
+    site.run(*wider)
+    site.load(*batch)
+    assert site.cluster.query("SELECT pid FROM t") == [(2,)]
+
+
+def test_a_load_can_be_repeated_though_its_tested_level_was_dropped(sites):
+    site = sites[0]
+    site.run("create", site.schema(levels=["arm text"]))
+    first = site.back_up()
+    batch = "b", "pid,site,arm", [(1, "x", "bad"), (2, "x", "good")], "--skip-unknown"
+    site.load(*batch)
+    site.retract("arm = 'bad'")
+    site.run("alter", site.schema(), "--drop", "arm")
+    site.restore(*first)
+    assert "Add that level first" in site.load(*batch, check=False).stderr
+    site.run("alter", site.schema(levels=["arm text"]))
+    assert "Drop it again" in site.load(*batch).stderr
+    assert site.cluster.query("SELECT pid FROM t") == [(2,)]
+
+
+class AskedAgain(Exception):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AskedAgain, reason="journal/bugs/restores-refused-over-corrections.md"
+)
+def test_a_correction_that_was_undone_bars_no_later_restore(sites):
+    site = sites[0]
+    site.run("create", site.schema("kg integer"))
+    site.load("a", "pid,site,kg", [(1, "x", 1), (2, "x", 2)])
+    first = site.back_up()
+    fix = "fix", "pid,site,kg", [(1, "x", 10)], "--replace-by", "site"
+    site.load(*fix)
+    site.restore(*BRING_BACK)
+    if "no later backup" in site.restore(check=False).stderr:
+        raise AskedAgain
+    assert site.one("SELECT sum(kg) FROM t") == (3,)
+    site.load(*fix)
+    site.back_up()
+    site.restore(*first)
+    assert site.one("SELECT sum(kg) FROM t") == (2,)
+
+
+def test_a_correction_that_spared_a_repeated_load_can_be_repeated(sites):
+    site, header = sites[0], "pid,site,kg"
+    site.run("create", site.schema("kg integer"))
+    site.load("a", header, [(1, "x", 1), (2, "x", 2)])
+    first = site.back_up()
+    site.load("b", header, [(3, "y", 4)])
+    second = site.back_up()
+    site.restore(*first)
+    site.load("b", header, [(3, "y", 4)])
+    site.load("of_a", header, [(1, "x", 10)], "--replace-by", "site")
+    site.back_up()
+    sites[1].restore(*second)
+    assert sites[1].one("SELECT sum(kg) FROM t") == (6,)
+    site.load("of_b", header, [(3, "y", 10)], "--replace-by", "site")
+    site.back_up()
+    assert "no later backup" in site.restore(*second, check=False).stderr
+
+
+def begin_in_the_latest_release(make_cluster, folder):
+    """Gives the site, and a function that upgrades it."""
+    site = Site(make_cluster(start=False), folder)
+    present, site.cluster.program = site.cluster.program, LATEST / "bin/shellcube"
+    site.cluster.up("--nodes", 3, "--disks", 1)
+
+    def upgrade():
+        site.cluster.down()
+        site.cluster.program = present
+        site.cluster.up()
+
+    return site, upgrade
+
+
+@needs_latest
+def test_an_earlier_releases_condition_spares_later_loads(make_cluster, tmp_path):
+    source, _ = begin_in_the_latest_release(make_cluster, tmp_path)
+    source.run("create", source.schema())
+    source.load("a", "pid,site", [(1, "bad"), (2, "x")])
+    first = source.back_up()
+    for batch in "bcdef":  # So the condition's epoch is above those of the later loads.
+        source.load(batch, "pid,site", [(3, batch)])
+    source.retract("site = 'bad'")
+    source.back_up()
+    source.cluster.down()
+    site, upgrade = begin_in_the_latest_release(make_cluster, tmp_path)
+    site.restore(*first)
+    shutil.rmtree(tmp_path / "backup")
+    site.back_up()
+    loads = [(f"night{pid}", "pid,site", [(pid, "bad")]) for pid in (4, 5)]
+    site.load(*loads[0])
+    upgrade()
+    site.load(*loads[1])
+    site.restore()
+    for load in loads:
+        site.load(*load)
+    assert site.one("SELECT array_agg(pid ORDER BY pid) FROM t") == ([2, 4, 5],)
+
+
+@needs_latest
+def test_an_upgraded_standby_is_refreshed_after_a_tested_level_goes(make_cluster, tmp_path):
+    pairs = [begin_in_the_latest_release(make_cluster, tmp_path) for _ in range(2)]
+    (source, _), (standby, _) = pairs
+    source.run("create", source.schema(levels=["arm text"]))
+    source.load("a", "pid,site,arm", [(1, "x", "bad"), (2, "x", "good")])
+    source.back_up()
+    standby.restore()
+    for site in source, standby:
+        site.retract("arm = 'bad'")
+    source.back_up()
+    standby.restore()
+    for _, upgrade in pairs:
+        upgrade()
+    source.run("alter", source.schema(), "--drop", "arm")
+    source.back_up()
+    standby.restore()
+    assert standby.cluster.query("TABLE t") == [(2, "x")]
+
+
 class TookMore(Exception):
     pass
 

@@ -61,7 +61,6 @@ class Life:
         )
         self.people = [f"<person{number}>" for number in range(300)]
         self.backups = {}  # By epoch: what restoring it would give.
-        self.missed = set()  # Facts that met a condition, but had been corrected before it.
         self.quoted = set()  # A condition's text is kept.
         self.traced = []
         self.tested = {}  # By release: the columns that have removed facts since.
@@ -165,7 +164,8 @@ class Life:
             row |= {one.key: old[one.key] for one in key if one in given and one.key in old}
             rows.append(row | {ENTITY: person, SERIAL: next(self.serials), "batch": batch})
         path = self.folder / f"{batch}.parquet"
-        pq.write_table(pa.table({one.name: [row[one.key] for row in rows] for one in given}), path)
+        written = {one.name: [row.get(one.key) for row in rows] for one in (*given, *key)}
+        pq.write_table(pa.table(written), path)
         if key:
             keys = {(row[ENTITY], *(row.get(one.key) for one in key)) for row in rows}
             model.retract(lambda row: (row[ENTITY], *(row.get(one.key) for one in key)) in keys)
@@ -224,15 +224,10 @@ class Life:
             self.quoted.add(value)
         keys = [level.key for level in levels]
         self.note_tested(levels)
-
-        def matching(model):
-            return {
-                row[SERIAL] for row in model.rows if all(row.get(k) == like.get(k) for k in keys)
-            }
-
-        taken = matching(self.model)
+        taken = {
+            row[SERIAL] for row in self.model.rows if all(row.get(k) == like.get(k) for k in keys)
+        }
         self.lasting(lambda model: model.retract(lambda row: row[SERIAL] in taken))
-        self.missed.update(*map(matching, self.backups.values()))
         self.run("retract", "--table", "life", "--where", " AND ".join(terms), needs_room=False)
 
     def release(self):
@@ -321,9 +316,6 @@ class Life:
         self.model, self.granted = self.backups[epoch].copy(), set()
         choices = "--epoch", epoch, "--corrected-facts", "restore"
         self.run("restore", "--from", self.folder / "backup", *choices)
-        # The condition takes those whose correction no backup has.
-        lost = self.missed - {serial for (serial,) in self.cluster.query("SELECT serial FROM life")}
-        self.model.retract(lambda row: row[SERIAL] in lost)
         if self.policy and not self.model.column(self.policy):
             self.cluster.run("policy remove", "p", "--user", "ana")
             self.policy = None

@@ -100,7 +100,7 @@ Status AddCluster(std::string_view id, const pb::State& state, const pb::Backup&
   };
   std::vector<pb::ErasureRecord> records;
   std::ranges::remove_copy_if(state.dropped_tables(), std::back_inserter(records), is_unrelated);
-  sequel.erasures.AddDropped(records, is_foreign);
+  sequel.erasures.AddDropped(records, sequel.is_own_past, is_foreign);
   if (!choice) SC_TRY(CheckNoneIsDoubtful(sequel.erasures, chosen));
   sequel.erasures.Resolve(choice.value_or(backup::Doubtful::kApply));
 

@@ -77,7 +77,8 @@ bool HasRemovals(const pb::ErasureRecord& later, const pb::ErasureRecord& earlie
   };
   const auto is_made = [&](const pb::ColumnChange& change) {
     return change.from().empty() || std::ranges::any_of(later.column_changes(), [&](auto& one) {
-             return one.id() == change.id() && !one.from().empty();
+             return one.id() == change.id() && !one.from().empty() &&
+                    (change.stamp() == 0 || one.column() == change.column());
            });
   };
   const auto first_batches = later.batches() | std::views::take(earlier.batches_size());

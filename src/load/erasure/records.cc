@@ -3,12 +3,15 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <charconv>
 #include <format>
 #include <ranges>
 #include <set>
 
 #include "cluster/erasure/marking.h"
+#include "cluster/erasure/marks.h"
 #include "load/cells.h"
+#include "load/erasure/erase.h"
 #include "load/erasure/identity.h"
 #include "load/erasure/mark_of_condition.h"
 #include "schema/column_changes.h"
@@ -26,7 +29,7 @@ std::vector<Reached> BatchesBetween(const pb::Table& table, const pb::ErasureRec
   for (const pb::Batch& own : table.batch_log()) {
     const auto found = named.find(own.name());
     if (found != named.end() && IsReached(own, *found->second, stamp))
-      reached.emplace_back(&own, found->second);
+      reached.emplace_back(&own, found->second, &record);
   }
   return reached;
 }
@@ -45,19 +48,27 @@ bool Predates(const Reached& batch, const pb::ColumnSchema& level, const pb::Tab
   return IsSameCommit(*batch.own, *batch.recorded) && !schema::HasHad(schema, level);
 }
 
+// If so, the recorded table had that very column, and any other of its name is not a repeat of it.
+bool HasChanged(const pb::ErasureRecord& record, const pb::ColumnSchema& column) {
+  return std::ranges::contains(record.column_changes(), schema::IdentityOf(column),
+                               &pb::ColumnChange::column);
+}
+
 // The level that a repeated `alter` has made for the same column of the same files.
-std::optional<schema::ColumnRef> AddedAgain(const pb::ColumnSchema& level,
+std::optional<schema::ColumnRef> AddedAgain(const Reached& batch, const pb::ColumnSchema& level,
                                             const pb::TableSchema& schema) {
-  if (schema::HasHad(schema, level)) return std::nullopt;
   const auto widest = [](pb::Type type) {
     return type == pb::TYPE_INTEGER ? pb::TYPE_BIGINT : type;
   };
   std::vector<schema::ColumnRef> found = schema::Columns(schema);
   std::erase_if(found, [&](const schema::ColumnRef& one) {
     return one.role != schema::Role::kLevel || widest(one.type()) != widest(level.type()) ||
+           one.column->stamp() > batch.own->stamp() || HasChanged(*batch.record, *one.column) ||
            (one.name() != level.name() &&
             schema::FirstName(*one.column) != schema::FirstName(level));
   });
+  if (found.size() > 1)
+    std::erase_if(found, [&](const schema::ColumnRef& one) { return one.name() != level.name(); });
   return found.size() == 1 ? std::optional(found.front()) : std::nullopt;
 }
 
@@ -76,7 +87,7 @@ Result<Tested> ColumnsFor(const Reached& batch, const pb::Retraction& retraction
     // A record of 0.4.0 doesn't say whether a correction had filled the level in.
     if (batch.recorded == nullptr && !schema::HasHad(schema, level) && !PassesNull(term)) continue;
     auto own = schema::FindByIdentity(schema, schema::IdentityOf(level));
-    if (!own && is_reloaded) own = AddedAgain(level, schema);
+    if (!own && is_reloaded) own = AddedAgain(batch, level, schema);
     if (!own) {
       return Fail(code::kNotFound,
                   std::format("facts of batch {} of {} were retracted where {}, and can't be found "
@@ -89,13 +100,20 @@ Result<Tested> ColumnsFor(const Reached& batch, const pb::Retraction& retraction
   return tested;
 }
 
-// The files name columns as the table did when they were first loaded.
-Status CheckNamesMeanTheSame(const pb::TableSchema& schema, const pb::Batch& recorded) {
+// The files name columns as the table did when they were first loaded. A dropped level that is
+// among the `tested` identities has to be added again for the load.
+Status CheckNamesMeanTheSame(const pb::TableSchema& schema, const pb::Batch& recorded,
+                             const std::set<std::string>& tested, std::set<std::string>& notes) {
   std::set<std::string_view> given_up;
   for (const pb::ColumnChange& change : schema.changes()) {
     if (change.stamp() <= recorded.stamp() || !given_up.insert(change.from()).second) continue;
     const auto heir = schema::FindColumn(schema, change.from());
     if (!heir || schema::IdentityOf(*heir->column) == change.column()) continue;
+    if (change.has_dropped() && tested.contains(change.column()) &&
+        heir->column->stamp() > change.stamp()) {
+      notes.insert(std::format("Level {} had been dropped. Drop it again.", change.from()));
+      continue;
+    }
     return Fail(
         code::kInvalid,
         std::format("batch '{}' was loaded before the restore, when '{}' was another column",
@@ -103,6 +121,60 @@ Status CheckNamesMeanTheSame(const pb::TableSchema& schema, const pb::Batch& rec
         "Rename the columns as they were for this load, and then back.");
   }
   return {};
+}
+
+// The table's last batch, if the removal reached an earlier load of it.
+std::vector<Reached> LastIfReached(const pb::Table& table, const pb::ErasureRecord& record,
+                                   auto removal) {
+  const pb::Batch& batch = *table.batch_log().rbegin();
+  removal.set_stamp(batch.stamp());  // This cluster loads the batch knowing of it.
+  std::vector<Reached> reached = BatchesReached(table, record, removal);
+  std::erase_if(reached, [&](const Reached& one) { return one.own != &batch; });
+  return reached;
+}
+
+// A restore by 0.4.0 logged a condition with its first epoch, which later loads may be below. So
+// epochs prove nothing once some history has the condition without the table's last batch.
+bool MayHaveComeFirst(const pb::Retraction& retraction, const pb::Table& table,
+                      const ErasureRecords& records) {
+  if (retraction.stamp() != 0) return false;
+  const auto is_it = [&](const pb::Retraction& one) { return one.id() == retraction.id(); };
+  for (const pb::ErasureRecord& record : records) {
+    for (const pb::Retraction& one : record.retractions() | std::views::filter(is_it)) {
+      if (one.has_last_batch() && LastIfReached(table, record, one).empty()) return true;
+    }
+  }
+  return std::ranges::any_of(table.retractions(), is_it);
+}
+
+// The table's last batch has the name of a correction that was retracted. It may only take again
+// what that took.
+Status CheckRepeats(const pb::Table& table, const pb::ErasureRecord& record,
+                    const pb::Batch& correction) {
+  const pb::Batch& batch = *table.batch_log().rbegin();
+  const auto came_before = [&](const pb::Batch& own) {
+    return own.retracted_epoch() != 0 ||
+           std::ranges::any_of(record.batches() | std::views::take(correction.number()),
+                               std::bind_front(IsSameBatch, std::cref(own)));
+  };
+  if (IsCorrection(batch) && std::ranges::equal(batch.replace_by(), correction.replace_by()) &&
+      std::ranges::all_of(table.batch_log() | std::views::drop(batch.spared_batches()),
+                          came_before)) {
+    return {};
+  }
+  return Fail(code::kDuplicate,
+              std::format("batch '{}' was retracted at epoch {}", correction.name(),
+                          correction.retracted_epoch()),
+              "To load these files, give them another batch name. To remove only the facts that "
+              "they correct, retract that batch afterwards.");
+}
+
+std::string AdviceOn(const pb::Batch& correction, const pb::Table& table) {
+  return std::format("Before the restore, batch {} corrected it. Repeat that load too{}.",
+                     correction.name(),
+                     FindBatch(table, correction.name()) == nullptr ? ""
+                     : correction.retracted_epoch() == 0 ? ", with --again and another name"
+                                                         : " under another name, and retract that");
 }
 
 }  // namespace
@@ -123,7 +195,7 @@ void RecordRemovals(const pb::Table& table, pb::ErasureRecord& record) {
   for (pb::Retraction& retraction : *record.mutable_retractions()) {
     if (!retraction.has_last_batch()) {
       const auto last = std::ranges::find_last_if(table.batch_log(), [&](const pb::Batch& one) {
-        return one.epoch() < retraction.epoch();
+        return one.stamp() == 0 && one.epoch() < retraction.epoch();
       });
       retraction.set_last_batch(last.empty() ? 0 : last.front().number());
     }
@@ -190,6 +262,49 @@ pb::TableSchema NamedAsRecorded(const pb::TableSchema& schema, pb::ErasureRecord
   return named;
 }
 
+std::string ColumnMeant(const pb::Table& table, const pb::ErasureRecord& record,
+                        const pb::ColumnChange& change, bool is_sequel) {
+  const pb::TableSchema& schema = table.schema();
+  const std::string& identity = change.column();
+  if (identity.empty() || schema::FindByIdentity(schema, identity) ||
+      std::ranges::contains(schema.changes(), identity, &pb::ColumnChange::column)) {
+    return identity;
+  }
+  const std::string& first_name =
+      std::ranges::find(record.column_changes(), identity, &pb::ColumnChange::column)->from();
+  std::uint64_t added = 0;  // An identity ends in its column's stamp.
+  std::from_chars(&identity[identity.rfind(' ') + 1], identity.data() + identity.size(), added, 16);
+
+  const auto is_alike = [&](const pb::ColumnSchema* own) {
+    return (schema::FirstName(*own) == first_name || own->name() == first_name) &&
+           own->stamp() < change.stamp() && !HasChanged(record, *own);
+  };
+  const auto both_hold = [&](const pb::ColumnSchema& own, auto is_same) {
+    return std::ranges::any_of(record.batches(), [&](const pb::Batch& recorded) {
+      const pb::Batch* batch = FindBatch(table, recorded.name());
+      return batch != nullptr && batch->stamp() >= own.stamp() && is_same(*batch, recorded);
+    });
+  };
+  const auto filled_both = [&](const pb::Batch& own, const pb::Batch& recorded) {
+    return IsSameBatch(own, recorded) && added <= recorded.stamp() &&
+           std::max(own.stamp(), recorded.stamp()) < change.stamp();
+  };
+  // The table may have made this drop itself, and then used the name again.
+  is_sequel = is_sequel && std::ranges::none_of(schema::DroppedColumns(schema), is_alike);
+  const pb::ColumnSchema* meant = nullptr;
+  for (const schema::ColumnRef& one : schema::Columns(schema)) {
+    const pb::ColumnSchema& own = *one.column;
+    // One from before the histories parted may have been given the name since.
+    if (!is_alike(&own) || (schema::FirstName(own) != first_name && both_hold(own, IsSameCommit)))
+      continue;
+    if (((is_sequel && own.stamp() < added) || both_hold(own, filled_both)) &&
+        (meant == nullptr || own.name() == change.from())) {
+      meant = &own;
+    }
+  }
+  return meant != nullptr ? schema::IdentityOf(*meant) : identity;
+}
+
 std::vector<Reached> BatchesReached(const pb::Table& table, const pb::ErasureRecord& record,
                                     const pb::Retraction& retraction) {
   std::vector<Reached> reached = BatchesBetween(table, record, retraction.spared_batches(),
@@ -198,7 +313,7 @@ std::vector<Reached> BatchesReached(const pb::Table& table, const pb::ErasureRec
     // Of a table that it dropped, 0.4.0 tells no more than this.
     if (!retraction.has_last_batch() && own.stamp() == 0 && own.retracted_epoch() == 0 &&
         own.epoch() < retraction.epoch() && own.committed_unix_s() <= record.dropped_unix_s()) {
-      reached.emplace_back(&own, nullptr);
+      reached.emplace_back(&own, nullptr, &record);
     }
   }
   // The table may have been given the same command.
@@ -264,25 +379,36 @@ Result<std::vector<pb::Mark>> MarksOfRetraction(cluster::Files& files, const pb:
 }
 
 Result<Reloaded> RetractFromReloaded(cluster::Files& files, TableId id, pb::State& state) {
-  const pb::Table& table = *cluster::FindTable(state, id);
+  pb::Table& table = *cluster::FindTable(state, id);
   const pb::Batch& batch = *table.batch_log().rbegin();
   const pb::ErasureRecord identity = IdentityOf(table);
-  const auto of_batch = [&](const pb::ErasureRecord& record, const auto& removal) {
-    std::vector<Reached> reached = BatchesReached(table, record, removal);
-    std::erase_if(reached, [&](const Reached& one) { return one.own != &batch; });
-    return reached;
-  };
+  std::optional<Status> as_retracted;  // One history in which it may be repeated is enough.
   cluster::Marking marking;
   std::set<std::string> notes;
   for (const pb::ErasureRecord& record : state.dropped_tables()) {
     if (!IsSameTable(record, identity)) continue;
+    for (const pb::Batch& one : record.batches() | std::views::filter(IsCorrection)) {
+      if (one.name() == batch.name() && one.retracted_epoch() != 0 &&
+          !(as_retracted && *as_retracted)) {
+        as_retracted = CheckRepeats(table, record, one);
+      }
+    }
     const auto recorded =
         std::ranges::find_if(record.batches(), std::bind_front(IsSameBatch, std::cref(batch)));
     if (recorded == record.batches().end()) continue;
-    SC_TRY(CheckNamesMeanTheSame(table.schema(), *recorded));
-    for (pb::Retraction retraction : record.retractions()) {
-      retraction.set_stamp(batch.stamp());  // This cluster loads the batch knowing of it.
-      auto marks = MarksOfRetraction(files, table, retraction, of_batch(record, retraction));
+    std::set<std::string> tested;
+    for (const pb::Retraction& retraction : record.retractions()) {
+      const std::vector<Reached> reached = LastIfReached(table, record, retraction);
+      if (reached.empty()) continue;
+      if (MayHaveComeFirst(retraction, table, state.dropped_tables())) {
+        notes.insert(std::format(
+            "Facts where {} were once retracted. Repeat that if it came after this batch.",
+            retraction.condition()));
+        continue;
+      }
+      for (const pb::ColumnSchema& level : retraction.columns())
+        tested.insert(schema::IdentityOf(level));
+      auto marks = MarksOfRetraction(files, table, retraction, reached);
       if (!marks) {
         if (marks.error().Is(code::kNotFound)) {
           marks.error().remedy =
@@ -295,12 +421,18 @@ Result<Reloaded> RetractFromReloaded(cluster::Files& files, TableId id, pb::Stat
       notes.insert(std::format("Its facts where {} are retracted, as they were before the restore.",
                                retraction.condition()));
     }
-    for (pb::Batch correction : record.batches() | std::views::filter(IsCorrection)) {
-      correction.set_stamp(batch.stamp());
-      if (of_batch(record, correction).empty()) continue;
-      notes.insert(std::format("Before the restore, batch {} corrected it. Repeat that load too.",
-                               correction.name()));
+    SC_TRY(CheckNamesMeanTheSame(table.schema(), *recorded, tested, notes));
+    for (const pb::Batch& correction : record.batches() | std::views::filter(IsCorrection)) {
+      if (!LastIfReached(table, record, correction).empty())
+        notes.insert(AdviceOn(correction, table));
     }
+  }
+  if (as_retracted) {
+    SC_TRY(*std::move(as_retracted));
+    marking.rows.clear_marks();
+    *marking.rows.add_marks() = cluster::MarkOfBatches(batch.number(), batch.number());
+    NoteRetracted(table, batch.number(), Epoch{batch.epoch()}, batch.stamp());
+    notes = {"The facts that it corrected are gone again. Its own rows stay retracted."};
   }
   marking.ApplyTo(state, id, Epoch{batch.epoch()});
   return Reloaded{.has_erased = !marking.rows.marks().empty(),

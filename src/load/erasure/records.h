@@ -24,6 +24,12 @@ void IdentifyColumns(const pb::TableSchema& schema, pb::ErasureRecord& record);
 // They are all listed as measures.
 pb::TableSchema NamedAsRecorded(const pb::TableSchema& schema, pb::ErasureRecord record);
 
+// The identity of the table's column that a recorded change is meant for. That is the one that it
+// was made on, or else one of that name which each history added for itself, if both then loaded
+// the same batch, or if the record `is_sequel`: of a cluster that had this table, and went back.
+std::string ColumnMeant(const pb::Table& table, const pb::ErasureRecord& record,
+                        const pb::ColumnChange& change, bool is_sequel);
+
 inline bool IsCorrection(const pb::Batch& batch) {
   return !batch.replace_by().empty() && batch.replaced_rows() != 0;
 }
@@ -32,6 +38,7 @@ inline bool IsCorrection(const pb::Batch& batch) {
 struct Reached {
   const pb::Batch* own;
   const pb::Batch* recorded;  // Null if release 0.4.0 made the record.
+  const pb::ErasureRecord* record;
 };
 
 // In the order of the table's log. They point into the arguments.
@@ -52,7 +59,8 @@ struct Reloaded {
 };
 
 // Takes from the table's last batch what conditions took from it before the table was restored
-// without it. It fails if a column's name has gone to another since.
+// without it. A correction that had been retracted loses all its own rows. It fails if a column's
+// name has gone to another since.
 // Requires: the batch's files are stored, and the state is about to be committed with it.
 Result<Reloaded> RetractFromReloaded(cluster::Files& files, TableId id, pb::State& state);
 
