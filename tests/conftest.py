@@ -24,7 +24,7 @@ LOG_LINES_SHOWN = 12
 
 def pytest_xdist_auto_num_workers():
     """Each worker runs a cluster of over a dozen processes."""
-    return max(2, min(12, len(os.sched_getaffinity(0)) * 3 // 8))
+    return max(2, min(18, len(os.sched_getaffinity(0)) * 9 // 16))
 
 
 def pytest_runtest_setup(item):
