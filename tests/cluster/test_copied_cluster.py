@@ -2,8 +2,10 @@
 
 import os
 import re
+import shutil
 import subprocess
 
+from test_interrupted_recovery import without_three
 from test_moved_etcd import site_etcd
 
 from harness import free_port, site_certificate, wait_until
@@ -131,3 +133,16 @@ def test_a_copy_that_keeps_the_catalogs_addresses_changes_nothing(make_cluster):
         for command in ["drop", "--table", "visits"], ["node add", "--name", *NODES]:
             assert "another copy of this cluster" in copy.refusal(*command)
     assert original.query(TOTALS) == totals(1)
+
+
+def test_a_copy_that_keeps_the_catalogs_addresses_recovers_nothing(make_cluster):
+    original, _, away = without_three(make_cluster)
+    copy, there = make_cluster(start=False), own_address(37)
+    shutil.copytree(original.folder / "credentials", copy.folder / "credentials")
+    entries = (original.folder / "cluster.toml").read_text().split("[[member]]")
+    moved = (one if "'catalog'" in one else one.replace("127.0.0.1", there) for one in entries)
+    (copy.folder / "cluster.toml").write_text("[[member]]".join(moved))
+    for command in ["recover", "--accept-loss"], ["node remove", "--lost-witnesses", *away]:
+        assert "another copy of this cluster" in copy.refusal(*command)
+    original.up()
+    assert original.query("SELECT shellcube.epoch()") == [(1,)]

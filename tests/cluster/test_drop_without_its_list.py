@@ -1,6 +1,7 @@
 """`drop` must keep a table's list of the withdrawn, unless that is really lost."""
 
 import itertools
+import shutil
 
 import pytest
 from test_lost_disks import CONTROLLERS
@@ -77,3 +78,30 @@ def test_it_keeps_what_is_left_of_a_list_that_is_partly_lost(wide):
     warnings, loaded = made_again(wide, table, 900, 901)
     assert loaded == [900]
     assert f"{table} was dropped without its whole list" in warnings
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the participant is back"),
+    reason="an empty folder passes for a replaced disk",
+)
+def test_it_waits_for_holders_whose_disks_are_late(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=5, disks=3, options=("--threads", 1, "--memory-mib", 256))
+    cluster.wait_until_healthy()
+    cluster.kill(*CONTROLLERS)
+    cluster.create(SCHEMA.format("visits"))
+    disks = {copy.parts[-4]: copy.parents[1] for copy in withdraw(cluster, "visits", 2)}
+    cluster.run("down", "--name", *disks)
+    for node, disk in disks.items():
+        shutil.move(disk, tmp_path / node)
+        disk.mkdir()
+    cluster.start(*disks)
+    first = cluster.run("drop", "--table", "visits", "--timeout", 30, check=False)
+    cluster.run("down", "--name", *disks)
+    for node, disk in disks.items():
+        shutil.rmtree(disk)
+        shutil.move(tmp_path / node, disk)
+    cluster.up()
+    if first.returncode:
+        cluster.run("drop", "--table", "visits")
+    assert made_again(cluster, "visits", 2, 900)[1] == [900], "the participant is back"

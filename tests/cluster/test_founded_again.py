@@ -124,3 +124,15 @@ def test_a_cluster_that_never_had_a_version_is_founded_after_a_reset(make_cluste
     cluster.run("reset-catalog")
     cluster.up()
     assert fill(cluster).query(TOTALS) == totals(1)
+
+
+def test_an_earlier_clusters_mark_stops_no_new_one(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1, options=SMALL)
+    mark, settings = cluster.folder / "founded", cluster.folder / "cluster.toml"
+    wait_until(mark.exists)
+    cluster.down()
+    for name in "data", "run", "logs", "credentials":
+        shutil.rmtree(cluster.folder / name)
+    settings.unlink()
+    cluster.run("up", "--nodes", 3, "--disks", 1, *SMALL, timeout=60)
+    wait_until(lambda: mark.read_text() == tomllib.loads(settings.read_text())["id"])

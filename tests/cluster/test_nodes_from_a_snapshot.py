@@ -178,3 +178,30 @@ def test_recover_passes_over_a_state_that_a_controller_stored_again(make_cluster
     wait_until(lambda: cluster.status()["version"] > version)
     assert "Epoch 2 is known" in cluster.run("recover", "--accept-loss").stdout
     assert people(cluster, "visits") == [1, 2]
+
+
+@needs_strace
+def test_recover_takes_no_loser_whose_rival_came_after_the_snapshot(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3, disks=1)
+    cluster.kill(*CONTROLLERS)  # So that nothing is cleaned up.
+    load(cluster, "visits", "one", 1)
+
+    def states():
+        return set(cluster.folder.glob("data/node-1/*/files-v1/0-0-0-*"))
+
+    before = states()
+    with (
+        held_up(cluster.pid("node-0"), "fsync"),
+        cluster.spawn("drop", "--table", "visits") as loser,
+    ):
+        wait_until(lambda: states() - before)
+        loser.kill()
+    save(cluster, tmp_path)
+    load(cluster, "visits", "two", 2)
+    put_back(cluster, tmp_path, "controller-0")
+    for old in tmp_path.glob("node-*/*/witness"):
+        record = cluster.folder / "data" / old.relative_to(tmp_path)
+        wait_until(lambda old=old, record=record: old.read_bytes() != record.read_bytes())
+    assert "go on from epoch 1." in cluster.run("recover", "--accept-loss").stdout
+    cluster.up()
+    assert people(cluster, "visits") == [1]

@@ -14,6 +14,7 @@ def on_three_machines(make_cluster):
     cluster.down()  # It is founded again, with its labels from the start, as by `init`.
     shutil.rmtree(cluster.folder / "data")
     shutil.rmtree(cluster.folder / "run")
+    (cluster.folder / "founded").unlink(missing_ok=True)
     settings = cluster.folder / "cluster.toml"
     settings.write_text(
         re.sub(

@@ -82,9 +82,16 @@ std::filesystem::path FoundedMarkOf(const Config& config) {
 // This one goes with the folder to new hosts, and outlasts data/ and run/. It may be read-only.
 std::filesystem::path SharedMarkOf(const Config& config) { return config.folder / "founded"; }
 
+// It holds the cluster's id, since an earlier cluster may have left one in the same folder.
+Result<bool> HasSharedMark(const Config& config) {
+  if (!SC_TRY(IsPresent(SharedMarkOf(config)))) return false;
+  const std::string owner = SC_TRY(ReadFile(SharedMarkOf(config)));
+  return owner.empty() || owner.contains(config.id);
+}
+
 Result<bool> IsMarkedFounded(const Config& config) {
   if (SC_TRY(IsPresent(FoundedMarkOf(config)))) return true;
-  return IsPresent(SharedMarkOf(config));
+  return HasSharedMark(config);
 }
 
 // Hosts that were retired and erased look new, and an old configuration may name no other nodes.
@@ -135,8 +142,8 @@ Status Found(Cluster& cluster, const Config& config, std::vector<pb::Node> nodes
 Result<bool> VoteOnFounding(Catalog& catalog, const Config& config, const std::string& member) {
   const bool is_marked = SC_TRY(IsMarkedFounded(config));
   if (SC_TRY(catalog.Get(kRootKey))) {
-    if (IsPresent(SharedMarkOf(config)) == false)
-      std::ignore = ReplaceFile(SharedMarkOf(config), "", 0644);
+    if (HasSharedMark(config) == false)
+      std::ignore = ReplaceFile(SharedMarkOf(config), config.id, 0644);
     if (!SC_TRY(IsPresent(FoundedMarkOf(config)))) SC_TRY(ReplaceFile(FoundedMarkOf(config), ""));
     return true;
   }

@@ -18,6 +18,7 @@
 #include "cluster/placement/membership.h"
 #include "cluster/placement/pinned_files.h"
 #include "cluster/placement/placement.h"
+#include "cluster/placement/twins.h"
 #include "cluster/rights/spare_access.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/transfer/files.h"
@@ -73,6 +74,19 @@ bool HasLostFiles(const pb::State& state, const Whereabouts& found) {
   });
 }
 
+// Whether `root` has another state at that version. A missing mark shows so only after one that is
+// there, since a history may have begun under a release that made none.
+bool PassesOver(const pb::Root& root, const pb::Root& rival, std::span<const Snapshot> stored) {
+  return rival.version() <= root.version() &&
+         std::ranges::any_of(stored,
+                             [&](const Snapshot& earlier) {
+                               return earlier.root.version() < rival.version() &&
+                                      ListsState(root, earlier.root.version(),
+                                                 earlier.root.state());
+                             }) &&
+         !ListsState(root, rival.version(), rival.state());
+}
+
 // Nodes that were put back from a snapshot take a later root from whoever knows one, and then no
 // root names the state that they have. Changes that lost a race leave states of the same number.
 // The ancestors that `roots` list tell which won. Failing that, the one that holds more is taken.
@@ -94,23 +108,28 @@ std::optional<Snapshot> LatestStored(net::Network& network, const std::vector<pb
   }
   const Nodes sources(nodes.begin(), nodes.end());
   Files files(network, sources);
-  const auto rank = [&](const pb::State& state, const pb::File& file) {
-    const bool is_listed = std::ranges::any_of(
-        roots, [&](const pb::Root& root) { return ListsState(root, state.version(), file); });
-    // A takeover may have failed, and has no facts beyond the last version that it heard of.
-    const bool is_doubtful = !is_listed && of_takeovers.contains(DigestOf(file));
-    return std::tuple(state.version() - (is_doubtful ? kTakeoverLeap : 0), is_listed, state.epoch(),
-                      state.commands_size());
-  };
-  std::optional<Snapshot> latest;
+  std::vector<Snapshot> candidates;
   for (const pb::File& file : std::views::values(states)) {
     auto state =
         files.Get(file).and_then([](const Bytes& bytes) { return DecodeState(bytes.view); });
     if (!state || state->version() == 0 || HasLostFiles(*state, found)) continue;
-    if (latest && rank(latest->state, latest->root.state()) >= rank(*state, file)) continue;
-    latest = {RootOf(*state, file), *std::move(state)};
+    candidates.push_back({RootOf(*state, file), *std::move(state)});
   }
-  return latest;
+  if (candidates.empty()) return std::nullopt;
+  const auto rank = [&](const Snapshot& candidate) {
+    const pb::State& state = candidate.state;
+    const pb::File& file = candidate.root.state();
+    const bool is_listed = std::ranges::any_of(
+        roots, [&](const pb::Root& root) { return ListsState(root, state.version(), file); });
+    const bool may_have_won = is_listed || std::ranges::none_of(roots, [&](const pb::Root& root) {
+                                return PassesOver(root, candidate.root, candidates);
+                              });
+    // A takeover may have failed, and has no facts beyond the last version that it heard of.
+    const bool is_doubtful = !is_listed && of_takeovers.contains(DigestOf(file));
+    return std::tuple(may_have_won, state.version() - (is_doubtful ? kTakeoverLeap : 0), is_listed,
+                      state.epoch(), state.commands_size());
+  };
+  return std::move(*std::ranges::max_element(candidates, {}, rank));
 }
 
 void CallRoll(const Census& replies, TakeoverPlan& plan) {
@@ -305,6 +324,7 @@ Result<TakeoverPlan> PlanTakeover(Cluster& cluster, const Config& config, const 
     if (confirmed) roots.push_back(**confirmed);
     TakeoverPlan plan = SC_TRY(ChooseBase(cluster.network(), poll, roots, keep));
     if (poll.Ask(plan.base.state.nodes())) continue;
+    SC_TRY(CheckNoTwin(config, cluster.network(), plan.base.state));
     plan.is_confirmed &= confirmed && Includes(plan.base.root, **confirmed);
     // An earlier takeover may yet take effect, so this one must outrank it.
     for (const pb::Root& promised : AskForPromises(cluster.network(), plan.answering)) {
