@@ -95,6 +95,24 @@ Status CarryOut(Cluster& cluster, const TakeoverPlan& plan, std::span<const std:
   return {};
 }
 
+// A controller may commit a new layout meanwhile. If every witness answers and the same facts would
+// be kept and lost, the operator has already accepted that plan.
+Status CarryOutBesideUpkeep(Cluster& cluster, const Config& config, const std::string& keep,
+                            const TakeoverPlan& accepted) {
+  constexpr int kMostTries = 10;
+  Status done = CarryOut(cluster, accepted, {});
+  for (int tries = 1; !done && done.error().Is(code::kConflict) && tries < kMostTries; ++tries) {
+    const Result<TakeoverPlan> plan = Plan(cluster, config, keep);
+    if (!plan || !plan->is_needed || !plan->silent.empty() ||
+        plan->last_epoch != accepted.last_epoch ||
+        plan->base.root.version() != accepted.base.root.version()) {
+      break;
+    }
+    done = CarryOut(cluster, *plan, {});
+  }
+  return done;
+}
+
 Status Recover(Cluster& cluster, const Config& config, const RecoverOptions& options) {
   const TakeoverPlan plan = SC_TRY(Plan(cluster, config, options.keep));
   if (!plan.is_needed) {
@@ -103,7 +121,7 @@ Status Recover(Cluster& cluster, const Config& config, const RecoverOptions& opt
     return {};
   }
   PrintPlan(cluster, plan);
-  if (options.accept_loss) return CarryOut(cluster, plan, {});
+  if (options.accept_loss) return CarryOutBesideUpkeep(cluster, config, options.keep, plan);
   return Fail(code::kInvalid, "nothing was changed",
               "Start the nodes that 'shellcube status' asks for, if you can. Otherwise run this "
               "again with --accept-loss.");
