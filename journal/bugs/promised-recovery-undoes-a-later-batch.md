@@ -15,4 +15,4 @@
 
 **Open.** No fix has been tried. It takes an interrupted recovery that under three of the old witnesses answered. Nodes outside the juries could record the proposal too, and stop commits until it is settled.
 
-**Test.** None yet. One that kept node-0 and node-1 running stopped six witnesses, since only one of those two was a witness, and the six never caught up. A test must find two nodes that are witnesses both before the recovery and after it.
+**Test.** tests/cluster/test_promised_recovery.py, expected to fail.

@@ -1,5 +1,7 @@
 """A recovery dies together with every node that has promised it."""
 
+import contextlib
+
 import pytest
 from test_lost_disks import CONTROLLERS
 
@@ -17,12 +19,12 @@ from held_up import held_up, needs_strace
 def test_it_undoes_no_later_batch(make_cluster):
     cluster = make_cluster(nodes=18, disks=1)
     cluster.wait_until_healthy()
+    witnesses = [node["name"] for node in cluster.status()["nodes"] if node["witness"]]
     cluster.kill(*CONTROLLERS)
     cluster.create(SCHEMA.format("visits"))
     states = list(cluster.folder.glob("data/node-*/*/files-v1/0-0-0-*"))
     latest = max(states, key=lambda path: path.stat().st_mtime_ns).name
     holders = sorted(path.parts[-4] for path in states if path.name == latest)
-    witnesses = [node["name"] for node in cluster.status()["nodes"] if node["witness"]]
     quick, slow, *away = sorted(witnesses, key=lambda name: (name != holders[0], name in holders))
     cluster.kill(*away)
 
@@ -42,5 +44,7 @@ def test_it_undoes_no_later_batch(make_cluster):
     cluster.start(*away, *CONTROLLERS)
     load(cluster, "visits", "later", 1)
     cluster.start(*dead)
+    with contextlib.suppress(AssertionError):  # They finish the recovery only after a while.
+        wait_until(lambda: (cluster.status()["epoch"] or 0) >= 10**6, timeout=30)
     cluster.wait_until_healthy()
     assert people(cluster, "visits") == [1], "the batch is undone"
