@@ -14,3 +14,6 @@ A reading of 0.4.0 against 0.3.1 found tests that had been loosened, or couldn't
 | The judge of random statements | Where PostgreSQL's answer varied, it took any value | Each row and cell must be in one of PostgreSQL's runs, with a list's elements as a bag. It now refuses `GARBAGE` for a `string_agg`, and invented rows for a `LIMIT` |
 
 The judge still has the excuses for errors that 0.4.0 added, and its table still has 72 facts.
+
+A test of time-outs failed about one run in a hundred on a crowded machine, since a statement was answered just after the nodes had been paused. `SIGSTOP` stops a
+process only once one of its threads runs, so the harness now waits until all have stopped.

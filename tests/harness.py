@@ -75,9 +75,13 @@ def site_certificate(folder):
 
 
 def has_ended(pid):
+    return threads_are_all(pid, "ZX")
+
+
+def threads_are_all(pid, states):
     try:
         threads = [task / "stat" for task in Path(f"/proc/{pid}/task").iterdir()]
-        return all(stat.read_text().rpartition(") ")[2][0] in "ZX" for stat in threads)
+        return all(stat.read_text().rpartition(") ")[2][0] in states for stat in threads)
     except (FileNotFoundError, ProcessLookupError):
         return not Path(f"/proc/{pid}").exists()
 
@@ -197,8 +201,13 @@ class Cluster:
         wait_until(lambda: all(map(has_ended, pids + children)))
 
     def pause(self, *names):
-        for name in names:
-            os.kill(self.pid(name), signal.SIGSTOP)
+        """Its other threads go on answering until one has had its turn and taken the signal."""
+        pids = [self.pid(name) for name in names]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        deadline = time.monotonic() + 5  # One that is held up on purpose may never take it.
+        while time.monotonic() < deadline and not all(threads_are_all(p, "TtDZX") for p in pids):
+            time.sleep(0.001)
 
     def resume(self, *names):
         for name in names:
