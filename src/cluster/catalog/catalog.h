@@ -19,6 +19,7 @@ struct Entry {
   std::uint64_t created = 0;  // Revisions.
   std::uint64_t modified = 0;
   LeaseId lease = LeaseId::kNone;
+  std::uint64_t writes = 0;  // Since it was created.
 };
 
 // At most 128 operations and 1.5 MiB. Writes and reads happen only if every guard holds.

@@ -183,7 +183,8 @@ Result<Outcome> Etcd::Apply(const Transaction& transaction) {
                          .value = Binary(entry, "value"),
                          .created = Number(entry, "create_revision"),
                          .modified = Number(entry, "mod_revision"),
-                         .lease = LeaseId{Number<std::int64_t>(entry, "lease")}});
+                         .lease = LeaseId{Number<std::int64_t>(entry, "lease")},
+                         .writes = Number(entry, "version")});
     }
   }
   if (outcome.applied ? outcome.reads.size() != transaction.read_prefixes.size()
