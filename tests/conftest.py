@@ -64,6 +64,7 @@ def cluster_factory():
     def remove(cluster):
         LIVE_CLUSTERS.remove(cluster)
         cluster.run("down", check=False)
+        cluster.release_ports()
         bugs = cluster.crashes()
         if not os.environ.get("SHELLCUBE_KEEP_CLUSTERS"):
             shutil.rmtree(cluster.folder.parent, ignore_errors=True)

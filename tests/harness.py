@@ -10,6 +10,7 @@ import socket
 import subprocess
 import threading
 import time
+import weakref
 from pathlib import Path
 
 import psycopg
@@ -21,6 +22,7 @@ EARLIER = Path(os.environ.get("SHELLCUBE_EARLIER", ROOT / "build-earlier" / "0.2
 LAST = Path(os.environ.get("SHELLCUBE_LAST", ROOT / "build-earlier" / "0.3.0"))
 RELEASED = Path(os.environ.get("SHELLCUBE_RELEASED", ROOT / "build-earlier" / "0.3.1"))
 LATEST = Path(os.environ.get("SHELLCUBE_LATEST", ROOT / "build-earlier" / "0.4.0"))
+PORTS_PER_LOCK = 16
 ROLES = ("nodes", "gateways", "catalog", "controllers")
 BUG = re.compile(
     r"^.*(?:check failed: |runtime error: |\*\*\* SIG|terminated by signal (?:4|6|7|8|11):).*",
@@ -101,6 +103,21 @@ class Cluster:
         self.folder = Path(folder)
         self.program = program
         self._members = {}
+        self._locks = contextlib.ExitStack()
+        self.release_ports = weakref.finalize(self, self._locks.close)
+
+    def hold_ports(self):
+        """Keeps another test's `up` from taking the ports of members that are stopped.
+
+        These are the locks of Reserve in new_cluster.cc, which every release honours.
+        """
+        with contextlib.suppress(OSError):
+            ports = re.findall(rb"port = (\d+)", (self.folder / "cluster.toml").read_bytes())
+            for block in {int(port) // PORTS_PER_LOCK for port in ports}:
+                lock = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+                with lock, contextlib.suppress(OSError):  # It may be held already.
+                    lock.bind((b"\0shellcube-ports-%d" % block).ljust(108, b"\0"))
+                    self._locks.enter_context(lock.dup())
 
     def command(self, name, *arguments):
         """The command line of, say, ("node drain", "node-3")."""
@@ -116,6 +133,7 @@ class Cluster:
             timeout=timeout,
             **options,
         )
+        self.hold_ports()
         assert not check or done.returncode == 0, f"{done.args}:\n{done.stdout}{done.stderr}"
         return done
 
