@@ -207,11 +207,46 @@ def test_an_export_keeps_types_and_has_only_its_own_labels(facts, tmp_path):
 
 
 @pytest.mark.parametrize(
+    ("value", "scale"),
+    [
+        ("sum(age)::numeric(60, 40) + 0", 18),
+        ("-100::numeric", 18),
+        ("avg((age > 40)::int)", 20),
+        ("CASE WHEN pid = 3410 THEN -1e-25 ELSE pid END", 25),
+        ("CASE WHEN pid = 3410 THEN 1e-38 ELSE 0 END", 38),
+        ("CASE WHEN pid = 3410 THEN 1e30 ELSE 0.5 END", 7),
+        ("CASE WHEN pid = 3410 THEN 1 - 1e38 END", 0),
+        ("CASE WHEN pid = 3410 THEN 1e20 ELSE 1e-20 END", None),
+        ("CASE WHEN pid = 3410 THEN 1e38 END", None),
+    ],
+)
+def test_an_export_rounds_no_numeric(facts, session, tmp_path, value, scale):
+    sql = f"SELECT pid, {value} AS n FROM {{}} GROUP BY pid"
+    words = "-c", sql.format("visits"), "--to", tmp_path / "out", "--connections", 3
+    said = facts.run("export", *words, env=IN_PIECES).stderr
+    table = pq.read_table(tmp_path / "out")
+    right = session.execute(sql.format("plain.visits")).fetchall()
+    ours = ((row["pid"], row["n"] and Decimal(row["n"])) for row in table.to_pylist())
+    assert Counter(ours) == Counter(right)
+    assert table["n"].type == (pa.string() if scale is None else pa.decimal128(38, scale))
+    assert ("n is written as" in said) == (scale != 18)
+
+
+def test_an_export_that_runs_again_has_its_effects_once(facts, session, tmp_path):
+    session.execute("""CREATE TABLE calls (n int); CREATE FUNCTION third() RETURNS numeric
+        LANGUAGE sql AS 'INSERT INTO calls VALUES (1) RETURNING n / 3.0'""")
+    facts.run("export", "-c", "SELECT third()", "--to", tmp_path / "out")
+    assert pq.read_table(tmp_path / "out")["third"].to_pylist() == [Decimal("0." + "3" * 20)]
+    assert session.execute("TABLE calls").fetchall() == [(1,)]
+    assert [path.name for path in tmp_path.iterdir()] == ["out"]
+
+
+@pytest.mark.parametrize(
     ("sql", "cause"),
     [
         ("SELECT 1 / (pid - 3410) AS n FROM visits", "division by zero"),
         ("SELECT odd::numeric FROM visits", "Cast the column"),
-        ("SELECT 1e20 AS n", "Cast the column"),
+        ("SELECT numeric 'infinity' AS n", "Cast the column"),
         ("SELECT date 'infinity'", "Replace the value"),
         ("SELECT pid, pid FROM visits", 'two columns named "pid"'),
         ("DELETE FROM plain.visits RETURNING *", "only a SELECT"),

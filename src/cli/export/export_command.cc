@@ -1,10 +1,13 @@
 // The command that writes a table or a query's rows to a Parquet file: see docs/guide/extracts.md.
 #include <parquet/exception.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <atomic>
 #include <format>
+#include <mutex>
 #include <print>
+#include <ranges>
 #include <thread>
 
 #include "cli/command.h"
@@ -53,10 +56,12 @@ std::unexpected<Error> Exists(const fs::path& file) {
 
 class Exporter {
  public:
-  Exporter(const fs::path& path, const export_stream::Header& header)
-      : path_(path), header_(header), file_(path, *SchemaOf(header.fields)) {}
+  // It adds what it reads to `digits`, which has an entry for each field.
+  Exporter(const fs::path& path, const export_stream::Header& header, std::vector<Digits>& digits)
+      : path_(path), header_(header), file_(path, *SchemaOf(header.fields)), digits_(digits) {}
 
-  Status Run(std::vector<ExportStream>& streams, bool overwrites) {
+  // False if some value doesn't fit its field. It then leaves no file.
+  Result<bool> Run(std::vector<ExportStream>& streams, bool overwrites) {
     const std::string query = streams.front().query();
     {
       const ProgressBar bar([this] { return Progress(); });
@@ -69,12 +74,13 @@ class Exporter {
       }
     }
     SC_TRY(failure_);
+    if (!fits_) return false;
     const auto notes = arrow::key_value_metadata({"shellcube.epoch", "shellcube.query"},
                                                  {std::to_string(header_.epoch), query});
     if (!file_.Finish(notes, overwrites)) return Exists(path_);
     std::println("exported {} at epoch {} to {}", Counted(rows_, "row"), header_.epoch,
                  path_.string());
-    return {};
+    return true;
   }
 
  private:
@@ -88,11 +94,17 @@ class Exporter {
       if (kind == Message::kRows) {
         rows_ += SC_TRY(group.Add(in));
       } else if (kind == Message::kGroupEnd) {
-        file_.Add(*group.Finish());
+        const auto rows = group.Finish();
+        if (!group.Fits()) fits_ = false;
+        if (fits_) file_.Add(*rows);
       } else {
         return FailFromOtherFormat();
       }
     }
+    if (fits_ && !has_failed_) SC_TRY(stream.Commit());
+    const std::scoped_lock lock(mutex_);
+    for (std::size_t field = 0; field < digits_.size(); ++field)
+      digits_[field].Add(group.digits(field));
     return {};
   }
 
@@ -105,10 +117,30 @@ class Exporter {
   fs::path path_;
   export_stream::Header header_;
   ParquetFile file_;
+  std::mutex mutex_;  // For `digits_`.
+  std::vector<Digits>& digits_;
+  std::atomic<bool> fits_ = true;
   std::atomic<std::uint64_t> rows_ = 0;
   std::atomic<bool> has_failed_ = false;
   Status failure_;  // The first.
 };
+
+// A file has one type for each column, and only all of a numeric's values show which it needs.
+Status ExportExactly(const ExportOptions& options) {
+  for (std::vector<Digits> digits;;) {
+    auto streams = SC_TRY(ExportStream::OpenAll(options.source, options.connections));
+    export_stream::Header header = streams.front().header();
+    digits.resize(header.fields.size());
+    for (auto [field, needed] : std::views::zip(header.fields, digits)) {
+      if (needed.Fit(field) == field) continue;
+      field = needed.Fit(field);
+      const bool is_text = field.type == export_stream::Type::kText;
+      spdlog::warn("{} is written as {}, so that no value is rounded. A cast chooses another type",
+                   field.name, is_text ? "text" : std::format("decimal(38,{})", field.scale));
+    }
+    if (SC_TRY(Exporter(options.file, header, digits).Run(streams, options.overwrites))) return {};
+  }
+}
 
 Status Export(ExportOptions options) {
   if (!options.overwrites && fs::exists(options.file)) return Exists(options.file);
@@ -128,11 +160,7 @@ Status Export(ExportOptions options) {
   } else {
     return Fail(code::kInvalid, "no gateway is named", "Give --url or --cluster.");
   }
-  std::vector<ExportStream> streams =
-      SC_TRY(ExportStream::OpenAll(options.source, options.connections));
-  return CatchingArrow(options.file, [&] {
-    return Exporter(options.file, streams.front().header()).Run(streams, options.overwrites);
-  });
+  return CatchingArrow(options.file, [&] { return ExportExactly(options); });
 }
 
 const Command kExport(

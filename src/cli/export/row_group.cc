@@ -54,6 +54,16 @@ void AppendAs(arrow::ArrayBuilder& builder, const Column& column, const std::uin
       numbers.data(), std::ssize(numbers), valid));
 }
 
+// Zero if it doesn't fit.
+arrow::Decimal128 DecimalOf(std::string_view numeric, const Field& field, Digits& digits) {
+  numeric = digits.Count(numeric);
+  if (digits.places > field.scale || digits.whole > field.precision - field.scale) return {};
+  arrow::Decimal128 decimal;
+  std::int32_t scale = 0;
+  PARQUET_THROW_NOT_OK(arrow::Decimal128::FromString(numeric, &decimal, nullptr, &scale));
+  return decimal.IncreaseScaleBy(field.scale - scale);
+}
+
 }  // namespace
 
 std::shared_ptr<arrow::Schema> SchemaOf(const std::vector<Field>& fields) {
@@ -86,9 +96,8 @@ bool RowGroup::Append(Builder& builder, Column column) {
   if (type == Type::kWideDecimal) {
     auto& decimals = dynamic_cast<arrow::Decimal128Builder&>(*builder.values);
     for (const auto [value, is_valid] : std::views::zip(column.values, column.nulls)) {
-      PARQUET_ASSIGN_OR_THROW(
-          const arrow::Decimal128 decimal,
-          arrow::Decimal128::FromString(is_valid ? builder.labels[value] : "0"));
+      const arrow::Decimal128 decimal =
+          DecimalOf(is_valid ? builder.labels[value] : "0", builder.field, builder.digits);
       PARQUET_THROW_NOT_OK(is_valid ? decimals.Append(decimal) : decimals.AppendNull());
     }
   } else if (type == Type::kBoolean) {
@@ -110,6 +119,11 @@ Result<std::size_t> RowGroup::Add(Unpacker& in) {
   }
   if (!in.finished()) return FailFromOtherFormat();
   return rows;
+}
+
+bool RowGroup::Fits() const {
+  return std::ranges::all_of(
+      builders_, [](const Builder& one) { return one.digits.Fit(one.field) == one.field; });
 }
 
 std::shared_ptr<arrow::Table> RowGroup::Finish() {

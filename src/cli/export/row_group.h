@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "cli/export/digits.h"
 #include "postgres/pure/export_stream.h"
 
 namespace shellcube::cli {
@@ -21,14 +22,19 @@ class RowGroup {
 
   // Reads the rest of a kRows message, and gives its number of rows.
   Result<std::size_t> Add(Unpacker& in);
-  // Takes the rows so far.
+  // Takes the rows so far, which are right only while it fits.
   std::shared_ptr<arrow::Table> Finish();
+
+  // Whether its fields hold every value that it has ever read.
+  [[nodiscard]] bool Fits() const;
+  [[nodiscard]] const Digits& digits(std::size_t field) const { return builders_[field].digits; }
 
  private:
   struct Builder {
     export_stream::Field field;
     std::unique_ptr<arrow::ArrayBuilder> values;
     std::vector<std::string> labels;
+    Digits digits;
   };
 
   static bool Append(Builder& builder, Column column);

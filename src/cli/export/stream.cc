@@ -110,7 +110,6 @@ Result<std::string_view> ExportStream::Next() {
   if (bytes != -1) return FailFromConnection(connection_.get());
   SC_TRY(Expect(PGRES_COMMAND_OK));
   PQclear(PQgetResult(connection_.get()));
-  SC_TRY(Execute("COMMIT", PGRES_COMMAND_OK));
   return {};
 }
 

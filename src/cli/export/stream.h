@@ -35,6 +35,8 @@ class ExportStream {
   // The next message, which lasts until the next call. It is empty only once the gateway has said
   // that the statement succeeded.
   Result<std::string_view> Next();
+  // After the last message. Otherwise whatever the statement wrote is rolled back.
+  Status Commit() { return Execute("COMMIT", PGRES_COMMAND_OK); }
 
  private:
   Status Start(const ExportSource& source, std::size_t part, std::size_t parts);

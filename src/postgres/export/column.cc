@@ -1,5 +1,7 @@
 #include "postgres/export/column.h"
 
+#include "postgres/pure/numeric_image.h"
+
 namespace shellcube::postgres {
 namespace {
 
@@ -102,14 +104,10 @@ std::int64_t ExportColumn::Encoded(Datum value) {
         Refuse(value, kForTimes);
       return number;
     case Type::kDecimal:
-      return DatumGetInt64(DirectFunctionCall1(numeric_int8, Shifted(value, field_.scale)));
+      number = DatumGetInt64(DirectFunctionCall1(numeric_int8, Shifted(value, field_.scale)));
+      if (number / PowerOfTen(field_.precision) != 0) Refuse(value, kForNumerics);
+      return number;
     case Type::kWideDecimal:
-      text = OutputFunctionCall(
-          &output_, DirectFunctionCall2(numeric_round, value, Int32GetDatum(field_.scale)));
-      if (std::cmp_greater(strcspn(text + strspn(text, "-0"), "."),
-                           field_.precision - field_.scale))
-        Refuse(value, kForNumerics);
-      break;
     case Type::kText:
       text = OutputFunctionCall(&output_, value);
   }

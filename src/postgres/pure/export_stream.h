@@ -18,7 +18,7 @@
 
 namespace shellcube::export_stream {
 
-inline constexpr std::uint64_t kFormat = 1;
+inline constexpr std::uint64_t kFormat = 2;
 
 enum class Message : std::uint8_t { kHeader, kRows, kGroupEnd };
 
@@ -31,7 +31,7 @@ enum class Type : std::uint8_t {
   kTimestamp,    // Microseconds since 1970.
   kTimestampTz,  // The same, in UTC.
   kDecimal,      // Times 10^scale.
-  kWideDecimal,  // A label, with `scale` decimals.
+  kWideDecimal,  // A label, as PostgreSQL prints it. It may not fit an undeclared scale.
   kText,         // A label, in UTF-8.
 };
 
