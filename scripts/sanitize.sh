@@ -62,7 +62,7 @@ finish() {
 }
 
 # These have deadlines, which other work on the machine could make them miss.
-quiet="RelayTest|AHolderThatKeptOneReadWaiting"
+quiet="RelayTest|AHolderThatKeptOneReadWaiting|WorkMemory"
 case ${PHASE:-} in
   busy) skipped="$skipped|$quiet" ;;
   quiet)

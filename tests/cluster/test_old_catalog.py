@@ -138,7 +138,8 @@ def test_a_catalog_member_that_kept_one_lost_commit_rejoins(cluster, tmp_path, m
     for number in range(megabytes):
         put = {"key": base64.b64encode(b"filler-%d" % number).decode(), "value": value}
         wait_until(lambda put=put: ask_etcd(cluster, "catalog-4", "kv/put", **put))
-    time.sleep(0.5)  # For the others to have applied as much.
+    for name in CATALOG[:4]:  # A member answers a read once it has applied all that came before.
+        wait_until(lambda name=name: ask_etcd(cluster, name, "kv/range", key="AA=="))
     restores = [copy_disks(cluster, name, tmp_path) for name in CATALOG[:4]]
     key = base64.b64encode(b"lost").decode()
     assert ask_etcd(cluster, "catalog-4", "kv/put", key=key)

@@ -2,8 +2,8 @@
 
 import os
 import subprocess
-import time
 
+from harness import wait_until
 from small_table import TOTALS, fill, totals
 
 NODES = ["node-0", "node-1", "node-2"]
@@ -20,11 +20,12 @@ def test_sound_files_outlast_a_moment_in_which_nobody_could_read_them(make_clust
         return [file for folder in folders for file in folder.glob("1-1-*")]
 
     cluster.run("down", "--name", *NODES)
-    for file in slices():
+    unreadable = slices()
+    assert unreadable
+    for file in unreadable:
         file.chmod(0)
     subprocess.run([*PLAIN_USER, *cluster.command("start", "--name", *NODES)], check=True)
-    # The scrub comes to them within seconds of a start.
-    time.sleep(6)
+    wait_until(lambda: not any(map(os.path.exists, unreadable)), what="the scrub to set them aside")
 
     cluster.run("down", "--name", *NODES)
     for file in slices():

@@ -1,7 +1,8 @@
 """A node can leave while a transaction stays open, whatever has become of what that had pinned."""
 
-import time
+from base64 import b64decode
 
+from test_old_catalog import ask_etcd
 from test_pins_kept import rewrite_every_run, transaction
 
 from backed_up import drop, load
@@ -9,6 +10,12 @@ from harness import wait_until
 from small_table import TOTALS, fill, totals
 
 PATIENCE = 45
+
+
+def has_gateways_pin(cluster):
+    reply = ask_etcd(cluster, "catalog-0", "kv/range", key="AA==", range_end="AA==") or {}
+    pins = (one for one in reply.get("kvs", []) if b"cluster/pins/" in b64decode(one["key"]))
+    return any(b"gateway-0" in b64decode(pin.get("value", "")) for pin in pins)
 
 
 def test_a_release_that_was_dropped_holds_up_no_removal(make_cluster):
@@ -46,7 +53,8 @@ def test_a_pin_that_has_lapsed_holds_up_no_removal(make_cluster):
         try:
             rewrite_every_run(cluster)
             wait_until(lambda: not any(run.exists() for run in runs), 120, "the pin to lapse")
+            assert not has_gateways_pin(cluster)
         finally:
             cluster.resume("gateway-0")
-        time.sleep(2)  # For the gateway to record the pin again.
+        wait_until(lambda: has_gateways_pin(cluster), what="the gateway to record the pin again")
         cluster.run("node remove", "node-3", timeout=PATIENCE)
