@@ -18,4 +18,4 @@ The archive itself is the site's, and no purge reaches it.
 **Gateways enrol in the state** before they first open their port. Those of the first `cluster.toml` are in the first version, so a new cluster makes no further commit. The file's gateways are still waited for too:
 one that is down during an upgrade has shared rows, and has not enrolled. Always waiting out the sessions' lease would have mended `revoke` without a list, but would add a second to every change of rights and do nothing for the purge.
 
-`query list`, `query cancel` and `status` still reach only the gateways in the operator's file.
+`query list`, `query cancel` and `status` [use that list too](bugs/cancel-misses-a-gateway.md).

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <format>
@@ -12,7 +13,9 @@
 
 #include "cli/await_gateways.h"
 #include "cli/command.h"
+#include "cli/connection.h"
 #include "cli/sessions.h"
+#include "cluster/placement/gateways.h"
 
 namespace shellcube::cli {
 namespace {
@@ -33,6 +36,22 @@ struct Poll {
   std::vector<GatewaySession> sessions;  // The longest transaction first.
   Status complete;
 };
+
+// The operator's file may lack some. Sessions can be reached even while the state can't be read.
+Result<Config> WithEveryGateway(Config config) {
+  SC_TRY(WithCluster(Config(config), [&](cluster::Cluster& cluster) -> Status {
+    const Result<cluster::SnapshotPtr> latest = cluster.Published();
+    if (!latest) {
+      spdlog::warn("only the gateways in cluster.toml are asked: {}", latest.error().cause);
+      return {};
+    }
+    for (const Member& gateway : cluster::GatewaysOf(config, (*latest)->state)) {
+      if (!config.Find(gateway.name)) config.members.push_back(gateway);
+    }
+    return {};
+  }));
+  return config;
+}
 
 template <class Request>
 Result<Poll> AskAll(const Config& config,
@@ -152,7 +171,9 @@ const Command kList(
     [](CLI::App& app) -> ClusterAction {
       auto as_json = std::make_shared<bool>();
       app.add_flag("--json", *as_json, "For programs");
-      return [as_json](const Config& config) { return List(config, *as_json); };
+      return [as_json](const Config& config) -> Status {
+        return List(SC_TRY(WithEveryGateway(config)), *as_json);
+      };
     },
     Audit::kNo);
 
@@ -163,7 +184,9 @@ const Command kCancel(
       CLI::Option* ids = app.add_option("ID", options->ids, "As 'query list' gives them");
       app.add_option("--user", options->user, "All of this user's")->excludes(ids);
       app.add_flag("--disconnect", options->disconnect, "Ends running sessions too");
-      return [options](const Config& config) { return Cancel(config, *options); };
+      return [options](const Config& config) -> Status {
+        return Cancel(SC_TRY(WithEveryGateway(config)), *options);
+      };
     });
 
 }  // namespace

@@ -130,6 +130,7 @@ pb::Health HealthOf(const cluster::Snapshot& snapshot, const Liveness& liveness)
   health.set_epoch(snapshot.root.epoch());
   health.set_lineage(snapshot.state.lineage());
   health.set_witnesses(snapshot.state.witnesses_size());
+  for (const pb::Node& gateway : snapshot.state.gateways()) health.add_gateways(gateway.name());
   ReportNodes(snapshot, liveness, health);
   ReportSoleRacks(snapshot, liveness, health);
   for (const auto& report : cluster::ReportReleases(snapshot.state))

@@ -93,6 +93,20 @@ def test_revoke_waits_for_a_gateway_that_the_operators_file_lacks(make_cluster, 
     assert "gateway-1 does not answer" in warning
 
 
+def test_status_and_cancel_reach_a_gateway_that_the_operators_file_lacks(make_cluster, tmp_path):
+    cluster = fill(make_cluster(nodes=3, disks=1, gateways=2))
+    operator = without_second_gateway(cluster, tmp_path)
+    password = cluster.run("user add", "ann").stdout.split()[0]
+    with cluster.connect(1, user="ann", password=password) as ann:
+        ann.execute("BEGIN; SELECT 1")
+        session = f"gateway-1/{ann.info.backend_pid}"
+        assert session in operator.run("query list").stdout
+        assert session in operator.run("query cancel", "--user", "ann").stdout
+        asked = "SELECT FROM pg_stat_activity WHERE usename = 'ann'"
+        wait_until(lambda: not cluster.query(asked, gateway=1))
+        ann.close()
+
+
 def test_a_purge_waits_for_an_added_gateway_until_it_is_removed(make_cluster):
     cluster = fill(make_cluster(nodes=3, disks=1, gateways=2))
     settings = cluster.folder / "cluster.toml"
