@@ -107,7 +107,6 @@ Rows 30, 37 and 38 were run on b11bb26, and most tries with counts on ab4d50c.
 | An export mixes policies | Fixed: [export-mixes-policies](bugs/export-mixes-policies.md) |
 | A later consent table has another entity | Fixed: [consent-table-of-another-entity](bugs/consent-table-of-another-entity.md) |
 | `default_transaction_read_only` in a site's file stops revocations | An outage, and fixed: [site-settings-reached-the-gateway](bugs/site-settings-reached-the-gateway.md) |
-| Permission checks differ from PostgreSQL's | An earlier model examined 20 of 109 differences, and none read anything forbidden. The rest were not tried |
 
 ## From the testing of 0.3.1
 

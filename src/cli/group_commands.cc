@@ -1,5 +1,6 @@
 // The commands that make groups of analysts.
 #include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <format>
@@ -26,10 +27,30 @@ Status Join(pb::Access& access, const Options& options) {
   return {};
 }
 
+// Taking someone out of a group can then let them read more.
+void TellOfLiftedPolicies(const pb::Access& access, const pb::Group& left, const pb::User& user) {
+  const auto gives = [](const auto& holder) {
+    return std::ranges::any_of(holder.grants(), [](const pb::Grant& grant) {
+      return grant.all_columns() || !grant.columns().empty();
+    });
+  };
+  const auto still_gives = [&](const pb::Group& other) {
+    return &other != &left && gives(other) && std::ranges::contains(other.members(), user.name());
+  };
+  if (!std::ranges::contains(left.members(), user.name()) ||
+      (!gives(user) && std::ranges::none_of(access.groups(), still_gives))) {
+    return;
+  }
+  for (const pb::Policy& policy : left.policies()) {
+    spdlog::warn("{} keeps other grants, which policy {} of {} no longer narrows", user.name(),
+                 policy.name(), left.name());
+  }
+}
+
 Status Leave(pb::Access& access, const Options& options) {
   pb::Group& group = *SC_TRY(FindGroup(access, options.name));
   for (const std::string& user : options.users) {
-    SC_TRY(FindUser(access, user));
+    TellOfLiftedPolicies(access, group, *SC_TRY(FindUser(access, user)));
     google::protobuf::erase(*group.mutable_members(), user);
   }
   return {};
@@ -44,7 +65,7 @@ Status Add(pb::Access& access, const Options& options) {
 }
 
 Status Remove(pb::Access& access, const Options& options) {
-  SC_TRY(FindGroup(access, options.name));
+  const pb::Group& removed = *SC_TRY(FindGroup(access, options.name));
   const auto shared = std::ranges::find(access.shared(), options.name, &pb::Shared::group);
   if (shared != access.shared().end()) {
     return Fail(code::kInvalid,
@@ -52,6 +73,7 @@ Status Remove(pb::Access& access, const Options& options) {
                 "'shellcube group list' shows all that is. Its author or the administrator can "
                 "take it back in SQL, with shellcube.unshare.");
   }
+  for (const pb::User& user : access.users()) TellOfLiftedPolicies(access, removed, user);
   google::protobuf::erase_if(*access.mutable_groups(),
                              [&](const pb::Group& group) { return group.name() == options.name; });
   return {};

@@ -344,6 +344,40 @@ def test_a_barrier_view_is_pushed_unless_the_statement_could_tell_of_its_hidden_
             session.execute("SELECT count(*) FROM northern WHERE 1 / minutes > 0")
 
 
+def test_leaving_a_group_tells_of_policies_that_narrowed_other_grants(cluster):
+    add_analyst(cluster, "granted", "visits")
+    add_analyst(cluster, "bare")
+    cluster.run("group add", "visitors", "granted", "bare")
+    cluster.run("policy add", "few", "--group", "visitors", "--min-participants", 5)
+    cluster.run("grant", "--group", "visitors", "--table", "visits")
+    said = cluster.run("group leave", "visitors", "granted", "bare").stderr
+    assert "granted keeps other grants, which policy few of visitors no longer narrows" in said
+    assert "bare" not in said
+    cluster.run("group join", "visitors", "granted", "bare")
+    assert cluster.run("group remove", "visitors").stderr == said
+
+
+def test_explain_counts_nothing_below_a_view_that_lends_its_rights(cluster):
+    connect = add_analyst(cluster, "borrower")
+    cluster.run("grant", "--user", "borrower", "--table", "visits", "--columns", "sex")
+    with cluster.connect() as owner, connect() as session:
+        owner.execute(
+            """CREATE VIEW large_regions WITH (security_barrier) AS
+                 SELECT region, count(*) FROM visits GROUP BY 1 HAVING count(*) > 1000000;
+               CREATE VIEW sexes AS SELECT sex, count(*) FROM visits GROUP BY 1;
+               GRANT SELECT ON large_regions, sexes TO borrower"""
+        )
+        probe = "SELECT * FROM large_regions WHERE region = 'north'"
+        session.execute(f"PREPARE probe AS {probe}")
+        for sql in (probe, "EXECUTE probe", f"CREATE TEMPORARY TABLE kept AS {probe}"):
+            with pytest.raises(psycopg.errors.InsufficientPrivilege, match="another's view"):
+                session.execute(f"EXPLAIN ANALYZE {sql}")
+        plan = str(rows(session, f"EXPLAIN {probe}"))
+        assert "Path: hidden by a view" in plan
+        assert "Rows to Gateway" not in plan
+        assert "Facts Selected" in str(rows(session, "EXPLAIN ANALYZE TABLE sexes"))
+
+
 @pytest.mark.parametrize(
     ("user", "options", "condition", "divisor"),
     [

@@ -1,5 +1,6 @@
 // What EXPLAIN says of a scan. It shows only the query's own expressions, and counts.
 #include "postgres/execute/scan.h"
+#include "postgres/session/lent_facts.h"
 #include "postgres/session/rights.h"
 #include "postgres/session/statement.h"
 #include "postgres/settings.h"
@@ -158,6 +159,8 @@ void Scan::Explain(ExplainState& state, List* ancestors, bool shows_arguments) c
   StatementSnapshot();
   if (!CheckRights(*node_.ps.state->es_plannedstmt, GetUserId())->empty())
     return ExplainPropertyText("Path", "hidden by a policy", &state);
+  if (ReadsLentFacts(*node_.ps.state->es_plannedstmt))
+    return ExplainPropertyText("Path", "hidden by a view", &state);
   const bool has_run = totals_ != nullptr && totals_->requests > 0;
   if (request_.sets == NIL) {
     ExplainPropertyText(

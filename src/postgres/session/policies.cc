@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cluster/rights/policies.h"
+#include "postgres/session/lent_facts.h"
 
 extern "C" {
 #include <access/genam.h>
@@ -168,6 +169,7 @@ bool RunsForNarrowerUser(const pb::TableSchema& table) {
 
 void InstallPolicyHooks() {
   next_access = std::exchange(object_access_hook, NoteCaller);
+  InstallLentFactsHook();
   RegisterXactCallback(ForgetCallers, nullptr);
   CacheRegisterSyscacheCallback(FOREIGNSERVEROID, [](Datum, int, uint32) { ++invalidations; }, 0);
 }
