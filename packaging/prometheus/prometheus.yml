@@ -8,3 +8,9 @@ scrape_configs:
   - job_name: shellcube
     file_sd_configs:
       - files: [targets.json]
+    # For members on other machines, with these files from the cluster's credentials/:
+    # tls_config:
+    #   ca_file: authority.crt
+    #   cert_file: monitor.crt
+    #   key_file: monitor.key
+    #   server_name: localhost  # A member's certificate names its role, and not its host.

@@ -32,7 +32,7 @@ Result<bool> Await(net::Network& network, const cluster::Member& gateway,
   while (true) {
     const auto reply = AskGateway<pb::Done>(network, gateway, request);
     if (reply) return true;
-    if (const Status health = cluster::CheckHealth(gateway, 3s);
+    if (const Status health = cluster::CheckHealth(gateway, 3s, network.credentials());
         !health && health.error().Is(code::kUnavailable)) {
       return false;
     }

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "cli/command.h"
+#include "cli/connection.h"
 #include "cluster/runtime/process.h"
 #include "explorer/connection.h"
 
@@ -18,7 +19,7 @@ struct ExploreOptions {
   std::string key;
 };
 
-// Of the folder it reads only cluster.toml.
+// Of the folder it reads no secret.
 Result<std::string> UrlOfGateways(const std::filesystem::path& folder) {
   if (folder.empty())
     return Fail(code::kInvalid, "no gateway is named", "Give --url or --cluster.");
@@ -27,7 +28,7 @@ Result<std::string> UrlOfGateways(const std::filesystem::path& folder) {
   for (const cluster::Member& gateway : config.WithRole(net::Role::kGateway)) {
     addresses.push_back(gateway.At(gateway.sql_port));
   }
-  return "postgresql://" + absl::StrJoin(addresses, ",");
+  return "postgresql://" + absl::StrJoin(addresses, ",") + "/?" + VerifyingParameters(config);
 }
 
 Status Explore(const ExploreOptions& options) {

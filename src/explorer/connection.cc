@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -25,6 +27,8 @@ constexpr int kPollsBetweenChecks = 5000 / kPollMs;
 constexpr int kCancelWaitMs = 2000;
 // A gateway that takes longer to begin a transaction is paused, or cut off from the nodes.
 constexpr auto kPatience = std::chrono::seconds(5);
+// A directory's passwords change with no change of the cluster's rights.
+constexpr auto kPasswordTrust = std::chrono::minutes(1);
 
 constexpr const char* kTryAgain =
     "Try again in a moment. If it goes on, tell the cluster's operator.";
@@ -62,12 +66,25 @@ void KeepNotice(void* kept, const PGresult* notice) {
     notices.push_back(text);
 }
 
-// It rises with whatever can change an answer. The server's version begins with the serial number
-// of the rights that the gateway has taken up.
-constexpr const char* kMoment =
-    "SELECT $1::numeric + shellcube.epoch() + split_part(coalesce(srvversion, '0'), ' ', "
-    "1)::numeric "
+// The serial number of the rights that the gateway has taken up.
+constexpr const char* kRights =
+    "SELECT split_part(coalesce(srvversion, '0'), ' ', 1) "
     "FROM pg_catalog.pg_foreign_server WHERE srvname = 'shellcube'";
+// It rises with whatever can change an answer.
+constexpr const char* kMoment = "SELECT $1::numeric + $2::numeric + shellcube.epoch()";
+
+std::unexpected<Error> TooLarge() {
+  return Fail(code::kLimit, std::format("the answer is over {} MiB", kMaxAnswerBytes >> 20),
+              "Narrow the view, or take its SQL to `shellcube export`.");
+}
+
+// libpq gathers rows of any size before it hands them over, and doesn't say how much it holds.
+std::uint64_t BytesReceived(const PGconn* connection) {
+  tcp_info counts{};
+  socklen_t size = sizeof counts;
+  getsockopt(PQsocket(connection), IPPROTO_TCP, TCP_INFO, &counts, &size);
+  return counts.tcpi_bytes_received;
+}
 
 void AppendElement(std::string& array, std::string_view element) {
   if (array.back() != '[') array += ',';
@@ -83,10 +100,9 @@ Status AppendRows(std::string& array, const PGresult* rows) {
       if (PQgetisnull(rows, row, column) == 0) value = PQgetvalue(rows, row, column);
     }
     AppendElement(array, values.dump());
+    if (array.size() > kMaxAnswerBytes) return TooLarge();
   }
-  if (array.size() <= kMaxAnswerBytes) return {};
-  return Fail(code::kLimit, std::format("the answer is over {} MiB", kMaxAnswerBytes >> 20),
-              "Narrow the view, or take its SQL to `shellcube export`.");
+  return {};
 }
 
 }  // namespace
@@ -106,6 +122,11 @@ Result<std::vector<std::string>> GatewaysOf(const std::string& url) {
                 "Write it as postgresql://HOST:PORT,HOST:PORT/shellcube.");
   }
   for (const char* name : {"host", "port", "user", "password"}) given.erase(name);
+  given.try_emplace("sslmode", given.contains("sslrootcert") ? "verify-full" : "require");
+  const bool has_authority = given["sslmode"].starts_with("verify-");
+  // LDAP needs the password itself, which SCRAM never sends.
+  given["require_auth"] = has_authority ? "scram-sha-256,password" : "scram-sha-256";
+  if (!has_authority && given["sslmode"] != "disable") given["channel_binding"] = "require";
   std::string common;
   for (const auto& [name, value] : given) common += Setting(name, value);
   std::vector<std::string> gateways;
@@ -127,11 +148,9 @@ Result<Connection> Connection::Open(const std::string& gateway, const Credential
   }
   // Later settings win. The keep-alives notice a vanished machine in about ten seconds.
   return Open(
-      "dbname=shellcube sslmode=require connect_timeout=5 keepalives_idle=5 keepalives_interval=1 "
+      "dbname=shellcube connect_timeout=5 keepalives_idle=5 keepalives_interval=1 "
       "tcp_user_timeout=10000 application_name='shellcube explore' " +
-      gateway +
-      " require_auth=scram-sha-256,password gssencmode=disable sslcertmode=disable "
-      "client_encoding=UTF8 " +
+      gateway + " gssencmode=disable sslcertmode=disable client_encoding=UTF8 " +
       Setting("user", credentials.user) + Setting("password", credentials.password));
 }
 
@@ -140,15 +159,31 @@ Result<Connection> Connection::Open(std::string settings) {
   PGconn* connection = opened.connection_.get();
   if (PQstatus(connection) != CONNECTION_OK) {
     // libpq doesn't give the SQLSTATE of a refused connection.
-    const bool is_closed =
-        Trimmed(PQerrorMessage(connection)).contains("gateway takes no connections");
-    if (is_closed || PQconnectionUsedPassword(connection) == 0) return Lost(connection);
-    return Fail(kNotSignedIn, "the gateway refused the sign-in",
-                Trimmed(PQerrorMessage(connection)));
+    const std::string why = Trimmed(PQerrorMessage(connection));
+    if (why.contains("authentication method requirement") || why.contains("certificate")) {
+      return Fail(code::kUnavailable, "the explorer can't verify the gateway: " + why,
+                  "Its operator must give it a --url whose sslrootcert names the authority of the "
+                  "gateways' certificate.");
+    }
+    if (why.contains("gateway takes no connections") || why.contains("connection slots") ||
+        PQconnectionUsedPassword(connection) == 0)
+      return Lost(connection);
+    return Fail(kNotSignedIn, "the gateway refused the sign-in", why);
   }
   PQsetNoticeReceiver(connection, KeepNotice, opened.notices_.get());
   SC_TRY(opened.Promptly(kSetUp));
   return opened;
+}
+
+Status Connection::ConfirmPassword(const std::string& rights) {
+  // These rights may be later than its login, so they don't count as confirmed.
+  if (std::exchange(is_new_, false)) return {};
+  const auto now = std::chrono::steady_clock::now();
+  if (rights == confirmed_rights_ && now - confirmed_ < kPasswordTrust) return {};
+  SC_TRY(Open(settings_));
+  confirmed_rights_ = rights;
+  confirmed_ = now;
+  return {};
 }
 
 // A quick refusal, as from one that is full or draining, shows that it lives.
@@ -197,7 +232,9 @@ Result<std::string> Connection::Transact(const Batch& batch, const IsAbandoned& 
   SC_TRY(Promptly(batch.writes ? "BEGIN" : "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"));
   SC_TRY(Promptly("SELECT set_config('shellcube.release', $1, true)", {batch.release.c_str()}));
   const std::string epoch = SC_TRY(Promptly("SELECT shellcube.epoch()"));
-  const std::string moment = SC_TRY(Promptly(kMoment, {latest.c_str()}));
+  const std::string rights = SC_TRY(Promptly(kRights));
+  SC_TRY(ConfirmPassword(rights));
+  const std::string moment = SC_TRY(Promptly(kMoment, {latest.c_str(), rights.c_str()}));
   std::string answer = std::format(R"({{"epoch":"{}","moment":"{}","results":[)", epoch, moment);
   for (const std::string& statement : batch.statements) {
     if (is_abandoned()) return Fail(code::kCancelled, "the request was abandoned");
@@ -224,10 +261,12 @@ Status Connection::Execute(const std::string& sql, const std::vector<const char*
   int polls_since_cancel = 0;
   int silent_polls = 0;
   while (true) {
+    const std::uint64_t received = BytesReceived(connection);
     while (PQisBusy(connection) != 0) {
       pollfd socket{.fd = PQsocket(connection), .events = POLLIN};
       const bool is_silent = poll(&socket, 1, kPollMs) == 0;
       if (PQconsumeInput(connection) == 0) return Lost(connection);
+      if (BytesReceived(connection) > received + kMaxAnswerBytes) return TooLarge();
       if (!is_silent) continue;
       if (!is_abandoned()) {
         if (may_be_long && ++silent_polls % kPollsBetweenChecks == 0) SC_TRY(CheckGateway());

@@ -3,6 +3,7 @@
 
 #include <libpq-fe.h>
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <string>
@@ -31,7 +32,8 @@ struct Batch {
 // Says whether nobody is waiting for the answer any more.
 using IsAbandoned = std::function<bool()>;
 
-// A libpq connection string for each host of the URL, without its user and password.
+// A libpq connection string for each host of the URL, without its user and password. Each
+// verifies the gateway: by the URL's `sslrootcert`, or else by SCRAM's channel binding.
 Result<std::vector<std::string>> GatewaysOf(const std::string& url);
 
 // Whether another connection or gateway may do better.
@@ -57,6 +59,9 @@ class Connection {
       : settings_(std::move(settings)), connection_(PQconnectdb(settings_.c_str()), PQfinish) {}
 
   static Result<Connection> Open(std::string settings);
+  // PostgreSQL checks a password only as a connection opens. So this opens another, unless it has
+  // lately done so under these same rights.
+  Status ConfirmPassword(const std::string& rights);
   // Fails if the gateway is silent on a second connection too.
   [[nodiscard]] Status CheckGateway() const;
 
@@ -70,6 +75,9 @@ class Connection {
   void Cancel() const;
 
   std::string settings_;
+  bool is_new_ = true;
+  std::string confirmed_rights_;
+  std::chrono::steady_clock::time_point confirmed_;
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
   std::unique_ptr<std::vector<std::string>> notices_ = std::make_unique<std::vector<std::string>>();
 };

@@ -4,7 +4,6 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <absl/synchronization/notification.h>
-#include <arpa/inet.h>
 #include <httplib.h>
 #include <poll.h>
 
@@ -14,6 +13,7 @@
 #include <print>
 #include <thread>
 
+#include "base/loopback.h"
 #include "explorer/sessions.h"
 
 namespace shellcube::explorer {
@@ -25,6 +25,8 @@ using Json = nlohmann::json;
 
 constexpr std::string_view kDefaultAddress = "127.0.0.1:8433";
 constexpr std::size_t kMaxRequestBytes = 4 << 20;
+// Each takes some fifty times its text's memory. A request has one for each statement.
+constexpr int kMaxRequestValues = 10'000;
 // Each open connection takes a thread, and a browser opens up to six.
 constexpr std::size_t kMaxThreads = 2048;
 constexpr absl::Duration kSweepPeriod = absl::Minutes(1);
@@ -44,13 +46,6 @@ Address Split(std::string_view text) {
   const std::string_view host =
       absl::StripSuffix(absl::StripPrefix(text.substr(0, colon), "["), "]");
   return {std::string(host), std::string(colon == text.npos ? "" : text.substr(colon + 1))};
-}
-
-bool IsLoopback(const std::string& host) {
-  in_addr address{};
-  return host == "localhost" || host == "::1" ||
-         (inet_pton(AF_INET, host.c_str(), &address) == 1 &&
-          ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET);
 }
 
 bool HasHungUp(const Request& request) {
@@ -115,7 +110,14 @@ class Api {
   Result<std::string> Answer(Call call, const Request& request, Response& response) {
     SC_TRY(CheckSameOrigin(request));
     try {
-      return (this->*call)(Json::parse(request.body), request, response);
+      int values = 0;
+      const auto count = [&](auto&&...) {
+        if (++values > kMaxRequestValues) throw std::length_error("it has too many values");
+        return true;
+      };
+      return (this->*call)(Json::parse(request.body, count), request, response);
+    } catch (const std::length_error& exception) {
+      return Fail(code::kLimit, std::format("the request is too large: {}", exception.what()));
     } catch (const Json::exception& exception) {
       return Fail(code::kInvalid, std::format("the request is malformed: {}", exception.what()));
     }

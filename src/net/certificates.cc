@@ -158,7 +158,9 @@ Status Issue(const fs::path& folder, const std::string& subject,
   const std::vector<Extension> extensions = {
       {NID_basic_constraints, "critical,CA:FALSE"},
       {NID_key_usage, "critical,digitalSignature"},
-      {NID_ext_key_usage, subject == kSqlSubject ? "serverAuth" : "serverAuth,clientAuth"},
+      {NID_ext_key_usage, subject == kSqlSubject       ? "serverAuth"
+                          : subject == kMonitorSubject ? "clientAuth"
+                                                       : "serverAuth,clientAuth"},
       {NID_authority_key_identifier, "keyid"},
       {NID_subject_alt_name, AlternativeNames(std::move(names))}};
   return WriteCertificate(files.certificate,
@@ -177,7 +179,7 @@ Status IssueCertificates(const fs::path& folder, const std::vector<std::string>&
   SC_TRY(MakeFolder(folder));
   const std::map<std::string_view, std::vector<std::string>> subjects = {
       {kControlAuthority, {"admin", "gateway", "controller", "catalog"}},
-      {"data-authority", {"node", std::string(kSqlSubject)}}};
+      {"data-authority", {"node", std::string(kSqlSubject), std::string(kMonitorSubject)}}};
   std::string trusted;
   for (const auto& [name, signed_by_it] : subjects) {
     const Identity authority = SC_TRY(ReadOrMakeAuthority(folder, name));
@@ -194,6 +196,12 @@ Result<std::chrono::days> DaysLeft(const fs::path& certificate) {
   int seconds = 0;
   ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(parsed.get()));
   return std::chrono::days(seconds < 0 ? days - 1 : days);
+}
+
+Result<bool> IsIssuedFor(const fs::path& certificate, const std::string& host) {
+  const auto parsed = SC_TRY(ReadPem<Certificate>(certificate, PEM_read_bio_X509));
+  return X509_check_ip_asc(parsed.get(), host.c_str(), 0) == 1 ||
+         X509_check_host(parsed.get(), host.data(), host.size(), 0, nullptr) == 1;
 }
 
 std::string RandomHex(std::size_t bytes) {

@@ -20,7 +20,10 @@ inline constexpr std::string_view kControlAuthority = "control-authority";
 // The subject of PostgreSQL's server certificate. It is no member's role, and opens no door.
 inline constexpr std::string_view kSqlSubject = "sql";
 
-// Where the files of `subject` lie in `folder`. A subject is a role's name, or kSqlSubject.
+// Nor is this one, which opens only the metrics.
+inline constexpr std::string_view kMonitorSubject = "monitor";
+
+// Where the files of `subject` lie in `folder`. A subject is a role's name, or one of those two.
 Credentials CredentialsIn(const std::filesystem::path& folder, std::string_view subject);
 
 // Gives every subject a certificate, valid for two years, for `hosts` and the loopback addresses.
@@ -31,6 +34,9 @@ Status IssueCertificates(const std::filesystem::path& folder,
 
 // Negative once the certificate has expired.
 Result<std::chrono::days> DaysLeft(const std::filesystem::path& certificate);
+
+// Whether it names this host or address.
+Result<bool> IsIssuedFor(const std::filesystem::path& certificate, const std::string& host);
 
 // Twice `bytes` hexadecimal digits, fit for a secret.
 std::string RandomHex(std::size_t bytes);

@@ -74,7 +74,7 @@ def test_one_at_a_time(watched):
 
 def test_ten_at_once(watched):
     ruinous = list(itertools.islice(statements.generated(seed=2), 10))
-    url = f"{watched.url()}?options=-c%20statement_timeout%3D3s"
+    url = f"{watched.url()}&options=-c%20statement_timeout%3D3s"
     with repeating(url, ruinous) as outcomes:
         wait_until(lambda: len(outcomes) >= 30)
     assert [o for o in outcomes if not o.endswith(" rows") and not o.startswith(REFUSALS)] == []

@@ -4,14 +4,16 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import ssl
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from explorer.site import exploring, is_sleeping, new_analyst
-from harness import site_certificate, wait_until
+from harness import children_of, site_certificate, wait_until
 
 
 class Client:
@@ -99,6 +101,20 @@ def test_a_bad_statement_is_refused_and_the_session_goes_on(client, statement, s
     status, failure = client.run(statement)
     assert (status, failure["sqlstate"]) == (400, sqlstate)
     assert client.run("SELECT count(*) FROM public.visits")[1]["results"] == [[["40000"]]]
+
+
+def test_what_is_too_large_is_refused_before_it_is_held(cluster, analyst):
+    others = set(children_of(os.getpid()))
+    with exploring("--cluster", cluster.folder) as address:
+        (server,) = set(children_of(os.getpid())) - others
+        client = Client(address)
+        assert client.post("sign-in", [[]] * 900_000)[1]["sqlstate"] == "54000"
+        client.post("sign-in", analyst)
+        for size, rows in (1_000_000, 1000), (300_000_000, 1):
+            failure = client.run(f"SELECT repeat('x', {size}) FROM generate_series(1, {rows})")[1]
+            assert failure["sqlstate"] == "54000"
+        status = Path(f"/proc/{server}/status").read_text()
+    assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) < 800_000
 
 
 def test_tls_is_needed_beyond_loopback(cluster, analyst, tmp_path):

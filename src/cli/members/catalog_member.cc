@@ -19,6 +19,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "base/loopback.h"
 #include "base/parallel.h"
 #include "cli/members/etcd_identity.h"
 #include "cli/members/members.h"
@@ -433,7 +434,9 @@ std::vector<std::string> EtcdArguments(const Config& config, const Member& self,
       "--advertise-client-urls=https://" + self.Address(),
       "--listen-peer-urls=https://" + self.ListenAt(self.peer_port),
       "--initial-advertise-peer-urls=" + PeerUrl(self),
-      "--listen-metrics-urls=http://" + self.ListenAt(self.metrics_port),
+      // With TLS it asks for a client's certificate there too.
+      std::format("--listen-metrics-urls={}://{}", IsLoopback(self.listen_host) ? "http" : "https",
+                  self.ListenAt(self.metrics_port)),
       "--initial-cluster=" + absl::StrJoin(entrance.peers, ","),
       std::format("--initial-cluster-state={}",
                   entrance.way == Entrance::Way::kFounding ? "new" : "existing"),

@@ -178,7 +178,8 @@ Result<std::vector<std::string>> Laggards(const Config& config, const Step& step
   std::vector<std::string> names(config.members.size());
   SC_TRY(ParallelFor(names.size(), kCheckingThreads, [&](std::size_t index) -> Status {
     const Member& member = config.members[index];
-    if (const Status health = cluster::CheckHealth(member, 5s);
+    if (const Status health =
+            cluster::CheckHealth(member, 5s, config.CredentialsFor(net::Role::kAdmin));
         !health && health.error().Is(code::kUnavailable)) {
       spdlog::warn("{} does not answer; copy credentials/ there before it starts", member.name);
     } else if (lags(member)) {

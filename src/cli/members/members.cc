@@ -282,7 +282,7 @@ Status CheckMember(const Config& config, const Member& member) {
       access(config.CredentialsFor(member.role).key.c_str(), R_OK) == 0) {
     return CheckCatalogMember(config, member);
   }
-  return cluster::CheckHealth(member, 2s);
+  return cluster::CheckHealth(member, 2s, cluster::OwnCredentials(config));
 }
 
 Result<Members> Named(const Config& config, const std::vector<std::string>& names) {

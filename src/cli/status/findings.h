@@ -33,6 +33,7 @@ struct Findings {
   std::map<std::string, MemberFinding> members;
   std::vector<std::string> of_other_release;
   GatewayReports gateways;
+  std::string verifying_parameters;  // For the gateways' URLs.
   std::optional<std::string> password;
   std::optional<std::chrono::days> certificate_days;  // In this copy of the folder.
   std::map<std::string, std::chrono::days> members_certificate_days;

@@ -10,6 +10,7 @@
 #include <print>
 #include <set>
 
+#include "base/loopback.h"
 #include "base/parallel.h"
 #include "cli/command.h"
 #include "cli/connection.h"
@@ -80,7 +81,9 @@ void ForgetLibpqSettings() {
 }
 
 // Opens a connection as far as the request for a password.
-Status Knock(const std::string& url) {
+Status Knock(const Member& gateway) {
+  const std::string url = std::format("postgresql://{}@{}/{}", cluster::kAdministrator,
+                                      gateway.At(gateway.sql_port), cluster::kDatabase);
   const std::array<const char*, 3> names = {"dbname", "connect_timeout", nullptr};
   const std::array<const char*, 3> values = {url.c_str(), "5", nullptr};
   if (PQpingParams(names.data(), values.data(), /*expand_dbname=*/1) != PQPING_NO_RESPONSE)
@@ -92,7 +95,7 @@ Status CheckAll(const Members& members, Findings& findings) {
   return ParallelFor(members.size(), kCheckingThreads, [&](std::size_t index) -> Status {
     const Member& member = members[index];
     Status& health = findings.members.at(member.name).health = CheckMember(findings.config, member);
-    if (health && member.role == net::Role::kGateway) health = Knock(Url(findings, member, false));
+    if (health && member.role == net::Role::kGateway) health = Knock(member);
     return {};
   });
 }
@@ -105,7 +108,8 @@ std::map<std::string, std::chrono::days> AskCertificateDays(const Config& config
       ParallelFor(config.members.size(), kCheckingThreads, [&](std::size_t index) -> Status {
         const Member& member = config.members[index];
         if (member.role == net::Role::kCatalog) return {};
-        const auto days = cluster::CertificateDaysOf(member, kMetricsTimeout);
+        const auto days =
+            cluster::CertificateDaysOf(member, kMetricsTimeout, cluster::OwnCredentials(config));
         const std::scoped_lock lock(mutex);
         if (days) found[member.name] = *days;
         return {};
@@ -143,6 +147,7 @@ Result<Findings> Inspect(const Config& config) {
   std::erase_if(nodes, [&](const Member& node) { return known.contains(node.name); });
   SC_TRY(CheckAll(nodes, findings));
 
+  findings.verifying_parameters = VerifyingParameters(config);
   if (const auto password = config.AdministratorPassword()) findings.password = *password;
   if (const auto days = net::DaysLeft(config.CredentialsFor(net::Role::kAdmin).certificate)) {
     findings.certificate_days = *days;
@@ -154,9 +159,11 @@ Result<Findings> Inspect(const Config& config) {
 Status PrintTargets(const Config& config) {
   nlohmann::json targets = nlohmann::json::array();
   for (const Member& member : config.members) {
-    targets.push_back(
-        {{"targets", {member.At(member.metrics_port)}},
-         {"labels", {{"instance", member.name}, {"role", cluster::NameOfRole(member.role)}}}});
+    // etcd's would need a certificate that opens the whole catalog. Controllers report on it.
+    if (member.role == net::Role::kCatalog && !IsLoopback(member.listen_host)) continue;
+    nlohmann::json labels = {{"instance", member.name}, {"role", cluster::NameOfRole(member.role)}};
+    if (!IsLoopback(member.host)) labels["__scheme__"] = "https";
+    targets.push_back({{"targets", {member.At(member.metrics_port)}}, {"labels", labels}});
   }
   std::println("{}", targets.dump(2));
   return {};

@@ -174,8 +174,8 @@ std::vector<VitalRack> VitalRacksIn(const Findings& findings) {
 std::string UrlAt(const Findings& findings, const std::string& hosts, bool with_password) {
   const std::string password =
       with_password && findings.password ? ":" + cluster::EscapedForUrl(*findings.password) : "";
-  return std::format("postgresql://{}{}@{}/{}", cluster::kAdministrator, password, hosts,
-                     cluster::kDatabase);
+  return std::format("postgresql://{}{}@{}/{}?{}", cluster::kAdministrator, password, hosts,
+                     cluster::kDatabase, findings.verifying_parameters);
 }
 
 // A client leaves a machine that has vanished after about five seconds, where libpq's defaults wait
@@ -186,15 +186,15 @@ std::string UrlOfAll(const Findings& findings, bool with_password) {
     hosts.push_back(gateway.At(gateway.sql_port));
   }
   return UrlAt(findings, absl::StrJoin(hosts, ","), with_password) +
-         "?connect_timeout=5&tcp_user_timeout=5000&keepalives_idle=2&keepalives_interval=1" +
+         "&connect_timeout=5&tcp_user_timeout=5000&keepalives_idle=2&keepalives_interval=1" +
          (hosts.size() > 1 ? "&load_balance_hosts=random" : "");
 }
-
-}  // namespace
 
 std::string Url(const Findings& findings, const Member& gateway, bool with_password) {
   return UrlAt(findings, gateway.At(gateway.sql_port), with_password);
 }
+
+}  // namespace
 
 std::string StatusText(const Findings& findings, bool all_nodes) {
   const std::vector<Error> problems = Problems(findings);

@@ -12,6 +12,4 @@ std::string StatusText(const Findings& findings, bool all_nodes);
 
 std::string StatusJson(const Findings& findings);
 
-std::string Url(const Findings& findings, const cluster::Member& gateway, bool with_password);
-
 }  // namespace shellcube::cli

@@ -96,7 +96,7 @@ Status TryReading(const Config& config, const Member& gateway, cluster::Cluster&
   const std::string password = SC_TRY(config.AdministratorPassword());
   const std::string rest = std::format(
       "port={} user={} dbname={} sslmode=require gssencmode=disable connect_timeout=10 "
-      "application_name='shellcube status'",
+      "channel_binding=require application_name='shellcube status'",
       gateway.sql_port, cluster::kAdministrator, cluster::kDatabase);
   const std::array<const char*, 5> names = {"dbname", "host", "password", "options", nullptr};
   const std::array<const char*, 5> values = {rest.c_str(), gateway.host.c_str(), password.c_str(),

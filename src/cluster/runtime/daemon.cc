@@ -113,7 +113,7 @@ Status Daemon::WaitForStop(const std::function<Status()>& health) const {
     metrics::Gauge("memory_held_bytes", "What the member has drawn on its memory_mib")
         .Set(static_cast<double>(memory::Held()));
   });
-  SC_TRY(ServeHealth(self_.listen_host, self_.metrics_port, health, stop));
+  SC_TRY(ServeHealth(self_.listen_host, self_.metrics_port, credentials(), health, stop));
   spdlog::info("stopping");
   return {};
 }

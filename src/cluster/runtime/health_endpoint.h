@@ -1,4 +1,5 @@
-// Plain HTTP for monitoring: /metrics and /health. Neither reveals facts, labels or secrets.
+// HTTP for monitoring: /metrics and /health. Neither reveals facts, labels or secrets. A caller on
+// another machine must use TLS, with a certificate of the cluster, or gets only /health's code.
 #pragma once
 
 #include <chrono>
@@ -15,14 +16,19 @@ namespace shellcube::cluster {
 
 // Serves on the calling thread until `stop` is readable. /health is 200 if `health` is empty or
 // succeeds, and otherwise 503 with the error's text.
-Status ServeHealth(const std::string& host, std::uint16_t port,
+Status ServeHealth(const std::string& host, std::uint16_t port, const net::Credentials& own,
                    const std::function<Status()>& health, const Descriptor& stop);
 
+// Those of the operator, or else of a role whose key this host has.
+net::Credentials OwnCredentials(const Config& config);
+
 // Asks a member's /health. No answer is code::kUnavailable, and a bad one code::kOverloaded.
-Status CheckHealth(const Member& member, std::chrono::milliseconds timeout);
+Status CheckHealth(const Member& member, std::chrono::milliseconds timeout,
+                   const net::Credentials& own);
 
 // Asks a member's /metrics how long the certificate on its host lasts. Empty with no answer.
 std::optional<std::chrono::days> CertificateDaysOf(const Member& member,
-                                                   std::chrono::milliseconds timeout);
+                                                   std::chrono::milliseconds timeout,
+                                                   const net::Credentials& own);
 
 }  // namespace shellcube::cluster

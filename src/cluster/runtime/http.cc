@@ -38,6 +38,7 @@ Result<HttpResponse> HttpSession::Fetch(const HttpRequest& request) {
   curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
   if (request.credentials) {
     curl_easy_setopt(curl, CURLOPT_CAINFO, request.credentials->authority.c_str());
+    if (!request.checks_host) curl_easy_setopt(curl, CURLOPT_SSL_VERIFYHOST, 0L);
     curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);
     curl_easy_setopt(curl, CURLOPT_CA_CACHE_TIMEOUT, 0L);  // The authorities may be replaced.
     curl_easy_setopt(curl, CURLOPT_SSLCERT, request.credentials->certificate.c_str());

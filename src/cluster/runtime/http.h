@@ -18,6 +18,7 @@ struct HttpRequest {
   std::optional<net::Credentials> credentials;
   std::chrono::milliseconds timeout{2000};
   std::vector<std::string> headers;  // "Name: value"
+  bool checks_host = true;  // Of members' certificates, only the catalog's name their hosts.
 };
 
 struct HttpResponse {

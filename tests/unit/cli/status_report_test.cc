@@ -79,20 +79,22 @@ TEST(Status, AThousandNodesFitOneScreenWithTheGravestProblemFirst) {
 
 TEST(Status, AnyPasswordFitsTheUrl) {
   Findings findings = Healthy(3);
+  findings.verifying_parameters = "a=b";
   findings.password = "p@ss/w%rd";
   EXPECT_EQ(nlohmann::json::parse(StatusJson(findings))["gateways"][0]["url"],
-            "postgresql://shellcube:p%40ss%2Fw%25rd@h0:5433/shellcube");
+            "postgresql://shellcube:p%40ss%2Fw%25rd@h0:5433/shellcube?a=b");
 }
 
 TEST(Status, UnknownFiguresAreNullAndNeverZero) {
   Findings findings = Healthy(3);
   findings.health = Fail(code::kUnavailable, "no controller answers");
   findings.password.reset();
+  findings.verifying_parameters = "a=b";
   const auto json = nlohmann::json::parse(StatusJson(findings));
   EXPECT_TRUE(json["epoch"].is_null());
   EXPECT_TRUE(json["under_replicated"].is_null());
   EXPECT_EQ(json["healthy"], false);
-  EXPECT_EQ(json["gateways"][0]["url"], "postgresql://shellcube@h0:5433/shellcube");
+  EXPECT_EQ(json["gateways"][0]["url"], "postgresql://shellcube@h0:5433/shellcube?a=b");
   EXPECT_EQ(json["nodes"][2]["disks"][1]["path"], "/cluster/data/node-2/disk-1");
 }
 
