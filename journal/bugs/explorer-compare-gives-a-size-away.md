@@ -6,6 +6,8 @@
 
 **Cause.** Each figure is a statement of its own, and the gateway masks only within one.
 
-**Open.** No fix has been tried. The page would have to mask a figure whose difference from another is small.
+**Fix.** The page asks for the limit with its statements. It masks a step that is too near the last one shown, both sizes of a comparison if either is small or they differ by few people, and the dictionary's totals over a small member or a few missing values.
 
-**Test.** `test_everyone_else_does_not_give_a_small_cohorts_size_away`, in tests/explorer/test_open_bugs.py, expected to fail.
+**Cost.** More statements for guests. A step that removes nobody is masked too, or that could be told from one that removes a few.
+
+**Test.** `test_no_two_figures_of_a_page_differ_by_a_few_people`, in tests/explorer/test_rights.py.

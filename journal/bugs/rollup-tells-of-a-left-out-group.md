@@ -6,6 +6,8 @@
 
 **Cause.** Totals are masked by windows over all groups, before the small ones are dropped.
 
-**Open.** No fix has been tried. Such a total could always be masked.
+**Fix.** A cohort's totals are shown only if every group that the conditions on levels allow has enough participants. An empty group then masks them as a small one does. Masking them always was simpler, but would have cost a cohort by sex its total.
 
-**Test.** `test_a_total_does_not_tell_of_a_group_that_is_left_out`, in tests/cluster/test_open_bugs.py, expected to fail.
+**Cost.** A second scan, for the keys alone. Fewer totals are shown, and `compare` leaves out a level where it used to show a 0.
+
+**Test.** `test_a_total_does_not_tell_whether_a_small_group_is_in_a_cohort`, in tests/cluster/test_small_counts.py.

@@ -6,6 +6,8 @@
 
 **Cause.** `find_members` counts its candidates by an inner statement, whose parameters are audited.
 
-**Open.** No fix has been tried. The inner statement should be audited without them.
+**Fix.** The inner statement is audited without them. A guest's `shellcube.compare` wrote labels into an inner statement's text, and now passes them to one that reads no facts.
 
-**Test.** `test_a_search_copies_no_label_to_the_audit_log`, in tests/cluster/test_open_bugs.py, expected to fail.
+**Cost.** None. Earlier logs keep their labels.
+
+**Test.** `test_no_stored_label_is_copied_to_the_audit_log`, in tests/cluster/test_small_counts.py.

@@ -12,6 +12,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
+#include "base/line_log.h"
 #include "cli/connection.h"
 #include "cli/file_owner.h"
 #include "store/file_system.h"
@@ -40,7 +41,8 @@ Status Append(const std::filesystem::path& path, const Json& event) {
   const std::string line = record.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
   const AsOwnerOf owner(path);
   SC_TRY(MakeFolder(path.parent_path(), 0755));
-  const Descriptor file = SC_TRY(Descriptor::Open(path, O_WRONLY | O_CREAT | O_APPEND));
+  const Descriptor file = SC_TRY(Descriptor::Open(path, O_RDWR | O_CREAT | O_APPEND));
+  if (!EndLastLine(file)) return FailFromErrno("write", path);
   errno = ENOSPC;  // A short write sets none.
   if (write(file.get(), line.data(), line.size()) != std::ssize(line) ||
       fdatasync(file.get()) != 0) {

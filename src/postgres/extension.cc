@@ -6,6 +6,7 @@
 #include "postgres/export/export.h"
 #include "postgres/memory.h"
 #include "postgres/plan/foreign_paths.h"
+#include "postgres/plan/masked_filters.h"
 #include "postgres/plan/planner_hook.h"
 #include "postgres/plan/scan_entry.h"
 #include "postgres/plan/small_counts.h"
@@ -85,6 +86,11 @@ Datum shellcube_masked(FunctionCallInfo /*call*/) {
   return BoolGetDatum(false);
 }
 
+PG_FUNCTION_INFO_V1(shellcube_min_participants);
+Datum shellcube_min_participants(FunctionCallInfo /*call*/) {
+  return Entered([] { return UInt32GetDatum(StatementPolicies().min_participants()); });
+}
+
 PG_FUNCTION_INFO_V1(shellcube_is_enough);
 Datum shellcube_is_enough(FunctionCallInfo fcinfo) {
   return BoolGetDatum(IsEnough(PG_GETARG_INT64(0), PG_GETARG_INT32(1)));
@@ -122,6 +128,7 @@ SC_FUNCTION(shellcube_add_unrounded, AddUnrounded)
 SC_FUNCTION(shellcube_finish_doubles, FinishDoubles)
 SC_FUNCTION(shellcube_unrounded, Unrounded)
 SC_FUNCTION(shellcube_times, UnroundedTimes)
+SC_FUNCTION(shellcube_is_apart, IsApart)
 SC_FUNCTION(shellcube_try_directory, TryDirectory)
 
 PG_FUNCTION_INFO_V1(shellcube_wipe_deleted);

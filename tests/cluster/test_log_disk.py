@@ -40,7 +40,9 @@ def fill_up(cluster, bob, logs):
         (logs / "ballast").write_bytes(bytes(20 * MIB))
     with pytest.raises(errors.DiskFull, match="cannot write the audit log"):
         bob.execute(f"{READ} /* {'x' * 5000} */")
-    assert cluster.query(f"{READ} /* {'x' * 5000} */") == [(2,)]
+    with pytest.raises(errors.DiskFull, match="cannot write the audit log"):
+        cluster.query(f"{READ} /* {'x' * 5000} */")
+    cluster.run("revoke", "--user", "ana", "--table", "study")
     refusal = cluster.refusal("status", "--check")
     assert "gateway-0, since its log disk is full" in refusal and "No space left" in refusal
 

@@ -1,10 +1,12 @@
 """A user who is limited to aggregates gets exact ones, masked ones, or a refusal."""
 
+import re
+
 import pytest
 from psycopg.errors import InsufficientPrivilege
 
 import sql_table
-from analysts import add_analyst
+from analysts import add_analyst, audit_records
 
 LEAST = 10
 COHORT = "pid IN (SELECT pid FROM visits WHERE dx LIKE 'A%' AND lab > 1.5)"
@@ -17,7 +19,6 @@ AGGREGATES = {
     "count(DISTINCT pid)": "true",
     "count(DISTINCT dx)": "dx IS NOT NULL",
     "sum(cost)": "cost IS NOT NULL",
-    "median(cost)": "cost IS NOT NULL",
     "avg(minutes) FILTER (WHERE cost > 500)": "cost > 500 AND minutes IS NOT NULL",
     "count(*) FILTER (WHERE smoker AND age IN (5, 10))": "smoker AND age IN (5, 10)",
 }
@@ -69,6 +70,8 @@ REFUSED = [
     SEVERAL.format("count(*)", "w.pid = v.pid HAVING 1 / sum(w.cost) > 0"),
     "SELECT count(*) FROM visits WHERE pid IN (SELECT DISTINCT ON (age) pid FROM visits)",
     "SELECT percentile_cont(1) WITHIN GROUP (ORDER BY cost) FROM visits",
+    "SELECT median(cost) FROM visits",
+    "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY cost) FROM visits",
     "SELECT median(cost * age) FROM visits",
     "SELECT median(pid) FROM visits",
     "SELECT sum(cost) FROM visits GROUP BY clinic UNION ALL SELECT sum(cost) FROM visits",
@@ -152,6 +155,8 @@ def wards(cluster, guest):
         ("CUBE (ward, sex)", [20] * 10),
         ("GROUPING SETS (ward, sex)", []),
         ("GROUPING SETS (ward, ward, (), ())", [40] * 10),
+        ("GROUPING SETS (site, (ward IN ('a1', 'a2')))", []),
+        ("GROUPING SETS (site, sex)", [40, 80, 100, 217, 237]),
         ("ROLLUP (site)", [40, 80, 217, 337]),
         ("CUBE (site, sex)", [20, 20, 40, 40, 40, 40, 80, 100, 177, 217, 237, 337]),
     ],
@@ -187,6 +192,74 @@ def test_no_wider_filter_includes_a_masked_one(wards, call):
     tests = ["ward = 'a3'", "ward IN ('a1', 'a2')", "site = 'a'"]
     calls = ", ".join(f"{call} FILTER (WHERE {test})" for test in tests)
     assert wards(f"SELECT {calls} FROM wards") == [(None, 80, None)]
+
+
+@pytest.mark.parametrize(
+    "difference",
+    [
+        "sum(cost) - sum(cost) FILTER (WHERE ward <> 'a3')",
+        "sum(cost) FILTER (WHERE site = 'a') - sum(cost) FILTER (WHERE ward <> 'a3')",
+        "sum(cost) FILTER (WHERE ward > 'a1') - sum(cost) FILTER (WHERE ward = 'a2')",
+        "sum(cost) - sum(cost) FILTER (WHERE ward = 'a1') - sum(cost) FILTER (WHERE ward = 'a2')",
+        "81 * avg(cost) - sum(cost) FILTER (WHERE cost < 100)",
+        # The one man fails the first test and passes the second, which must look alike.
+        "count(*) - count(*) FILTER (WHERE ward <> 'a3' OR cost < 100)",
+        "count(*) - count(*) FILTER (WHERE ward <> 'a3' OR cost < 200)",
+    ],
+)
+def test_large_aggregates_of_a_row_do_not_differ_by_one_person(wards, difference):
+    assert wards(f"SELECT {difference} FROM wards WHERE site = 'a'") == [(None,)]
+
+
+def test_counts_do_not_differ_by_the_few_who_lack_a_value_or_a_fact(cluster, guest):
+    cluster.create(
+        'table = "doses"\nentity = "who bigint"\nmeasures = ["mg integer"]\n'
+        '[dimensions]\nround = ["round integer"]'
+    )
+    facts = [f"{who},{turn},5\n" for who in range(1, 30) for turn in (1, 2)]
+    (path := cluster.folder / "doses.csv").write_text("who,round,mg\n0,1,\n" + "".join(facts))
+    cluster.load("doses", "all", path)
+    cluster.run("grant", "--user", "guest", "--table", "doses")
+    for counts, shown in {
+        "count(*), count(mg), count(round)": (59, None, 59),
+        "count(DISTINCT who), count(DISTINCT who) FILTER (WHERE round = 2)": (None, 29),
+    }.items():
+        assert guest.execute(f"SELECT {counts} FROM doses").fetchall() == [shown]
+
+
+def test_filters_that_differ_by_many_are_all_shown(cluster, guest):
+    tests = ["sex = 'F'", "sex = 'M'", "smoker", "region = 'north'"]
+    for filters in tests, [f"cost < {100 * n}" for n in range(8, 0, -1)]:
+        counts = ", ".join(f"count(*) FILTER (WHERE {test})" for test in filters)
+        sql = f"SELECT count(*), {counts} FROM visits"
+        assert guest.execute(sql).fetchall() == cluster.query(sql)
+
+
+def test_lists_of_members_do_not_differ_by_one_person(wards):
+    for source in "members WHERE table_name = 'wards'", "find_members('wards', 'a')":
+        facts = dict(wards(f"SELECT member, facts FROM shellcube.{source}"))
+        assert None in (facts["a"], facts["a1"], facts["a2"])
+    assert facts["a"] == 81
+
+
+def test_a_total_does_not_tell_whether_a_small_group_is_in_a_cohort(wards):
+    sql = """SELECT ward, count(*) FROM wards WHERE ward IN ('a1', '{}')
+             AND who IN (SELECT who FROM wards WHERE cost < {}) GROUP BY ROLLUP (1) ORDER BY 1"""
+    for cost in 100, 200:
+        assert wards(sql.format("a3", cost)) == [("a1", 40), (None, None)]
+        assert wards(sql.format("a2", cost)) == [("a1", 40), ("a2", 40), (None, 80)]
+
+
+def test_no_stored_label_is_copied_to_the_audit_log(cluster, wards):
+    connect = add_analyst(cluster, "seeker", "wards")
+    with connect() as session:
+        assert session.execute("SELECT FROM shellcube.find_members('wards', '3')").rowcount == 1
+        limit(cluster, "seeker")
+        compare = "SELECT member FROM shellcube.compare('wards', $$site = 'b'$$) ORDER BY 1"
+        assert session.execute(compare).fetchall() == [("F",), ("M",)]
+    records = audit_records(cluster, "seeker")
+    texts = [record["statement"] + record.get("parameters", "") for record in records]
+    assert texts and not re.findall(r"\b(a3|F|M)\b", " ".join(texts))
 
 
 def test_a_share_of_the_total_comes_from_a_window(wards):
@@ -239,12 +312,12 @@ def test_nothing_tells_of_a_group_that_is_left_out(guest, wards):
 
 def test_a_comparison_leaves_out_a_level_that_has_a_small_member(wards):
     compare = "SELECT member, people_a, people_b FROM shellcube.compare('wards', {}) ORDER BY 1"
-    assert wards(compare.format("$$ward = 'b1'$$")) == [
-        ("F", 20, 80),
-        ("M", 20, 81),
-        ("a", 0, 81),
-        ("b", 40, 40),
+    assert wards(compare.format("$$ward = 'b1'$$")) == [("F", 20, 80), ("M", 20, 81)]
+    assert wards(compare.format("$$ward = 'b1'$$, $$site = 'b'$$")) == [
+        ("F", 20, 40),
+        ("M", 20, 40),
     ]
+    assert wards(compare.format("$$ward = 'b1'$$, $$ward IN ('a3', 'b1')$$")) == []
     assert wards(compare.format("$$ward IN ('a3', 'b1')$$")) == [("F", 20, 80), ("M", 21, 80)]
 
 

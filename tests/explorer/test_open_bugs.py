@@ -2,23 +2,7 @@
 
 import pytest
 
-from explorer.site import COLUMNS, DICTIONARY, new_analyst
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="the rest gives it away"),
-    reason="each size is a statement of its own",
-)
-def test_everyone_else_does_not_give_a_small_cohorts_size_away(page_of, cluster):
-    account = new_analyst(cluster)
-    cluster.run("policy add", "few", "--user", account["user"], "--min-participants", 10)
-    page = page_of(account)
-    island = {"kind": "keep", "column": "region", "members": ["island"]}
-    step = {"kind": "event", "never": False, "event": {"table": "visits", "conditions": [island]}}
-    page.open(page="compare", cohort={"steps": [step]})
-    page.shows("A has masked")
-    assert "B has masked" in page.text(), "the rest gives it away"
+from explorer.site import COLUMNS, DICTIONARY
 
 
 @pytest.mark.xfail(

@@ -65,6 +65,34 @@ def test_no_total_gives_a_masked_cell_away(page_of, cluster):
     expect_body(page, [["Total", "masked"], ["a1", "90"], ["a2", "90"], ["b1", "90"]])
 
 
+def test_no_two_figures_of_a_page_differ_by_a_few_people(page_of, cluster):
+    def cohort(*steps):
+        return {"name": "", "steps": steps}
+
+    def step(column, member, never=False):
+        tests = [{"kind": "keep", "column": column, "members": [member]}]
+        return {"kind": "event", "never": never, "event": {"table": "visits", "conditions": tests}}
+
+    account = new_analyst(cluster)
+    cluster.run("policy add", "few", "--user", account["user"], "--min-participants", 10)
+    page = page_of(account)
+    women, mainland = step("sex", "F"), step("region", "island", never=True)
+    for cohorts in (
+        {"cohort": cohort(step("region", "island"))},
+        {"cohort": cohort(mainland)},
+        {"cohort": cohort(women), "other": cohort(women, mainland)},
+    ):
+        page.open(page="compare", **cohorts)
+        page.shows("A has masked, and B has masked")
+        assert len(page.rows("Comparison")) == 1
+    page.open(page="cohorts", draft=cohort(women, mainland, step("drug", "statin")))
+    page.expect(
+        lambda: [n == "masked" for n in page.texts("li strong")], [False, False, True, False]
+    )
+    page.open(page="dictionary", column="region")
+    page.expect(lambda: [row[-2] for row in page.rows("Columns")[1:]], ["masked"] * 3)
+
+
 def test_a_revocation_reaches_an_open_page_and_its_history(page_of, cluster):
     account = new_analyst(cluster)
     page = page_of(account)

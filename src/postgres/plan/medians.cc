@@ -37,10 +37,4 @@ void SpellOutMedians(Node* node) {
   ForEachChild(node, SpellOutMedians, QTW_IGNORE_JOINALIASES);
 }
 
-bool IsMedian(const Aggref& call) {
-  return call.aggfnoid == F_PERCENTILE_CONT_FLOAT8_FLOAT8 &&
-         Nth<SortGroupClause>(call.aggorder, 0)->sortop < FirstGenbkiObjectId &&
-         equal(eval_const_expressions(nullptr, Nth(call.aggdirectargs, 0)), Half());
-}
-
 }  // namespace shellcube::postgres

@@ -11,7 +11,4 @@ bool IsMedianFunction(Oid function);
 // ORDER BY.
 void SpellOutMedians(Node* node);
 
-// Whether it is percentile_cont(0.5), in the usual order of doubles.
-bool IsMedian(const Aggref& call);
-
 }  // namespace shellcube::postgres

@@ -1,11 +1,12 @@
 #include "postgres/plan/small_counts.h"
 
 #include "postgres/harmless.h"
+#include "postgres/plan/masked_filters.h"
 #include "postgres/plan/masked_totals.h"
-#include "postgres/plan/medians.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/tables.h"
 #include "postgres/session/snapshot.h"
+#include "postgres/statistic.h"
 
 extern "C" {
 #include <optimizer/optimizer.h>
@@ -22,32 +23,10 @@ Oid OwnFunction(const char* name, std::initializer_list<Oid> arguments) {
 
 Oid IsEnoughFunction() { return OwnFunction("is_enough", {INT8OID, INT4OID}); }
 
-Node* ArgumentOf(const Aggref& call) {
-  return call.args != NIL ? AsNode(Nth<TargetEntry>(call.args, 0)->expr) : nullptr;
-}
-
 void AddAggregates(Node* node, List*& calls) {
   if (node == nullptr || IsA(node, Query)) return;
   if (IsA(node, Aggref)) Intern(calls, node);
   ForEachChild(node, [&](Node* child) { AddAggregates(child, calls); });
-}
-
-bool IsCount(const Aggref& call) {
-  return call.aggfnoid == F_COUNT_ || call.aggfnoid == F_COUNT_ANY;
-}
-
-// Whether sums or differences of the two can be a third of their kind.
-bool AreOfOneKind(const Aggref& a, const Aggref& b) {
-  return IsCount(a) || IsCount(b) ? IsCount(a) && IsCount(b) : equal(ArgumentOf(a), ArgumentOf(b));
-}
-
-bool AreDisjoint(const Aggref& a, const Aggref& b) {
-  const auto conditions = [](const Aggref& call) {
-    return Conjuncts(eval_const_expressions(nullptr, AsNode(call.aggfilter)));
-  };
-  return a.aggfilter != nullptr && b.aggfilter != nullptr &&
-         (predicate_refuted_by(conditions(a), conditions(b), /*weak=*/true) ||
-          predicate_refuted_by(conditions(b), conditions(a), /*weak=*/true));
 }
 
 // A date that is moved by no more days than these stays within PostgreSQL's range, unless it is
@@ -155,6 +134,15 @@ class Source {
     return std::ranges::all_of(Each(Conjuncts(query_.jointree->quals)),
                                [&](Node* condition) { return test(*this, condition); }) &&
            (inner_ == nullptr || inner_->AllConditions(test));
+  }
+
+  void KeepConditionsOnLevels() const {
+    List* kept = NIL;
+    for (Node* condition : Each(Conjuncts(query_.jointree->quals))) {
+      if (IsOfLevels(condition)) kept = lappend(kept, condition);
+    }
+    query_.jointree->quals = kept != NIL ? Conjunction(kept) : nullptr;
+    if (inner_ != nullptr) inner_->KeepConditionsOnLevels();
   }
 
   // The views are made to pass it on. It needs no grant, since only its count is taken.
@@ -333,26 +321,22 @@ class Masker {
 
   // Each has the participants that add to it counted, so no argument or filter can narrow it
   // unseen.
-  Node* IsOfEnough(const Aggref& call, const Source& source, Var* entity) const {
+  Node* ParticipantsOf(const Aggref& call, const Source& source, Var* entity) const {
     static constexpr auto kAllowed =
         std::to_array<std::string_view>({"count", "sum", "avg", "stddev", "stddev_samp",
                                          "stddev_pop", "variance", "var_samp", "var_pop"});
     const char* name = FunctionName(call.aggfnoid);
-    const bool is_median = IsMedian(call);
-    if (call.aggfnoid >= FirstGenbkiObjectId ||
-        !(is_median || std::ranges::contains(kAllowed, name)))
-      RefuseUnmasked(psprintf("the aggregate %s", name));
+    if (call.aggfnoid >= FirstGenbkiObjectId || !std::ranges::contains(kAllowed, name)) {
+      RefuseUnmasked(call.aggkind == AGGKIND_ORDERED_SET
+                         ? "a median or percentile, since that is one or two facts' value"
+                         : psprintf("the aggregate %s", name));
+    }
     Node* filter = AsNode(call.aggfilter);
-    if ((call.aggorder != NIL && !is_median) || checkExprHasSubLink(filter) ||
-        !IsSilent(source, filter))
+    if (call.aggorder != NIL || checkExprHasSubLink(filter) || !IsSilent(source, filter))
       RefuseUnmasked("this FILTER, or ORDER BY in an aggregate");
     List* conditions = Conjuncts(Copy(filter));
-    const bool is_count = IsCount(call);
-    Node* argument = ArgumentOf(call);
-    if (const auto* cast = As<FuncExpr>(argument); is_median && cast != nullptr &&
-                                                   cast->funcformat == COERCE_IMPLICIT_CAST &&
-                                                   cast->funcid < FirstGenbkiObjectId)
-      argument = Nth(cast->args, 0);
+    const bool is_count = name == std::string_view("count");
+    Node* argument = call.args != NIL ? ArgumentOf(call) : nullptr;
     if (argument != nullptr && !(is_count && IsA(argument, Const))) {
       if (!IsA(argument, Var) ||
           (!is_count && (source.IsEntity(argument) || call.aggdistinct != NIL)))
@@ -360,70 +344,71 @@ class Masker {
       if (!source.IsEntity(argument))
         conditions = lappend(conditions, IsNotNullTest(Copy(argument)));
     }
-    return HasEnough(entity, conditions);
+    return Participants(entity, conditions);
   }
 
-  // With three different FILTERs, counting none as one, a masked value may be the difference of two
-  // others. So its facts must add to nothing of its kind that is shown.
-  Node* Masked(Aggref& call, const List* calls, const Source& source, Var* entity) const {
-    List* shown = ListOf(IsOfEnough(call, source, entity));
-    List* filters = ListOf(call.aggfilter);
-    List* overlapping = NIL;
-    for (const Aggref* other : Each<Aggref>(calls)) {
-      if (!AreOfOneKind(call, *other) || equal(call.aggfilter, other->aggfilter)) continue;
-      Intern(filters, other->aggfilter);
-      Node* is_shown = IsOfEnough(*other, source, entity);
-      if (!AreDisjoint(call, *other)) Intern(overlapping, is_shown);
+  // What stands for each of the calls.
+  List* Masked(const List* calls, const Source& source, Var* entity) const {
+    List* people = NIL;
+    for (const Aggref* call : Each<Aggref>(calls))
+      people = lappend(people, ParticipantsOf(*call, source, entity));
+    const auto is_entity = [&](Node* column) { return source.IsEntity(column); };
+    const auto may_show_none = [&](List* filters) {
+      return source.AllConditions(&Source::IsOfLevels) && source.IsOfLevels(AsNode(filters));
+    };
+    const List* conditions = ConditionsOfShowing(
+        calls, {.entity = entity,
+                .is_entity = is_entity,
+                .least = least_,
+                .may_show_none = may_show_none,
+                .is_apart = OwnFunction("is_apart",
+                                        {INT8ARRAYOID, INT8ARRAYOID, TEXTOID, INT8OID, BOOLOID})});
+    List* masked = NIL;
+    for (auto [call, count, needed] :
+         std::views::zip(Each(calls), Each(people), Each<List>(conditions))) {
+      // Within the one test, so that the totals above are masked whatever the reason is.
+      if (needed != NIL) count = Choice(Conjunction(needed), count, BigintConstant(0));
+      masked = lappend(masked, Choice(IsEnoughTest(count), call, NullLike(call)));
     }
-    if (list_length(filters) > 2) shown = list_concat(shown, overlapping);
-    return Choice(Conjunction(shown), AsNode(&call), NullLike(AsNode(&call)));
-  }
-
-  static Node* Participants(Var* entity, List* conditions) {
-    Aggref* count = AggregateCall(F_COUNT_ANY, ListOf(Copy(entity)));
-    SortGroupClause* distinct = makeNode(SortGroupClause);
-    distinct->tleSortGroupRef = Nth<TargetEntry>(count->args, 0)->ressortgroupref = 1;
-    get_sort_group_operators(entity->vartype, true, true, false, &distinct->sortop, &distinct->eqop,
-                             nullptr, &distinct->hashable);
-    count->aggdistinct = ListOf(distinct);
-    if (conditions != NIL) count->aggfilter = AsExpr(Conjunction(conditions));
-    return AsNode(count);
+    return masked;
   }
 
   [[nodiscard]] Const* Least() const {
     return makeConst(INT4OID, -1, InvalidOid, 4, UInt32GetDatum(least_), false, true);
   }
 
-  Node* HasEnough(Var* entity, List* conditions) const {
-    return AsNode(makeFuncExpr(IsEnoughFunction(), BOOLOID,
-                               ListOf(Participants(entity, conditions), Least()), InvalidOid,
+  Node* IsEnoughTest(Node* people) const {
+    return AsNode(makeFuncExpr(IsEnoughFunction(), BOOLOID, ListOf(people, Least()), InvalidOid,
                                InvalidOid, COERCE_EXPLICIT_CALL));
   }
 
   // The notice comes whether or not any group is left out, since that is a secret too.
-  ShownGroups GroupsOfEnough(Var* entity) const {
-    return {.condition = Operator(">=", Participants(entity, NIL), BigintConstant(least_)),
+  ShownGroups GroupsOfEnough(Query& query, Var* entity) const {
+    Query* by_levels = Copy(&query);
+    Source::Of(*by_levels)->KeepConditionsOnLevels();
+    return {.by_levels = by_levels,
+            .condition = Operator(">=", Participants(entity, NIL), BigintConstant(least_)),
             .notice = AsNode(makeFuncExpr(OwnFunction("leaves_out_groups", {INT4OID}), INT8OID,
                                           ListOf(Least()), InvalidOid, InvalidOid,
                                           COERCE_EXPLICIT_CALL))};
   }
 
   // For what a query computes from its groups.
-  Node* WithMasks(Node* node, Query& query, const List* calls, const Source& source, Var* entity) {
-    if (auto* call = As<Aggref>(node)) return Masked(*call, calls, source, entity);
+  Node* WithMasks(Node* node, Query& query, List* calls, const List* masked, Var* entity) {
+    if (IsA(node, Aggref)) return Copy(Nth(masked, Intern(calls, node)));
     if (IsA(node, FuncExpr) && As<FuncExpr>(node)->funcid == OwnFunction("masked", {})) {
       query.hasAggs = true;
-      return Negation(HasEnough(entity, NIL));
+      return Negation(IsEnoughTest(Participants(entity, NIL)));
     }
     if (auto* link = As<SubLink>(node)) {
       if (ReachesOut(link->subselect)) RefuseUnmasked("a correlated subquery");
       Visit(link->subselect);
       if (link->testexpr != nullptr)
-        link->testexpr = WithMasks(link->testexpr, query, calls, source, entity);
+        link->testexpr = WithMasks(link->testexpr, query, calls, masked, entity);
       return node;
     }
     return MapChildren(node,
-                       [&](Node* child) { return WithMasks(child, query, calls, source, entity); });
+                       [&](Node* child) { return WithMasks(child, query, calls, masked, entity); });
   }
 
   void Mask(Query& query, Source& source) {
@@ -432,7 +417,8 @@ class Masker {
     Var* entity = source.Entity();
     List* calls = NIL;
     AddAggregates(AsNode(ListOf(query.targetList, query.havingQual)), calls);
-    const auto mask = [&](Node* node) { return WithMasks(node, query, calls, source, entity); };
+    const List* masked = Masked(calls, source, entity);
+    const auto mask = [&](Node* node) { return WithMasks(node, query, calls, masked, entity); };
     if (IsGrouped(query) && query.targetList != NIL)
       query.targetList = AsList(mask(AsNode(query.targetList)));
     if (query.havingQual != nullptr) query.havingQual = mask(query.havingQual);
@@ -443,7 +429,7 @@ class Masker {
       RefuseUnmasked("two SELECTs that aggregate one table, in one statement");
     if (query.hasAggs) aggregated_ = lappend_oid(aggregated_, source.Relation());
     MaskTotals(query, IsEnoughFunction(),
-               leaves_out_groups ? std::optional(GroupsOfEnough(entity)) : std::nullopt);
+               leaves_out_groups ? std::optional(GroupsOfEnough(query, entity)) : std::nullopt);
   }
 
   std::uint32_t least_;
@@ -473,11 +459,10 @@ void TellOfLeftOutGroups(std::int32_t least) {
 }
 
 void RefuseUnmasked(const char* what) {
-  Raise(
-      ERRCODE_INSUFFICIENT_PRIVILEGE,
-      psprintf("you are limited to aggregates, which doesn't allow %s", what),
-      "Use count, sum, avg, median, stddev or variance of one table's columns, grouped by levels, "
-      "in one SELECT. Compare measures only with constants. For totals, use ROLLUP or a window.");
+  Raise(ERRCODE_INSUFFICIENT_PRIVILEGE,
+        psprintf("you are limited to aggregates, which doesn't allow %s", what),
+        "Use count, sum, avg, stddev or variance of one table's columns, grouped by levels, "
+        "in one SELECT. Compare measures only with constants. For totals, use ROLLUP or a window.");
 }
 
 }  // namespace shellcube::postgres

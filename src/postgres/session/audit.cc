@@ -5,6 +5,7 @@
 
 #include <ctime>
 
+#include "base/line_log.h"
 #include "gateway/lock_share.h"
 #include "postgres/nodes.h"
 #include "postgres/session/log_allowance.h"
@@ -110,13 +111,13 @@ bool Append(std::string_view line) {
   if (date != log_date) {
     const char* path = psprintf("%s/audit-%.*s.jsonl", CurrentSettings().audit_directory,
                                 kDateLength, date.data());
-    const int file = open(path, O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    const int file = open(path, O_RDWR | O_APPEND | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
     if (file < 0) return false;
     log_file = Descriptor(file);
     log_date = date;
     is_name_synced = false;
   }
-  if (AuditLogIsTorn().exchange(false) && write(log_file.get(), "\n", 1) != 1) {
+  if (AuditLogIsTorn().exchange(false) && !EndLastLine(log_file)) {
     AuditLogIsTorn() = true;
     return false;
   }
@@ -141,18 +142,19 @@ enum class Written : std::uint8_t { kYes, kOverAllowance, kFailed };
 Written Write(const Record& record) {
   std::string_view line = LineOf(record, /*whole=*/true);
   if (AllowanceAfter(line.size()) != Allowance::kAmple) line = LineOf(record, /*whole=*/false);
-  if (AllowanceAfter(line.size()) == Allowance::kSpent) return Written::kOverAllowance;
+  if (AllowanceAfter(line.size()) == Allowance::kSpent && !current_role_is_superuser)
+    return Written::kOverAllowance;
   // No fact leaves while a power cut could undo its record. That sync takes all earlier ones along.
   return Append(line) && (!record.epoch || Sync()) ? Written::kYes : Written::kFailed;
 }
 
-// An administrator must still be able to work on a gateway whose log is full.
+// The gateway must still take rights away, and purge, while its log is full.
 void WriteOrRaise(const Record& record) {
   const Written written = Write(record);
   const int reason = errno;
-  if (written == Written::kYes || current_role_is_superuser) return;
+  if (written == Written::kYes || IsGatewaysOwn()) return;
   const char* remedy =
-      "Ask an administrator to make room on this gateway's log disk, or use another gateway.";
+      "Ask an operator to make room on this gateway's log disk, or use another gateway.";
   if (written == Written::kOverAllowance) {
     Raise(ERRCODE_DISK_FULL,
           psprintf("cannot write the audit log: its disk is too full, with less space left than "

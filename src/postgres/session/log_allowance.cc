@@ -28,7 +28,7 @@ struct Usage {
 
 struct Counts {
   std::array<Usage, kUsers> usage;
-  std::atomic<bool> torn;
+  std::atomic<bool> torn = true;
 };
 Counts* shared = nullptr;
 

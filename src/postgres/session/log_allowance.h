@@ -21,7 +21,7 @@ void ShareLogAllowances();
 Allowance AllowanceAfter(std::uint64_t bytes);
 void ChargeLog(std::uint64_t bytes);
 
-// Set while the audit log ends in part of a line, which the next writer must end.
+// Set while the audit log may end in part of a line, as at the start. The next writer ends it.
 std::atomic<bool>& AuditLogIsTorn();
 
 }  // namespace shellcube::postgres

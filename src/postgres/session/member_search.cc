@@ -38,6 +38,19 @@ std::string_view Lowered(std::string_view text, std::string& room) {
                                         static_cast<ssize_t>(text.size()), /*full=*/false)};
 }
 
+// Parameters that are fetched reach no log. Nobody typed these, and a purge must reach them all.
+ParamListInfo UnloggedParameters(std::span<const Datum> labels) {
+  ParamListInfo parameters = makeParamList(static_cast<int>(labels.size()));
+  for (std::size_t i = 0; i < labels.size(); ++i) {
+    parameters->params[i] = {
+        .value = labels[i], .isnull = false, .pflags = PARAM_FLAG_CONST, .ptype = TEXTOID};
+  }
+  parameters->paramFetch = [](ParamListInfo all, int number, bool, ParamExternData*) {
+    return &all->params[number - 1];
+  };
+  return parameters;
+}
+
 class Search {
  public:
   explicit Search(Oid relation) : table_(StatementSnapshot().Table(relation)), relation_(relation) {
@@ -86,8 +99,8 @@ class Search {
   }
 
   // Lists those that have facts, by one request, and returns how many. Requires: none is hidden.
-  [[nodiscard]] std::size_t List(const Listing& listing,
-                                 std::span<const Candidate> candidates) const {
+  [[nodiscard]] std::size_t List(const Listing& listing, std::span<const Candidate> candidates,
+                                 bool with_counts) const {
     std::string& counts = *Own<std::string>();
     std::string& tests = *Own<std::string>();
     Vector<Datum> labels;
@@ -103,12 +116,11 @@ class Search {
                       people_ != nullptr ? count(people_) : "NULL");
       absl::StrAppend(&tests, tests.empty() ? "" : " OR ", test);
     }
-    Vector<Oid> types(labels.size(), TEXTOID);
+    const SPIExecuteOptions options{.params = UnloggedParameters(labels), .read_only = true};
     SPI_connect();
-    SPI_execute_with_args(psprintf("SELECT %s FROM public.%s WHERE %s", counts.c_str(),
-                                   quote_identifier(get_rel_name(relation_)), tests.c_str()),
-                          static_cast<int>(labels.size()), types.data(), labels.data(), nullptr,
-                          /*read_only=*/true, 0);
+    SPI_execute_extended(psprintf("SELECT %s FROM public.%s WHERE %s", counts.c_str(),
+                                  quote_identifier(get_rel_name(relation_)), tests.c_str()),
+                         &options);
     const auto field = [&](std::size_t number) {
       bool is_null = false;
       const Datum value = SPI_getbinval(SPI_tuptable->vals[0], SPI_tuptable->tupdesc,
@@ -120,8 +132,9 @@ class Search {
       // A masked count is NULL. Then IsHidden has already found that there are facts.
       const SqlValue facts = field((2 * i) + 1);
       if (facts == Int64GetDatum(0)) continue;
-      listing.Add(
-          {TextDatum(levels_[candidates[i].level].name()), labels[i], facts, field((2 * i) + 2)});
+      listing.Add({TextDatum(levels_[candidates[i].level].name()), labels[i],
+                   with_counts ? facts : SqlValue(),
+                   with_counts ? field((2 * i) + 2) : SqlValue()});
       ++listed;
     }
     SPI_finish();
@@ -149,6 +162,7 @@ void FindMembers(const Listing& listing, std::string_view table, std::string_vie
   const Search search(RelationNamed(table));
   Vector<Candidate> candidates = search.Candidates(text);
   std::ranges::make_heap(candidates, std::greater());
+  bool with_counts = true;
   for (std::size_t wanted = std::max(most, 0); wanted > 0;) {
     Vector<Candidate> best;
     for (; !candidates.empty() && best.size() < std::min(wanted, kCountedAtOnce);
@@ -157,7 +171,9 @@ void FindMembers(const Listing& listing, std::string_view table, std::string_vie
       if (!search.IsHidden(candidates.back())) best.push_back(candidates.back());
     }
     if (best.empty()) return;
-    wanted -= search.List(listing, best);
+    wanted -= search.List(listing, best, with_counts);
+    // Counts are masked against each other only within one request.
+    with_counts = StatementPolicies().min_participants() == 0;
   }
 }
 

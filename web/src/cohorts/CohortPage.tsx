@@ -5,6 +5,7 @@ import { Button } from "react-aria-components";
 import { useAnswer } from "../data/answer";
 import { cohortsOf, useScope } from "../data/catalog";
 import { formatCount, formatNumber } from "../data/format";
+import { LEAST, maskSteps, onlyValue } from "../data/masking";
 import { entityOf, stepsSql, where } from "../data/sql";
 import { emptyView, go, linkTo, type Step, useView } from "../data/view";
 import { countCell, type Sheet } from "../data/workbook";
@@ -55,8 +56,9 @@ export function CohortPage(): ReactNode {
     const tests = stepsSql(scope, steps);
     const after = (_: unknown, count: number): string =>
       `SELECT count(DISTINCT ${entityOf(table)}) FROM ${table.sql}${where(tests.slice(0, count))}`;
-    const results = await run(Array.from({ length: tests.length + 1 }, after));
-    return results.map((rows) => rows[0]?.[0] ?? null);
+    const results = await run([...Array.from({ length: tests.length + 1 }, after), LEAST]);
+    const least = Number(onlyValue(results.pop()));
+    return maskSteps(results.map(onlyValue), least);
   });
   const set = (changed: Step[]): void => go({ draft: { ...draft, steps: changed } });
   const addEvent = (never: boolean) => () =>

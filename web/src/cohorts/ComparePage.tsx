@@ -5,6 +5,7 @@ import { useAnswer } from "../data/answer";
 import type { Row } from "../data/api";
 import { cohortsOf, useScope } from "../data/catalog";
 import { counted, formatCount, formatNumber, labelOf } from "../data/format";
+import { LEAST, onlyValue } from "../data/masking";
 import { entityOf, quoteText, stepsSql, where } from "../data/sql";
 import { type Cohort, go, linkTo, useView } from "../data/view";
 import { countCell, numberCell, type Sheet } from "../data/workbook";
@@ -107,14 +108,21 @@ function Compared({ cohort, other }: { cohort: Cohort; other: Cohort | undefined
     async (run): Promise<Comparison> => {
       const test = ({ steps }: Cohort): string => stepsSql(scope, steps).join("\n  AND ") || "true";
       const tests = [test(cohort), other ? test(other) : `NOT (${test(cohort)})`];
-      const [rows = [], ...sizes] = await run([
+      const size = (...conditions: string[]): string =>
+        `SELECT count(DISTINCT ${entityOf(table)}) FROM ${table.sql}${where(conditions)}`;
+      const [rows = [], a, b, least] = await run([
         `SELECT member, level, people_a, share_a, people_b, share_b, difference
 FROM shellcube.compare(${[table.name, ...tests.slice(0, other ? 2 : 1)].map(quoteText).join(",\n  ")})`,
-        ...tests.map(
-          (each) => `SELECT count(DISTINCT ${entityOf(table)}) FROM ${table.sql}${where([each])}`,
-        ),
+        ...tests.map((each) => size(each)),
+        LEAST,
       ]);
-      return { rows, sizes: sizes.map((counts) => counts[0]?.[0] ?? null) };
+      const sizes = [a, b].map(onlyValue);
+      const masked = { rows: [], sizes: [null, null] };
+      if (onlyValue(least) === "0") return { rows, sizes };
+      // Everyone's number is no secret, so either size would give the other away.
+      if (!other) return sizes.includes(null) ? masked : { rows, sizes };
+      const apart = await run(tests.map((each, place) => size(each, `NOT (${tests[1 - place]})`)));
+      return apart.some(onlyValue) ? { rows, sizes } : masked;
     },
   );
   return (

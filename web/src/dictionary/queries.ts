@@ -1,6 +1,7 @@
 // What the facts say of columns and members.
 import type { Run } from "../data/api";
 import { type Column, memberOrder, named, type Table, toMember } from "../data/catalog";
+import { LEAST, onlyValue } from "../data/masking";
 import { quoteText, where } from "../data/sql";
 import type { Member } from "../data/view";
 
@@ -18,7 +19,8 @@ export async function fetchCoverage(
   columns: Column[],
 ): Promise<Map<string, Coverage>> {
   if (!columns.length) return new Map();
-  const [total, ...results] = await run([
+  const [least, total, ...results] = await run([
+    LEAST,
     `SELECT count(*) FROM ${table.sql}`,
     ...columns.map(
       ({ sql, role }) =>
@@ -26,11 +28,18 @@ export async function fetchCoverage(
 FROM ${table.sql} WHERE ${sql} IS NOT NULL`,
     ),
   ]);
-  const all = Number(total?.[0]?.[0]);
+  const all = Number(onlyValue(total));
+  // These totals would give away a small member, or the few who lack a value.
+  const check = ({ sql, role }: Column): string =>
+    `SELECT count(*) - count(${sql}) FROM ${table.sql}${
+      role === "level" ? ` GROUP BY ROLLUP (${sql}) HAVING grouping(${sql}) = 1` : ""
+    }`;
+  const gaps = onlyValue(least) === "0" ? [] : (await run(columns.map(check))).map(onlyValue);
   return new Map(
     columns.map(({ name }, place) => {
       const [facts, size = null, members = null] = results[place]?.[0] ?? [];
-      return [name, { size, members, missing: facts && all ? 1 - Number(facts) / all : undefined }];
+      const missing = facts && all && gaps[place] !== null ? 1 - Number(facts) / all : undefined;
+      return [name, { size: gaps.includes(null) ? null : size, members, missing }];
     }),
   );
 }
