@@ -19,6 +19,7 @@ constexpr std::string_view kMark = "owner-";
 // releases, which would take a witness's record for an empty disk, away from this one's files.
 constexpr std::string_view kFormatMark = "owner-is-a-later-release-so-keep-this-disk-3";
 constexpr std::string_view kTemporary = ".partial";
+constexpr std::string_view kHangs = "it hangs";
 // Below what the controller calls slow.
 constexpr std::uint64_t kDoubtfulWriteUs = 250'000;
 // Enough to show a disk that is short of bandwidth, and not only of operations.
@@ -77,11 +78,19 @@ Disk::Disk(std::filesystem::path root, std::string_view owner, FileSystem& file_
 
 Disk::~Disk() { Occupants::All().Leave(root_); }
 
+// Whoever holds it keeps readers waiting, and so must answer to their watchdog.
+std::unique_lock<std::mutex> Disk::LockNames() {
+  const Watchdog::Task waiting(nullptr);
+  return std::unique_lock(names_mutex_);
+}
+
 Status Disk::Exclusively(const std::function<Status()>& work) {
-  std::unique_lock lock(names_mutex_);
+  std::unique_lock lock = LockNames();
+  const Watchdog::Task watched(&reading_.watchdog());
   Status status = work();
   const auto dropped = std::exchange(dropped_, {});
   lock.unlock();
+  const Watchdog::Task telling(nullptr);
   for (const auto& [digest, drop] : dropped) listener_(digest, drop);
   return status;
 }
@@ -89,7 +98,7 @@ Status Disk::Exclusively(const std::function<Status()>& work) {
 // Takes the disk out of use if `status` is its fault.
 Status Disk::Observe(Status status) {
   if (status || status.error().Is(code::kOverloaded)) return status;
-  if (status.error().Is(code::kDiskFull) && healthy()) {
+  if (status.error().Is(code::kDiskFull) && is_readable()) {
     free_bytes_ = 0;
     return status;
   }
@@ -107,39 +116,55 @@ Status Disk::Observe(Status status) {
 bool Disk::Confirm() { return healthy() && Observe(CheckMarks()); }
 
 void Disk::Check() {
-  Confirm();
+  const Watchdog::Task watched(&reading_.watchdog());
+  const bool agrees = is_readable() && Observe(CheckMarks()) && AgreesWithFolder();
   FileSystem::Space space{.free_bytes = free_bytes_};
   (void)Observe(Exclusively([&]() -> Status {
-    if (!healthy()) SC_TRY(Revive());
+    const bool was_out_of_use = !is_readable();
+    if (was_out_of_use) SC_TRY(Revive());
     if (!is_marked_) SC_TRY(Claim());
-    SC_TRY(Reconcile());
+    if (was_out_of_use || !agrees) SC_TRY(Reconcile());
     space = SC_TRY(file_system_.Measure(folder_));
     free_bytes_ = space.free_bytes;
     device_ = space.device;
     Occupants::All().Enter(root_, space);  // Disks may have changed places.
     const std::scoped_lock lock(mutex_);
+    if (!was_out_of_use) return failure_.empty() ? Status() : Fail(code::kIo, failure_);
     failure_.clear();
+    reading_.Mend();
+    writing_.Mend();
     return {};
   }));
   if (!healthy()) return;
-  tether_.Mend();
   std::uint64_t state_bytes = 0;
   std::uint64_t list_bytes = 0;
   for (const FileName& name : Files()) {
     if (name.shard.kind == pb::SHARD_KIND_STATE) state_bytes = std::max(state_bytes, name.bytes);
     if (name.shard.kind == pb::SHARD_KIND_WITHDRAWN) list_bytes += name.bytes;
   }
+  const Watchdog::Task restoring(&writing_.watchdog());
   reserve_.Restore(state_bytes, list_bytes, space);
 }
 
 void Disk::GiveUp() {
-  spdlog::error("disk {} is out of use: it hangs", root_.string());
+  spdlog::error("disk {} is out of use: {}", root_.string(), kHangs);
   std::unique_lock lock(mutex_);
-  failure_ = "it hangs";
+  failure_ = kHangs;
   const auto lost = std::exchange(files_, {});
+  reading_.Cut();
+  writing_.Cut();
   lock.unlock();
-  tether_.Cut();
   for (const auto& [digest, name] : lost) listener_(digest, Drop::kLost);
+}
+
+void Disk::Watch() {
+  if (reading_.watchdog().Look()) GiveUp();
+  if (writing_.watchdog().Look()) {
+    spdlog::error("disk {} takes no more files, since a write hangs", root_.string());
+    writing_.Cut();
+  } else if (!reading_.is_cut() && !writing_.watchdog().HasHungTask()) {
+    writing_.Mend();
+  }
 }
 
 Status Disk::Revive() {
@@ -201,6 +226,36 @@ Status Disk::Claim() {
   }
   is_marked_ = true;
   return {};
+}
+
+// It takes no lock for the listing, which can take minutes on a busy node. So it passes over the
+// files that are stored, retagged or deleted meanwhile.
+bool Disk::AgreesWithFolder() {
+  std::unique_lock lock(mutex_);
+  auto unseen = files_;
+  auto unseen_aside = set_aside_;
+  lock.unlock();
+  const auto entries = file_system_.ListAll(folder_);
+  if (!entries || !CheckMarks()) return false;
+  for (const auto& entry : *entries) {
+    const auto name = FileName::Parse(entry.name);
+    if (!name || !entry.is_examined) continue;
+    if (name->bytes != entry.bytes) {
+      if (!name->damaged) return false;
+      continue;
+    }
+    auto& known = name->damaged ? unseen_aside : unseen;
+    if (const auto found = known.find(name->digest);
+        found != known.end() && found->second == *name) {
+      known.erase(found);
+    } else if (const auto now = Find(name->digest);
+               !now || (!name->damaged && name->change > now->change)) {
+      return false;
+    }
+  }
+  return unseen_aside.empty() && std::ranges::none_of(unseen, [this](const auto& one) {
+           return Find(one.first) == one.second;
+         });
 }
 
 Status Disk::Reconcile() {
@@ -283,6 +338,7 @@ Status Disk::WriteTimed(const std::filesystem::path& path, std::string_view byte
 void Disk::RetryIfSlow() {
   if (last_write_us_ < kDoubtfulWriteUs || !healthy()) return;
   const auto temporary = folder_ / std::format("{}-{}{}", mark_, ++all_temporaries, kTemporary);
+  const Watchdog::Task watched(&writing_.watchdog());
   std::ignore = WriteTimed(temporary, std::string(kTrialBytes, 'x'));
   std::ignore = file_system_.Remove(temporary);
 }
@@ -328,14 +384,16 @@ Result<bool> Disk::Remove(const FileName& name) {
     SC_TRY(file_system_.Remove(PathOf(name)));
     Forget(name.digest, Drop::kDeleted);
     removed = true;
-    return file_system_.SyncFolder(folder_);
+    return {};
   })));
+  if (removed) SC_TRY(Observe(file_system_.SyncFolder(folder_)));
   return removed;
 }
 
 // The caller may hold a lock that the listener takes, so a loss is told of later, by Check.
 Result<std::shared_ptr<const Mapping>> Disk::Map(const Digest& digest) {
-  const std::scoped_lock lock(names_mutex_);
+  const std::unique_lock lock = LockNames();
+  const Watchdog::Task watched(&reading_.watchdog());
   const auto name = Find(digest);
   if (!name) return NotHere(digest);
   auto mapping = file_system_.Map(PathOf(*name));
@@ -346,6 +404,7 @@ Result<std::shared_ptr<const Mapping>> Disk::Map(const Digest& digest) {
 std::uint64_t Disk::Scrub(const Digest& digest) {
   const auto name = Find(digest);
   if (!name) return 0;
+  const Watchdog::Task watched(&reading_.watchdog());
   // A file that isn't found was retagged or deleted just now, or else Check will miss it too.
   const auto found = file_system_.DigestOnDisk(PathOf(*name));
   if (found ? *found != digest : found.error().Is(code::kIo)) SetAside(digest);
@@ -364,6 +423,7 @@ void Disk::Reexamine(const Digest& digest) {
   const auto aside = set_aside_.extract(digest);
   lock.unlock();
   if (aside.empty() || !healthy()) return;
+  const Watchdog::Task watched(&reading_.watchdog());
   FileName name = aside.mapped();
   const auto from = PathOf(name);
   if (file_system_.DigestOnDisk(from) != digest) return;
@@ -468,7 +528,7 @@ std::vector<Digest> Disk::FilesSetAside() const {
   return set_aside_ | std::views::keys | std::ranges::to<std::vector>();
 }
 
-bool Disk::healthy() const {
+bool Disk::is_readable() const {
   const std::scoped_lock lock(mutex_);
   return failure_.empty();
 }
@@ -486,7 +546,7 @@ pb::DiskStatus Disk::Describe() const {
   const std::scoped_lock lock(mutex_);
   for (const auto& [digest, name] : files_) status.set_bytes(status.bytes() + name.bytes);
   status.set_files(files_.size());
-  status.set_failure(failure_);
+  status.set_failure(failure_.empty() && writing_.is_cut() ? kHangs : std::string_view(failure_));
   return status;
 }
 

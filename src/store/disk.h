@@ -22,7 +22,8 @@ namespace shellcube::store {
 
 std::unexpected<Error> NotHere(const Digest& digest);
 
-// An I/O error takes the disk out of use, with all its files, until Check finds it working.
+// An I/O error takes the disk out of use, with all its files, until Check finds it working. So
+// does a hang, but while only a write hangs its files can still be read.
 // Thread-safety: any thread. The const methods never wait for the disk.
 class Disk {
  public:
@@ -42,8 +43,11 @@ class Disk {
   bool Confirm();
   // As after an I/O error, but without waiting for whatever is stuck on the disk.
   void GiveUp();
-  // It is cut from GiveUp until a check succeeds.
-  Tether& tether() { return tether_; }
+  // See Store::WatchDisks.
+  void Watch();
+  // Both are cut from GiveUp until a check succeeds, and the second also while a write hangs.
+  Tether& reading() { return reading_; }
+  Tether& writing() { return writing_; }
 
   // A state or a list of the withdrawn may use the reserve.
   Status Write(const FileName& name, std::string_view bytes);
@@ -74,11 +78,13 @@ class Disk {
   [[nodiscard]] std::optional<FileName> Find(const Digest& digest) const;
   [[nodiscard]] std::vector<FileName> Files() const;
   [[nodiscard]] std::vector<Digest> FilesSetAside() const;
-  [[nodiscard]] bool healthy() const;
+  [[nodiscard]] bool healthy() const { return is_readable() && !writing_.is_cut(); }
   [[nodiscard]] std::uint64_t free_bytes() const { return free_bytes_; }
   [[nodiscard]] pb::DiskStatus Describe() const;
 
  private:
+  [[nodiscard]] bool is_readable() const;
+  std::unique_lock<std::mutex> LockNames();
   // Runs `work` with the folder's names to itself, and then tells the listener what it dropped.
   Status Exclusively(const std::function<Status()>& work);
   Status Observe(Status status);
@@ -86,6 +92,7 @@ class Disk {
   Result<bool> HasMarks();
   Status CheckMarks();
   Status Claim();
+  bool AgreesWithFolder();
   Status Reconcile();
   Status WriteOnce(const FileName& name, std::string_view bytes);
   Status WriteTimed(const std::filesystem::path& path, std::string_view bytes);
@@ -125,7 +132,8 @@ class Disk {
   std::string failure_ = "not checked yet";
   absl::flat_hash_map<Digest, FileName> set_aside_;  // At the last check, with no good copy here.
 
-  Tether tether_;  // Last, since its work uses the rest.
+  Tether reading_;  // Last, since their work uses the rest.
+  Tether writing_;
 };
 
 }  // namespace shellcube::store

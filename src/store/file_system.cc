@@ -13,6 +13,7 @@
 #include <system_error>
 
 #include "store/guarded_mapping.h"
+#include "store/watchdog.h"
 
 namespace shellcube::store {
 namespace {
@@ -47,6 +48,7 @@ Status WriteAll(int descriptor, const fs::path& path, std::string_view bytes, bo
     if (written <= 0) continue;
     // The disk can work on this much while the rest is copied. Only fsync's outcome counts.
     if (will_sync) sync_file_range(descriptor, offset, written, SYNC_FILE_RANGE_WRITE);
+    Watchdog::NoteProgress();
     offset += written;
     bytes.remove_prefix(written);
   }
@@ -78,6 +80,7 @@ class PosixFileSystem final : public FileSystem {
     std::error_code error;
     for (fs::directory_iterator entry(folder, error); !error && entry != fs::directory_iterator();
          entry.increment(error)) {
+      Watchdog::NoteProgress();
       struct stat status = {};
       if (stat(entry->path().c_str(), &status) != 0) {
         if (errno == ENOENT) continue;
@@ -110,6 +113,7 @@ class PosixFileSystem final : public FileSystem {
     const absl::Cleanup closer = [descriptor] { close(descriptor); };
     SC_TRY(WriteAll(descriptor, file, bytes, /*will_sync=*/true));
     if (fsync(descriptor) != 0) return Failure("sync", file);
+    Watchdog::NoteProgress();
     return {};
   }
 
@@ -128,6 +132,7 @@ class PosixFileSystem final : public FileSystem {
     if (descriptor < 0) return Failure("open", folder);
     const absl::Cleanup closer = [descriptor] { close(descriptor); };
     if (fsync(descriptor) != 0) return Failure("sync", folder);
+    Watchdog::NoteProgress();
     return {};
   }
 
@@ -154,6 +159,7 @@ class PosixFileSystem final : public FileSystem {
     for (ssize_t got = sizeof(Block); got == sizeof(Block);) {
       got = read(descriptor, block->bytes.data(), sizeof(Block));
       if (got < 0) return Failure("read", file);
+      Watchdog::NoteProgress();
       XXH3_128bits_update(state.get(), block->bytes.data(), got);
     }
     const XXH128_hash_t hash = XXH3_128bits_digest(state.get());

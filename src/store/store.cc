@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <format>
+#include <future>
 #include <list>
 #include <ranges>
 #include <set>
@@ -97,7 +98,7 @@ class Store::Impl {
   Result<OpenFile> OpenVerified(const Digest& digest) const {
     return OnHolder(digest, [&](std::size_t number) {
       Disk* disk = disks[number].get();
-      return disk->tether().Await([=]() -> Result<OpenFile> {
+      return disk->reading().Await([=]() -> Result<OpenFile> {
         OpenFile file{.mapping = SC_TRY(disk->Map(digest)), .disk = number};
         if (DigestOf(file.mapping->view()) == digest) return file;
         disk->SetAside(digest);
@@ -154,7 +155,7 @@ class Store::Impl {
 
     Status status;
     for (Disk* disk : candidates) {
-      status = disk->tether().Await([=] { return disk->Write(name, bytes.view); });
+      status = disk->writing().Await([=] { return disk->Write(name, bytes.view); });
       if (status) break;
     }
     return status;
@@ -239,7 +240,19 @@ class Store::Impl {
 Store::Store(const std::vector<std::filesystem::path>& disks, std::string_view owner,
              FileSystem& file_system, const std::filesystem::path& records)
     : impl_(std::make_unique<Impl>(disks, owner, file_system, records)) {
-  CheckDisks();
+  for (const auto& one : impl_->disks) {
+    const auto checked = std::async(std::launch::async, [disk = one.get()] {
+      std::ignore = disk->reading().Await([disk] {
+        disk->Check();
+        return Status();
+      });
+    });
+    // One that can be read may still be writing its reserve.
+    while (checked.wait_for(Watchdog::kBetweenLooks) != std::future_status::ready) {
+      one->Watch();
+      if (one->writing().is_cut()) one->GiveUp();
+    }
+  }
 }
 
 Store::~Store() = default;
@@ -255,7 +268,7 @@ Result<OpenFile> Store::Open(const Digest& digest) {
 Result<OpenFile> Store::OpenIdentified(const pb::File& named) {
   return impl_->OnHolder(DigestOf(named), [&](std::size_t number) {
     Disk* disk = impl_->disks[number].get();
-    return disk->tether().Await([=, impl = impl_.get()]() -> Result<OpenFile> {
+    return disk->reading().Await([=, impl = impl_.get()]() -> Result<OpenFile> {
       OpenFile file{.mapping = SC_TRY(disk->Map(DigestOf(named))), .disk = number};
       WillReadEnds(file);
       SC_TRY(impl->Identify(named, file));
@@ -271,14 +284,14 @@ std::optional<std::size_t> Store::DiskOf(const Digest& digest) const {
 }
 
 Status Store::OnDisk(std::size_t disk, std::function<Status()> work) {
-  return impl_->disks[disk]->tether().Await(std::move(work));
+  return impl_->disks[disk]->reading().Await(std::move(work));
 }
 
 Status Store::Skim(const pb::File& named, Pages pages, const std::function<Status(Bytes)>& read) {
   const Digest digest = DigestOf(named);
   return impl_->OnHolder(digest, [&](std::size_t number) {
     Disk* disk = impl_->disks[number].get();
-    return disk->tether().Await([=, impl = impl_.get()]() -> Status {
+    return disk->reading().Await([=, impl = impl_.get()]() -> Status {
       const OpenFile file{.mapping = SC_TRY(disk->Map(digest)), .disk = number};
       if (pages == Pages::kOnlyTouched) Advise(file, MADV_RANDOM);
       SC_TRY(impl->Identify(named, file));
@@ -293,7 +306,7 @@ Result<OpenFile> Store::OpenVerified(const Digest& digest) { return impl_->OpenV
 Result<Bytes> Store::ReadPart(const Digest& digest, std::uint64_t offset, std::uint64_t bytes) {
   return impl_->OnHolder(digest, [&](std::size_t number) {
     Disk* disk = impl_->disks[number].get();
-    return disk->tether().Await([=]() -> Result<Bytes> {
+    return disk->reading().Await([=]() -> Result<Bytes> {
       const std::shared_ptr<const Mapping> mapping = SC_TRY(disk->Map(digest));
       if (offset > mapping->view().size())
         return Fail(code::kInvalid, "a part lies outside its file");
@@ -357,7 +370,7 @@ Status Store::Put(std::uint64_t change, const pb::ShardKey& shard, const Digest&
 
 Status Store::Retag(std::uint64_t change, const Digest& digest) {
   Disk* disk = impl_->disks[SC_TRY(impl_->OpenVerified(digest)).disk].get();
-  return disk->tether().Await([=] { return disk->Retag(digest, change); });
+  return disk->writing().Await([=] { return disk->Retag(digest, change); });
 }
 
 pb::Inventory Store::List(const pb::InventoryRequest& request) const {
@@ -403,7 +416,7 @@ pb::CleanResponse Store::Clean(const pb::CleanRequest& request) {
   order.clear_keep();  // Each disk gets a copy.
   for (const auto& one : impl_->disks) {
     const auto cleaned =
-        one->tether().Await([disk = one.get(), keep, order, before = *writes, sum = response] {
+        one->writing().Await([disk = one.get(), keep, order, before = *writes, sum = response] {
           Result<pb::CleanResponse> more = sum;
           disk->Clean(*keep, order, before, *more);
           return more;
@@ -457,13 +470,13 @@ bool Store::ConfirmDisk(std::size_t disk) { return impl_->disks[disk]->Confirm()
 void Store::ReleaseReserve(std::size_t disk) { impl_->disks[disk]->ReleaseReserve(); }
 void Store::GiveUpDisk(std::size_t disk) { impl_->disks[disk]->GiveUp(); }
 
-std::uint64_t Store::OldestWorkOn(std::size_t disk) const {
-  return impl_->disks[disk]->tether().OldestAwaited();
+void Store::WatchDisks() {
+  for (const auto& disk : impl_->disks) disk->Watch();
 }
 
 bool Store::HasHungDisk() const {
   return std::ranges::any_of(impl_->disks,
-                             [](const auto& disk) { return disk->tether().is_cut(); });
+                             [](const auto& disk) { return disk->reading().is_cut(); });
 }
 
 Result<Bytes> Store::Spill(std::string text) {
@@ -475,7 +488,7 @@ Result<Bytes> Store::Spill(std::string text) {
   std::ranges::sort(by_space, std::greater());
   Result<Bytes> spilled = NoDisk();
   for (const auto& [space, disk] : by_space) {
-    spilled = disk->tether().Await([disk, bytes] { return disk->Spill(bytes.view); });
+    spilled = disk->writing().Await([disk, bytes] { return disk->Spill(bytes.view); });
     if (spilled) break;
   }
   return spilled;

@@ -37,7 +37,7 @@ enum class Pages : std::uint8_t { kOnlyTouched, kWithReadAhead };
 // reads, writes or cleans stops waiting for a disk when it is given up.
 class Store {
  public:
-  // Creates missing folders. A disk that can't be used is reported by Describe, and is no error.
+  // Creates missing folders. A disk that fails or hangs is reported by Describe, and is no error.
   // Each disk is marked with `owner`, and one that bears another mark is left untouched.
   // With `records`, a folder on none of them, it notices a disk that is no longer mounted.
   Store(const std::vector<std::filesystem::path>& disks, std::string_view owner,
@@ -132,8 +132,9 @@ class Store {
   void GiveUpDisk(std::size_t disk);
   // Whether one that was given up has yet to pass a check.
   [[nodiscard]] bool HasHungDisk() const;
-  // It names the oldest read, write or clean-up that is under way there, or is 0.
-  [[nodiscard]] std::uint64_t OldestWorkOn(std::size_t disk) const;
+  // Gives up the disks that hang. Where only a write does, the disk is still read. Call it every
+  // Watchdog::kBetweenLooks, from one thread. It touches no disk.
+  void WatchDisks();
 
   // Room for data that need not outlive the process, on the healthy disk with the most space.
   Result<Bytes> Spill(std::string text);

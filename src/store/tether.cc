@@ -14,23 +14,26 @@ bool Tether::Run(std::move_only_function<void()> work) {
   std::unique_lock lock(mutex_);
   if (is_cut_) return false;
   ++running_;
-  const auto awaited = awaited_.insert(++begun_).first;
+  const std::uint64_t cuts = cuts_;
   std::thread([this, has_ended, work = std::move(work)] mutable {
-    work();
+    {
+      const Watchdog::Task watched(&watchdog_);
+      work();
+    }
     work = nullptr;
     const std::scoped_lock relock(mutex_);
     *has_ended = true;
     --running_;
     changed_.notify_all();
   }).detach();
-  changed_.wait(lock, [&] { return *has_ended || is_cut_; });
-  awaited_.erase(awaited);
+  changed_.wait(lock, [&] { return *has_ended || cuts_ != cuts; });
   return *has_ended;
 }
 
 void Tether::Cut() {
   const std::scoped_lock lock(mutex_);
   is_cut_ = true;
+  ++cuts_;
   changed_.notify_all();
 }
 
@@ -42,11 +45,6 @@ void Tether::Mend() {
 bool Tether::is_cut() const {
   const std::scoped_lock lock(mutex_);
   return is_cut_;
-}
-
-std::uint64_t Tether::OldestAwaited() const {
-  const std::scoped_lock lock(mutex_);
-  return awaited_.empty() ? 0 : *awaited_.begin();
 }
 
 }  // namespace shellcube::store

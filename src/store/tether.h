@@ -8,9 +8,9 @@
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <set>
 
 #include "base/error.h"
+#include "store/watchdog.h"
 
 namespace shellcube::store {
 
@@ -37,8 +37,8 @@ class Tether {
   void Cut();
   void Mend();
   [[nodiscard]] bool is_cut() const;
-  // The number of the oldest work that a caller waits for, or 0. No number is used twice.
-  [[nodiscard]] std::uint64_t OldestAwaited() const;
+  // All its work answers to this.
+  Watchdog& watchdog() { return watchdog_; }
 
  private:
   // Whether it ended.
@@ -48,8 +48,8 @@ class Tether {
   std::condition_variable changed_;
   std::size_t running_ = 0;
   bool is_cut_ = false;
-  std::uint64_t begun_ = 0;
-  std::set<std::uint64_t> awaited_;
+  std::uint64_t cuts_ = 0;
+  Watchdog watchdog_;
 };
 
 }  // namespace shellcube::store

@@ -3,10 +3,14 @@
 import collections
 import contextlib
 import ctypes
+import itertools
 import os
 import random
+import shutil
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from conftest import cluster_factory
 from harness import wait_until
@@ -146,7 +150,75 @@ def scan_beside_reads_that_wait_for_it(make):
         assert "it hangs" not in str(cluster.status()["problems"])
 
 
+def start_beside_it(make):
+    cluster = fill(make())
+    cluster.wait_until_healthy()
+    disk = cluster.paths("node-2")[0]
+    cluster.kill("node-2")
+    with hanging(disk):
+        cluster.run("start", "--name", "node-2", timeout=240)
+        wait_until(lambda: "it hangs" in str(cluster.status()["problems"]), 90)
+        assert cluster.query(TOTALS) == totals()
+    cluster.wait_until_healthy()
+
+
+@contextlib.contextmanager
+def delayed(cluster, calls, delay):
+    """On all of three nodes."""
+    pids = [cluster.pid(f"node-{n}") for n in range(3)]
+    options = ["-f", "-o", os.devnull, f"--trace={calls}", f"--inject={calls}:delay_enter={delay}"]
+    with subprocess.Popen(
+        ["strace", "-q", *options, *(f"--attach={pid}" for pid in pids)]
+    ) as tracer:
+        try:
+            traced = f"TracerPid:\t{tracer.pid}\n"
+            wait_until(lambda: all(traced in Path(f"/proc/{p}/status").read_text() for p in pids))
+            yield
+        finally:
+            tracer.kill()
+
+
+def scan(cluster):
+    with cluster.connect() as connection:
+        connection.execute("SET shellcube.result_cache = off; SET shellcube.use_cubes = off")
+        return connection.execute(TOTALS).fetchall()
+
+
+def answer_while_every_check_takes_minutes(make):
+    cluster = fill(make(nodes=3, disks=1))
+    cluster.wait_until_healthy()
+    for node, name in itertools.product(range(3), range(3000)):
+        (cluster.paths(f"node-{node}")[0] / "files-v1" / f"other-{name}").touch()
+    with delayed(cluster, "%%stat", "50ms"):
+        end = time.monotonic() + 80
+        while time.monotonic() < end:
+            assert "it hangs" not in str(cluster.status()["problems"])
+            assert scan(cluster) == totals()
+            time.sleep(2)
+
+
+def answer_while_every_sync_takes_minutes(make):
+    cluster = fill(make(nodes=3, disks=1))
+    cluster.wait_until_healthy()
+
+    def are_all_given_up():
+        return all(node["disks"][0]["failure"] for node in cluster.status()["nodes"])
+
+    with ThreadPoolExecutor() as pool:
+        with delayed(cluster, "fsync", "1000s"):
+            load = pool.submit(load_small, cluster, "second")
+            wait_until(are_all_given_up, 240)
+            assert scan(cluster) == totals()
+        if load.exception():
+            cluster.wait_until_healthy()
+            load_small(cluster, "second")
+    assert scan(cluster) == totals(2)
+
+
 CASES = [
+    start_beside_it,
+    answer_while_every_check_takes_minutes,
+    answer_while_every_sync_takes_minutes,
     scan_beside_reads_that_wait_for_it,
     repair_while_reads_wait_for_it,
     withdraw_beside_it,
@@ -172,6 +244,7 @@ def run_cases(_folder):
 
 def test_changes_repair_and_exchanges_outlast_a_hung_disk(tmp_path):
     require(os.access("/dev/fuse", os.R_OK | os.W_OK), "/dev/fuse")
+    require(shutil.which("strace"), "strace")
     assert run_script(__file__, tmp_path) == 0
 
 

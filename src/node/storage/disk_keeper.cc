@@ -25,18 +25,11 @@ DiskKeeper::DiskKeeper(store::Store& store)
       workers_("disks", rounds_.size() + 1, Priority::kBackground) {}
 
 void DiskKeeper::Tick() {
+  store_.WatchDisks();
   for (std::size_t disk = 0; disk < rounds_.size(); ++disk) {
     Rounds& rounds = rounds_[disk];
-    const std::uint64_t work = store_.OldestWorkOn(disk);
-    const bool is_same = std::exchange(rounds.oldest_work, work) == work && work != 0;
-    rounds.ticks_of_oldest = is_same ? rounds.ticks_of_oldest + 1 : 0;
-    if (rounds.current.valid() && rounds.current.wait_for(0s) != std::future_status::ready) {
-      if (++rounds.late_ticks == kTicksUntilHung) store_.GiveUpDisk(disk);
+    if (rounds.current.valid() && rounds.current.wait_for(0s) != std::future_status::ready)
       continue;
-    }
-    rounds.late_ticks = 0;
-    // A round syncs nothing while its disk is in use. One under way could undo the giving up.
-    if (rounds.ticks_of_oldest >= kTicksUntilHung) store_.GiveUpDisk(disk);
     std::packaged_task<void()> round([this, disk, &rounds] {
       store_.CheckDisk(disk);
       Reexamine(disk, rounds);

@@ -10,6 +10,7 @@
 
 #include "node/workers.h"
 #include "store/store.h"
+#include "store/watchdog.h"
 
 namespace shellcube::node {
 
@@ -17,9 +18,7 @@ namespace shellcube::node {
 // Thread-safety: one owner at a time.
 class DiskKeeper {
  public:
-  static constexpr std::chrono::seconds kTick{2};
-  // Counted in ticks, so that a pause of the process condemns no disk.
-  static constexpr int kTicksUntilHung = 30;
+  static constexpr std::chrono::seconds kTick = store::Watchdog::kBetweenLooks;
 
   // Requires: `store` outlives it.
   explicit DiskKeeper(store::Store& store);
@@ -32,9 +31,6 @@ class DiskKeeper {
 
   struct Rounds {
     std::future<void> current;
-    int late_ticks = 0;
-    std::uint64_t oldest_work = 0;
-    int ticks_of_oldest = 0;
 
     // Only the current round uses these.
     std::vector<store::FileName> to_scrub;

@@ -117,7 +117,8 @@ TEST(DiskKeeperTest, ADiskWhoseSyncsHangIsOutOfUseUntilTheyReturn) {
   EXPECT_FALSE(put());
 
   std::move(resume).Invoke();
-  ASSERT_TRUE(tick_until([&] { return !store.HasHungDisk(); }));
+  ASSERT_TRUE(tick_until(
+      [&] { return !store.HasHungDisk() && store.Describe().disks(0).failure().empty(); }));
   EXPECT_TRUE(put());
 }
 
@@ -140,6 +141,81 @@ TEST(DiskKeeperTest, WritersAndCleanersGoOnOnceAHungDiskIsGivenUp) {
   EXPECT_TRUE(put.get());
   EXPECT_EQ(store.Open(DigestOf("facts")).value().disk, 1);
   EXPECT_FALSE(clean.get().complete());
+}
+
+// Its listing of the files doesn't end until it is told to.
+class EndlessFileSystem final : public store::ForgetfulFileSystem {
+ public:
+  Result<std::vector<Entry>> List(const Path& folder) override {
+    while (folder != "a" && is_endless) {
+      if (is_answering) {
+        std::this_thread::sleep_for(std::chrono::milliseconds(1));
+        store::Watchdog::NoteProgress();
+      }
+      ++turns;
+    }
+    return ForgetfulFileSystem::List(folder);
+  }
+
+  bool is_answering = false;  // Otherwise it needs only the processor.
+  std::atomic<bool> is_endless = false;
+  std::atomic<std::uint64_t> turns = 0;
+};
+
+TEST(DiskKeeperTest, ALongCheckNeitherCondemnsItsDiskNorHoldsUpOthersWork) {
+  for (const bool is_answering : {false, true}) {
+    EndlessFileSystem disks;
+    disks.is_answering = is_answering;
+    store::Store store({"a"}, "me", disks);
+    const auto put = [&](const std::string& text) {
+      const store::ShardName slice{1, pb::SHARD_KIND_SLICE, 1};
+      return store.Put(1, slice.Key(), DigestOf(text), Bytes::Own(text)).has_value();
+    };
+    ASSERT_TRUE(put("facts"));
+    const std::uint64_t incarnation = store.Describe().incarnation();
+    {
+      DiskKeeper keeper(store);
+      std::future<bool> used;
+      const absl::Cleanup end = [&] { disks.is_endless = false; };
+      disks.is_endless = true;
+      for (int tick = 0; tick < 3 * store::Watchdog::kLooksUntilHung; ++tick) {
+        keeper.Tick();
+        for (const std::uint64_t turns = disks.turns; disks.turns < turns + 2;) {
+          std::this_thread::yield();
+        }
+      }
+      ASSERT_EQ(store.Describe().disks(0).failure(), "");
+      used = std::async(std::launch::async,
+                        [&] { return store.Read(DigestOf("facts")) && put("more"); });
+      ASSERT_EQ(used.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+      EXPECT_TRUE(used.get());
+    }
+    EXPECT_EQ(store.List().files_size(), 2);
+    EXPECT_EQ(store.Describe().incarnation(), incarnation);
+  }
+}
+
+TEST(DiskKeeperTest, ADiskIsStillReadWhileOnlyAWriteHangs) {
+  spdlog::set_level(spdlog::level::off);
+  store::ForgetfulFileSystem disks;
+  store::Store store({"a"}, "me", disks);
+  const auto put = [&](const std::string& text) {
+    const store::ShardName slice{1, pb::SHARD_KIND_SLICE, 1};
+    return store.Put(1, slice.Key(), DigestOf(text), Bytes::Own(text));
+  };
+  ASSERT_TRUE(put("facts"));
+  DiskKeeper keeper(store);
+  disks.is_stalled = true;
+  auto stuck = std::async(std::launch::async, put, "more");
+  const absl::Cleanup resume = [&] {
+    disks.is_stalled = false;
+    disks.is_stalled.notify_all();
+  };
+  while (stuck.wait_for(std::chrono::milliseconds(20)) != std::future_status::ready) keeper.Tick();
+  EXPECT_FALSE(stuck.get());
+  EXPECT_EQ(store.Describe().disks(0).failure(), "it hangs");
+  EXPECT_TRUE(store.Read(DigestOf("facts")));
+  EXPECT_FALSE(store.Clean({}).complete());
 }
 
 }  // namespace
