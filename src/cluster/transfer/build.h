@@ -19,6 +19,7 @@
 
 #include "base/error.h"
 #include "cluster/placement/cube_districts.h"
+#include "cluster/transfer/dropped_builders.h"
 #include "cluster/transfer/files.h"
 #include "fragment/facts.h"
 #include "fragment/used_values.h"
@@ -46,7 +47,8 @@ Status CheckCubes(const pb::BuildPlan& plan);
 // Feeder: only feeds whose receipts are given to Build count.
 class Feeder {
  public:
-  Feeder(net::Network& network, pb::BuildPlan plan);
+  // A batch's only feeder needs no `drop`.
+  Feeder(net::Network& network, pb::BuildPlan plan, DropBuilder drop = {});
   ~Feeder();
 
   // Partitions and encodes on the caller's thread, and waits while too much is in flight. Any

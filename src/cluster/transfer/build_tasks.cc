@@ -52,6 +52,10 @@ class TaskRunner {
         replies_(peers),
         tries_(tasks_.size()) {
     common_.mutable_plan()->clear_slices();
+    for (const pb::BuildTask& task : tasks_) {
+      const auto& planned = task.targets(0).builders();
+      builders_.emplace_back(planned.begin(), planned.end());
+    }
   }
 
   Result<BuildOutcome> Run() {
@@ -124,10 +128,22 @@ class TaskRunner {
   }
 
   [[nodiscard]] bool HasNextBuilder(std::size_t task) const {
-    return tries_[task] < tasks_[task].targets(0).builders_size();
+    return tries_[task] < builders_[task].size();
+  }
+
+  // Once a task's reserves have failed too, those that were only slow get it again, with no hurry.
+  void ReturnToSlowBuilders(std::size_t task) {
+    const auto& planned = tasks_[task].targets(0).builders();
+    if (planned.size() < 2 || std::cmp_not_equal(tries_[task], planned.size())) return;
+    for (const std::uint32_t node : planned) {
+      if (!peers_.WasOnlySlow(node)) continue;
+      peers_.BearWith(node);
+      builders_[task].push_back(node);
+    }
   }
 
   Status Dispatch(std::span<const std::size_t> tasks, const Error& why) {
+    for (const std::size_t task : tasks) ReturnToSlowBuilders(task);
     if (!std::ranges::all_of(tasks, std::bind_front(&TaskRunner::HasNextBuilder, this))) {
       return std::unexpected(why);
     }
@@ -139,7 +155,7 @@ class TaskRunner {
   void SendToNext(std::span<const std::size_t> tasks, std::optional<std::size_t> hedge_of = {}) {
     std::map<std::uint32_t, std::vector<std::size_t>> by_node;
     for (const std::size_t task : tasks) {
-      by_node[tasks_[task].targets(0).builders(tries_[task])].push_back(task);
+      by_node[builders_[task][tries_[task]]].push_back(task);
     }
     for (auto& [node, its_tasks] : by_node) {
       common_.clear_tasks();
@@ -240,7 +256,8 @@ class TaskRunner {
   pb::BuildRequest common_;
   const std::vector<pb::BuildTask> tasks_;
   Replies<pb::BuildResponse> replies_;
-  std::vector<int> tries_;
+  std::vector<std::vector<std::uint32_t>> builders_;  // Each task's, in the order of trying.
+  std::vector<std::size_t> tries_;
   std::vector<std::size_t> first_shard_;
   std::deque<Sent> sent_;
   std::size_t open_ = 0;

@@ -32,10 +32,10 @@ struct Cut {
 
 class Feeder::Impl {
  public:
-  Impl(net::Network& network, pb::BuildPlan plan)
+  Impl(net::Network& network, pb::BuildPlan plan, DropBuilder drop)
       : plan_(std::move(plan)),
         peers_(network, plan_.nodes()),
-        stager_(peers_, plan_.change(), plan_.slices()) {
+        stager_(peers_, plan_.change(), plan_.slices(), std::move(drop)) {
     for (const pb::BuildTarget& slice : plan_.slices()) {
       if (!slice.shares_chunks()) by_builders_.push_back(static_cast<int>(slices_.size()));
       slices_.push_back(SliceId{slice.key().id()});
@@ -150,8 +150,8 @@ class Feeder::Impl {
   std::size_t gathered_rows_ = 0;
 };
 
-Feeder::Feeder(net::Network& network, pb::BuildPlan plan)
-    : impl_(std::make_unique<Impl>(network, std::move(plan))) {}
+Feeder::Feeder(net::Network& network, pb::BuildPlan plan, DropBuilder drop)
+    : impl_(std::make_unique<Impl>(network, std::move(plan), std::move(drop))) {}
 
 Feeder::~Feeder() = default;
 

@@ -113,6 +113,7 @@ struct Peers::Watch : std::enable_shared_from_this<Watch> {
   void GiveUp(Verdict why) {
     std::vector<std::function<void()>> abandoned;
     std::unique_lock lock(mutex);
+    if (why == Verdict::kSlow && is_borne_with) return;
     verdict = why;
     absl::erase_if(open, [&](const auto& ticketed) {
       const Request& request = ticketed.second;
@@ -142,6 +143,7 @@ struct Peers::Watch : std::enable_shared_from_this<Watch> {
   absl::flat_hash_map<std::uint64_t, Request> open;
   std::uint64_t tickets = 0;
   bool probing = false;
+  bool is_borne_with = false;
 };
 
 Peers::Peers(net::Network& network, Nodes nodes)
@@ -168,6 +170,19 @@ bool Peers::IsHopeless(std::uint32_t node) const {
   const std::scoped_lock lock(mutex_);
   const auto found = watches_.find(node);
   return found != watches_.end() && found->second->verdict > Watch::Verdict::kSilent;
+}
+
+bool Peers::WasOnlySlow(std::uint32_t node) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = watches_.find(node);
+  return found != watches_.end() && found->second->verdict == Watch::Verdict::kSlow;
+}
+
+void Peers::BearWith(std::uint32_t node) {
+  if (const auto watch = WatchOf(node)) {
+    const std::scoped_lock lock(watch->mutex);
+    watch->is_borne_with = true;
+  }
 }
 
 bool Peers::Suspect(std::uint32_t node) const {

@@ -72,6 +72,11 @@ class Peers {
   // Whether it has been given up as slow, or as silent to another node too.
   [[nodiscard]] bool IsHopeless(std::uint32_t node) const;
 
+  // Whether it was last given up for being slow.
+  [[nodiscard]] bool WasOnlySlow(std::uint32_t node) const;
+  // From now on it is waited for, however slow.
+  void BearWith(std::uint32_t node);
+
   // Those that have a request open.
   [[nodiscard]] std::size_t busy_nodes() const;
 

@@ -38,6 +38,7 @@ struct Batch {
   pb::StageChunksRequest request;
   std::string bytes;
   int tries = 0;
+  bool is_borne_with = false;
   std::chrono::steady_clock::time_point failed_at;
   std::chrono::milliseconds pause = kFirstPause;
   std::chrono::milliseconds paused{};
@@ -55,8 +56,12 @@ struct Outbox {
 // uses `peers_` once the Stager has gone.
 class Stager::Impl : public std::enable_shared_from_this<Impl> {
  public:
-  Impl(Peers& peers, std::uint64_t change, const Targets& targets)
-      : peers_(peers), change_(change), targets_(targets), rows_(targets.size()) {
+  Impl(Peers& peers, std::uint64_t change, const Targets& targets, DropBuilder drop)
+      : peers_(peers),
+        change_(change),
+        targets_(targets),
+        drop_(std::move(drop)),
+        rows_(targets.size()) {
     for (const pb::BuildTarget& target : targets) {
       for (const std::uint32_t node : target.builders()) outboxes_[node];
     }
@@ -170,11 +175,26 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
       } else if (batch->tries < kTries && error.Is(code::kUnavailable) &&
                  !peers_.IsHopeless(batch->node)) {
         Launch(lock, std::move(batch));
-      } else {
+      } else if (MayGiveUp(lock, *batch, error)) {
         GiveUp(batch->node, error);
+      } else {
+        peers_.BearWith(batch->node);
+        batch->is_borne_with = true;
+        Launch(lock, std::move(batch));
       }
     }
     return status_;
+  }
+
+  bool MayGiveUp(std::unique_lock<std::mutex>& lock, const Batch& batch, const Error& error) {
+    if (outboxes_.at(batch.node).missed) return true;
+    const bool is_only_slow =
+        error.Is(code::kUnavailable) && !batch.is_borne_with && peers_.WasOnlySlow(batch.node);
+    lock.unlock();
+    const bool may =
+        drop_ ? drop_(batch.node, is_only_slow) : dropped_.Drop(targets_, batch.node, is_only_slow);
+    lock.lock();
+    return may || !is_only_slow;
   }
 
   void GiveUp(std::uint32_t node, const Error& error) {
@@ -218,6 +238,8 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
   Peers& peers_;
   const std::uint64_t change_;
   const Targets& targets_;
+  const DropBuilder drop_;
+  DroppedBuilders dropped_;
   const std::uint64_t feed_ = RandomId();
   const std::size_t cores_ = std::max(CoreCount(), kLeastCores);
   std::vector<std::atomic<std::uint64_t>> rows_;
@@ -234,8 +256,8 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
   Status status_;
 };
 
-Stager::Stager(Peers& peers, std::uint64_t change, const Targets& targets)
-    : impl_(std::make_shared<Impl>(peers, change, targets)) {}
+Stager::Stager(Peers& peers, std::uint64_t change, const Targets& targets, DropBuilder drop)
+    : impl_(std::make_shared<Impl>(peers, change, targets, std::move(drop))) {}
 
 Stager::~Stager() { impl_->CancelAll(); }
 

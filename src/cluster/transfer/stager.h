@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "cluster/erasure/marks.h"
+#include "cluster/transfer/dropped_builders.h"
 #include "cluster/transfer/peers.h"
 #include "proto/build.pb.h"
 
@@ -32,8 +33,8 @@ constexpr std::uint64_t PaddedSize(std::uint64_t bytes) { return (bytes + 7) / 8
 // target has no builder left. Thread-safety: any number of threads may Add at once.
 class Stager {
  public:
-  // Requires: `peers` and `targets` outlive it.
-  Stager(Peers& peers, std::uint64_t change, const Targets& targets);
+  // With no `drop`, it decides for itself. Requires: `peers` and `targets` outlive it.
+  Stager(Peers& peers, std::uint64_t change, const Targets& targets, DropBuilder drop = {});
   Stager(const Stager&) = delete;
   Stager& operator=(const Stager&) = delete;
   ~Stager();

@@ -116,6 +116,14 @@ class Follower {
     return numbers;
   }
 
+  bool DropBuilder(std::uint32_t node, bool is_only_slow) {
+    pb::DropBuilderRequest request;
+    request.set_node(node);
+    request.set_is_only_slow(is_only_slow);
+    const auto response = Ask<pb::DropBuilderResponse>(request);
+    return !response || response->is_dropped();
+  }
+
   Result<pb::PartReport> Feed(const pb::Assignment& assignment) {
     cluster::Files files(session_.cluster.network(), assignment.plan().nodes());
     pb::DictionaryDelta stored;
@@ -125,7 +133,8 @@ class Follower {
     }
     LabelBook labels(assignment.plan().schema(), std::move(stored),
                      std::bind_front(&Follower::NumberLabels, this));
-    pb::PartReport report = SC_TRY(part_.Feed(assignment, files, labels));
+    pb::PartReport report = SC_TRY(
+        part_.Feed(assignment, files, labels, std::bind_front(&Follower::DropBuilder, this)));
     *report.mutable_values() = labels.Additions();
     return report;
   }

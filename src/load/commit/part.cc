@@ -88,8 +88,8 @@ Result<pb::Evidence> Part::Read(const pb::Assignment& assignment, cluster::Files
 }
 
 Result<pb::PartReport> Part::Feed(const pb::Assignment& assignment, cluster::Files& files,
-                                  LabelBook& labels) {
-  cluster::Feeder feeder(session.cluster.network(), assignment.plan());
+                                  LabelBook& labels, cluster::DropBuilder drop) {
+  cluster::Feeder feeder(session.cluster.network(), assignment.plan(), std::move(drop));
   pb::PartReport report;
   *report.mutable_evidence() = SC_TRY(Read(assignment, files, labels, [&](fragment::Facts facts) {
     return feeder.Add(std::move(facts));

@@ -4,6 +4,7 @@
 #include <optional>
 #include <stop_token>
 
+#include "cluster/transfer/dropped_builders.h"
 #include "cluster/transfer/files.h"
 #include "load/commit/fingerprint.h"
 #include "load/commit/loaded_files.h"
@@ -47,7 +48,7 @@ class Part {
   // Reads, and stages the rows on the plan's builders, or puts them in the report if they are few.
   // That has no `values`.
   Result<pb::PartReport> Feed(const pb::Assignment& assignment, cluster::Files& files,
-                              LabelBook& labels);
+                              LabelBook& labels, cluster::DropBuilder drop);
 
   // `batch`, unless it was made of other files or options than this part's, or has been retracted.
   [[nodiscard]] Result<pb::Batch> Recognise(const pb::Batch& batch) const;

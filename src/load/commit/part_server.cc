@@ -58,6 +58,7 @@ Result<std::unique_ptr<PartServer>> PartServer::Start(const Session& session,
                                                  static_cast<int>(CoreCount())));
   server->Serve(&PartServer::Join);
   server->Serve(&PartServer::NumberLabels);
+  server->Serve(&PartServer::DropBuilder);
   server->Serve(&PartServer::Report);
   server->network_->Handle<pb::AwaitBatchRequest>(
       {net::Role::kAdmin}, std::bind_front(&PartServer::Await, server.get()));
@@ -125,6 +126,21 @@ Result<pb::LabelNumbers> PartServer::NumberLabels(Round& round, pb::NumberColumn
   pb::LabelNumbers response;
   response.mutable_numbers()->Assign(numbers.begin(), numbers.end());
   return response;
+}
+
+Result<pb::DropBuilderResponse> PartServer::DropBuilder(Round& round,
+                                                        pb::DropBuilderRequest request) {
+  pb::DropBuilderResponse response;
+  response.set_is_dropped(
+      round.dropped.Drop(round.assignment.plan().slices(), request.node(), request.is_only_slow()));
+  return response;
+}
+
+cluster::DropBuilder PartServer::DropsOfBuilders() {
+  const std::scoped_lock lock(mutex_);
+  return [round = round_](std::uint32_t node, bool is_only_slow) {
+    return round->dropped.Drop(round->assignment.plan().slices(), node, is_only_slow);
+  };
 }
 
 Result<pb::BatchStatus> PartServer::Report(Round& round, pb::PartReport report) {

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/transfer/dropped_builders.h"
 #include "load/load.h"
 #include "proto/load.pb.h"
 
@@ -28,6 +29,8 @@ class PartServer {
   [[nodiscard]] const std::string& address() const { return address_; }
 
   void Open(pb::Assignment assignment, std::shared_ptr<LabelBook> labels);
+  // For part 1's own feed. Requires: it is open.
+  [[nodiscard]] cluster::DropBuilder DropsOfBuilders();
 
   // `own` and the reports of parts 2 to N, in order, whose values are then in the label book. A
   // part that the evidence of them all speaks against is refused, and awaited again. Fails if that
@@ -53,6 +56,7 @@ class PartServer {
     std::optional<Error> trouble;
     bool is_complete = false;  // The reports can no longer change.
     pb::BatchStatus status;
+    cluster::DroppedBuilders dropped;
   };
 
   PartServer(const Session& session, std::uint32_t parts) : session_(session), parts_(parts) {}
@@ -64,6 +68,7 @@ class PartServer {
 
   Result<pb::Assignment> Join(Round& round, pb::JoinBatchRequest request);
   Result<pb::LabelNumbers> NumberLabels(Round& round, pb::NumberColumnsRequest request);
+  Result<pb::DropBuilderResponse> DropBuilder(Round& round, pb::DropBuilderRequest request);
   Result<pb::BatchStatus> Report(Round& round, pb::PartReport report);
   void Await(const pb::AwaitBatchRequest& request, Call call);
   Status AwaitAll(std::unique_lock<std::mutex>& lock, const std::function<Status()>& check,
@@ -76,7 +81,7 @@ class PartServer {
   std::string address_;
   std::unique_ptr<net::Network> network_;
 
-  std::mutex mutex_;  // Guards these, and all of a Round but its assignment and labels.
+  std::mutex mutex_;  // Guards these, and a Round from its reports to its status.
   std::condition_variable reported_;
   std::shared_ptr<Round> round_;
   std::vector<std::pair<std::uint32_t, Call>> waiting_;  // Each with its part.

@@ -169,7 +169,8 @@ class Attempt {
 
   // Of every part, once the evidence of them all has been judged.
   Result<std::vector<pb::PartReport>> FeedAndJudge() {
-    pb::PartReport own = SC_TRY(part_.Feed(assignment_, files_, *labels_));
+    const auto drop = server_ != nullptr ? server_->DropsOfBuilders() : cluster::DropBuilder();
+    pb::PartReport own = SC_TRY(part_.Feed(assignment_, files_, *labels_, drop));
     if (server_ != nullptr) {
       return server_->AwaitReports(
           std::move(own), part_.progress.notes, [&] { return CheckInvitation(); },

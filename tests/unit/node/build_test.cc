@@ -75,8 +75,9 @@ class BuildTest : public ::testing::TestWithParam<int> {
   }
 
   // In small lots, from several threads.
-  Result<pb::FeedReceipt> Feed(const pb::BuildPlan& plan, const Facts& facts) {
-    cluster::Feeder feeder(*cluster_.admin, plan);
+  Result<pb::FeedReceipt> Feed(const pb::BuildPlan& plan, const Facts& facts,
+                               cluster::DropBuilder drop = {}) {
+    cluster::Feeder feeder(*cluster_.admin, plan, std::move(drop));
     SC_TRY(ParallelFor(7, 3, [&](std::size_t lot) {
       std::vector<std::uint32_t> rows;
       for (std::size_t row = lot; row < facts.rows; row += 7) rows.push_back(row);
@@ -101,6 +102,26 @@ class BuildTest : public ::testing::TestWithParam<int> {
   void Load() {
     const pb::BuildPlan plan = Plan();
     Build(plan, {FeedNewBatch(plan)}).value();
+  }
+
+  // The nodes' disks stall until they have been found slow many times over.
+  template <class Action>
+  std::invoke_result_t<Action> WhileSlow(const std::vector<std::uint32_t>& nodes, Action action) {
+    const auto set_slow = [&](bool is_slow) {
+      for (const std::uint32_t node : nodes) {
+        cluster_[node].starved_answers = 0;
+        cluster_[node].is_starved = cluster_[node].disks.is_stalled = is_slow;
+        cluster_[node].disks.is_stalled.notify_all();
+      }
+    };
+    set_slow(true);
+    auto outcome = std::async(std::launch::async, action);
+    while (outcome.wait_for(std::chrono::milliseconds(10)) != std::future_status::ready &&
+           std::ranges::none_of(nodes,
+                                [&](auto node) { return cluster_[node].starved_answers > 6; })) {
+    }
+    set_slow(false);
+    return outcome.get();
   }
 
   pb::Shard& ShardLike(const pb::Shard& other) {
@@ -192,6 +213,44 @@ TEST_P(BuildTest, AReserveTakesOverFromADeadBuilder) {
   const pb::FeedReceipt first = FeedNewBatch(plan);
   cluster_[plan.slices(0).builders(0)].Kill();
   Build(plan, {first, FeedNewBatch(plan)}).value();
+  ExpectTableHoldsExpectedFacts();
+}
+
+TEST_P(BuildTest, AFeedWaitsForASlowBuilderThatIsTheLast) {
+  const pb::BuildPlan plan = Plan(2);
+  const pb::FeedReceipt first = FeedNewBatch(plan);  // So that the next one spills.
+  cluster_[plan.slices(0).builders(0)].Kill();
+  expected_.push_back(NewBatch(2));
+  const auto second =
+      WhileSlow({plan.slices(0).builders(1)}, [&] { return Feed(plan, expected_.back()); });
+  ASSERT_TRUE(second) << second.error().cause;
+  Build(plan, {first, *second}).value();
+  ExpectTableHoldsExpectedFacts();
+}
+
+TEST_P(BuildTest, PartsDoNotEachDropAnotherOfTwoSlowBuilders) {
+  const pb::BuildPlan plan = Plan(3);
+  std::vector receipts = {FeedNewBatch(plan)};
+  cluster::DroppedBuilders dropped;
+  const auto drop = std::bind_front(&cluster::DroppedBuilders::Drop, &dropped, plan.slices());
+  for (const std::uint32_t builder : plan.slices(0).builders()) {
+    expected_.push_back(NewBatch(std::ssize(expected_) + 1));
+    const auto receipt = WhileSlow({builder}, [&] { return Feed(plan, expected_.back(), drop); });
+    ASSERT_TRUE(receipt) << receipt.error().cause;
+    receipts.push_back(*receipt);
+  }
+  EXPECT_LE(receipts[1].missed_size() + receipts[2].missed_size(), 1);
+  ASSERT_TRUE(Build(plan, receipts));
+  ExpectTableHoldsExpectedFacts();
+}
+
+TEST_P(BuildTest, ABuildReturnsToASlowBuilderThatIsTheLast) {
+  const pb::BuildPlan plan = Plan(2);
+  const pb::FeedReceipt receipt = FeedNewBatch(plan);
+  cluster_[plan.slices(0).builders(1)].Kill();
+  const Status built =
+      WhileSlow({plan.slices(0).builders(0)}, [&] { return Build(plan, {receipt}); });
+  ASSERT_TRUE(built) << built.error().cause;
   ExpectTableHoldsExpectedFacts();
 }
 

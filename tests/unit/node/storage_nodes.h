@@ -33,10 +33,16 @@ class StorageNode {
         std::make_unique<store::Store>(std::vector<std::filesystem::path>{"a", "b"}, "me", disks);
     service_ = std::make_unique<StorageService>(
         *network_, *store_,
-        StorageOptions{
-            .name = name_, .threads = 1, .memory_bytes = memory_bytes_, .has_queries = [this] {
-              return has_queries.load();
-            }});
+        StorageOptions{.name = name_,
+                       .threads = 1,
+                       .memory_bytes = memory_bytes_,
+                       .has_queries = [this] { return has_queries.load(); },
+                       .describe_cpu =
+                           [this](pb::NodeStatus& status) {
+                             if (!is_starved) return;
+                             status.set_starved_ms(1'000'000);
+                             ++starved_answers;
+                           }});
     network_->Handle<pb::WitnessRequest>({net::Role::kAdmin},
                                          [this](const auto& request, const auto& call) {
                                            witness_.OnSynced(request.root());
@@ -72,6 +78,8 @@ class StorageNode {
   std::string address = "127.0.0.1:0";
   store::ForgetfulFileSystem disks;
   std::atomic<bool> has_queries = false;
+  std::atomic<bool> is_starved = false;  // It only says so.
+  std::atomic<int> starved_answers = 0;
 
  private:
   std::string name_;

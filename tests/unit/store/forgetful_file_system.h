@@ -110,12 +110,13 @@ class ForgetfulFileSystem : public FileSystem {
   }
 
   Result<Bytes> Spill(const Path& folder, std::string_view bytes) override {
+    is_stalled.wait(true);
     const auto lock = SC_TRY(Begin(folder, /*needs_space=*/true));
     spilled_bytes += bytes.size();
     return Bytes::Own(std::string(bytes));
   }
 
-  std::atomic<bool> is_stalled = false;  // Syncs wait until it is cleared, and notified.
+  std::atomic<bool> is_stalled = false;  // Syncs and spills wait until it is cleared, and notified.
   std::atomic<std::size_t> spilled_bytes = 0;
 
  private:
