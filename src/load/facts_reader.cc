@@ -43,19 +43,22 @@ Status ReadFacts(const pb::TableSchema& schema, const Sources& sources, const Re
     for (const std::string& note : source->notes) progress.notes.Add(note);
   }
   std::atomic<std::size_t> started = 0;
-  return ForEachPiece(sources, [&](std::size_t file, std::unique_ptr<Piece> piece) -> Status {
-    Converted converted =
-        SC_TRY(ConvertPiece(schema, *sources[file], positions[file], *piece, rules, labels,
-                            progress.notes, ShareOf(started++, pieces)));
-    const std::uint64_t bytes = piece->bytes();
-    const std::size_t rows = converted.facts.rows;
-    piece.reset();
-    if (rows > 0) SC_TRY(sink(std::move(converted.facts)));
-    progress.bytes += bytes;
-    progress.rows += rows;
-    progress.skipped_rows += converted.skipped_rows;
-    return {};
-  });
+  return ForEachPiece(
+      sources,
+      [&](std::size_t file, std::unique_ptr<Piece> piece) -> Status {
+        Converted converted =
+            SC_TRY(ConvertPiece(schema, *sources[file], positions[file], *piece, rules, labels,
+                                progress.notes, ShareOf(started++, pieces)));
+        const std::uint64_t bytes = piece->bytes();
+        const std::size_t rows = converted.facts.rows;
+        piece.reset();
+        if (rows > 0) SC_TRY(sink(std::move(converted.facts)));
+        progress.bytes += bytes;
+        progress.rows += rows;
+        progress.skipped_rows += converted.skipped_rows;
+        return {};
+      },
+      [&] { return labels.HeldBytes(); });
 }
 
 Result<fragment::Facts> SampleFacts(const pb::TableSchema& schema, const Sources& sources,

@@ -8,6 +8,7 @@
 #include <ranges>
 #include <shared_mutex>
 
+#include "cluster/runtime/process.h"
 #include "schema/dictionary.h"
 #include "schema/label_index.h"
 #include "schema/labels.h"
@@ -65,6 +66,7 @@ LabelBook::LabelBook(const pb::TableSchema& schema, pb::DictionaryDelta stored, 
     Page& page = *pages_[column.id()];
     label_bytes_ += column.labels().text().size();
     page.stored_labels = column.labels().lengths_size();
+    std::ignore = Hold(page.stored_labels + column.values_size(), column.labels().text().size());
     page.stored = std::move(column);
   }
 }
@@ -76,6 +78,16 @@ void LabelBook::AllowForRemoved(std::uint64_t rows) {
     const std::uint64_t stored = page->stored_labels + page->stored.values_size();
     page->most_values += std::min<std::uint64_t>({rows, stored, schema::kMaxLevelValues});
   }
+}
+
+Status LabelBook::Hold(std::size_t values, std::size_t text_bytes) {
+  constexpr std::size_t kIndexBytes = 24;  // For each value, in a list and a hash table.
+  static const std::uint64_t kUsableBytes = cluster::UsableMemoryBytes();
+  if ((held_bytes_ += text_bytes + (values * kIndexBytes)) <= kUsableBytes / 2) return {};
+  return Fail(code::kOutOfMemory,
+              std::format("the table's labels would take over half of this loader's {} MiB",
+                          kUsableBytes >> 20),
+              "Load on a machine, or in a container, with more memory.");
 }
 
 LabelBook::Page& LabelBook::PageOf(std::uint32_t column) {
@@ -116,6 +128,7 @@ Result<LabelBook::Numbers> LabelBook::Add(const pb::DictionaryDelta& labels) {
     const std::vector<std::string_view> split = schema::SplitLabels(column.labels());
     Page& page = PageOf(column.id());
     const std::scoped_lock lock(page.mutex);
+    SC_TRY(Hold(split.size(), column.labels().text().size()));
     page.Append(split);
     std::ranges::copy(rest.first(split.size()), std::back_inserter(page.assigned));
     rest = rest.subspan(split.size());
@@ -154,6 +167,7 @@ Result<LabelBook::Numbers> LabelBook::Assign(std::uint32_t column,
                             page.name, schema::kMaxDictionaryBytes >> 20),
                 "Use shorter labels, or integers.");
   }
+  SC_TRY(Hold(fresh.size(), fresh_bytes));
   page.Append(fresh);
   return numbers;
 }
@@ -170,6 +184,7 @@ Status LabelBook::Note(std::uint32_t column, std::span<const std::int64_t> value
   for (const std::int64_t value : values) {
     if (page.values.contains(value)) continue;
     SC_TRY(page.CheckRoom(1));
+    SC_TRY(Hold(1, 0));
     page.values.insert(value);
     page.added_values.push_back(value);
   }

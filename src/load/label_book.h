@@ -17,7 +17,8 @@
 
 namespace shellcube::load {
 
-// Thread-safety: any number of threads. Each call takes one lock, so give it many labels.
+// Add and Note are code::kOutOfMemory once it would take half of the memory that the process may
+// use. Thread-safety: any number of threads. Each call takes one lock, so give it many labels.
 class LabelBook {
  public:
   using Numbers = std::vector<std::int64_t>;
@@ -48,6 +49,9 @@ class LabelBook {
   // Whether it is a level or the entity.
   [[nodiscard]] bool Has(std::uint32_t column) const { return pages_.contains(column); }
 
+  // About the memory that it takes.
+  [[nodiscard]] std::uint64_t HeldBytes() const { return held_bytes_; }
+
   // What `stored` lacks. With an assigner, only the values.
   Status WriteAdditions(schema::DeltaCutter& out) const;
   // The same, as one delta, for when it is known to be small.
@@ -55,12 +59,14 @@ class LabelBook {
 
  private:
   struct Page;
+  Status Hold(std::size_t values, std::size_t text_bytes);
   Page& PageOf(std::uint32_t column);
   Result<Numbers> Assign(std::uint32_t column, std::span<const std::string_view> labels);
 
   Assigner assigner_;
   std::map<std::uint32_t, std::unique_ptr<Page>> pages_;
   std::atomic<std::size_t> label_bytes_ = 0;
+  std::atomic<std::uint64_t> held_bytes_ = 0;
 };
 
 }  // namespace shellcube::load

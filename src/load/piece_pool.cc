@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/free_memory.h"
+#include "base/memory_account.h"
 #include "base/pace.h"
 #include "base/parallel.h"
 #include "cluster/runtime/process.h"
@@ -18,9 +19,9 @@ namespace shellcube::load {
 namespace {
 
 // A piece takes about twice its facts' memory at the worst, and the loader may have half of all.
-std::size_t ThreadCount() {
-  return std::clamp<std::size_t>(cluster::UsableMemoryBytes() / (4 * kMostFactsBytes), 1,
-                                 CoreCount());
+std::size_t ThreadsBeside(std::uint64_t held_bytes) {
+  const std::uint64_t left = memory::Limit() - std::min(memory::Limit(), held_bytes);
+  return std::clamp<std::size_t>(left / (2 * kMostFactsBytes), 1, CoreCount());
 }
 
 void ReleaseMemory() {
@@ -36,8 +37,8 @@ class PiecePool {
 
   explicit PiecePool(const Sources& sources) : sources_(sources), files_(sources.size()) {}
 
-  void Drain(const Work& work) {
-    while (true) {
+  void Drain(const Work& work, const std::function<bool()>& has_room) {
+    while (has_room()) {
       auto [file, lock] = Claim();
       if (!lock) return;
       const Place place(file, files_[file].pieces++);
@@ -102,17 +103,19 @@ class PiecePool {
 }  // namespace
 
 Status ForEachPiece(const Sources& sources,
-                    const std::function<Status(std::size_t, std::unique_ptr<Piece>)>& work) {
+                    const std::function<Status(std::size_t, std::unique_ptr<Piece>)>& work,
+                    const std::function<std::uint64_t()>& held_bytes) {
+  memory::SetLimit(cluster::UsableMemoryBytes() / 2);  // Near it, freed memory is given back.
   // Giving gigabytes back to the system takes over half a second, so the caller doesn't wait for
   // the threads to end. They are joined by its next call, or when it ends itself.
   thread_local std::vector<std::jthread> threads;
-  threads = std::vector<std::jthread>(ThreadCount());
+  threads = std::vector<std::jthread>(ThreadsBeside(held_bytes()));
   PiecePool pool(sources);
   const auto working = std::make_shared<std::latch>(std::ssize(threads));
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([&pool, &work, working] {
+  for (std::size_t number = 0; number < threads.size(); ++number) {
+    threads[number] = std::jthread([&pool, &work, &held_bytes, working, number] {
       const PacedThread paced;  // The caller keeps its own pace, for leases and replies.
-      pool.Drain(work);
+      pool.Drain(work, [&] { return number < ThreadsBeside(held_bytes()); });
       working->arrive_and_wait();
       ReleaseMemory();
     });

@@ -11,8 +11,10 @@ namespace shellcube::load {
 
 // Calls `work` with each piece and its file's position, on threads of low priority. It must open
 // the piece. After a failure no more calls start, and the earliest piece's error is returned.
-Status ForEachPiece(const Sources& sources,
-                    const std::function<Status(std::size_t, std::unique_ptr<Piece>)>& work);
+// Fewer cores are used as `held_bytes` grows, which is what the caller keeps of the pieces.
+Status ForEachPiece(
+    const Sources& sources, const std::function<Status(std::size_t, std::unique_ptr<Piece>)>& work,
+    const std::function<std::uint64_t()>& held_bytes = [] { return 0; });
 
 struct FilePiece {
   std::size_t file = 0;

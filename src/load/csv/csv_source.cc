@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <format>
 
+#include "cluster/runtime/process.h"
 #include "load/csv/csv_piece.h"
 
 namespace shellcube::load {
@@ -90,7 +91,10 @@ class CsvSource : public Source {
   }
 
   [[nodiscard]] std::size_t PieceBytes(std::size_t rows) const {
-    return std::clamp(rows * row_bytes_, kLeastPieceBytes, kMostPieceBytes);
+    // New labels are copied several times on their way to the book.
+    static const std::size_t kMostBytes = std::clamp<std::size_t>(
+        cluster::UsableMemoryBytes() / 256, kLeastPieceBytes, kMostPieceBytes);
+    return std::clamp(rows * row_bytes_, kLeastPieceBytes, kMostBytes);
   }
 
   Result<Cursor> Start() {
