@@ -7,9 +7,10 @@ On 128 MiB the refusal took over a minute, which was [another bug](passes-crowde
 
 **Cause.** Each request carries a policy's participants as ranges of ids, at 16 bytes each. Four million take 61 MiB on every node, before the node makes its own copies.
 
-**Open.** Each node would have to be sent only its own slices' participants, as [saved cohorts](../../docs/internals/joins.md#saved-cohorts) are. That puts a join into every
-statement under such a policy, which was too large a change to make safe in the time.
+**Fix.** If a request with a long list of participants doesn't fit, the gateway asks for a stretch of the ids at a time. No participant is in two, so the partial answers merge as those of different slices do.
 
-**Cost.** None.
+**What was rejected.** Sending each node only its own slices' participants: a small table has one slice, whose node would get them all.
 
-**Test.** `test_small_nodes_answer_under_it` in tests/cluster/test_scattered_consent.py, expected to fail.
+**Cost.** A scan for each stretch, where the statement used to be refused. A join that exchanges rows or reads a saved cohort can't be cut so, and may still get 53200, which names the memory.
+
+**Test.** `test_small_nodes_answer_under_it` in tests/cluster/test_scattered_consent.py.

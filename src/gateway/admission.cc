@@ -28,7 +28,8 @@ Result<Admission::Place> Admission::Enter(Waiter& waiter) {
   if (waited) SC_TRY(*waited);
   if (place) return place;
   return Fail(code::kOverloaded,
-              std::format("the query waited {} behind {} that are running", patience_, places_),
+              std::format("the query waited {} s behind {} {} that are running",
+                          patience_ / std::chrono::seconds(1), places_, holders_),
               "Try again later, or add nodes.");
 }
 

@@ -13,6 +13,10 @@
 
 namespace shellcube::gateway {
 
+// For what costly statements hold. It is half of the default statement_timeout, so that one which
+// never gets its turn is told why.
+inline constexpr std::chrono::minutes kLongPatience{5};
+
 // Thread-safety: any thread.
 class Admission {
  public:
@@ -22,8 +26,9 @@ class Admission {
   };
   using Place = std::unique_ptr<Admission, Release>;
 
-  Admission(std::size_t places, std::chrono::milliseconds patience)
-      : places_(places), patience_(patience) {}
+  // `holders` is a literal, and names those that have the places.
+  Admission(std::size_t places, std::chrono::milliseconds patience, const char* holders = "scans")
+      : places_(places), patience_(patience), holders_(holders) {}
 
   // For the user of the thread's Work. code::kOverloaded if no place comes free within the
   // patience.
@@ -43,6 +48,7 @@ class Admission {
 
   const std::size_t places_;
   const std::chrono::milliseconds patience_;
+  const char* const holders_;
   mutable std::mutex mutex_;
   std::atomic<std::size_t> running_ = 0;
   absl::flat_hash_map<std::uint64_t, std::size_t> places_of_users_;

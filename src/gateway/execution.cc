@@ -7,7 +7,9 @@
 #include "base/work.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/runtime/metrics.h"
+#include "gateway/long_lists.h"
 #include "gateway/slice_ranges.h"
+#include "query/cuboid/ranges.h"
 #include "query/merge/finish.h"
 #include "query/relation/estimates.h"
 #include "query/relation/exchange.h"
@@ -121,6 +123,28 @@ Result<query::Answer> Execution::Assemble(const query::Lowered& lowered,
 }
 
 Result<query::Partial> Execution::Scan(const pb::Cuboid& cuboid) {
+  const LongList list(cuboid);
+  if (list.parts() < 2) return ScanWhole(cuboid);
+  std::vector<query::Partial> merged;
+  const auto take = [&](std::size_t begin, std::size_t end) -> Result<bool> {
+    Result<query::Partial> part =
+        end - begin == list.parts() ? ScanWhole(cuboid) : ScanWhole(list.Cut(begin, end));
+    if (FailedWith(part, {code::kOutOfMemory, kCrowded}) && end - begin > 1 &&
+        !Work::Current()->is_stopped()) {
+      return false;
+    }
+    merged.push_back(SC_TRY(std::move(part)));
+    if (merged.size() > 1) {
+      query::Partial both = query::Merge(cuboid, std::exchange(merged, {}));
+      merged.push_back(std::move(both));
+    }
+    return true;
+  };
+  SC_TRY(query::InRanges(list.parts(), {.first = SIZE_MAX}, take));
+  return std::move(merged.front());
+}
+
+Result<query::Partial> Execution::ScanWhole(const pb::Cuboid& cuboid) {
   if (query::relation::HasExchange(cuboid) && !table_->slices.parcels.empty())
     return ScanExchanged(cuboid);
   Result<cluster::Gathered> gathered = GatherSlices(cuboid);

@@ -36,8 +36,8 @@ class Execution {
     FanOut fan_out{threads};
     SlowScans slow_scans;
     Admission scans{256, std::chrono::seconds(60)};
-    // Each may take much of every node, and for long, so only its own timeout ends a query's wait.
-    Admission scans_in_shares{2, std::chrono::hours(24)};
+    // Each may take much of every node, and for long.
+    Admission scans_in_shares{2, kLongPatience, "exchanges"};
     std::atomic<std::size_t> merging = 0;
   };
 
@@ -71,6 +71,7 @@ class Execution {
   Execution OfThePresent();
   void LogShape(const pb::Cuboid& cuboid, const pb::WorkStats& before);
   Result<query::Partial> Scan(const pb::Cuboid& cuboid);
+  Result<query::Partial> ScanWhole(const pb::Cuboid& cuboid);
   Result<std::vector<query::Answer>> ScanInShares(const pb::Cuboid& request,
                                                   const query::ShareKeys& keys);
 

@@ -1,6 +1,7 @@
 #include "gateway/large_statements.h"
 
 #include <algorithm>
+#include <format>
 
 #include "base/memory_shares.h"
 #include "cluster/runtime/metrics.h"
@@ -29,8 +30,9 @@ bool FailedWith(const Result<T>& result, std::string_view sqlstate) {
 
 class Statement {
  public:
-  Statement(Admission& crowded, Waiter& waiter, const LargeStatements::Execute& execute)
-      : crowded_(crowded), waiter_(waiter), execute_(execute) {}
+  Statement(Admission& crowded, Clock::duration patience, Waiter& waiter,
+            const LargeStatements::Execute& execute)
+      : crowded_(crowded), patience_(patience), waiter_(waiter), execute_(execute) {}
 
   // Requires: the thread is inside a Work. kCrowded means that this was stopped.
   Result<Bytes> Run(const pb::Cuboid& request) {
@@ -71,23 +73,39 @@ class Statement {
   Status AwaitRoom() {
     static auto& waits =
         metrics::Counter("query_memory_waits_total", "Times that a query waited for memory");
+    if (waited_ >= patience_) return WaitedInVain();
     waits.Increment();
+    const Clock::time_point began = Clock::now();
     // The first tries are free, since whoever had the memory has mostly been stopped for it.
     if (pause_ > 2 * kFirstPause) {
       Work::Current()->DeclareHeavy();
-      if (!place_) place_ = SC_TRY(crowded_.Enter(waiter_));
+      Result<Admission::Place> place = place_ ? std::move(place_) : crowded_.Enter(waiter_);
+      waited_ += Clock::now() - began;
+      if (FailedWith(place, code::kOverloaded)) return WaitedInVain();
+      place_ = SC_TRY(std::move(place));
     }
     const Clock::time_point until = Clock::now() + pause_;
+    waited_ += pause_;
     pause_ = std::min(2 * pause_, kLongestPause);
     while (Clock::now() < until) SC_TRY(waiter_.Wait(until));
     return {};
   }
 
+  [[nodiscard]] std::unexpected<Error> WaitedInVain() const {
+    return Fail(
+        code::kOutOfMemory,
+        std::format("the statement waited {} s for memory that other statements and loads have",
+                    patience_ / 1s),
+        "Try again later, or raise the members' memory_mib.");
+  }
+
   Admission& crowded_;
+  const Clock::duration patience_;
   Waiter& waiter_;
   const LargeStatements::Execute& execute_;
   Admission::Place place_;
   Clock::duration pause_ = kFirstPause;
+  Clock::duration waited_{};
   bool has_begun_ = false;
   bool is_cut_ = false;
 };
@@ -96,7 +114,7 @@ class Statement {
 
 Result<Bytes> LargeStatements::Run(const Owner& owner, const pb::Cuboid& request, Waiter& waiter,
                                    const Execute& execute) {
-  Statement statement(crowded_, waiter, execute);
+  Statement statement(crowded_, patience_, waiter, execute);
   for (int doubts = 0;;) {
     Work work(owner, {.is_cancelled = [&waiter] { return waiter.HasGivenUp(); },
                       .on_stop = waiter.Waker()});

@@ -19,17 +19,22 @@ class LargeStatements {
   // Gives the encoded answer to a request, or to a part of it.
   using Execute = std::function<Result<Bytes>(const pb::Cuboid& request)>;
 
+  explicit LargeStatements(std::chrono::milliseconds patience = kLongPatience)
+      : patience_(patience) {}
+
   // A request that is too large for some member runs in parts. One that other statements leave no
-  // room for waits for its turn, and runs again.
+  // room for waits for its turn, and runs again. It is code::kOutOfMemory once its waits come to
+  // the patience.
   Result<Bytes> Run(const Owner& owner, const pb::Cuboid& request, Waiter& waiter,
                     const Execute& execute);
 
   [[nodiscard]] std::size_t waiting() const { return crowded_.waiting(); }
 
  private:
+  const std::chrono::milliseconds patience_;
   // With two, a statement of hours doesn't hold up all the rest, and more would only crowd each
-  // other again. It is for the statement's own timeout to end the wait.
-  Admission crowded_{2, std::chrono::hours(24)};
+  // other again.
+  Admission crowded_{2, patience_};
 };
 
 }  // namespace shellcube::gateway

@@ -1,6 +1,5 @@
 """A row policy whose participants are millions, with a gap after each."""
 
-import psycopg
 import pytest
 from test_crowded_hash_tables import node_ticks
 
@@ -20,13 +19,27 @@ def under_consent(make_cluster, memory_mib, step):
     return cluster, connect
 
 
-@pytest.mark.xfail(
-    strict=True, raises=psycopg.errors.OutOfMemory, reason="each request carries every range"
-)
 def test_small_nodes_answer_under_it(make_cluster):
-    _, connect = under_consent(make_cluster, 256, step=2)
+    cluster, connect = under_consent(make_cluster, 256, step=2)
     with connect() as session:
         assert session.execute("SELECT count(*) FROM visits").fetchall() == [(500,)]
+        # These are all along the list, and at each place where it can be cut.
+        ids = [n * 2**16 + near for n in range(1, 122) for near in (-2, -1, 0, 1, 2)]
+        draw(cluster, "visits", 2 * len(ids), f"{ids}[1 + i // 2] AS id, 2 AS site", "spread")
+        shown = [(one,) for one in ids if one % 2 == 0]
+        for sql, expected in {
+            "SELECT count(*), count(DISTINCT id) FROM v": [(2 * len(shown), len(shown))],
+            "SELECT id FROM v": sorted(shown * 2),
+            "SELECT id FROM v GROUP BY 1 ORDER BY count(*), 1 DESC LIMIT 2": shown[-2:],
+            "SELECT count(*) FROM (SELECT FROM v GROUP BY id HAVING count(*) = 2) c": [
+                (len(shown),)
+            ],
+            "SELECT count(*) FROM v a JOIN v b USING (id)": [(4 * len(shown),)],
+        }.items():
+            found = session.execute(
+                f"WITH v AS NOT MATERIALIZED (SELECT * FROM visits WHERE site = 2) {sql}"
+            )
+            assert sorted(found) == expected, sql
 
 
 def test_the_smallest_nodes_answer_if_it_has_no_gaps(make_cluster):

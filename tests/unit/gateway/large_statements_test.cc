@@ -35,5 +35,23 @@ TEST(LargeStatements, ARequestIsTriedAFewTimesWhereOthersMayHaveTheMemory) {
   EXPECT_GT(tries, 4);
 }
 
+TEST(LargeStatements, AWaitForMemoryThatNeverComesBackEnds) {
+  pb::Cuboid request;
+  request.add_sets();
+  const Error crowded = MemoryShares::Crowded();
+  for (const Error& error : {crowded, Fail(code::kOutOfMemory, crowded.cause).error()}) {
+    FakeWaiter waiter;
+    int tries = 0;
+    LargeStatements large(std::chrono::milliseconds(100));
+    const auto answer = large.Run({}, request, waiter, [&](auto&) -> Result<Bytes> {
+      if (++tries > 8) return Bytes();
+      return std::unexpected(error);
+    });
+    ASSERT_FALSE(answer);
+    EXPECT_TRUE(answer.error().Is(code::kOutOfMemory));
+    EXPECT_TRUE(answer.error().cause.contains("waited"));
+  }
+}
+
 }  // namespace
 }  // namespace shellcube::gateway

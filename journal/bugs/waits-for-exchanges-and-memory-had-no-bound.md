@@ -1,0 +1,15 @@
+# Waits for an exchange, or for memory, had no bound of their own
+
+**Found by** a model trying the journal's [leads](../leads.md).
+
+**How it showed.** Of 300 statements that were forced into exchanges at once, 184 had no answer in 100 s. Only `statement_timeout` ended such a wait, with no word of the cause, and a session can turn that off.
+
+**Cause.** Both queues had a patience of 24 hours. A request that was crowded out of memory was tried again for ever.
+
+**Fix.** After five minutes, a wait for an exchange fails with 53000, and a request's waits for memory with 53200. Each message names what was waited for.
+
+**What is no bug.** The queue itself: [most of its time is the work](../shares.md#hundreds-at-once), and another user's statement goes ahead.
+
+**Cost.** A statement that would have had its turn after five minutes now fails.
+
+**Test.** `LargeStatements.AWaitForMemoryThatNeverComesBackEnds`. No test waits five minutes for an exchange; `Admission`'s own tests cover its patience.
