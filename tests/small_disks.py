@@ -7,6 +7,14 @@ import subprocess
 from harness import Cluster
 
 
+def make_small(disks, folder, mib):
+    """Their nodes must be down."""
+    for disk in disks:
+        kept = shutil.copytree(disk, folder / "kept" / disk.parent.name / disk.name)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={mib}m", "disk", disk], check=True)
+        shutil.copytree(kept, disk, dirs_exist_ok=True)
+
+
 @contextlib.contextmanager
 def cluster_on_small_disks(folder, mib):
     """Yields a cluster of three nodes, and their three disks."""
@@ -15,10 +23,7 @@ def cluster_on_small_disks(folder, mib):
         cluster.up("--nodes", 3, "--disks", 1)
         disks = [disk for node in range(3) for disk in cluster.paths(f"node-{node}")]
         cluster.down()
-        for disk in disks:
-            kept = shutil.copytree(disk, folder / "kept" / disk.parent.name)
-            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={mib}m", "disk", disk], check=True)
-            shutil.copytree(kept, disk, dirs_exist_ok=True)
+        make_small(disks, folder, mib)
         cluster.up()
         yield cluster, disks
     finally:
