@@ -9,6 +9,11 @@
 **Fix.** Past a million labels, a first request carries only which 64th of the ranks each label is in, at a byte each. The second has the ranks of the 64ths that hold
 some group's extreme.
 
-**Cost.** A second scan. If the extremes lie in over 16 of the 64ths, or the statement cuts its groups, all ranks are sent as before.
+At first that was not tried if the statement cut its groups, and was given up if the extremes lay in over 16 of the 64ths. Now a request that would be too large is compiled again, and takes
+that way in any case. If too many labels are left, up to two more requests cut the parts that hold them 128 times finer.
 
-**Test.** tests/cluster/test_millions_of_labels.py. The case with `HAVING` is expected to fail.
+**Cost.** A second scan, and up to two more where the statement used to be refused.
+
+**What stays.** A participant's own `min` or `max`, or a window's order, over more than 12 million live labels needs every rank, and meets the stated limit of 48 MiB.
+
+**Test.** tests/cluster/test_millions_of_labels.py.

@@ -11,6 +11,9 @@ Nothing is lost. Retracting, waiting for `purged` and then loading works.
 **Fix.** Each row that is marked, or is being replaced, may have the last use of a label. So a load may take a level past its limit by that many, up to twice the limit. If the labels were
 shared, the level stays a little over, and takes no new ones.
 
-**Still open.** A query's own limits count the removed labels until the purge, and those of rows that a release keeps.
+A query's own limits went on counting them. Now, if a table has removed rows and a level has over 2 million labels, a statement that needs a rank or a function's value for each label
+first asks which labels some fact still has, as it does under a policy.
 
-**Test.** `test_a_replaced_batchs_labels_no_longer_count` in `tests/cluster/test_extreme_tables.py`. `test_retracted_labels_do_not_count_before_their_purge` there is expected to fail.
+**Cost.** That scan, once for each session and version. It is repeated in vain where over 10 million are in use.
+
+**Test.** `test_a_replaced_batchs_labels_no_longer_count` and `test_retracted_labels_do_not_count_before_their_purge` in `tests/cluster/test_extreme_tables.py`.

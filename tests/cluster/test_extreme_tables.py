@@ -1,12 +1,10 @@
 """One participant with very many facts, and a level that once had very many labels."""
 
 import duckdb
-import psycopg
 import pytest
 
 from harness import wait_until
 
-STILL_COUNT = "a query's limits count removed labels until they are purged"
 SCHEMA = """
 table = "{}"
 entity = "id bigint"
@@ -59,7 +57,6 @@ def test_the_labels_of_a_retracted_batch_no_longer_count(cluster):
         assert cluster.query(sql) == expected, sql
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.ProgramLimitExceeded, reason=STILL_COUNT)
 def test_retracted_labels_do_not_count_before_their_purge(cluster):
     cluster.create(SCHEMA.format("tubes"))
     load(cluster, "tubes", "first", "'a'", 10)
@@ -67,9 +64,17 @@ def test_retracted_labels_do_not_count_before_their_purge(cluster):
     cluster.run("release create", "keeps-them")
     try:
         cluster.run("retract", "--table", "tubes", "--batch", "barcodes")
-        assert cluster.query("SELECT max(site) FROM tubes GROUP BY id HAVING count(*) > 0") == [
-            ("a",)
-        ]
+        for sql in (
+            "SELECT max(site) FROM tubes GROUP BY id HAVING count(*) > 0",
+            "SELECT DISTINCT lower(site) FROM tubes",
+            "SELECT site FROM tubes ORDER BY site DESC LIMIT 1",
+            "SELECT m FROM (SELECT min(site) m FROM tubes GROUP BY id) p GROUP BY m",
+            "SELECT max(site) FROM (SELECT site, rank() OVER (PARTITION BY id ORDER BY site) r"
+            " FROM tubes) w WHERE r = 1",
+        ):
+            assert cluster.query(sql) == [("a",)], sql
+        with cluster.connect(options="-c shellcube.release=keeps-them") as session:
+            assert session.execute("SELECT min(site) FROM tubes").fetchall() == [("0",)]
     finally:
         cluster.run("release drop", "keeps-them")
         cluster.run("drop", "--table", "tubes")

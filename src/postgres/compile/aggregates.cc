@@ -124,31 +124,48 @@ Vector<Value> Aggregates::BestOfGroups(pb::Aggregate::Function function, Term ro
   return best;
 }
 
-// Each label's rank takes four bytes of a request, and its 64th of the ranks takes one.
+// Each label's rank takes four bytes of a request, and its 64th of the ranks takes one. If too many
+// of those hold some group's extreme, they are cut 128 times finer, for another byte, and then
+// again.
 Operand Aggregates::RankedFinalists(pb::Aggregate::Function function, Operand operand) {
-  const std::size_t width = (operand.labels->order().size() / 64) + 1;
+  constexpr std::size_t kFiner = 128;
+  const auto order = operand.labels->order();
+  const std::size_t finest = (order.size() / (64 * kFiner * kFiner)) + 1;
+  // So that the best has the highest place, and -1 can stand for those that are out.
+  const auto flipped = [&](std::size_t rank) {
+    return function == pb::Aggregate::MAX ? rank : order.size() - 1 - rank;
+  };
+  Vector<bool> is_in(1, true);
   pb::Expr* rough = Shared(terms_.Apply(pb::Expr::LOOKUP, {operand.term}));
   DrawMemory(operand.labels->size() * sizeof(std::int64_t));
   auto& parts = *rough->mutable_map()->mutable_to();
   parts.Reserve(static_cast<int>(operand.labels->size()));
-  for (const std::uint32_t rank : operand.labels->ranks())
-    parts.Add(static_cast<std::int64_t>(std::min<std::size_t>(rank / width, 63)));
-  Vector<Value> best = BestOfGroups(function, rough);
-  std::ranges::sort(best);
-  best.erase(std::ranges::unique(best).begin(), best.end());
-  if (best.size() > 16) return operand;  // Their numbers would take more room than that saves.
-  Vector<Entry> ranks;
-  ranks.reserve(best.size() * width);
-  const auto order = operand.labels->order();
-  for (const Value part : best) {
-    const std::size_t first = static_cast<std::size_t>(part.value_or(0)) * width;
-    for (std::size_t rank = first; rank < std::min<std::size_t>(first + width, order.size());
-         ++rank)
-      ranks.emplace_back(order[static_cast<std::ptrdiff_t>(rank)], rank);
+  for (std::size_t width = finest * kFiner * kFiner;; width /= kFiner) {
+    parts.Clear();
+    for (const std::uint32_t rank : operand.labels->ranks()) {
+      const std::size_t part = flipped(std::min<std::size_t>(rank, order.size() - 1)) / width;
+      parts.Add(is_in[part / kFiner] ? static_cast<std::int64_t>(part) : -1);
+    }
+    is_in.assign((order.size() / width) + 1, false);
+    for (const Value best : BestOfGroups(pb::Aggregate::MAX, rough))
+      is_in.at(static_cast<std::size_t>(best.value_or(0))) = true;
+    const std::size_t finalists = static_cast<std::size_t>(std::ranges::count(is_in, true)) * width;
+    const bool may_refine = width > finest && compiler_.TakesSlowWay();
+    if (finalists > kManyLabels && may_refine) continue;
+    // Their numbers would take more room than that saves.
+    if (finalists > order.size() / 4) return operand;
+    Vector<Entry> ranks;
+    ranks.reserve(finalists);
+    for (std::size_t part = 0; part < is_in.size(); ++part) {
+      const std::size_t end =
+          is_in[part] ? std::min<std::size_t>((part + 1) * width, order.size()) : 0;
+      for (std::size_t place = part * width; place < end; ++place)
+        ranks.emplace_back(order[static_cast<std::ptrdiff_t>(flipped(place))], flipped(place));
+    }
+    operand.term = terms_.Lookup(operand.term, ranks);
+    operand.form = Form::kRank;
+    return operand;
   }
-  operand.term = terms_.Lookup(operand.term, ranks);
-  operand.form = Form::kRank;
-  return operand;
 }
 
 // PostgreSQL evaluates a long numeric only where its nearest double is the best.
@@ -163,10 +180,11 @@ Output Aggregates::Extreme(pb::Aggregate::Function function, const Call& call) {
   }
   return compiler_.Assuming(finalists, [&] {
     const Operand operand = compiler_.ValueOf(call.argument);
-    const bool has_many_labels =
-        operand.form == Form::kLabel && operand.labels->size() > kManyLabels;
-    return Pick(function,
-                has_many_labels && fetches_all ? RankedFinalists(function, operand) : operand,
+    const bool has_many_labels = operand.form == Form::kLabel &&
+                                 operand.labels->size() > kManyLabels &&
+                                 !operand.labels->order().empty();
+    const bool narrows = has_many_labels && (fetches_all || compiler_.TakesSlowWay());
+    return Pick(function, narrows ? RankedFinalists(function, operand) : operand,
                 terms_.Both(call.filter, finalists));
   });
 }

@@ -92,13 +92,20 @@ void Compiler::RestoreEntityNumbers() {
 }
 
 Outcome Compiler::Send(pb::Cuboid& cuboid, bool plan_only) {
+  const auto unsent = [this] {
+    auto& reply = NewMessage<pb::BackendReply>(arena_);
+    reply.mutable_failure()->set_sqlstate(code::kLimit);
+    return Outcome{.reply = &reply};
+  };
   if (has_long_numerics_ && !IsWithinLimits(cuboid, kMaxRequestBytes / kMostEntryBytes)) {
     retry_.emplace(options_).probes_long_numerics = true;
-    auto& unsent = NewMessage<pb::BackendReply>(arena_);
-    unsent.mutable_failure()->set_sqlstate(code::kLimit);
-    return {.reply = &unsent};
+    return unsent();
   }
   CheckSendable(cuboid);
+  if (has_slow_way_ && cuboid.ByteSizeLong() > kMaxRequestBytes) {
+    retry_.emplace(options_).is_patient = true;
+    return unsent();
+  }
   AddEntityAggregates(cuboid);
   if (largest_probed_ != nullptr && cuboid.ByteSizeLong() > kMaxRequestBytes)
     RefuseInputs(largest_probed_, most_probed_);

@@ -106,6 +106,16 @@ Place LocateNumeric(Datum constant, int scale) {
           .end = Int128{*nearest} + (order <= 0 ? 1 : 0)};
 }
 
+// In the order of their numbers. It may pass over those that no fact has.
+void ForEachLabel(const Operand& operand, const auto& use) {
+  const auto* found = operand.find_labels != nullptr ? (*operand.find_labels)() : nullptr;
+  if (found != nullptr) {
+    std::ranges::for_each(*found, use);
+  } else {
+    std::ranges::for_each(operand.labels->values(), use);
+  }
+}
+
 bool UnifyListed(Terms& terms, std::span<Operand> operands, Oid collation) {
   Vector<const Tabulation*> tables;
   Vector<SqlValue> values;
@@ -301,7 +311,12 @@ const Tabulation& TabulationOf(const Operand& operand) {
     table.values.emplace_back(Decode(operand, value));
   };
   if (operand.form == Form::kLabel) {
-    std::ranges::for_each(operand.labels->values(), add);
+    ForEachLabel(operand, add);
+    return table;
+  }
+  if (operand.form == Form::kRank && operand.find_labels != nullptr) {
+    const auto ranks = operand.labels->ranks();
+    ForEachLabel(operand, [&](std::int64_t number) { add(ranks[number]); });
     return table;
   }
   const std::size_t size =
@@ -409,11 +424,9 @@ Operand AsTimestamp(Terms& terms, const Operand& operand, bool is_cautious) {
 Operand Ordered(Terms& terms, Operand operand) {
   if (operand.form != Form::kLabel) return operand;
   Vector<Entry> entries;
-  entries.reserve(operand.labels->order().size());
+  if (operand.find_labels == nullptr) entries.reserve(operand.labels->order().size());
   const auto ranks = operand.labels->ranks();
-  for (const std::int64_t number : operand.labels->values()) {
-    entries.emplace_back(number, ranks[number]);
-  }
+  ForEachLabel(operand, [&](std::int64_t number) { entries.emplace_back(number, ranks[number]); });
   operand.term = terms.Lookup(operand.term, entries);
   operand.form = Form::kRank;
   return operand;

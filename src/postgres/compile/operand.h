@@ -44,6 +44,8 @@ struct Operand {
   Oid collation = InvalidOid;                 // Of that order.
   const Tabulation* source = nullptr;         // What `term` looks up, if that is known.
   bool may_be_infinite = false;               // Of a date or a kSpan.
+  // If set, it may scan for the numbers of the only labels that occur, or else gives null.
+  const std::function<const std::vector<std::int64_t>*()>* find_labels = nullptr;
 };
 
 // Types compare directly if they have the same family. InvalidOid for one that the engine lacks.

@@ -1,4 +1,4 @@
-// The members of a level that a policy leaves in sight.
+// The members of a level that policies and removals leave in sight.
 #pragma once
 
 #include "postgres/session/snapshot.h"
@@ -10,5 +10,11 @@ namespace shellcube::postgres {
 // functions, errors and running time would tell of any other.
 const std::vector<std::int64_t>* ShownMembers(const Snapshot& snapshot, const FactTable& table,
                                               const schema::ColumnRef& level);
+
+// Whether it has millions of members, of which some may be left only in removed rows.
+bool MayHaveManyRemoved(const FactTable& table, const schema::ColumnRef& level);
+// As ShownMembers, but also for such a level, unless most of its members are still in use.
+const std::vector<std::int64_t>* NeededMembers(const Snapshot& snapshot, const FactTable& table,
+                                               const schema::ColumnRef& level);
 
 }  // namespace shellcube::postgres

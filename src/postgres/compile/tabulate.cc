@@ -24,7 +24,7 @@ struct Members {
   Members(const Operand& operand, const Snapshot& snapshot, Level level)
       : column(operand),
         dictionary(level.table->Members(*level.column)),
-        shown(ShownMembers(snapshot, *level.table, *level.column)) {}
+        shown(NeededMembers(snapshot, *level.table, *level.column)) {}
 
   [[nodiscard]] std::size_t size() const {
     return (shown != nullptr ? shown->size() : dictionary.values().size()) + 1;

@@ -2,6 +2,7 @@
 #include "postgres/compile/calendar.h"
 #include "postgres/compile/choices.h"
 #include "postgres/compile/hashes.h"
+#include "postgres/compile/shown_members.h"
 #include "postgres/compile/steps.h"
 
 namespace shellcube::postgres {
@@ -67,6 +68,12 @@ Operand Compiler::StoredValue(Oid table, const Var& var) {
   operand.type = var.vartype;
   operand.term = terms_.Leaf(pb::Expr::COLUMN, column->column->id(), operand.form == Form::kDouble);
   if (operand.form == Form::kLabel) operand.labels = &facts.Members(*column);
+  if (operand.form == Form::kLabel && MayHaveManyRemoved(facts, *column)) {
+    operand.find_labels = Own<std::function<const std::vector<std::int64_t>*()>>(
+        [&snapshot = snapshot_, &facts, column] {
+          return NeededMembers(snapshot, facts, *column);
+        });
+  }
   return operand;
 }
 
