@@ -28,8 +28,8 @@ def test_whole_fragments_blocks_tiles_and_words(table):
 
 
 def test_whole_runs_that_brought_new_people(table):
-    first = table.load({2020: 3000, 2021: 3000}, range(TILE - 9))
-    mistake = table.load({2022: 900}, range(TILE - 9, TILE + WORD + 1))
+    first = table.load({2020: 3000, 2021: 3000}, range(WORD - 11))
+    mistake = table.load({2022: 900}, range(WORD - 11, WORD + 20))
     table.retract_batch(mistake)
     wait_until(table.reads_sets)
     table.purge(table.reads_sets)
