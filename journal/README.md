@@ -123,6 +123,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [sharing](sharing.md) | Where do a group's code lists, cohorts and views live? | |
 | [shared-ids](shared-ids.md) | How does a withdrawal find its rows in a shared table? | |
 | [under-systemd](under-systemd.md) | What did running the units find? | |
+| [beyond-a-withdrawal](beyond-a-withdrawal.md) | What does no withdrawal reach, and why? | |
 | [forked-histories](forked-histories.md) | How does a restore tell columns, batches and removals apart? | |
 | [beyond-two-faults](beyond-two-faults.md) | Which losses can no fix reach? | |
 

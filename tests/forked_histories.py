@@ -47,6 +47,7 @@ class Table:
     batches: dict = field(default_factory=dict)  # When each was loaded, or None if it is retracted.
     releases: dict = field(default_factory=dict)  # The facts of each (name, time).
     dropped: dict = field(default_factory=dict)  # Columns' last names.
+    undone: set = field(default_factory=set)  # The batches of corrections.
 
 
 @dataclass
@@ -62,6 +63,7 @@ class Site:
         self.table, self.deeds = None, set()
         self.releases = set()
         self.backups = {}
+        self.undone = set()  # By its last restore.
 
     def run(self, *command, check=True):
         print(self.folder.name, *command, flush=True)
@@ -191,8 +193,11 @@ class History:
         def matches(old):
             return any(all(old.get(part) == row[part] for part in ("person", *key)) for row in rows)
 
+        earlier = set(site.deeds)
         self.note(site, "correct", matches=matches)
-        self.load_rows(site, rows, "--replace-by", ",".join(columns[part] for part in key))
+        load = self.load_rows(site, rows, "--replace-by", ",".join(columns[part] for part in key))
+        for deed in site.deeds - earlier:
+            deed.subject = load[0]
         if self.chance.random() < 0.8:
             self.back_up(site)
 
@@ -287,13 +292,21 @@ class History:
             if "--corrected-facts" not in done.stderr:
                 break
             assert any(deed.kind == "correct" for deed in due), done.stderr
+        if "--doubtful-retractions" in done.stderr:
+            assert {"correct", "where"} <= {deed.kind for deed in due}, done.stderr
+            done = site.run(*command, *choice, "--doubtful-retractions", "apply", check=False)
         print(done.stdout, done.stderr if done.returncode else "")
         if done.returncode != 0:
             assert self.may_refuse(saved.table, due, done.stderr), done.stderr
             return
+        undone = set(re.findall(r"brought back .* that batch (\w+) corrected", done.stdout))
         if "restore" in choice:
-            due = [deed for deed in due if deed.kind != "correct"]
+            undone |= {deed.subject for deed in due if deed.kind == "correct"}
+        else:
+            assert undone <= site.undone | source.backups[max(source.backups)].table.undone
+        due = [deed for deed in due if deed.kind != "correct" or deed.subject not in undone]
         site.table, site.deeds = copy.deepcopy(saved.table), known
+        site.undone = site.table.undone = site.table.undone | undone
         site.releases |= saved.releases
         site.releases -= {deed.subject for deed in known if deed.kind == "release"}
         for deed in due:
@@ -315,7 +328,10 @@ class History:
             if one not in self.known_to[key]
             and self.first_names[key] in (self.first_names[one], name)
         }
-        if not alike or min(alike) > key or alike & table.dropped.keys():
+        if alike & table.dropped.keys():
+            return deed
+        alike = {one for one in alike if deed.kind == "rename" or one % 2 == key % 2}  # Its type.
+        if not alike or min(alike) > key:
             return deed
         return replace(
             deed, subject=min(alike) if deed.kind == "drop" else (min(alike), deed.subject[1])
@@ -325,7 +341,7 @@ class History:
         if "kept for release" in told:
             return saved.releases and any(deed.kind == "drop" for deed in due)
         lacks_level = any(deed.columns - saved.columns.keys() for deed in due)
-        return lacks_level and re.search("can't be found without|had given a value", told)
+        return lacks_level and "can't be found without" in told
 
     def repeat(self, deed, table):
         loaded = {name for name, time in table.batches.items() if time and time < deed.time}

@@ -8,9 +8,10 @@
 
 **Fix.** A manifest records the catalog's addresses, and the next backup must share one, as in the handshake. A folder whose last backup is an earlier release's has none, and at first went to whichever
 cluster backed up next. Now that cluster must have most of its nodes at the addresses that they had under the earlier release: the state and `cluster.toml` agree on those, and `node add` hasn't changed them.
-A copy that was also moved under the earlier release still passes, since nothing recorded that.
+A copy that was also moved under the earlier release passed that. But no copy can use its original's catalog, and etcd counts the writes of the root's key, which are one for each version.
+A catalog with fewer has replaced another, and such a cluster is refused too. An exact comparison refused every cluster of 0.2.0, which skipped a version at each election, so the catalog must lack more than the backup has epochs and tables. The root's base of ids was no use for this, since it also leaps at each election.
 
-**Cost.** A cluster whose whole catalog has moved since its last backup needs a new folder. It can still restore from the old one.
+**Cost.** A cluster whose whole catalog has moved since its last backup needs a new folder. So does one that has had `reset-catalog` or `recover`, if its last backup is from 0.3.1 or earlier. It can still restore from the old one.
 
 **Test.** `test_a_copy_deletes_none_of_the_originals_backups` in tests/cluster/test_copied_cluster.py, and `test_a_copy_leaves_an_earlier_releases_backups_alone` in tests/cluster/test_stored.py.
-tests/cluster/test_copy_moved_earlier.py shows what is left, and is expected to fail.
+tests/cluster/test_copy_moved_earlier.py has the copy that was moved earlier.

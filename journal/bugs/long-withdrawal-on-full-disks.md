@@ -6,6 +6,8 @@
 
 **Cause.** The ids must be stored before any fact can go, and the least reserve has room for about 20,000.
 
-**Open.** No reserve is enough for every list. Withdrawing in parts would not help ids that have no facts, since they free nothing.
+**Fix.** The least reserve is 2 MiB, which holds 100,000 ids and their marks. No reserve is enough for every list, so that is a stated limit. Withdrawing in parts would not help ids that have no facts, since they free nothing.
 
-**Test.** `tests/cluster/test_long_lists_of_withdrawn.py`: `test_no_free_space_is_needed[long_withdrawal]`, expected to fail.
+**Cost.** 1.75 MiB more of each disk.
+
+**Test.** `test_no_free_space_is_needed[long_withdrawal]` in tests/cluster/test_long_lists_of_withdrawn.py.

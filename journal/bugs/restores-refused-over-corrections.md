@@ -8,7 +8,9 @@
 
 **Fix.** A batch that was loaded anew needs no comparison if the later backup has all its facts.
 
-**Still open.** Later restores still ask again, and the first test below is expected to fail. Emptying the undone correction's range in the cluster's record ended that, but then a plain restore brought corrected facts back without a word. tests/forked_histories.py caught it, and it was taken out.
+A restored table lists the corrections that were undone, and its record keeps that list. A later restore follows it only where no backup could repeat the correction, and says so.
+
+**What failed.** Emptying the undone correction's range in the cluster's record made a plain restore bring corrected facts back without a word. tests/forked_histories.py caught it.
 
 **Cost.** That count reads the later backup once more. If the batch has lost any fact, the restore still asks.
 

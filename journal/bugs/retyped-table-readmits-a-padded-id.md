@@ -6,6 +6,13 @@
 
 **Cause.** A withdrawn text id is known only by the hash of its spelling.
 
-**Open.** No fix has been tried. A load would have to try each padding of an integer, or a withdrawal to list the number too.
+A table with another name and the other type of id barred nobody at all, and `create` only warned.
 
-**Test.** `test_an_id_with_leading_zeros_stays_withdrawn_as_an_integer`, in tests/cluster/test_open_bugs.py, expected to fail.
+**Fix.** A load, a shared table and a restore try each integer with every padding up to 32 digits. That works for the lists that exist. Listing the number at the withdrawal would not, and would keep the id.
+The first table whose entity has a known name and the other type inherits those who left every table, whatever its own name.
+
+**Cost.** Up to 32 hashes for each row of an integer table whose list has a key above 2^34, as hashes are. That was not timed. A study of other people needs another name for its entity, or a load is refused for ids that the first study withdrew.
+
+**What is left.** Withdrawals up to 0.3.0 that some table of that time lacks still get only a warning. They look exactly like `--only`, and a bar can't be lifted.
+
+**Test.** `test_another_name_type_and_padding_readmit_nobody` in tests/cluster/test_later_tables.py.

@@ -14,6 +14,7 @@
 #include <set>
 
 #include "base/file_digest.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/transfer/deltas.h"
 #include "load/erasure/erase.h"
 #include "schema/dictionary.h"
@@ -174,10 +175,11 @@ Status BackupFolder::RemoveManifest(Manifest manifest) const {
   return Disk().Remove(PathOf(manifest));
 }
 
-Status BackupFolder::Prune(std::string_view cluster, std::size_t keep) const {
+Status BackupFolder::Prune(std::string_view cluster, std::optional<std::size_t> keep) const {
   const std::vector<Manifest> manifests = SC_TRY(Manifests());
-  const std::uint64_t first_kept = FirstOfLatest(manifests, keep);
+  const std::uint64_t first_kept = FirstOfLatest(manifests, keep.value_or(SIZE_MAX));
   std::set<std::string> needed;
+  std::vector<Manifest> unwanted;
   for (const Manifest manifest : manifests) {
     const pb::Backup backup = SC_TRY(ReadManifest(manifest));
     if (backup.cluster() != cluster) {
@@ -185,11 +187,23 @@ Status BackupFolder::Prune(std::string_view cluster, std::size_t keep) const {
                   std::format("{} is another cluster's backup", PathOf(manifest).string()),
                   "Keep that folder for it, and use a new one.");
     }
-    if (manifest.epoch >= first_kept) AddFileNames(backup, needed);
+    // An earlier release's backup of a kept epoch is the way back, unless it holds removed facts.
+    const bool is_outdone =
+        manifest != std::ranges::find_last(manifests, manifest.epoch, &Manifest::epoch).front() &&
+        std::ranges::any_of(backup.tables(), cluster::AwaitsPurge);
+    if (manifest.epoch < first_kept || (keep && is_outdone)) {
+      unwanted.push_back(manifest);
+    } else {
+      AddFileNames(backup, needed);
+    }
   }
   // Manifests go first, so that none ever names a file that is gone.
-  for (const Manifest manifest : manifests) {
-    if (manifest.epoch < first_kept) SC_TRY(RemoveManifest(manifest));
+  for (const Manifest manifest : unwanted) SC_TRY(RemoveManifest(manifest));
+  // An interrupted manifest has shared tables' rows.
+  for (const auto& entry : SC_TRY(Disk().List(path_ / kEpochs))) {
+    const std::filesystem::path path = path_ / kEpochs / entry.name;
+    if (entry.name.ends_with(".tmp") && SC_TRY(ReadFile(path)).starts_with(kKind))
+      SC_TRY(Disk().Remove(path));
   }
   SC_TRY(Disk().SyncFolder(path_ / kEpochs));
   const std::set<std::string> claimed = SC_TRY(Claimed());

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -61,7 +62,7 @@ class BackupFolder {
 
   // Deletes all but the latest `keep` epochs, and the claimed files that those don't need. It
   // deletes nothing unless every manifest can be read, and is that cluster's.
-  [[nodiscard]] Status Prune(std::string_view cluster, std::size_t keep) const;
+  [[nodiscard]] Status Prune(std::string_view cluster, std::optional<std::size_t> keep) const;
 
  private:
   BackupFolder(std::filesystem::path path, Descriptor lock)

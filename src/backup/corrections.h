@@ -23,6 +23,7 @@ struct Correction {
   std::shared_ptr<const pb::Table> first_with_rows;
   // Of a column that the table had gained by then. The load may only have filled that in.
   std::string added_column;
+  bool was_undone = false;  // By the restore that the table last came of.
 
   // Takes in the table of the next backup. It reads its runs only if it has loaded a saved batch
   // anew.

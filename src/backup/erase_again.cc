@@ -8,6 +8,7 @@
 #include "cluster/erasure/marks.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
+#include "cluster/rights/withdrawn_ids.h"
 #include "fragment/run.h"
 #include "load/erasure/erase.h"
 #include "load/erasure/records.h"
@@ -41,7 +42,6 @@ Result<bool> AlterAgain(std::span<const pb::ColumnChange> changes, TableId id, p
 // Text ids are listed by their hashes, so only the table's own integers can tell whose those are.
 Status AddIntegerIds(const BackupFolder& folder, const pb::State& state, TableId id,
                      std::set<std::int64_t>& keys) {
-  constexpr int kMostDigits = 20;  // With any leading zeros.
   absl::flat_hash_set<std::int64_t> ids;
   for (const pb::Table& table : state.tables()) {
     if (TableId{table.id()} != id && TableId{table.origin()} != id) continue;
@@ -54,11 +54,9 @@ Status AddIntegerIds(const BackupFolder& folder, const pb::State& state, TableId
       }
     }
   }
+  const cluster::WithdrawalKeys listed(keys.begin(), keys.end());
   for (const std::int64_t number : ids) {
-    for (int width = 1; width <= kMostDigits; ++width) {
-      if (keys.contains(cluster::WithdrawalKey(std::format("{:0{}}", number, width)).value_or(0)))
-        keys.insert(number);
-    }
+    if (cluster::IsListedAsText(listed, number)) keys.insert(number);
   }
   return {};
 }
@@ -74,41 +72,66 @@ bool CameBefore(const pb::Batch& correction, const Condition& condition) {
                               std::bind_front(load::IsSameCommit, correction)));
 }
 
-// The keys of the facts that come back, and that the condition never saw.
-Result<std::vector<LaterKeys>> UnseenBy(const Condition& condition, const Removals& removals,
-                                        const pb::TableSchema& schema) {
-  std::vector<LaterKeys> unseen;
+// What the operator has once chosen holds for as long as no backup offers another way.
+bool IsUndone(const Correction& correction, Corrected choice) {
+  return choice == Corrected::kComeBack || (correction.was_undone && !correction.last_after);
+}
+
+// The corrections whose facts come back among the condition's batches, though it never saw them.
+std::vector<const Correction*> UnseenBy(const Condition& condition, const pb::Table& saved,
+                                        const Removals& removals, Corrected choice) {
+  const auto reached = load::BatchesReached(saved, *condition.record, condition.retraction);
+  std::vector<const Correction*> unseen;
   for (const Correction& correction : removals.corrections) {
-    if (!CameBefore(correction.batch, condition)) continue;
-    if (correction.first_with_rows) {
-      unseen.push_back(KeysLoaded(correction));
-      continue;
-    }
-    for (const pb::ColumnSchema& level : condition.retraction.columns()) {
-      if (level.stamp() > correction.batch.stamp() || schema::HasHad(schema, level)) continue;
-      return Fail(code::kInvalid,
-                  std::format("facts of {} were retracted where {}, and no backup says which of "
-                              "them batch {} had given a value of {}",
-                              schema.name(), condition.retraction.condition(),
-                              correction.batch.name(), level.name()),
-                  "Nothing was restored. See \"Corrected facts\" in docs/guide/backup.md.");
+    const pb::Batch& batch = correction.batch;
+    const bool is_numbered_alike = std::ranges::any_of(
+        condition.record->batches(), std::bind_front(load::IsSameCommit, std::cref(batch)));
+    const auto is_spared = [&](const load::Reached& one) {
+      return is_numbered_alike && one.recorded != nullptr &&
+             (one.recorded->number() <= batch.spared_batches() ||
+              one.recorded->number() >= batch.number());
+    };
+    if (IsUndone(correction, choice) && CameBefore(batch, condition) &&
+        !std::ranges::all_of(reached, is_spared)) {
+      unseen.push_back(&correction);
     }
   }
   return unseen;
 }
 
+// One whose keys no backup has, or null.
+const Correction* UntoldAmong(std::span<const Correction* const> corrections) {
+  const auto found = std::ranges::find(
+      corrections, nullptr, [](const Correction* one) { return one->first_with_rows.get(); });
+  return found == corrections.end() ? nullptr : *found;
+}
+
 Status RetractAgain(const Eraser& eraser, const Removals& removals, const Condition& condition,
                     TableId id, pb::State& state) {
   const pb::Table& table = *cluster::FindTable(state, id);
+  const auto unseen = UnseenBy(condition, table, removals, eraser.corrected);
+  const Correction* untold = UntoldAmong(unseen);
+  if (untold != nullptr && eraser.doubtful_conditions == Doubtful::kIgnore) return {};
   auto marks =
       load::MarksOfRetraction(eraser.files, table, condition.retraction,
                               load::BatchesReached(table, *condition.record, condition.retraction));
   if (!marks && marks.error().Is(code::kNotFound))
     marks.error().remedy = "Nothing was restored. Choose another epoch, or use a new cluster.";
+  std::vector<LaterKeys> spared;
+  for (const Correction* correction : unseen) {
+    if (correction->first_with_rows) spared.push_back(KeysLoaded(*correction));
+  }
   for (const pb::Mark& mark : SC_TRY(std::move(marks))) {
-    std::vector<LaterKeys> spared;
-    if (eraser.corrected == Corrected::kComeBack)
-      spared = SC_TRY(UnseenBy(condition, removals, table.schema()));
+    if (untold != nullptr && !eraser.doubtful_conditions) {
+      return Fail(code::kInvalid,
+                  std::format("facts of {} were retracted where {}, and no backup says which of "
+                              "them batch {} had corrected by then",
+                              table.schema().name(), condition.retraction.condition(),
+                              untold->batch.name()),
+                  "Nothing was restored. Add '--doubtful-retractions apply' to remove all that "
+                  "match as they were, or '--doubtful-retractions ignore' to have them all back "
+                  "until you repeat that load and that retraction.");
+    }
     cluster::Marking marking;
     *marking.rows.add_marks() = mark;
     if (!spared.empty())
@@ -123,6 +146,10 @@ Status CorrectAgain(const Eraser& eraser, const Removals& removals, TableId id, 
   pb::Table& table = *cluster::FindTable(state, id);
   std::vector<LaterKeys> done;
   for (const Correction& correction : removals.corrections) {
+    if (IsUndone(correction, eraser.corrected)) {
+      *table.add_undone_corrections() = correction.batch;
+      continue;
+    }
     table.add_repeated_corrections(correction.batch.stamp());
     const LaterKeys left = KeysLeft(table, correction);
     if (left.last_batch == 0 || std::ranges::contains(done, left)) continue;
@@ -138,8 +165,8 @@ Status CorrectAgain(const Eraser& eraser, const Removals& removals, TableId id, 
 }  // namespace
 
 Status CheckCorrections(const pb::Table& saved, const Removals& removals, Corrected choice) {
-  if (choice == Corrected::kComeBack) return {};
   for (const Correction& correction : removals.corrections) {
+    if (IsUndone(correction, choice)) continue;
     const std::string cause = std::format("batch {} has corrected facts of {} since the backup",
                                           correction.batch.name(), saved.schema().name());
     if (!correction.last_after) {
@@ -171,10 +198,9 @@ Result<bool> Eraser::EraseAgain(const Removals& removals, TableId id, pb::State&
                                                         .batches = removals.retracted}));
   for (const Condition& condition : removals.conditions)
     SC_TRY(RetractAgain(*this, removals, condition, id, state));
-  if (corrected != Corrected::kComeBack) {
-    SC_TRY(CorrectAgain(*this, removals, id, state));
-    has_erased |= !removals.corrections.empty();
-  }
+  SC_TRY(CorrectAgain(*this, removals, id, state));
+  has_erased |= !std::ranges::all_of(
+      removals.corrections, [&](const Correction& one) { return IsUndone(one, corrected); });
   has_erased |= SC_TRY(AlterAgain(removals.column_changes, id, state));
   // Their names stay taken, so that repeating the loads since the backup can't bring them back.
   pb::Table& table = *cluster::FindTable(state, id);
@@ -189,7 +215,8 @@ Result<bool> Eraser::EraseAgain(const Removals& removals, TableId id, pb::State&
 }
 
 std::vector<std::string> Describe(const pb::Table& saved, const Removals& removals,
-                                  Corrected corrected) {
+                                  Corrected corrected,
+                                  std::optional<Doubtful> doubtful_conditions) {
   const std::string& name = saved.schema().name();
   std::vector<std::string> lines;
   if (const std::size_t count = removals.Withdrawn().size(); count != 0)
@@ -198,7 +225,14 @@ std::vector<std::string> Describe(const pb::Table& saved, const Removals& remova
     if (removals.retracted.contains(batch.number()))
       lines.push_back(std::format("retracted batch {} of {}", batch.name(), name));
   }
+  std::vector<std::string> ignored;
   for (const Condition& condition : removals.conditions) {
+    if (doubtful_conditions == Doubtful::kIgnore &&
+        UntoldAmong(UnseenBy(condition, saved, removals, corrected)) != nullptr) {
+      ignored.push_back(std::format("brought back the facts of {} where {}; repeat that retraction",
+                                    name, condition.retraction.condition()));
+      continue;
+    }
     lines.push_back(
         std::format("retracted the facts of {} where {}", name, condition.retraction.condition()));
   }
@@ -213,9 +247,10 @@ std::vector<std::string> Describe(const pb::Table& saved, const Removals& remova
   for (const Correction& correction : removals.corrections) {
     lines.push_back(
         std::format("{} the facts of {} that batch {} corrected; repeat that load to have its rows",
-                    corrected == Corrected::kComeBack ? "brought back" : "left out", name,
+                    IsUndone(correction, corrected) ? "brought back" : "left out", name,
                     correction.batch.name()));
   }
+  std::ranges::move(ignored, std::back_inserter(lines));
   return lines;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,8 @@ struct Eraser {
   cluster::Files& files;
   std::uint64_t change;
   Corrected corrected;
+  // For a condition that may match facts which come back, and which it never saw.
+  std::optional<Doubtful> doubtful_conditions;
 
   // Says whether anything had to go. Requires: CheckCorrections has passed, the table's files are
   // stored, and the state is not committed yet.
@@ -29,6 +32,6 @@ struct Eraser {
 
 // A line for each thing that EraseAgain does.
 std::vector<std::string> Describe(const pb::Table& saved, const Removals& removals,
-                                  Corrected corrected);
+                                  Corrected corrected, std::optional<Doubtful> doubtful_conditions);
 
 }  // namespace shellcube::backup

@@ -108,6 +108,10 @@ void TakeCorrections(const Record& record, Settled settled, const pb::Table& sav
       removals.corrections.push_back({.batch = batch});
     }
   }
+  for (Correction& correction : removals.corrections) {
+    correction.was_undone = std::ranges::any_of(
+        record.undone_corrections(), std::bind_front(load::IsSameCommit, correction.batch));
+  }
 }
 
 // A drop holds in every history. A column keeps its saved name if that is the later one.

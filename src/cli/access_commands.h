@@ -14,8 +14,8 @@ namespace shellcube::cli {
 using cluster::AccessEdit;
 
 inline constexpr std::string_view kUnconfirmedRights =
-    "analysts can read nothing, since 'recover' may have undone changes of rights. Repeat any that "
-    "are missing, and run 'shellcube user confirm'.";
+    "analysts can read nothing, since 'recover' or 'restore' may have undone changes of rights or "
+    "withdrawals. Repeat any that are missing, and run 'shellcube user confirm'.";
 
 // Makes the edit, and returns once every live gateway shows it. `subject` is as in a pb::Subjects.
 // If it `is_new`, no object made in SQL may have its name.

@@ -1,7 +1,9 @@
 #include "controller/access_keeper.h"
 
+#include "cluster/erasure/purge.h"
 #include "cluster/rights/shared.h"
 #include "cluster/rights/spare_access.h"
+#include "cluster/waiting.h"
 
 namespace shellcube::controller {
 
@@ -12,6 +14,17 @@ Duty AccessKeeper(cluster::Cluster& cluster) {
     SC_TRY(cluster::SaveSpare(cluster));
     SC_TRY(cluster::ReviewShared(cluster));
     return false;
+  };
+}
+
+Duty SharedPurger(cluster::Cluster& cluster) {
+  return [&cluster](const View& view, const std::stop_token& stop) -> Result<bool> {
+    if (!cluster::HaveMarkedRows(view.snapshot->state.access().shared())) return false;
+    const Status purged =
+        cluster::PurgeShared(cluster, Office::OptionsFor(view, "purge of shared tables"));
+    // Clean-up must first delete the parts that it has replaced, or has written in vain.
+    if (!purged) cluster::Sleep(stop, cluster::kCleanUpTime);
+    return purged.transform([] { return false; });
   };
 }
 

@@ -8,4 +8,7 @@ namespace shellcube::controller {
 // also reviews the tables that an earlier release shared.
 Duty AccessKeeper(cluster::Cluster& cluster);
 
+// Takes out of large shared tables the rows that a withdrawal had room only to mark.
+Duty SharedPurger(cluster::Cluster& cluster);
+
 }  // namespace shellcube::controller

@@ -34,8 +34,13 @@ constexpr auto kRepeatInterval = 10min;
 class Cleaning {
  public:
   Cleaning(cluster::Cluster& cluster, const cluster::Config& config, Survey& survey,
-           PinnedVersions& pins, GatewayPurges& gateways)
-      : cluster_(cluster), config_(config), gateways_(gateways), survey_(survey), pins_(pins) {}
+           PinnedVersions& pins, GatewayPurges& gateways, PurgeReport& report)
+      : cluster_(cluster),
+        config_(config),
+        gateways_(gateways),
+        survey_(survey),
+        pins_(pins),
+        report_(report) {}
 
   Result<bool> operator()(const View& view, const std::stop_token& stop) {
     // Before the catalog is read. If that goes back afterwards, ids below the horizon are given
@@ -66,6 +71,7 @@ class Cleaning {
     pb::State retired = RetiredFiles(latest->state, pinned);
     if (!pinned.empty()) AddEveryCopy(retired, liveness);
     survey_.SetRetired(retired);
+    report_.NoteOldestPin(pinned.empty() ? pb::Root() : pinned.front().root);
     AddHoldings({}, retired, kept);
 
     const std::uint64_t erasure = latest->state.erasure_version();
@@ -202,6 +208,7 @@ class Cleaning {
   GatewayPurges& gateways_;
   Survey& survey_;
   PinnedVersions& pins_;
+  PurgeReport& report_;
   std::map<std::uint32_t, Obeyed> obeyed_;
   std::optional<cluster::StoredRoot> last_read_;
   Clock::time_point pins_due_;
@@ -215,8 +222,8 @@ class Cleaning {
 }  // namespace
 
 Duty Cleaner(cluster::Cluster& cluster, const cluster::Config& config, Survey& survey,
-             PinnedVersions& pins, GatewayPurges& gateways) {
-  return Cleaning(cluster, config, survey, pins, gateways);
+             PinnedVersions& pins, GatewayPurges& gateways, PurgeReport& report) {
+  return Cleaning(cluster, config, survey, pins, gateways, report);
 }
 
 }  // namespace shellcube::controller

@@ -55,11 +55,13 @@ class TableRound {
         stop_(stop),
         next_thaw_(next_thaw) {}
 
-  Result<bool> Run(const pb::Table& seen, cluster::PurgeRounds& purge) {
+  Result<bool> Run(const pb::Table& seen, cluster::PurgeRounds& purge, PurgeReport& report) {
     if (seen.origin() != 0 && Thaw(seen)) return true;
     if (!cluster::AwaitsPurge(seen)) return Compact(seen);
-    if (!SC_TRY(purge.Run(cluster_, OptionsFor("purge", seen, pb::TABLE_LOCK_REWRITE))))
-      return false;
+    const Result<bool> round =
+        purge.Run(cluster_, OptionsFor("purge", seen, pb::TABLE_LOCK_REWRITE));
+    report.NoteRound(TableId{seen.id()}, round.transform([](bool) {}));
+    if (!round.value_or(false)) return round;
     office_.Observe(SC_TRY(cluster_.Latest()));
     // A stream of withdrawals mustn't put merging off. But it would only spread a marked batch.
     if (seen.erasing().slices().empty() && cluster::HasCubes(seen)) SC_TRY(Compact(seen));
@@ -186,7 +188,7 @@ class TableRound {
 
 }  // namespace
 
-Duty Compactor(cluster::Cluster& cluster, Office& office, Survey& survey) {
+Duty Compactor(cluster::Cluster& cluster, Office& office, Survey& survey, PurgeReport& report) {
   return [&, purge = cluster::PurgeRounds(), next_thaw = Clock::time_point()](
              const View& view, const std::stop_token& stop) mutable -> Result<bool> {
     const auto began = Clock::now();
@@ -196,7 +198,7 @@ Duty Compactor(cluster::Cluster& cluster, Office& office, Survey& survey) {
     bool is_full = false;
     for (const pb::Table& table : view.snapshot->state.tables()) {
       const Result<bool> round =
-          TableRound(cluster, office, view, liveness, stop, next_thaw).Run(table, purge);
+          TableRound(cluster, office, view, liveness, stop, next_thaw).Run(table, purge, report);
       if (!round)
         spdlog::warn("merging in {} failed: {}", table.schema().name(), round.error().cause);
       is_full |= !round && round.error().Is(code::kDiskFull);

@@ -11,7 +11,6 @@
 
 #include "base/random_id.h"
 #include "cluster/catalog/upkeep.h"
-#include "cluster/erasure/marks.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/witness_client.h"
 #include "controller/access_keeper.h"
@@ -114,11 +113,12 @@ class Controller::Impl {
              const View view = office_.view();
              return view.catalog_up ? false : refill(view, stop);
            });
-    Lead("compaction", Compactor(cluster_, office_, survey_));
+    Lead("compaction", Compactor(cluster_, office_, survey_, purges_));
     Lead("learning cuboids", Learner(cluster_, config, [this] { return Report(); }));
     Lead("keeping cuboids up", CuboidKeeper(cluster_, office_, [this] { return Report(); }));
-    Lead("clean-up", Cleaner(cluster_, config, survey_, pins_, gateways_));
+    Lead("clean-up", Cleaner(cluster_, config, survey_, pins_, gateways_, purges_));
     Lead("keeping the rights", AccessKeeper(cluster_));
+    Lead("purging shared tables", SharedPurger(cluster_));
   }
 
   ~Impl() {
@@ -186,24 +186,10 @@ class Controller::Impl {
     health.set_controller(name_);
     health.set_leader(view.term.has_value());
     health.set_catalog_up(view.catalog_up);
-    ReportPurge(view, liveness, health);
+    purges_.Write(view, liveness, health);
     for (const cluster::OpenChange& change : view.changes)
       health.add_changes(change.record.purpose());
     return health;
-  }
-
-  // The catalog records how far all had once come, which holds for those that are silent now.
-  void ReportPurge(const View& view, const Liveness& liveness, pb::Health& health) {
-    const pb::State& state = view.snapshot->state;
-    const std::vector<std::string> waits = gateways_.Waits(state, view.purged_version);
-    health.mutable_purge_waits()->Assign(waits.begin(), waits.end());
-    const auto has_purged = [&](const pb::Node& node) {
-      return liveness[node.id()].HasPurged(state.erasure_version());
-    };
-    health.set_purged(view.snapshot->root.version() > 0 &&
-                      view.purged_version >= state.erasure_version() && waits.empty() &&
-                      std::ranges::all_of(state.nodes(), has_purged) &&
-                      std::ranges::none_of(state.tables(), cluster::AwaitsPurge));
   }
 
   // It is all of one version. A commit moves files from the state to the retired, so a mixture of
@@ -242,6 +228,7 @@ class Controller::Impl {
   Office office_;
   Survey survey_;
   GatewayPurges gateways_;
+  PurgeReport purges_{gateways_};
   cluster::CatalogUpkeep upkeep_;
   PinnedVersions pins_{cluster_};
   SharedAnswer<pb::Root> root_{[this] {

@@ -9,6 +9,7 @@
 #include "controller/gateway_purges.h"
 #include "controller/office.h"
 #include "controller/pinned.h"
+#include "controller/purge_report.h"
 #include "controller/survey.h"
 
 namespace shellcube::controller {
@@ -25,11 +26,11 @@ Duty Mover(cluster::Cluster& cluster, Office& office, Survey& survey);
 // have lost. That needs no commit.
 Duty Refiller(cluster::Cluster& cluster, Survey& survey);
 // Splits slices, compacts shards, and lays out anew a table that has outgrown its layout.
-Duty Compactor(cluster::Cluster& cluster, Office& office, Survey& survey);
+Duty Compactor(cluster::Cluster& cluster, Office& office, Survey& survey, PurgeReport& report);
 // Deletes the files that no version in use names, repairs those that only pinned versions name, and
 // records when an erasure has been purged. One thread does all three, so no copy outlasts a purge.
 Duty Cleaner(cluster::Cluster& cluster, const cluster::Config& config, Survey& survey,
-             PinnedVersions& pins, GatewayPurges& gateways);
+             PinnedVersions& pins, GatewayPurges& gateways, PurgeReport& report);
 
 // One round of PlanRefills' copies. Returns whether it made any.
 bool Refill(net::Network& network, const pb::State& state, Survey& survey,

@@ -1,7 +1,6 @@
 #include "controller/gateway_purges.h"
 
 #include <atomic>
-#include <format>
 #include <tuple>
 
 #include "base/parallel.h"
@@ -12,7 +11,6 @@ namespace {
 
 // `status` waits this long for a gateway that is paused. A longer purge is heard of next time.
 constexpr std::chrono::seconds kTimeout{2};
-constexpr const char* kSilent = "it does not answer";
 
 }  // namespace
 
@@ -37,16 +35,14 @@ bool GatewayPurges::Ask(const pb::State& state, std::uint64_t erasure) {
   return have_all;
 }
 
-std::vector<std::string> GatewayPurges::Waits(const pb::State& state, std::uint64_t recorded) {
-  std::vector<std::string> waits;
+PurgeWaits GatewayPurges::Waits(const pb::State& state, std::uint64_t recorded) {
+  PurgeWaits waits;
   const std::scoped_lock lock(mutex_);
   for (const cluster::Member& gateway : cluster::GatewaysOf(config_, state)) {
     const auto last = heard_.find(gateway.name);
     const bool is_heard = last != heard_.end();
     if ((is_heard ? last->second.purged_version() : recorded) >= state.erasure_version()) continue;
-    const std::string obstacle = is_heard ? last->second.obstacle() : kSilent;
-    waits.push_back(obstacle.empty() ? gateway.name
-                                     : std::format("{} ({})", gateway.name, obstacle));
+    waits[gateway.name] = is_heard ? last->second.obstacle() : kSilent;
   }
   return waits;
 }

@@ -7,7 +7,6 @@
 #include <map>
 #include <mutex>
 #include <string>
-#include <vector>
 
 #include "cluster/runtime/config.h"
 #include "net/rpc.h"
@@ -16,9 +15,14 @@
 
 namespace shellcube::controller {
 
+// What a purge has yet to reach, each with the reason if one is known.
+using PurgeWaits = std::map<std::string, std::string>;
+
 // Thread-safety: any thread but a network thread.
 class GatewayPurges {
  public:
+  static constexpr const char* kSilent = "it does not answer";
+
   GatewayPurges(cluster::Config config, net::Network& network)
       : config_(std::move(config)), network_(network) {}
 
@@ -28,7 +32,7 @@ class GatewayPurges {
 
   // Names each that lags behind the state's erasure, with any reason. One that hasn't been heard is
   // taken to have come as far as `recorded`, as all once had.
-  std::vector<std::string> Waits(const pb::State& state, std::uint64_t recorded);
+  PurgeWaits Waits(const pb::State& state, std::uint64_t recorded);
 
  private:
   const cluster::Config config_;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/file_digest.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/holders.h"
 #include "cluster/rights/shared.h"
@@ -108,8 +109,8 @@ void ReportShard(const pb::State& state, const pb::Shard& shard, const Liveness&
 pb::TableReport ReportTable(const pb::Table& table) {
   pb::TableReport report;
   report.set_name(table.schema().name());
-  report.set_facts(cluster::RowsOf(table));
-  report.set_awaits_layout(cluster::Outgrows(table, report.facts()));
+  if (const auto facts = cluster::FactsOf(table)) report.set_facts(*facts);
+  report.set_awaits_layout(cluster::Outgrows(table, cluster::RowsOf(table)));
   for (const pb::Shard& shard : table.shards()) {
     if (shard.key().kind() == pb::SHARD_KIND_CUBE)
       report.set_cube_bytes(report.cube_bytes() + cluster::BytesOf(shard));

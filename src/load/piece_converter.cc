@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "base/parallel.h"
+#include "cluster/rights/withdrawn_ids.h"
 #include "load/column_names.h"
 #include "load/members.h"
 #include "load/missing.h"
@@ -338,20 +339,23 @@ class PieceConverter {
            });
   }
 
-  [[nodiscard]] bool IsWithdrawn(std::string_view cell) const {
+  [[nodiscard]] bool IsWithdrawn(std::string_view cell, bool were_text) const {
     const pb::ColumnSchema& entity = schema_.entity();
     if (cluster::IsListed(rules_.withdrawn, Render(cell, TypeOf(entity)))) return true;
     if (entity.type() == pb::TYPE_TEXT) return false;
     const Parsed<Value> key = Convert(cell, TypeOf(entity), entity);
-    return key && *key && rules_.withdrawn.contains(key->value_or(0));
+    if (!key || !*key) return false;
+    return rules_.withdrawn.contains(key->value_or(0)) ||
+           (were_text && cluster::IsListedAsText(rules_.withdrawn, key->value_or(0)));
   }
 
   Result<Column> ReadEntities() {
     const pb::ColumnSchema& entity = schema_.entity();
     Cells cells = SC_TRY(Read(entity, entity.type() == pb::TYPE_TEXT));
+    const bool were_text = cluster::MayHaveHashes(rules_.withdrawn);
     for (std::uint32_t row = 0; row < facts_.rows && !rules_.withdrawn.empty(); ++row) {
       const std::uint32_t code = cells.codes[row];
-      if (code == Cells::kNull || !IsWithdrawn(cells.entries[code])) continue;
+      if (code == Cells::kNull || !IsWithdrawn(cells.entries[code], were_text)) continue;
       if (!rules_.skip_withdrawn) {
         return Refuse(entity, cells, code,
                       {.what = "has been withdrawn",

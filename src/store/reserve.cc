@@ -17,6 +17,10 @@ constexpr std::string_view kName = "reserve";
 constexpr std::uint64_t kStates = 8;
 // Room for small states, which each take a block, and for a list of 20,000 withdrawn ids.
 constexpr std::uint64_t kLeastBytes = 256 << 10;
+// One withdrawal may have many more. All but the smallest disks keep room for 100,000, with their
+// marks in a state.
+constexpr std::uint64_t kForOneWithdrawal = 2 << 20;
+constexpr std::uint64_t kDiskPerWithdrawal = 32;
 // Tables about the same people may share one file of a list, but each drop copies it. This is for
 // a state of sixteen such drops, beside the state before.
 constexpr std::uint64_t kListCopies = 32;
@@ -39,8 +43,11 @@ std::string Noise(std::uint64_t bytes) {
 void Reserve::Restore(std::uint64_t state_bytes, std::uint64_t list_bytes,
                       const FileSystem::Space& space) {
   const std::scoped_lock lock(mutex_);
-  wanted_ = std::max({kLeastBytes, std::bit_ceil(kStates * state_bytes),
-                      std::min(std::bit_ceil(kListCopies * list_bytes), kMostForLists)});
+  wanted_ =
+      std::max({kLeastBytes,
+                std::min(kForOneWithdrawal, std::bit_floor(space.total_bytes / kDiskPerWithdrawal)),
+                std::bit_ceil(kStates * state_bytes),
+                std::min(std::bit_ceil(kListCopies * list_bytes), kMostForLists)});
   wanted_ = std::min(wanted_, space.total_bytes / 2);
   const auto entries = file_system_.List(root_).value_or(std::vector<FileSystem::Entry>());
   const auto file = std::ranges::find(entries, kName, &FileSystem::Entry::name);

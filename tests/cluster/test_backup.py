@@ -102,6 +102,7 @@ def test_a_restore_keeps_users_and_later_withdrawals(make_cluster, tmp_path):
     for _ in range(2):
         told = target.run("restore", "--from", saved, "--epoch", before).stderr
         assert f"whoever was withdrawn after epoch {before + 2} (backed up " in told
+    target.run("user confirm")
     assert target.run("user list").stdout == "analyst: numbered (n), named\n"
     facts.write_text("id,d,n\n9,a,50000\n4,a,600000\n")
     with target.connect(**analyst) as connection:

@@ -1,4 +1,4 @@
-"""A copy of a cluster that an earlier release moved should leave the original's backups alone."""
+"""A copy of a cluster that an earlier release moved leaves the original's backups alone."""
 
 import pytest
 from test_stored import sole_use, unpack  # noqa: F401
@@ -10,15 +10,8 @@ from needs import needs_released
 HOST = "127.83.1.2"
 
 
-class Deleted(Exception):
-    pass
-
-
 @needs_released
 @pytest.mark.usefixtures("sole_use")
-@pytest.mark.xfail(
-    strict=True, raises=Deleted, reason="journal/bugs/copy-deletes-the-originals-backups.md"
-)
 def test_it_deletes_none_of_them(make_cluster):
     copy = make_cluster(start=False)
     present, copy.program = copy.program, RELEASED / "bin/shellcube"
@@ -30,6 +23,5 @@ def test_it_deletes_none_of_them(make_cluster):
     copy.run("start", "--host", HOST)
     copy.wait_until_healthy()
     saved = contents(folder := copy.folder.parent / "backup")
-    copy.run("backup", "--to", folder, "--keep", 1, check=False)
-    if not saved.items() <= contents(folder).items():
-        raise Deleted
+    assert "another copy" in copy.refusal("backup", "--to", folder, "--keep", 1)
+    assert contents(folder) == saved

@@ -159,6 +159,7 @@ def test_it_all_survives_a_lost_gateway_and_catalog_and_a_restore_but_not_the_wi
     source.run("backup", "--to", tmp_path)
     target = make_cluster(nodes=3, disks=1)
     target.run("restore", "--from", tmp_path)
+    target.run("user confirm")
     for listing in "group list", "policy list":
         assert target.run(listing).stdout == source.run(listing).stdout
     with target.connect() as administrator, target.connect(user="lung_bo", password=password) as bo:

@@ -90,13 +90,33 @@ def test_a_table_made_again_with_the_other_type_of_id_bars_them_too(cluster, fir
 @pytest.mark.parametrize(
     ("first", "second", "left"), [("bigint", "text", [8, 9]), ("text", "integer", [7, 8, 9])]
 )
-def test_another_table_with_the_other_type_of_id_is_warned_of(cluster, first, second, left):
+def test_those_who_left_only_a_table_of_the_other_type_are_warned_of(cluster, first, second, left):
     name = f"beside_{first}"
     create(cluster, f"{name}_first", f"{name} {first}")
-    cluster.run("withdraw", "--table", f"{name}_first", 6, 7)
+    cluster.run("withdraw", "--table", f"{name}_first", "--only", 6, 7)
     entity = f"{name} {second}"
     assert "would accept 2 ids" in create(cluster, name, entity)
     cluster.load(name, "early", file_of(cluster, entity, 7, 8))
     said = cluster.run("create", "--bar-withdrawn", cluster.folder / "later.toml").stderr
     assert accepted(cluster, name, entity, 6, 9) == left
     assert ("bar only later loads" in said) == (7 in left)
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+@pytest.mark.parametrize(("first", "second"), [("bigint", "text"), ("text", "bigint")])
+def test_another_name_type_and_padding_readmit_nobody(cluster, first, second, is_dropped):
+    name = f"moved_{first}_{is_dropped:d}"
+    leaver, returner = ("000123", 123) if first == "text" else (123, "000123")
+    create(cluster, name, f"{name} {first}")
+    cluster.run("withdraw", "--table", name, leaver)
+    if is_dropped:
+        cluster.run("drop", "--table", name)
+    create(cluster, f"{name}_new", f"{name} {second}")
+    assert accepted(cluster, f"{name}_new", name, returner, 1230) == [1230]
+
+    cluster.run("group add", f"of_{name}")
+    with cluster.connect() as session:
+        ids = f"unnest('{{{returner},1230}}'::{second}[])"
+        session.execute(f"CREATE TEMP TABLE cohort AS SELECT {ids} AS {name}")
+        session.execute(f"SELECT shellcube.share('cohort', 'of_{name}')")
+    assert cluster.query(f"SELECT {name}::int FROM of_{name}.cohort") == [(1230,)]

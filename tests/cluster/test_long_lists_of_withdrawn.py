@@ -13,9 +13,6 @@ from small_disks import cluster_on_small_disks, leave_room
 SCHEMA = (
     'table = "t"\nentity = "pid text"\nmeasures = ["n integer"]\n[dimensions]\ns = ["s text"]\n'
 )
-NO_ROOM = pytest.RaisesExc(AssertionError, match=r"'withdraw'.*\n.*error: .* (room|space|full)\b")
-NO_RESERVE = "no room is kept for rewriting a large shared table's parts"
-REASON = "the ids of one withdrawal take more room than a disk's reserve"
 
 
 def write_ids(cluster, prefix):
@@ -109,8 +106,13 @@ def changes_of_rights(cluster, disks):
 
 def long_withdrawal(cluster, disks):
     cluster.create(SCHEMA)
+    rows = "".join(f"N{i},a,1\n" for i in range(50_000, 100_002))
+    (cluster.folder / "t.csv").write_text("pid,s,n\n" + rows)
+    cluster.load("t", "first", cluster.folder / "t.csv")
     fill_disks(cluster, disks, 1)
     cluster.run("withdraw", "--table", "t", "--file", write_ids(cluster, "N"), "--timeout", 20)
+    assert cluster.query("SELECT count(*) FROM t") == [(2,)]
+    assert cluster.status()["tables"][0]["facts"] == 2
 
 
 def share_a_large_cohort(cluster, disks):
@@ -124,15 +126,30 @@ def share_a_large_cohort(cluster, disks):
 
 
 def large_share(cluster, disks):
+    def parts():
+        return {file.name.split("-")[3] for file in disks[0].glob("files-v1/0-6-*")}
+
     share_a_large_cohort(cluster, disks)
-    cluster.run("withdraw", "--table", "t", "N1", "--timeout", 20)
+    before, left = parts(), "SELECT count(*), bool_or(pid IN ('N1', 'N2')) FROM cardio.large"
+    for leaver in "N1", "N2":
+        cluster.run("withdraw", "--table", "t", leaver, "--timeout", 60)
+    assert cluster.query(left) == [(599_998, False)]
+    assert "purging shared cardio.large (the disks had no room" in cluster.run("status").stdout
+    backup = "backup", "--to", cluster.folder / "backup", "--keep", 1
+    assert "no room to write a shared table" in cluster.refusal(*backup)
+    for disk in disks:
+        (disk / "other").unlink()
+    wait_until(lambda: cluster.status()["purged"], 180)
+    assert 1 <= len(before - parts()) <= 2
+    assert cluster.query(left) == [(599_998, False)]
 
 
 def large_share_taken_back(cluster, disks):
     share_a_large_cohort(cluster, disks)
-    assert "unshare" in cluster.refusal("withdraw", "--table", "t", "N1", "--timeout", 20)
-    cluster.query("SELECT shellcube.unshare('large', 'cardio')")
     cluster.run("withdraw", "--table", "t", "N1", "--timeout", 20)
+    cluster.query("SELECT shellcube.unshare('large', 'cardio')")
+    wait_until(lambda: cluster.status()["purged"], 180)
+    assert not [file for disk in disks for file in disk.glob("files-v1/0-6-*")]
 
 
 def disks_of_the_reserves_size(cluster, disks):
@@ -158,12 +175,8 @@ def on_full_disks(folder):
         "changes_of_rights",
         "disks_of_the_reserves_size",
         "large_share_taken_back",
-        pytest.param(
-            "large_share", marks=pytest.mark.xfail(strict=True, raises=NO_ROOM, reason=NO_RESERVE)
-        ),
-        pytest.param(
-            "long_withdrawal", marks=pytest.mark.xfail(strict=True, raises=NO_ROOM, reason=REASON)
-        ),
+        "large_share",
+        "long_withdrawal",
     ],
 )
 def test_no_free_space_is_needed(tmp_path, monkeypatch, capfd, scenario):

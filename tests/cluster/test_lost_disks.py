@@ -333,7 +333,8 @@ def test_healthy_covers_the_files_of_an_open_transaction(cluster):
         cluster.kill(*nodes(0, 1))
         cluster.wipe(*nodes(0, 1))
         cluster.start(*nodes(0, 1))
-        cluster.wait_until_healthy()
+        # The transaction holds up the purge, and nothing else may be wrong.
+        wait_until(lambda: all("is held up" in one for one in cluster.status()["problems"]), 120)
         cluster.kill("node-2")
         cluster.wipe("node-2")
         assert pinning.execute(BY_REGION).fetchall() == first

@@ -30,17 +30,6 @@ def load(cluster, table, batch, text, *options):
     return cluster.run("load", "--table", table, "--batch", batch, *options, path, check=False)
 
 
-@pytest.mark.xfail(strict=True, raises=asserting("is back"), reason="only its hash is listed")
-def test_an_id_with_leading_zeros_stays_withdrawn_as_an_integer(cluster):
-    declare(cluster, "retyped", "pid text", levels=["site text"])
-    assert load(cluster, "retyped", "first", "pid,site\n000123,york\n").returncode == 0
-    cluster.run("withdraw", "--table", "retyped", "000123")
-    cluster.run("drop", "--table", "retyped")
-    declare(cluster, "retyped", "pid bigint", levels=["site text"])
-    load(cluster, "retyped", "first", "pid,site\n123,york\n")
-    assert cluster.query("SELECT count(*) FROM retyped") == [(0,)], "the participant is back"
-
-
 @pytest.mark.xfail(strict=True, raises=errors.ProgramLimitExceeded, reason="it is tabulated")
 def test_a_capped_length_of_stay_runs_on_the_nodes(cluster):
     declare(cluster, "stays", "id bigint", ["came timestamp", "went timestamp"], ["ward integer"])

@@ -180,6 +180,7 @@ def test_a_consent_table_that_was_given_up_opens_no_rows(new, tmp_path):
 
     target = new()
     told = target.run("restore", "--from", tmp_path, "--epoch", epoch).stderr
+    target.run("user confirm")
     with target.connect(**ana) as connection:
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             connection.execute("SELECT id FROM visits")

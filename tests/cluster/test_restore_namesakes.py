@@ -36,6 +36,7 @@ def test_a_group_gets_nothing_by_the_name_of_a_backups_user(make_cluster, tmp_pa
         session.execute("SELECT count(*) FROM visits")
     drop(target, "visits")
     target.run("restore", "--from", tmp_path, "--rights", "backup")
+    target.run("user confirm")
     with pytest.raises(psycopg.OperationalError, match="stranger"):
         stranger()
     password = target.run("user password", "ana").stdout.strip()

@@ -420,6 +420,8 @@ def test_a_replaced_correction_takes_its_facts_from_a_repeated_load(sites):
     site.restore(*first)
     assert "another batch name" in site.load("fix", header, [(5, "x", 5)], check=False).stderr
     assert "batch fix corrected it" in site.load(*batch).stderr
+    mended = site.load("fix", header, [(2, "x", 8), (5, "x", 5)], *fix[3:], check=False)
+    assert "another batch name" in mended.stderr
     site.load(*fix)
     assert "without --replace" in site.load(*better, "--replace", "fix", check=False).stderr
     site.load(*better)
@@ -460,13 +462,6 @@ def test_a_load_can_be_repeated_though_its_tested_level_was_dropped(sites):
     assert site.cluster.query("SELECT pid FROM t") == [(2,)]
 
 
-class AskedAgain(Exception):
-    pass
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AskedAgain, reason="journal/bugs/restores-refused-over-corrections.md"
-)
 def test_a_correction_that_was_undone_bars_no_later_restore(sites):
     site = sites[0]
     site.run("create", site.schema("kg integer"))
@@ -475,9 +470,12 @@ def test_a_correction_that_was_undone_bars_no_later_restore(sites):
     fix = "fix", "pid,site,kg", [(1, "x", 10)], "--replace-by", "site"
     site.load(*fix)
     site.restore(*BRING_BACK)
-    if "no later backup" in site.restore(check=False).stderr:
-        raise AskedAgain
-    assert site.one("SELECT sum(kg) FROM t") == (3,)
+    for _ in range(2):
+        assert "brought back the facts of t that batch fix" in site.restore().stdout
+        assert site.one("SELECT sum(kg) FROM t") == (3,)
+    site.load(*fix)
+    assert "no later backup" in site.restore(check=False).stderr
+    site.restore(*BRING_BACK)
     site.load(*fix)
     site.back_up()
     site.restore(*first)
@@ -561,21 +559,91 @@ def test_an_upgraded_standby_is_refreshed_after_a_tested_level_goes(make_cluster
     assert standby.cluster.query("TABLE t") == [(2, "x")]
 
 
-class TookMore(Exception):
-    pass
-
-
-@pytest.mark.xfail(
-    strict=True, raises=TookMore, reason="journal/bugs/undone-correction-meets-a-condition.md"
-)
-def test_a_condition_spares_corrected_facts_that_no_backup_names(sites):
+@pytest.mark.parametrize("condition", ["site = 'hull'", "arm IS NULL"])
+def test_a_condition_takes_corrected_facts_that_no_backup_names_only_by_choice(sites, condition):
     site = sites[0]
     site.run("create", site.schema("visit integer"))
+    site.load("spared", "pid,site,visit", [(3, "bad", 1)])
     site.load("a", "pid,site,visit", [(1, "hull", 1), (2, "hull", 1)])
     site.back_up()
-    site.load("b", "pid,site,visit", [(1, "york", 1)], "--replace-by", "visit")
-    site.retract("site = 'hull'")
-    site.restore(*BRING_BACK)
-    if not (left := site.cluster.query("SELECT pid FROM t")):
-        raise TookMore
-    assert left == [(1,)]
+    site.run("alter", site.schema("visit integer", levels=["arm text"]))
+    site.load("b", "pid,site,visit,arm", [(1, "york", 1, "x")], "--replace-by", "visit")
+    site.retract("site = 'bad'")
+    site.retract(condition)
+    refused = site.restore(*BRING_BACK, check=False)
+    assert refused.returncode == 1 and f"where {condition}, and no backup says" in refused.stderr
+    told = site.restore(*BRING_BACK, "--doubtful-retractions", "ignore").stdout
+    assert f"where {condition}; repeat that retraction" in told
+    assert site.cluster.query("SELECT pid FROM t ORDER BY 1") == [(1,), (2,)]
+    site.restore("--doubtful-retractions", "apply")
+    assert site.cluster.query("TABLE t") == []
+
+
+def test_the_drop_of_a_stand_in_spares_a_later_column_of_its_name(sites):
+    site = sites[0]
+    site.run("create", site.schema(levels=["arm text"]))
+    first = site.back_up()
+    batch = "b", "pid,site,arm", [(1, "x", "bad"), (2, "x", "good")]
+    site.load(*batch)
+    site.retract("arm = 'bad'")
+    site.run("alter", site.schema(), "--drop", "arm")
+    site.run("alter", site.schema(levels=["arm text"]))
+    site.load("c", "pid,site,arm", [(3, "x", "new")])
+    site.back_up()
+    site.restore(*first)
+    site.run("alter", site.schema(levels=["arm text"]))
+    assert "Drop it again" in site.load(*batch).stderr
+    site.run("alter", site.schema(), "--drop", "arm")
+    site.restore()
+    assert site.cluster.query("TABLE t ORDER BY 1") == [(2, "x", None), (3, "x", "new")]
+
+
+@pytest.mark.parametrize(("kind", "loads_again"), [("integer", False), ("text", True)])
+def test_a_drop_spares_another_column_that_once_had_its_name(sites, kind, loads_again):
+    site = sites[0]
+    site.run("create", site.schema())
+    first = site.back_up()
+    site.run("alter", site.schema(levels=["code text"]))
+    site.run("alter", site.schema(levels=["icd text"]), "--rename", "code=icd")
+    batch = "b", "pid,site,icd", [(1, "x", "E11")]
+    site.load(*batch)
+    second = site.back_up()
+    site.restore(*first)
+    site.run("alter", site.schema(levels=["icd text"]))
+    if loads_again:
+        site.load(*batch)
+    site.run("alter", site.schema(levels=["icd text", f"code {kind}"]))
+    site.run("alter", site.schema(levels=["icd text"]), "--drop", "code")
+    site.restore(*second)
+    assert site.cluster.query("TABLE t") == [(1, "x", "E11")]
+
+
+@needs_latest
+def test_an_earlier_releases_load_fills_no_other_column(make_cluster, tmp_path):
+    site, upgrade = begin_in_the_latest_release(make_cluster, tmp_path)
+    site.run("create", site.schema("sys integer", "dia integer", "cost integer"))
+    first = site.back_up()
+    batch = "a", "pid,site,sys,dia,cost", [(1, "x", 80, 120, 7)]
+    site.load(*batch)
+    change_columns(site)
+    upgrade()
+    site.back_up()
+    site.restore(*first)
+    refused = site.load(*batch, "--skip-unknown", check=False)
+    assert refused.returncode == 1 and "'sys' was another column" in refused.stderr
+
+
+@pytest.mark.parametrize("change", [("--drop", "zip"), ("--rename", "zip=old")])
+def test_a_repeated_load_fills_no_later_namesake_of_an_added_column(sites, change):
+    site, left = sites[0], ["old text"] * (change[0] == "--rename")
+    site.run("create", site.schema())
+    first = site.back_up()
+    site.run("alter", site.schema(levels=["zip text"]))
+    batch = "b", "pid,site,zip", [(1, "x", "LS1")]
+    site.load(*batch)
+    site.run("alter", site.schema(levels=left), *change)
+    site.run("alter", site.schema(levels=[*left, "zip text"]))
+    site.restore(*first)
+    site.run("alter", site.schema(levels=[*left, "zip text"]))
+    refused = site.load(*batch, "--missing-null", check=False)
+    assert refused.returncode == 1 and "'zip' was another column" in refused.stderr

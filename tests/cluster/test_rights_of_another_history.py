@@ -143,6 +143,7 @@ def test_a_standby_with_edits_of_its_own_is_refreshed_only_by_choice(make_cluste
     share(main, "treated")
     main.run("backup", "--to", tmp_path / "monday")
     standby.run(*monday)
+    standby.run("user confirm")
     own = add_analyst(standby, "own")
     standby.run("group join", "cardio", "own")
 
@@ -160,6 +161,7 @@ def test_a_standby_with_edits_of_its_own_is_refreshed_only_by_choice(make_cluste
     drop(standby, "visits")
     assert "--rights" in standby.refusal(*tuesday)
     standby.run(*tuesday, "--rights", "backup")
+    standby.run("user confirm")
     assert (rights(standby), count(own, "cardio.treated")) == (rights(main), "refused")
 
     drop(standby, "visits")

@@ -38,6 +38,7 @@ def test_a_standby_answers_as_its_source_after_a_change_of_policy(make_cluster, 
     else:
         main.run(*POLICY, "south", "--where", "d=a")
     refresh(4)
+    standby.run("user confirm")
     for cluster in main, standby:
         cluster.run("grant", "--user", "ana", "--table", "visits")
         with cluster.connect(user="ana", password=password) as session:
@@ -62,6 +63,7 @@ def test_a_users_policy_is_not_taken_for_an_equal_one_of_a_group(make_cluster, t
     main.run("policy add", "p", "--table", "visits", "--user", "ana", "--where", "d=b")
     main.run(*POLICY, "south", "--where", "d=a,b")
     refresh()
+    standby.run("user confirm")
     for cluster in main, standby:
         cluster.run("grant", "--user", "ana", "--table", "visits")
         with cluster.connect(user="ana", password=password) as session:

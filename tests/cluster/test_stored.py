@@ -183,6 +183,7 @@ def test_a_stored_cluster_opens(archive, sole_use, make_cluster):
 
     restored = make_cluster(nodes=4)
     restored.run("restore", "--from", top / "backup")
+    restored.run("user confirm")
     check_answers(restored, top, ["history", "night"])
 
     if archive.name.startswith("0.3.1"):

@@ -57,6 +57,7 @@ def test_everything_survives_the_upgrade(release, make_cluster, tmp_path):
     assert cluster.query("SELECT *, shellcube.epoch() FROM total") == [(ROWS, epoch)]
     restored = make_cluster(nodes=3, gateways=2)
     restored.run("restore", "--from", tmp_path / "backup")
+    restored.run("user confirm")
     for one in (cluster, restored):
         check(one, judge, queries)
         assert one.run("user list").stdout == users

@@ -314,7 +314,14 @@ class Life:
         self.before = Model([])
         self.cluster.run("drop", "--table", "life")
         self.model, self.granted = self.backups[epoch].copy(), set()
-        choices = "--epoch", epoch, "--corrected-facts", "restore"
+        choices = (
+            "--epoch",
+            epoch,
+            "--corrected-facts",
+            "restore",
+            "--doubtful-retractions",
+            "apply",
+        )
         self.run("restore", "--from", self.folder / "backup", *choices)
         if self.policy and not self.model.column(self.policy):
             self.cluster.run("policy remove", "p", "--user", "ana")

@@ -17,6 +17,8 @@
 #include "cli/finish_purges.h"
 #include "cluster/catalog/outcomes.h"
 #include "cluster/cluster.h"
+#include "cluster/commit/records.h"
+#include "cluster/rights/shared.h"
 #include "cluster/rights/users.h"
 #include "cluster/transfer/files.h"
 #include "cluster/transfer/shape_logs.h"
@@ -39,34 +41,47 @@ std::unexpected<Error> GoneBack(const pb::Backup& last, std::uint64_t epoch) {
       "Keep that folder for what the cluster has lost, and use a new one.");
 }
 
-// Only its addresses tell a cluster from a copy of its disks. Releases up to 0.3.1 recorded none in
-// a backup, so the cluster must then still have most of its nodes where it had them under those.
-Status CheckIsNoCopy(const cluster::Config& config, const pb::State& state,
-                     const pb::Backup& last) {
-  const std::vector<std::string> anchors(last.anchors().begin(), last.anchors().end());
+// Releases up to 0.3.1 recorded no address in a backup. But a copy can't use its original's
+// catalog, and a catalog that has replaced another has had fewer roots than there have been
+// versions.
+Status CheckWasNeverMoved(const cluster::Config& config, cluster::Catalog& catalog,
+                          const pb::State& state, const pb::Backup& last) {
   const auto has_stayed = [&](const cluster::Member& member) {
     const pb::Node* node = cluster::FindNode(state, NodeId{member.id});
     return node != nullptr && !node->is_newly_addressed() && node->address() == member.Address();
   };
   const std::vector<cluster::Member> nodes = config.WithRole(net::Role::kNode);
-  if (last.anchors().empty()
-          ? 2 * std::ranges::count_if(nodes, has_stayed) > std::ssize(nodes)
-          : net::AreOneCluster(anchors, config.CredentialsFor(net::Role::kAdmin).anchors)) {
+  const std::optional<cluster::Entry> root = SC_TRY(catalog.Get(cluster::kRootKey));
+  // 0.2.0 skipped a version at each election. A copy's catalog lacks at least the backup's commits.
+  const std::uint64_t leeway = state.restores().empty()
+                                   ? last.epoch() + std::ranges::distance(cluster::LiveTables(last))
+                                   : 0;
+  if (2 * std::ranges::count_if(nodes, has_stayed) > std::ssize(nodes) && root &&
+      root->writes + leeway >= state.version()) {
     return {};
   }
-  return Fail(
-      code::kInvalid,
-      last.anchors().empty()
-          ? "the folder may hold the backups of another copy of this cluster, since most "
-            "nodes got their addresses after an earlier release wrote them"
-          : "the folder holds the backups of another copy of this cluster, at " + last.anchors(0),
-      "Use a new folder.");
+  return Fail(code::kInvalid,
+              "the folder may hold the backups of another copy of this cluster, since an earlier "
+              "release wrote them, and this one has had a new catalog or new addresses",
+              "Use a new folder.");
+}
+
+// Only its addresses tell a cluster from a copy of its disks.
+Status CheckIsNoCopy(const cluster::Config& config, cluster::Catalog& catalog,
+                     const pb::State& state, const pb::Backup& last) {
+  if (last.anchors().empty()) return CheckWasNeverMoved(config, catalog, state, last);
+  const std::vector<std::string> anchors(last.anchors().begin(), last.anchors().end());
+  if (net::AreOneCluster(anchors, config.CredentialsFor(net::Role::kAdmin).anchors)) return {};
+  return Fail(code::kInvalid,
+              "the folder holds the backups of another copy of this cluster, at " + last.anchors(0),
+              "Use a new folder.");
 }
 
 // A restore takes the folder's last backup for the last word on withdrawals and grants, so each
 // must come of the one before. Gives that one, if there is any.
 Result<std::optional<pb::Backup>> ReadLast(const backup::BackupFolder& folder,
-                                           const cluster::Config& config, const pb::State& state) {
+                                           const cluster::Config& config, cluster::Catalog& catalog,
+                                           const pb::State& state) {
   const auto manifests = SC_TRY(folder.Manifests());
   if (manifests.empty()) return std::nullopt;
   Result<pb::Backup> last = folder.ReadManifest(manifests.back());
@@ -78,7 +93,7 @@ Result<std::optional<pb::Backup>> ReadLast(const backup::BackupFolder& folder,
   if (last->cluster() != config.id) {
     return Fail(code::kInvalid, "the folder holds another cluster's backups", "Use a new folder.");
   }
-  SC_TRY(CheckIsNoCopy(config, state, *last));
+  SC_TRY(CheckIsNoCopy(config, catalog, state, *last));
   if (last->epoch() > state.epoch() || (last->has_lineage() && !backup::Descends(state, *last))) {
     return GoneBack(*last, state.epoch());
   }
@@ -135,7 +150,8 @@ Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cl
                              const backup::BackupFolder& folder, backup::SoundFiles& sound) {
   const std::time_t began = std::time(nullptr);
   const cluster::SnapshotPtr pinned = SC_TRY(cluster::PublishedWithAccess(cluster));
-  const std::optional<pb::Backup> last = SC_TRY(ReadLast(folder, config, pinned->state));
+  const std::optional<pb::Backup> last =
+      SC_TRY(ReadLast(folder, config, cluster.catalog(), pinned->state));
 
   pb::Backup backup;
   backup.set_cluster(config.id);
@@ -181,9 +197,11 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   for (const pb::Table& table : cluster::LiveTables(backup))
     std::ranges::copy(Unpurged(backup.tables(), table), std::back_inserter(unpurged));
   Status purged;
-  if (!unpurged.empty()) {
+  if (!unpurged.empty() || cluster::HaveMarkedRows(backup.shared())) {
     std::println("it holds facts that are yet to be purged, so it is made again after that");
     purged = FinishPurges(cluster, unpurged);
+    if (purged && cluster::HaveMarkedRows(backup.shared()))
+      purged = cluster::PurgeShared(cluster, {.purpose = "purge of shared tables"});
     if (purged) {
       const backup::BackupFolder::Manifest first = SC_TRY(folder.Manifests()).back();
       backup = SC_TRY(CopyEpoch(config, cluster, folder, sound));
@@ -196,8 +214,10 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   }
   const std::size_t keep = options.keep.value_or(SIZE_MAX);
   if (options.keep || options.verify_all) SC_TRY(backup::VerifyEpochs(folder, keep, sound));
-  SC_TRY(folder.Prune(config.id, keep));
+  SC_TRY(folder.Prune(config.id, options.keep));
   SC_TRY(WarnOfWithdrawn(folder, backup));
+  if (!options.keep && cluster::HaveMarkedRows(backup.shared()))
+    std::println(stderr, "warning: the backup holds withdrawn rows of a shared table");
   if (purged || !options.keep) return {};
   return Fail(purged.error().sqlstate,
               "the backup is whole, but holds facts that were withdrawn or retracted, since " +

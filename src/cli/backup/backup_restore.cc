@@ -18,6 +18,7 @@
 #include "cli/command.h"
 #include "cli/tables/table_session.h"
 #include "cluster/commit/change.h"
+#include "cluster/erasure/marking.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
 #include "cluster/rights/shared.h"
@@ -29,6 +30,11 @@
 namespace shellcube::cli {
 namespace {
 
+std::optional<backup::Doubtful> ChoiceIn(std::string_view option) {
+  if (option.empty()) return std::nullopt;
+  return option == "apply" ? backup::Doubtful::kApply : backup::Doubtful::kIgnore;
+}
+
 struct RestoreOptions {
   std::filesystem::path folder;
   std::optional<std::uint64_t> epoch;
@@ -36,14 +42,11 @@ struct RestoreOptions {
   std::string rights;
   std::string doubtful;
   std::string corrected;
+  std::string doubtful_retractions;
 
   [[nodiscard]] backup::Corrected CorrectedFacts() const {
     if (corrected.empty()) return backup::Corrected::kUnsaid;
     return corrected == "omit" ? backup::Corrected::kStayGone : backup::Corrected::kComeBack;
-  }
-  [[nodiscard]] std::optional<backup::Doubtful> ChoiceOnDoubtful() const {
-    if (doubtful.empty()) return std::nullopt;
-    return doubtful == "apply" ? backup::Doubtful::kApply : backup::Doubtful::kIgnore;
   }
   // Requires: the state has the backup's tables.
   [[nodiscard]] Result<RightsOf> WhoseRights(const pb::State& state, const pb::Backup& backup,
@@ -85,6 +88,7 @@ std::string SourceOf(const pb::Backup& backup, const Sequel& sequel,
   for (const std::string& choice : {options.rights, options.doubtful, options.corrected}) {
     if (!choice.empty()) source += " " + choice;
   }
+  if (!options.doubtful_retractions.empty()) source += " where:" + options.doubtful_retractions;
   return source;
 }
 
@@ -230,7 +234,7 @@ struct Prepared {
 // What has since been erased is marked before the commit, so that no query ever sees it.
 Result<Prepared> Prepare(net::Network& network, const cluster::Change& change,
                          const backup::BackupFolder& folder, const pb::Backup& backup,
-                         const Sequel& sequel, backup::Corrected corrected) {
+                         const Sequel& sequel, const RestoreOptions& options) {
   const pb::State& base = change.base()->state;
   Prepared prepared{.state = WithTables(base, backup)};
   pb::State& state = prepared.state;
@@ -241,12 +245,17 @@ Result<Prepared> Prepare(net::Network& network, const cluster::Change& change,
   cluster::AssignHomes(state);
   cluster::Files files(network, base.nodes());
   SC_TRY(StoreFiles(folder, files, change.id(), state));
-  const backup::Eraser eraser{
-      .folder = folder, .files = files, .change = change.id(), .corrected = corrected};
+  const backup::Eraser eraser{.folder = folder,
+                              .files = files,
+                              .change = change.id(),
+                              .corrected = options.CorrectedFacts(),
+                              .doubtful_conditions = ChoiceIn(options.doubtful_retractions)};
   for (const auto& [index, saved] : std::views::enumerate(backup.tables())) {
     if (saved.origin() != 0) continue;
-    prepared.has_erased |= SC_TRY(eraser.EraseAgain(sequel.erasures.of(static_cast<int>(index)),
-                                                    NewId(base, backup, saved.id()), state));
+    const TableId id = NewId(base, backup, saved.id());
+    prepared.has_erased |=
+        SC_TRY(eraser.EraseAgain(sequel.erasures.of(static_cast<int>(index)), id, state));
+    cluster::RecountFacts(network, change.id(), base.nodes(), *cluster::FindTable(state, id));
   }
   return prepared;
 }
@@ -276,6 +285,11 @@ Status Commit(net::Network& network, cluster::Change& change, const backup::Back
     const RightsOf whose = SC_TRY(options.WhoseRights(state, backup, sequel));
     // Also from those that are about to be replaced, so that their copies are purged.
     SC_TRY(cluster::ReviewShared(network, change.id(), state));
+    if (std::ranges::any_of(state.access().shared(), [&](const pb::Shared& shared) {
+          return cluster::MayKeepWithdrawn(shared, state);
+        })) {
+      cluster::NoteDeletion(state);
+    }
     notes = RestoreRights(whose, backup, sequel, state, record);
     cluster::AssignHomes(state);
     cluster::Files files(network, state.nodes());
@@ -342,7 +356,7 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
   const bool is_repeat = SC_TRY(IsRestored(base, backup, SourceOf(backup, sequel, options)));
   RightsOf whose = RightsOf::kBackup;
   if (!is_repeat) {
-    SC_TRY(AddCluster(session.config.id, base, backup, options.ChoiceOnDoubtful(), sequel));
+    SC_TRY(AddCluster(session.config.id, base, backup, ChoiceIn(options.doubtful), sequel));
     // The commit asks again. This refuses before any file is sent.
     whose = SC_TRY(options.WhoseRights(WithTables(base, backup), backup, sequel));
     for (const auto& [index, saved] : std::views::enumerate(backup.tables())) {
@@ -355,8 +369,8 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
     std::println(stderr, "note: the cluster has restored this backup already, so nothing changes");
   } else {
     SC_TRY(CheckNamesAreFree(session.config, cluster, subjects));
-    const Prepared prepared = SC_TRY(
-        Prepare(cluster.network(), *change, folder, backup, sequel, options.CorrectedFacts()));
+    const Prepared prepared =
+        SC_TRY(Prepare(cluster.network(), *change, folder, backup, sequel, options));
     SC_TRY(Commit(cluster.network(), *change, folder, backup, sequel, prepared, options));
     cluster::RestoreShapes(session.config, cluster.network(), backup,
                            [&](std::uint32_t saved) { return NewId(base, backup, saved); });
@@ -367,7 +381,8 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
       SC_TRY(cluster::EditAccess(cluster, [](pb::Access&, const pb::State&) { return Status(); }));
   for (const auto& [index, saved] : std::views::enumerate(backup.tables())) {
     const backup::Removals& removals = sequel.erasures.of(static_cast<int>(index));
-    for (const std::string& line : backup::Describe(saved, removals, options.CorrectedFacts()))
+    for (const std::string& line : backup::Describe(saved, removals, options.CorrectedFacts(),
+                                                    ChoiceIn(options.doubtful_retractions)))
       std::println("{}", line);
   }
   if (!sequel.is_complete) WarnOfWhatCameBack(sequel.latest);
@@ -396,6 +411,9 @@ const Command kRestore(
       app.add_option("--corrected-facts", options->corrected,
                      "What to do with the facts that --replace-by has taken since the backup")
           ->check(CLI::IsMember({"omit", "restore"}));
+      app.add_option("--doubtful-retractions", options->doubtful_retractions,
+                     "What to do with conditions that may match corrected facts which come back")
+          ->check(CLI::IsMember({"apply", "ignore"}));
       return WithSession(
           app, [options](const load::Session& session) { return Restore(session, *options); });
     });

@@ -152,6 +152,8 @@ std::vector<std::string> RestoreRights(RightsOf whose, const pb::Backup& restore
   } else {
     *state.mutable_access() = RightsOfBackup(state, restored, latest);
     *state.mutable_shared_rows() = latest.shared_rows();
+    if (!sequel.is_complete && !latest.users().empty())
+      state.mutable_access()->set_unconfirmed(true);
     for (const pb::Table& saved : cluster::LiveTables(restored)) {
       if (backup::Successor(saved, latest) != nullptr) continue;
       notes.push_back(

@@ -203,6 +203,8 @@ std::vector<Error> Problems(const Findings& findings) {
   if (findings.health) {
     for (const pb::Failure& aside : findings.health->set_aside_shares())
       problems.push_back({.cause = aside.cause(), .remedy = aside.remedy()});
+    for (const pb::Failure& obstacle : findings.health->purge_obstacles())
+      problems.push_back({.cause = obstacle.cause(), .remedy = obstacle.remedy()});
   }
   if (findings.certificate_days && *findings.certificate_days < kRenewalNotice) {
     problems.push_back({.cause = std::format("the certificates have {} days left",

@@ -68,7 +68,7 @@ Json TablesJson(const pb::Health& health) {
   Json tables = Json::array();
   for (const pb::TableReport& table : health.tables()) {
     tables.push_back({{"name", table.name()},
-                      {"facts", table.facts()},
+                      {"facts", table.has_facts() ? Json(table.facts()) : Json()},
                       {"slices", table.slices()},
                       {"runs", table.runs()},
                       {"most_runs", table.most_runs()},

@@ -71,6 +71,14 @@ void StampWhatIsNew(const pb::TableSchema& old, std::uint64_t stamp, pb::TableSc
   }
 }
 
+// A statement may then read another column by the same name, or divide and round otherwise.
+bool RenamesOrWidens(const pb::TableSchema& old, const pb::TableSchema& schema) {
+  return std::ranges::any_of(schema::Columns(old), [&](const schema::ColumnRef& before) {
+    const auto after = schema::FindColumn(schema, before.id());
+    return after && (after->name() != before.name() || after->type() != before.type());
+  });
+}
+
 }  // namespace
 
 bool SetSchema(pb::State& state, TableId id, pb::TableSchema schema, Epoch epoch) {
@@ -82,6 +90,7 @@ bool SetSchema(pb::State& state, TableId id, pb::TableSchema schema, Epoch epoch
     const pb::TableSchema old = std::exchange(*table.mutable_schema(), schema);
     if (table.origin() == 0) BindSharedViews(state, table);
     if (table.has_layout()) RenameDimensions(old, schema, *table.mutable_layout());
+    if (RenamesOrWidens(old, schema)) NoteLoss(state, table, Epoch{state.epoch()});
     if (schema::DroppedColumns(old).size() == schema::DroppedColumns(schema).size()) continue;
     has_dropped = true;
     NoteLoss(state, table, epoch);

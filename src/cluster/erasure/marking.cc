@@ -38,11 +38,11 @@ std::vector<pb::Shard> SlicesHolding(const pb::Table& table, const pb::RowDrop& 
   return holding;
 }
 
-// Requires: the table has its cubes, and lacks the marking.
-void MarkRuns(const Marking& marking, const pb::RowDrop& rows, pb::Table& table) {
+// Gives how many rows the marking then covers.
+std::uint64_t AddKeyRuns(const Marking& marking, pb::Table& table) {
   const std::uint64_t before = RowsOf(table);
   AppendFiles(table, marking.key_runs);
-  Mark(table, rows, marking.facts + RowsOf(table) - before);
+  return marking.facts + RowsOf(table) - before;
 }
 
 // The rows that it leaves out are marked already.
@@ -58,7 +58,7 @@ Result<Marking::Cubes> CubesWithout(net::Network& network, const Change& change,
                                     const pb::Table& table, const Marking& marking) {
   const Nodes& nodes = change.base()->state.nodes();
   pb::Table marked = table;
-  MarkRuns(marking, marking.rows, marked);
+  Mark(marked, marking.rows, AddKeyRuns(marking, marked));
   const std::vector<pb::Shard> holding = SlicesHolding(marked, marking.rows);
   const bool is_large = marking.facts > RowsOf(table) / kRowsPerSubtracted;
   bool is_worn = false;
@@ -96,11 +96,10 @@ void Marking::ApplyTo(pb::State& state, TableId id, Epoch epoch) const {
     mark.set_epoch(std::to_underlying(epoch));
     mark.set_kept_through(LastBatchReleased(state, id, epoch));
   }
-  if (!cubes) {
-    AppendFiles(table, key_runs);
-    return MarkAndGiveUpCubes(table, dated);
-  }
-  MarkRuns(*this, dated, table);
+  const std::uint64_t marked = AddKeyRuns(*this, table);
+  if (!cubes)
+    return MarkAndGiveUpCubes(table, dated, is_counted ? std::optional(marked) : std::nullopt);
+  Mark(table, dated, marked);
   ReplaceFiles(table, cubes->groups);
   if (cubes->is_worn) AskForNewLayout(table);
   for (const CuboidSet& set : cubes->learned) set.ApplyTo(table);
@@ -111,7 +110,7 @@ Result<Marking> FindFacts(net::Network& network, const Change& change, const pb:
   if (IsEmpty(rows) || !table.has_layout()) return Marking();
   const pb::Mark tally = SC_TRY(CountFacts(network, change.id(), change.base()->state.nodes(),
                                            table, SlicesHolding(table, rows), rows));
-  Marking marking{.rows = rows, .facts = tally.facts()};
+  Marking marking{.rows = rows, .facts = tally.facts(), .is_counted = true};
   for (pb::Mark& mark : *marking.rows.mutable_marks()) NarrowTo(tally, mark);
   if (marking.facts != 0) return marking;
   // An entity may still have rows behind another mark, or a text id in the dictionary. A batch's
@@ -138,9 +137,31 @@ Result<Marking> FindReplacedFacts(net::Network& network, const Change& change,
   if (replaced.tally.facts() == 0) return Marking();
   NarrowTo(replaced.tally, mark);
   keys.set_batch(-keys.batch());
-  Marking marking{.facts = mark.facts(), .key_runs = std::move(replaced.key_runs)};
+  Marking marking{
+      .facts = mark.facts(), .is_counted = true, .key_runs = std::move(replaced.key_runs)};
   *marking.rows.add_marks() = std::move(mark);
   return marking;
+}
+
+Result<std::uint64_t> CountMarkedRows(net::Network& network, std::uint64_t change,
+                                      const Nodes& nodes, const pb::Table& table) {
+  const pb::RowDrop& marks = table.erasing().rows();
+  if (IsEmpty(marks)) return 0;
+  pb::Table unmarked = table;
+  *unmarked.mutable_schema() = StoredSchema(table);
+  unmarked.clear_erasing();
+  return SC_TRY(CountFacts(network, change, nodes, unmarked, SlicesHolding(table, marks), marks))
+      .facts();
+}
+
+void RecountFacts(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                  pb::Table& table) {
+  if (FactsOf(table)) return;
+  if (const auto marked = CountMarkedRows(network, change, nodes, table)) {
+    table.mutable_erasing()->set_marked_without_cubes(*marked);
+  } else {
+    spdlog::warn("can't count the facts of {}: {}", table.schema().name(), marked.error().cause);
+  }
 }
 
 Status AdjustCubes(net::Network& network, const Change& change, const pb::Table& table,

@@ -15,6 +15,7 @@ namespace shellcube::cluster {
 struct Marking {
   pb::RowDrop rows;         // Entities, or one mark. Empty if no file can have anything of them.
   std::uint64_t facts = 0;  // That the table loses.
+  bool is_counted = false;  // Otherwise `facts` says nothing.
   std::vector<pb::Shard> key_runs;  // New files of its slices.
   struct Cubes {
     std::vector<pb::Shard> groups;  // The fragments that change, each with all its files.
@@ -36,6 +37,15 @@ Result<Marking> FindFacts(net::Network& network, const Change& change, const pb:
 Result<Marking> FindReplacedFacts(net::Network& network, const Change& change,
                                   const pb::Table& table, std::span<const pb::Shard> batch_runs,
                                   std::span<const std::uint32_t> columns);
+
+// Reads the runs, and writes nothing.
+Result<std::uint64_t> CountMarkedRows(net::Network& network, std::uint64_t change,
+                                      const Nodes& nodes, const pb::Table& table);
+
+// Records that count in a table whose facts are uncounted. If that fails, they stay so until the
+// purge. Requires: its files are stored.
+void RecountFacts(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                  pb::Table& table);
 
 // Writes the cubes without those facts, if there is room.
 // Requires: `change` has the table's TABLE_LOCK_REWRITE, or the marking goes through Extend.

@@ -108,6 +108,12 @@ bool ReadsDroppedColumn(const pb::Table& table) {
   });
 }
 
+std::optional<std::uint64_t> MarkedRowsOf(const pb::Table& table) {
+  if (HasCubes(table)) return table.erasing().marked_rows();
+  if (!table.erasing().has_marked_without_cubes()) return std::nullopt;
+  return table.erasing().marked_without_cubes();
+}
+
 pb::PendingErasure& AddMarks(pb::Table& table, const pb::RowDrop& rows) {
   if (!table.has_erasing()) table.mutable_erasing()->set_is_dictionary_purged(true);
   pb::PendingErasure& erasing = *table.mutable_erasing();
@@ -129,6 +135,14 @@ pb::PendingErasure& AddMarks(pb::Table& table, const pb::RowDrop& rows) {
 }
 
 }  // namespace
+
+std::optional<std::uint64_t> FactsOf(const pb::Table& table) {
+  std::uint64_t rows = 0;
+  for (const pb::Shard& slice : table.shards() | std::views::filter(IsFilledSlice)) {
+    for (const pb::File& run : slice.files()) rows += run.rows();
+  }
+  return MarkedRowsOf(table).transform([&](std::uint64_t marked) { return rows - marked; });
+}
 
 pb::Mark MarkOfBatches(std::int64_t first, std::int64_t last) {
   pb::Mark mark;
@@ -210,9 +224,14 @@ void Mark(pb::Table& table, const pb::RowDrop& rows, std::uint64_t marked_rows) 
   erasing.set_marked_rows(erasing.marked_rows() + marked_rows);
 }
 
-void MarkAndGiveUpCubes(pb::Table& table, const pb::RowDrop& rows) {
+void MarkAndGiveUpCubes(pb::Table& table, const pb::RowDrop& rows,
+                        std::optional<std::uint64_t> marked_rows) {
   if (IsEmpty(rows) || !table.has_layout()) return;
-  AddMarks(table, rows).clear_marked_rows();
+  const std::optional<std::uint64_t> before = MarkedRowsOf(table);
+  pb::PendingErasure& erasing = AddMarks(table, rows);
+  erasing.clear_marked_rows();
+  erasing.clear_marked_without_cubes();
+  if (before && marked_rows) erasing.set_marked_without_cubes(*before + *marked_rows);
   ForgetLearned(table);
   for (pb::Shard& shard : *table.mutable_shards()) {
     if (shard.key().kind() == pb::SHARD_KIND_CUBE) shard.clear_files();
@@ -274,6 +293,8 @@ void NotePurged(pb::Table& table, const SliceIds& slices, std::uint64_t rows) {
   }
   std::ranges::sort(left);
   if (erasing.has_marked_rows()) erasing.set_marked_rows(erasing.marked_rows() - rows);
+  if (erasing.has_marked_without_cubes())
+    erasing.set_marked_without_cubes(erasing.marked_without_cubes() - rows);
   if (!slices.empty()) erasing.set_is_dictionary_purged(false);
 }
 

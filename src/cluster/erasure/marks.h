@@ -12,6 +12,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 
 #include "proto/state.pb.h"
@@ -34,6 +35,9 @@ inline bool HasMarks(const pb::Table& table) { return !IsEmpty(table.erasing().r
 inline bool HasCubes(const pb::Table& table) {
   return !table.has_erasing() || table.erasing().has_marked_rows();
 }
+
+// Nothing while it has marked rows that nobody has counted.
+std::optional<std::uint64_t> FactsOf(const pb::Table& table);
 
 // Of two versions of a table. Dropping a release takes no lock, so a change that has one must still
 // ask this as it commits.
@@ -68,7 +72,8 @@ bool HasKeptRows(const pb::Table& table);
 // them from the cubes. Each pb::Mark has its epoch, slices and `kept_through`.
 void Mark(pb::Table& table, const pb::RowDrop& rows, std::uint64_t marked_rows);
 // Needs no file to be written. The purge builds the cubes again.
-void MarkAndGiveUpCubes(pb::Table& table, const pb::RowDrop& rows);
+void MarkAndGiveUpCubes(pb::Table& table, const pb::RowDrop& rows,
+                        std::optional<std::uint64_t> marked_rows = std::nullopt);
 
 // One that the mark reads, or null. No such mark may keep rows.
 const pb::ColumnSchema* DroppedColumnOf(const pb::Mark& mark, const pb::TableSchema& schema);

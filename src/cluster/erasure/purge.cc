@@ -8,6 +8,7 @@
 #include <set>
 
 #include "cluster/commit/records.h"
+#include "cluster/erasure/marking.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/deltas.h"
@@ -104,16 +105,12 @@ Status PurgeLabels(net::Network& network, Change& change, const pb::Table& table
 
 Status RestoreCubes(net::Network& network, Change& change, const pb::Table& table) {
   const Nodes& nodes = change.base()->state.nodes();
-  pb::Table unmarked = table;
-  unmarked.clear_erasing();
-  const std::vector<pb::Shard> shards(table.shards().begin(), table.shards().end());
-  const std::uint64_t marked_rows =
-      SC_TRY(CountFacts(network, change.id(), nodes, unmarked, shards, table.erasing().rows()))
-          .facts();
+  const std::uint64_t marked_rows = SC_TRY(CountMarkedRows(network, change.id(), nodes, table));
   const std::vector<pb::Shard> cubes = SC_TRY(Rebuild(network, change.id(), nodes, table));
   return CommitRound(change, table, [&](pb::Table& latest) {
     ReplaceFiles(latest, cubes);
     latest.mutable_erasing()->set_marked_rows(marked_rows);
+    latest.mutable_erasing()->clear_marked_without_cubes();
   });
 }
 

@@ -6,7 +6,6 @@
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
-#include "cluster/commit/change.h"
 #include "cluster/placement/placement.h"
 #include "cluster/rights/shared_ids.h"
 #include "cluster/rights/shared_room.h"
@@ -68,8 +67,8 @@ Result<WholeNumbers> NumbersIn(net::Network& network, const pb::State& state,
                                const pb::Shared& shared) {
   WholeNumbers numbers;
   SharedParts parts(network, state);
-  for (const pb::File& part : parts.List(shared))
-    numbers.Add(*SC_TRY(PartRows::Of(shared, SC_TRY(parts.Read(shared, part)).view)));
+  for (const std::size_t part : std::views::iota(0UZ, parts.Digests(shared).size()))
+    numbers.Add(*SC_TRY(parts.Read(shared, part)));
   return numbers;
 }
 
@@ -96,13 +95,24 @@ void NoteWithdrawal(pb::State& state) {
   state.mutable_access()->set_withdrawal_serial(state.access().serial());
 }
 
+bool HasAnybodyLeft(const pb::State& state) {
+  const auto has_list = [](const pb::Table& table) {
+    const pb::Shard* list = FindShard(table, pb::SHARD_KIND_WITHDRAWN, 0);
+    return list != nullptr && !list->files().empty();
+  };
+  return std::ranges::any_of(state.tables(), has_list) ||
+         std::ranges::any_of(state.dropped_tables(), [](const pb::ErasureRecord& dropped) {
+           return !dropped.withdrawn().empty() || dropped.is_partial();
+         });
+}
+
+}  // namespace
+
 void NoteDeletion(pb::State& state) {
   NoteEditOfAccess(state);
   NoteWithdrawal(state);
   state.set_erasure_version(state.version() + 1);
 }
-
-}  // namespace
 
 Result<std::uint64_t> Sharing::Take(Cluster& cluster, const pb::SharingRequest& request) {
   Sharing own = std::exchange(*this, {});
@@ -130,6 +140,11 @@ Result<std::uint64_t> Sharing::Commit(Cluster& cluster, const pb::SharingRequest
     pb::Shared shared = request.shared();
     shared.set_token(token);
     if (!shared.query().empty()) SC_TRY(NameTables(shared, state));
+    const auto old = std::ranges::find(access.shared(), SharedSubject(shared), SharedSubject);
+    if (old != access.shared().end() && MayKeepWithdrawn(*old, state)) {
+      NoteDeletion(state);
+      access.set_withdrawal_serial(state.access().withdrawal_serial());  // It replaces the state's.
+    }
     SC_TRY(MakeWay(access, shared, request.unshare()));
     if (request.unshare()) return {};
     if (shared.query().empty()) SC_TRY(Store(cluster.network(), change, state, shared));
@@ -195,6 +210,32 @@ std::vector<Error> SetAsideShares(const pb::Access& access) {
                                shared.author(), SetAsideName(shared.name()))});
   }
   return all;
+}
+
+bool MayKeepWithdrawn(const pb::Shared& shared, const pb::State& state) {
+  return !shared.marked_rows().empty() || (!shared.set_aside().empty() && HasAnybodyLeft(state));
+}
+
+bool HaveMarkedRows(const google::protobuf::RepeatedPtrField<pb::Shared>& tables) {
+  return std::ranges::any_of(tables, &pb::Shared::marked_rows_size);
+}
+
+Status PurgeShared(Cluster& cluster, const ChangeOptions& options) {
+  const auto change = SC_TRY(Change::Begin(cluster, options));
+  const auto nobody_else = [](const pb::IdColumn&) { return Result<WithdrawalKeys>(); };
+  const SnapshotPtr latest = SC_TRY(change->Commit([&](pb::State& state) -> Result<Effect> {
+    bool has_changed = false;
+    for (pb::Shared& shared : *state.mutable_access()->mutable_shared())
+      has_changed |=
+          SC_TRY(DeleteRows(cluster.network(), change->id(), state, shared, nobody_else));
+    if (!has_changed) return Effect::kNone;
+    NoteEditOfAccess(state);
+    state.set_erasure_version(state.version() + 1);
+    return Effect::kNewLayout;
+  }));
+  if (!HaveMarkedRows(latest->state.access().shared())) return {};
+  return Fail(code::kDiskFull, "the disks have no room to write a shared table again",
+              "Free some space, or take it back with shellcube.unshare.");
 }
 
 Status ForgetWithdrawn(net::Network& network, std::uint64_t change, pb::State& state,

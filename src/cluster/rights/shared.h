@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "cluster/commit/change.h"
 #include "cluster/rights/shared_ids.h"
 #include "cluster/rights/shared_rows.h"
 #include "cluster/rights/users.h"
@@ -36,6 +37,20 @@ std::string SetAsideName(const std::string& name);
 
 // For the operator, one for each table that is set aside.
 std::vector<Error> SetAsideShares(const pb::Access& access);
+
+// Whether the disks may hold rows of the withdrawn for it: it has marked rows, or is set aside in
+// a cluster that somebody has left.
+bool MayKeepWithdrawn(const pb::Shared& shared, const pb::State& state);
+
+bool HaveMarkedRows(const google::protobuf::RepeatedPtrField<pb::Shared>& tables);
+
+// Writes their parts again without those rows. It commits the parts that fit, and fails with
+// code::kDiskFull if any is left.
+Status PurgeShared(Cluster& cluster, const ChangeOptions& options);
+
+// Has the earlier versions of shared tables purged, from the gateways too. Requires: it is called
+// by a Mutation.
+void NoteDeletion(pb::State& state);
 
 // Deletes from shared tables those who leave `table`, or all tables about its people, and has the
 // earlier versions purged. Requires: it is called by a Mutation that has put them on its list.

@@ -2,6 +2,7 @@
 
 #include <zstd.h>
 
+#include <atomic>
 #include <format>
 #include <ranges>
 
@@ -32,15 +33,58 @@ pb::ShardKey KeyOf(const pb::Shared& shared) {
   return key;
 }
 
-}  // namespace
+const pb::Shard& ShardOf(const pb::Shared& shared, const pb::State& state) {
+  const auto found = std::ranges::find(state.shared_rows(), shared.shard(),
+                                       [](const pb::Shard& one) { return one.key().id(); });
+  SC_CHECK(found != state.shared_rows().end());
+  return *found;
+}
 
-std::string PackPart(const pb::SharedRows& rows, std::uint64_t salt) {
-  const std::string plain = rows.SerializeAsString();
+std::string Compress(std::string_view plain) {
   std::string packed(ZSTD_compressBound(plain.size()), '\0');
   const std::size_t size =
       ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), kCompressionLevel);
   SC_CHECK(ZSTD_isError(size) == 0);
   packed.resize(size);
+  return packed;
+}
+
+std::unexpected<Error> Damaged(const pb::Shared& shared) {
+  return Fail(code::kCorrupt, std::format("the rows of {} are damaged", SharedSubject(shared)),
+              "Share it again.");
+}
+
+Result<std::string> Decompress(const pb::Shared& shared, std::string_view packed) {
+  std::string plain(PlainBytes(packed), '\0');
+  if (ZSTD_decompress(plain.data(), plain.size(), packed.data(), packed.size()) != plain.size())
+    return Damaged(shared);
+  return plain;
+}
+
+std::string_view PackedMarks(const pb::Shared& shared, std::size_t part) {
+  if (std::cmp_greater_equal(part, shared.marked_rows_size())) return {};
+  return shared.marked_rows(static_cast<int>(part));
+}
+
+Result<std::string> MarksOf(const pb::Shared& shared, std::size_t part, std::size_t rows) {
+  if (PackedMarks(shared, part).empty()) return std::string(rows, '\0');
+  std::string marks = SC_TRY(Decompress(shared, PackedMarks(shared, part)));
+  if (marks.size() != rows) return Damaged(shared);
+  return marks;
+}
+
+void EraseMarked(std::string_view marks, pb::SharedRows& rows) {
+  int kept = 0;
+  for (int row = 0; row < rows.rows_size(); ++row) {
+    if (marks[row] == 0) rows.mutable_rows()->SwapElements(kept++, row);
+  }
+  rows.mutable_rows()->DeleteSubrange(kept, rows.rows_size() - kept);
+}
+
+}  // namespace
+
+std::string PackPart(const pb::SharedRows& rows, std::uint64_t salt) {
+  std::string packed = Compress(rows.SerializeAsString());
   // A frame that Zstandard skips.
   const struct {
     std::uint32_t magic = ZSTD_MAGIC_SKIPPABLE_START;
@@ -56,15 +100,11 @@ std::size_t PlainBytes(std::string_view part) {
 }
 
 Result<PartRows> PartRows::Of(const pb::Shared& shared, std::string_view part) {
-  std::string plain(PlainBytes(part), '\0');
+  const std::string plain = SC_TRY(Decompress(shared, part));
   PartRows rows;
   const auto is_whole = [&](const auto& row) { return row.values_size() == shared.columns_size(); };
-  if (ZSTD_decompress(plain.data(), plain.size(), part.data(), part.size()) == plain.size() &&
-      rows->ParseFromString(plain) && std::ranges::all_of(rows->rows(), is_whole)) {
-    return rows;
-  }
-  return Fail(code::kCorrupt, std::format("the rows of {} are damaged", SharedSubject(shared)),
-              "Share it again.");
+  if (rows->ParseFromString(plain) && std::ranges::all_of(rows->rows(), is_whole)) return rows;
+  return Damaged(shared);
 }
 
 Result<RowFilter> RowFilter::Of(const pb::Shared& shared, KeysOfColumn keys) {
@@ -72,64 +112,99 @@ Result<RowFilter> RowFilter::Of(const pb::Shared& shared, KeysOfColumn keys) {
   filter.shared_ = &shared;
   for (const pb::IdColumn& column : shared.ids().columns()) {
     WithdrawalKeys gone = SC_TRY(keys(column));
+    if (gone.empty()) continue;
     const auto place =
         std::ranges::find(shared.columns(), column.name(), &pb::Shared::Column::name);
-    if (!gone.empty())
-      filter.columns_.emplace_back(place - shared.columns().begin(), std::move(gone));
+    const bool were_text = column.entity().type() != pb::TYPE_TEXT && MayHaveHashes(gone);
+    filter.columns_.push_back({.place = static_cast<int>(place - shared.columns().begin()),
+                               .keys = std::move(gone),
+                               .were_text = were_text});
   }
   return filter;
+}
+
+bool RowFilter::Ids::AreIn(const pb::SharedRows::Row& row) const {
+  std::int64_t number = 0;
+  return IsListed(keys, row.values(place)) ||
+         (were_text && absl::SimpleAtoi(row.values(place), &number) &&
+          IsListedAsText(keys, number));
+}
+
+bool RowFilter::Mark(const pb::SharedRows& rows, std::string& marks) const {
+  bool has_marked = false;
+  for (auto [row, mark] : std::views::zip(rows.rows(), marks)) {
+    if (mark != 0 || std::ranges::none_of(columns_, [&](const Ids& ids) { return ids.AreIn(row); }))
+      continue;
+    mark = 1;
+    has_marked = true;
+  }
+  return has_marked;
 }
 
 Result<std::optional<std::string>> RowFilter::Apply(std::string_view part) const {
   if (keeps_all()) return std::nullopt;
   const PartRows rows = SC_TRY(PartRows::Of(*shared_, part));
-  const auto goes = [&](const pb::SharedRows::Row& row) {
-    return std::ranges::any_of(columns_, [&](const auto& column) {
-      return IsListed(column.second, row.values(column.first));
-    });
-  };
-  if (google::protobuf::erase_if(*rows->mutable_rows(), goes) == 0) return std::nullopt;
+  std::string marks(rows->rows().size(), '\0');
+  if (!Mark(*rows, marks)) return std::nullopt;
+  EraseMarked(marks, *rows);
   return PackPart(*rows, Checksum(part));
 }
 
-std::vector<pb::File> SharedParts::List(const pb::Shared& shared) const {
-  if (shared.shard() == 0) return {FileNamed(DigestOf(shared.rows()), shared.rows().size())};
-  for (const pb::Shard& shard : state_.shared_rows()) {
-    if (shard.key().id() == shared.shard()) return {shard.files().begin(), shard.files().end()};
+std::vector<std::string> SharedParts::Digests(const pb::Shared& shared) const {
+  if (shared.shard() == 0) return {DigestOf(shared.rows()).Hex()};
+  std::vector<std::string> digests;
+  for (const pb::File& file : ShardOf(shared, state_).files()) {
+    const std::string_view marks = PackedMarks(shared, digests.size());
+    digests.push_back(DigestOf(file).Hex() + (marks.empty() ? "" : DigestOf(marks).Hex()));
   }
-  SC_CHECK(false);
+  return digests;
 }
 
-Result<Bytes> SharedParts::Read(const pb::Shared& shared, const pb::File& part) {
-  return shared.shard() == 0 ? Bytes::Own(std::string(shared.rows())) : files_.Get(part);
+Result<PartRows> SharedParts::Read(const pb::Shared& shared, std::size_t part) {
+  if (shared.shard() == 0) return PartRows::Of(shared, shared.rows());
+  const Bytes stored = SC_TRY(files_.Get(ShardOf(shared, state_).files(static_cast<int>(part))));
+  PartRows rows = SC_TRY(PartRows::Of(shared, stored.view));
+  EraseMarked(SC_TRY(MarksOf(shared, part, rows->rows().size())), *rows);
+  return rows;
 }
 
 Result<bool> DeleteRows(net::Network& network, std::uint64_t change, pb::State& state,
                         pb::Shared& shared, KeysOfColumn keys) {
   const RowFilter filter = SC_TRY(RowFilter::Of(shared, keys));
-  if (filter.keeps_all()) return false;
+  if (filter.keeps_all() && shared.marked_rows().empty()) return false;
   if (shared.shard() == 0) {
     std::optional<std::string> left = SC_TRY(filter.Apply(shared.rows()));
     if (left) shared.set_rows(*left);
     return left.has_value();
   }
   pb::Shard& shard = *FindShard(state, KeyOf(shared));
-  std::vector<std::optional<pb::File>> rewritten(shard.files().size());
+  std::vector<pb::File> parts(shard.files().begin(), shard.files().end());
+  std::vector<std::string> left_marked(parts.size());
+  std::atomic<bool> has_changed = false;
   Files files(network, state.nodes());
-  Status status = ParallelFor(rewritten.size(), kPartsAtOnce, [&](std::size_t part) -> Status {
-    auto left = SC_TRY(filter.Apply(SC_TRY(files.Get(shard.files(static_cast<int>(part)))).view));
-    if (left) rewritten[part] = SC_TRY(files.Put(change, shard, Bytes::Own(*std::move(left))));
+  SC_TRY(ParallelFor(parts.size(), kPartsAtOnce, [&](std::size_t part) -> Status {
+    const bool was_marked = !PackedMarks(shared, part).empty();
+    if (filter.keeps_all() && !was_marked) return {};
+    const Bytes stored = SC_TRY(files.Get(parts[part]));
+    const PartRows rows = SC_TRY(PartRows::Of(shared, stored.view));
+    std::string marks = SC_TRY(MarksOf(shared, part, rows->rows().size()));
+    const bool has_marked = filter.Mark(*rows, marks);
+    if (!has_marked && !was_marked) return {};
+    EraseMarked(marks, *rows);
+    Result<pb::File> written =
+        files.Put(change, shard, Bytes::Own(PackPart(*rows, Checksum(stored.view))));
+    if (has_marked || written) has_changed = true;
+    if (!written && written.error().Is(code::kDiskFull)) {
+      left_marked[part] = Compress(marks);
+    } else {
+      parts[part] = SC_TRY(std::move(written));
+    }
     return {};
-  });
-  if (!status && status.error().Is(code::kDiskFull)) {
-    status.error().remedy =
-        std::format("Free some space to rewrite {}, or take it back with shellcube.unshare.",
-                    SharedSubject(shared));
-  }
-  SC_TRY(status);
-  for (auto [file, part] : std::views::zip(*shard.mutable_files(), rewritten))
-    file = part.value_or(file);
-  return std::ranges::any_of(rewritten, &std::optional<pb::File>::has_value);
+  }));
+  shard.mutable_files()->Assign(parts.begin(), parts.end());
+  if (std::ranges::all_of(left_marked, std::ranges::empty)) left_marked.clear();
+  shared.mutable_marked_rows()->Assign(left_marked.begin(), left_marked.end());
+  return has_changed.load();
 }
 
 Result<const Withdrawn::List*> Withdrawn::ListOf(const pb::Table& table) const {

@@ -1,7 +1,6 @@
 // The rows of shared tables, and which of them are of somebody who has been withdrawn.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <map>
@@ -11,14 +10,13 @@
 #include <vector>
 
 #include "base/error.h"
+#include "cluster/rights/withdrawn_ids.h"
 #include "cluster/transfer/files.h"
 #include "net/rpc.h"
 #include "proto/state.pb.h"
 
 namespace shellcube::cluster {
 
-// As lists of the withdrawn have them: see WithdrawalKey.
-using WithdrawalKeys = absl::flat_hash_set<std::int64_t>;
 using KeysOfColumn = absl::FunctionRef<Result<WithdrawalKeys>(const pb::IdColumn&)>;
 
 // A table's rows come in parts. A small table's only one is in its record, and a large one's are
@@ -47,10 +45,20 @@ class RowFilter {
   [[nodiscard]] bool keeps_all() const { return columns_.empty(); }
   // Nothing if the part has no such row.
   [[nodiscard]] Result<std::optional<std::string>> Apply(std::string_view part) const;
+  // Sets the byte of each such row, and says whether any was clear.
+  bool Mark(const pb::SharedRows& rows, std::string& marks) const;
 
  private:
+  struct Ids {
+    int place = 0;
+    WithdrawalKeys keys;
+    bool were_text = false;  // The column's integers may have been withdrawn as text.
+
+    [[nodiscard]] bool AreIn(const pb::SharedRows::Row& row) const;
+  };
+
   const pb::Shared* shared_ = nullptr;
-  std::vector<std::pair<int, WithdrawalKeys>> columns_;
+  std::vector<Ids> columns_;
 };
 
 // Reads the parts of a state's shared tables. Thread-safety: any thread.
@@ -60,17 +68,19 @@ class SharedParts {
   SharedParts(net::Network& network, const pb::State& state)
       : state_(state), files_(network, state.nodes()) {}
 
-  // A small table's has the digest of its rows, and no holders.
-  [[nodiscard]] std::vector<pb::File> List(const pb::Shared& shared) const;
-  Result<Bytes> Read(const pb::Shared& shared, const pb::File& part);
+  // A word for each part, which changes with its rows.
+  [[nodiscard]] std::vector<std::string> Digests(const pb::Shared& shared) const;
+  // Without those that are marked.
+  Result<PartRows> Read(const pb::Shared& shared, std::size_t part);
 
  private:
   const pb::State& state_;
   Files files_;
 };
 
-// Applies a RowFilter to a table of the state, and says whether any row went. Requires: it is
-// called by a Mutation of that change.
+// Applies a RowFilter to a table of the state, and says whether that has changed. A part that the
+// disks have no room to write again only has its rows marked, until a later call finds room.
+// Requires: it is called by a Mutation of that change.
 Result<bool> DeleteRows(net::Network& network, std::uint64_t change, pb::State& state,
                         pb::Shared& shared, KeysOfColumn keys);
 

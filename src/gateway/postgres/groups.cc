@@ -6,7 +6,6 @@
 #include <ranges>
 
 #include "base/bytes.h"
-#include "base/file_digest.h"
 #include "cluster/rights/shared.h"
 #include "gateway/postgres/set_aside.h"
 #include "gateway/postgres/shared_rows.h"
@@ -60,9 +59,7 @@ std::string LabelOf(const pb::Shared& shared, std::string_view contents) {
   return std::format("{}{:016x} by {}\n", FormOf(shared), Checksum(contents), shared.author());
 }
 std::string LabelOf(const pb::Shared& shared, const cluster::SharedParts& parts) {
-  std::string digests;
-  for (const pb::File& part : parts.List(shared)) digests += DigestOf(part).Hex();
-  return LabelOf(shared, digests);
+  return LabelOf(shared, absl::StrJoin(parts.Digests(shared), ""));
 }
 
 struct Present {

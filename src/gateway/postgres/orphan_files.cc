@@ -1,5 +1,6 @@
 #include "gateway/postgres/orphan_files.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -24,23 +25,28 @@ constexpr const char* kUnlisted = R"(
 
 }  // namespace
 
-Status EmptyOrphanFiles(PostgresSession& session, const std::filesystem::path& data) {
-  const PostgresSession::Rows suspects = SC_TRY(session.Run(kUnlisted));
-  if (suspects.empty()) return {};
-  // Whoever has written to one of them has an earlier id than this.
-  const std::string now = SC_TRY(session.Run("SELECT pg_current_xact_id()"))[0][0];
-  const std::string ended =
-      std::format("SELECT pg_snapshot_xmin(pg_current_snapshot()) > '{}'", now);
+Status OrphanFiles::Empty(PostgresSession& session, const std::filesystem::path& data) {
+  if (listed_at_ == 0) {
+    suspects_ = SC_TRY(session.Run(kUnlisted));
+    if (suspects_.empty()) return {};
+    // Whoever has written to one of them has an earlier id than this.
+    SC_CHECK(
+        absl::SimpleAtoi(SC_TRY(session.Run("SELECT pg_current_xact_id()"))[0][0], &listed_at_));
+  }
+  // It takes an id each time, since a crash may have set their counter back.
+  const std::string ended = std::format(
+      "SELECT pg_snapshot_xmin(pg_current_snapshot()) > '{}', pg_current_xact_id()", listed_at_);
   if (SC_TRY(session.Run(ended))[0][0] != "t") {
     return Fail(code::kUnavailable, "a transaction that has written is still open");
   }
   for (const auto& orphan : SC_TRY(session.Run(kUnlisted))) {
-    if (!std::ranges::contains(suspects, orphan)) continue;
+    if (!std::ranges::contains(suspects_, orphan)) continue;
     // It stays, so PostgreSQL gives its number to no other table.
     const Descriptor file =
         SC_TRY(Descriptor::Open(data / orphan[0], O_WRONLY | O_TRUNC | O_NOFOLLOW));
     if (fsync(file.get()) != 0) return FailFromErrno("sync", data / orphan[0]);
   }
+  listed_at_ = 0;
   return {};
 }
 

@@ -7,7 +7,6 @@
 #include <format>
 
 #include "base/file.h"
-#include "gateway/postgres/orphan_files.h"
 #include "gateway/postgres/postgres_session.h"
 #include "gateway/postgres/set_aside.h"
 
@@ -89,12 +88,15 @@ Status Purge::Complete(std::uint64_t erasure) {
   if (std::exchange(begun_, erasure) != erasure) {
     progress_->awaited_deletion = 0;
     last_log_file_.clear();
+    orphans_ = {};
   }
   PostgresSession session =
       SC_TRY(PostgresSession::Connect(port_, cluster::kDatabase, PostgresSession::kLongWork));
   if (last_log_file_.empty()) {
     SC_TRY(Wipe(session, erasure));
-    SC_TRY(EmptyOrphanFiles(session, record_.parent_path()));
+    const Status emptied = orphans_.Empty(session, record_.parent_path());
+    progress_->awaited_writer = orphans_.awaited();
+    SC_TRY(emptied);
     last_log_file_ = SC_TRY(EndLogFiles(session));
   }
   SC_TRY(session.Run("CHECKPOINT"));  // It also writes the wiped pages.

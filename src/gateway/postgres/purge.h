@@ -14,6 +14,7 @@
 #include <string>
 
 #include "cluster/runtime/config.h"
+#include "gateway/postgres/orphan_files.h"
 #include "gateway/postgres/shared_indexes.h"
 #include "gateway/view_keeper.h"
 #include "net/rpc.h"
@@ -27,6 +28,7 @@ struct ErasureProgress {
   std::atomic<std::uint64_t> shown = 0;  // The last whose shared rows have been deleted.
   // PostgreSQL's transaction that deleted rows which an open snapshot may still read, or 0.
   std::atomic<std::uint32_t> awaited_deletion = 0;
+  std::atomic<std::uint32_t> awaited_writer = 0;  // See OrphanFiles::awaited.
   std::atomic<bool> awaits_indexes = false;
 };
 
@@ -59,6 +61,7 @@ class Purge {
   std::uint64_t begun_ = 0;
   std::string last_log_file_;  // That may hold what `begun_` removed. Empty until it is wiped.
   SharedIndexes indexes_;
+  OrphanFiles orphans_;
   asio::thread_pool thread_{1};
 };
 

@@ -17,12 +17,14 @@ namespace shellcube::gateway {
 namespace {
 
 // The gateway's own connections, over the Unix socket, have no address. The last column says
-// whether the session is as old as that transaction, or holds an index that is to be rebuilt.
+// whether the session is as old as one of those transactions, or holds an index that is to be
+// rebuilt.
 constexpr std::string_view kSessions = R"(
   SELECT pid, usename, host(client_addr), state,
     extract(epoch FROM clock_timestamp() - state_change),
     coalesce(extract(epoch FROM clock_timestamp() - xact_start), 0), query,
     '{0}'::xid <> 0 AND greatest(age(backend_xmin), age(backend_xid)) >= age('{0}'::xid)
+      OR '{3}'::xid <> 0 AND age(backend_xid) > age('{3}'::xid)
       OR {1} AND pid IN (SELECT pid FROM ({2}) holders)
   FROM pg_stat_activity
   WHERE backend_type = 'client backend' AND client_addr IS NOT NULL AND state <> 'starting'
@@ -93,9 +95,9 @@ class Desk {
   Result<pb::SqlSessions> List(PostgresSession& session, bool idle_too) {
     const auto holds = log_.Holds(erasures_->known);
     pb::SqlSessions list;
-    for (const auto& row : SC_TRY(
-             session.Run(std::format(kSessions, erasures_->awaited_deletion.load(),
-                                     erasures_->awaits_indexes.load(), kHoldersOfSharedIndexes)))) {
+    for (const auto& row : SC_TRY(session.Run(std::format(
+             kSessions, erasures_->awaited_deletion.load(), erasures_->awaits_indexes.load(),
+             kHoldersOfSharedIndexes, erasures_->awaited_writer.load())))) {
       if (row[3] == "idle" && !idle_too) continue;
       std::uint32_t pid = 0;
       double state_s = 0;

@@ -5,8 +5,7 @@
 #include <absl/strings/str_split.h>
 
 #include <format>
-
-#include "base/file_digest.h"
+#include <ranges>
 
 namespace shellcube::gateway {
 namespace {
@@ -98,20 +97,17 @@ Result<std::string> FillTable(SqlTransaction& transaction, const std::string& na
                               const pb::Shared& shared, cluster::SharedParts& parts,
                               std::string_view held) {
   PostgresSession& session = transaction.session();
-  const std::vector<pb::File> wanted = parts.List(shared);
-  const auto digest_of = [](const pb::File& part) { return DigestOf(part).Hex(); };
+  const std::vector<std::string> wanted = parts.Digests(shared);
   HeldParts present = Parse(held);
-  std::erase_if(present, [&](const auto& part) {
-    return !std::ranges::contains(wanted, part.first, digest_of);
-  });
+  std::erase_if(present,
+                [&](const auto& part) { return !std::ranges::contains(wanted, part.first); });
   SC_TRY(KeepOnly(transaction, name, present));
   std::string text;
-  for (const pb::File& part : wanted) {
-    const auto [found, is_new] = present.try_emplace(digest_of(part));
+  for (const auto& [part, digest] : std::views::enumerate(wanted)) {
+    const auto [found, is_new] = present.try_emplace(digest);
     Held& own = found->second;
     const auto write = [&]() -> Status {
-      const auto rows =
-          SC_TRY(cluster::PartRows::Of(shared, SC_TRY(parts.Read(shared, part)).view));
+      const auto rows = SC_TRY(parts.Read(shared, part));
       own.rows = rows->rows_size();
       if (own.rows == 0) return {};
       SC_TRY(session.Copy(std::format("COPY {} FROM STDIN", name), AsCopyText(*rows)));

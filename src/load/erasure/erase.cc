@@ -205,6 +205,9 @@ Result<std::optional<Erased>> TryErase(const Session& session,
   cluster::Marking marking =
       SC_TRY(cluster::FindFacts(session.cluster.network(), *change, table, erasure.drop));
   if (erasure.IsDone(marking)) {
+    // A load that came before it may yet bring facts that match.
+    if (options.lock == pb::TABLE_LOCK_NONE && options.order == cluster::Order::kOverrides)
+      return std::nullopt;
     if (erasure.additions.empty()) {
       SC_TRY(session.cluster.Publish(change->base()->root));
     } else {

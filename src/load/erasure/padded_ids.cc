@@ -2,8 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <array>
 #include <format>
 
 #include "load/cells.h"
@@ -21,12 +23,27 @@ std::string Bare(std::string_view id) {
                                                      : std::string(absl::StripAsciiWhitespace(id));
 }
 
+// Without what pasting leaves around an id, or a keyboard changes in it.
+std::string Loose(std::string_view id) {
+  // The last are a no-break space, a zero-width one, a byte order mark and curly quotes.
+  static constexpr auto kDebris =
+      std::to_array<std::string_view>({" ", "\t", ",", ";", "'", "\"", "\u00a0", "\u200b", "\ufeff",
+                                       "\u2018", "\u2019", "\u201c", "\u201d"});
+  const auto strip = [&](std::string_view debris) {
+    return absl::ConsumePrefix(&id, debris) || absl::ConsumeSuffix(&id, debris);
+  };
+  while (std::ranges::any_of(kDebris, strip)) {
+  }
+  return absl::AsciiStrToLower(id);
+}
+
 std::int64_t KeyOfText(std::string_view id) { return cluster::WithdrawalKey(id).value_or(0); }
 
 struct Known {
   // For each listed id without its spaces, the spellings that have facts.
   absl::flat_hash_map<std::string, std::vector<std::string>> spellings;
-  std::vector<WithdrawnList> lists;  // Of each table.
+  absl::flat_hash_map<std::string, std::string> alike;  // By its Loose form, one that has facts.
+  std::vector<WithdrawnList> lists;                     // Of each table.
   bool has_padded_ids = false;
 
   // Whether an earlier withdrawal was meant for all the tables, though it may have been cut short.
@@ -62,6 +79,7 @@ struct Known {
           if (const auto found = spellings.find(bare); found != spellings.end()) {
             found->second.emplace_back(id);
           }
+          if (const auto found = alike.find(Loose(id)); found != alike.end()) found->second = id;
         }
       }
       return Status();
@@ -73,7 +91,10 @@ struct Known {
 Result<Known> Look(const Session& session, std::span<const TableId> tables,
                    std::span<const std::string> listed) {
   Known known;
-  for (const std::string& id : listed) known.spellings[Bare(id)];
+  for (const std::string& id : listed) {
+    known.spellings[Bare(id)];
+    known.alike[Loose(id)];
+  }
   const cluster::SnapshotPtr latest = SC_TRY(session.Reach());
   cluster::Files files(session.cluster.network(), latest->state.nodes());
   for (const pb::Table& table : latest->state.tables()) {
@@ -85,10 +106,11 @@ Result<Known> Look(const Session& session, std::span<const TableId> tables,
   return known;
 }
 
-std::unexpected<Error> Twins(std::string_view listed, std::string_view stored) {
+std::unexpected<Error> Twins(std::string_view listed, std::string_view stored,
+                             std::string_view how = "spaces") {
   return Fail(code::kBadData,
-              std::format("the id {} has no facts, but {} has, which differs only in spaces",
-                          Excerpt(listed), Excerpt(stored)),
+              std::format("the id {} has no facts, but {} has, which differs only in {}",
+                          Excerpt(listed), Excerpt(stored), how),
               "Write each id as the table has it. Nobody has been withdrawn.");
 }
 
@@ -112,6 +134,9 @@ Result<std::vector<std::string>> SettlePadding(const Session& session,
       }
     } else if (known.has_padded_ids && !twins.empty()) {
       return Twins(id, twins.front());
+    } else if (const std::string& alike = known.alike.at(Loose(id));
+               twins.empty() && !alike.empty() && !known.HasLeft(bare)) {
+      return Twins(id, alike, "case, quotes, separators or spaces");
     } else {
       ids.emplace_back(bare);
       // With no facts to go by, a later batch may have either.

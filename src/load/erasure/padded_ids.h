@@ -10,8 +10,8 @@
 namespace shellcube::load {
 
 // The ids that `listed` stand for. Spaces are dropped only if no id of the tables has any. Refuses
-// an id that has no facts, if the tables have one that differs only in such spaces.
-// Requires: the tables' entities are text.
+// an id that has no facts, if the tables have one that differs only in such spaces, in other
+// debris of pasting, or in case. Requires: the tables' entities are text.
 Result<std::vector<std::string>> SettlePadding(const Session& session,
                                                std::span<const TableId> tables,
                                                std::span<const std::string> listed);

@@ -54,15 +54,14 @@ bool HasChanged(const pb::ErasureRecord& record, const pb::ColumnSchema& column)
                                &pb::ColumnChange::column);
 }
 
+pb::Type Widest(pb::Type type) { return type == pb::TYPE_INTEGER ? pb::TYPE_BIGINT : type; }
+
 // The level that a repeated `alter` has made for the same column of the same files.
 std::optional<schema::ColumnRef> AddedAgain(const Reached& batch, const pb::ColumnSchema& level,
                                             const pb::TableSchema& schema) {
-  const auto widest = [](pb::Type type) {
-    return type == pb::TYPE_INTEGER ? pb::TYPE_BIGINT : type;
-  };
   std::vector<schema::ColumnRef> found = schema::Columns(schema);
   std::erase_if(found, [&](const schema::ColumnRef& one) {
-    return one.role != schema::Role::kLevel || widest(one.type()) != widest(level.type()) ||
+    return one.role != schema::Role::kLevel || Widest(one.type()) != Widest(level.type()) ||
            one.column->stamp() > batch.own->stamp() || HasChanged(*batch.record, *one.column) ||
            (one.name() != level.name() &&
             schema::FirstName(*one.column) != schema::FirstName(level));
@@ -114,11 +113,64 @@ Status CheckNamesMeanTheSame(const pb::TableSchema& schema, const pb::Batch& rec
       notes.insert(std::format("Level {} had been dropped. Drop it again.", change.from()));
       continue;
     }
+    if (recorded.stamp() == 0) {
+      return Fail(code::kInvalid,
+                  std::format("an earlier release loaded batch '{}' before the restore, perhaps "
+                              "when '{}' was another column",
+                              recorded.name(), change.from()),
+                  "If so, rename the columns as they were for this load, and then back. Otherwise "
+                  "give the batch another name. logs/changes.jsonl has the order.");
+    }
     return Fail(
         code::kInvalid,
         std::format("batch '{}' was loaded before the restore, when '{}' was another column",
                     recorded.name(), change.from()),
         "Rename the columns as they were for this load, and then back.");
+  }
+  return {};
+}
+
+// An identity ends in its column's stamp.
+std::uint64_t StampIn(const std::string& identity) {
+  std::uint64_t stamp = 0;
+  std::from_chars(&identity[identity.rfind(' ') + 1], identity.data() + identity.size(), stamp, 16);
+  return stamp;
+}
+
+// The same for the columns that came after the backup. Whoever has added one of that name again may
+// have meant a later one.
+Status CheckAddedNamesMeanTheSame(const pb::TableSchema& schema, const pb::ErasureRecord& record,
+                                  const pb::Batch& recorded, const std::set<std::string>& tested,
+                                  std::set<std::string>& notes) {
+  std::set<std::string_view> changed;
+  for (const pb::ColumnChange& change : record.column_changes()) {
+    const std::string& identity = change.column();
+    if (change.from().empty() || change.stamp() <= recorded.stamp() ||
+        StampIn(identity) > recorded.stamp() || !changed.insert(identity).second ||
+        schema::FindByIdentity(schema, identity) ||
+        std::ranges::contains(schema.changes(), identity, &pb::ColumnChange::column)) {
+      continue;
+    }
+    const auto heir = schema::FindColumn(schema, change.from());
+    if (!heir || heir->column->stamp() < change.stamp()) continue;
+    const std::string last_name =
+        std::ranges::find_last(record.column_changes(), identity, &pb::ColumnChange::column)
+            .front()
+            .to();
+    if (last_name.empty() && tested.contains(identity)) {
+      notes.insert(std::format("Level {} had been dropped. Drop it again.", change.from()));
+    } else if (last_name.empty() ||
+               (last_name != change.from() && schema::FindColumn(schema, last_name))) {
+      return Fail(
+          code::kInvalid,
+          std::format("batch '{}' was loaded before the restore, when '{}' was another column, "
+                      "which was then {}",
+                      recorded.name(), change.from(),
+                      last_name.empty() ? "dropped" : "named " + last_name),
+          last_name.empty()
+              ? "Load it with --skip-unknown while the table has no such column."
+              : "Name the columns as they were for this load, and give the batch another name.");
+    }
   }
   return {};
 }
@@ -157,7 +209,8 @@ Status CheckRepeats(const pb::Table& table, const pb::ErasureRecord& record,
            std::ranges::any_of(record.batches() | std::views::take(correction.number()),
                                std::bind_front(IsSameBatch, std::cref(own)));
   };
-  if (IsCorrection(batch) && std::ranges::equal(batch.replace_by(), correction.replace_by()) &&
+  if (IsCorrection(batch) && IsSameBatch(batch, correction) &&
+      std::ranges::equal(batch.replace_by(), correction.replace_by()) &&
       std::ranges::all_of(table.batch_log() | std::views::drop(batch.spared_batches()),
                           came_before)) {
     return {};
@@ -183,10 +236,14 @@ void RecordRemovals(const pb::Table& table, pb::ErasureRecord& record) {
   *record.mutable_retractions() = table.retractions();
   *record.mutable_column_changes() = table.schema().changes();
   *record.mutable_repeated_corrections() = table.repeated_corrections();
+  *record.mutable_undone_corrections() = table.undone_corrections();
   IdentifyColumns(table.schema(), record);
   std::uint64_t last_altered = 0;
-  for (const pb::ColumnChange& change : record.column_changes())
-    last_altered = std::max(last_altered, change.from().empty() ? 0 : change.stamp());
+  for (const pb::ColumnChange& change : record.column_changes()) {
+    // One with no stamp may have followed any batch that has none.
+    if (!change.from().empty())
+      last_altered = std::max<std::uint64_t>({last_altered, change.stamp(), 1});
+  }
   std::uint32_t needed = 0;
   for (const pb::Batch& batch : table.batch_log()) {
     if (batch.retracted_epoch() != 0) *record.add_retracted() = batch;
@@ -272,8 +329,7 @@ std::string ColumnMeant(const pb::Table& table, const pb::ErasureRecord& record,
   }
   const std::string& first_name =
       std::ranges::find(record.column_changes(), identity, &pb::ColumnChange::column)->from();
-  std::uint64_t added = 0;  // An identity ends in its column's stamp.
-  std::from_chars(&identity[identity.rfind(' ') + 1], identity.data() + identity.size(), added, 16);
+  const std::uint64_t added = StampIn(identity);
 
   const auto is_alike = [&](const pb::ColumnSchema* own) {
     return (schema::FirstName(*own) == first_name || own->name() == first_name) &&
@@ -291,13 +347,25 @@ std::string ColumnMeant(const pb::Table& table, const pb::ErasureRecord& record,
   };
   // The table may have made this drop itself, and then used the name again.
   is_sequel = is_sequel && std::ranges::none_of(schema::DroppedColumns(schema), is_alike);
+  const bool has_dropped_namesake =
+      std::ranges::contains(schema::DroppedColumns(schema), first_name, &pb::ColumnSchema::name);
+  // A batch that filled only one of them shows that the recorded one was added for something else.
+  const auto may_be_repeat = [&](const pb::ColumnSchema& own) {
+    if (change.has_dropped() && Widest(change.dropped().type()) != Widest(own.type())) return false;
+    return std::ranges::none_of(record.batches(), [&](const pb::Batch& recorded) {
+      const pb::Batch* batch = FindBatch(table, recorded.name());
+      if (batch == nullptr || !IsSameBatch(*batch, recorded)) return false;
+      if (batch->stamp() >= own.stamp()) return recorded.stamp() < added;
+      return has_dropped_namesake && added <= recorded.stamp() && recorded.stamp() < change.stamp();
+    });
+  };
   const pb::ColumnSchema* meant = nullptr;
   for (const schema::ColumnRef& one : schema::Columns(schema)) {
     const pb::ColumnSchema& own = *one.column;
     // One from before the histories parted may have been given the name since.
     if (!is_alike(&own) || (schema::FirstName(own) != first_name && both_hold(own, IsSameCommit)))
       continue;
-    if (((is_sequel && own.stamp() < added) || both_hold(own, filled_both)) &&
+    if (((is_sequel && own.stamp() < added && may_be_repeat(own)) || both_hold(own, filled_both)) &&
         (meant == nullptr || own.name() == change.from())) {
       meant = &own;
     }
@@ -422,6 +490,7 @@ Result<Reloaded> RetractFromReloaded(cluster::Files& files, TableId id, pb::Stat
                                retraction.condition()));
     }
     SC_TRY(CheckNamesMeanTheSame(table.schema(), *recorded, tested, notes));
+    SC_TRY(CheckAddedNamesMeanTheSame(table.schema(), record, *recorded, tested, notes));
     for (const pb::Batch& correction : record.batches() | std::views::filter(IsCorrection)) {
       if (!LastIfReached(table, record, correction).empty())
         notes.insert(AdviceOn(correction, table));

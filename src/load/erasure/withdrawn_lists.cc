@@ -80,9 +80,15 @@ Result<Departed> DepartedFrom(cluster::Files& files, const pb::State& state,
   retyped.set_type(retyped.type() == pb::TYPE_TEXT ? pb::TYPE_BIGINT : pb::TYPE_TEXT);
   Departed namesakes = SC_TRY(DepartedFromEntity(files, state, retyped));
   departed.of_other_type = std::move(namesakes.from_some_table);
-  if (std::ranges::any_of(state.dropped_tables(), [&](const pb::ErasureRecord& dropped) {
-        return dropped.table() == table.name() && IsSameEntity(dropped.entity(), retyped);
-      })) {
+  const auto is_its_past = [&](const pb::ErasureRecord& dropped) {
+    return dropped.table() == table.name() && IsSameEntity(dropped.entity(), retyped);
+  };
+  // Such a table has inherited them already, or else is of other people.
+  const auto is_sibling = [&](const pb::Table& other) {
+    return IsSameEntity(other.schema().entity(), table.entity());
+  };
+  if (std::ranges::any_of(state.dropped_tables(), is_its_past) ||
+      std::ranges::none_of(cluster::LiveTables(state), is_sibling)) {
     departed.from_every_table.merge(namesakes.from_every_table);
   }
   return departed;

@@ -40,8 +40,7 @@ struct Departed {
   // Withdrawn without `--only`, and on the list of every present table. If an earlier release
   // withdrew them, they must be on that of every table that it left behind.
   absl::flat_hash_set<std::int64_t> from_every_table;
-  // From some table whose entity has the same name and the other type. They may be other people,
-  // unless the table is one of those, made again.
+  // From some table whose entity has the same name and the other type.
   absl::flat_hash_set<std::int64_t> of_other_type;
 };
 

@@ -142,7 +142,8 @@ void CheckLogin() {
     Raise(ERRCODE_INSUFFICIENT_PRIVILEGE, "your user has been removed");
   if (IsShownWith(gateway::kUnconfirmed)) {
     Raise(ERRCODE_INSUFFICIENT_PRIVILEGE,
-          "analysts can read nothing, since a recovery may have undone changes of rights",
+          "analysts can read nothing, since a recovery or a restore may have undone changes of "
+          "rights or withdrawals",
           "Ask the operator to check them, and to run `shellcube user confirm`.");
   }
 }

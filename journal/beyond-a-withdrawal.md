@@ -1,0 +1,19 @@
+# What a withdrawal or a restore can't do
+
+Each of these was weighed as a bug, by reasoning alone. `test_no_file_has_a_participant_after_every_kind_of_use` shows what is reached.
+
+| What stays | Why |
+|---|---|
+| Integer ids in the list of the withdrawn | The list must recognise the id in any later load. Ids of ten digits are all hashed in minutes, so a hash would hide nothing, and a secret key would lie on the same disks |
+| The text of `retract --where` | A restore must test an older backup's labels against it. Ranges need the bounds themselves, and a label's hash is guessed as easily. A condition can't name the entity |
+| Ids inside other values, in columns that `ids` leaves out, or in a view's text | `share` refuses such columns until their author says that they hold none. To overrule that is to guess, and [guessing deleted other people's rows](shared-ids.md) |
+| Exports, analysts' own copies, removed nodes' disks and a site's WAL archive | They are outside the cluster, or nothing says whose rows they have |
+| Backups without `--keep` | They may be the only copy of an epoch. Each `backup` warns, and a restore withdraws again |
+| What analysts typed, in the audit log, and operators' commands | An audit log that can be rewritten proves nothing. The commands are what a new cluster must repeat |
+
+| What is refused or missing | Why |
+|---|---|
+| A restore, if one history dropped a column that another's release needs | Either the column returns or the release loses facts. In one history the drop itself is refused. A new cluster restores the backup whole |
+| A copy of analysts' unshared tables and views | That is what `share` is for. Copying a gateway's whole database would be a new feature, and would put unreachable copies of the withdrawn into backups |
+
+`?` and `#N/A` in a key of `--replace-by`, and a `pid=3` folder in a list of ids, are read as the load that stored those facts read them. Any other reading would miss them.

@@ -1,0 +1,147 @@
+"""A removal takes what was meant or is refused, and what is reported afterwards is true."""
+
+import pytest
+from psycopg import OperationalError
+from test_restore_removals import Site, begin_in_the_latest_release
+
+from analysts import add_analyst
+from backed_up import contents
+from harness import free_port, wait_until
+from needs import needs_latest
+
+
+@pytest.fixture(scope="module")
+def cluster(make_module_cluster):
+    return make_module_cluster(nodes=3, disks=1)
+
+
+@pytest.fixture
+def site(cluster, tmp_path):
+    cluster.run("drop", "--table", "t", check=False)
+    return Site(cluster, tmp_path)
+
+
+def test_an_id_that_was_pasted_badly_is_refused(site):
+    site.entity = "code text"
+    site.run("create", site.schema())
+    site.load("a", "code,site", [("A1", "x"), ("B2", "x"), ("b2", "x")])
+    for pasted in "A1,", "'A1'", "A1\u00a0", "\u200bA1", "\u201cA1\u201d;", "a1":
+        assert "but 'A1' has" in site.cluster.refusal("withdraw", "--table", "t", pasted, "B2")
+    for _ in range(2):
+        site.run("withdraw", "--table", "t", "b2", "C3,")
+        site.await_purge()
+    assert site.cluster.query("SELECT code FROM t ORDER BY 1") == [("A1",), ("B2",)]
+
+
+def test_a_condition_that_matches_nothing_yet_waits_for_an_earlier_load(site):
+    site.run("create", site.schema())
+    (first := site.folder / "first.csv").write_text("pid,site\n1,test\n")
+    part = "--batch", "b", first, "--part", "1/2", "--listen", f"127.0.0.1:{free_port()}"
+    with site.cluster.spawn("load", "--table", "t", *part) as load:
+        wait_until(lambda: "load of batch b" in str(site.cluster.status()["changes"]))
+        with site.cluster.spawn("retract", "--table", "t", "--where", "site = 'test'") as later:
+            later.stderr.readline()  # It waits, or has ended.
+            site.load("b", "pid,site", [(2, "york")], "--part", "2/2")
+            assert load.wait() == later.wait() == 0
+    assert site.cluster.query("TABLE t") == [(2, "york")]
+
+
+@pytest.mark.parametrize(
+    ("measures", "options", "changes"),
+    [
+        (["kg integer", "cm integer"], [], False),
+        (["kg bigint"], [], True),
+        (["mass integer"], ["--rename", "kg=mass"], True),
+    ],
+)
+def test_a_release_says_that_its_columns_have_changed(site, measures, options, changes):
+    site.run("create", site.schema("kg integer"))
+    site.load("a", "pid,site,kg", [(1, "x", 1)])
+    site.run("release create", "paper")
+    site.run("alter", site.schema(*measures), *options)
+    said = site.cluster.query("SELECT changed FROM shellcube.releases")
+    site.run("release drop", "paper")
+    assert said == [(changes,)]
+
+
+def test_status_counts_the_facts_of_a_restore_before_its_purge(site):
+    def counts():
+        [table] = site.cluster.status()["tables"]
+        return table["facts"], site.one("SELECT count(*) FROM t")[0]
+
+    site.run("create", site.schema("kg integer"))
+    site.load("a", "pid,site,kg", [(n, f"s{n % 4}", 1) for n in range(100, 200)])
+    site.run("release create", "kept")  # So the runs have those rows at every step of the purge.
+    first = site.back_up()
+    site.run("withdraw", "--table", "t", 100, 101)
+    site.retract("site = 's1'")
+    site.load("fix", "pid,site,kg", [(102, "s2", 2)], "--replace-by", "site")
+    site.back_up()
+    site.restore(*first)
+
+    def is_purged():
+        assert counts() == (73, 73)
+        return site.cluster.status()["purged"]
+
+    wait_until(is_purged)
+    assert is_purged()
+    site.run("release drop", "kept")
+
+
+def test_a_new_cluster_opens_a_backup_to_analysts_only_when_told(site, make_cluster):
+    site.run("create", site.schema())
+    site.load("a", "pid,site", [(301, "x"), (302, "x")])
+    password = site.run("user add", "ana").stdout.strip()
+    site.run("grant", "--user", "ana", "--table", "t")
+    site.back_up()
+    site.run("withdraw", "--table", "t", 301)
+    new = Site(make_cluster(nodes=3, disks=1), site.folder)
+    told = new.restore().stderr
+    with pytest.raises(OperationalError):
+        new.cluster.connect(user="ana", password=password)
+    assert "user confirm" in told
+    new.run("withdraw", "--table", "t", 301)
+    new.run("user confirm")
+    with new.cluster.connect(user="ana", password=password) as session:
+        assert session.execute("SELECT pid FROM t").fetchall() == [(302,)]
+
+    assert "user confirm" not in site.restore("--rights", "backup").stderr
+    with add_analyst(site.cluster, "bo", "t")() as session:
+        assert session.execute("SELECT pid FROM t").fetchall() == [(302,)]
+
+
+def test_a_backup_deletes_an_interrupted_manifest(site):
+    site.run("create", site.schema())
+    site.back_up()
+    [manifest] = (site.folder / "backup/epochs").iterdir()
+    (left := manifest.with_name("9.1234.tmp")).write_bytes(manifest.read_bytes()[:-1])
+    (others := manifest.with_name("notes.tmp")).write_text("mine")
+    site.back_up()
+    assert contents(site.folder / "backup").keys() & {left, others} == {others}
+
+
+@needs_latest
+def test_keep_deletes_an_earlier_releases_unpurged_backup(make_cluster, tmp_path):
+    def has_label():
+        return any(b"Unconsented" in one for one in contents(tmp_path / "backup").values())
+
+    site, upgrade = begin_in_the_latest_release(make_cluster, tmp_path)
+    site.run("create", site.schema())
+    site.load("a", "pid,site", [(1, "x"), (2, "Unconsented")])
+    site.cluster.kill("controller-0", "controller-1", "controller-2")
+    site.run("withdraw", "--table", "t", 2)
+    # The backup can't finish the purge while a load waits for its second part.
+    (first := tmp_path / "first.csv").write_text("pid,site\n3,x\n")
+    part = "--batch", "b", first, "--part", "1/2", "--listen", f"127.0.0.1:{free_port()}"
+    with site.cluster.spawn("load", "--table", "t", *part) as load:
+        load.stderr.readline()
+        with site.cluster.spawn("backup", "--to", tmp_path / "backup") as backup:
+            try:
+                wait_until(lambda: (tmp_path / "backup/epochs/2").exists())
+            finally:
+                backup.kill()
+                load.kill()
+    assert has_label()
+    upgrade()
+    site.run("backup", "--to", tmp_path / "backup", "--keep", 1)
+    assert not has_label()
