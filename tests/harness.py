@@ -23,6 +23,7 @@ LAST = Path(os.environ.get("SHELLCUBE_LAST", ROOT / "build-earlier" / "0.3.0"))
 RELEASED = Path(os.environ.get("SHELLCUBE_RELEASED", ROOT / "build-earlier" / "0.3.1"))
 LATEST = Path(os.environ.get("SHELLCUBE_LATEST", ROOT / "build-earlier" / "0.4.0"))
 PORTS_PER_LOCK = 16
+SPARE_PORTS = range(61000, 65536)  # Above those that `up` and Linux hand out.
 ROLES = ("nodes", "gateways", "catalog", "controllers")
 BUG = re.compile(
     r"^.*(?:check failed: |runtime error: |\*\*\* SIG|terminated by signal (?:4|6|7|8|11):).*",
@@ -47,8 +48,15 @@ def generate(folder, rows, *options):
 
 
 def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        return free.getsockname()[1]
+    """Nobody else is given it while this process lives, whether or not anything listens on it."""
+    for port in SPARE_PORTS:
+        with socket.socket(socket.AF_UNIX) as lock, contextlib.suppress(OSError):
+            lock.bind(f"\0shellcube-spare-port-{port}")
+            with socket.socket() as probe:
+                probe.bind(("127.0.0.1", port))
+            lock.detach()
+            return port
+    raise AssertionError("no spare port is free")
 
 
 @contextlib.contextmanager
@@ -86,6 +94,15 @@ def threads_are_all(pid, states):
         return all(stat.read_text().rpartition(") ")[2][0] in states for stat in threads)
     except (FileNotFoundError, ProcessLookupError):
         return not Path(f"/proc/{pid}").exists()
+
+
+def pause(*pids):
+    """A process's other threads go on until one has had its turn and taken the signal."""
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    deadline = time.monotonic() + 5  # One that is held up on purpose may never take it.
+    while time.monotonic() < deadline and not all(threads_are_all(p, "TtDZX") for p in pids):
+        time.sleep(0.001)
 
 
 def children_of(pid):
@@ -219,13 +236,7 @@ class Cluster:
         wait_until(lambda: all(map(has_ended, pids + children)))
 
     def pause(self, *names):
-        """Its other threads go on answering until one has had its turn and taken the signal."""
-        pids = [self.pid(name) for name in names]
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-        deadline = time.monotonic() + 5  # One that is held up on purpose may never take it.
-        while time.monotonic() < deadline and not all(threads_are_all(p, "TtDZX") for p in pids):
-            time.sleep(0.001)
+        pause(*map(self.pid, names))
 
     def resume(self, *names):
         for name in names:

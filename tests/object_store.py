@@ -3,12 +3,11 @@
 import contextlib
 import json
 import os
-import socket
 
 import pyarrow.fs
 import pytest
 
-from harness import serving, site_certificate, wait_until
+from harness import free_port, serving, site_certificate, wait_until
 
 BUCKET = "lake"
 SECRET = "only-for-tests"
@@ -44,14 +43,6 @@ class ObjectStore:
             return self.put("ready", "yes")
 
 
-def _free_ports():
-    with contextlib.ExitStack() as stack:
-        return {
-            name: stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
-            for name in LISTENERS
-        }
-
-
 @contextlib.contextmanager
 def object_store(folder):
     """Meanwhile the AWS_ variables of this process name the server and its owner."""
@@ -60,7 +51,8 @@ def object_store(folder):
         for name, rights in RIGHTS.items()
     ]
     (folder / "users.json").write_text(json.dumps({"identities": users}))
-    ports, (certificate, key) = _free_ports(), site_certificate(folder)
+    ports = {name: free_port() for name in LISTENERS}
+    certificate, key = site_certificate(folder)
     options = ports | dict.fromkeys(["ip", "ip.bind", "s3.ip.bind"], "127.0.0.1")
     options |= {"master.telemetry": "false", "master.peers": "none", "s3.port.iceberg": 0}
     options |= {"dir": ".", "master.volumeSizeLimitMB": 64, "volume.max": 100}

@@ -1,12 +1,19 @@
 """One `backup --keep 2` takes one of the two places, even if it has to be made again."""
 
 import signal
-import time
+from base64 import b64decode
 
 import pytest
+from test_old_catalog import ask_etcd
 
 from backed_up import load, people
 from harness import wait_until
+
+
+def is_purging(cluster):
+    reply = ask_etcd(cluster, "catalog-0", "kv/range", key="AA==", range_end="AA==") or {}
+    records = (b64decode(entry.get("value", "")) for entry in reply.get("kvs", []))
+    return any(b"purge of visits" in record for record in records)
 
 
 @pytest.mark.parametrize("has_load", [False, True])
@@ -25,7 +32,7 @@ def test_keep_2_keeps_the_backup_of_the_night_before(make_cluster, tmp_path, has
     before = set(tmp_path.glob("epochs/*"))
     backup = cluster.spawn("backup", "--to", tmp_path, "--keep", 2)
     wait_until(lambda: len(set(tmp_path.glob("epochs/*"))) > len(before))
-    time.sleep(1)
+    wait_until(lambda: is_purging(cluster))
     backup.send_signal(signal.SIGSTOP)
     cluster.start("node-2")
     if has_load:

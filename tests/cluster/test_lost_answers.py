@@ -12,7 +12,7 @@ import test_learned_cuboids as learned
 from test_recovered_schemas import lose
 
 from backed_up import SCHEMA, facts, load, people
-from harness import BIN, wait_until
+from harness import BIN, pause, wait_until
 from tapped_catalog import tapped
 
 HOSTS = ["node,gateway", "node,gateway", "node", "node", "node"]
@@ -127,7 +127,7 @@ def unanswered(cluster, tap, words, meanwhile=None, commits=1):
     calls = []
 
     def interrupt():
-        started.result().send_signal(signal.SIGSTOP)
+        pause(started.result().pid)
         try:
             return meanwhile()
         finally:
@@ -202,12 +202,12 @@ def test_one_that_is_paused_before_its_commit_undoes_no_later_one(shared, tmp_pa
         cluster.run(*words)
     started, paused = Future(), threading.Event()
 
-    def pause(record):
+    def pause_once(record):
         if purpose.encode() in record and not paused.is_set():
-            started.result().send_signal(signal.SIGSTOP)
+            pause(started.result().pid)
             paused.set()
 
-    tap.after_staging = pause
+    tap.after_staging = pause_once
     started.set_result(process := cluster.spawn(*command))
     try:
         assert paused.wait(60)

@@ -114,7 +114,7 @@ def test_a_catalog_member_that_the_others_left_behind_rejoins(cluster, tmp_path)
     assert_right(facts)
 
 
-def ask_etcd(cluster, name, path, **request):
+def ask_etcd(cluster, name, path, timeout=2, **request):
     folder = cluster.folder / "credentials"
     context = ssl.create_default_context(cafile=folder / "authority.crt")
     context.check_hostname = False
@@ -122,7 +122,8 @@ def ask_etcd(cluster, name, path, **request):
     context.load_cert_chain(folder / "catalog.crt", folder / "catalog.key")
     url = f"https://{cluster.member(name)['address']}/v3/{path}"
     try:
-        with urllib.request.urlopen(url, json.dumps(request).encode(), 2, context=context) as reply:
+        body = json.dumps(request).encode()
+        with urllib.request.urlopen(url, body, timeout, context=context) as reply:
             return json.load(reply)
     except OSError:
         return None
@@ -133,7 +134,7 @@ def test_a_catalog_member_that_kept_one_lost_commit_rejoins(cluster, tmp_path, m
     """It has applied an entry that its log doesn't mark as committed, so it can follow them."""
     facts = loaded(cluster, 3000)
     cluster.run("down", "--name", *CONTROLLERS, "gateway-0")
-    wait_until(lambda: "leases" not in ask_etcd(cluster, "catalog-4", "lease/leases"))
+    wait_until(lambda: "leases" not in ask_etcd(cluster, "catalog-4", "lease/leases", timeout=60))
     value = base64.b64encode(bytes(10**6)).decode()
     for number in range(megabytes):
         put = {"key": base64.b64encode(b"filler-%d" % number).decode(), "value": value}
@@ -142,8 +143,10 @@ def test_a_catalog_member_that_kept_one_lost_commit_rejoins(cluster, tmp_path, m
         wait_until(lambda name=name: ask_etcd(cluster, name, "kv/range", key="AA=="))
     restores = [copy_disks(cluster, name, tmp_path) for name in CATALOG[:4]]
     key = base64.b64encode(b"lost").decode()
-    assert ask_etcd(cluster, "catalog-4", "kv/put", key=key)
-    time.sleep(0.5)  # etcd writes what it has applied every 100 ms.
+    assert ask_etcd(cluster, "catalog-4", "kv/put", timeout=60, key=key)
+    # etcd writes what it has applied before it hashes its database.
+    wait_until(lambda: ask_etcd(cluster, "catalog-4", "maintenance/hash", timeout=60))
+    assert b"lost" in next(cluster.paths("catalog-4")[0].rglob("snap/db")).read_bytes()
     cluster.kill(*CATALOG)
     for restore in restores:
         restore()

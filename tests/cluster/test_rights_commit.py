@@ -2,7 +2,7 @@
 
 import os
 import signal
-import time
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -86,13 +86,24 @@ def test_shares_and_a_later_revoke_hold_after_the_catalog_is_lost(two_gateways):
         assert cluster.query(tables, gateway=gateway) == [("new",)]
 
 
+def is_connected(pid, member):
+    port = int(member["address"].rpartition(":")[2])
+    peers = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines())
+    sockets = {f"socket:[{peer[9]}]" for peer in peers if peer[2].endswith(f":{port:04X}")}
+    try:
+        return any(os.readlink(path) in sockets for path in Path(f"/proc/{pid}/fd").iterdir())
+    except FileNotFoundError:
+        return False
+
+
 def test_a_stalled_command_brings_back_no_removed_user(two_gateways):
     cluster = two_gateways
     gone = add_analyst(cluster, "gone", "study")
     cluster.pause("gateway-0")
     stalled = cluster.spawn("user add", "late", "--external")
     try:
-        time.sleep(2)  # It has then read the state, and waits for that gateway.
+        # It has then read the state, and waits for that gateway.
+        wait_until(lambda: is_connected(stalled.pid, cluster.member("gateway-0")))
         stalled.send_signal(signal.SIGSTOP)
         cluster.resume("gateway-0")
         cluster.run("user remove", "gone")
