@@ -17,3 +17,43 @@ The judge still has the excuses for errors that 0.4.0 added, and its table still
 
 A test of time-outs failed about one run in a hundred on a crowded machine, since a statement was answered just after the nodes had been paused. `SIGSTOP` stops a
 process only once one of its threads runs, so the harness now waits until all have stopped.
+
+## A second reading of later changes
+
+A model that wrote none of these changes compared each with 0.4.0's test.
+
+| Test | Verdict |
+|---|---|
+| The explorer's comparisons | Loosened: they took the label Total with or without its quotes. Now only with them. figures.py was exact |
+| forked_histories.py | Its model still asks the product in two places. One is which removed facts a repeated removal takes too. The other is which columns a restore has renamed, so one that repeats no rename passes. Two exact rules failed. "The last rename wins": in seed 4, of two histories' renames, the cluster's own did. "A sole rename with no clash is repeated": in seed 3, a standby restores its own older backup, and doesn't repeat a rename that had reached it in another's. Whether that is a bug is unsettled |
+| table_life/life.py | As exact, but narrower. It restores only with `--corrected-facts restore`, and its corrections always have their keys. forked_histories.py has the default, and test_misread_removals.py the refusal of a missing key |
+| test_one_reading.py | One case became a refusal, which test_doubted_readings.py asserts on the same input |
+| test_corrections.py | Two refusals have other words. Both inputs are still refused, and so is a third |
+| test_small_nodes.py | Stricter, but a strict expected failure that depends on a race can pass by chance |
+| test_founded_again.py, test_state_copies.py, fuzz_test.cc | As strict: they follow a new mark and a new signature |
+| test_order_of_lookups.py, test_tutorial.py, needs.py, test_nodes_from_a_snapshot.py, test_rights_of_another_history.py | They only gained cases |
+| conftest.py, `pause`, test_long_lists_of_withdrawn.py | Stricter |
+| The simulator | Its faults now end every lease, and lose the answer to every commit. The one-way cut from the catalog that this replaced is still among the other cuts. Only runs with a planted bug overlook other failures |
+| test_extracts.py | `1e20` is exported now, so infinity takes its place among the refusals, and nine cases compare exact values |
+| test_old_catalog.py, test_removal_past_pins.py | Stricter: they wait for what their sleeps assumed |
+| test_passing_read_errors.py | It now knows that the scrub came, but stops the nodes at once, where they had up to 6 s more to delete a file |
+| sanitize.sh | `WorkMemory` still runs, in the quiet phase |
+
+## Luck
+
+`free_port` gave a port of Linux's own range and let go of it, so any process could take it first. It now gives one from above that range, under a lock that lasts as
+long as the process. test_lost_answers.py let a command have its answer before `SIGSTOP` was sure to have stopped it, and now waits. Both were found by reading, and
+neither was seen to fail. A wrong guess: that the globs for stored states also match half-written files. Those have other names.
+
+Left as they are, since the timing is the fault's: test_swapped_disk.py misses its moment, and passes, if it is over 300 ms late. Two tests expect a certain refusal from a
+command with `--timeout` 1 or 2 (test_drop_without_its_list.py, test_lost_answers.py), which also bounds its first contact and its wait for a lock.
+
+| Sleeps in | Verdict |
+|---|---|
+| test_keep_after_a_purge.py | It now waits for the backup's purge to be in the catalog |
+| test_rights_commit.py | It now waits for the command to connect to the paused gateway |
+| test_old_catalog.py, the lost commit | It now makes etcd write its database, and finds the key there |
+| test_backup_under_way.py, test_cancelled_requests.py, test_load_faults.py, test_one_layout.py, test_partial_reset.py, test_pins_kept.py, test_pins_through_a_reset.py, test_pins_without_catalog.py, test_purged_shares.py, the rest of test_old_catalog.py, life.py | A fault's own moment or length |
+| test_moved_part.py | The time for which two loaders of one part overlap. If it is too short, the test is only easier |
+| test_controller.py, test_learned_cuboids.py, test_one_folder_twice.py, test_restore_namesakes.py | Time for something not to happen |
+| harness.py, page.py, query_facts.py, test_gateway_files.py, test_small_nodes.py | The pace of a loop |

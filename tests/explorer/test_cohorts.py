@@ -53,7 +53,9 @@ def differences(facts, a, b, levels=LEVELS):
 
 def compared(page):
     """The page quotes a label that is spelt like a total."""
-    return [[m.replace('"Total"', "Total"), *rest] for m, *rest in page.rows("Comparison")[1:]]
+    rows = page.rows("Comparison")[1:]
+    assert "Total" not in [member for member, *_ in rows]
+    return [["Total" if member == '"Total"' else member, *rest] for member, *rest in rows]
 
 
 def test_the_count_after_each_step(page, facts):
