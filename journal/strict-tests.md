@@ -25,7 +25,7 @@ A model that wrote none of these changes compared each with 0.4.0's test.
 | Test | Verdict |
 |---|---|
 | The explorer's comparisons | Loosened: they took the label Total with or without its quotes. Now only with them. figures.py was exact |
-| forked_histories.py | Its model still asks the product in two places. One is which removed facts a repeated removal takes too. The other is which columns a restore has renamed, so one that repeats no rename passes. Two exact rules failed. "The last rename wins": in seed 4, of two histories' renames, the cluster's own did. "A sole rename with no clash is repeated": in seed 3, a standby restores its own older backup, and doesn't repeat a rename that had reached it in another's. Whether that is a bug is unsettled |
+| forked_histories.py | Its model still asks the product in two places. One is which removed facts a repeated removal takes too: a correction could take any, and now only those with its keys. The other is which columns a restore has renamed, so one that repeats no rename passes. Two exact rules failed. "The last rename wins": in seed 4, of two histories' renames, the cluster's own did. "A sole rename with no clash is repeated": in seed 3, a standby restores its own older backup, and doesn't repeat a rename that had reached it in another's. Whether that is a bug is unsettled |
 | table_life/life.py | As exact, but narrower. It restores only with `--corrected-facts restore`, and its corrections always have their keys. forked_histories.py has the default, and test_misread_removals.py the refusal of a missing key |
 | test_one_reading.py | One case became a refusal, which test_doubted_readings.py asserts on the same input |
 | test_corrections.py | Two refusals have other words. Both inputs are still refused, and so is a third |

@@ -372,7 +372,7 @@ class History:
         doubtful = {
             one
             for one, deed in itertools.product(gone_once & site.table.facts, repeated)
-            if deed.kind == "correct" or (deed.kind == "where" and deed.matches(self.rows[one]))
+            if deed.kind in ("where", "correct") and deed.matches(self.rows[one])
         }
         site.table.facts -= doubtful - {
             one for (one,) in site.cluster.query("SELECT serial FROM t")
