@@ -59,6 +59,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [timestamps](timestamps.md) | How do nodes compute with times in a session's zone? | |
 | [forms](forms.md) | What does each form cost beside a plain `GROUP BY`? | Its figures for tops: [top-n](top-n.md). Those for parts of participants: [cohort-steps](cohort-steps.md) |
 | [false-errors](false-errors.md) | What if the nodes meet a bad value that PostgreSQL would skip? | |
+| [what-sql-leaves-open](what-sql-leaves-open.md) | Which differences from an ordinary table are no bugs? | |
 | [extracts](extracts.md) | How do any number of rows leave the cluster? | |
 | [running-postgres](running-postgres.md) | How does PostgreSQL run from anywhere, as anyone? | |
 | [explorer](explorer.md) | How does a page pivot and search with only an analyst's rights? | |

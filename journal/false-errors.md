@@ -19,7 +19,7 @@ and these errors mostly came from what lay *outside* the failing request.
 The second plan pushes only filters that can't fail, and is costed with the table's true size.
 
 - **The first attempt needs its own executor.** Buffer pins must be released in the subtransaction that took them, so start, run and end all lie inside
-  it. An executor that a cursor or `EXPLAIN ANALYZE` will use again can't be replaced, so those keep the first error.
+  it. An executor that a cursor or `EXPLAIN ANALYZE` will use again kept the first error, until [that was mended](bugs/false-errors-without-fallback.md).
 - **Results are held back,** up to 256 kB, since a later branch of a `UNION ALL` may be the one that fails.
 - **The second plan is bounded** at a million facts. Otherwise one zero among 1.5 billion would turn an immediate error into hours of streaming. Past
   the bound the first error stands, so a large table can still raise an error that some PostgreSQL plan wouldn't.

@@ -16,10 +16,18 @@ the doubles' exact sum.
 
 Seeds 44140955820 and 44140960774 fail likewise, in a lateral subquery and a `WITH` query that the ordinary table's plans never reach.
 
-**Open.** Two ways were studied, and neither was built. A cursor's executor outlives each `FETCH`, so it can't be run inside a subtransaction and
-then replaced: its pins and files belong to that subtransaction. Past a million facts, the fallback would turn a true error into hours of streaming. What would mend both is to carry
-errors as values through every kernel and merge. The missed errors would need the nodes to compute all that some plan of PostgreSQL's does.
+**Fix.** Cursors, fetch sizes, SQL functions and `EXPLAIN ANALYZE` now fall back too. It had seemed that an executor which outlives a `FETCH` can't run in a subtransaction, since its pins would belong to that.
+But they belong to the current resource owner, which can stay the portal's. After an error that owner is handed to the subtransaction, and the portal gets a new one and a new executor.
+An owner of our own wouldn't do there, because a rewind has no hook.
 
-**Cost.** None.
+Rows that have gone no longer make an error final. Their hashes are summed, and the second plan goes on if it begins with the same bag of rows.
 
-**Test.** Three in tests/cluster/test_finished_by_postgres.py, expected to fail.
+**Cost.** A subtransaction for each `FETCH`, and a hash of the first million rows that aren't sent directly.
+
+**Open: past a million facts.** The fallback would turn a true error into hours of streaming, and a greater bound only moves that. What would mend it is to carry errors as values through every kernel and merge, which wasn't tried.
+
+**Open: missed errors.** The nodes would have to compute all that some plan of PostgreSQL's does. Statements that are right today would lose their cubes for that, or be refused past 2 million inputs, only so that they might fail. That wasn't tried either.
+
+[SQL leaves both open](../what-sql-leaves-open.md).
+
+**Test.** `tests/cluster/test_fallback.py`. Two in `test_finished_by_postgres.py` are expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** At Bind, the plan and the portal read different epochs, and an Execute with a row count can't be planned again.
 
-**Open.** No fix has been tried. They could share one epoch. A `DECLARE` of the same query didn't fail.
+**Fix.** [Any portal can now be planned again](false-errors-without-fallback.md).
 
-**Test.** `test_a_fetch_size_outlasts_a_look_up_that_gains_repeated_keys`, in tests/cluster/test_open_bugs.py, expected to fail.
+**Cost.** None of its own.
+
+**Test.** `test_a_fetch_size_outlasts_a_look_up_that_gains_repeated_keys` in `tests/cluster/test_fallback.py`.

@@ -37,7 +37,6 @@ def test_an_option_from_a_column_fails_only_where_it_is_used(facts, value):
     assert alike(facts, lambda session: outcome(session, sql)) == [(0,)]
 
 
-@pytest.mark.xfail(strict=True, raises=FALSE_ERROR, reason="a cursor has no fallback")
 def test_a_cursor_raises_no_error_of_a_group_that_is_never_read(facts):
     def steps(session):
         session.execute("BEGIN; SET enable_hashagg = off")

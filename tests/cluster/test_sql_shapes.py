@@ -128,9 +128,10 @@ def test_the_gateway_takes_over_what_outgrows_steps(sessions):
                FROM visits, generate_series(1, 3)
              ) t GROUP BY 1"""
     assert compare(sessions, sql)
-    # A statement that is being watched isn't run again.
-    with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="ntile makes over"):
-        sessions[0].execute(f"EXPLAIN ANALYZE {sql}")
+    planned, run = (
+        str(sessions[0].execute(f"EXPLAIN {how} {sql}").fetchall()) for how in ("", "ANALYZE")
+    )
+    assert "streamed rows" not in planned and "streamed rows" in run
 
 
 @pytest.mark.parametrize("zone", ["Asia/Kolkata", "<+03>-3", "America/Sao_Paulo"])

@@ -1,6 +1,8 @@
 #include "postgres/execute/fallback.h"
 
 #include "postgres/compile/steps.h"
+#include "postgres/execute/held_rows.h"
+#include "postgres/execute/replaceable.h"
 #include "postgres/plan/single_use.h"
 #include "postgres/plan/switches.h"
 #include "postgres/properties.h"
@@ -17,51 +19,37 @@ namespace {
 // the first error stands.
 constexpr std::int64_t kMostFetchedRows = 1'000'000;
 constexpr std::int64_t kRowsForARequest = 100;  // So a correlated subquery runs 10,000 times.
-// Results are held back up to this size, since a statement can't be undone once one has gone.
-constexpr std::size_t kMostHeldBytes = 256 << 10;
 
 constexpr int kFallbackOption = 1 << 30;  // Beyond the planner's own options.
 
 ExecutorRun_hook_type next_run = nullptr;
 std::optional<std::int64_t> rows_left;  // Set while a fallback runs.
 
-// Stands before the statement's receiver, which it has started. It outlasts each attempt.
-struct Holder {
-  DestReceiver methods;
-  DestReceiver* receiver;
-  TupleTableSlot* slot;
-  uint64 count;  // The most rows that are wanted, or 0.
-  // The receiver's resources must not belong to an attempt.
-  MemoryContext memory = CurrentMemoryContext;
-  ResourceOwner owner = CurrentResourceOwner;
-  Vector<MinimalTuple> held;
-  std::size_t held_bytes = 0;
-  bool is_final = false;
+enum class SecondPlan : std::uint8_t {
+  kOfPostgres,
+  kAfresh,   // A load came after planning. A plan that is made now reads the statement's own epoch.
+  kSimpler,  // Steps or gathered tables needed larger look-ups than a request holds.
+};
 
-  static Holder& Of(DestReceiver* self) { return *reinterpret_cast<Holder*>(self); }
+struct Failure {
+  ErrorData* error;
+  SecondPlan remedy;
+};
 
-  bool Forward(TupleTableSlot* row) {
-    ResourceOwner attempt = std::exchange(CurrentResourceOwner, owner);
-    const bool wants_more = InContext(memory, [&] { return receiver->receiveSlot(row, receiver); });
-    CurrentResourceOwner = attempt;
-    return wants_more;
+// What outlasts each fetch of a replaceable executor, in whose memory it lives.
+struct Cursor;
+std::vector<Cursor*> cursors;
+struct Cursor {
+  Cursor(const EState* first, bool may_repeat) : executor(first), sent{.may_repeat = may_repeat} {
+    cursors.push_back(this);
   }
+  Cursor(const Cursor&) = delete;
+  Cursor& operator=(const Cursor&) = delete;
+  ~Cursor() { std::erase(cursors, this); }
 
-  bool Release() {
-    is_final = true;
-    return std::ranges::all_of(std::exchange(held, {}), [&](MinimalTuple row) {
-      return Forward(ExecStoreMinimalTuple(row, slot, false));
-    });
-  }
-
-  static bool Receive(TupleTableSlot* row, DestReceiver* self) {
-    Holder& holder = Of(self);
-    if (holder.is_final) return holder.Forward(row);
-    holder.held_bytes += InContext(holder.memory, [&] {
-      return holder.held.emplace_back(ExecCopySlotMinimalTuple(row))->t_len;
-    });
-    return holder.held_bytes < kMostHeldBytes || holder.Release();
-  }
+  const EState* executor;
+  SentRows sent;
+  std::optional<Failure> failure;  // Set once it has its second plan.
 };
 
 // Besides what may fail, a join may rely on keys that turn out to repeat.
@@ -82,19 +70,69 @@ bool DependsOnPlan(const ErrorData& error) {
          std::ranges::contains(kClasses, ERRCODE_TO_CATEGORY(error.sqlerrcode));
 }
 
+bool MayRepeat(Query& query) {
+  return query.commandType == CMD_SELECT && !query.hasModifyingCTE && query.rowMarks == NIL &&
+         !contain_volatile_functions(AsNode(&query));
+}
+
+// Raises the first plan's error, unless a second might avoid it.
+Failure Diagnose(const QueryDesc& query, ErrorData* error, HeldRows& rows) {
+  const bool may_have_gathered = IsChosenBySize(*query.plannedstmt);
+  const bool is_outgrown = (TakeUseOfSteps() || may_have_gathered) &&
+                           error->sqlerrcode == ERRCODE_PROGRAM_LIMIT_EXCEEDED;
+  if (rows.sent().is_final || !(is_outgrown || DependsOnPlan(*error))) ReThrowError(error);
+  elog(DEBUG1, "falling back after: %s", error->message);
+  rows.Discard();
+  if (may_have_gathered && error->sqlerrcode == ERRCODE_T_R_SERIALIZATION_FAILURE)
+    return {error, SecondPlan::kAfresh};
+  return {error, is_outgrown ? SecondPlan::kSimpler : SecondPlan::kOfPostgres};
+}
+
+PlannedStmt* PlanAgain(const QueryDesc& query, SecondPlan kind, int options) {
+  const bool pushes = kind != SecondPlan::kOfPostgres;
+  PlannedStmt* plan = nullptr;
+  // With the parameters' values, planning would evaluate more than a generic plan does.
+  const auto make = [&] {
+    plan = planner(Copy(OriginalQuery(*query.plannedstmt)), query.sourceText,
+                   pushes ? options : options | kFallbackOption, pushes ? query.params : nullptr);
+  };
+  kind == SecondPlan::kAfresh ? make()
+                              : WithoutPasses({PlannerPass::kEntitySteps, PlannerPass::kDecorrelate,
+                                               PlannerPass::kGatherTables},
+                                              make);
+  return plan;
+}
+
+// Raises what the second plan does, or the first error if the second passes a limit.
+void AfterFailure(const Failure& first, absl::FunctionRef<ErrorData*()> attempt) {
+  const bool is_outermost = !rows_left && first.remedy == SecondPlan::kOfPostgres;
+  if (is_outermost) rows_left = kMostFetchedRows;
+  ErrorData* second = attempt();
+  if (is_outermost) rows_left.reset();
+  if (second != nullptr)
+    ReThrowError(second->sqlerrcode == ERRCODE_PROGRAM_LIMIT_EXCEEDED ? first.error : second);
+}
+
+void RunFromStart(QueryDesc& query, HeldRows& rows, uint64 count) {
+  if (rows.sent().rows.count == 0) return next_run(&query, ForwardScanDirection, count);
+  if (!rows.Resume(query, count))
+    Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED, "the fallback begins with other rows than were sent");
+}
+
 // Runs a plan in the query's place, in a subtransaction. It needs an executor of its own, since
 // what an executor holds must be released in the subtransaction that took it.
-ErrorData* Attempt(QueryDesc& query, Holder& holder, absl::FunctionRef<PlannedStmt*()> plan) {
+ErrorData* Attempt(QueryDesc& query, HeldRows& rows, uint64 count,
+                   absl::FunctionRef<PlannedStmt*()> plan) {
   const QueryDesc outer = query;
   MemoryContext scratch =
       AllocSetContextCreate(CurrentMemoryContext, "shellcube attempt", ALLOCSET_SMALL_SIZES);
   ErrorData* error = ErrorOf([&] {
     MemoryContextSwitchTo(scratch);
     query.plannedstmt = plan();
-    query.dest = &holder.methods;
+    query.dest = rows.receiver();
     query.estate = nullptr;
     standard_ExecutorStart(&query, outer.estate->es_top_eflags);
-    next_run(&query, ForwardScanDirection, holder.count);
+    RunFromStart(query, rows, count);
     standard_ExecutorFinish(&query);
     outer.estate->es_processed = outer.estate->es_total_processed = query.estate->es_processed;
     standard_ExecutorEnd(&query);
@@ -104,75 +142,95 @@ ErrorData* Attempt(QueryDesc& query, Holder& holder, absl::FunctionRef<PlannedSt
   return error;
 }
 
-void RunOrFallBack(QueryDesc& query, Query* original, Holder& holder) {
-  TakeUseOfSteps();
-  ErrorData* first = Attempt(query, holder, [&] { return query.plannedstmt; });
-  if (first == nullptr) return;
-  // Steps and gathered tables may need larger look-ups than a request holds, where the gateway
-  // could take the rows or the groups.
-  const bool may_have_gathered = IsChosenBySize(*query.plannedstmt);
-  const bool is_outgrown = (TakeUseOfSteps() || may_have_gathered) &&
-                           first->sqlerrcode == ERRCODE_PROGRAM_LIMIT_EXCEEDED;
-  if (holder.is_final || !(is_outgrown || DependsOnPlan(*first))) ReThrowError(first);
-  elog(DEBUG1, "falling back after: %s", first->message);
-  holder.held.clear();
-  holder.held_bytes = 0;
-  // A load may have come since planning. A plan that is made now reads the statement's own epoch.
-  const bool is_stale = may_have_gathered && first->sqlerrcode == ERRCODE_T_R_SERIALIZATION_FAILURE;
-  const bool pushes = is_outgrown || is_stale;
-  const bool is_outermost = !rows_left && !pushes;
-  if (is_outermost) rows_left = kMostFetchedRows;
-  ErrorData* second = Attempt(query, holder, [&] {
-    PlannedStmt* plan = nullptr;
-    // With the parameters' values, planning would evaluate more than a generic plan does.
-    const auto make = [&] {
-      plan = planner(Copy(original), query.sourceText, pushes ? 0 : kFallbackOption,
-                     pushes ? query.params : nullptr);
-    };
-    is_stale ? make()
-             : WithoutPasses({PlannerPass::kEntitySteps, PlannerPass::kDecorrelate,
-                              PlannerPass::kGatherTables},
-                             make);
-    return plan;
-  });
-  if (is_outermost) rows_left.reset();
-  if (second == nullptr) return;
-  ReThrowError(second->sqlerrcode == ERRCODE_PROGRAM_LIMIT_EXCEEDED ? first : second);
-}
-
-// An executor that is watched, or that will be used again, can't be replaced. Nor can one whose
-// rights were checked as another user.
-bool RunsOnce(const QueryDesc& query, ScanDirection direction, uint64 count) {
+// Whether the executor is neither watched nor used again.
+bool RunsOnce(const QueryDesc& query, uint64 count) {
   const bool is_select_into = query.dest->mydest == DestSPI &&
                               (ActivePortal == nullptr || ActivePortal->queryDesc != &query);
-  return (count == 0 || is_select_into) && StatementUser() == GetUserId() &&
-         ScanDirectionIsForward(direction) && !query.already_executed &&
-         query.instrument_options == 0 &&
+  return (count == 0 || is_select_into) && !query.already_executed &&
+         query.instrument_options == 0 && !HasGivenOwner(query) &&
          (query.estate->es_top_eflags & (EXEC_FLAG_REWIND | EXEC_FLAG_BACKWARD)) == 0;
+}
+
+void RunOnce(QueryDesc& query, Query& original, uint64 count) {
+  MemoryContext outer = MemoryContextSwitchTo(query.estate->es_query_cxt);
+  auto& rows = *New<HeldRows>(query, *New<SentRows>(SentRows{.may_repeat = MayRepeat(original)}),
+                              *New<ResourceOwner>(CurrentResourceOwner));
+  TakeUseOfSteps();
+  if (ErrorData* error = Attempt(query, rows, count, [&] { return query.plannedstmt; })) {
+    const Failure first = Diagnose(query, error, rows);
+    AfterFailure(first, [&] {
+      return Attempt(query, rows, count, [&] { return PlanAgain(query, first.remedy, 0); });
+    });
+  }
+  rows.Finish();
+  query.already_executed = true;
+  query.estate->es_auxmodifytables = NIL;  // Or finishing would run the WITH queries that write.
+  MemoryContextSwitchTo(outer);
+}
+
+Cursor& CursorOf(const QueryDesc& query, Query* original) {
+  const auto found = std::ranges::find(cursors, query.estate, &Cursor::executor);
+  if (found != cursors.end()) return **found;
+  return *Entered([&] {
+    return InContext(query.estate->es_query_cxt,
+                     [&] { return Own<Cursor>(query.estate, MayRepeat(*original)); });
+  });
+}
+
+void Fetch(QueryDesc& query, Cursor& cursor, uint64 count) {
+  const bool is_portals = ActivePortal != nullptr && ActivePortal->queryDesc == &query;
+  const int options =
+      is_portals ? ActivePortal->cursorOptions & (CURSOR_OPT_SCROLL | CURSOR_OPT_FAST_PLAN) : 0;
+  // It has gone back. So has a scrolling one that is being stored at the end of its transaction.
+  cursor.sent.is_final |=
+      is_portals && cursor.sent.rows.count > 0 &&
+      (ActivePortal->portalPos != cursor.sent.rows.count ||
+       (ActivePortal->holdStore != nullptr && (options & CURSOR_OPT_SCROLL) != 0));
+  if (cursor.sent.is_final && !cursor.failure) return next_run(&query, ForwardScanDirection, count);
+
+  MemoryContext scratch =
+      AllocSetContextCreate(CurrentMemoryContext, "shellcube fetch", ALLOCSET_DEFAULT_SIZES);
+  MemoryContext outer = MemoryContextSwitchTo(scratch);
+  const ResourceOwner* owner = OwnerOf(query);
+  if (*owner != CurrentResourceOwner) owner = New<ResourceOwner>(CurrentResourceOwner);
+  auto& rows = *New<HeldRows>(query, cursor.sent, *owner);
+  DestReceiver* receiver = std::exchange(query.dest, rows.receiver());
+  MemoryContextSwitchTo(query.estate->es_query_cxt);
+  const auto go_on = [&] {
+    return RunOrAbandon(query, [&] { next_run(&query, ForwardScanDirection, count); });
+  };
+  TakeUseOfSteps();
+  if (cursor.failure) {
+    AfterFailure(*cursor.failure, go_on);
+  } else if (ErrorData* error = go_on()) {
+    const Failure& first = cursor.failure.emplace(Diagnose(query, error, rows));
+    AfterFailure(first, [&] {
+      return RunOrAbandon(query, [&] {
+        ReplaceExecutor(query, [&] { return PlanAgain(query, first.remedy, options); });
+        cursor.executor = query.estate;
+        RunFromStart(query, rows, count);
+      });
+    });
+  }
+  rows.Finish();
+  query.dest = receiver;
+  MemoryContextSwitchTo(outer);
+  MemoryContextDelete(scratch);
 }
 
 void Run(QueryDesc* query, ScanDirection direction, uint64 count) {
   Query* original = OriginalQuery(*query->plannedstmt);
-  if (original == nullptr || !RunsOnce(*query, direction, count))
+  if (original == nullptr && !std::ranges::contains(cursors, query->estate, &Cursor::executor))
     return next_run(query, direction, count);
-  MemoryContext outer = MemoryContextSwitchTo(query->estate->es_query_cxt);
-  DestReceiver* receiver = query->dest;
-  const bool has_rows = query->operation == CMD_SELECT || query->plannedstmt->hasReturning;
-  if (has_rows) receiver->rStartup(receiver, query->operation, query->tupDesc);
-  auto& holder = *New<Holder>(
-      Holder{.methods = {.receiveSlot = Holder::Receive,
-                         .rStartup = [](DestReceiver*, int, TupleDesc) {},
-                         .rShutdown = [](DestReceiver*) {},
-                         .mydest = receiver->mydest},
-             .receiver = receiver,
-             .slot = ExecInitExtraTupleSlot(query->estate, query->tupDesc, &TTSOpsMinimalTuple),
-             .count = count});
-  RunOrFallBack(*query, original, holder);
-  holder.Release();
-  if (has_rows) receiver->rShutdown(receiver);
-  query->already_executed = true;
-  query->estate->es_auxmodifytables = NIL;  // Or finishing would run the WITH queries that write.
-  MemoryContextSwitchTo(outer);
+  // A second plan's rights would be checked as the present user.
+  const bool may_fall_back = ScanDirectionIsForward(direction) && StatementUser() == GetUserId();
+  if (may_fall_back && original != nullptr && RunsOnce(*query, count))
+    return RunOnce(*query, *original, count);
+  if (OwnerOf(*query) == nullptr) return next_run(query, direction, count);
+  Cursor& cursor = CursorOf(*query, original);
+  if (may_fall_back) return Fetch(*query, cursor, count);
+  cursor.sent.is_final |= !ScanDirectionIsNoMovement(direction);
+  next_run(query, direction, count);
 }
 
 }  // namespace
@@ -203,7 +261,7 @@ Query* OriginalQuery(const PlannedStmt& plan) {
 }
 
 void ForgoFallback(const QueryDesc& query) {
-  if (query.dest->receiveSlot == Holder::Receive) Holder::Of(query.dest).is_final = true;
+  if (HeldRows* rows = HeldRows::Of(query.dest)) rows->sent().is_final = true;
 }
 
 void ChargeFallback(std::size_t rows) {
@@ -212,6 +270,10 @@ void ChargeFallback(std::size_t rows) {
   if (*rows_left < 0) Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED, "the fallback reads too many facts");
 }
 
-void InstallFallback() { next_run = ReplaceHook(ExecutorRun_hook, Run, standard_ExecutorRun); }
+void InstallFallback() {
+  InstallReplaceableExecutors(
+      [](const PlannedStmt& plan) { return OriginalQuery(plan) != nullptr; });
+  next_run = ReplaceHook(ExecutorRun_hook, Run, standard_ExecutorRun);
+}
 
 }  // namespace shellcube::postgres

@@ -1,0 +1,110 @@
+"""However a statement's rows are read, it fails only where PostgreSQL's own plan does."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from test_lost_rights import wire
+
+from harness import wait_until
+from twin_tables import EACH, PEOPLE, add_twins, alike, outcome
+
+# The last group fails, and a sorted plan reaches it last.
+GROUPS = "SELECT days, sum(100 / (4 - days)) FROM visits GROUP BY days ORDER BY days"
+FIRST = f"{GROUPS} LIMIT 3"
+# More rows than are held back come before the failure.
+LATE = f"SELECT n, 0 FROM generate_series(1, 20000) n UNION ALL ({FIRST})"
+FUNCTION = "CREATE FUNCTION pg_temp.f(OUT a int, OUT b bigint) RETURNS"
+WAYS = {
+    "cursor": [f"DECLARE c NO SCROLL CURSOR FOR {FIRST}", "FETCH c", "FETCH 5 c", "CLOSE c"],
+    "scrolling": [
+        f"DECLARE c SCROLL CURSOR FOR {FIRST}",
+        *("FETCH 2 c", "FETCH PRIOR c", "FETCH LAST c", "MOVE ABSOLUTE 0 c", "FETCH ALL c"),
+    ],
+    "held": [f"DECLARE c SCROLL CURSOR WITH HOLD FOR {FIRST}", "COMMIT", "FETCH ALL c"],
+    "held once begun": [
+        f"DECLARE c CURSOR WITH HOLD FOR {FIRST}",
+        "FETCH c",
+        "COMMIT",
+        "FETCH 5 c",
+    ],
+    "savepoints": [
+        *("SAVEPOINT a", f"DECLARE c CURSOR FOR {FIRST}", "SAVEPOINT b", "FETCH c"),
+        *("ROLLBACK TO b", "RELEASE a", "FETCH c"),
+    ],
+    "a true error": [f"DECLARE c CURSOR FOR {GROUPS}", "FETCH 3 c", "FETCH 3 c", "ROLLBACK"],
+    "a later fetch": [f"DECLARE c CURSOR FOR {LATE}", "FETCH 7 c", "MOVE 19992 c", "FETCH 3 c"],
+    "a long fetch": [f"DECLARE c CURSOR FOR {LATE}", "FETCH 20001 c", "FETCH ALL c"],
+    "a long answer": [LATE],
+    "a new table": [f"CREATE TEMP TABLE t AS {LATE}", "TABLE t"],
+    "current of": [
+        "CREATE TEMP TABLE own AS SELECT generate_series(1, 3) n",
+        f"DECLARE c CURSOR FOR SELECT n, (SELECT max(sum) FROM ({FIRST}) s) FROM own",
+        *("FETCH 2 c", "DELETE FROM own WHERE CURRENT OF c", "FETCH FIRST c", "TABLE own"),
+    ],
+    "function": [f"{FUNCTION} record LANGUAGE sql AS '{FIRST}'", "SELECT pg_temp.f()"],
+    "function of rows": [
+        f"{FUNCTION} SETOF record LANGUAGE sql AS '{FIRST}'",
+        "SELECT pg_temp.f()",
+    ],
+    "loop": [
+        f"""{FUNCTION} SETOF record LANGUAGE plpgsql
+            AS 'BEGIN FOR a, b IN {FIRST} LOOP RETURN NEXT; END LOOP; END'""",
+        "SELECT pg_temp.f()",
+    ],
+    "explain": [f"DO 'BEGIN EXECUTE ''EXPLAIN ANALYZE {FIRST}''; END'"],
+}
+
+
+@pytest.fixture(scope="module")
+def facts(make_module_cluster):
+    return add_twins(make_module_cluster(nodes=3, disks=1))
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_no_error_comes_from_a_group_that_is_never_read(facts, way):
+    def steps(session):
+        warnings = []  # As of resources that have leaked.
+        session.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+        session.execute("SET enable_hashagg = off; SET work_mem = 64; BEGIN")
+        return [outcome(session, sql) for sql in [*WAYS[way], "COMMIT"]], warnings
+
+    errors = [one for one in alike(facts, steps)[0] if isinstance(one, str)]
+    assert errors == ["22012"] * (way == "a true error")
+
+
+@pytest.mark.parametrize(
+    "first", ["nextval('drawn')", "length(current_setting('application_name'))"]
+)
+def test_rows_that_would_not_come_again_leave_the_first_error(facts, first):
+    with facts.connect(options="-c enable_hashagg=off") as session:
+        session.execute(f"""
+            CREATE TEMP SEQUENCE drawn; BEGIN;
+            DECLARE c CURSOR FOR SELECT {first}, 0 UNION ALL ({FIRST});
+            FETCH c; SET application_name = changed; SAVEPOINT fetched""")
+        assert outcome(session, "FETCH c") == "22012"
+        session.execute("ROLLBACK TO fetched")
+        assert outcome(session, "SELECT last_value FROM drawn") == [(1,)]
+
+
+def test_a_fetch_size_outlasts_a_look_up_that_gains_repeated_keys(facts):
+    def load(batch, rows):
+        (path := facts.folder / "classes.csv").write_text(f"class,code,weight\n{rows}")
+        facts.load("classes", batch, path)
+
+    facts.create("""table = "classes"
+        measures = ["weight integer"]
+        [dimensions]
+        place = ["class text", "code text"]""")
+    load("first", "".join(f"all,{n}x,1\n" for n in range(20)))
+    join = "SELECT class, sum(id * weight) n FROM visits JOIN classes USING (code) GROUP BY 1"
+    prepare = f"BEGIN; PREPARE q AS SELECT (SELECT sum(n) FROM ({join}) j) + (SELECT gated())"
+    with facts.connect() as gate, ThreadPoolExecutor() as pool:
+        gate.execute("""SELECT pg_advisory_lock(1);
+            CREATE FUNCTION gated() RETURNS int IMMUTABLE LANGUAGE plpgsql
+              AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN 0; END'""")
+        with wire(facts.connect, prepare) as execute:
+            answer = pool.submit(execute, b"", 100, b"q")
+            wait_until(lambda: facts.query("SELECT FROM pg_locks WHERE NOT granted"))
+            load("second", "other,1x,0\n")
+            gate.execute("SELECT pg_advisory_unlock(1)")
+            assert answer.result() == [str(EACH * sum(range(PEOPLE)))]

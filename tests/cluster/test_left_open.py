@@ -1,0 +1,40 @@
+"""Where a fact table may differ from an ordinary one, PostgreSQL differs from itself."""
+
+import pytest
+
+from twin_tables import outcome
+
+ROWS = "SELECT n, n % 2 k, round(1, n % 3) one FROM generate_series(0, 5) n"
+WAYS = [
+    (order, switches)
+    for order in ("n", "n DESC")
+    for switches in ("sort nestloop", "hashagg nestloop hashjoin", "hashjoin mergejoin")
+]
+
+
+@pytest.fixture(scope="module")
+def session(make_module_cluster):
+    with make_module_cluster(nodes=3, disks=1).connect() as connection:
+        yield connection
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT n, count(*) OVER (PARTITION BY k) FROM t",
+        "SELECT n FROM t WHERE k = 0 UNION ALL SELECT n FROM t LIMIT 1",
+        """WITH RECURSIVE r (n) AS (SELECT 5 UNION ALL SELECT n - 1 FROM r WHERE n > 0)
+           SELECT n FROM r WHERE EXISTS (SELECT FROM t WHERE t.n = r.n)""",
+        "SELECT one::text FROM t GROUP BY t.one",
+        "SELECT k, sum(1 / (1 - k)) FROM t GROUP BY k ORDER BY k LIMIT 1",
+        "SELECT EXISTS (SELECT FROM t WHERE 10 / n > 0)",
+    ],
+)
+def test_an_ordinary_table_has_several_outcomes(session, sql):
+    outcomes = set()
+    for order, switches in WAYS:
+        settings = "".join(f"SET LOCAL enable_{switch} = off;" for switch in switches.split())
+        session.execute(f"BEGIN; CREATE TEMP TABLE t AS {ROWS} ORDER BY {order}; {settings}")
+        outcomes.add(str(outcome(session, sql, prepare=False)))
+        session.execute("ROLLBACK")
+    assert len(outcomes) > 1, outcomes
