@@ -8,9 +8,9 @@
 
 **Fix.** A statement that reads anything shared waits for the latest serial, even the administrator's, and takes a new snapshot if its own is older. A `REPEATABLE READ` transaction can't, and fails with 40001 if the table has changed.
 
-**Cost.** The readers of a large table that is shared again wait for its fill, where they used to get the old rows.
+A `STABLE` function reads under its caller's snapshot, and can't replace it. Failing whenever that is old would also fail any statement during which the table is shared again.
+So a statement that calls a user's function notes the latest serial as it starts, waits for that, and renews its own snapshot. The function fails with 40001 only if its table is older than that serial, as while a large one is filled.
 
-**Still open.** A statement that reads the table only inside a `STABLE` function gets the old rows, if it begins while its gateway is behind. Failing there would also fail any statement during which the table is shared again, since a backend can't tell which came first.
-A fix would have every statement that calls a user's function wait for its gateway before it starts.
+**Cost.** The readers of a large table that is shared again wait for its fill, where they used to get the old rows. A statement that calls a user's function which isn't `IMMUTABLE` asks the cluster once, and so needs it even if it reads no facts.
 
-**Test.** `test_a_gateway_that_is_behind_reads_nothing_that_has_been_replaced` in `tests/cluster/test_lagging_shares.py`. `test_nor_does_a_stable_function` there is expected to fail.
+**Test.** `test_a_gateway_that_is_behind_reads_nothing_that_has_been_replaced` and `test_nor_does_a_stable_function` in `tests/cluster/test_lagging_shares.py`.

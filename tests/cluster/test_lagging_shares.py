@@ -151,13 +151,8 @@ def test_a_gateway_that_is_behind_reads_nothing_that_has_been_replaced(after_a_p
     assert after_a_pause["transaction"] in [(3,), "40001"]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match=r"\(10,\)"),
-    reason="its snapshot can't be replaced",
-)
 def test_nor_does_a_stable_function(after_a_pause):
-    assert after_a_pause["function"] in [(3,), "40001"]
+    assert after_a_pause["function"] == (3,)
 
 
 def last_of(session, statements):

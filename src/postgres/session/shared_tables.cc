@@ -8,10 +8,43 @@ extern "C" {
 #include <access/genam.h>
 #include <catalog/pg_description.h>
 #include <catalog/pg_foreign_server.h>
+#include <catalog/pg_language.h>
 }
 
 namespace shellcube::postgres {
 namespace {
+
+// A plan that calls a user's function is marked as depending on one that has this hash.
+constexpr std::uint32_t kCallsReader = 0x5c0be003;
+
+planner_hook_type next_planner = nullptr;
+
+bool MayReadShared(Oid function, void* /*context*/) {
+  if (function < FirstNormalObjectId) return false;
+  HeapTuple row = SearchSysCache1(PROCOID, ObjectIdGetDatum(function));
+  if (row == nullptr) return false;
+  const auto& form = *reinterpret_cast<Form_pg_proc>(GETSTRUCT(row));
+  const bool may_read = form.provolatile != PROVOLATILE_IMMUTABLE && form.prolang != ClanguageId &&
+                        form.prolang != INTERNALlanguageId;
+  ReleaseSysCache(row);
+  return may_read;
+}
+
+bool CallsReader(Node* node) {
+  return check_functions_in_node(node, MayReadShared, nullptr) ||
+         AnyChild(node, CallsReader, QTW_IGNORE_JOINALIASES);
+}
+
+PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListInfo parameters) {
+  const bool calls_reader = CallsReader(AsNode(query));
+  PlannedStmt* plan = next_planner(query, source, options, parameters);
+  if (!calls_reader) return plan;
+  PlanInvalItem* mark = makeNode(PlanInvalItem);
+  mark->cacheId = PROCOID;
+  mark->hashValue = kCallsReader;
+  plan->invalItems = lappend(plan->invalItems, mark);
+  return plan;
+}
 
 bool IsSharedTable(const RTEPermissionInfo* read) {
   return get_rel_relkind(read->relid) == RELKIND_RELATION && IsShared(read->relid);
@@ -80,7 +113,27 @@ void Renew(QueryDesc& query) {
   PopActiveSnapshot();
 }
 
+// Which tables its functions will read isn't known, so it waits for no large one's fill.
+bool AlignForFunctions(QueryDesc& query, Snapshot& epoch) {
+  if (epoch.serial_at_start ||
+      !std::ranges::contains(Each<PlanInvalItem>(query.plannedstmt->invalItems), kCallsReader,
+                             &PlanInvalItem::hashValue) ||
+      GetForeignServerByName("shellcube", /*missing_ok=*/true) == nullptr)
+    return false;
+  Snapshot::Look();
+  const std::uint64_t wanted = epoch.serial_at_start.emplace(Snapshot::Latest().access_serial);
+  const char* seen = VersionSeenBy(query.snapshot);
+  if ((seen != nullptr ? strtou64(seen, nullptr, 10) : 0) >= wanted) return false;
+  AwaitSerial(wanted);
+  Renew(query);
+  return true;
+}
+
 }  // namespace
+
+void InstallSharedTablesHook() {
+  next_planner = ReplaceHook(planner_hook, PlanQuery, standard_planner);
+}
 
 bool IsShared(Oid relation) {
   HeapTuple row = SearchSysCache1(RELOID, ObjectIdGetDatum(relation));
@@ -107,14 +160,14 @@ bool AwaitSharedTable(const char* group, const char* name, std::uint64_t serial)
 bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew) {
   const auto reads = Each<RTEPermissionInfo>(query.plannedstmt->permInfos);
   // The gateway's own session must never wait for the gateway. A worker has its leader's snapshot.
-  if (MyProcPort == nullptr || IsGatewaysOwn() ||
-      std::ranges::none_of(reads, IsShared, &RTEPermissionInfo::relid)) {
-    return false;
-  }
+  if (MyProcPort == nullptr || IsGatewaysOwn()) return false;
+  const bool is_renewed = may_renew && AlignForFunctions(query, epoch);
+  if (std::ranges::none_of(reads, IsShared, &RTEPermissionInfo::relid)) return is_renewed;
   epoch.PinVersion();
-  const std::uint64_t wanted = may_renew                     ? Snapshot::Latest().access_serial
-                               : IsolationUsesXactSnapshot() ? epoch.access_serial()
-                                                             : epoch.erasure_serial();
+  const std::uint64_t wanted =
+      may_renew
+          ? Snapshot::Latest().access_serial
+          : std::max(epoch.erasure_serial(), epoch.serial_at_start.value_or(epoch.access_serial()));
   // A view that has been replaced is then out of use, which the check of rights will find.
   AwaitSerial(Snapshot::Latest().access_serial);
   const char* seen = VersionSeenBy(query.snapshot);
@@ -145,7 +198,7 @@ bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew) {
           "transaction began",
           "Run it again.");
   }
-  return is_behind;
+  return is_behind || is_renewed;
 }
 
 }  // namespace shellcube::postgres

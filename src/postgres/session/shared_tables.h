@@ -8,6 +8,8 @@
 
 namespace shellcube::postgres {
 
+void InstallSharedTablesHook();
+
 // Whether it is a table or a view that has been shared with a group.
 bool IsShared(Oid relation);
 
@@ -18,9 +20,10 @@ bool IsGatewaysOwn();
 bool AwaitSharedTable(const char* group, const char* name, std::uint64_t serial);
 
 // If the plan reads anything shared, pins `epoch`, and makes sure that the query's snapshot has
-// each such table and has seen the epoch's withdrawals, or else raises. A whole transaction's
-// snapshot must have seen its shares too. With `may_renew` it replaces a snapshot that has missed
-// either, and says so. Requires: the query's executor has not started.
+// each such table, and has seen the epoch's withdrawals and all that was shared before the
+// outermost statement began, or else raises. With `may_renew` it replaces a snapshot that has
+// missed any, and says so. It also does that if the plan calls a function, which may read under the
+// same snapshot and couldn't replace it. Requires: the query's executor has not started.
 bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew);
 
 }  // namespace shellcube::postgres

@@ -90,6 +90,9 @@ class Snapshot {
   [[nodiscard]] Outcome Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only,
                             const pb::SliceRange* slices = nullptr) const;
 
+  // The newest access serial as its statement began, if that calls a function. It needs no pin.
+  std::optional<std::uint64_t> serial_at_start;
+
  private:
   struct Facts {
     std::string release;  // Empty for the present.

@@ -182,6 +182,7 @@ void InstallStatementHooks() {
   next_run = ReplaceHook(ExecutorRun_hook, Run, standard_ExecutorRun);
   next_finish = ReplaceHook(ExecutorFinish_hook, Finish, standard_ExecutorFinish);
   InstallEpochHooks();
+  InstallSharedTablesHook();
 }
 
 const Snapshot& StatementSnapshot() {
