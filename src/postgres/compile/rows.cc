@@ -126,6 +126,19 @@ Batch Columns(Compiler& compiler, const Request& request, std::int64_t rows) {
   return batch;
 }
 
+// Other options may encode a step's keys otherwise, which moves rows between the slices of an
+// exchange and settles ties anew. So any value that needs them must be met before the first piece.
+void TryEveryValue(Compiler& compiler, const pb::Cuboid& rows) {
+  pb::Cuboid& probe = compiler.CountBy({});
+  for (const pb::Expr& key : rows.keys()) {
+    if (key.args().empty()) continue;
+    probe.mutable_sets(0)->add_aggregates(probe.aggregates_size());
+    probe.mutable_aggregates()->UnsafeArenaAddAllocated(
+        NewAggregate(probe.GetArena(), pb::Aggregate::MAX, {&key}, compiler.terms().Truth(true)));
+  }
+  if (probe.aggregates_size() > 1) compiler.Ask(probe);
+}
+
 }  // namespace
 
 Batch CompileRows(Compiler& compiler, const Request& request) {
@@ -159,6 +172,7 @@ Batch CompileRows(Compiler& compiler, const Request& request) {
     return compiler.Assuming(chosen.condition, [&] {
       Batch batch = Columns(compiler, request, takes_any ? *wanted : limit.rows);
       if (rows <= piece_rows) return batch;
+      if (request.steps != NIL) TryEveryValue(compiler, *batch.cuboid);
       batch.pieces = &compiler.InPieces(*batch.cuboid);
       batch.rows_in_pieces = rows;
       return batch;

@@ -200,7 +200,8 @@ std::int64_t Scan::TotalRows() {
   return rows;
 }
 
-// A value in a later piece may need other options. They give the same rows in the same order.
+// A value in a later piece may need other options. They give the same rows in the same order,
+// unless those are exchanged: see TryEveryValue in compile/rows.cc.
 const query::AnswerTable& Scan::FetchPiece() {
   if (piece_memory_ == nullptr)
     piece_memory_ = AllocSetContextCreate(MemoryContextGetParent(answer_memory_), "shellcube piece",
@@ -221,7 +222,10 @@ const query::AnswerTable& Scan::FetchPiece() {
       totals_->rows += table.rows;
       return table;
     }
+    if (std::ranges::any_of(answers_->batches[batch_].cuboid->steps(), &pb::Step::has_exchange))
+      RaiseAnyFailure(*outcome.reply);
     const std::size_t batches = answers_->batches.size();
+    elog(DEBUG1, "compiling again after %zu rows", rows_in_pieces_);
     Compile(*retry);
     if (answers_->batches.size() != batches || answers_->batches[batch_].pieces == nullptr)
       RaiseAnyFailure(*outcome.reply);
