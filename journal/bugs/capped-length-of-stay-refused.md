@@ -6,6 +6,11 @@
 
 **Cause.** The compiler joins a difference of times only to another, or to NULL. Anything else is tabulated for each different value.
 
-**Open.** No fix has been tried. Constant intervals, lists and those zones each need their form on the nodes.
+**Fix.** Listed intervals join a difference by their lengths. One that no difference looks like, such as `72 hours` or `1 mon`, must still print and add up as itself. So the code is then twice the length, plus one for those.
+A list of times is a comparison with each. A zone may be an interval, or an abbreviation whose meaning has changed.
 
-**Test.** `test_a_capped_length_of_stay_runs_on_the_nodes`, in tests/cluster/test_open_bugs.py, expected to fail.
+Two such spellings of one length in one choice, such as `1 mon` and `720 hours`, are still left to PostgreSQL.
+
+**Cost.** None.
+
+**Test.** `test_expressions_take_no_list_of_the_times` and `test_aggregates_of_times_run_on_the_nodes` in `tests/cluster/test_timestamps.py`.

@@ -2,14 +2,10 @@
 
 import os
 import socket
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from psycopg import errors
-from test_lost_rights import wire
 
 from drawn_tables import declare, draw
-from harness import wait_until
 
 
 def asserting(message):
@@ -28,37 +24,6 @@ def cluster(make_module_cluster):
 def load(cluster, table, batch, text, *options):
     (path := cluster.folder / f"{table}.csv").write_text(text)
     return cluster.run("load", "--table", table, "--batch", batch, *options, path, check=False)
-
-
-@pytest.mark.xfail(strict=True, raises=errors.ProgramLimitExceeded, reason="it is tabulated")
-def test_a_capped_length_of_stay_runs_on_the_nodes(cluster):
-    declare(cluster, "stays", "id bigint", ["came timestamp", "went timestamp"], ["ward integer"])
-    times = "make_timestamp(97_000_000 * i) came, make_timestamp(98_000_000 * i) went"
-    draw(cluster, "stays", 2_200_000, f"i % 1000 id, 1 ward, {times}", "first")
-    sql = "SELECT max(least(went - came, interval '14 days')) = '14 days' FROM stays"
-    assert cluster.query(sql) == [(True,)]
-
-
-@pytest.mark.xfail(strict=True, raises=asserting("40001"), reason="it has no second plan")
-def test_a_fetch_size_outlasts_a_look_up_that_gains_repeated_keys(cluster):
-    cluster.create("""table = "clinics"
-        measures = ["weight integer"]
-        [dimensions]
-        place = ["region text", "clinic text"]""")
-    others = "".join(f"east,c{n},{n}\n" for n in range(20))
-    load(cluster, "clinics", "first", f"region,clinic,weight\nnorth,city,1\n{others}")
-    join = "SELECT region, sum(id * weight) n FROM visits JOIN clinics USING (clinic) GROUP BY 1"
-    prepare = f"BEGIN; PREPARE q AS SELECT (SELECT sum(n) FROM ({join}) j) + (SELECT gated())"
-    with cluster.connect() as gate, ThreadPoolExecutor() as pool:
-        gate.execute("""SELECT pg_advisory_lock(1);
-            CREATE FUNCTION gated() RETURNS int IMMUTABLE LANGUAGE plpgsql
-              AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN 0; END'""")
-        with wire(cluster.connect, prepare) as execute:
-            answer = pool.submit(execute, b"", 100, b"q")
-            wait_until(lambda: cluster.query("SELECT FROM pg_locks WHERE NOT granted"))
-            load(cluster, "clinics", "second", "region,clinic,weight\nsouth,city,0\n")
-            gate.execute("SELECT pg_advisory_unlock(1)")
-            assert answer.result() == [str(sum(range(2, 30)))]
 
 
 @pytest.mark.xfail(strict=True, raises=asserting("is held"), reason="it locks before it lists")

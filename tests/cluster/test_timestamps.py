@@ -249,6 +249,21 @@ EXPRESSIONS = [
     *("date_bin('7 minutes', a, '2019-01-01')", "date_bin('1 day', y, '2001-01-01 06:00')"),
     *("date_trunc('month', y + interval '1 day')::date", "day = y::date", "isfinite(y)"),
     *("a - b", "y - z", "y - b", "a - day", "least(y - z, a - b)"),
+    *(f"{time} AT TIME ZONE {zone}" for time in "ay" for zone in ("'MSK'", "interval '-2:30'")),
+    *(
+        "date_trunc('day', y, 'MSK')",
+        "y - z IN ('0', '1 day', '24:15')",
+        "a - b NOT IN ('0', NULL)",
+    ),
+    *("y = ANY ('{2000-01-01,2018-11-04}'::date[])", "a > ALL ('{2018-03-25}'::timestamptz[])"),
+    *(f"least(y - z, interval '{cap}')" for cap in ("14 days", "49:01:01.5", "2 mons 00:00:00.5")),
+    *(
+        "coalesce(a - b, '0')",
+        "nullif(a - b, '0')",
+        "CASE WHEN a > b THEN a - b ELSE 'infinity' END",
+    ),
+    *("least(y - z, '24 hours') = '1 day'", "date_part('hour', greatest(a - b, '-24 hours'))"),
+    *("date_part('epoch', least(a - b, '72 hours'))", "b + least(greatest(a - b, '0'), '1 mon')"),
     *("y - z > interval '1 mon'", "a - b <= y - z", "y - z = interval 'infinity'"),
 ]
 # No scale holds an infinite numeric, so PostgreSQL computes these where a time is infinite.
@@ -306,6 +321,10 @@ def test_expressions_take_no_list_of_the_times(stays):
         "SELECT kind, percentile_disc(0.5) WITHIN GROUP (ORDER BY y - z) FROM stays GROUP BY 1",
         "SELECT avg(extract(epoch FROM y - z) / 3600) FROM stays WHERE kind = 'usual'",
         "SELECT y::date, count(DISTINCT id) FROM stays GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5",
+        "SELECT day, sum(least(y - z, '24 hours')), avg(least(y - z, '1 mon')) FROM stays "
+        "WHERE y > z GROUP BY 1",
+        "SELECT count(DISTINCT least(y - z, '24 hours')), min(least(y - z, '1 year')) FROM stays",
+        "SELECT count(*) FROM stays GROUP BY greatest(least(y - z, '24 hours'), '-1 mon')",
         "SELECT avg(span) FROM (SELECT max(z) - min(z) span FROM stays GROUP BY id) s",
         "SELECT count(*), max(gap) FROM (SELECT z - lag(z) OVER (PARTITION BY id ORDER BY z) gap "
         "FROM stays) s WHERE gap < interval '30 days'",
@@ -317,3 +336,8 @@ def test_aggregates_of_times_run_on_the_nodes(stays, sql):
     stays.execute("SET timezone = 'America/Sao_Paulo'")
     agree(stays, sql)
     assert requests(stays, sql) <= 2
+
+
+def test_a_mean_fails_where_the_sum_of_its_intervals_does(stays):
+    sql = "SELECT avg(CASE WHEN kind <> '' THEN interval '2000000000 hours' END) FROM {}"
+    assert outcome(stays, sql.format("stays")) == outcome(stays, sql.format("copied")) == "22008"

@@ -199,7 +199,7 @@ Output Aggregates::Pick(pb::Aggregate::Function function, const Operand& operand
             [&](std::int64_t value) { return Decode(ordered, value); });
       },
       Stored{.position = position, .operand = ordered});
-  if (ordered.form != Form::kPackedNumeric && ordered.first_equal.empty())
+  if (ordered.form != Form::kPackedNumeric && !ordered.has_equal_codes())
     output.aggregate = position;
   return output;
 }

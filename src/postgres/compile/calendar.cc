@@ -1,5 +1,6 @@
 #include "postgres/compile/calendar.h"
 
+#include "postgres/compile/choices.h"
 #include "postgres/compile/spans.h"
 
 extern "C" {
@@ -29,6 +30,11 @@ constexpr auto kMonthsInUnits = std::to_array<std::pair<std::string_view, int>>(
 bool IsStamp(Oid type) { return type == TIMESTAMPOID || type == TIMESTAMPTZOID; }
 bool IsTime(Node* node) { return exprType(node) == DATEOID || IsStamp(exprType(node)); }
 bool IsZoned(Node* node) { return exprType(node) == TIMESTAMPTZOID; }
+
+bool ReadsTimes(Node* node) {
+  return IsA(node, Var) ? IsStamp(exprType(node)) || exprType(node) == INTERVALOID
+                        : AnyChild(node, ReadsTimes);
+}
 
 // A date or a timestamp as a wider type's value. Nothing if it is beyond that type's range.
 std::optional<Value> Widened(Node* constant, Oid type) {
@@ -79,11 +85,7 @@ bool Calendar::HasEvenDays(Node* node) const {
 
 // Only a column of timestamps can hold an infinity.
 bool Calendar::MindsInfinities(Node* node) const {
-  const auto reads_times = [](this auto self, Node* part) -> bool {
-    return IsA(part, Var) ? IsStamp(exprType(part)) || exprType(part) == INTERVALOID
-                          : AnyChild(part, self);
-  };
-  return compiler_.has_overflowed() && reads_times(node);
+  return compiler_.has_overflowed() && ReadsTimes(node);
 }
 
 Term Calendar::UnlessInfinite(Term finite, Value lowest, Value highest) {
@@ -260,9 +262,10 @@ std::optional<Calendar::Instant> Calendar::Computed(Node* node) {
   Node* second = Nth(args, 1);
   if (list_length(args) == 3) {
     if (name == "date_bin") return Binned(args);
-    std::optional<Zone> zone = name == "date_trunc"
-                                   ? Zone::Named(terms_, Nth(args, 2), compiler_.has_overflowed())
-                                   : std::nullopt;
+    std::optional<Zone> zone =
+        name == "date_trunc"
+            ? Zone::NamedForTruncating(terms_, Nth(args, 2), compiler_.has_overflowed())
+            : std::nullopt;
     return zone ? Truncated(UnitOf(first), second, &*zone) : std::nullopt;
   }
   if (name == "date_trunc") return Truncated(UnitOf(first), second, nullptr);
@@ -312,7 +315,10 @@ std::optional<Operand> Calendar::SpanOf(Node* node) {
     return Difference(terms_, later, compiler_.ValueOf(Nth(args, 1)).term, MindsInfinities(node));
   }
   const auto* column = As<Var>(node);
-  if (column == nullptr || column->varno != kStepVarno) return std::nullopt;
+  const bool may_be_span = column != nullptr
+                               ? column->varno == kStepVarno
+                               : (IsA(node, MinMaxExpr) || AsChoices(node)) && ReadsTimes(node);
+  if (!may_be_span) return std::nullopt;
   const Operand operand = compiler_.ValueOf(node);
   return operand.form == Form::kSpan ? std::optional(operand) : std::nullopt;
 }

@@ -57,7 +57,7 @@ class Calendar {
   std::optional<Instant> InNamedZone(Node* name, Node* time);
   std::optional<Operand> MadeDate(const List* args);
   Operand AsValue(const Instant& instant, Oid type);
-  // Nothing unless it is a difference of two times, or a column that holds one.
+  // Nothing unless it is a difference of two times, or a column or a choice that holds one.
   std::optional<Operand> SpanOf(Node* node);
   // `finite`, except in rows whose source is infinite. Those get `lowest` or `highest`.
   Term UnlessInfinite(Term finite, Value lowest, Value highest);

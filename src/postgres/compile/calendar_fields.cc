@@ -116,6 +116,7 @@ Calendar::Field Calendar::FieldOfSpan(std::string_view field, Node* interval) {
   source_ = SpanOf(interval);
   if (!source_) return {};
   const IntervalParts parts = PartsOf(terms_, *source_);
+  if (parts.months != nullptr) return {};
   if (field == "day") return {.term = parts.days, .grows = true};
   if (field != "epoch") {
     Field of_clock = FieldOfClock(field, [&] { return parts.micros; });
@@ -123,7 +124,7 @@ Calendar::Field Calendar::FieldOfSpan(std::string_view field, Node* interval) {
     return of_clock;
   }
   return {
-      .term = &parts.days->args(0),
+      .term = FiniteLengthOf(terms_, *source_),
       .scale = kMicroDigits,
       .real = terms_.Apply(Op::ADD, {terms_.ToDouble(parts.micros, kMicroDigits),
                                      terms_.ToDouble(terms_.Times(parts.days, SECS_PER_DAY), 0)}),

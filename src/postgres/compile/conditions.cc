@@ -347,12 +347,27 @@ Term Compiler::ListTest(const ScalarArrayOpExpr& test, bool wanted) {
   Node* subject = Nth(test.args, 0);
   Node* list = Nth(test.args, 1);
   const Oid type = get_element_type(exprType(list));
-  if (ComparisonOf(test.opno, test.useOr) != kEqual || DependsOnFacts(list) ||
-      !AreComparable(exprType(subject), type, test.inputcollid)) {
-    return nullptr;
-  }
+  const bool is_set = ComparisonOf(test.opno, test.useOr) == kEqual &&
+                      AreComparable(exprType(subject), type, test.inputcollid);
+  // Times may all differ, so that PostgreSQL couldn't test each.
+  const bool is_of_times =
+      (type == INTERVALOID || type == DATEOID || type == TIMESTAMPOID || type == TIMESTAMPTZOID) &&
+      OnlyLevel(subject) == nullptr && OnlyTable(subject) == nullptr;
+  const std::optional<Comparison> comparison = ComparisonOf(test.opno, wanted);
+  if (!comparison || !(is_set || is_of_times) || DependsOnFacts(list)) return nullptr;
   const SqlValue array = ConstantValue(list);
   if (!array) return terms_.Truth(false);
+  if (!is_set) {
+    Vector<Term> tests;
+    Node* like = AsNode(makeNullConst(type, -1, InvalidOid));
+    for (const SqlValue& element : ElementsOf(*array)) {
+      tests.push_back(element
+                          ? Compare(*comparison, subject, ConstantLike(like, element), InvalidOid)
+                          : terms_.Truth(false));
+      if (tests.back() == nullptr) return nullptr;
+    }
+    return test.useOr == wanted ? terms_.Any(tests) : terms_.All(tests);
+  }
   const Operand operand = ValueOf(subject);
   if (!IsSearchable(operand)) return nullptr;
   const Vector<SqlValue> elements = ElementsOf(*array);

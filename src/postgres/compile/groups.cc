@@ -96,7 +96,7 @@ class Groups {
     }
     cuboid_.mutable_keys()->UnsafeArenaAddAllocated(Shared(GroupingTerm(terms, operand)));
     if (operand.form != Form::kDouble && operand.shown_scale == nullptr &&
-        operand.first_equal.empty()) {
+        !operand.has_equal_codes()) {
       return {.reader = KeyReader(key, operand), .operand = operand};
     }
     // Where equal values can look different, as 0 and -0 do, the key shows one from its own group.

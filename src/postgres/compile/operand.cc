@@ -1,5 +1,6 @@
 #include "postgres/compile/operand.h"
 
+#include "postgres/compile/spans.h"
 #include "postgres/numerics.h"
 
 namespace shellcube::postgres {
@@ -135,21 +136,6 @@ bool UnifyListed(Terms& terms, std::span<Operand> operands, Oid collation) {
   return true;
 }
 
-// A kSpan has no list, so it can join only others, and NULL.
-bool UnifySpans(std::span<Operand> operands) {
-  for (const Operand& operand : operands) {
-    if (operand.form != Form::kSpan && operand.term->op() != pb::Expr::NULL_VALUE) return false;
-  }
-  const bool may_be_infinite = std::ranges::any_of(operands, &Operand::may_be_infinite);
-  for (Operand& operand : operands) {
-    operand = {.term = operand.term,
-               .type = INTERVALOID,
-               .form = Form::kSpan,
-               .may_be_infinite = may_be_infinite};
-  }
-  return true;
-}
-
 bool UnifyNumerics(Terms& terms, std::span<Operand> operands) {
   const int scale = std::ranges::max(operands, {}, &Operand::scale).scale;
   for (Operand& operand : operands) {
@@ -201,13 +187,8 @@ Datum Decode(const Operand& operand, std::int64_t value) {
       const auto shown = static_cast<int>(value & (kScaleRoom - 1));
       return NumericOf((value - shown) / kScaleRoom / PowerOfTen(operand.scale - shown), shown);
     }
-    case Form::kSpan: {
-      auto* span = New<Interval>(Interval{.time = value % USECS_PER_DAY,
-                                          .day = static_cast<int32>(value / USECS_PER_DAY)});
-      if (value == kLowest) INTERVAL_NOBEGIN(span);
-      if (value == kHighest) INTERVAL_NOEND(span);
-      return IntervalPGetDatum(span);
-    }
+    case Form::kSpan:
+      return DecodeSpan(operand, value);
     case Form::kLabel:
     case Form::kRank:
     case Form::kListed:
@@ -354,7 +335,8 @@ Value Find(const Operand& operand, Datum constant, Oid type) {
 
 bool Unify(Terms& terms, std::span<Operand> operands, Oid collation) {
   if (operands.front().type == NUMERICOID) return UnifyNumerics(terms, operands);
-  if (std::ranges::contains(operands, Form::kSpan, &Operand::form)) return UnifySpans(operands);
+  if (std::ranges::contains(operands, Form::kSpan, &Operand::form))
+    return UnifySpans(terms, operands);
   return FixedForm(operands.front().type) || UnifyListed(terms, operands, collation);
 }
 
@@ -441,6 +423,7 @@ Operand Packed(Terms& terms, Operand operand) {
 }
 
 Term ComparedTerm(Terms& terms, const Operand& operand) {
+  if (!operand.spellings.empty()) return WithoutSpellings(terms, operand);
   if (operand.first_equal.empty()) return operand.term;
   Vector<Entry> entries;
   entries.reserve(operand.first_equal.size());
@@ -450,6 +433,7 @@ Term ComparedTerm(Terms& terms, const Operand& operand) {
 }
 
 Value ComparedCode(const Operand& operand, Value code) {
+  if (code && !operand.spellings.empty() && *code != kHighest) return *code - (*code & 1);
   return code && !operand.first_equal.empty() ? operand.first_equal[static_cast<std::size_t>(*code)]
                                               : code;
 }

@@ -46,6 +46,12 @@ struct Operand {
   bool may_be_infinite = false;               // Of a date or a kSpan.
   // If set, it may scan for the numbers of the only labels that occur, or else gives null.
   const std::function<const std::vector<std::int64_t>*()>* find_labels = nullptr;
+  // The values of a kSpan that no difference looks like, such as '48 hours', in ascending order. If
+  // there are any, a finite term is twice the length, plus one for these.
+  std::span<const Datum> spellings;
+
+  // Whether its term may differ where the values are equal, for other reasons than a zero's sign.
+  [[nodiscard]] bool has_equal_codes() const { return !first_equal.empty() || !spellings.empty(); }
 };
 
 // Types compare directly if they have the same family. InvalidOid for one that the engine lacks.
@@ -103,7 +109,7 @@ Place Locate(const Operand& operand, Datum constant, Oid type);
 Value Find(const Operand& operand, Datum constant, Oid type);
 
 // Brings operands of one family to one form. Fails for numerics that can't share a scale, and for a
-// kSpan beside a list.
+// kSpan beside two spellings of one length.
 bool Unify(Terms& terms, std::span<Operand> operands, Oid collation);
 // The same, but the form needn't sort, so labels of one column stay as they are.
 bool Align(Terms& terms, std::span<Operand> operands, Oid collation);

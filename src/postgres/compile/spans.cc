@@ -15,8 +15,8 @@ Term Equals(Terms& terms, Term term, std::int64_t value) {
   return terms.InSet(term, RangeSet(value, value));
 }
 
-[[noreturn]] void RaiseOutOfRange() {
-  Raise(ERRCODE_DATETIME_VALUE_OUT_OF_RANGE, "interval out of range");
+[[noreturn]] void RaiseOutOfRange(const char* remedy = nullptr) {
+  Raise(ERRCODE_DATETIME_VALUE_OUT_OF_RANGE, "interval out of range", remedy);
 }
 
 // From three numerics. Nothing if one doesn't fit.
@@ -30,15 +30,27 @@ SqlValue IntervalOf(const std::array<Datum, 3>& parts) {
       .time = *micros, .day = static_cast<int32>(*days), .month = static_cast<int32>(*months)}));
 }
 
-// PostgreSQL fails where the sum overflows, as that of 200 million stays does. Their mean needn't.
-Datum MeanOf(const std::array<Datum, 3>& sums, Int128 count) {
-  if (const SqlValue sum = IntervalOf(sums))
-    return DirectFunctionCall2(interval_div, *sum, Float8GetDatum(static_cast<double>(count)));
-  const Datum days = Plus(Product(sums[0], NumericOf(DAYS_PER_MONTH)), sums[1]);
-  const Datum micros = Plus(Product(days, NumericOf(USECS_PER_DAY)), sums[2]);
-  const Value mean = ScaledInteger(Quotient(micros, NumericOf(count)), 0);
-  if (!mean) RaiseOutOfRange();
-  return Decode({.form = Form::kSpan}, *mean);
+std::int64_t LengthOf(Datum interval) {
+  const Interval* span = DatumGetIntervalP(interval);
+  if (INTERVAL_NOT_FINITE(span)) return span->time;
+  const Int128 days = (Int128{span->month} * DAYS_PER_MONTH) + span->day;
+  return static_cast<std::int64_t>(
+      std::clamp<Int128>((days * USECS_PER_DAY) + span->time, -kLongest, kLongest));
+}
+
+std::int64_t SpellingCode(Datum interval) { return (2 * LengthOf(interval)) + 1; }
+
+bool AreAlike(Datum one, Datum other) { return datumIsEqual(one, other, false, sizeof(Interval)); }
+
+// Whether a difference of two times could look so.
+bool IsPlain(Datum interval) { return AreAlike(interval, DecodeSpan({}, LengthOf(interval))); }
+
+Term UnlessInfinite(Terms& terms, const Operand& span, Term finite) {
+  return span.may_be_infinite ? terms.If(IsInfinite(terms, span.term), span.term, finite) : finite;
+}
+
+Term Halved(Terms& terms, Term term) {
+  return terms.Apply(Op::FLOOR_DIVIDE, {term, terms.Constant(2)});
 }
 
 }  // namespace
@@ -66,25 +78,94 @@ Operand Difference(Terms& terms, Term later, Term earlier, bool may_be_infinite)
       .term = span, .type = INTERVALOID, .form = Form::kSpan, .may_be_infinite = may_be_infinite};
 }
 
+Datum DecodeSpan(const Operand& span, std::int64_t value) {
+  if (!span.spellings.empty() && value != kLowest && value != kHighest) {
+    const auto found = std::ranges::equal_range(span.spellings, value, {}, SpellingCode);
+    if (!found.empty()) return found.front();
+    value >>= 1;
+  }
+  auto* plain = New<Interval>(
+      Interval{.time = value % USECS_PER_DAY, .day = static_cast<int32>(value / USECS_PER_DAY)});
+  if (value == kLowest) INTERVAL_NOBEGIN(plain);
+  if (value == kHighest) INTERVAL_NOEND(plain);
+  return IntervalPGetDatum(plain);
+}
+
+Term WithoutSpellings(Terms& terms, const Operand& span) {
+  return UnlessInfinite(terms, span, terms.Times(Halved(terms, span.term), 2));
+}
+
+bool UnifySpans(Terms& terms, std::span<Operand> intervals) {
+  auto& spellings = *New<Vector<Datum>>();
+  bool may_be_infinite = false;
+  for (const Operand& interval : intervals) {
+    if (interval.form != Form::kSpan && interval.form != Form::kListed) return false;
+    may_be_infinite |= interval.may_be_infinite;
+    std::ranges::copy(interval.spellings, std::back_inserter(spellings));
+    for (const Datum value : interval.listed) {
+      const bool is_infinite = INTERVAL_NOT_FINITE(DatumGetIntervalP(value));
+      if (!is_infinite && std::abs(LengthOf(value)) > kFarthest) return false;
+      may_be_infinite |= is_infinite;
+      if (!IsPlain(value)) spellings.push_back(value);
+    }
+  }
+  std::ranges::sort(spellings, {}, SpellingCode);
+  spellings.erase(std::ranges::unique(spellings, AreAlike).begin(), spellings.end());
+  if (std::ranges::adjacent_find(spellings, {}, SpellingCode) != spellings.end()) return false;
+  const auto code = [&](Datum value) {
+    if (spellings.empty() || INTERVAL_NOT_FINITE(DatumGetIntervalP(value))) return LengthOf(value);
+    return SpellingCode(value) - int{IsPlain(value)};
+  };
+  for (Operand& interval : intervals) {
+    Term term = interval.term;
+    if (interval.form == Form::kListed) {
+      term = LookupIn(terms, TabulationOf(interval), false, code);
+    } else if (interval.spellings.empty() && !spellings.empty()) {
+      term = UnlessInfinite(terms, interval, terms.Times(term, 2));
+    }
+    interval = {.term = term,
+                .type = INTERVALOID,
+                .form = Form::kSpan,
+                .may_be_infinite = may_be_infinite,
+                .spellings = spellings};
+  }
+  return true;
+}
+
 Term LengthOf(Terms& terms, const Operand& interval) {
-  if (interval.form == Form::kSpan) return interval.term;
-  return LookupIn(terms, TabulationOf(interval), false, [](Datum value) -> std::int64_t {
-    const Interval* span = DatumGetIntervalP(value);
-    if (INTERVAL_NOT_FINITE(span)) return span->time;
-    const Int128 days = (Int128{span->month} * DAYS_PER_MONTH) + span->day;
-    return static_cast<std::int64_t>(
-        std::clamp<Int128>((days * USECS_PER_DAY) + span->time, -kLongest, kLongest));
-  });
+  if (interval.form != Form::kSpan)
+    return LookupIn(terms, TabulationOf(interval), false,
+                    [](Datum value) { return LengthOf(value); });
+  return interval.spellings.empty() ? interval.term
+                                    : UnlessInfinite(terms, interval, Halved(terms, interval.term));
+}
+
+Term FiniteLengthOf(Terms& terms, const Operand& span) {
+  const Term length = LengthOf(terms, span);
+  return span.may_be_infinite ? terms.CheckRange(length, -kLongest, kLongest) : length;
 }
 
 IntervalParts PartsOf(Terms& terms, const Operand& interval) {
   if (interval.form == Form::kSpan) {
-    const Term span = interval.may_be_infinite
-                          ? terms.CheckRange(interval.term, -kLongest, kLongest)
-                          : interval.term;
+    const Term length = FiniteLengthOf(terms, interval);
     const Term day = terms.Constant(USECS_PER_DAY);
-    return {.days = terms.Apply(Op::DIVIDE, {span, day}),
-            .micros = terms.Apply(Op::MODULO, {span, day})};
+    const IntervalParts plain{.days = terms.Apply(Op::DIVIDE, {length, day}),
+                              .micros = terms.Apply(Op::MODULO, {length, day})};
+    if (interval.spellings.empty()) return plain;
+    Tabulation others{interval.term};
+    for (const Datum value : interval.spellings) {
+      others.from.emplace_back(SpellingCode(value));
+      others.values.emplace_back(value);
+    }
+    const IntervalParts spelt = PartsOf(terms, {.form = Form::kListed, .source = &others});
+    const auto part = [&](Term IntervalParts::* field) {
+      const auto or_zero = [&](Term term) { return term != nullptr ? term : terms.Constant(0); };
+      return terms.If(IsAmong(terms, interval.term, others.from), or_zero(spelt.*field),
+                      or_zero(plain.*field));
+    };
+    return {.months = spelt.months != nullptr ? part(&IntervalParts::months) : nullptr,
+            .days = part(&IntervalParts::days),
+            .micros = part(&IntervalParts::micros)};
   }
   const Tabulation& spans = TabulationOf(interval);
   const auto part = [&](auto Interval::* field, bool is_needed) -> Term {
@@ -131,10 +212,11 @@ Output Aggregates::IntervalTotal(const Call& call) {
         std::ranges::transform(totals, sums.begin(), [&](const Reader* reader) {
           return (reader != nullptr ? reader->Read(row) : SqlValue()).value_or(NumericOf(0));
         });
-        if (!is_sum) return MeanOf(sums, row.IntegerAt(count));
         const SqlValue sum = IntervalOf(sums);
-        if (!sum) RaiseOutOfRange();
-        return sum;
+        if (!sum)
+          RaiseOutOfRange("Their sum is too long for an interval. Use extract(epoch FROM ...).");
+        const Datum divisor = Float8GetDatum(static_cast<double>(row.IntegerAt(count)));
+        return is_sum ? *sum : DirectFunctionCall2(interval_div, *sum, divisor);
       })};
 }
 

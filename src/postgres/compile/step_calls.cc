@@ -219,7 +219,7 @@ Steps::Draft* Steps::AddGroup(const Step& step) {
   // Where equal values can look different, a key shows one from its own group.
   for (const auto& [column, key] : keys) {
     Operand& operand = Define(*column).operand;
-    const Term compared = operand.first_equal.empty() ? operand.term : nullptr;
+    const Term compared = operand.has_equal_codes() ? nullptr : operand.term;
     operand = Carried(operand, [&](Term term) {
       return term == compared ? key : AddCall(pb::Call::FIRST, {term}, nullptr, false);
     });

@@ -31,12 +31,17 @@ std::int64_t TimeAt(pg_time_t seconds) {
 }
 
 // The seconds that PostgreSQL adds to convert that time.
-std::int64_t ShiftAt(pg_time_t seconds, pg_tz* rules, bool to_local) {
-  if (to_local) return pg_localtime(&seconds, rules)->tm_gmtoff;
+std::int64_t ShiftAt(pg_time_t seconds, pg_tz* rules, const char* abbreviation, bool to_local) {
+  if (int is_summer = 0; to_local) {
+    return abbreviation != nullptr
+               ? -DetermineTimeZoneAbbrevOffsetTS(TimeAt(seconds), abbreviation, rules, &is_summer)
+               : pg_localtime(&seconds, rules)->tm_gmtoff;
+  }
   pg_tm shown{};
   fsec_t fraction = 0;
   timestamp2tm(TimeAt(seconds), nullptr, &shown, &fraction, nullptr, nullptr);
-  return DetermineTimeZoneOffset(&shown, rules);
+  return abbreviation != nullptr ? DetermineTimeZoneAbbrevOffset(&shown, abbreviation, rules)
+                                 : DetermineTimeZoneOffset(&shown, rules);
 }
 
 }  // namespace
@@ -52,17 +57,28 @@ Zone::Zone(Terms& terms, pg_tz* rules, bool is_whole)
 
 std::optional<Zone> Zone::Named(Terms& terms, Node* name, bool is_whole) {
   const auto* given = As<Const>(name);
-  if (given == nullptr || given->constisnull || given->consttype != TEXTOID ||
-      TextOf(given->constvalue).size() > TZ_STRLEN_MAX) {
-    return std::nullopt;
+  if (given == nullptr || given->constisnull) return std::nullopt;
+  if (given->consttype == INTERVALOID) {
+    const Interval& east = *DatumGetIntervalP(given->constvalue);
+    if (east.month != 0 || east.day != 0 || east.time / USECS_PER_DAY != 0) return std::nullopt;
+    return Zone(terms, pg_tzset_offset(-east.time / USECS_PER_SEC), is_whole);
   }
+  if (given->consttype != TEXTOID || TextOf(given->constvalue).size() > TZ_STRLEN_MAX)
+    return std::nullopt;
   int kind = TZNAME_DYNTZ;
   int seconds = 0;
   pg_tz* rules = nullptr;
   const char* text = CString(TextOf(given->constvalue));
-  if (!Succeeds([&] { kind = DecodeTimezoneName(text, &seconds, &rules); }) || kind == TZNAME_DYNTZ)
-    return std::nullopt;
-  return Zone(terms, kind == TZNAME_ZONE ? rules : pg_tzset_offset(-seconds), is_whole);
+  if (!Succeeds([&] { kind = DecodeTimezoneName(text, &seconds, &rules); })) return std::nullopt;
+  Zone zone(terms, kind == TZNAME_FIXED_OFFSET ? pg_tzset_offset(-seconds) : rules, is_whole);
+  if (kind == TZNAME_DYNTZ) zone.abbreviation_ = text;
+  return zone;
+}
+
+std::optional<Zone> Zone::NamedForTruncating(Terms& terms, Node* name, bool is_whole) {
+  std::optional<Zone> zone = Named(terms, name, is_whole);
+  if (zone) zone->abbreviation_ = nullptr;
+  return zone;
 }
 
 Term Zone::ToLocal(Term utc) { return Shift(utc, true); }
@@ -106,7 +122,7 @@ pb::ValueMap* Zone::Changes(bool to_local, google::protobuf::Arena* arena) const
   std::ranges::sort(times);
   auto& changes = *google::protobuf::Arena::Create<pb::ValueMap>(arena);
   for (const pg_time_t time : times) {
-    const std::int64_t shift = ShiftAt(time, rules_, to_local) * USECS_PER_SEC;
+    const std::int64_t shift = ShiftAt(time, rules_, abbreviation_, to_local) * USECS_PER_SEC;
     if (!changes.to().empty() && shift == *changes.to().rbegin()) continue;
     changes.add_from(TimeAt(time));
     changes.add_to(shift);

@@ -15,6 +15,8 @@ class Zone {
   Zone(Terms& terms, pg_tz* rules, bool is_whole);
   // As AT TIME ZONE reads it. Nothing unless it is a constant, and names a zone or an offset.
   static std::optional<Zone> Named(Terms& terms, Node* name, bool is_whole);
+  // As date_trunc does, for which an abbreviation whose meaning has changed means its whole zone.
+  static std::optional<Zone> NamedForTruncating(Terms& terms, Node* name, bool is_whole);
 
   // In microseconds east, if it never changes.
   [[nodiscard]] std::optional<std::int64_t> offset() const { return offset_; }
@@ -30,6 +32,7 @@ class Zone {
 
   Terms* terms_;
   pg_tz* rules_;
+  const char* abbreviation_ = nullptr;  // If set, the offset is what that meant in the zone then.
   bool is_whole_;
   std::optional<std::int64_t> offset_;
 };
