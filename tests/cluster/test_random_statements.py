@@ -143,15 +143,31 @@ def test_the_judge_excuses_a_spelling_only_if_a_part_shows_both(judge):
     assert kinds == [OTHER_SPELLING.kind, "wrong answer", "wrong answer"]
 
 
-def test_the_judge_lets_either_side_of_an_intersection_come_first(judge):
-    none = node("query", "SELECT days FROM facts WHERE false")
-    failing = node("query", "SELECT 1 / (days - days) FROM facts")
-    got = judge.ordinary.run("SELECT 1 / 0")
-    kinds = []
-    for operator in "INTERSECT", "EXCEPT":
-        statement = node("query", "(", none, f") {operator} (", failing, ")")
-        kinds.append(judge.compare(statement, got, judge.ordinary.run(statement.sql())).kind)
-    assert kinds == [POSSIBLE_ERROR.kind, "false error 22012"]
+NO_FACT = "(SELECT * FROM facts WHERE pid + 0 = 2 OFFSET 0) f"
+
+
+@pytest.mark.parametrize(
+    ("sql", "kind"),
+    [
+        (
+            f"SELECT FROM {NO_FACT} JOIN clinics USING (clinic) WHERE 1 / (district - 1) > 0",
+            POSSIBLE_ERROR.kind,
+        ),
+        ("SELECT 1 / (district - 5) FROM clinics LIMIT 1", POSSIBLE_ERROR.kind),
+        (
+            f"SELECT (SELECT max(1 / (district - 1)) FROM clinics) FROM {NO_FACT}",
+            "false error 22012",
+        ),
+        (
+            "SELECT days FROM facts WHERE false INTERSECT SELECT 1 / (days - days) FROM facts",
+            "false error 22012",
+        ),
+    ],
+)
+def test_the_judge_excuses_an_error_only_if_some_plan_or_order_raises_it(judge, sql, kind):
+    got, right = judge.ordinary.run("SELECT 1 / 0"), judge.ordinary.run(sql)
+    assert not right.error
+    assert judge.compare(phrase(sql), got, right).kind == kind
 
 
 def test_the_judge_sorts_an_outer_key_that_subtotals_make_null(judge):

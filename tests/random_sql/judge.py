@@ -9,9 +9,8 @@ An outcome that differs from the ordinary table's is excused only by PostgreSQL'
   statement or for a part of it. A hash table's order can make all its runs choose alike.
 - An outer query's column as a key of grouping sets is NULL in subtotals, but PostgreSQL sorts and
   compares it as a constant. So it is asked again with a key that seems to depend on the row.
-- An error must be one that PostgreSQL raises under some plan or order, or with the other side of
-  an INTERSECT first, which its estimates choose. If PostgreSQL fails too, it may be any error that
-  the statement holds.
+- An error must be one that PostgreSQL raises for the same statement and rows, under some plan,
+  estimate or order. If PostgreSQL fails too, it may be any error that the statement holds.
 - An error may be missing only if no value that fails is needed: the answer must be PostgreSQL's
   both with NULL and with a constant in place of each such value.
 
@@ -20,6 +19,8 @@ finishes in time must not time out. Doubles may also differ by rounding, since P
 sum at every row.
 """
 
+import bisect
+import functools
 import itertools
 import math
 import re
@@ -40,6 +41,7 @@ TIMED_OUT = "57014"
 ERRORS_OF_DATA = ("21", "22", "23", "0A000")
 MOST_ORDERS = 128  # So that, in a table of the default size, each fact comes first and last once.
 MOST_PARTS = 3000  # A few seconds.
+MOST_COST, MOST_ROWS = 40_000, 5000  # For a large table: about eight scans of it.
 PLANS = [
     "",
     "enable_hashagg enable_presorted_aggregate",
@@ -50,7 +52,7 @@ PLANS = [
     "enable_hashjoin enable_mergejoin enable_material enable_memoize",
 ]
 ENLARGE = """SELECT pg_restore_relation_stats('schemaname', 'pg_temp', 'relname', '{table}',
-  'reltuples', 1e7::real)"""
+  'reltuples', 1e7::real);"""
 REORDER = """
 WITH old AS (DELETE FROM {table} RETURNING ctid AS place, {table} AS whole)
 INSERT INTO {table} SELECT (whole).* FROM (
@@ -69,6 +71,7 @@ class Verdict(NamedTuple):
 
 SAME_ANSWER, SAME_ERROR = Verdict("same answer"), Verdict("same error")
 ILL_FORMED, TOO_SLOW = Verdict("ill-formed"), Verdict("the ordinary table timed out")
+TOO_COSTLY = Verdict("left out, as too costly for a large table")
 TOO_LATE = "timed out"
 OTHER_CHOICE = Verdict("excused: PostgreSQL's answer varies")
 OTHER_SPELLING = Verdict("excused: another of the statement's equal values")
@@ -170,10 +173,15 @@ def rounded_like(outcome, model):
     known = {
         row[at] for result in model.results for at in doubles(result) for row in result.rows
     } - {None}
-    known = sorted(known)
+    known = sorted(known - {b"NaN"}, key=lambda cell: (float(cell), cell))
 
+    @functools.cache
     def snap(cell):
-        return cell and next((other for other in known if is_rounding(cell, other)), cell)
+        if cell is None or not math.isfinite(value := float(cell)):
+            return cell
+        reach = max(abs(value) * 2e-11, 2e-9)
+        low, high = (bisect.bisect(known, value + side * reach, key=float) for side in (-1, 1))
+        return next((other for other in known[low:high] if is_rounding(cell, other)), cell)
 
     results = []
     for result in outcome.results:
@@ -190,7 +198,8 @@ def rounded_like(outcome, model):
 class Judge:
     """One thread's."""
 
-    def __init__(self, url, timeout_s):
+    def __init__(self, url, timeout_s, is_large=False):
+        self.is_large = is_large
         self.ours = Session(url, timeout_s, ordinary=False)
         self.ordinary = Session(url, timeout_s, ordinary=True)
 
@@ -201,6 +210,8 @@ class Judge:
     def verdict(self, statement, settings=""):
         """`settings` is SQL that comes first on the fact table's side."""
         sql = statement.sql()
+        if self.is_large and not self._is_cheap(sql):
+            return TOO_COSTLY
         right = self.ordinary.run(sql)
         if right.error == TIMED_OUT:
             return TOO_SLOW
@@ -245,6 +256,11 @@ class Judge:
             return OTHER_SPELLING
         return difference("wrong answer")
 
+    def _is_cheap(self, sql):
+        """Whether PostgreSQL expects to read the facts a few times, and to give few rows."""
+        found = re.search(r"\.\.([\d.]+) rows=(\d+)", self.ordinary.plan(sql, costs=True))
+        return not found or (float(found[1]) <= MOST_COST and int(found[2]) <= MOST_ROWS)
+
     def _spells_otherwise(self, statement, got, right):
         sql = statement.sql()
         is_blind = "COLLATE blind" in sql
@@ -257,7 +273,9 @@ class Judge:
         # Two steps may be needed to get past both a grouping and what is computed from its groups.
         parts = list(dict.fromkeys(simpler(statement)))
         further = (smaller for part in parts for smaller in simpler(part))
-        for part in itertools.islice(itertools.chain(parts, further), MOST_PARTS):
+        for part in itertools.islice(
+            itertools.chain(parts, further), 30 if self.is_large else MOST_PARTS
+        ):
             if not unseen:
                 break
             for result in self.ordinary.run(part.sql()).results:
@@ -269,14 +287,14 @@ class Judge:
         if not error.startswith(ERRORS_OF_DATA):
             return False
         sql = statement.sql()
-        # A look-up table that seems large is read first, even if no fact passes its own filter.
+        # Which side of a join is read first, even if the other is empty, depends on their sizes.
         enlarged = (
-            self.ordinary.run(sql, ENLARGE.format(table=name))
-            for name in tables.LOADED
+            run
+            for name in ["facts", *tables.LOADED]
             if re.search(rf"\b{name}\b", sql)
+            for run in self._runs(sql, ENLARGE.format(table=name), orders=0)
         )
-        forced = map(self.ordinary.run, _with_sides_forced(statement))
-        runs = itertools.chain(self._runs(sql), enlarged, forced)
+        runs = itertools.chain(self._runs(sql), enlarged)
         if fails:
             lenient = statement.sql(lenient=True)
             others = (
@@ -292,7 +310,7 @@ class Judge:
 
     def _runs(self, sql, before="", orders=MOST_ORDERS):
         """PostgreSQL's outcomes under each plan, and then with the rows in other orders too."""
-        for turn in range(-len(PLANS), orders):
+        for turn in range(-len(PLANS), min(orders, len(PLANS)) if self.is_large else orders):
             switches = PLANS[turn % len(PLANS)].split()
             setup = before + "".join(f"SET LOCAL {switch} = off;" for switch in switches)
             if turn % 2:  # The joins in the order in which they are written.
@@ -300,22 +318,12 @@ class Judge:
             if turn >= 0:
                 names = tables.OWN | tables.LOADED
                 own = [name for name in names if re.search(rf"\b{name}\b", sql)]
-                setup += REORDER.format(table="facts", shuffle=0, turn=turn)
+                setup += REORDER.format(table="facts", shuffle=turn * self.is_large, turn=turn)
                 setup += "".join(REORDER.format(table=name, shuffle=turn, turn=0) for name in own)
             outcome = self.ordinary.run(sql, setup)
             yield outcome
             if outcome.error == TIMED_OUT:
                 return
-
-
-def _with_sides_forced(statement):
-    """Spellings in which one side of an INTERSECT is read even if the other is empty."""
-    sql = statement.sql()
-    for part in statement.walk():
-        if any(piece in (") INTERSECT (", ") INTERSECT ALL (") for piece in part.parts):
-            for side in part.children():
-                own = f"({side.sql()}) EXCEPT ALL ({side.sql()}) UNION ALL ({part.sql()})"
-                yield sql.replace(part.sql(), own)
 
 
 def _leniency(stand_in, raised=""):

@@ -11,13 +11,13 @@ from typing import NamedTuple
 from psycopg import sql as quoting
 
 from . import lenient, rules, tables
-from .judge import ILL_FORMED, TOO_LATE, TOO_SLOW, Judge, Verdict
+from .judge import ILL_FORMED, TOO_COSTLY, TOO_LATE, TOO_SLOW, Judge, Verdict
 from .shrink import shrink
 from .statements import random_statement
 
 SEEDS_PER_TABLE = 50_000  # Then the facts change, and the audit log goes with the old cluster.
 SEEDS_PER_TASK = 20
-ON_THE_NODES = "aggregated on the nodes"
+ON_THE_NODES, FROM_CUBES = "aggregated on the nodes", "read from a mini-cube"
 SETTINGS = {
     "shellcube.use_cubes": ["on", "off"],
     "shellcube.result_cache": ["on", "off"],
@@ -64,6 +64,8 @@ def placement(plan):
         return "no facts read" if plan else ""
     plan = "".join(scan for scan in scans if "Limit for Each Group" not in scan)
     if "streamed rows" not in plan:
+        if "Path: cube" in plan:
+            return FROM_CUBES
         if re.search(r"\bExchange\b", plan):
             return "exchanged between the nodes"
         return "grouped on the nodes, finished above" if "Not Pushed" in plan else ON_THE_NODES
@@ -83,7 +85,7 @@ def try_seed(judge, seed, options):
     )
     zone = judge.ours.zone = judge.ordinary.zone = chooser.choice(rules.ZONES)
     verdict = judge.verdict(statement, settings)
-    judged = verdict.kind not in (ILL_FORMED.kind, TOO_SLOW.kind)
+    judged = verdict.kind not in (ILL_FORMED.kind, TOO_COSTLY.kind, TOO_SLOW.kind)
     where = placement(judge.ours.plan(statement.sql(), settings)) if judged else ""
     if verdict.differs and options.shrinks and verdict.kind != TOO_LATE:
         verdicts = {statement: verdict}
@@ -101,7 +103,8 @@ _worker = {}
 
 
 def _start_worker(url, options):
-    _worker.update(judge=Judge(url, options.timeout_s), options=options)
+    judge = Judge(url, options.timeout_s, options.rows >= tables.LARGE)
+    _worker.update(judge=judge, options=options)
 
 
 def _try_seed(seed):

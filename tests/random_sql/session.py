@@ -99,10 +99,10 @@ class Session:
             self._connect()
             return Outcome(error=LOST, message=str(error))
 
-    def plan(self, sql, before=""):
+    def plan(self, sql, before="", costs=False):
         """EXPLAIN's text, or "" if planning fails."""
         preparation, _, last = sql.rpartition("; ")
-        outcome = self.run(f"{preparation}; EXPLAIN (COSTS off) {last}", before)
+        outcome = self.run(f"{preparation}; EXPLAIN (COSTS {costs}) {last}", before)
         return (
             "" if outcome.error else b"\n".join(row[0] for row in outcome.results[0].rows).decode()
         )

@@ -25,6 +25,8 @@ ending = ["ended date"]
 age = ["age integer"]
 smoker = ["smoker boolean"]
 """
+# So many facts have mini-cubes, and on three nodes each slice has several fragments.
+LARGE = 400_000
 
 
 def _columns(text):
@@ -142,7 +144,7 @@ def random_facts(seed, count):
         return pick([f"{near}{offset}"], [far + offset * (":" in far) for far in FAR_TIMES])
 
     for _ in range(count):
-        person = int(chooser.random() ** 1.5 * count / 3)
+        person = int(chooser.random() ** 1.5 * count / (40 if count >= LARGE else 3))
         seen = pick(DAYS)
         yield [
             person * 7 - 20,
