@@ -2,6 +2,7 @@
 
 import pytest
 
+from drawn_tables import declare, draw
 from twin_tables import add_twins, alike, outcome
 
 NAN_AT_2 = "CASE days WHEN 2 THEN 'NaN' ELSE days::float8 END"
@@ -103,5 +104,32 @@ def test_a_join_key_does_not_fail_for_rows_that_have_no_partner(facts):
     sql = """SELECT count(*) FROM visits a JOIN visits b ON a.id = b.id
              AND a.days = b.days * (b.id::integer / 1000 * 2000000000 + 1) WHERE a.id < 1000"""
     with facts.connect() as session:
-        session.execute(f"BEGIN; DECLARE c CURSOR FOR {sql}")  # It has no fallback.
-        assert outcome(session, "FETCH c") == [(5000,)]
+        session.execute("SET shellcube.max_streamed_rows = 0")  # So it has no fallback.
+        assert outcome(session, sql) == [(5000,)]
+
+
+@pytest.mark.parametrize(
+    "reader",
+    [
+        "SELECT n, count(*) FROM ({}) w GROUP BY 1 ORDER BY 1",
+        "SELECT n, (SELECT count(*) FROM visits v WHERE v.id = w.id) FROM ({}) w ORDER BY n",
+    ],
+)
+def test_a_column_may_be_recoded_many_times(facts, reader):
+    rows = "SELECT id, days * 9 AS n FROM visits WHERE id < 50"
+    for step in range(25):
+        rows = f"SELECT id, CASE WHEN n > {step} THEN n - 1 ELSE n END n FROM ({rows}) s OFFSET 0"
+    assert isinstance(alike(facts, lambda session: outcome(session, reader.format(rows))), list)
+
+
+def test_a_condition_may_read_both_a_label_and_its_row_of_a_long_map(facts):
+    declare(facts, "coded", "pid bigint", ["n integer"], ["code text"])
+    draw(facts, "coded", 60_000, "i % 9001 pid, 'c' || i % 30000 code, i n")
+    sql = """SELECT sum(gap) FROM (SELECT n - lag(n) OVER (PARTITION BY pid ORDER BY n) gap
+             FROM {} v JOIN map m USING (code) WHERE v.code || m.category LIKE '%1heart') s"""
+    with facts.connect() as session:
+        session.execute("""
+            CREATE TEMP TABLE map AS SELECT 'c' || n code, left('heart', n % 6) category
+              FROM generate_series(1, 6000) n;
+            CREATE TEMP TABLE copied AS TABLE coded; SET statement_timeout = '2 min'""")
+        assert outcome(session, sql.format("coded")) == outcome(session, sql.format("copied"))

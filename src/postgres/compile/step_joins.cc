@@ -101,6 +101,10 @@ bool Steps::AddMatches(Node* condition, const Step& step, Draft& join, Vector<Te
   if (reads_other || table == nullptr || most_labels == 0 || values == nullptr ||
       (step.join == Join::FULL && !step.keeps_more))
     return false;
+  // Each row may try every label. A key leaves far fewer pairs, which a probe can find.
+  constexpr std::int64_t kFewPairs = 1'000'000;
+  if (!join.message->join().keys().empty() && most_labels * std::ssize(table->codes) > kFewPairs)
+    return false;
   const std::optional<Vector<Term>> of_rows = TestsForEachRow(condition, *table);
   if (!of_rows) return false;
   Vector<Matches> columns;
@@ -192,8 +196,10 @@ Steps::Draft* Steps::AddJoin(const Step& step) {
   Vector<Term> tests;
   List* rest = NIL;
   for (Node* condition : Each(Conjuncts(Conjunction(step.conditions)))) {
-    if (!AddKey(condition, step, *draft) && !AddMatches(condition, step, *draft, tests))
-      rest = lappend(rest, condition);
+    if (!AddKey(condition, step, *draft)) rest = lappend(rest, condition);
+  }
+  for (Node* condition : Each(std::exchange(rest, NIL))) {
+    if (!AddMatches(condition, step, *draft, tests)) rest = lappend(rest, condition);
   }
   const Term others =
       compiler_.Assuming(terms_.All(tests), [&] { return compiler_.Condition(Conjunction(rest)); });

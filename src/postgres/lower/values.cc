@@ -1,5 +1,6 @@
 // Columns, and the entity aggregates that most of them become.
 #include "postgres/logical/entities.h"
+#include "postgres/logical/growth.h"
 #include "postgres/lower/lowering.h"
 #include "postgres/statistic.h"
 
@@ -45,6 +46,9 @@ Node* Lowering::ValueOf(Column& column, const Passed& passed) {
     return CastTo(column.reference->vartype, Value(AsNode(entity.reference)));
   }
   Node* value = Value(passed.value);
+  constexpr std::int64_t kMostGrowth = 5000;  // Steps compute such a column once.
+  if (HasMultiplied(passed.value, value, kMostGrowth))
+    return Refuse("so long a chain of expressions", value);
   const Lowered& owner = StateOf(*column.owner);
   return owner.first != nullptr ? Pick(*owner.first, value) : value;
 }

@@ -1,5 +1,6 @@
 // Sources, joins, groups, limits and set operations.
 #include "postgres/compile/operand.h"
+#include "postgres/logical/growth.h"
 #include "postgres/plan/joined_table.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/tables.h"
@@ -96,8 +97,17 @@ Step* StepLowering::RowsOf(Rel& rel, const Generated& generated) {
 }
 
 Step* StepLowering::RowsOf(Rel& rel, const Derived& derived) {
+  constexpr std::int64_t kMostGrowth = 500;
   Step* rows = RowsOf(*derived.input);
-  for (Column* column : rel.columns) Value(AsNode(column->reference), rows);
+  for (Column* column : rel.columns) {
+    Node* value = Value(AsNode(column->reference), rows);
+    const auto* passed = column->As<Passed>();
+    if (passed == nullptr || !HasMultiplied(passed->value, value, kMostGrowth) ||
+        !ReadsOnly(value, *rows))
+      continue;
+    rows = NewStep(kCompute, {rows});
+    ValueOf(*column) = Define(*rows, value);
+  }
   return rows;
 }
 
