@@ -10,6 +10,7 @@
 
 **Not chosen.** A new row type at every widening would cover any holder at once. But every function that was declared with the table's row type would then stop following the table.
 
-**Not tried.** A row constant that is only in a cursor's or a prepared statement's own text, and a PL/pgSQL variable during the widening. Nothing guards those.
+**What that left.** A model testing statements garbled rows from an inlined function, from `ROW(v.*)` or a cast, and in a PL/pgSQL variable. Now a plan locks the row type of every expression in it, and a function those of its arguments and variables too.
+A constant in a prepared statement that doesn't read the table, and a procedure's variable after its `COMMIT`, are held by no transaction. An ordinary table's `ALTER` doesn't see those either.
 
-**Test.** `test_rows_that_are_already_values_are_never_misread` in `tests/cluster/test_widened_views.py`.
+**Test.** `test_rows_that_are_already_values_are_never_misread` and `test_a_widening_ends_the_transactions_that_have_made_rows_in_any_way` in `tests/cluster/test_widened_views.py`.

@@ -17,6 +17,7 @@ FIRST = "(SELECT serial FROM {t} WHERE year = 2020 ORDER BY serial)"
 LAST = "(SELECT serial FROM {t} WHERE year = 2022 ORDER BY serial DESC)"
 LATEST = "(SELECT * FROM {t} ORDER BY year, serial DESC) s"
 EACH = "(SELECT * FROM {t} ORDER BY pid, year, serial DESC) s"
+COUNTED = "SELECT serial, (SELECT count(*) FROM {t} v WHERE v.pid = w.pid) FROM"
 STATEMENTS = {
     "a limit": f"SELECT serial FROM {LATEST} ORDER BY year LIMIT 5",
     "a limit of groups": """SELECT city FROM (SELECT year, city, count(*) FROM {t} GROUP BY 1, 2
@@ -61,6 +62,30 @@ STATEMENTS = {
         (SELECT pid, days FROM {t} WHERE false ORDER BY pid, serial DESC)) s) f""",
     "the first branch that has a row": """SELECT serial FROM {t} WHERE serial = 5
         UNION ALL SELECT serial FROM {t} WHERE serial > 5 LIMIT 1""",
+    "DISTINCT ON, by keys in another order": f"""SELECT DISTINCT ON (year, pid) serial
+        FROM {EACH} LIMIT 9""",
+    "look-ups for a DISTINCT ON": f"""{COUNTED} (SELECT DISTINCT ON (days) *
+        FROM (SELECT * FROM plain ORDER BY days, serial) s) w LIMIT 5""",
+    "look-ups for sorted branches": f"""{COUNTED} ((TABLE plain ORDER BY serial DESC)
+        UNION ALL (TABLE plain ORDER BY serial)) w LIMIT 5""",
+    "behind a constant column": """SELECT serial FROM (SELECT * FROM (SELECT 1 k, * FROM {t}) c
+        ORDER BY k, year, serial DESC) s ORDER BY year LIMIT 5""",
+    **{
+        f"a look-up's first of {rows}": f"""SELECT sum((SELECT n FROM {{t}} v, LATERAL {rows} r (n)
+            WHERE v.serial = a.days AND n % 3 > 0 LIMIT 1)) FROM {{t}} a WHERE serial < 200"""
+        for rows in (
+            "(VALUES (v.days), (v.year), (-v.days))",
+            "unnest(ARRAY[v.days, v.year, -v.days])",
+            "generate_series(v.days, v.days + 4)",
+        )
+    },
+    "a look-up in sorted rows that are joined": f"""SELECT sum((SELECT twice FROM {LATEST},
+        LATERAL (SELECT s.serial * 2 AS twice) g WHERE s.city = a.city ORDER BY year LIMIT 1))
+        FROM {{t}} a WHERE serial < 50""",
+    "first_value, by a key that a filter fixes": """SELECT sum(top) FROM (
+        SELECT first_value(days) OVER (PARTITION BY pid, year ORDER BY n DESC) top
+        FROM (SELECT pid, year, days, count(*) n FROM {t} GROUP BY 1, 2, 3
+              ORDER BY pid, n DESC, days DESC) s WHERE year = 2021) f""",
     "control: one branch": FIRST,
     "control: an outer ORDER BY": f"{FIRST} UNION ALL {LAST} ORDER BY 1",
     "control: two columns": """(SELECT serial, days FROM {t} WHERE year = 2020 ORDER BY serial)
@@ -104,11 +129,6 @@ def test_a_limit_still_stops_the_nodes(session, sql):
         assert len(session.execute(sql).fetchall()) == 5
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="other participants"),
-    reason="DISTINCT ON passes on no order",
-)
 def test_distinct_on_passes_on_the_order_of_its_subquery(session):
     sql = f"SELECT DISTINCT ON (pid) pid, serial FROM {EACH} LIMIT 20"
     got, wanted = (session.execute(sql.format(t=table)).fetchall() for table in ("visits", "plain"))

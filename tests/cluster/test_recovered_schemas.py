@@ -8,11 +8,11 @@ from analysts import add_analyst
 from harness import wait_until
 
 
-def declare(cluster, command, table, *measures, entity="id bigint"):
+def declare(cluster, command, table, *measures, entity="id bigint", options=()):
     path = cluster.folder / "declared.toml"
     head = f'table = "{table}"\nentity = "{entity}"\nmeasures = {list(measures)}\n'
     path.write_text(head + '[dimensions]\nd = ["d text"]\n')
-    cluster.run(command, path)
+    cluster.run(command, *options, path)
 
 
 def load_lines(cluster, table, *lines):

@@ -1,10 +1,14 @@
 """A widening changes no answer of what was made before it, and runs nobody's code."""
 
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
 import pytest
 from psycopg import errors
 from test_recovered_schemas import declare
 
 from analysts import add_analyst
+from twin_tables import await_lock_wait, outcome
 
 ROWS = [(n % 9, "abc"[n % 3], None if n == 7 else n * 7 % 23 - 5, n % 4 + 1) for n in range(40)]
 LARGE = [(2**40, "a", 2**41, 2**42), (2**40, "b", -(2**43), 3)]
@@ -33,6 +37,7 @@ WIDE = [
     "SELECT count(DISTINCT (id, y)), (array_agg(x ORDER BY x))[1] FROM t",
     "SELECT u FROM t, unnest(ARRAY[x, y, 1]) u",
     "SELECT id, n FROM t, LATERAL (SELECT x + y AS n) s",
+    "SELECT id, n FROM t, LATERAL (VALUES (x), (y), (1)) v (n)",
     "SELECT to_jsonb(t), jsonb_build_object('x', x), concat(x, d) FROM t",
     "SELECT (one).x FROM (SELECT one FROM t one) s",
     "SELECT to_jsonb(j) FROM (t JOIN (VALUES (1)) v (y) USING (y)) j",
@@ -50,6 +55,9 @@ NARROW = [
     "SELECT count(*) OVER (ORDER BY x RANGE 2 PRECEDING) FROM t",
     "WITH RECURSIVE r (n) AS (SELECT y FROM t UNION SELECT n / 2 FROM r) TABLE r",
     "SELECT (one).x FROM (SELECT one FROM (TABLE t) one) s",
+    "SELECT id FROM t GROUP BY 1 HAVING max((y, x)) > (2, 3)",
+    "SELECT (y, x) IS DISTINCT FROM lag((y, x)) OVER (ORDER BY y, x) AS changed FROM t",
+    "SELECT count(*) FROM (SELECT y FROM t) a JOIN (SELECT 1) b ON a = b",
 ]
 # The text of these would now divide otherwise.
 KEPT = [
@@ -145,6 +153,90 @@ def test_a_numeric_keeps_the_precision_that_it_is_cast_to(cluster):
                 session.execute(sql)
 
 
+def test_no_value_passes_the_precision_that_its_view_declares(cluster):
+    declare(cluster, "create", "bills", "x numeric(6,2)", "y numeric(6,2)")
+    with cluster.connect() as session:
+        session.execute("""CREATE VIEW amounts AS SELECT n, (ARRAY[x, y])[1]
+                           FROM bills, LATERAL (VALUES (x), (y)) v (n)""")
+        declare(cluster, "alter", "bills", "x numeric(14,2)", "y numeric(14,2)")
+        assert [one.precision for one in session.execute("TABLE amounts").description] == [14, 14]
+
+
+@pytest.mark.parametrize(
+    ("table", "old", "new"),
+    [("fees", "numeric(6,2)", "numeric(14,2)"), ("counts", "integer", "bigint")],
+)
+def test_no_value_passes_the_precision_that_its_statement_was_planned_with(
+    cluster, table, old, new
+):
+    declare(cluster, "create", table, f"x {old}", "y integer")
+    with cluster.connect() as session, ThreadPoolExecutor() as pool, cluster.connect() as gate:
+        gate.execute("""SELECT pg_advisory_lock(1);
+            CREATE OR REPLACE FUNCTION gated() RETURNS int IMMUTABLE LANGUAGE plpgsql
+              AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN 0; END'""")
+        answer = pool.submit(outcome, session, f"SELECT x, gated() FROM {table}")
+        await_lock_wait(cluster, session)
+        declare(cluster, "alter", table, f"x {new}", "y integer")
+        load(cluster, table, "large", [(1, "a", 10**10, 1)])
+        gate.execute("SELECT pg_advisory_unlock(1)")
+        assert answer.result() in ("40001", "22003")
+
+
+def test_a_functions_columns_never_shift(cluster):
+    add_facts(cluster, "shifted")
+    returns = "RETURNS SETOF shifted STABLE"
+    with cluster.connect() as session:
+        session.execute(f"""
+            CREATE VIEW every AS TABLE shifted;
+            CREATE VIEW flagged AS SELECT to_jsonb(CASE WHEN y > 1 THEN s END) FROM shifted s;
+            CREATE FUNCTION parsed() {returns} BEGIN ATOMIC TABLE shifted; END;
+            CREATE FUNCTION by_view() {returns} LANGUAGE sql AS 'TABLE every';
+            CREATE FUNCTION by_text() {returns} LANGUAGE sql AS 'TABLE shifted'""")
+    with cluster.connect(1) as session:
+        session.execute(f"""
+            CREATE VIEW constant AS SELECT ('(1,a,2,3)'::shifted).y;
+            CREATE FUNCTION by_text() {returns} LANGUAGE sql AS 'TABLE shifted'""")
+    declare(cluster, "alter", "shifted", "x integer", "y integer")
+    declare(cluster, "alter", "shifted", "y integer", "z integer", options=["--drop", "x"])
+    total = "SELECT sum(y) FROM {}"
+    with cluster.connect() as session, cluster.connect(1) as other:
+        assert ask(session, total.format("by_text()")) == ask(session, total.format("shifted"))
+        for function in "parsed()", "by_view()":
+            with pytest.raises(errors.UndefinedColumn):
+                session.execute(total.format(function))
+        with pytest.raises(errors.DatatypeMismatch, match="earlier row type"):
+            other.execute(total.format("by_text()"))
+
+
+def test_a_view_of_a_function_follows_changes_that_came_before_its_commit(cluster):
+    add_facts(cluster, "raced")
+    with cluster.connect() as session:
+        session.execute(
+            "CREATE FUNCTION raced() RETURNS SETOF raced STABLE LANGUAGE sql AS 'TABLE raced'"
+        )
+        session.execute("BEGIN; CREATE VIEW gross AS SELECT x, y + 1 AS more FROM raced()")
+        declare(cluster, "alter", "raced", "y bigint", options=["--drop", "x"])
+        session.execute("COMMIT")
+        (path := cluster.folder / "rows.csv").write_text(f"id,d,y\n1,a,{2**32 + 5}\n")
+        cluster.load("raced", "large", path)
+        assert session.execute("SELECT max(more::bigint) FROM gross").fetchone() == (2**32 + 6,)
+        with pytest.raises(errors.UndefinedColumn):
+            session.execute("SELECT count(x) FROM gross")
+
+
+def test_a_union_fails_only_if_its_dropped_column_is_read(cluster):
+    add_facts(cluster, "halves")
+    with cluster.connect() as session:
+        session.execute("CREATE VIEW twice AS TABLE halves UNION ALL TABLE halves")
+        declare(cluster, "alter", "halves", "y integer", options=["--drop", "x"])
+        assert session.execute("SELECT count(DISTINCT id), sum(y) FROM twice").fetchone() == (
+            9,
+            200,
+        )
+        with pytest.raises(errors.UndefinedColumn):
+            session.execute("SELECT count(DISTINCT id), sum(x) FROM twice")
+
+
 def test_no_function_of_an_analysts_is_run(cluster):
     add_facts(cluster, "checked")
     with add_analyst(cluster, "ana", "checked")() as ana:
@@ -194,6 +286,29 @@ def test_rows_that_are_already_values_are_never_misread(cluster):
             held.execute("FETCH rows")
         with pytest.raises(errors.OperationalError):
             reader.execute("FETCH rows")
+
+
+def test_a_widening_ends_the_transactions_that_have_made_rows_in_any_way(cluster):
+    add_facts(cluster, "made")
+    cursor = "DECLARE c CURSOR FOR SELECT"
+    with ExitStack() as stack:
+        stack.enter_context(cluster.connect()).execute("""
+            CREATE FUNCTION inlined() RETURNS SETOF made STABLE LANGUAGE sql AS 'TABLE made';
+            CREATE FUNCTION y_of(m made) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN m.y; END'
+        """)
+        readers = [
+            stack.enter_context(cluster.connect()).execute(f"BEGIN; {sql}").connection
+            for sql in (
+                f"{cursor} to_jsonb(m) FROM inlined() m",
+                f"{cursor} y_of(m) FROM (TABLE made) m",
+                f"{cursor} '(1,a,2,3)'::made",
+                "DO 'DECLARE m made; BEGIN FOR m IN TABLE made LOOP END LOOP; END'",
+            )
+        ]
+        widen(cluster, "made")
+        for reader in readers:
+            with pytest.raises(errors.OperationalError):
+                reader.execute("SELECT 1")
 
 
 def test_a_cast_keeps_no_view_of_an_ordinary_table_from_being_written_to(cluster):

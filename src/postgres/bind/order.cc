@@ -5,6 +5,17 @@
 #include "postgres/plan/subqueries.h"
 
 namespace shellcube::postgres::logical {
+namespace {
+
+// Has the sorts that the rows follow count as longer than a reader's, some of whose keys a filter
+// may fix.
+void Outrank(Rel& rows, int readers_keys) {
+  if (auto* sort = rows.As<Sort>()) sort->key_count = std::max(sort->key_count, readers_keys + 1);
+  if (const Vector<Rel*> inputs = InputsOf(rows); !inputs.empty())
+    Outrank(*inputs.front(), readers_keys);
+}
+
+}  // namespace
 
 Vector<SortKey> Binder::TieBreakers(const List* clauses, Scope& scope) {
   const Query& query = *scope.query;
@@ -48,14 +59,17 @@ Vector<SortKey> Binder::WholeOrder(Vector<SortKey> own, const List* clauses, Sco
 const WindowSpec& Binder::WindowFor(const WindowFunc& call, Scope& scope) {
   const WindowSpec& window = WindowOf(call.winref, scope);
   const std::string_view name = FunctionName(call.winfnoid);
-  if (call.winagg || list_length(scope.query->windowClause) != 1 ||
-      (name != "row_number" && name != "lag" && name != "lead"))
-    return window;
-  const Vector<SortKey> order = WholeOrder(
-      window.order, list_concat_copy(window.clause->partitionClause, window.clause->orderClause),
-      scope);
-  if (order.size() == window.order.size()) return window;
-  return *New<WindowSpec>(window.partition, order, window.frame, window.clause);
+  Query reader = *scope.query;
+  reader.sortClause = list_concat_copy(window.clause->partitionClause, window.clause->orderClause);
+  if (!call.winagg && list_length(scope.query->windowClause) == 1 &&
+      (name == "row_number" || name == "lag" || name == "lead")) {
+    const Vector<SortKey> order = WholeOrder(window.order, reader.sortClause, scope);
+    if (order.size() > window.order.size())
+      return *New<WindowSpec>(window.partition, order, window.frame, window.clause);
+  }
+  if (!plan_.failed() && HeedsTies(call, *window.clause) && TieBreakersBelow(reader) > 0)
+    Outrank(*scope.from, list_length(reader.sortClause));
+  return window;
 }
 
 }  // namespace shellcube::postgres::logical

@@ -7,6 +7,7 @@
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/switches.h"
 #include "postgres/plan/tables.h"
+#include "postgres/session/retyping.h"
 #include "postgres/statistic.h"
 
 namespace shellcube::postgres::logical {
@@ -30,6 +31,18 @@ WindowSpec::Frame FrameOf(const WindowClause& window) {
   return (window.frameOptions & (kUnbounded | FRAMEOPTION_EXCLUSION)) == kUnbounded
              ? kWholePartition
              : kOther;
+}
+
+bool IsAllUnionAll(Node* part) {
+  const auto* operation = As<SetOperationStmt>(part);
+  check_stack_depth();
+  return operation == nullptr || (operation->op == SETOP_UNION && operation->all &&
+                                  IsAllUnionAll(operation->rarg) && IsAllUnionAll(operation->larg));
+}
+
+// All of a set operation's columns are bound, but a dropped one must fail only if it is read.
+bool IsLeftUnbound(const Query& operation, const Query& branch, int column) {
+  return GivesHiddenColumn(branch, column) && IsAllUnionAll(operation.setOperations);
 }
 
 }  // namespace
@@ -136,6 +149,10 @@ std::pair<Rel*, List*> Binder::Branch(Node* operation, Scope& scope) {
     Scope* leaf = entry.rel == nullptr ? &Select(*source.subquery, scope) : nullptr;
     for (auto* target : Each<TargetEntry>(source.subquery->targetList)) {
       if (target->resjunk) continue;
+      if (IsLeftUnbound(*scope.query, *source.subquery, target->resno)) {
+        values = lappend(values, NullLike(AsNode(target->expr)));
+        continue;
+      }
       values =
           lappend(values, leaf != nullptr ? Output(target->resno, *leaf)
                                           : EntryValue(*makeVarFromTargetEntry(1, target), entry));
@@ -196,6 +213,8 @@ const WindowSpec& Binder::WindowOf(Index reference, Scope& scope) {
 // Each is bound once, so all that read it share its subqueries.
 Node* Binder::Target(AttrNumber number, Scope& scope) {
   Node* expression = AsNode(Nth<TargetEntry>(scope.query->targetList, number - 1)->expr);
+  if (scope.query->setOperations != nullptr && GivesHiddenColumn(*scope.query, number))
+    Refuse("a column that has been dropped");
   if (plan_.failed()) return NullLike(expression);
   scope.targets.resize(static_cast<std::size_t>(list_length(scope.query->targetList)) + 1);
   const auto position = static_cast<std::size_t>(number);

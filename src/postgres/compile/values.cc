@@ -44,7 +44,11 @@ const schema::ColumnRef* ColumnOf(const FactTable& facts, Oid table, const Var& 
   const schema::ColumnRef* column = facts.Find(table, var.varattno);
   if (column == nullptr) return nullptr;
   const Oid type = OperandFor(*column->column).type;
-  if (type == var.vartype || (type == INT4OID && var.vartype == INT8OID)) return column;
+  // A numeric's modifier has its precision in the upper half.
+  const bool has_more_digits = type == NUMERICOID && var.vartypmod >= 0 &&
+                               std::cmp_greater(column->column->precision(), var.vartypmod >> 16);
+  if ((type == var.vartype && !has_more_digits) || (type == INT4OID && var.vartype == INT8OID))
+    return column;
   Raise(ERRCODE_T_R_SERIALIZATION_FAILURE,
         psprintf("column \"%s\" has been given another type", column->name().c_str()),
         "Run the statement again in a new transaction. If it still fails, make again the view or "

@@ -46,11 +46,19 @@ int SortKeysBelow(const Query& query) {
   return most;
 }
 
-// Where the query reads one sorted subquery, perhaps through others, adds that order to its own
-// ORDER BY. Otherwise it returns false, and leaves the query in pieces.
+// Whether each query down to its last sorted one reads a single entry.
+bool HasOneSource(const Query& query) {
+  if (SortKeysBelow(query) == 0) return true;
+  if (list_length(query.rtable) != 1) return false;
+  const Query* rows = rt_fetch(1, query.rtable)->subquery;
+  return rows != nullptr &&
+         (SortKeysBelow(*rows) <= list_length(rows->sortClause) || HasOneSource(*rows));
+}
+
+// Where the query's first entry is a sorted subquery, perhaps through others, adds that order to
+// its own ORDER BY. Otherwise it returns false, and leaves the query in pieces.
 bool SortAsSubquery(Query& query) {
-  const auto* entry =
-      list_length(query.rtable) == 1 ? Nth<RangeTblEntry>(query.rtable, 0) : nullptr;
+  const auto* entry = query.rtable != NIL ? Nth<RangeTblEntry>(query.rtable, 0) : nullptr;
   if (entry == nullptr || entry->rtekind != RTE_SUBQUERY || ReadsWholeRow(query, 1)) return false;
   Query& rows = *entry->subquery;
   if (SortKeysBelow(rows) > list_length(rows.sortClause) &&
@@ -70,6 +78,45 @@ bool SortAsSubquery(Query& query) {
   const bool is_sorted = rows.sortClause != NIL;
   if (IsPlainSelect(rows)) rows.sortClause = NIL;
   return is_sorted;
+}
+
+// A column that numbers the rows of a function or of VALUES in FROM, which may gain one for that.
+// Null for any other entry.
+Node* PositionIn(const Query& query, int index) {
+  RangeTblEntry& entry = *rt_fetch(index, query.rtable);
+  const auto added_to = [](RangeTblEntry& source, int varno) {
+    List*& names = source.eref->colnames;
+    names = lappend(names, makeString(pstrdup("position")));
+    return makeVar(varno, static_cast<AttrNumber>(list_length(names)), INT8OID, -1, InvalidOid, 0);
+  };
+  if (entry.rtekind == RTE_FUNCTION && !ReadsWholeRow(query, index)) {
+    const auto* call = As<FuncExpr>(Nth<RangeTblFunction>(entry.functions, 0)->funcexpr);
+    // Steps can't number a series, and one that has no stride rises.
+    if (call != nullptr && call->funcid < FirstGenbkiObjectId &&
+        list_length(entry.functions) == 1 &&
+        strcmp(FunctionName(call->funcid), "generate_series") == 0) {
+      return list_length(call->args) == 2
+                 ? AsNode(makeVar(index, 1, call->funcresulttype, -1, InvalidOid, 0))
+                 : nullptr;
+    }
+    if (std::exchange(entry.funcordinality, true))
+      entry.eref->colnames = list_delete_last(entry.eref->colnames);
+    return AsNode(added_to(entry, index));
+  }
+  Query* rows = entry.rtekind == RTE_SUBQUERY ? entry.subquery : nullptr;
+  if (rows == nullptr || list_length(rows->rtable) != 1) return nullptr;
+  RangeTblEntry& values = *rt_fetch(1, rows->rtable);
+  if (values.rtekind != RTE_VALUES || rows->sortClause != NIL || ReadsWholeRow(query, index))
+    return nullptr;
+  for (int number = 0; ListCell& row : Cells(values.values_lists))
+    row.ptr_value = lappend(AsList(row.ptr_value), BigintConstant(++number));
+  values.coltypes = lappend_oid(values.coltypes, INT8OID);
+  values.coltypmods = lappend_int(values.coltypmods, -1);
+  values.colcollations = lappend_oid(values.colcollations, InvalidOid);
+  Var* number = added_to(values, 1);
+  rows->targetList = lappend(rows->targetList, makeTargetEntry(AsExpr(number), number->varattno,
+                                                               pstrdup("position"), false));
+  return AsNode(added_to(entry, index));
 }
 
 // Whether tables that are made from its FROM and WHERE have the same rows, whichever columns they
@@ -243,11 +290,20 @@ class Rewrite {
       table_->sortClause = lappend(table_->sortClause, clause);
     }
     Node* value = Added(Target());
-    if (SortKeysBelow(query_) == 0) return LookUp(value);
-    if (Query* sorted = Copy(table_); SortAsSubquery(*sorted)) {
-      table_ = sorted;
-    } else if (query_.sortClause == NIL) {
-      return nullptr;
+    if (SortKeysBelow(query_) != 0) {
+      Query* sorted = Copy(table_);
+      const bool is_sorted = SortAsSubquery(*sorted);
+      if (query_.sortClause == NIL && !(is_sorted && HasOneSource(query_))) return nullptr;
+      if (is_sorted) table_ = sorted;
+    }
+    for (int index = 1; index <= list_length(table_->rtable); ++index) {
+      if (Node* position = PositionIn(*table_, index)) {
+        TargetEntry& column = AddColumn(position);
+        column.resjunk = true;
+        table_->sortClause =
+            lappend(table_->sortClause,
+                    DefaultOrder(column, assignSortGroupRef(&column, table_->targetList)));
+      }
     }
     return LookUp(value);
   }

@@ -72,14 +72,22 @@ List* ColumnsRead(Oid table, Index index, List* expressions) {
     Raise(ERRCODE_FEATURE_NOT_SUPPORTED,
           "facts have no ctid, xmin, xmax, cmin or cmax: number them with row_number()");
   }
+  const List* named = pull_var_clause(AsNode(expressions), PVC_RECURSE_PLACEHOLDERS);
   Relation relation = table_open(table, NoLock);
   List* columns = NIL;
   for (int i = 0; i < RelationGetNumberOfAttributes(relation); ++i) {
     const FormData_pg_attribute& column = *TupleDescAttr(RelationGetDescr(relation), i);
     // A view may still name a dropped one, which the compiler refuses.
     if (!is_read(column.attnum) && (column.attisdropped || !is_read(InvalidAttrNumber))) continue;
-    columns = lappend(columns, makeVar(kFactsVarno, column.attnum, column.atttypid,
-                                       column.atttypmod, column.attcollation, 0));
+    Var* key = makeVar(kFactsVarno, column.attnum, column.atttypid, column.atttypmod,
+                       column.attcollation, 0);
+    // It may have been widened during planning, which the compiler must notice.
+    for (const auto* planned : Each<Var>(named)) {
+      if (std::cmp_not_equal(planned->varno, index) || planned->varattno != column.attnum) continue;
+      key->vartype = planned->vartype;
+      key->vartypmod = planned->vartypmod;
+    }
+    columns = lappend(columns, key);
   }
   table_close(relation, NoLock);
   return columns;

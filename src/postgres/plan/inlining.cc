@@ -1,8 +1,15 @@
 #include "postgres/plan/inlining.h"
 
 #include "postgres/plan/scan_entry.h"
+#include "postgres/plan/switches.h"
 #include "postgres/plan/tables.h"
 #include "postgres/properties.h"
+#include "postgres/session/retyping.h"
+#include "postgres/session/widening.h"
+
+extern "C" {
+#include <parser/parse_type.h>
+}
 
 namespace shellcube::postgres {
 namespace {
@@ -118,7 +125,7 @@ void InlineFunctions(Node* node, PlannerGlobal& dependencies) {
   auto* entry = As<RangeTblEntry>(node);
   if (entry == nullptr) {
     return ForEachChildWithQueries(
-        node, [&](Node* child) { InlineFunctions(child, dependencies); }, QTW_EXAMINE_RTES_BEFORE);
+        node, [&](Node* child) { InlineFunctions(child, dependencies); }, QTW_EXAMINE_RTES_AFTER);
   }
   const auto* call = entry->rtekind == RTE_FUNCTION
                          ? As<FuncExpr>(Nth<RangeTblFunction>(entry->functions, 0)->funcexpr)
@@ -128,7 +135,13 @@ void InlineFunctions(Node* node, PlannerGlobal& dependencies) {
   RangeTblEntry* simplified = Shallow(entry);
   simplified->functions = AsList(eval_const_expressions(&root, AsNode(entry->functions)));
   Query* body = inline_set_returning_function(&root, simplified);
-  if (body == nullptr || !ReadsFacts(AsNode(body))) return;
+  if (body == nullptr) return;
+  InlineFunctions(AsNode(body), dependencies);
+  if (const Oid rows = typeOrDomainTypeRelid(call->funcresulttype)) {
+    CheckKeepsPlaces(rows);
+    if (get_rel_relkind(rows) == RELKIND_FOREIGN_TABLE) CheckGivesNoHiddenColumn(*body);
+  }
+  if (!IsEnabled(PlannerPass::kInlineFunctions) || !ReadsFacts(AsNode(body))) return;
   entry->rtekind = RTE_SUBQUERY;
   entry->subquery = body;
   entry->functions = NIL;

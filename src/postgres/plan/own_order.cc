@@ -34,14 +34,24 @@ bool IsConstant(Node* value) {
          !expression_returns_set(value);
 }
 
-// Without the constant and repeated ones, which PostgreSQL drops.
+// The same, for a column that PostgreSQL replaces by its subquery's expression.
+bool PassesOnConstant(Node* value, const Query& query) {
+  const auto* column = As<Var>(value);
+  if (column == nullptr || column->varlevelsup != 0 || column->varattno <= 0 ||
+      column->varnullingrels != nullptr || query.setOperations != nullptr)
+    return false;
+  const Query* rows = rt_fetch(column->varno, query.rtable)->subquery;
+  if (rows == nullptr || !IsPlainSelect(*rows) || !KeepsRows(*rows) || rows->sortClause != NIL)
+    return false;
+  value = AsNode(get_tle_by_resno(rows->targetList, column->varattno)->expr);
+  return IsConstant(value) || PassesOnConstant(value, *rows);
+}
+
 Vector<Key> KeysOf(const Query& query, const List* clauses) {
   Vector<Key> keys;
   for (auto* clause : Each<SortGroupClause>(clauses)) {
     Node* value = get_sortgroupclause_expr(clause, query.targetList);
-    if (!IsConstant(value) &&
-        std::ranges::none_of(keys, [&](const Key& key) { return equal(key.value, value); }))
-      keys.emplace_back(value, clause);
+    if (!PassesOnConstant(value, query)) keys.emplace_back(value, clause);
   }
   return keys;
 }
@@ -69,9 +79,16 @@ struct Wanted {
   List* fixed = NIL;    // It gets only one value of each, so they count as no keys.
   int depth = INT_MAX;  // How many more subqueries to look into.
 
-  [[nodiscard]] Vector<Key> Varying(Vector<Key> all) const {
-    std::erase_if(all, [&](const Key& key) { return list_member(fixed, key.value); });
-    return all;
+  // Without the constant and repeated ones either, which PostgreSQL drops.
+  [[nodiscard]] Vector<Key> Varying(const Vector<Key>& all) const {
+    Vector<Key> varying;
+    for (const Key& key : all) {
+      if (!IsConstant(key.value) && !list_member(fixed, key.value) &&
+          std::ranges::none_of(varying,
+                               [&](const Key& one) { return equal(one.value, key.value); }))
+        varying.push_back(key);
+    }
+    return varying;
   }
 };
 
@@ -83,6 +100,19 @@ struct TieBreakers {
 };
 
 TieBreakers OfFrom(const Query& query, Wanted wanted);
+
+TieBreakers OfResult(const Query& query, Wanted wanted);
+
+// Whether a UNION ALL has a branch that is sorted, or that is one row.
+bool HasOrderedBranch(const Query& query, Node* part) {
+  if (const auto* operation = As<SetOperationStmt>(part)) {
+    check_stack_depth();
+    return operation->op == SETOP_UNION && operation->all &&
+           (HasOrderedBranch(query, operation->rarg) || HasOrderedBranch(query, operation->larg));
+  }
+  const Query& branch = *rt_fetch(As<RangeTblRef>(part)->rtindex, query.rtable)->subquery;
+  return branch.rtable == NIL || OfResult(branch, {}).count > 0;
+}
 
 TieBreakers OfResult(const Query& query, Wanted wanted) {
   if (query.commandType != CMD_SELECT) return {};
@@ -97,6 +127,8 @@ TieBreakers OfResult(const Query& query, Wanted wanted) {
   wanted.keys = own.size() > keys.size() ? own : keys;
   TieBreakers found =
       KeepsRows(query) && !query.hasWindowFuncs ? OfFrom(query, wanted) : TieBreakers();
+  if (query.setOperations != nullptr && wanted.keys.empty())
+    found.count = int{HasOrderedBranch(query, query.setOperations)};
   found.count += static_cast<int>(wanted.keys.size() - keys.size());
   return found;
 }
@@ -154,15 +186,30 @@ bool IsOfOrder(Oid aggregate) {
          !StatisticNamed(FunctionName(aggregate));
 }
 
-bool HeedsTies(const WindowFunc& call, const WindowClause& window) {
-  static constexpr auto kOfPeers =
-      std::to_array<Oid>({F_RANK_, F_DENSE_RANK_, F_PERCENT_RANK_, F_CUME_DIST_});
-  return call.winagg ? IsOfOrder(call.winfnoid) || (window.frameOptions & FRAMEOPTION_ROWS) != 0
-                     : !std::ranges::contains(kOfPeers, call.winfnoid);
+// PostgreSQL sorts by the keys of DISTINCT ON, and with no ORDER BY takes them in the order in
+// which the rows have them already.
+void SpellOutOrder(Query& query) {
+  if (!query.hasDistinctOn || query.sortClause != NIL || IsGrouped(query) ||
+      TieBreakersOf(query, NIL).count == 0)
+    return;
+  for (List* left = Copy(query.distinctClause); left != NIL;) {
+    const auto clauses = Each<SortGroupClause>(left);
+    const auto next = std::ranges::find_if(clauses, [&](SortGroupClause* clause) {
+      return TieBreakersOf(query, lappend(list_copy(query.sortClause), clause)).count > 0;
+    });
+    query.sortClause = lappend(query.sortClause, next != clauses.end() ? *next : clauses.front());
+    left = list_delete_ptr(left, llast(query.sortClause));
+  }
+  // SortedAsList keeps such a list's ties too, which an ORDER BY would leave open.
+  if (ListBreaksTies(query, NIL) && !ListBreaksTies(query, query.sortClause)) {
+    query.sortClause = NIL;
+  } else {
+    query.distinctClause = Copy(query.sortClause);
+  }
 }
 
 // `around` has the queries that hold the node, the innermost first.
-void NoteSortedWithQueries(Node* node, List* around) {
+void NoteOrders(Node* node, List* around) {
   if (auto* entry = As<RangeTblEntry>(node)) {
     if (entry->rtekind != RTE_CTE) return;
     const Query& owner = *Nth<Query>(around, static_cast<int>(entry->ctelevelsup));
@@ -175,12 +222,13 @@ void NoteSortedWithQueries(Node* node, List* around) {
   }
   auto* query = As<Query>(node);
   if (query != nullptr) around = lcons(query, list_copy(around));
-  const auto note = [&](Node* child) { NoteSortedWithQueries(child, around); };
+  const auto note = [&](Node* child) { NoteOrders(child, around); };
   // One may pass on the order of an earlier one, so they come before their readers.
   Node* withs = query != nullptr ? AsNode(query->cteList) : nullptr;
   ForEachChild(withs, note);
   ForEachChildWithQueries(
       node, [&](Node* child) { child != withs ? note(child) : void(); }, QTW_EXAMINE_RTES_BEFORE);
+  if (query != nullptr) SpellOutOrder(*query);
 }
 
 // SELECT *, row_number() OVER () FROM entry LIMIT ALL. The limit lets it be gathered.
@@ -223,15 +271,22 @@ bool GivesSortedRows(const RangeTblEntry* entry) {
 
 }  // namespace
 
-void NoteSortedWithQueries(Query& statement) { NoteSortedWithQueries(AsNode(&statement), NIL); }
+void NoteOrders(Query& statement) { NoteOrders(AsNode(&statement), NIL); }
 
 int CountSortKeys(const Query& query) {
-  return static_cast<int>(KeysOf(query, query.sortClause).size());
+  return static_cast<int>(Wanted().Varying(KeysOf(query, query.sortClause)).size());
 }
 
 int TieBreakersBelow(const Query& query, int depth) {
   if (IsGrouped(query) || query.sortClause == NIL) return 0;
   return TieBreakersOf(query, query.sortClause, depth).count;
+}
+
+bool HeedsTies(const WindowFunc& call, const WindowClause& window) {
+  static constexpr auto kOfPeers =
+      std::to_array<Oid>({F_RANK_, F_DENSE_RANK_, F_PERCENT_RANK_, F_CUME_DIST_});
+  return call.winagg ? IsOfOrder(call.winfnoid) || (window.frameOptions & FRAMEOPTION_ROWS) != 0
+                     : !std::ranges::contains(kOfPeers, call.winfnoid);
 }
 
 bool ChoosesByList(const Query& query) {

@@ -12,8 +12,9 @@ namespace shellcube::postgres {
 
 inline constexpr const char* kOrderOfList = "what follows the order of a list";
 
-// Lets the others see the order of a WITH query, from any level that reads it.
-void NoteSortedWithQueries(Query& statement);
+// Lets the others see the order of a WITH query, from any level that reads it. A DISTINCT ON of
+// sorted rows gets the ORDER BY that its result has.
+void NoteOrders(Query& statement);
 // Requires: the entry reads a WITH query.
 inline int SortKeysOfWith(const RangeTblEntry& entry) { return static_cast<int>(entry.enrtuples); }
 
@@ -23,6 +24,9 @@ int CountSortKeys(const Query& query);
 // Where that order begins as the query's ORDER BY does, how many more keys it has. PostgreSQL then
 // doesn't sort again. It looks through `depth` subqueries.
 int TieBreakersBelow(const Query& query, int depth = INT_MAX);
+
+// Whether its value may depend on the order of rows that its window leaves tied.
+bool HeedsTies(const WindowFunc& call, const WindowClause& window);
 
 // Whether a list's order may decide which rows or values the query gives.
 bool ChoosesByList(const Query& query);

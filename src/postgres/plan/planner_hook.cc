@@ -25,6 +25,7 @@
 #include "postgres/plan/table_sizes.h"
 #include "postgres/plan/tables.h"
 #include "postgres/session/policies.h"
+#include "postgres/session/widening.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -229,7 +230,7 @@ void PushEverywhere(Node* node, Place place) {
 }
 
 void PushEverywhere(Query& query) {
-  NoteSortedWithQueries(query);
+  NoteOrders(query);
   PushEverywhere(AsNode(&query), {.has_volatile = contain_volatile_functions(AsNode(&query))});
 }
 
@@ -284,7 +285,8 @@ PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListI
   options &= ~CURSOR_OPT_PARALLEL_OK;
   PlannerGlobal dependencies{.type = T_PlannerGlobal};
   PlannedStmt* plan = WithTableSizes([&] {
-    if (IsEnabled(PlannerPass::kInlineFunctions)) InlineFunctions(AsNode(query), dependencies);
+    InlineFunctions(AsNode(query), dependencies);
+    NoteRowValues(AsNode(query), dependencies);
     if (!ReadsFacts(AsNode(query))) return next_planner(query, source, options, parameters);
     SpellOutMedians(AsNode(query));
     // A fallback would stream the facts.
@@ -301,6 +303,7 @@ PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListI
     });
   });
   plan->dependsOnRole = plan->dependsOnRole || dependencies.dependsOnRole;
+  plan->relationOids = list_concat(plan->relationOids, dependencies.relationOids);
   plan->invalItems = list_concat(plan->invalItems, dependencies.invalItems);
   return plan;
 }

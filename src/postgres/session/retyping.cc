@@ -1,5 +1,6 @@
 #include "postgres/session/retyping.h"
 
+#include "postgres/session/widening.h"
 #include "postgres/session/written_casts.h"
 
 extern "C" {
@@ -125,11 +126,27 @@ ValueType FitSetOperation(const Query& query, Node* node, int column) {
   return {type, modifier};
 }
 
-// Such a field's type is written nowhere but in the query that makes the row.
-bool SelectsFromRecord(Node* node) {
-  return (IsA(node, FieldSelect) &&
-          get_expr_result_tupdesc(AsNode(castNode(FieldSelect, node)->arg), true) == nullptr) ||
-         AnyChild(node, SelectsFromRecord);
+// The type of an unnamed row's field is written nowhere but in the query that makes the row, and
+// whatever selects or compares it relies on that.
+bool OpensRecord(Node* node) {
+  const auto compares = [](Oid function, void* /*context*/) {
+    return function < FirstGenbkiObjectId &&
+           std::string_view(FunctionName(function)).starts_with("record_");
+  };
+  const auto is_unnamed = [](Node* part) { return exprType(part) == RECORDOID; };
+  if (IsA(node, FieldSelect) &&
+      get_expr_result_tupdesc(AsNode(castNode(FieldSelect, node)->arg), true) == nullptr)
+    return true;
+  const bool is_test = IsA(node, OpExpr) || IsA(node, DistinctExpr) || IsA(node, NullIfExpr) ||
+                       IsA(node, ScalarArrayOpExpr);
+  const bool may_compare =
+      IsA(node, MinMaxExpr) || (is_test && check_functions_in_node(node, compares, nullptr));
+  return (may_compare && AnyChild(node,
+                                  [&](Node* part) {
+                                    return IsA(part, List) ? AnyChild(part, is_unnamed)
+                                                           : is_unnamed(part);
+                                  })) ||
+         AnyChild(node, OpensRecord);
 }
 
 [[noreturn]] void RaiseColumnIsDropped() {
@@ -244,9 +261,10 @@ class Retyper {
 
   // With the type that it had, or a wider one.
   Node* Wide(Node* value) {
-    const Oid old = exprType(value);
+    const ValueType old = ValueType::Of(value);
     value = Free(value);
-    return may_widen_ && IsWidening(old, exprType(value)) ? value : Cast(value, old);
+    if (!may_widen_) return Cast(value, old.id, old.modifier);
+    return IsWidening(old.id, exprType(value)) ? value : Cast(value, old.id);
   }
 
   // The same, for a reader that takes any row.
@@ -382,6 +400,7 @@ class Retyper {
       case RTE_SUBQUERY:
         return ResultType(*entry.subquery, column);
       case RTE_CTE:
+      case RTE_VALUES:
         return ValueType{list_nth_oid(entry.coltypes, column - 1),
                          list_nth_int(entry.coltypmods, column - 1)};
       case RTE_JOIN:
@@ -417,8 +436,12 @@ class Retyper {
   }
 
   Node* Element(SubscriptingRef& part) {
-    if (part.refcontainertype != INT4ARRAYOID || part.refassgnexpr != nullptr)
-      return Parts(AsNode(&part));
+    if (part.refcontainertype != INT4ARRAYOID || part.refassgnexpr != nullptr) {
+      auto* same = castNode(SubscriptingRef, Parts(AsNode(&part)));
+      if (same->refelemtype == NUMERICOID && same->reftypmod >= 0)
+        same->reftypmod = exprTypmod(AsNode(same->refexpr));
+      return AsNode(same);
+    }
     part.reflowerindexpr = AsList(Same(AsNode(part.reflowerindexpr)));
     part.refupperindexpr = AsList(Same(AsNode(part.refupperindexpr)));
     part.refexpr = AsExpr(Wide(AsNode(part.refexpr)));
@@ -612,6 +635,20 @@ class Retyper {
     }
   }
 
+  void FitValues(RangeTblEntry& entry) {
+    for (int i = 0; i < list_length(entry.coltypes); ++i) {
+      List* column = NIL;
+      for (const List* row : Each<List>(entry.values_lists)) column = lappend(column, Nth(row, i));
+      Unify(list_nth_cell(entry.coltypes, i)->oid_value, column);
+      int32& modifier = list_nth_cell(entry.coltypmods, i)->int_value = exprTypmod(Nth(column, 0));
+      for (const auto& [row, value] :
+           std::views::zip(Each<List>(entry.values_lists), Each(column))) {
+        list_nth_cell(row, i)->ptr_value = value;
+        if (exprTypmod(value) != modifier) modifier = -1;
+      }
+    }
+  }
+
   void FitEntry(RangeTblEntry& entry) {
     if (entry.rtekind == RTE_SUBQUERY) Fit(*entry.subquery, /*keeps_results=*/false);
     if (entry.rtekind == RTE_CTE) {
@@ -632,7 +669,7 @@ class Retyper {
       function->funcexpr = Free(function->funcexpr);
     entry.tablefunc = castNode(TableFunc, Same(AsNode(entry.tablefunc)));
     entry.tablesample = castNode(TableSampleClause, Same(AsNode(entry.tablesample)));
-    entry.values_lists = AsList(Same(AsNode(entry.values_lists)));
+    if (entry.rtekind == RTE_VALUES) FitValues(entry);
     entry.securityQuals = AsList(Same(AsNode(entry.securityQuals)));
   }
 
@@ -693,6 +730,14 @@ bool IsOutdated(const Var& column, const RangeTblEntry& entry) {
   if (entry.rtekind == RTE_SUBQUERY)
     return OidIsValid(entry.relid) &&
            ResultType(*entry.subquery, column.varattno).id != column.vartype;
+  if (list_length(entry.functions) == 1) {
+    const auto& function = *Nth<RangeTblFunction>(entry.functions, 0);
+    if (column.varattno > function.funccolcount) return false;
+    const FormData_pg_attribute field =
+        AttributeOf(typeOrDomainTypeRelid(exprType(function.funcexpr)), column.varattno);
+    return OidIsValid(field.atttypid) && (field.attisdropped || field.atttypid != column.vartype ||
+                                          field.atttypmod != column.vartypmod);
+  }
   if (entry.relkind != RELKIND_FOREIGN_TABLE ||
       (column.vartype != INT4OID && column.vartype != NUMERICOID))
     return false;
@@ -700,10 +745,64 @@ bool IsOutdated(const Var& column, const RangeTblEntry& entry) {
   return now.atttypid != column.vartype || now.atttypmod != column.vartypmod;
 }
 
+bool IsOutdated(const FieldSelect& field) {
+  const FormData_pg_attribute now =
+      AttributeOf(typeOrDomainTypeRelid(exprType(AsNode(field.arg))), field.fieldnum);
+  return OidIsValid(now.atttypid) && (IsUnguarded(field) || now.atttypid != field.resulttype ||
+                                      now.atttypmod != field.resulttypmod);
+}
+
+bool ReadsHidden(Node* node, const List* scopes);
+
+bool GivesHidden(const Query& query, int column, const List* outer) {
+  check_stack_depth();
+  const List* scopes = lcons(Shallow(&query), list_copy(outer));
+  if (query.setOperations != nullptr) {
+    return std::ranges::any_of(Each<RangeTblEntry>(query.rtable), [&](const auto* branch) {
+      return branch->subquery != nullptr && GivesHidden(*branch->subquery, column, scopes);
+    });
+  }
+  const TargetEntry* target = get_tle_by_resno(query.targetList, static_cast<AttrNumber>(column));
+  return query.commandType == CMD_SELECT && target != nullptr &&
+         ReadsHidden(AsNode(target->expr), scopes);
+}
+
+bool ReadsHidden(Node* node, const List* scopes) {
+  const auto* column = As<Var>(strip_implicit_coercions(node));
+  const RangeTblEntry* entry = column != nullptr ? EntryOf(*column, scopes) : nullptr;
+  if (entry == nullptr || column->varattno <= 0) return false;
+  scopes = list_copy_tail(scopes, static_cast<int>(column->varlevelsup));
+  if (entry->rtekind == RTE_SUBQUERY)
+    return GivesHidden(*entry->subquery, column->varattno, scopes);
+  if (entry->rtekind == RTE_JOIN || entry->rtekind == RTE_GROUP) {
+    Node* value = Nth(entry->rtekind == RTE_JOIN ? entry->joinaliasvars : entry->groupexprs,
+                      column->varattno - 1);
+    return value == nullptr || ReadsHidden(value, scopes);
+  }
+  if (entry->rtekind == RTE_CTE && !entry->self_reference) {
+    scopes = list_copy_tail(scopes, static_cast<int>(entry->ctelevelsup));
+    for (const auto* with :
+         Each<CommonTableExpr>(scopes != NIL ? Nth<Query>(scopes, 0)->cteList : NIL)) {
+      if (strcmp(with->ctename, entry->ctename) == 0)
+        return GivesHidden(*As<Query>(with->ctequery), column->varattno, scopes);
+    }
+  }
+  return entry->relkind == RELKIND_FOREIGN_TABLE &&
+         AttributeOf(entry->relid, column->varattno).attisdropped;
+}
+
 }  // namespace
 
+bool GivesHiddenColumn(const Query& query, int column) { return GivesHidden(query, column, NIL); }
+
+void CheckGivesNoHiddenColumn(const Query& query) {
+  for (int column = 1; column <= ExecCleanTargetListLength(query.targetList); ++column) {
+    if (GivesHiddenColumn(query, column)) RaiseColumnIsDropped();
+  }
+}
+
 Node* Retyped(Node* tree, RetypeOptions options) {
-  return Retyper(options, /*may_widen=*/!SelectsFromRecord(tree)).Same(Copy(tree));
+  return Retyper(options, /*may_widen=*/!OpensRecord(tree)).Same(Copy(tree));
 }
 
 bool NeedsRetyping(Query& query) {
@@ -713,7 +812,8 @@ bool NeedsRetyping(Query& query) {
     const auto* column = As<Var>(node);
     needs_it |= (column != nullptr && IsOutdated(*column, *EntryOf(*column, scopes))) ||
                 IsIdleCast(node) ||
-                (IsA(node, FieldSelect) && IsUnguarded(*castNode(FieldSelect, node)));
+                (IsA(node, FieldSelect) && IsOutdated(*castNode(FieldSelect, node)));
+    if (IsA(node, CoerceViaIO)) CheckKeepsPlaces(get_typ_typrelid(exprType(node)));
     if (IsA(node, Query)) scopes = lcons(node, scopes);
     ForEachChild(node, self, QTW_IGNORE_JOINALIASES);
     if (IsA(node, Query)) scopes = list_delete_first(scopes);

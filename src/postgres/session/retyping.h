@@ -22,6 +22,11 @@ Node* Retyped(Node* tree, RetypeOptions options);
 // For shellcube.with_field, which it puts before a field that has become a hidden column.
 void CheckHasField(Oid row_type, AttrNumber field);
 
+// Whether that column of the query's result only passes on one that has been dropped.
+bool GivesHiddenColumn(const Query& query, int column);
+// For the body of a function, whose columns are matched by place to those that are left.
+void CheckGivesNoHiddenColumn(const Query& query);
+
 // Whether a rewritten query must be retyped before it is planned. Raises if that can't help.
 bool NeedsRetyping(Query& query);
 

@@ -3,6 +3,7 @@
 #include "postgres/nodes.h"
 #include "postgres/session/rights.h"
 #include "postgres/session/schema_rights.h"
+#include "postgres/session/widening.h"
 
 extern "C" {
 #include <catalog/objectaccess.h>
@@ -100,6 +101,13 @@ void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
   next_utility(plan, source, read_only, context, parameters, environment, receiver, completion);
 }
 
+void BeginPlpgsqlFunction(PLpgSQL_execstate* /*state*/, PLpgSQL_function* function) {
+  for (PLpgSQL_datum* variable : std::span(function->datums, function->ndatums)) {
+    if (variable->dtype == PLPGSQL_DTYPE_REC)
+      KeepLayoutOf(reinterpret_cast<PLpgSQL_rec*>(variable)->rectypeid);
+  }
+}
+
 void BeginPlpgsqlStatement(PLpgSQL_execstate* state, PLpgSQL_stmt* statement) {
   if (statement->cmd_type != PLPGSQL_STMT_FETCH) return;
   const int number = reinterpret_cast<PLpgSQL_stmt_fetch*>(statement)->curvar;
@@ -138,7 +146,8 @@ void InstallRightsHooks() {
   next_access = std::exchange(object_access_hook, NoteAccess);
   next_login = std::exchange(ClientAuthentication_hook, LogIn);
 
-  static PLpgSQL_plugin plugin{.stmt_beg = BeginPlpgsqlStatement};
+  static PLpgSQL_plugin plugin{.func_setup = BeginPlpgsqlFunction,
+                               .stmt_beg = BeginPlpgsqlStatement};
   *find_rendezvous_variable("PLpgSQL_plugin") = &plugin;
 
   static PQcommMethods methods = *PqCommMethods;

@@ -28,6 +28,9 @@ namespace {
 ExecutorStart_hook_type next_start = nullptr;
 object_access_hook_type next_access = nullptr;
 
+// No cache has this number. In a plan's dependencies, it marks a relation whose rows are values.
+constexpr int kRowValues = -1;
+
 // Each comes after those that it reads. Views can be made to read each other, hence the bound.
 constexpr const char* kViews = R"(
   WITH RECURSIVE readers(relation, depth) AS (
@@ -50,7 +53,8 @@ constexpr const char* kRowConstants = R"(
     JOIN pg_depend ON refclassid = t.tableoid AND refobjid IN (t.oid, t.typarray)
   WHERE concat((SELECT ev_action FROM pg_rewrite r WHERE (r.tableoid, r.oid) = (classid, objid)),
                (SELECT concat(prosqlbody, proargdefaults) FROM pg_proc p
-                WHERE (p.tableoid, p.oid) = (classid, objid))) ~ (':consttype ' || refobjid || ' ')
+                WHERE (p.tableoid, p.oid) = (classid, objid)))
+        ~ (':consttype ' || refobjid || ' [^}]*:constisnull false')
     AND t.oid = %u)";
 
 // A stored row has its type's number in it. So an empty table with the same columns takes over that
@@ -58,7 +62,7 @@ constexpr const char* kRowConstants = R"(
 constexpr const char* kGiveUpRowType = R"(
   DO $$ DECLARE
     own pg_class := (SELECT c FROM pg_class c WHERE oid = %u);
-    name text := format('"shellcube private"."earlier row %%s"', own.reltype);
+    name text := format('"shellcube private"."earlier row %%s of %%s"', own.reltype, own.oid);
     heir pg_class;
     pairs oid[];
   BEGIN
@@ -219,13 +223,27 @@ void RefitReaders(Oid first) {
   }
 }
 
+// The table or view whose rows a type's values hold, if a widening could change them.
+Oid RelationInType(Oid type) {
+  // PL/pgSQL remembers types that have been dropped.
+  if (type < FirstNormalObjectId || !get_typisdefined(type)) return InvalidOid;
+  const Oid element = get_base_element_type(type);
+  const Oid relation = get_typ_typrelid(getBaseType(OidIsValid(element) ? element : type));
+  const char kind = get_rel_relkind(relation);
+  return kind == RELKIND_FOREIGN_TABLE || kind == RELKIND_VIEW ? relation : InvalidOid;
+}
+
 // Such a function's rows are whole, however it has read them.
 void NoteAccess(ObjectAccessType access, Oid catalog, Oid object, int part, void* argument) {
   if (next_access != nullptr) next_access(access, catalog, object, part, argument);
   if (access != OAT_FUNCTION_EXECUTE || object < FirstNormalObjectId) return;
-  const Oid result = get_func_rettype(object);
-  const Oid relation = get_typ_typrelid(type_is_array(result) ? get_element_type(result) : result);
-  if (OidIsValid(relation)) LockRowType(relation, AccessShareLock);
+  Oid* arguments = nullptr;
+  int count = 0;
+  const Oid result = get_func_signature(object, &arguments, &count);
+  std::ranges::for_each(std::span(arguments, count), KeepLayoutOf);
+  pfree(arguments);
+  KeepLayoutOf(result);
+  CheckKeepsPlaces(get_typ_typrelid(result));
 }
 
 // A view asks for rights on each column that it names, and nobody has any on a dropped one. The
@@ -243,12 +261,10 @@ void ForgetDropped(RTEPermissionInfo& read) {
 }
 
 void Start(QueryDesc* query, int flags) {
-  constexpr int kWholeRow = InvalidAttrNumber - FirstLowInvalidHeapAttributeNumber;
-  for (auto* read : Each<RTEPermissionInfo>(query->plannedstmt->permInfos)) {
-    if (bms_is_member(kWholeRow, read->selectedCols) && TableIdOf(read->relid))
-      LockRowType(read->relid, AccessShareLock);
-    ForgetDropped(*read);
+  for (const auto* item : Each<PlanInvalItem>(query->plannedstmt->invalItems)) {
+    if (item->cacheId == kRowValues) LockRowType(item->hashValue, AccessShareLock);
   }
+  for (auto* read : Each<RTEPermissionInfo>(query->plannedstmt->permInfos)) ForgetDropped(*read);
   next_start(query, flags);
 }
 
@@ -256,6 +272,40 @@ void Start(QueryDesc* query, int flags) {
 
 void CheckRowsAreNotStored(Oid relation) {
   find_composite_type_dependencies(get_rel_type_id(relation), nullptr, get_rel_name(relation));
+}
+
+void KeepLayoutOf(Oid type) {
+  if (const Oid relation = RelationInType(type)) LockRowType(relation, AccessShareLock);
+}
+
+void NoteRowValues(Node* node, PlannerGlobal& dependencies) {
+  static constexpr std::array kMakers{T_Var,      T_Const,       T_Param,      T_RowExpr,
+                                      T_FuncExpr, T_CoerceViaIO, T_FieldSelect};
+  const Oid relation =
+      std::ranges::contains(kMakers, nodeTag(node)) ? RelationInType(exprType(node)) : InvalidOid;
+  if (OidIsValid(relation) && !list_member_oid(dependencies.relationOids, relation)) {
+    LockRowType(relation, AccessShareLock);
+    dependencies.relationOids = lappend_oid(dependencies.relationOids, relation);
+    dependencies.invalItems =
+        lappend(dependencies.invalItems, New<PlanInvalItem>(T_PlanInvalItem, kRowValues, relation));
+  }
+  ForEachChild(
+      node, [&](Node* child) { NoteRowValues(child, dependencies); }, QTW_IGNORE_JOINALIASES);
+}
+
+void CheckKeepsPlaces(Oid relation) {
+  const char* name = get_rel_name(relation);
+  if (name == nullptr || !std::string_view(name).starts_with("earlier row ") ||
+      get_rel_namespace(relation) != get_namespace_oid("shellcube private", true))
+    return;
+  const Oid table = atooid(strrchr(name, ' '));
+  for (AttrNumber column = 1; AttributeOf(relation, column).attnum == column; ++column) {
+    if (AttributeOf(table, column).attisdropped == AttributeOf(relation, column).attisdropped)
+      continue;
+    Raise(ERRCODE_DATATYPE_MISMATCH,
+          "a function or view has an earlier row type of a table that has since lost a column",
+          "Make it again.");
+  }
 }
 
 Vector<NewType> NewTypes(Datum columns, Datum types) {

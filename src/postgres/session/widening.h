@@ -13,6 +13,15 @@ namespace shellcube::postgres {
 // sizes.
 void CheckRowsAreNotStored(Oid relation);
 
+// Makes a widening wait for this transaction, if it would change how values of the type are read.
+void KeepLayoutOf(Oid type);
+// Does that for each whole row in a query. So does a plan with these dependencies, as it starts.
+void NoteRowValues(Node* node, PlannerGlobal& dependencies);
+
+// Raises if the relation holds a row type that a table has given up, and the table's columns are no
+// longer in the same places.
+void CheckKeepsPlaces(Oid relation);
+
 struct NewType {
   AttrNumber column;
   Oid type;
