@@ -37,7 +37,7 @@ Rows 30, 37 and 38 were run on b11bb26, and most tries with counts on ab4d50c.
 | 25 | Exceptions to "any two nodes down" | Documented limits. Not tried. `status` [no longer calls one of them healthy](bugs/healthy-with-one-whole-holder.md) |
 | 26 | A transaction fails once its gateway has lost the catalog | A near relative is fixed: [pin-used-before-recorded](bugs/pin-used-before-recorded.md). The limit itself was not tried |
 | 27 | Withdrawn people come back | Fixed for later tables: [later-table-took-the-withdrawn](bugs/later-table-took-the-withdrawn.md). The rest are documented limits, and were not tried |
-| 28 | Small counts yield figures by subtraction | A documented limit. Not tried |
+| 28 | Small counts yield figures by subtraction | Fixed within a statement: [large-figures-differ-by-one-person](bugs/large-figures-differ-by-one-person.md). Across them it is [beyond any mask](masked-totals.md#what-no-mask-prevents) |
 | 29 | One certificate can't be revoked, and the like | Documented limits. Not tried |
 | 30 | A policy of millions of scattered participants | Reproduced, and open: [scattered-consent-refused](bugs/scattered-consent-refused.md) |
 | 31 | A folded `coalesce` loses its modifier | Fixed: [folded-choice-loses-modifier](bugs/folded-choice-loses-modifier.md) |
@@ -139,7 +139,6 @@ None has been followed. Each was seen once, or comes from reading.
 | Order | A decorrelated `LIMIT 1` ignores the order of `LATERAL (VALUES ...)`. Tie-breakers are lost behind a constant column. A constant among a subquery's sort keys stops some pushes to the nodes |
 | Planning | About 100 random statements passed a limit of 3 or 8 s on a crowded machine. Two got 53200 where PostgreSQL found no rows, as did a chain of ten fenced steps over facts |
 | Files | A link `site=Oxford` to `site=ox` gives two values. `infer` makes `1,250` beside `70,5` an integer. An empty part refuses a folder. `20260131T093000Z`, Oracle's dotted times and Parquet's times of day are refused |
-| The explorer | A reversed range gives nobody, with no message. A download rounds a numeric of over 15 digits. A roll-up lifts the analyst's own filter |
 
 ## Seen in random statements, and not traced
 

@@ -6,6 +6,8 @@
 
 **Cause.** A link has its columns' names, and `alter` renames a release's columns too.
 
-**Open.** No fix has been tried. SQL doesn't show a column's earlier names.
+**Fix.** A link also has each column's key, which no rename changes, and the page puts today's names in. Without that, a name that had passed to another column showed that one's figures. An earlier link has no keys, so a name that is gone is looked for among first names. An open page reads the catalog again when the epoch moves or a column is missed.
 
-**Test.** `test_a_link_to_a_release_outlasts_a_rename`, in tests/explorer/test_open_bugs.py, expected to fail.
+**Cost.** Longer links.
+
+**Test.** tests/explorer/test_renames.py.

@@ -166,3 +166,56 @@ def test_a_range_of_bands_follows_their_order(page, cluster):
     bands = {"kind": "range", "column": "urgency", "from": "soon", "to": ""}
     page.open(rows=["sex"], filters=[bands])
     expect_body(page, lines(cluster, "sex", where="urgency IN ('soon', 'immediate')"))
+
+
+@pytest.fixture(scope="module")
+def bills(cluster, analyst):
+    cluster.create(
+        'table = "bills"\nentity = "who bigint"\nmeasures = ["due numeric(18,6)"]\n'
+        '[dimensions]\ntime = ["bill_year integer"]'
+    )
+    facts = "who,bill_year,due\n1,2016,1.5\n2,2017,123456789012.345678\n3,2019,2\n"
+    (path := cluster.folder / "bills.csv").write_text(facts)
+    cluster.load("bills", "all", path)
+    cluster.run("grant", "--user", analyst["user"], "--table", "bills")
+    return {"table": "bills", "rows": ["bill_year"], "measures": ["Total due"]}
+
+
+def test_a_download_rounds_no_exact_figure(page, bills):
+    page.open(**bills)
+    page.shows("Epoch")
+    assert page.download()[2:4] == [["2016", 1.5], ["2017", "123456789012.345678"]]
+    page.click("2017", "Show the facts")
+    page.shows("1 of 1 facts")
+    assert page.download()[1] == [2, 2017, "123456789012.345678"]
+
+
+def test_a_change_does_not_skip_a_period(page, bills):
+    page.open(**bills, show="change")
+    expect_body(page, [["Total", ""], ["2016", ""], ["2017", "+123,456,789,010.85"], ["2019", ""]])
+    assert ["2017", "123456789010.845678"] in page.download()
+
+
+def test_a_levels_download_has_its_missing_share(page):
+    page.open(table="doses", page="dictionary", column="remark")
+    page.shows("Members of remark")
+    assert page.download()[-1] == ["remark", 6666, pytest.approx(0.3334)]
+
+
+def test_a_reversed_range_is_refused(page):
+    for column, first, last in (
+        ("cost", "100", "30"),
+        ("visit_date", "2022-01-01", "2021-12-31"),
+        ("urgency", "immediate", "soon"),
+    ):
+        page.open(filters=[{"kind": "range", "column": column, "from": first, "to": last}])
+        page.shows("Put the earlier or smaller one first")
+
+
+@pytest.mark.parametrize("regions", [["south"], ["north", "south"]])
+def test_a_roll_up_keeps_the_analysts_own_filter(page, cluster, regions):
+    page.open(rows=["region"], filters=[{"kind": "keep", "column": "region", "members": regions}])
+    page.click("south", "Drill down to clinic")
+    expect_body(page, lines(cluster, "clinic", where="region = 'south'"))
+    page.click("ash", "Roll up to region")
+    expect_body(page, lines(cluster, "region", where=f"region = ANY (ARRAY{regions})"))

@@ -110,6 +110,14 @@ def test_a_revocation_reaches_an_open_page_and_its_history(page_of, cluster):
     page.shows("Sign in with")
 
 
+def test_a_session_that_has_ended_says_why(page_of, cluster):
+    page = page_of(account := new_analyst(cluster))
+    page.shows("Epoch")
+    cluster.run("user password", account["user"])
+    page.click("Refresh")
+    page.shows("when your password or account changes")
+
+
 @pytest.mark.parametrize(
     "view",
     [

@@ -7,7 +7,8 @@ import { CohortPage } from "./cohorts/CohortPage";
 import { ComparePage } from "./cohorts/ComparePage";
 import { CATALOG_KEY, isFailure, NOT_SIGNED_IN, post } from "./data/api";
 import { type Catalog, fetchCatalog, ScopeContext } from "./data/catalog";
-import { emptyView, go, linkTo, useLinkedView, useView, type View } from "./data/view";
+import { upToDate } from "./data/renames";
+import { currentView, emptyView, go, linkTo, useLinkedView, useView, type View } from "./data/view";
 import { DictionaryPage } from "./dictionary/DictionaryPage";
 import { Select } from "./parts/controls";
 import { Failed, Message, Reason, TryAgain, Waiting } from "./parts/Outcome";
@@ -77,7 +78,16 @@ function Body({ catalog }: { catalog: Catalog }): ReactNode {
     if (first) location.replace(linkTo({ table: first }));
   }, [first]);
 
-  if (first) return null;
+  const present = view && upToDate(catalog, view);
+  useEffect(() => {
+    const now = view && currentView();
+    const link = now && linkTo(upToDate(catalog, now));
+    if (link && link !== linkTo({})) location.replace(link);
+  }, [catalog, view]);
+
+  const isRenamed =
+    view && JSON.stringify({ ...present, keys: view.keys }) !== JSON.stringify(view);
+  if (first || isRenamed) return null;
   if (!view) {
     return (
       <Message title="This link is damaged" icon={<Unlink />}>
@@ -108,7 +118,7 @@ function Body({ catalog }: { catalog: Catalog }): ReactNode {
 
 export function App(): ReactNode {
   const { data, error } = useQuery({ queryKey: CATALOG_KEY, queryFn: fetchCatalog });
-  if (isFailure(error, NOT_SIGNED_IN)) return <SignIn />;
+  if (isFailure(error, NOT_SIGNED_IN)) return <SignIn hasEnded={!!data} />;
   if (!data) return error ? <Failed error={error} /> : <Waiting />;
   return (
     <>

@@ -4,7 +4,7 @@ import { Button, Input, Label, TextField } from "react-aria-components";
 import { isFailure, NOT_SIGNED_IN, post, reloadCatalog } from "./data/api";
 import { Reason } from "./parts/Outcome";
 
-export function SignIn(): ReactNode {
+export function SignIn({ hasEnded }: { hasEnded: boolean }): ReactNode {
   const signIn = useMutation({
     mutationFn: (form: FormData) => post("sign-in", Object.fromEntries(form)).then(reloadCatalog),
   });
@@ -20,6 +20,12 @@ export function SignIn(): ReactNode {
       <h1 className="row">
         <img src="icon.svg" alt="" width="28" /> Shellcube
       </h1>
+      {hasEnded && (
+        <p role="status">
+          Your session has ended. That happens after 12 hours, when your password or account
+          changes, and when the explorer restarts.
+        </p>
+      )}
       <p className="muted">Sign in with the account that you use for SQL.</p>
       <TextField name="user" autoComplete="username" isRequired autoFocus>
         <Label>User</Label>

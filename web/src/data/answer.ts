@@ -9,6 +9,7 @@ import {
   post,
   type Reply,
   type Run,
+  reloadCatalog,
   UNAVAILABLE,
 } from "./api";
 import { useScope } from "./catalog";
@@ -82,6 +83,8 @@ async function fetchAnswer<T>(
   if (answer.epoch) {
     // A quicker answer has overtaken it. Otherwise a lower one is only another gateway's.
     if (pageMoment !== momentBefore && BigInt(answer.moment) < BigInt(pageMoment)) throw moved;
+    // A name may now stand for another column.
+    if (pageMoment && pageMoment !== answer.moment) void reloadCatalog();
     moveTo(answer.moment);
   }
   return { ...answer, value, milliseconds: performance.now() - began };

@@ -6,6 +6,7 @@ export type Row = (string | null)[];
 export const INVALID = "22023";
 export const NOT_SIGNED_IN = "28000";
 export const DENIED = "42501";
+const NO_SUCH_COLUMN = "42703";
 export const TOO_LARGE = "54000";
 export const UNAVAILABLE = "08006";
 export const EPOCH_MOVED = "40001";
@@ -69,8 +70,10 @@ export const client: QueryClient = new QueryClient({
   },
   queryCache: new QueryCache({
     onError(error, query) {
-      const rightsChanged = isFailure(error, DENIED) || isFailure(error, NOT_SIGNED_IN);
-      if (rightsChanged && query.queryKey !== CATALOG_KEY) void reloadCatalog();
+      const isStale = [DENIED, NOT_SIGNED_IN, NO_SUCH_COLUMN].some((code) =>
+        isFailure(error, code),
+      );
+      if (isStale && query.queryKey !== CATALOG_KEY) void reloadCatalog();
     },
   }),
 });

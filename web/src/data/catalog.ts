@@ -11,6 +11,8 @@ interface Described {
 export interface Column extends Described {
   /** Its name, quoted for SQL by the gateway. */
   sql: string;
+  /** No rename or widening changes it. */
+  key: string;
   type: string;
   role: "entity" | "level" | "measure";
   dimension: string;
@@ -29,6 +31,8 @@ export interface Measure extends Described {
   unit: string;
   /** A count or a sum: it has a share of its total, and is zero where there are no facts. */
   accumulates: boolean;
+  /** A quotient or a double, whose last digits mean nothing. */
+  isRounded?: boolean;
   /** The column that it is a plain statistic of. */
   of?: string;
   /** Its values are timestamps, which are shown and sorted but not computed with. */
@@ -70,7 +74,10 @@ export interface Catalog {
 }
 
 const ENTRIES = `SELECT table_name, kind, name, description, unit, coalesce(sql, quote_ident(name)),
-  data_type, role, dimension, to_json(member_order)
+  data_type, role, dimension, to_json(member_order),
+  (SELECT option_value FROM pg_attribute, pg_options_to_table(attfdwoptions)
+   WHERE attrelid = to_regclass('public.' || quote_ident(table_name)) AND attname = name::name
+     AND option_name = 'shellcube_id')
 FROM shellcube.list_dictionary() WITH ORDINALITY
 LEFT JOIN (SELECT *, 'column' AS kind, column_name AS name FROM shellcube.list_columns()) c
   USING (table_name, kind, name)
@@ -101,6 +108,18 @@ export function isTimestamp(column: Column): boolean {
   return column.type.startsWith("timestamp");
 }
 
+export function isDouble(column: Column): boolean {
+  return column.type.startsWith("double");
+}
+
+function isRounded(formula: string, columns: Column[]): boolean {
+  const words: string[] = formula.match(/(?:"[^"]*")+|'[^']*'|\w+\(?|\//g) ?? [];
+  return (
+    words.some((word) => /^(\/|(avg|stddev|var|percentile|median)\w*\()$/.test(word)) ||
+    columns.some((column) => isDouble(column) && words.includes(column.sql))
+  );
+}
+
 function statisticsOf(column: Column): Measure[] {
   const { sql, unit, description } = column;
   const calls = {
@@ -119,6 +138,7 @@ function statisticsOf(column: Column): Measure[] {
     unit,
     description,
     accumulates: statistic === "Total",
+    isRounded: isRounded(call, [column]),
     of: column.name,
     isTime,
   }));
@@ -138,6 +158,7 @@ function readTable(name: string, rows: Row[]): Table {
         description: at(3),
         unit: at(4),
         sql: at(5),
+        key: at(10),
         type: at(6),
         role: at(7) as Column["role"],
         dimension: at(8),
@@ -170,7 +191,12 @@ function readTable(name: string, rows: Row[]): Table {
     measures: [
       ...(people ? [people] : []),
       facts,
-      ...entries("named measure").map((entry) => ({ ...entry, accumulates: false, isNamed: true })),
+      ...entries("named measure").map((entry) => ({
+        ...entry,
+        accumulates: false,
+        isNamed: true,
+        isRounded: isRounded(entry.sql, columns),
+      })),
       ...columns.filter((column) => column.role === "measure").flatMap(statisticsOf),
     ],
   };

@@ -6,6 +6,7 @@ import {
   familyOf,
   isNumeric,
   isTimestamp,
+  memberOrder,
   named,
   type Scope,
   type Table,
@@ -81,6 +82,12 @@ function isWithinOrder(level: Column, from: string, to: string): string[] {
   return [...(from ? start : []), ...(to ? [end] : [])];
 }
 
+function comesAfter(column: Column, a: string, b: string): boolean {
+  const isListed = column.order.includes(a) || column.order.includes(b);
+  if (isNumeric(column) && !isListed) return Number(a) > Number(b);
+  return a !== b && memberOrder(column)(a, b) > 0;
+}
+
 function conditionSql(table: Table, condition: Condition): string[] {
   if (condition.kind === "except") {
     const levels = condition.levels.map((name) => named(table.columns, name));
@@ -91,6 +98,13 @@ function conditionSql(table: Table, condition: Condition): string[] {
     return [(condition.kind === "keep" ? isAmong : isNotAmong)(column, condition.members)];
   }
   const { from, to } = condition;
+  if (from && to && comesAfter(column, from, to)) {
+    throw new Failure(
+      INVALID,
+      `no ${column.name} is from ${from} up to ${to}`,
+      "Put the earlier or smaller one first.",
+    );
+  }
   if (column.order.length) return isWithinOrder(column, from, to);
   // A range of times includes all of its last day. A cast to date would be refused to a guest.
   const end = isTimestamp(column) ? { "<": to && `${to} 24:00` } : { "<=": to };

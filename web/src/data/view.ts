@@ -7,7 +7,13 @@ const Member = z.nullable(z.string());
 const Path = z.array(Member);
 
 const Condition = z.discriminatedUnion("kind", [
-  z.object({ kind: z.enum(["keep", "exclude"]), column: z.string(), members: z.array(Member) }),
+  z.object({
+    kind: z.enum(["keep", "exclude"]),
+    column: z.string(),
+    members: z.array(Member),
+    // A drill-down added it, so a roll-up lifts it.
+    drilled: z.optional(z.boolean()),
+  }),
   z.object({ kind: z.literal("range"), column: z.string(), from: z.string(), to: z.string() }),
   // Excludes a member under one parent only, since a label may recur under others.
   z.object({ kind: z.literal("except"), levels: z.array(z.string()), path: Path }),
@@ -67,6 +73,9 @@ const View = z.object({
   other: z.optional(Cohort),
 
   column: z.optional(z.string()),
+
+  // Of each "table.column" above: see renames.ts.
+  keys: z._default(z.record(z.string(), z.string()), {}),
 });
 
 export type Member = z.infer<typeof Member>;
@@ -109,7 +118,7 @@ export function parseNote(json: string): Note | undefined {
 
 let shown: { hash: string; view: View | undefined } | undefined;
 
-function currentView(): View | undefined {
+export function currentView(): View | undefined {
   const { hash } = location;
   if (shown?.hash !== hash) {
     shown = { hash, view: parse(View, () => decodeURIComponent(hash.slice(1)) || "{}") };

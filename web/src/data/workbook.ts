@@ -9,12 +9,20 @@ export type Sheet = SheetCell[][];
 
 const MAX_COLUMNS = 16384;
 const MAX_TEXT = 32767;
-// A spreadsheet would round an id that has more.
+// A spreadsheet would round a number that has more, so that is given as text.
 const MAX_DIGITS = 15;
+
+/** For a value of which every digit counts. */
+export function exactCell(text: string): SheetCell {
+  const digits = text.replace(/\D/g, "").replace(/^0+|0+$/g, "");
+  return digits.length > MAX_DIGITS ? text : numberCell(text);
+}
 
 export function numberCell(value: string | number, isPercent = false): SheetCell {
   const number = Number(value);
-  if (!(Math.abs(number) < 10 ** MAX_DIGITS)) return `${value}`;
+  // The page shows two places.
+  const places = /^-?\d+$/.test(`${value}`) ? 0 : 2;
+  if (!(Math.abs(number) < 10 ** (MAX_DIGITS - places))) return `${value}`;
   return isPercent ? { value: number, format: `0.${"0".repeat(percentPlaces(number))}%` } : number;
 }
 

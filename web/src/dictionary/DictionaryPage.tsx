@@ -128,17 +128,16 @@ function NamedMeasures({ table }: { table: Table }): ReactNode {
 }
 
 function toSheet(table: Table, { level, members, columns, coverage }: Profile): Sheet {
-  if (level) {
-    return [
-      [level.name, table.size.name],
-      ...members.map(({ member, size }) => [labelOf(member), countCell(size)]),
-    ];
-  }
   const rows = columns.map(({ name }) => {
     const { size, missing } = coverage.get(name) ?? {};
     return [name, countCell(size), missing === undefined ? null : numberCell(missing, true)];
   });
-  return [["Column", table.size.name, "Facts without"], ...rows];
+  const listed = members.map(({ member, size }) => [labelOf(member), countCell(size)]);
+  return [
+    ...(level ? [[level.name, table.size.name], ...listed, []] : []),
+    ["Column", table.size.name, "Facts without"],
+    ...rows,
+  ];
 }
 
 export function DictionaryPage(): ReactNode {

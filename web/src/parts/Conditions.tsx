@@ -66,7 +66,11 @@ function MemberPicker({ table, column, condition, onChange }: EditorProps<Listed
         selectedKeys={condition.members.map((member) => JSON.stringify(member))}
         onSelectionChange={(keys) => {
           const ids = keys === "all" ? items.map(({ id }) => id) : [...keys];
-          onChange({ ...condition, members: ids.map((id) => JSON.parse(`${id}`)) });
+          onChange({
+            ...condition,
+            drilled: undefined,
+            members: ids.map((id) => JSON.parse(`${id}`)),
+          });
         }}
       >
         {({ member, size }) => (

@@ -2,10 +2,18 @@
 import type { ReactNode } from "react";
 import { useAnswer } from "../data/answer";
 import type { Row } from "../data/api";
-import { type Column, isNumeric, isTimestamp, named, toMember, useScope } from "../data/catalog";
+import {
+  type Column,
+  isDouble,
+  isNumeric,
+  isTimestamp,
+  named,
+  toMember,
+  useScope,
+} from "../data/catalog";
 import { formatNumber, TIME_LENGTH } from "../data/format";
 import { where } from "../data/sql";
-import { numberCell, type Sheet } from "../data/workbook";
+import { exactCell, numberCell, type Sheet } from "../data/workbook";
 import { Window } from "../parts/controls";
 import { type Cell, Grid } from "../parts/Grid";
 import { Outcome } from "../parts/Outcome";
@@ -28,7 +36,8 @@ interface Found {
 function toSheet({ columns, rows }: Found): Sheet {
   const typed = (row: Row) => (column: Column, place: number) => {
     const text = toMember(column, row[place]);
-    return text !== null && isNumeric(column) ? numberCell(text) : text;
+    if (text === null || !isNumeric(column)) return text;
+    return isDouble(column) ? numberCell(text) : exactCell(text);
   };
   return [columns.map(({ name }) => name), ...rows.map((row) => columns.map(typed(row)))];
 }

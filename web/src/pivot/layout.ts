@@ -2,8 +2,9 @@
 import { type Column, type Measure, memberOrder } from "../data/catalog";
 import { formatNumber, labelOf, type Style, titleOf } from "../data/format";
 import type { Member, Path, View } from "../data/view";
-import { numberCell, type Sheet } from "../data/workbook";
-import type { Node, Pivot, Tree } from "./query";
+import { exactCell, numberCell, type Sheet } from "../data/workbook";
+import { adjacency } from "./periods";
+import { type Node, type Pivot, type Tree, withDescendants } from "./query";
 
 export type Side = "rows" | "columns";
 
@@ -70,7 +71,10 @@ function difference(a: string, b: string): string | number {
     const [whole, fraction = ""] = text.split(".");
     return BigInt(whole + fraction.padEnd(places, "0"));
   };
-  return `${scaled(a) - scaled(b)}${places ? `e-${places}` : ""}`;
+  const units = scaled(a) - scaled(b);
+  const digits = `${units < 0n ? -units : units}`.padStart(places + 1, "0");
+  const size = places ? `${digits.slice(0, -places)}.${digits.slice(-places)}` : digits;
+  return units < 0n ? `-${size}` : size;
 }
 
 export class Layout {
@@ -82,6 +86,7 @@ export class Layout {
   readonly sort: View["sort"];
   private readonly calendar: Column | undefined;
   private readonly previous = new Map<Node, Node>();
+  private readonly adjacencies = new Map<Column, ReturnType<typeof adjacency>>();
   private readonly styles: Style[];
 
   constructor(
@@ -97,6 +102,11 @@ export class Layout {
     const largestFirst = top && { measure: top.by, column: [], descending: true };
     this.sort = sort ?? largestFirst;
 
+    for (const { chain, root } of show === "change" || show === "growth" ? [rows, columns] : []) {
+      const byDepth = Map.groupBy(withDescendants(root), ({ path }) => path.length - 1);
+      for (const [depth, level] of chain.entries())
+        this.adjacencies.set(level, adjacency(level, byDepth.get(depth)?.map(memberOf) ?? []));
+    }
     this.walk(columns, columns.root, this.columns, (nodes) => nodes);
     const [leading, sorted] = [this.sorter(largestFirst), this.sorter(sort)];
     this.walk(rows, rows.root, this.rows, (nodes) => sorted(leading(nodes).slice(0, top?.count)));
@@ -116,7 +126,9 @@ export class Layout {
     const children = [...node.children.values()].sort((a, b) => order(memberOf(a), memberOf(b)));
     for (const [place, child] of children.entries()) {
       const before = children[place - 1];
-      if (before && memberOf(child) !== null) this.previous.set(child, before);
+      if (!before || memberOf(child) === null) continue;
+      if (this.adjacencies.get(level)?.(memberOf(before), memberOf(child)))
+        this.previous.set(child, before);
     }
     for (const child of arrange(children)) this.walk(tree, child, shown, arrange);
   }
@@ -246,7 +258,10 @@ export class Layout {
         ...levels.map((_, depth) => [...row.path.map(labelOf), "Total"][depth] ?? null),
         ...columns.map(({ node, measure }) => {
           const { value, text, isPercent } = this.figure(row, node, measure);
-          return value === undefined ? text || null : numberCell(value, isPercent);
+          if (value === undefined) return text || null;
+          return isPercent || measure.isRounded
+            ? numberCell(value, isPercent)
+            : exactCell(`${value}`);
         }),
       ]),
     ];

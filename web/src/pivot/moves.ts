@@ -82,14 +82,23 @@ export function drillDown(
 ): Change {
   const { levels } = view[side];
   const replaced = levels.with(Math.min(depth, levels.length) - 1, finer.name);
-  return { ...keep(view, lineage), ...setLevels(view, side, replaced) };
+  const isKept = ([column, member]: [string, Member]): boolean =>
+    view.filters.some(
+      (each) => each.kind === "keep" && each.column === column && isSame(each.members, [member]),
+    );
+  const added = [...lineage]
+    .filter((each) => !isKept(each))
+    .map(
+      ([column, member]): Condition => ({ kind: "keep", column, members: [member], drilled: true }),
+    );
+  return { filters: [...view.filters, ...added], ...setLevels(view, side, replaced) };
 }
 
-/** Undoes a drill-down: it also lifts a filter that keeps just one member of `coarser`. */
+/** Undoes a drill-down: it also lifts the filter that one put on `coarser`. */
 export function rollUp(view: View, side: Side, level: string, coarser: Column): Change {
   const levels = view[side].levels.map((name) => (name === level ? coarser.name : name));
   const isDrilled = (each: Condition): boolean =>
-    each.kind === "keep" && each.column === coarser.name && each.members.length === 1;
+    each.kind === "keep" && each.column === coarser.name && !!each.drilled;
   return {
     ...setLevels(view, side, levels),
     filters: view.filters.filter((each) => !isDrilled(each)),

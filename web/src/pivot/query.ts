@@ -145,7 +145,7 @@ function withAncestors(node: Node): Node[] {
   return node.parent ? [node, ...withAncestors(node.parent)] : [node];
 }
 
-function withDescendants(node: Node): Node[] {
+export function withDescendants(node: Node): Node[] {
   return [node, ...[...node.children.values()].flatMap(withDescendants)];
 }
 
