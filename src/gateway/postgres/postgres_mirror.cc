@@ -183,15 +183,14 @@ Status Mirror::ShowUsers(PostgresSession& session, net::Network& network,
 }
 
 // PostgreSQL's own messages may quote a secret, so they stay in its log.
-Status Mirror::CheckSettings(PostgresSession& session) {
+Result<Obstacles> Mirror::CheckSettings(PostgresSession& session) {
   Obstacles refused;
   for (const auto& row : SC_TRY(session.Run(kRefusedFiles))) {
     refused.emplace("file site/" + row[0], Error{.sqlstate = std::string(code::kInvalid),
                                                  .cause = "PostgreSQL refuses it",
                                                  .remedy = "Its own log says why."});
   }
-  settings_ = std::move(refused);
-  return {};
+  return settings_ = std::move(refused);
 }
 
 Obstacles Mirror::obstacles() const {

@@ -224,7 +224,9 @@ Result<bool> PostgresProcess::Configure() {
   for (const char* name : {"postgresql.conf", "pg_hba.conf", "pg_ident.conf", "ldap.conf",
                            "server.crt", "server.key"}) {
     files[name] = SC_TRY(site_.Read(name));
+    if (pid_ == 0) files[name] = site_.ForStarting(name, files[name]);
   }
+  const std::map<std::string, std::string> of_site = files;
   if (files["server.key"].empty()) {
     const net::Credentials own = net::CredentialsIn(config_.credentials_folder(), net::kSqlSubject);
     files["server.crt"] = SC_TRY(ReadFile(own.certificate));
@@ -246,8 +248,15 @@ Result<bool> PostgresProcess::Configure() {
     }
   }
   written_ = files;
+  of_site_ = of_site;
   if (pid_ != 0) kill(pid_, SIGHUP);
   return true;
+}
+
+Status PostgresProcess::NoteRefusals(const Obstacles& refused) const {
+  for (const char* name : {"postgresql.conf", "pg_hba.conf", "pg_ident.conf"})
+    SC_TRY(site_.Judge(name, of_site_.at(name), refused.contains(SiteSubject(name))));
+  return {};
 }
 
 }  // namespace shellcube::gateway

@@ -40,6 +40,8 @@ class PostgresProcess {
 
   // Passes on renewed certificates and the site's settings. Returns whether any had changed.
   Result<bool> Configure();
+  // Remembers which of those files PostgreSQL has refused, so that it can start without them.
+  [[nodiscard]] Status NoteRefusals(const Obstacles& refused) const;
   [[nodiscard]] const Obstacles& unreadable_files() const { return site_.unreadable(); }
 
  private:
@@ -55,6 +57,7 @@ class PostgresProcess {
   const std::filesystem::path data_ = self_.folder / "postgres";
   SiteFiles site_{config_.folder / "site", self_.folder / "site"};
   std::map<std::string, std::string> written_;
+  std::map<std::string, std::string> of_site_;  // The site's parts of those.
   pid_t pid_ = 0;
   bool open_ = false;
 };

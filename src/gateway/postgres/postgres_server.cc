@@ -72,7 +72,10 @@ class Supervisor {
     if (!process_.open() && mirror_->is_filling())
       return Fail(code::kUnavailable, "shared tables are being filled");
     if (!process_.open()) SC_TRY(OpenPort());
-    if (!settings_checked_) settings_checked_ = mirror_->CheckSettings(*session_).has_value();
+    if (!settings_checked_) {
+      const Result<Obstacles> refused = mirror_->CheckSettings(*session_);
+      settings_checked_ = refused && process_.NoteRefusals(*refused);
+    }
     open_ = true;
     failed_starts_ = 0;
     return tables ? users : tables;

@@ -39,4 +39,15 @@ Result<std::string> SiteFiles::Read(const std::string& name) {
   return contents;
 }
 
+Status SiteFiles::Judge(const std::string& name, const std::string& contents,
+                        bool is_refused) const {
+  const fs::path copy = copies_ / (name + (is_refused ? ".refused" : ".accepted"));
+  return ReadFile(copy) == contents ? Status() : ReplaceFile(copy, contents);
+}
+
+std::string SiteFiles::ForStarting(const std::string& name, const std::string& contents) const {
+  if (ReadFile(copies_ / (name + ".refused")) != contents) return contents;
+  return ReadFile(copies_ / (name + ".accepted")).value_or(contents);
+}
+
 }  // namespace shellcube::gateway

@@ -1,5 +1,5 @@
 // The operator's files in site/. One that can't be read keeps its last contents, across restarts
-// too, since it may hold restrictions.
+// too, since it may hold restrictions. So does one that PostgreSQL has refused.
 #pragma once
 
 #include <filesystem>
@@ -19,6 +19,12 @@ class SiteFiles {
 
   // Empty if there is no such file. Fails if it can't be read, and never could be.
   Result<std::string> Read(const std::string& name);
+
+  // Records what a running PostgreSQL has made of these contents.
+  [[nodiscard]] Status Judge(const std::string& name, const std::string& contents,
+                             bool is_refused) const;
+  // `contents`, unless PostgreSQL has refused them, and so went on with others. Then those.
+  [[nodiscard]] std::string ForStarting(const std::string& name, const std::string& contents) const;
 
   // Those that could not be read when last asked for.
   [[nodiscard]] const Obstacles& unreadable() const { return unreadable_; }
