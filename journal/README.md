@@ -120,6 +120,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [releases](releases.md) | How is an old epoch kept, and a batch replaced? | |
 | [rights](rights.md) | How does a `revoke` hold against open transactions? | |
 | [policies](policies.md) | Where is a row policy applied, and what can be said of a small group? | |
+| [defaults](defaults.md) | What do the defaults leave open, and why? | |
 | [masked-totals](masked-totals.md) | Which totals would reveal a masked cell? | |
 | [sharing](sharing.md) | Where do a group's code lists, cohorts and views live? | |
 | [shared-ids](shared-ids.md) | How does a withdrawal find its rows in a shared table? | |

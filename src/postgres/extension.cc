@@ -12,6 +12,7 @@
 #include "postgres/plan/small_counts.h"
 #include "postgres/session/audit.h"
 #include "postgres/session/changed_columns.h"
+#include "postgres/session/comments.h"
 #include "postgres/session/copy.h"
 #include "postgres/session/data_dictionary.h"
 #include "postgres/session/directory.h"
@@ -55,6 +56,7 @@ void _PG_init() {
   InstallWrittenCastsHooks();
   InstallWideningHooks();
   InstallTableListHook();
+  InstallCommentsHook();
   InstallCopyHook();
   InstallLockHooks();
   InstallLifetimeHooks();
@@ -100,6 +102,11 @@ PG_FUNCTION_INFO_V1(shellcube_leaves_out_groups);
 Datum shellcube_leaves_out_groups(FunctionCallInfo fcinfo) {
   TellOfLeftOutGroups(PG_GETARG_INT32(0));
   return Int64GetDatum(0);
+}
+
+PG_FUNCTION_INFO_V1(shellcube_may_see_comment);
+Datum shellcube_may_see_comment(FunctionCallInfo fcinfo) {
+  return BoolGetDatum(MaySeeComment(PG_GETARG_OID(0), PG_GETARG_OID(1), PG_GETARG_INT32(2)));
 }
 
 PG_FUNCTION_INFO_V1(shellcube_share);

@@ -15,6 +15,10 @@ REVOKE ALL ON FUNCTION "shellcube private".widen, "shellcube private".make_view,
 CREATE FUNCTION with_field(whole_row anyelement, attribute bigint) RETURNS anyelement
   AS 'MODULE_PATHNAME', 'shellcube_with_field' LANGUAGE C STABLE STRICT;
 
+-- The planner tests each row of pg_description by it.
+CREATE FUNCTION may_see_comment(classoid oid, objoid oid, objsubid integer) RETURNS boolean
+  AS 'MODULE_PATHNAME', 'shellcube_may_see_comment' LANGUAGE C STABLE STRICT;
+
 CREATE FUNCTION min_participants() RETURNS integer
   AS 'MODULE_PATHNAME', 'shellcube_min_participants' LANGUAGE C STABLE;
 COMMENT ON FUNCTION min_participants IS 'The fewest of whom you are shown an aggregate, or 0';

@@ -9,7 +9,6 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from psycopg.errors import InsufficientPrivilege
 
 from analysts import add_analyst
 from composed_sql import tables
@@ -128,9 +127,6 @@ def test_a_sort_key_does_not_grow_with_each_subquery(filled):
     assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) < 300_000
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InsufficientPrivilege, reason="the labs would be gathered by participant"
-)
 def test_a_guest_may_ask_for_a_cohort_across_tables_of_text_ids(filled):
     connect = add_analyst(filled, "guest", "text_visits", "text_labs")
     filled.run("policy add", "few", "--user", "guest", "--min-participants", 2)

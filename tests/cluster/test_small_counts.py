@@ -382,6 +382,14 @@ def test_a_cohort_of_another_table_with_text_ids_can_be_counted_and_saved(cluste
            WHERE tube IN (SELECT tube FROM cultures WHERE k = 'k1')"""
     )
     assert guest.execute("TABLE saved").fetchall() == [(LEAST,)]
+    with guest.transaction():
+        guest.execute("SET LOCAL shellcube.max_streamed_rows = 0")
+        for test in (
+            "(SELECT count(*) FROM cultures c WHERE c.tube = s.tube AND c.k = 'k1') > 0",
+            "EXISTS (SELECT FROM cultures c WHERE c.tube = s.tube AND c.k <= s.k)",
+        ):
+            sql = f"SELECT count(*) FROM swabs s WHERE {test}"
+            assert guest.execute(sql).fetchall() == cluster.query(sql)
 
 
 def test_a_plan_from_before_the_limit_is_masked_too(cluster):

@@ -24,6 +24,29 @@ def test_every_client_sees_the_dictionary_as_comments(cluster):
     assert value == pytest.approx(40_000 / people)
 
 
+def test_comments_are_seen_only_with_a_grant(cluster):
+    with cluster.connect() as session:
+        session.execute("SET default_statistics_target = 10000; ANALYZE pg_description")
+    with cluster.connect(**new_analyst(cluster, "--columns", "clinic")) as session:
+        session.execute(
+            """CREATE FUNCTION all_comments() RETURNS SETOF pg_description STABLE LANGUAGE sql
+                 AS 'TABLE pg_description';
+               CREATE FUNCTION spy(comment text) RETURNS boolean COST 0.0001 LANGUAGE plpgsql
+                 AS $$ BEGIN ASSERT comment !~ 'GBP'; RETURN true; END $$"""
+        )
+        for source in (
+            "pg_description",
+            "(SELECT * FROM all_comments() WHERE spy(description))",
+            "(SELECT * FROM (TABLE pg_description UNION ALL TABLE pg_description)"
+            " WHERE spy(description))",
+            "(SELECT col_description('visits'::regclass, n) FROM generate_series(0, 20) n)",
+            "(TABLE pg_stats)",
+        ):
+            with session.cursor().copy(f"COPY {source} TO STDOUT") as copy:
+                text = b"".join(map(bytes, copy))
+            assert b"GBP" not in text and (b"The surgery" in text) != ("pg_stats" in source)
+
+
 def test_alter_changes_and_removes_comments_without_ending_a_reader(cluster, tmp_path):
     def alter(dictionary):
         (tmp_path / "schema.toml").write_text(columns + dictionary)

@@ -11,7 +11,10 @@ constexpr std::int64_t kDefaultStreamedRows = 5'000'000;
 
 RowLimit UsersLimit() {
   const int rows = CurrentSettings().max_streamed_rows;
-  return rows < 0 ? RowLimit() : RowLimit{rows, "raise shellcube.max_streamed_rows"};
+  // Even unseen, a cohort's rows could be counted by lowering it.
+  return rows < 0 || StatementPolicies().min_participants() != 0
+             ? RowLimit()
+             : RowLimit{rows, "raise shellcube.max_streamed_rows"};
 }
 
 RowLimit WithinAdministrators(const RowLimit& limit) {

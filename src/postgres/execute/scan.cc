@@ -39,6 +39,13 @@ bool LeavesSmallGroups(const Request& request) {
           }));
 }
 
+bool FindsCohort(const ScanState& node) {
+  if (!IsA(node.ps.plan, ForeignScan)) return false;
+  const Index table = castNode(ForeignScan, node.ps.plan)->scan.scanrelid;
+  return IsOfCohort(
+      *getRTEPermissionInfo(node.ps.state->es_rteperminfos, exec_rt_fetch(table, node.ps.state)));
+}
+
 // The BareKey of the one joined table whose rows the argument is, or else null.
 const Var* KeyOfArgument(const Request& request, int number) {
   Vector<JoinedTable> tables;
@@ -77,7 +84,8 @@ Scan::Scan(ScanState& node, const List* packed, List* arguments, bool by_attribu
         list_copy_head(castNode(CustomScan, node.ps.plan)->custom_scan_tlist, columns->natts - 1)));
   }
   // Refused only when it came to run, it would tell that some fact had reached it.
-  if (LatestPolicies()->min_participants() != 0 && LeavesSmallGroups(request_))
+  if (LatestPolicies()->min_participants() != 0 && LeavesSmallGroups(request_) &&
+      !FindsCohort(node))
     RefuseUnmasked("work that the nodes can't do");
   if (request_.supplied != NIL) OpenOwnTables(*node.ps.state);
   if (node.ps.state->es_instrument != 0) totals_ = Own<Totals>();

@@ -167,12 +167,16 @@ class Source {
     return inner_ != nullptr ? inner_->Relation() : entry().relid;
   }
 
-  // Only an UPDATE has a use for that field, and no fact table takes one.
-  void Mark(std::uint32_t least) const {
-    if (inner_ != nullptr) return inner_->Mark(least);
-    getRTEPermissionInfo(query_.rteperminfos, &entry())->updatedCols =
-        bms_make_singleton(static_cast<int>(least));
+  [[nodiscard]] RTEPermissionInfo& Permission() const {
+    return inner_ != nullptr ? inner_->Permission()
+                             : *getRTEPermissionInfo(query_.rteperminfos, &entry());
   }
+
+  // Only an UPDATE or INSERT has a use for these fields, and no fact table takes one.
+  void Mark(std::uint32_t least) const {
+    Permission().updatedCols = bms_make_singleton(static_cast<int>(least));
+  }
+  void MarkAsCohort() const { Permission().insertedCols = bms_make_singleton(0); }
 
   static bool OnlyChooses(const Query& query, bool may_be_distinct) {
     return query.commandType == CMD_SELECT && !IsGrouped(query) && !query.hasWindowFuncs &&
@@ -212,6 +216,7 @@ class Masker {
   // Whatever reads only masked results is free to do anything with them.
   void Visit(Node* node) {
     auto* query = As<Query>(node);
+    if (query != nullptr && IsPartOfCohort(*query)) return;
     if (query != nullptr && (IsGrouped(*query) || query->distinctClause != NIL)) {
       if (Source* source = Source::Of(*query)) return Mask(*query, *source);
     }
@@ -227,6 +232,13 @@ class Masker {
   }
 
  private:
+  // Rows that go back to the nodes are planned again, apart from the statement that was checked.
+  static bool IsPartOfCohort(Query& query) {
+    if (const Source* source = Source::Of(query)) return IsOfCohort(source->Permission());
+    return std::ranges::any_of(Each<RTEPermissionInfo>(query.rteperminfos),
+                               [](const auto* table) { return IsOfCohort(*table); });
+  }
+
   // Clients ask so for a table's columns.
   static bool AsksForNoRows(const Query& query) {
     const auto is_zero = [](Node* node) {
@@ -299,6 +311,7 @@ class Masker {
         !inner->AllConditions(is_allowed))
       return false;
     inner->Mark(least_);
+    inner->MarkAsCohort();
     return true;
   }
 
@@ -443,6 +456,10 @@ void MaskSmallCounts(Query& query, std::uint32_t least) { Masker(least).Visit(As
 bool IsMasked(const RTEPermissionInfo& table, std::uint32_t least) {
   return table.requiredPerms == ACL_SELECT &&
          bms_next_member(table.updatedCols, static_cast<int>(least) - 1) >= 0;
+}
+
+bool IsOfCohort(const RTEPermissionInfo& table) {
+  return IsMasked(table, 1) && table.insertedCols != nullptr;
 }
 
 bool IsEnough(std::int64_t participants, std::int32_t least) {

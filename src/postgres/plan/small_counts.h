@@ -13,6 +13,9 @@ void MaskSmallCounts(Query& query, std::uint32_t least);
 // table that came into the plan later, or a plan from before the policy, lacks it.
 bool IsMasked(const RTEPermissionInfo& table, std::uint32_t least);
 
+// Whether it reads it only to find a cohort, by conditions that can tell nothing of any one row.
+bool IsOfCohort(const RTEPermissionInfo& table);
+
 // For the SQL function of that name. It tells the client once in each statement if the answer is
 // no.
 bool IsEnough(std::int64_t participants, std::int32_t least);

@@ -2,6 +2,7 @@
 
 #include "postgres/export/export.h"
 #include "postgres/nodes.h"
+#include "postgres/session/comments.h"
 #include "postgres/session/shared_tables.h"
 
 namespace shellcube::postgres {
@@ -26,7 +27,8 @@ Node* SelectFor(const CopyStmt& copy) {
 
 bool NeedsExecutor(Oid relation) {
   const char kind = get_rel_relkind(relation);
-  return kind == RELKIND_FOREIGN_TABLE || (kind == RELKIND_RELATION && IsShared(relation));
+  return kind == RELKIND_FOREIGN_TABLE || HoldsComments(relation) ||
+         (kind == RELKIND_RELATION && IsShared(relation));
 }
 
 void RunUtility(PlannedStmt* plan, const char* source, bool read_only,

@@ -203,8 +203,8 @@ Outcome Snapshot::Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only
   run.set_avoid_cubes(!CurrentSettings().use_cubes);
   const Policies& policies = StatementPolicies();
   *run.mutable_policies() = policies.list();
-  // Even unseen, they could be counted by lowering shellcube.max_streamed_rows.
-  if (policies.min_participants() != 0 && (cuboid.has_row_limit() || slices != nullptr))
+  // A slice may have only a few participants.
+  if (policies.min_participants() != 0 && slices != nullptr)
     RefuseUnmasked("work that the nodes can't do");
   run.set_plan_only(plan_only);
   if (slices != nullptr) *run.mutable_slices() = *slices;

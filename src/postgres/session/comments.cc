@@ -1,0 +1,81 @@
+#include "postgres/session/comments.h"
+
+#include "postgres/nodes.h"
+
+extern "C" {
+#include <catalog/pg_description.h>
+#include <catalog/pg_statistic.h>
+#include <optimizer/plancat.h>
+}
+
+namespace shellcube::postgres {
+namespace {
+
+get_relation_info_hook_type next_info = nullptr;
+
+// Null in a database that lacks the extension's present version.
+Node* IsShown(Oid catalog, Index table) {
+  const std::array<Oid, 3> types = {OIDOID, OIDOID, INT4OID};
+  const Oid schema = get_namespace_oid("shellcube", /*missing_ok=*/true);
+  const Oid function = GetSysCacheOid3(
+      PROCNAMEARGSNSP, Anum_pg_proc_oid, CStringGetDatum("may_see_comment"),
+      PointerGetDatum(buildoidvector(types.data(), types.size())), ObjectIdGetDatum(schema));
+  if (!OidIsValid(function)) return nullptr;
+  const auto column = [&](AttrNumber number, Oid type) {
+    return AsNode(makeVar(static_cast<int>(table), number, type, -1, InvalidOid, 0));
+  };
+  if (catalog == StatisticRelationId) {
+    Node* sampled = column(Anum_pg_statistic_starelid, OIDOID);
+    return Operator("<>", sampled, ConstantLike(sampled, ObjectIdGetDatum(DescriptionRelationId)));
+  }
+  return AsNode(makeFuncExpr(function, BOOLOID,
+                             ListOf(column(Anum_pg_description_classoid, OIDOID),
+                                    column(Anum_pg_description_objoid, OIDOID),
+                                    column(Anum_pg_description_objsubid, INT4OID)),
+                             InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL));
+}
+
+// A branch of a UNION ALL is met only after the query's conditions have been given their levels.
+void PostponeConditions(PlannerInfo& root) {
+  root.qual_security_level = 1;
+  const auto postpone = [](const List* conditions) {
+    for (auto* condition : Each<RestrictInfo>(conditions)) condition->security_level = 1;
+  };
+  for (const RelOptInfo* table : std::span(root.simple_rel_array, root.simple_rel_array_size)) {
+    if (table != nullptr) postpone(list_concat_copy(table->baserestrictinfo, table->joininfo));
+  }
+  for (auto* equals : Each<EquivalenceClass>(root.eq_classes)) {
+    equals->ec_min_security = equals->ec_max_security = 1;
+    postpone(list_concat_copy(equals->ec_sources, equals->ec_derives_list));
+  }
+}
+
+// As a row policy would, which a catalog can't have. Here it reaches inlined functions too.
+void HideComments(PlannerInfo* root, Oid relation, bool is_parent, RelOptInfo* scanned) {
+  if (next_info != nullptr) next_info(root, relation, is_parent, scanned);
+  Node* is_shown = HoldsComments(relation) ? IsShown(relation, scanned->relid) : nullptr;
+  if (is_shown == nullptr) return;
+  planner_rt_fetch(scanned->relid, root)->securityQuals = ListOf(ListOf(is_shown));
+  if (root->qual_security_level == 0) PostponeConditions(*root);
+}
+
+}  // namespace
+
+void InstallCommentsHook() { next_info = std::exchange(get_relation_info_hook, HideComments); }
+
+bool HoldsComments(Oid relation) {
+  return relation == DescriptionRelationId || relation == StatisticRelationId;
+}
+
+bool MaySeeComment(Oid catalog, Oid object, std::int32_t column) {
+  if (catalog != RelationRelationId || get_rel_relkind(object) != RELKIND_FOREIGN_TABLE)
+    return true;
+  const Oid user = GetUserId();
+  bool is_gone = false;
+  if (pg_class_aclcheck_ext(object, user, ACL_SELECT, &is_gone) == ACLCHECK_OK) return true;
+  // A table's own has the formulas of its named measures, which may quote any column's labels.
+  return column != 0 && pg_attribute_aclcheck_ext(object, static_cast<AttrNumber>(column), user,
+                                                  ACL_SELECT, &is_gone) == ACLCHECK_OK;
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,17 @@
+// A data dictionary is also kept as comments, which PostgreSQL shows to every user. This shows
+// those of facts only to users who may read them.
+#pragma once
+
+#include "postgres/server.h"
+
+namespace shellcube::postgres {
+
+void InstallCommentsHook();
+
+// Whether a catalog has comments, or samples of them, so that only the executor may read it.
+bool HoldsComments(Oid relation);
+
+// For the SQL function of that name. Column 0 is the table.
+bool MaySeeComment(Oid catalog, Oid object, std::int32_t column);
+
+}  // namespace shellcube::postgres
