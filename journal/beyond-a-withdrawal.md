@@ -14,6 +14,8 @@ Each of these was weighed as a bug, by reasoning alone. `test_no_file_has_a_part
 | What is refused or missing | Why |
 |---|---|
 | A restore, if one history dropped a column that another's release needs | Either the column returns or the release loses facts. In one history the drop itself is refused. A new cluster restores the backup whole |
+| A withdrawal, while another program takes each byte that is freed | A commit writes a new file before the old one may go, so any reserve runs out. Nothing is lost. A node needs disks of its own |
+| A purge at full pace beside another table's split | One thread does both, and a split waits up to a minute for a load's lock. `purged` stays false meanwhile, and would wait for that load anyway |
 | A copy of analysts' unshared tables and views | That is what `share` is for. Copying a gateway's whole database would be a new feature, and would put unreachable copies of the withdrawn into backups |
 
 `?` and `#N/A` in a key of `--replace-by`, and a `pid=3` folder in a list of ids, are read as the load that stored those facts read them. Any other reading would miss them.

@@ -65,10 +65,6 @@ def test_a_release_says_that_its_columns_have_changed(site, measures, options, c
 
 
 def test_status_counts_the_facts_of_a_restore_before_its_purge(site):
-    def counts():
-        [table] = site.cluster.status()["tables"]
-        return table["facts"], site.one("SELECT count(*) FROM t")[0]
-
     site.run("create", site.schema("kg integer"))
     site.load("a", "pid,site,kg", [(n, f"s{n % 4}", 1) for n in range(100, 200)])
     site.run("release create", "kept")  # So the runs have those rows at every step of the purge.
@@ -80,11 +76,12 @@ def test_status_counts_the_facts_of_a_restore_before_its_purge(site):
     site.restore(*first)
 
     def is_purged():
-        assert counts() == (73, 73)
-        return site.cluster.status()["purged"]
+        status = site.cluster.status()
+        assert site.one("SELECT count(*) FROM t") == (73,)
+        assert all(table["facts"] == 73 for table in status.get("tables") or [])
+        return status.get("tables") and status["purged"]
 
-    wait_until(is_purged)
-    assert is_purged()
+    wait_until(is_purged, 120)
     site.run("release drop", "kept")
 
 
@@ -108,6 +105,31 @@ def test_a_new_cluster_opens_a_backup_to_analysts_only_when_told(site, make_clus
     assert "user confirm" not in site.restore("--rights", "backup").stderr
     with add_analyst(site.cluster, "bo", "t")() as session:
         assert session.execute("SELECT pid FROM t").fetchall() == [(302,)]
+
+
+def test_a_users_function_is_given_no_label_of_the_withdrawn(site):
+    site.run("create", site.schema())
+    site.load("a", "pid,site", [(201, "stays"), (202, "stays"), (203, "secret")])
+    controllers = [member["name"] for member in site.cluster.status()["controllers"]]
+    site.cluster.kill(*controllers)  # So the dictionary keeps it.
+    try:
+        site.run("withdraw", "--table", "t", 203)
+        with site.cluster.connect() as session:
+            seen = []
+            session.add_notice_handler(lambda notice: seen.append(notice.message_primary))
+            session.execute("""CREATE FUNCTION pg_temp.tell(x text) RETURNS text IMMUTABLE STRICT
+                LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE '%', x; RETURN x; END $$""")
+            for sql in (
+                "SELECT count(*) FROM t WHERE pg_temp.tell(site) <> ''",
+                "SELECT pg_temp.tell(site), count(*) FROM t GROUP BY 1",
+                """SELECT count(*) FROM (SELECT max(lower(site)) AS last FROM t GROUP BY pid) one
+                   WHERE pg_temp.tell(last) <> ''""",
+            ):
+                seen.clear()
+                assert session.execute(sql).fetchone()[-1] == 2
+                assert set(seen) == {"stays"}, sql
+    finally:
+        site.cluster.start(*controllers)
 
 
 def test_a_backup_deletes_an_interrupted_manifest(site):

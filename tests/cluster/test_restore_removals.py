@@ -647,3 +647,18 @@ def test_a_repeated_load_fills_no_later_namesake_of_an_added_column(sites, chang
     site.run("alter", site.schema(levels=[*left, "zip text"]))
     refused = site.load(*batch, "--missing-null", check=False)
     assert refused.returncode == 1 and "'zip' was another column" in refused.stderr
+
+
+def test_a_repeated_load_fills_no_column_that_took_a_former_name(sites):
+    site = sites[0]
+    site.run("create", site.schema("sys integer", "dia integer"))
+    renames = "--rename", "sys=bp1", "--rename", "dia=bp2"
+    site.run("alter", site.schema("bp1 integer", "bp2 integer"), *renames)
+    first = site.back_up()
+    batch = "a", "pid,site,sys,dia", [(1, "x", 80, 120)]
+    site.load(*batch)
+    renames = "--rename", "bp1=dia", "--rename", "bp2=sys"
+    site.run("alter", site.schema("dia integer", "sys integer"), *renames)
+    site.restore(*first)
+    refused = site.load(*batch, check=False)
+    assert refused.returncode == 1 and "was another column" in refused.stderr

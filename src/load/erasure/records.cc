@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <format>
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -99,13 +100,33 @@ Result<Tested> ColumnsFor(const Reached& batch, const pb::Retraction& retraction
   return tested;
 }
 
+// For each name, the change by which a column that it stood for at that stamp gave it up: the first
+// one after that, or else the last rename before it, since files may use a former name.
+std::map<std::string_view, const pb::ColumnChange*> NamesGivenUp(const pb::TableSchema& schema,
+                                                                 std::uint64_t stamp) {
+  std::map<std::string_view, const pb::ColumnChange*> names;
+  for (const pb::ColumnChange& change : schema.changes()) {
+    if (change.stamp() > stamp) {
+      names.emplace(change.from(), &change);
+    } else {
+      names.erase(change.to());
+      names.erase(change.from());
+      const auto heir = schema::FindColumn(schema, change.from());
+      // A column that was added under it may repeat one that the batch filled.
+      if (!change.to().empty() && heir && schema::FirstName(*heir->column) != change.from())
+        names[change.from()] = &change;
+    }
+  }
+  return names;
+}
+
 // The files name columns as the table did when they were first loaded. A dropped level that is
 // among the `tested` identities has to be added again for the load.
 Status CheckNamesMeanTheSame(const pb::TableSchema& schema, const pb::Batch& recorded,
                              const std::set<std::string>& tested, std::set<std::string>& notes) {
-  std::set<std::string_view> given_up;
+  auto given_up = NamesGivenUp(schema, recorded.stamp());
   for (const pb::ColumnChange& change : schema.changes()) {
-    if (change.stamp() <= recorded.stamp() || !given_up.insert(change.from()).second) continue;
+    if (given_up[change.from()] != &change) continue;
     const auto heir = schema::FindColumn(schema, change.from());
     if (!heir || schema::IdentityOf(*heir->column) == change.column()) continue;
     if (change.has_dropped() && tested.contains(change.column()) &&
@@ -209,8 +230,7 @@ Status CheckRepeats(const pb::Table& table, const pb::ErasureRecord& record,
            std::ranges::any_of(record.batches() | std::views::take(correction.number()),
                                std::bind_front(IsSameBatch, std::cref(own)));
   };
-  if (IsCorrection(batch) && IsSameBatch(batch, correction) &&
-      std::ranges::equal(batch.replace_by(), correction.replace_by()) &&
+  if (IsCorrection(batch) && std::ranges::equal(batch.replace_by(), correction.replace_by()) &&
       std::ranges::all_of(table.batch_log() | std::views::drop(batch.spared_batches()),
                           came_before)) {
     return {};

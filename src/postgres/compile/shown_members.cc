@@ -55,4 +55,12 @@ const std::vector<std::int64_t>* NeededMembers(const Snapshot& snapshot, const F
                                                                                     : nullptr;
 }
 
+const std::vector<std::int64_t>* MembersForUsersCode(const Snapshot& snapshot,
+                                                     const FactTable& table,
+                                                     const schema::ColumnRef& level) {
+  return table.description().has_erased_rows()
+             ? UsedMembers(snapshot, table, level, /*is_required=*/true)
+             : ShownMembers(snapshot, table, level);
+}
+
 }  // namespace shellcube::postgres

@@ -16,5 +16,10 @@ bool MayHaveManyRemoved(const FactTable& table, const schema::ColumnRef& level);
 // As ShownMembers, but also for such a level, unless most of its members are still in use.
 const std::vector<std::int64_t>* NeededMembers(const Snapshot& snapshot, const FactTable& table,
                                                const schema::ColumnRef& level);
+// As ShownMembers, but also whenever facts have been removed. A user's own function may keep or
+// show whatever it is given.
+const std::vector<std::int64_t>* MembersForUsersCode(const Snapshot& snapshot,
+                                                     const FactTable& table,
+                                                     const schema::ColumnRef& level);
 
 }  // namespace shellcube::postgres

@@ -21,10 +21,11 @@ struct Members {
   const schema::ColumnDictionary& dictionary;
   const std::vector<std::int64_t>* shown;  // If set, only these.
 
-  Members(const Operand& operand, const Snapshot& snapshot, Level level)
+  Members(const Operand& operand, const Snapshot& snapshot, Level level, Node* reader)
       : column(operand),
         dictionary(level.table->Members(*level.column)),
-        shown(NeededMembers(snapshot, *level.table, *level.column)) {}
+        shown((IsHarmless(reader) ? NeededMembers : MembersForUsersCode)(snapshot, *level.table,
+                                                                         *level.column)) {}
 
   [[nodiscard]] std::size_t size() const {
     return (shown != nullptr ? shown->size() : dictionary.values().size()) + 1;
@@ -114,7 +115,7 @@ Operand Compiler::Tabulate(Node* node) {
 }
 
 const Tabulation* Compiler::OverMembers(Node* node, Var& level) {
-  const Members members(ColumnValue(level), snapshot_, LevelOf(level));
+  const Members members(ColumnValue(level), snapshot_, LevelOf(level), node);
   Vector<SqlValue>* values = TryEvaluateRows(node, {{members.AsInput(level)}}, members.size());
   if (values == nullptr) return nullptr;
   auto& table =
@@ -133,8 +134,11 @@ const Tabulation* Compiler::OverListed(Node* node) {
     return operands.size() == 1 && operands.front().form == Form::kListed &&
            operands.front().listed.size() <= kMostValues;
   };
-  // A list may hold labels that a policy hides.
-  if (steps_ == nullptr || !StatementPolicies().empty() || !WithoutProbes(collect).value_or(false))
+  // A list may hold labels that a policy hides, or that only removed facts had.
+  const auto has_removed = [](const auto& one) { return one->description().has_erased_rows(); };
+  if (steps_ == nullptr || !StatementPolicies().empty() ||
+      (std::ranges::any_of(snapshot_.tables(), has_removed) && !IsHarmless(node)) ||
+      !WithoutProbes(collect).value_or(false))
     return nullptr;
   const Operand& operand = operands.front();
   Input input{.expression = Nth(inputs, 0),
@@ -153,7 +157,7 @@ Term Compiler::MembersWhere(Node* condition, bool wanted) {
   Var* level = OnlyLevel(condition);
   if (level == nullptr) return nullptr;
   ++look_ups_;
-  const Members members(ColumnValue(*level), snapshot_, LevelOf(*level));
+  const Members members(ColumnValue(*level), snapshot_, LevelOf(*level), condition);
   Vector<bool> passes(members.size());
   const bool succeeds = Succeeds([&] {
     ForEachResult(condition, {{members.AsInput(*level)}}, members.size(),

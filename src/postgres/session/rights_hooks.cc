@@ -36,11 +36,10 @@ void LogIn(Port* port, int status) {
   const bool can_log_in = reinterpret_cast<Form_pg_authid>(GETSTRUCT(role))->rolcanlogin;
   ReleaseSysCache(role);
   if (can_log_in) return;
-  ereport(
-      FATAL, errcode(ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION),
-      errmsg("role \"%s\" is not permitted to log in", port->user_name),
-      errhint(
-          "After a recovery no analyst is, until an operator has run `shellcube user confirm`."));
+  ereport(FATAL, errcode(ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION),
+          errmsg("role \"%s\" is not permitted to log in", port->user_name),
+          errhint("After a recovery or a restore no analyst is, until an operator has run "
+                  "`shellcube user confirm`."));
 }
 
 // A statement that already holds its locks would go by what was cached.
