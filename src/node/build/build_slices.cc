@@ -52,8 +52,14 @@ class SliceBuilder {
 
   Result<pb::BuildResponse> Run() {
     for (int task = 0; task < request_.tasks_size(); ++task) SC_TRY(Divide(task));
-    SC_TRY(ParallelFor(units_.size(), job_.threads(),
-                       [this](std::size_t index) { return Build(units_[index]); }));
+    std::vector<std::atomic<int>> units_left(request_.tasks_size());
+    for (const Unit& unit : units_) ++units_left[unit.task];
+    SC_TRY(ParallelFor(units_.size(), job_.threads(), [&](std::size_t index) -> Status {
+      Unit& unit = units_[index];
+      SC_TRY(Build(unit));
+      if (--units_left[unit.task] == 0) numbers_.Forget(unit.task);
+      return {};
+    }));
     pb::BuildResponse response;
     if (cubes_) *response.mutable_cube_feed() = SC_TRY(cubes_->Finish());
 

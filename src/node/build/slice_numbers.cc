@@ -19,6 +19,13 @@ fragment::NumberEntities SliceNumbers::For(int task, int target) {
   };
 }
 
+void SliceNumbers::Forget(int task) {
+  for (OfTarget& own : by_task_[task]) {
+    const std::scoped_lock lock(own.mutex);
+    own.numbering.reset();
+  }
+}
+
 fragment::Numbering SliceNumbers::Read(BuildJob& job, const pb::BuildTask& task,
                                        const pb::BuildTarget& target) {
   std::vector<fragment::RunEntities> runs;

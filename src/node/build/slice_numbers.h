@@ -20,6 +20,8 @@ class SliceNumbers {
 
   // For one of a task's targets. It mustn't outlive this.
   fragment::NumberEntities For(int task, int target);
+  // Frees what it holds for each of the slices' entities. Requires: the task has all its runs.
+  void Forget(int task);
   // As it is before the build adds any.
   static fragment::Numbering Read(BuildJob& job, const pb::BuildTask& task,
                                   const pb::BuildTarget& target);
