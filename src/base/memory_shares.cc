@@ -121,7 +121,7 @@ Status MemoryShares::Grant(Work& work, std::uint64_t bytes) {
     }
     if (wanted <= kTinyBytes) break;
     if (!is_small && !is_coming) {
-      if (passing_ > 0) return Fail(code::kOutOfMemory, Crowded().cause);
+      if (passing_ > 0 || long_requests_ > 1) return Fail(code::kOutOfMemory, Crowded().cause);
       return TooLarge(wanted - bytes, kLeftByOthers);
     }
     work.Stop(Crowded());

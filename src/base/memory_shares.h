@@ -27,6 +27,15 @@ class MemoryShares {
     ~Passing() { --OfProcess().passing_; }
   };
 
+  // A long request, which is held outside any work while it is served. Of several, all but a work's
+  // own are as a Passing.
+  struct LongRequest {
+    LongRequest() { ++OfProcess().long_requests_; }
+    LongRequest(const LongRequest&) = delete;
+    LongRequest& operator=(const LongRequest&) = delete;
+    ~LongRequest() { --OfProcess().long_requests_; }
+  };
+
   static MemoryShares& OfProcess();
 
   // What one work may have.
@@ -71,6 +80,7 @@ class MemoryShares {
   std::vector<Work*> large_;
   GiveWay give_way_;
   std::atomic<int> passing_ = 0;
+  std::atomic<int> long_requests_ = 0;
 };
 
 }  // namespace shellcube

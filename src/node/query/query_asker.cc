@@ -1,5 +1,6 @@
 #include "node/query/query_asker.h"
 
+#include "base/memory_shares.h"
 #include "base/pace.h"
 #include "base/work.h"
 #include "cluster/gather/dispatcher.h"
@@ -12,11 +13,14 @@ namespace {
 // Hash tables and counters take more than the groups that are made from them.
 constexpr std::uint64_t kWorkingCopies = 2;
 constexpr std::uint64_t kWorkingBytes = std::uint64_t{32} << 20;
+constexpr std::size_t kLongRequestBytes = 1 << 20;
 
 class Caller : public Asker {
  public:
   Caller(std::shared_ptr<net::Call> call, std::uint64_t most_reply_bytes)
-      : call_(std::move(call)), most_reply_bytes_(most_reply_bytes) {}
+      : call_(std::move(call)), most_reply_bytes_(most_reply_bytes) {
+    if (call_->attachment().view.size() > kLongRequestBytes) long_request_.emplace();
+  }
 
   [[nodiscard]] const Bytes& cuboid() const override { return call_->attachment(); }
   [[nodiscard]] const std::atomic<bool>& cancelled() const override { return call_->cancelled(); }
@@ -54,6 +58,7 @@ class Caller : public Asker {
   const std::shared_ptr<net::Call> call_;
   const std::uint64_t most_reply_bytes_;
   const Effort received_;
+  std::optional<MemoryShares::LongRequest> long_request_;
 };
 
 class ShareCaller final : public Caller {

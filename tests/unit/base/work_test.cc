@@ -202,6 +202,15 @@ TEST_F(WorkMemory, ARefusalIsPassingOnlyWhileABuildHasTheMemory) {
   EXPECT_FALSE(MemoryShares::IsPassing(Allocate(work, 600).error()));
 }
 
+TEST_F(WorkMemory, ARefusalIsPassingWhileAnotherLongRequestIsHeld) {
+  const WorkVector<char> held = Block(760);
+  Work work({});
+  const MemoryShares::LongRequest own;
+  EXPECT_FALSE(MemoryShares::IsPassing(Allocate(work, 60).error()));
+  const MemoryShares::LongRequest other;
+  EXPECT_TRUE(MemoryShares::IsPassing(Allocate(work, 60).error()));
+}
+
 TEST_F(WorkMemory, TheLargestWorkOfTheUserWhoHasMostGivesWay) {
   Holder largest(1, 280);
   Holder larger(2, 220);
