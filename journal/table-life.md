@@ -20,4 +20,10 @@ Nothing in the product. Fifteen seeds were started, at a load average of about 2
 
 Later, 21 fresh seeds all passed, 18 of them for two rounds. The last three were on 0.4.0. Eleven ran on code that [read the wrong rows](bugs/wholly-marked-fragment.md) beside a wholly marked fragment, which these small runs never have.
 
+That is now reached by design. `tests/table_life/shaped.py` picks people whose hashes share their first bits, so that a batch is one run with years of exact sizes.
+Its four tests take two minutes, and found nothing new. With each old fix taken out, the fragment's bug made a statement spin, and the [run's](bugs/sets-outlived-a-marked-run.md) counted 8 people for 22.
+
+`test_killed_purge.py` removes facts on full disks, and kills the leader and a node at three moments of each change of the purge, 18 times in all. It found nothing. Two versions of it never let the purge end,
+since they took a commit's notice for the commit. Cuboid parts of exactly 131,072 cells, and sums of doubles near their ends, were not tried.
+
 Directed trials found three bugs that the model can't reach, since it has no views and never restores a backup's rights: a [policy](bugs/restored-policy-tests-another-column.md), a [view](bugs/drop-broke-views-under-column-grants.md) and a [stored row](bugs/stored-row-blocks-widening.md).

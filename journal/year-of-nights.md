@@ -91,4 +91,4 @@ It moved 67 to 128 nodes.
 
 Its other table had 4,300,800,000 facts on three nodes, shortly before 0.4.0. The same eight were right: two with cubes and without, and the other six with cubes allowed, after a restart with no controllers.
 Compaction had hardly begun, so each disk had 63,000 files. At a load average of 250, all three nodes then gave up their sound disks as hung, and one statement failed with 08006.
-A disk's check looks at every file, at a low priority, and probably got too little CPU to end in its minute. That is not mended.
+A disk's check looks at every file, at a low priority, and probably got too little CPU to end in its minute. That has since been [mended](bugs/busy-node-gave-up-sound-disks.md).

@@ -10,6 +10,9 @@
 
 **What is no bug.** The queue itself: [most of its time is the work](../shares.md#hundreds-at-once), and another user's statement goes ahead.
 
+Ten clients on 12 nodes of 256 MiB, at a load average of over 100, had five statements in about 210 reach their timeout of 100 s, in each of two runs. Those that were printed were joins, and ended within a second of it.
+Ten of ten `optimize` commands ended in the first run. The one that passed 240 s on 24 nodes under faults was not explained.
+
 **Cost.** A statement that would have had its turn after five minutes now fails.
 
 **Test.** `LargeStatements.AWaitForMemoryThatNeverComesBackEnds`. No test waits five minutes for an exchange; `Admission`'s own tests cover its patience.

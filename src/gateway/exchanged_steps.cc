@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/memory_shares.h"
 #include "base/work.h"
 #include "gateway/execution.h"
 #include "gateway/slice_ranges.h"
@@ -56,7 +57,8 @@ Result<query::Partial> Execution::ScanExchanged(pb::Cuboid cuboid) {
     const bool did_not_fit =
         !gathered && (gathered.error().Is(code::kOutOfMemory) || gathered.error().Is(kCrowded));
     if (did_not_fit && to - from > least) return false;
-    if (did_not_fit && gathered.error().Is(code::kOutOfMemory)) {
+    if (did_not_fit && gathered.error().Is(code::kOutOfMemory) &&
+        !MemoryShares::IsPassing(gathered.error())) {
       return Fail(
           code::kOutOfMemory,
           "a join or a window has more rows with the same keys than a node can hold, or too "

@@ -14,7 +14,9 @@ from drawn_tables import declare, draw
 
 pytestmark = pytest.mark.quiet
 
-MEMORY_MIB = 64
+# Caches alone may fill three quarters of it. With the program's 16 MiB that is over the limit, so
+# the outcome rests on no race.
+MEMORY_MIB = 48
 STARVED = errors.QueryCanceled, errors.OutOfMemory
 LEVELS = [f"d{k}" for k in range(8)]
 QUESTIONS = [
@@ -65,7 +67,6 @@ def test_nodes_stay_within_their_memory_while_they_load_and_answer(make_cluster)
             for batch in (1, 2):
                 load(cluster, batch)
             cluster.run("withdraw", "--table", "t", *range(2000))
-            # The peak is a race, so it gets many chances.
             for batch in itertools.takewhile(lambda _: not peak.done(), range(3, 12)):
                 load(cluster, batch)
         finally:
@@ -73,5 +74,5 @@ def test_nodes_stay_within_their_memory_while_they_load_and_answer(make_cluster)
     for asker in askers:
         if not isinstance(asker.exception(), STARVED):
             asker.result()
-    assert peak.result() <= MEMORY_MIB, "too much memory"
+    assert peak.result() <= MEMORY_MIB, f"too much memory: {peak.result()} MiB"
     assert not any(asker.exception() for asker in askers), "builds took too much memory"
