@@ -11,6 +11,6 @@ On 128 MiB the refusal took over a minute, which was [another bug](passes-crowde
 
 **What was rejected.** Sending each node only its own slices' participants: a small table has one slice, whose node would get them all.
 
-**Cost.** A scan for each stretch, where the statement used to be refused. A join that exchanges rows or reads a saved cohort can't be cut so, and may still get 53200, which names the memory.
+**Cost.** A scan for each stretch, where the statement used to be refused. A join that exchanges rows or reads a saved cohort can't be cut so, and may still get 53200.
 
-**Test.** `test_small_nodes_answer_under_it` in tests/cluster/test_scattered_consent.py.
+**Test.** `test_small_nodes_answer_under_it` in tests/cluster/test_scattered_consent.py. `test_small_nodes_join_a_saved_cohort_under_it` there is expected to fail.

@@ -1,5 +1,6 @@
 """A row policy whose participants are millions, with a gap after each."""
 
+import psycopg
 import pytest
 from test_crowded_hash_tables import node_ticks
 
@@ -19,8 +20,13 @@ def under_consent(make_cluster, memory_mib, step):
     return cluster, connect
 
 
-def test_small_nodes_answer_under_it(make_cluster):
-    cluster, connect = under_consent(make_cluster, 256, step=2)
+@pytest.fixture(scope="module")
+def scattered(make_module_cluster):
+    return under_consent(make_module_cluster, 256, step=2)
+
+
+def test_small_nodes_answer_under_it(scattered):
+    cluster, connect = scattered
     with connect() as session:
         assert session.execute("SELECT count(*) FROM visits").fetchall() == [(500,)]
         # These are all along the list, and at each place where it can be cut.
@@ -40,6 +46,17 @@ def test_small_nodes_answer_under_it(make_cluster):
                 f"WITH v AS NOT MATERIALIZED (SELECT * FROM visits WHERE site = 2) {sql}"
             )
             assert sorted(found) == expected, sql
+
+
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.errors.OutOfMemory, reason="such a join needs the whole list"
+)
+def test_small_nodes_join_a_saved_cohort_under_it(scattered):
+    with scattered[1]() as session:
+        session.execute("CREATE TEMP TABLE mine AS SELECT generate_series(0::bigint, 299999) id")
+        session.execute("ANALYZE mine")
+        sql = "SELECT count(*) FILTER (WHERE site = 1) FROM mine LEFT JOIN visits USING (id)"
+        assert session.execute(sql).fetchall() == [(500,)]
 
 
 def test_the_smallest_nodes_answer_if_it_has_no_gaps(make_cluster):
