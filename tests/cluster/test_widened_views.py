@@ -45,6 +45,8 @@ WIDE = [
 # These compute with an integer, and so fail once a value doesn't fit.
 NARROW = [
     "SELECT x::integer FROM t",
+    "SELECT (one).x::integer FROM (SELECT one FROM t one) s",
+    "SELECT (ARRAY[x, y])[1]::integer FROM t",
     "SELECT sum(x::integer) / 7 FROM t",
     "SELECT y::integer, count(*) FROM t GROUP BY 1",
     "SELECT max(x)::integer FROM t UNION SELECT 1",

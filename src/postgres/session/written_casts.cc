@@ -41,6 +41,10 @@ int PlaceOf(Node* node) {
   SC_PLACE(A_ArrayExpr);
   SC_PLACE(ArrayExpr);
 #undef SC_PLACE
+  // A field or an element has none of its own, but its type tells it from its container.
+  if (IsA(node, A_Indirection)) return PlaceOf(castNode(A_Indirection, node)->arg);
+  if (IsA(node, FieldSelect)) return PlaceOf(AsNode(castNode(FieldSelect, node)->arg));
+  if (IsA(node, SubscriptingRef)) return PlaceOf(AsNode(castNode(SubscriptingRef, node)->refexpr));
   return -1;
 }
 
