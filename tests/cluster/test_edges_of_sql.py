@@ -1,5 +1,8 @@
 """At the edges of PostgreSQL's rules, a fact table answers as an ordinary table does."""
 
+import re
+from pathlib import Path
+
 import pytest
 
 from drawn_tables import declare, draw
@@ -124,12 +127,15 @@ def test_a_column_may_be_recoded_many_times(facts, reader):
 
 def test_a_condition_may_read_both_a_label_and_its_row_of_a_long_map(facts):
     declare(facts, "coded", "pid bigint", ["n integer"], ["code text"])
-    draw(facts, "coded", 60_000, "i % 9001 pid, 'c' || i % 30000 code, i n")
+    draw(facts, "coded", 60_000, "i % 9001 pid, 'c' || i % 12000 code, i n")
     sql = """SELECT sum(gap) FROM (SELECT n - lag(n) OVER (PARTITION BY pid ORDER BY n) gap
-             FROM {} v JOIN map m USING (code) WHERE v.code || m.category LIKE '%1heart') s"""
+             FROM {} v JOIN map m ON m.code = v.code
+             WHERE CASE WHEN v.code LIKE 'c1%' THEN 'heart' ELSE m.category END = 'heart') s"""
     with facts.connect() as session:
         session.execute("""
             CREATE TEMP TABLE map AS SELECT 'c' || n code, left('heart', n % 6) category
               FROM generate_series(1, 6000) n;
-            CREATE TEMP TABLE copied AS TABLE coded; SET statement_timeout = '2 min'""")
+            CREATE TEMP TABLE copied AS TABLE coded; ANALYZE map""")
         assert outcome(session, sql.format("coded")) == outcome(session, sql.format("copied"))
+        status = Path(f"/proc/{session.info.backend_pid}/status").read_text()
+    assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) < 1_000_000

@@ -4,7 +4,9 @@
 """
 
 import os
+import re
 from contextlib import closing
+from dataclasses import replace
 
 import pytest
 
@@ -20,9 +22,10 @@ from random_sql.judge import (
     Judge,
 )
 from random_sql.lenient import as_outer_key, lenient_form
-from random_sql.search import SETTINGS, Options, Tally, prepare, search
+from random_sql.search import FROM_CUBES, SETTINGS, Options, Tally, prepare, search
 from random_sql.shrink import shrink
 from random_sql.statements import random_statement
+from random_sql.tables import LARGE
 from random_sql.tree import Node, labelled, node, phrase
 
 SEEDS = range(3000)
@@ -58,6 +61,31 @@ def test_random_statements_equal_an_ordinary_tables(prepared):
     assert tally.verdicts[SAME_ANSWER.kind] > 0.8 * len(SEEDS)
     assert tally.verdicts[ILL_FORMED.kind] < 0.02 * len(SEEDS)
     assert tally.share_unstreamed() > 0.7
+
+
+def test_so_do_those_on_a_table_with_fragments_and_cubes(make_cluster):
+    # The judge can try few orders of so many facts, and so couldn't excuse every choice.
+    left_out = "intervals times collations odd_floats scales errors domains infinities volatile"
+    costly = "subqueries lateral outer_anywhere across exchanges recursion any_shape writes"
+    options = replace(
+        OPTIONS,
+        rows=LARGE,
+        settings=SETTINGS,
+        shrinks=False,
+        connections=2,
+        without=tuple(f"{left_out} {costly}".split()),
+    )
+    cluster = make_cluster(nodes=3, disks=1)
+    prepare(cluster, SEEDS[0], options)
+    plan = cluster.query(
+        "EXPLAIN ANALYZE SELECT count(*) FROM facts WHERE year = 2020 AND days > 3"
+    )
+    assert re.search("Fragments Skipped: [1-9]", str(plan))
+    tally = Tally()
+    for trial in search(cluster, SEEDS[:40], options):
+        tally.add(trial)
+    assert not tally.differences, "\n".join(map(str, tally.differences))
+    assert tally.verdicts[SAME_ANSWER.kind] > 20 and tally.placements[FROM_CUBES], str(tally)
 
 
 def quotient(before, after):
