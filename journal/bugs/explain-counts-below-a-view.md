@@ -8,6 +8,7 @@
 
 **Fix.** If a plan reads a column of the facts that the user isn't granted, the scan shows no path or estimate, and `EXPLAIN ANALYZE` fails with 42501.
 Hiding only the scan's lines, which was the first idea, leaves the rows, loops and memory that PostgreSQL prints for its own nodes below the view's `HAVING`.
+A model testing the fix then read a clinic's size from `rows=`, which came from a sample. None is taken now.
 
 **Cost.** Such a reader can't use `EXPLAIN ANALYZE` on that view.
 

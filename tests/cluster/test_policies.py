@@ -365,7 +365,9 @@ def test_explain_counts_nothing_below_a_view_that_lends_its_rights(cluster):
             """CREATE VIEW large_regions WITH (security_barrier) AS
                  SELECT region, count(*) FROM visits GROUP BY 1 HAVING count(*) > 1000000;
                CREATE VIEW sexes AS SELECT sex, count(*) FROM visits GROUP BY 1;
-               GRANT SELECT ON large_regions, sexes TO borrower"""
+               CREATE VIEW no_lists WITH (security_barrier) AS
+                 SELECT region, jsonb_agg(cost) FROM visits GROUP BY 1 HAVING count(*) > 1000000;
+               GRANT SELECT ON large_regions, no_lists, sexes TO borrower"""
         )
         probe = "SELECT * FROM large_regions WHERE region = 'north'"
         session.execute(f"PREPARE probe AS {probe}")
@@ -375,6 +377,11 @@ def test_explain_counts_nothing_below_a_view_that_lends_its_rights(cluster):
         plan = str(rows(session, f"EXPLAIN {probe}"))
         assert "Path: hidden by a view" in plan
         assert "Rows to Gateway" not in plan
+        north, nowhere = (
+            str(rows(session, f"EXPLAIN SELECT * FROM no_lists WHERE region = '{region}'"))
+            for region in ("north", "nowhere")
+        )
+        assert north == nowhere.replace("nowhere", "north")
         assert "Facts Selected" in str(rows(session, "EXPLAIN ANALYZE TABLE sexes"))
 
 

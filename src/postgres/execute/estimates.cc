@@ -5,6 +5,7 @@
 #include "postgres/execute/fallback.h"
 #include "postgres/execute/plan_nodes.h"
 #include "postgres/execute/scan.h"
+#include "postgres/session/lent_facts.h"
 #include "postgres/session/rights.h"
 #include "postgres/session/statement.h"
 
@@ -67,8 +68,9 @@ void Estimate(const QueryDesc& query) {
   FindScans(query.planstate, scans);
   if (scans.empty()) return;
   const Snapshot& snapshot = StatementSnapshot();
-  // A sample would tell the size of a table that a policy hides.
-  if (!CheckRights(*query.plannedstmt, GetUserId())->empty()) return;
+  // A sample would tell the size of a table that a policy or a view hides.
+  if (!CheckRights(*query.plannedstmt, GetUserId())->empty() || ReadsLentFacts(*query.plannedstmt))
+    return;
   Query* whole = OriginalQuery(*query.plannedstmt);
   if (query.plannedstmt->subplans != NIL && whole != nullptr && IsRepeatable(AsNode(whole)) &&
       Succeeds([&] { EstimateWithSubqueries(query, snapshot, scans); }))
