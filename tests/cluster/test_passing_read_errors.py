@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 
 from harness import wait_until
 from small_table import TOTALS, fill, totals
@@ -26,6 +27,7 @@ def test_sound_files_outlast_a_moment_in_which_nobody_could_read_them(make_clust
         file.chmod(0)
     subprocess.run([*PLAIN_USER, *cluster.command("start", "--name", *NODES)], check=True)
     wait_until(lambda: not any(map(os.path.exists, unreadable)), what="the scrub to set them aside")
+    time.sleep(6)  # In which nothing may delete them.
 
     cluster.run("down", "--name", *NODES)
     for file in slices():
