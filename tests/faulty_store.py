@@ -46,6 +46,7 @@ class Request(BaseHTTPRequestHandler):
         """It covers three keys, deleted ones too, so it may be empty and yet not the last."""
         objects, start = self.server.objects, int(self.query.get("continuation-token", 0))
         keys = sorted(key for key in objects if key.startswith(self.query.get("prefix", "")))
+        keys = [key for key in keys if key > self.query.get("start-after", "")]
         entries = "".join(
             f"<Contents><Key>{key}</Key><Size>{len(objects[key])}</Size></Contents>"
             for key in keys[start : start + 3]

@@ -36,6 +36,10 @@ MissingMark MissingMarkOf(std::string_view text) {
                                                                   : MissingMark::kNone;
 }
 
+bool IsPaddedDash(std::string_view cell) {
+  return cell.starts_with(' ') && cell.ends_with(' ') && absl::StripAsciiWhitespace(cell) == "-";
+}
+
 std::string MarkRemark(std::string_view mark, pb::Type type) {
   const bool is_nan =
       type == pb::TYPE_DOUBLE && absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(mark), "nan");

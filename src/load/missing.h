@@ -19,6 +19,9 @@ enum class MissingMark : std::uint8_t {
 
 MissingMark MissingMarkOf(std::string_view text);
 
+// As a spreadsheet's accounting format shows 0.
+bool IsPaddedDash(std::string_view cell);
+
 // How a mark is read in a column of `type`, to follow "In COLUMN, ".
 std::string MarkRemark(std::string_view mark, pb::Type type);
 

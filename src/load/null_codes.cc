@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/ids.h"
 #include "load/timestamps.h"
 #include "schema/schema.h"
 
@@ -132,7 +133,7 @@ bool NullCodes::Has(std::string_view cell) const {
 void NullCodes::Apply(Cells& cells) const {
   if (words_.empty() && spellings_.empty()) return;
   cells.MakeNull([&](std::string_view cell) { return Has(cell); });
-  if (!IsNumber(typed_)) return;
+  if (!IsNumber(typed_) || ColumnId{typed_.id()} == kEntityColumn) return;
   // A code whose decimal mark nothing has settled is still a word.
   for (const std::string& word : words_) {
     for (const double reading : TwoReadingsOf(word)) {

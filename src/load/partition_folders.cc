@@ -27,24 +27,31 @@ namespace {
 struct Constant {
   std::optional<std::string> value;
   bool may_be_null = false;
+  bool is_disputed = false;
   std::optional<std::string> normal;  // The same for every spelling of the value.
   std::uint32_t column_id = 0;
   std::string first_name;       // The column's. Empty if no folder gives it a value.
   std::size_t drop = SIZE_MAX;  // Its place among the table's dropped columns.
-  std::size_t height = 0;       // Its folder's place in FoldersAbove.
+  std::size_t height = 0;       // Its folder's place in FoldersOn.
 };
 
 using Constants = std::vector<Constant>;
 
-// The names with an equals sign of the folders above the file, however it is spelt: the inner
-// first, and a link's own before those of its target.
-std::vector<std::string> FoldersAbove(const std::filesystem::path& file) {
-  std::vector ways = {file.parent_path()};
-  if (std::error_code ignored; !IsS3(file)) {
-    const std::filesystem::path folder = std::filesystem::absolute(file, ignored).parent_path();
-    Storage& disk = StorageOf(file);
-    ways = {folder.lexically_normal(), disk.RealPath(folder), disk.RealPath(file).parent_path()};
-  }
+constexpr Problem kLinkOrTarget{
+    .what = "is in a folder above a link, but the link's target is in another partition",
+    .remedy = "Name the file by a whole path that has the partition which is meant."};
+
+// The file's folder, however it is spelt: a link's own before that of its target.
+std::vector<std::filesystem::path> WaysTo(const std::filesystem::path& file) {
+  if (IsS3(file)) return {file.parent_path()};
+  std::error_code ignored;
+  const std::filesystem::path folder = std::filesystem::absolute(file, ignored).parent_path();
+  Storage& disk = StorageOf(file);
+  return {folder.lexically_normal(), disk.RealPath(folder), disk.RealPath(file).parent_path()};
+}
+
+// The names that have an equals sign, and in each way the inner first.
+std::vector<std::string> FoldersOn(const std::vector<std::filesystem::path>& ways) {
   std::vector<std::string> names;
   for (const std::filesystem::path& way : ways) {
     for (const std::string name : way | std::views::reverse) {
@@ -195,6 +202,7 @@ class PartitionPiece : public Piece {
     const Constant& constant = constants_[column - own_columns_];
     if (constant.value) cells.entries.emplace_back(*constant.value);
     if (constant.may_be_null) cells.doubts.push_back({.code = 1, .problem = kNullOrLabel});
+    if (constant.is_disputed) cells.doubts.push_back({.code = 1, .problem = kLinkOrTarget});
     cells.codes.assign(rows_, cells.entries.size() - 1);
     return cells;
   }
@@ -273,15 +281,21 @@ class PartitionSource : public Source {
 // Adds a column for each.
 Constants ConstantsOfFolders(const std::filesystem::path& file, const ReadOptions& options,
                              const pb::TableSchema* schema, std::vector<SourceColumn>& columns) {
-  const std::vector<std::string> folders = FoldersAbove(file);
+  const std::vector<std::filesystem::path> ways = WaysTo(file);
+  const std::vector<std::string> folders = FoldersOn(ways);
   if (folders.empty()) return {};
   const ColumnNames names(schema);
+  const auto column_of = [&](const std::string& folder) {
+    return names.Resolve(arrow::util::UriUnescape(folder.substr(0, folder.find('='))));
+  };
+  const std::vector<std::string> spelt = FoldersOn({file.parent_path()});
+  const std::vector<std::string> real = FoldersOn({ways.back()});
   Constants constants;
   // Of two folders that name one column, the inner counts.
   for (const auto& [height, folder] : std::views::enumerate(folders)) {
     const std::size_t equals = folder.find('=');
     if (equals == 0) continue;
-    const std::string name = names.Resolve(arrow::util::UriUnescape(folder.substr(0, equals)));
+    const std::string name = column_of(folder);
     if (schema != nullptr && !names.Has(name)) continue;
     if (const auto known = std::ranges::find(columns, name, &SourceColumn::name);
         known != columns.end()) {
@@ -296,6 +310,10 @@ Constants ConstantsOfFolders(const std::filesystem::path& file, const ReadOption
     Constant& constant = constants.emplace_back(ConstantOf(folder.substr(equals + 1), options));
     constant.first_name = name;
     constant.height = height;
+    const auto rival = std::ranges::find(real, name, column_of);
+    constant.is_disputed =
+        rival != real.end() && *rival != folder && !std::ranges::contains(spelt, folder);
+    if (constant.is_disputed && !constant.value) constant.value = folder.substr(equals + 1);
     if (const auto ref = schema != nullptr ? schema::FindColumn(*schema, name) : std::nullopt) {
       constant.normal = NormalForm(constant.value, *ref->column, spelling);
       constant.column_id = ref->column->id();
@@ -345,7 +363,9 @@ void AddMissing(const pb::TableSchema& schema, const ReadOptions& options, Sourc
 
 }  // namespace
 
-bool MayBePartitioned(const std::filesystem::path& file) { return !FoldersAbove(file).empty(); }
+bool MayBePartitioned(const std::filesystem::path& file) {
+  return !FoldersOn(WaysTo(file)).empty();
+}
 
 std::unique_ptr<Source> WithPartitionColumns(std::unique_ptr<Source> file,
                                              const ReadOptions& options,

@@ -34,10 +34,6 @@ constexpr Problem kZeroOrNull{
     .what = "could be a missing value, or 0 in a spreadsheet's accounting format",
     .remedy = "Export plain numbers or, if it means NULL, pass --null=-."};
 
-bool IsPaddedDash(std::string_view cell) {
-  return cell.starts_with(' ') && cell.ends_with(' ') && absl::StripAsciiWhitespace(cell) == "-";
-}
-
 template <std::ranges::sized_range Positions>
 Column Gather(const Column& from, Positions&& positions) {
   Column column;

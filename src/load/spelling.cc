@@ -408,6 +408,18 @@ ValueFormat FormatOf(std::string_view text, bool is_date, const Spelling& spelli
   return {.format = order == DateOrder::kDayFirst ? "dmy" : "mdy", .is_ambiguous = is_ambiguous};
 }
 
+bool HasPointAndLastZero(std::string_view text) {
+  return text.contains('.') && text.ends_with('0');
+}
+
+bool IsBareInteger(std::string_view text) {
+  return text >= "1" && std::ranges::all_of(text, absl::ascii_isdigit);
+}
+
+bool MayGroupWithPoints(const pb::ColumnSchema& column, char delimiter) {
+  return column.type() == pb::TYPE_INTEGER || column.type() == pb::TYPE_BIGINT || delimiter != ',';
+}
+
 Spelling DeclaredSpelling(const pb::ColumnSchema& column) {
   Spelling spelling{.is_assumed = true};
   if (column.format() == "point") spelling.decimal_mark = DecimalMark::kPoint;

@@ -36,6 +36,13 @@ struct Spelling {
   std::size_t plain_digits = std::numeric_limits<std::size_t>::max();
   DateStyles date_styles = std::numeric_limits<DateStyles>::max();  // Those that have `date_order`.
   bool is_assumed = false;  // Neither an option nor the column's own values have settled it.
+  char delimiter = 0;       // Of the file, if the column is a CSV file's own.
+
+  // Programs choose the delimiter that doesn't clash with their decimal mark.
+  [[nodiscard]] bool HasOtherMarksDelimiter() const {
+    return (decimal_mark == DecimalMark::kComma && delimiter == ',') ||
+           (decimal_mark == DecimalMark::kPoint && delimiter == ';');
+  }
 };
 
 // What the column's format in the schema says, which may be nothing.
@@ -99,6 +106,12 @@ bool HasSeparators(std::string_view text);
 inline constexpr Problem kOneOrSeveral{
     .what = "could be one number or several",
     .remedy = "Give each id as an argument or a line of its own, with no separators."};
+
+// No program writes the fraction 1.250 beside 850, but a sheet that groups thousands does.
+bool HasPointAndLastZero(std::string_view text);
+bool IsBareInteger(std::string_view text);
+// Whether that pair casts doubt on the usual point. Sheets that group with one save no commas.
+bool MayGroupWithPoints(const pb::ColumnSchema& column, char delimiter);
 
 // Such as 007, which is a code and not a number.
 bool HasLeadingZero(std::string_view text);

@@ -11,6 +11,8 @@ import pytest
 import test_misread_files as misread
 from test_misread_files import infer
 
+import backed_up
+
 table, file = misread.table, misread.file
 
 _numbers = itertools.count()
@@ -129,6 +131,49 @@ def test_a_spreadsheets_dash_for_zero_is_not_taken_for_null(read, file):
     path = file(written(" 12.50 ", " -   ", delimiter=","))
     assert "accounting format" in read("numeric(9,2)", "", path)
     assert read("numeric(9,2)", "", path, "--null=-") == ["12.50", None]
+    assert "accounting format" in read("numeric(9,2)", "", path, "--trim")
+    padded = file("id, v \n1, 12.50 \n2, -   \n")
+    assert "accounting format" in read("numeric(9,2)", "", padded)
+    assert read("numeric(9,2)", "", padded, "--null=-") == ["12.50", None]
+
+
+@pytest.mark.parametrize(
+    ("type", "more", "delimiter", "usual", "rare"),
+    [
+        ("float8", "formats.v = 'point'", ";", "", "3,250"),
+        ("float8", "formats.v = 'point'", ";", "", "3.251\n2;850"),
+        ("float8", COMMA, ",", "", "3.250"),
+        ("integer", "", ",", "850", "12.000"),
+        ("float8", "", "\t", "850", "1.250"),
+        ("float8", "", "\t", "1.250", "850"),
+    ],
+)
+def test_a_doubt_counts_past_a_files_first_rows(read, file, type, more, delimiter, usual, rare):
+    many = f"id{delimiter}v\n" + f"1000000000{delimiter}{usual}\n" * 200_000
+    assert "--decimal" in read(type, more, file(f"{many}1{delimiter}{rare}\n"))
+
+
+def test_a_late_value_that_shows_the_mark_ends_a_doubt(read, file):
+    many = "id\tv\n" + "1000000000\t850\n" * 200_000
+    assert read("float8", "", file(f"{many}1\t1.250\n2\t0.5\n"))[:3] == ["1.25", "0.5", "850"]
+
+
+@pytest.mark.parametrize(
+    ("more", "rows"),
+    [
+        ("", "1000000000\t3,250\t\n" * 200_000 + "1\t3,250\t70,5\n"),
+        ("formats.w = 'point'\nnulls.w = [-99.9]", "1\t3,250\t-99,9\n2\t2,517\t48\n"),
+    ],
+    ids=["late", "code"],
+)
+def test_a_neighbours_decimal_comma_casts_doubt_on_a_format(read, file, more, rows):
+    path = file(f"id\tv\tw\n{rows}")
+    assert "--decimal" in read("float8', 'w float8", f"formats.v = 'point'\n{more}", path)
+
+
+def test_no_participant_is_taken_for_a_code(read, file):
+    path = file("p;id;v\n99999;1;2,5\n7;2;99,999\n")
+    assert read("float8", f"{COMMA}entity = 'p bigint'", "--null=99,999", path) == ["2.5", None]
 
 
 def test_infer_gives_a_level_of_instants_its_zone(shared_cluster, file):
@@ -256,6 +301,33 @@ def test_a_converted_copy_in_a_folder_is_refused(table, file, tmp_path, copy):
     files = file("id,city\n1,a\n"), file({"id": [1], "city": ["a"]}, copy)
     assert "like a copy" in table().refusal(tmp_path)
     assert len(table().load(*files)) == 2
+
+
+def test_a_load_that_is_repeated_from_its_compressed_copy_loses_the_same_facts(
+    make_cluster, tmp_path
+):
+    old, new = (make_cluster(nodes=3, disks=1) for _ in range(2))
+    epoch = backed_up.load(old, "visits", "a", 1)
+    old.run("backup", "--to", tmp_path / "backup")
+    (plain := tmp_path / "b.csv").write_text("id,d,n\n2,good,1\n3,bad,1\n")
+    old.load("visits", "b", plain)
+    old.run("retract", "--table", "visits", "--where", "d = 'bad'")
+    old.run("backup", "--to", tmp_path / "backup")
+    new.run("restore", "--from", tmp_path / "backup", "--epoch", epoch)
+    (packed := tmp_path / "b.csv.gz").write_bytes(gzip.compress(plain.read_bytes()))
+    new.load("visits", "b", packed)
+    assert backed_up.people(new, "visits") == [1, 2]
+
+
+def test_a_link_between_two_partitions_needs_its_whole_path(table, file, tmp_path):
+    target = file("id\n1\n", "lake/year=2025/a.csv").parent
+    (job := tmp_path / "jobs/year=2026").mkdir(parents=True)
+    (job / "input").symlink_to(target)
+    t = table("id bigint", "year integer")
+    words = "load", "--table", t.name, "--batch", "a"
+    assert "another partition" in t.cluster.refusal(*words, "input", cwd=job)
+    t.cluster.run(*words, job / "input")
+    assert t.cluster.query(f"TABLE {t.name}") == [(1, 2026)]
 
 
 def test_a_partition_counts_however_its_file_is_named(table, file, tmp_path):

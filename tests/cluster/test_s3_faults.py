@@ -1,5 +1,7 @@
 """Whatever a store replies, a command acts on all the objects, each of one version, or on none."""
 
+import re
+
 import pytest
 import test_misread_files as misread
 
@@ -73,6 +75,28 @@ def test_an_object_never_stands_for_the_folder_of_its_name(table, store):
     assert "no file in a folder could" in load(t, store, "v//a.csv").stderr
     load(t, store, "v/")
     load(t, store, "marked")
+    assert ids_in(t) == [1, 2]
+
+
+def test_a_page_that_wrongly_passes_for_the_last_loses_no_object(table, store):
+    def end_early(request):
+        if request.query.get("max-keys") == "1":  # A deleted key has used it up.
+            return listing("", None)
+        return not request.key and listing(
+            "".join(re.findall("<Contents>.*</Contents>", request.page()[1])), None
+        )
+
+    store.objects = {f"d/{i}.csv": facts(i) if i % 4 else None for i in range(8)}
+    store.objects |= {"e/_delta_log/0.json": None, "e/_delta_log/1.json": "{}", "e/a.csv": facts(9)}
+    store.fault, t = end_early, table()
+    assert "Delta" in load(t, store, "e/a.csv").stderr
+    load(t, store, "d")
+    assert ids_in(t) == [1, 2, 3, 5, 6, 7]
+
+
+def test_a_folders_marker_may_have_bytes(table, store):
+    store.objects = {"v/": "placeholder", "v/a.csv": facts(1), "v/w/": "x", "v/w/b.csv": facts(2)}
+    load(t := table(), store, "v")
     assert ids_in(t) == [1, 2]
 
 

@@ -205,12 +205,15 @@ class Attempt {
     pb::Batch batch;
     std::vector<pb::FeedReceipt> receipts;
     std::vector<Digest> digests;
+    std::vector<Digest> contents;
     for (pb::PartReport& report : reports) {
       if (report.part() != part_.request.part) SC_TRY(loaded.Add(report.files()));
       batch.set_rows(batch.rows() + report.rows());
       batch.add_read_options(report.read_options());
       receipts.push_back(std::move(*report.mutable_receipt()));
       digests.push_back({.high = report.digest_high(), .low = report.digest_low()});
+      for (const pb::SourceFile& file : report.files())
+        contents.push_back({.high = file.digest_high(), .low = file.digest_low()});
     }
     if (std::ranges::count(batch.read_options(), batch.read_options(0)) == std::ssize(reports)) {
       batch.mutable_read_options()->Truncate(1);
@@ -220,6 +223,8 @@ class Attempt {
     batch.mutable_replace_by()->Assign(part_.key.begin(), part_.key.end());
     batch.set_number(assignment_.batch_number());
     batch.set_fingerprint(Fingerprint(digests));
+    if (const std::string all = Fingerprint(contents); SumIn(all) != SumIn(batch.fingerprint()))
+      batch.set_contents(all.substr(0, sizeof(Digest)));
     SC_TRY(loaded.CheckUnlisted(SumIn(batch.fingerprint())));
 
     receipts.push_back(SC_TRY(FeedHanded(reports)));

@@ -48,7 +48,6 @@ struct Habits {
   std::size_t plain_digits = 0;
   bool has_points = false;
   bool has_commas = false;
-  // No program writes the fraction 1.250 beside 850, but a sheet that groups thousands does.
   bool has_last_zeros = false;
   bool has_bare_integers = false;
   // A column with no declared type casts doubt on the others only if it has nothing else.
@@ -73,8 +72,8 @@ struct Habits {
     if (schema::IsDated(type)) return;
     has_points |= field.contains('.');
     has_commas |= field.contains(',');
-    has_last_zeros |= field.contains('.') && field.ends_with('0');
-    has_bare_integers |= field >= "1" && std::ranges::all_of(field, absl::ascii_isdigit);
+    has_last_zeros |= HasPointAndLastZero(field);
+    has_bare_integers |= IsBareInteger(field);
     const DecimalMark own = DecimalMarkOf(field);
     if (own != DecimalMark::kUnknown && Spells(pb::TYPE_DOUBLE, field, {.decimal_mark = own})) {
       mark.Add(own);
@@ -126,10 +125,13 @@ class FileHabits {
     if (own.has_only_dates)
       orders_.Add(own.order.empty() ? own.order_of_nulls : own.order, declared.date_order);
     if (!own.has_only_numbers) return;
-    marks_.Add(own.mark, declared.decimal_mark);
-    may_have_commas_ |= own.mark.empty() ? declared.decimal_mark == DecimalMark::kComma ||
-                                               !own.mark_of_nulls.Allows(DecimalMark::kPoint)
-                                         : !own.mark.Allows(DecimalMark::kPoint);
+    // Programs write a code's point as it was given to them, even among decimal commas.
+    const bool has_comma_in_code = !own.mark_of_nulls.Allows(DecimalMark::kPoint);
+    marks_.Add(own.mark.empty() && has_comma_in_code ? own.mark_of_nulls : own.mark,
+               declared.decimal_mark);
+    may_have_commas_ |= own.mark.empty()
+                            ? declared.decimal_mark == DecimalMark::kComma || has_comma_in_code
+                            : !own.mark.Allows(DecimalMark::kPoint);
   }
 
   void SettleMark(const Habits& own, const pb::ColumnSchema& column, const ReadOptions& options,
@@ -137,23 +139,21 @@ class FileHabits {
     const DecimalMark declared = DeclaredSpelling(column).decimal_mark;
     spelling.decimal_mark = marks_.Settle(own.mark, declared);
     spelling.is_assumed = own.mark.empty();
+    spelling.delimiter = delimiter_;
     if (!spelling.is_assumed) return;
     const bool may_be_grouped = own.has_last_zeros && own.has_bare_integers;
     if (declared != DecimalMark::kUnknown) {
       const bool is_comma = declared == DecimalMark::kComma;
       const bool has_other_mark = is_comma ? own.has_points : own.has_commas;
-      // Programs choose the delimiter that doesn't clash with their decimal mark.
-      const bool has_other_delimiter = delimiter_ == (is_comma ? ',' : ';');
-      if ((has_other_delimiter && (has_other_mark || own.has_bare_integers)) ||
+      if ((spelling.HasOtherMarksDelimiter() && (has_other_mark || own.has_bare_integers)) ||
           (!own.mark_of_nulls.Allows(declared) && (has_other_mark || may_be_grouped))) {
         spelling.decimal_mark = DecimalMark::kUnknown;
       }
       return;
     }
-    const bool is_whole = column.type() == pb::TYPE_INTEGER || column.type() == pb::TYPE_BIGINT;
     const bool is_doubted =
         may_have_commas_ || options.DoubtsPoint(column) ||
-        ((may_be_grouped || options.IsKey(column)) && (is_whole || delimiter_ != ','));
+        ((may_be_grouped || options.IsKey(column)) && MayGroupWithPoints(column, delimiter_));
     if (!is_doubted) spelling.decimal_mark = DecimalMark::kLikelyPoint;
   }
 

@@ -59,6 +59,10 @@ FieldReader::Field FieldReader::Unquoted(std::size_t column, std::string_view va
   }
   if (was_quoted && !options_.has_quotes && HoldsRows(column, value)) return {value, &kRowsOrValue};
   if (dialect_.is_padded || options_.trim) {
+    if (IsPaddedDash(value)) {  // Among numbers, its spaces are what casts doubt on it.
+      const pb::ColumnSchema* declared = dialect_.names.Find(dialect_.columns[column].name);
+      if (declared != nullptr && IsNumber(*declared)) return {value};
+    }
     const bool may_have_quotes = !was_quoted && dialect_.syntax.has_quotes;
     was_quoted |= may_have_quotes && absl::StripLeadingAsciiWhitespace(value).starts_with('"');
     value = absl::StripAsciiWhitespace(value);

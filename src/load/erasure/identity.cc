@@ -15,7 +15,11 @@ bool IsSameCommit(const pb::Batch& a, const pb::Batch& b) {
 }
 
 bool IsSameBatch(const pb::Batch& a, const pb::Batch& b) {
-  return a.name() == b.name() && SumIn(a.fingerprint()) == SumIn(b.fingerprint());
+  const auto contents = [](const pb::Batch& batch) {
+    return SumIn(batch.contents().empty() ? batch.fingerprint() : batch.contents());
+  };
+  return a.name() == b.name() &&
+         (SumIn(a.fingerprint()) == SumIn(b.fingerprint()) || contents(a) == contents(b));
 }
 
 bool IsReached(const pb::Batch& own, const pb::Batch& recorded, std::uint64_t stamp) {

@@ -12,6 +12,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <format>
+#include <map>
 #include <set>
 #include <thread>
 
@@ -73,6 +74,20 @@ Result<model::ListObjectsV2Result> FetchPage(const Aws::S3::S3Client& client,
               std::string(kCheckServer));
 }
 
+using Sizes = std::map<std::string, std::int64_t>;
+
+Status AddPages(const Aws::S3::S3Client& client, model::ListObjectsV2Request request,
+                bool one_will_do, Sizes& sizes) {
+  for (std::set<std::string> tokens;;) {
+    const model::ListObjectsV2Result page = SC_TRY(FetchPage(client, request, tokens));
+    for (const model::Object& object : page.GetContents())
+      sizes.emplace(object.GetKey(), object.GetSize());
+    const std::string& next = page.GetNextContinuationToken();
+    if (next.empty() || !tokens.insert(next).second || (one_will_do && !sizes.empty())) return {};
+    request.SetContinuationToken(next);
+  }
+}
+
 }  // namespace
 
 Result<Bucket> Bucket::Connect(const std::string& name) {
@@ -114,18 +129,20 @@ Result<std::optional<Bucket::Version>> Bucket::Head(const std::string& key) cons
 
 Result<std::vector<Bucket::Entry>> Bucket::List(const std::string& prefix, bool one_will_do) const {
   model::ListObjectsV2Request request;
-  request.WithBucket(name_).WithPrefix(prefix).SetMaxKeys(one_will_do ? 1 : 1000);
-  std::vector<Entry> entries;
-  std::set<std::string> tokens;
-  while (true) {
-    const model::ListObjectsV2Result page = SC_TRY(FetchPage(*client_, request, tokens));
-    for (const model::Object& object : page.GetContents())
-      entries.push_back({.key = object.GetKey(), .bytes = object.GetSize()});
-    const std::string& next = page.GetNextContinuationToken();
-    if (next.empty() || !tokens.insert(next).second || (one_will_do && !entries.empty()))
-      return entries;
-    request.SetContinuationToken(next);
+  request.WithBucket(name_).WithPrefix(prefix).SetMaxKeys(1000);
+  Sizes sizes;
+  SC_TRY(AddPages(*client_, request, one_will_do, sizes));
+  // Deleted keys can use up SeaweedFS's page, which then passes for the last. Some stores can't
+  // start after a key, and are believed.
+  for (std::size_t known = 0; !one_will_do && sizes.size() > known;) {
+    const bool has_misled = std::exchange(known, sizes.size()) != 0;
+    request.SetStartAfter(sizes.rbegin()->first);
+    const Status more = AddPages(*client_, request, one_will_do, sizes);
+    if (has_misled || sizes.size() > known) SC_TRY(more);
   }
+  std::vector<Entry> entries;
+  for (const auto& [key, bytes] : sizes) entries.push_back({.key = key, .bytes = bytes});
+  return entries;
 }
 
 Result<std::string> Bucket::Get(const std::string& key, const Version& version, std::int64_t start,

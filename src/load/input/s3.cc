@@ -168,7 +168,7 @@ class S3 : public Storage {
       if (entry.key.ends_with('/')) folders.try_emplace(folder);
     }
     for (const Bucket::Entry& entry : entries) {
-      if (entry.bytes == 0) continue;
+      if (entry.bytes == 0 || entry.key.ends_with('/')) continue;  // A folder's marker.
       const std::string name = std::format("{}/{}", BucketOf(top), entry.key);
       SC_TRY(CheckName(name));
       if (folders.contains(name)) return Twofold(std::string(kScheme) + name);

@@ -25,9 +25,15 @@ constexpr Format kFormats[] = {{"dmy", "mdy", "the day first", "--date-order"},
                                {"point", "comma", "a decimal point", "--decimal"},
                                {"comma", "point", "a decimal comma", "--decimal"}};
 
+using Examples = std::map<std::string, std::string_view, std::less<>>;
+
 // Among all the numbers, it comes before the formats of columns that have one in the schema.
 // Those cast no doubt on each other.
 constexpr const char* kDeclared = "declared ";
+// Within a column, these come before a format that stands only if some value shows it: always, or
+// if the column has a bare integer.
+constexpr const char* kDoubted = "doubted ";
+constexpr const char* kBesideIntegers = "beside integers ";
 
 Status JudgeExamples(const pb::FormatExamples& part, const pb::FormatExamples& whole,
                      const std::string& assumed_by = "", const std::string& shown_by = "") {
@@ -41,6 +47,34 @@ Status JudgeExamples(const pb::FormatExamples& part, const pb::FormatExamples& w
                             format.description, shown->second, opposite.description),
                 std::format("Say which is meant with {}. If the files differ, load them apart.",
                             format.option));
+  }
+  return {};
+}
+
+// The doubts that FindSpellings has of a CSV file's first rows, for any rows.
+void GatherDoubts(std::string_view text, ValueFormat own, const pb::ColumnSchema& column,
+                  const Spelling& spelling, Examples& shown, Examples& assumed) {
+  const bool has_other_delimiter = spelling.HasOtherMarksDelimiter();
+  const bool may_group = column.format().empty() && MayGroupWithPoints(column, spelling.delimiter);
+  if (!has_other_delimiter && !may_group) return;
+  text = absl::StripAsciiWhitespace(text);
+  if (!shown.contains(kBesideIntegers) && IsBareInteger(text)) shown.emplace(kBesideIntegers, text);
+  if (!own.is_ambiguous || (may_group && !HasPointAndLastZero(text))) return;
+  const bool has_other_mark =
+      has_other_delimiter && text.contains(own.format == "comma" ? '.' : ',');
+  assumed.emplace(absl::StrCat(has_other_mark ? kDoubted : kBesideIntegers, own.format), text);
+}
+
+Status JudgeDoubts(const pb::FormatExamples& part, const pb::FormatExamples& whole) {
+  for (const Format& format : kFormats) {
+    auto doubted = part.assumed().find(absl::StrCat(kDoubted, format.name));
+    if (doubted == part.assumed().end() && whole.shown().contains(kBesideIntegers))
+      doubted = part.assumed().find(absl::StrCat(kBesideIntegers, format.name));
+    if (doubted == part.assumed().end() || whole.shown().contains(format.name)) continue;
+    return Fail(
+        code::kBadData,
+        std::format("{} could have a decimal mark, or one that groups thousands", doubted->second),
+        std::format("Say which is meant with {}.", format.option));
   }
   return {};
 }
@@ -63,18 +97,20 @@ void Formats::Read(const Source& source, const SourceColumn& read, const pb::Col
   const bool is_known = is_date ? spelling.date_order != DateOrder::kUnknown
                                 : spelling.decimal_mark > DecimalMark::kLikelyPoint;
   const bool is_settled = is_known && !spelling.is_assumed;
-  std::map<std::string_view, std::string_view> shown;
-  std::map<std::string_view, std::string_view> assumed;
+  Examples shown;
+  Examples assumed;
   const char grouping = spelling.decimal_mark == DecimalMark::kComma ? '.' : ',';
   bool assumes_grouping = false;
   for (std::size_t code = 1; code < values.size() && (!is_settled || shown.empty()); ++code) {
     if (values.nulls[code] != 0) continue;
     const std::string_view text = cells.entries[code];
     const auto [format, is_ambiguous] = FormatOf(text, is_date, spelling);
+    if (!is_date && !is_settled && spelling.delimiter != 0)
+      GatherDoubts(text, {format, is_ambiguous}, column, spelling, shown, assumed);
     if (format.empty()) continue;
-    if (is_settled || !is_ambiguous) shown.try_emplace(format, text);
+    if (is_settled || !is_ambiguous) shown.try_emplace(std::string(format), text);
     // People mix 1.5 and 1,5 and mean both, but of two date orders one is a mistake.
-    if (!is_settled && (is_ambiguous || is_date)) assumed.try_emplace(format, text);
+    if (!is_settled && (is_ambiguous || is_date)) assumed.try_emplace(std::string(format), text);
     assumes_grouping |= is_ambiguous && text.contains(grouping);
   }
   // Programs write -99.9 as it was given to them, even among decimal commas. So a number casts
@@ -85,7 +121,7 @@ void Formats::Read(const Source& source, const SourceColumn& read, const pb::Col
       if (values.nulls[code] == 0) continue;
       const std::string_view format = FormatOfCode(text, is_date);
       if (!format.empty() && format != column.format() && read.nulls->Has(text))
-        shown.try_emplace(format, text);
+        shown.try_emplace(std::string(format), text);
     }
   }
   if (shown.empty() && assumed.empty()) return;
@@ -100,16 +136,21 @@ void Formats::Read(const Source& source, const SourceColumn& read, const pb::Col
   const std::scoped_lock lock(mutex_);
   (*seen_.mutable_formats())[column.id()].MergeFrom(own);
   if (is_date || read.is_from_folder) return;
-  pb::FormatExamples& all = *seen_.mutable_numbers();
+  pb::FormatExamples all;
   const std::string by = column.format().empty() ? "" : kDeclared;
   for (const auto& [format, text] : own.shown()) (*all.mutable_shown())[by + format] = text;
-  // A CSV file's own columns have had their say on a format, and another file's have none.
-  if (source.is_csv && !column.format().empty()) return;
   for (const auto& [format, text] : own.assumed()) (*all.mutable_assumed())[by + format] = text;
+  if (source.is_csv) {
+    by_file_[source.path].MergeFrom(all);
+    if (!by.empty()) all.clear_assumed();  // Only a CSV file's own columns have a say on a format.
+  }
+  seen_.mutable_numbers()->MergeFrom(all);
 }
 
-void Formats::Report(pb::Evidence& evidence, Notes& notes) {
+Status Formats::Report(pb::Evidence& evidence, Notes& notes) {
   const std::scoped_lock lock(mutex_);
+  for (const auto& [file, numbers] : by_file_)
+    SC_TRY(JudgeExamples(numbers, numbers, kDeclared, ""));
   Merge(evidence, seen_);
   for (const auto& [id, examples] : seen_.formats()) {
     for (const Format& format : kFormats) {
@@ -122,6 +163,7 @@ void Formats::Report(pb::Evidence& evidence, Notes& notes) {
                             format.description));
     }
   }
+  return {};
 }
 
 void Formats::Merge(pb::Evidence& whole, const pb::Evidence& part) {
@@ -135,6 +177,7 @@ Status Formats::Judge(const pb::ColumnSchema& column, const pb::Evidence& part,
   const auto own = part.formats().find(column.id());
   if (own == part.formats().end()) return {};
   SC_TRY(JudgeExamples(own->second, whole.formats().at(column.id())));
+  SC_TRY(JudgeDoubts(own->second, whole.formats().at(column.id())));
   SC_TRY(JudgeExamples(part.numbers(), whole.numbers(), kDeclared, ""));
   SC_TRY(JudgeExamples(part.numbers(), whole.numbers(), "", kDeclared));
   return JudgeExamples(part.numbers(), whole.numbers());

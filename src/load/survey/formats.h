@@ -4,7 +4,9 @@
 
 #include <absl/base/thread_annotations.h>
 
+#include <map>
 #include <mutex>
+#include <string>
 
 #include "load/notes.h"
 #include "load/source.h"
@@ -20,7 +22,7 @@ class Formats {
             const Cells& cells, const Column& values);
 
   // These three are as in Survey.
-  void Report(pb::Evidence& evidence, Notes& notes);
+  Status Report(pb::Evidence& evidence, Notes& notes);
   static void Merge(pb::Evidence& whole, const pb::Evidence& part);
   static Status Judge(const pb::ColumnSchema& column, const pb::Evidence& part,
                       const pb::Evidence& whole);
@@ -28,6 +30,8 @@ class Formats {
  private:
   std::mutex mutex_;
   pb::Evidence seen_ ABSL_GUARDED_BY(mutex_);
+  // As the evidence's `numbers`, for each CSV file.
+  std::map<std::string, pb::FormatExamples> by_file_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace shellcube::load

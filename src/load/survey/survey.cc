@@ -8,7 +8,7 @@ namespace shellcube::load {
 
 Result<pb::Evidence> Survey::Report(Notes& notes) {
   pb::Evidence evidence;
-  formats.Report(evidence, notes);
+  SC_TRY(formats.Report(evidence, notes));
   sentinels.Report(evidence);
   SC_TRY(totals.Report(evidence, notes));
   return evidence;
