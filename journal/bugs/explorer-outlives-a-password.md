@@ -11,3 +11,5 @@
 **Cost.** One more login a minute for each connection in use.
 
 **Test.** `test_a_changed_password_ends_a_session_that_is_in_use`, in tests/explorer/test_passwords.py.
+
+**What the first fix broke.** It took a role's `CONNECTION LIMIT` for a changed password. The kept connection is now closed and opened again.

@@ -11,3 +11,5 @@
 **Cost.** More distinct counts for overlapping `FILTER`s, one more grouping set for sets that aren't nested, and more masked values.
 
 **Test.** `test_large_aggregates_of_a_row_do_not_differ_by_one_person` and the three after it, in tests/cluster/test_small_counts.py.
+
+**What the first fix missed.** A model testing it got round it by a view that has a column twice, by `count(column)` beside a `FILTER`, by `find_members` beside a count, and by parameters, which hid that one filter implies another. Those are mended, in the same tests.

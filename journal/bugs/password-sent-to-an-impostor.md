@@ -13,3 +13,5 @@
 **Cost.** A printed URL names a file, which other machines need too. LDAP's users need `sslrootcert`. Under channel binding an impostor still gets a proof, against which it could guess a weak password.
 
 **Test.** tests/explorer/test_passwords.py.
+
+**What the first fix broke.** A model testing it found that a running explorer was shut out when the gateways took up a site's certificate, and that it ignored `PGSSLROOTCERT`. With `--cluster` it now tries channel binding after the authority, so it waits twice as long if every gateway is silent.

@@ -20,7 +20,7 @@ struct ExploreOptions {
 };
 
 // Of the folder it reads no secret.
-Result<std::string> UrlOfGateways(const std::filesystem::path& folder) {
+Result<std::vector<std::string>> GatewaysIn(const std::filesystem::path& folder) {
   if (folder.empty())
     return Fail(code::kInvalid, "no gateway is named", "Give --url or --cluster.");
   const cluster::Config config = SC_TRY(cluster::Config::Load(folder));
@@ -28,18 +28,24 @@ Result<std::string> UrlOfGateways(const std::filesystem::path& folder) {
   for (const cluster::Member& gateway : config.WithRole(net::Role::kGateway)) {
     addresses.push_back(gateway.At(gateway.sql_port));
   }
-  return "postgresql://" + absl::StrJoin(addresses, ",") + "/?" + VerifyingParameters(config);
+  const std::string url = "postgresql://" + absl::StrJoin(addresses, ",");
+  std::vector<std::string> by_default = SC_TRY(explorer::GatewaysOf(url));
+  if (getenv("PGSSLROOTCERT") != nullptr) return by_default;
+  auto gateways = SC_TRY(explorer::GatewaysOf(url + "/?" + VerifyingParameters(config)));
+  // They may take up a site's certificate while the explorer runs. Channel binding verifies those.
+  if (gateways != by_default) gateways.insert(gateways.end(), by_default.begin(), by_default.end());
+  return gateways;
 }
 
 Status Explore(const ExploreOptions& options) {
-  const std::string url =
-      options.url.empty() ? SC_TRY(UrlOfGateways(options.cluster)) : options.url;
+  const std::vector<std::string> gateways =
+      SC_TRY(options.url.empty() ? GatewaysIn(options.cluster) : explorer::GatewaysOf(options.url));
   const std::filesystem::path prefix = cluster::OwnPrefix();
   std::vector<std::string> arguments = {prefix / "bin/shellcube-explorer"};
   const auto pass = [&](const char* name, const std::string& value) {
     if (!value.empty()) arguments.insert(arguments.end(), {name, value});
   };
-  for (const std::string& gateway : SC_TRY(explorer::GatewaysOf(url))) pass("--gateway", gateway);
+  for (const std::string& gateway : gateways) pass("--gateway", gateway);
   pass("--page", prefix / "share/explorer");
   pass("--listen", options.listen);
   pass("--certificate", options.certificate);

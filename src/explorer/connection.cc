@@ -8,6 +8,7 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <format>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -122,6 +123,7 @@ Result<std::vector<std::string>> GatewaysOf(const std::string& url) {
                 "Write it as postgresql://HOST:PORT,HOST:PORT/shellcube.");
   }
   for (const char* name : {"host", "port", "user", "password"}) given.erase(name);
+  if (const char* authority = getenv("PGSSLROOTCERT")) given.try_emplace("sslrootcert", authority);
   given.try_emplace("sslmode", given.contains("sslrootcert") ? "verify-full" : "require");
   const bool has_authority = given["sslmode"].starts_with("verify-");
   // LDAP needs the password itself, which SCRAM never sends.
@@ -166,7 +168,7 @@ Result<Connection> Connection::Open(std::string settings) {
                   "gateways' certificate.");
     }
     if (why.contains("gateway takes no connections") || why.contains("connection slots") ||
-        PQconnectionUsedPassword(connection) == 0)
+        why.contains("too many connections") || PQconnectionUsedPassword(connection) == 0)
       return Lost(connection);
     return Fail(kNotSignedIn, "the gateway refused the sign-in", why);
   }

@@ -202,13 +202,17 @@ def test_no_wider_filter_includes_a_masked_one(wards, call):
         "sum(cost) FILTER (WHERE ward > 'a1') - sum(cost) FILTER (WHERE ward = 'a2')",
         "sum(cost) - sum(cost) FILTER (WHERE ward = 'a1') - sum(cost) FILTER (WHERE ward = 'a2')",
         "81 * avg(cost) - sum(cost) FILTER (WHERE cost < 100)",
+        "sum(cost) - sum(price) FILTER (WHERE ward <> 'a3')",
+        "(SELECT facts FROM shellcube.find_members('wards', 'a1')) * 2 - count(*)",
+        "count(*) - sum(cost) FILTER (WHERE ward <> 'a3')",
         # The one man fails the first test and passes the second, which must look alike.
         "count(*) - count(*) FILTER (WHERE ward <> 'a3' OR cost < 100)",
         "count(*) - count(*) FILTER (WHERE ward <> 'a3' OR cost < 200)",
     ],
 )
 def test_large_aggregates_of_a_row_do_not_differ_by_one_person(wards, difference):
-    assert wards(f"SELECT {difference} FROM wards WHERE site = 'a'") == [(None,)]
+    source = "(SELECT *, cost AS price FROM wards) w"
+    assert wards(f"SELECT {difference} FROM {source} WHERE site = 'a'") == [(None,)]
 
 
 def test_counts_do_not_differ_by_the_few_who_lack_a_value_or_a_fact(cluster, guest):
@@ -225,6 +229,25 @@ def test_counts_do_not_differ_by_the_few_who_lack_a_value_or_a_fact(cluster, gue
         "count(DISTINCT who), count(DISTINCT who) FILTER (WHERE round = 2)": (None, 29),
     }.items():
         assert guest.execute(f"SELECT {counts} FROM doses").fetchall() == [shown]
+    people = "count(DISTINCT who) FILTER (WHERE round > %s)"
+    for plan in "custom", "generic":
+        with guest.transaction():
+            guest.execute(f"SET LOCAL plan_cache_mode = force_{plan}_plan")
+            rows = guest.execute(f"SELECT {people}, {people} FROM doses", [0, 1], prepare=True)
+            assert rows.fetchall() == [(None, 29)]
+    path.write_text("who,round,mg\n50,1,900\n" + "".join(f"{who},3,\n" for who in range(30)))
+    cluster.load("doses", "more", path)
+    counts = "count(mg), count(*) FILTER (WHERE mg < 100)"
+    assert guest.execute(f"SELECT {counts} FROM doses").fetchall() == [(None, 58)]
+
+
+def test_parameters_mask_no_more_than_constants(cluster, guest):
+    counts = ", ".join(["count(*) FILTER (WHERE age = %s)"] * 7)
+    question = (
+        f"SELECT count(*) FILTER (WHERE age < %s), {counts} FROM visits",
+        [90, *range(0, 35, 5)],
+    )
+    assert guest.execute(*question).fetchall() == cluster.query(*question)
 
 
 def test_filters_that_differ_by_many_are_all_shown(cluster, guest):

@@ -78,15 +78,23 @@ def test_a_changed_password_ends_a_session_that_is_in_use(cluster, address):
     assert client.run("SELECT count(*) FROM public.visits")[0] == 401
 
 
-def test_gateways_with_a_sites_certificate_are_verified_too(cluster, analyst):
+def test_a_limit_on_connections_is_not_taken_for_a_changed_password(cluster, address):
+    account, client = new_analyst(cluster), Client(address)
+    with cluster.connect() as session:
+        session.execute(f"ALTER ROLE {account['user']} CONNECTION LIMIT 1")
+    client.post("sign-in", account)
+    assert client.run("SELECT 1")[0] == 200
+
+
+def test_gateways_with_a_sites_certificate_are_verified_too(cluster, address, analyst):
     (site := cluster.folder / "site").mkdir(exist_ok=True)
     (staged := cluster.folder / "staged").mkdir()
     authority, _ = (path.rename(site / path.name) for path in site_certificate(staged))
     url = cluster.url().partition("?")[0]
 
-    def signs_in(*options):
-        with exploring(*options) as address:
-            return Client(address).post("sign-in", analyst)[0] == 200
+    def signs_in(*options, **popen):
+        with exploring(*options, **popen) as other:
+            return Client(other).post("sign-in", analyst)[0] == 200
 
     wait_until(lambda: signs_in("--url", f"{url}?sslrootcert={authority}"))
     assert not signs_in("--url", cluster.url())
@@ -94,3 +102,10 @@ def test_gateways_with_a_sites_certificate_are_verified_too(cluster, analyst):
     cluster.status()
     assert cluster.query("SELECT 1") == [(1,)]
     cluster.run("sql", "-c", "SELECT 1")
+    wait_until(lambda: signs_in("--url", cluster.url(1) + f"&sslrootcert={authority}"))
+    assert Client(address).post("sign-in", analyst)[0] == 200
+
+    # As LDAP does, this asks for the password itself.
+    (site / "pg_hba.conf").write_text("hostssl all all all password")
+    wait_until(lambda: not signs_in("--url", url))
+    assert signs_in("--url", url, env=os.environ | {"PGSSLROOTCERT": str(authority)})

@@ -14,6 +14,9 @@ namespace {
 
 // Beyond one for each filter. Each part costs a distinct count, and n filters can have 2^n.
 constexpr std::size_t kMostParts = 32;
+// Among more aggregates, distinct counts that may overlap are taken to be nested. To find out costs
+// another for each pair.
+constexpr int kMostPaired = 16;
 
 Node* AnyOf(List* conditions) { return AsNode(make_orclause(conditions)); }
 
@@ -30,14 +33,22 @@ Node* Compared(Node* people, const char* sign, std::int64_t bound) {
   return Operator(sign, Copy(people), BigintConstant(bound));
 }
 
-List* Folded(void* filter) { return Conjuncts(eval_const_expressions(nullptr, AsNode(filter))); }
+List* Folded(void* filter, const FilterRule& rule) {
+  PlannerGlobal global{.type = T_PlannerGlobal, .boundParams = rule.parameters};
+  PlannerInfo root{.type = T_PlannerInfo, .glob = &global};
+  return Conjuncts(eval_const_expressions(&root, AsNode(filter)));
+}
+
+bool AreDisjoint(List* a, List* b) {
+  return predicate_refuted_by(a, b, /*weak=*/true) || predicate_refuted_by(b, a, /*weak=*/true);
+}
 
 // The different FILTERs of aggregates that can be added up. Each answers for what it gives away
 // together with those before it, and the narrower come first. Having none is a null filter.
 class Family {
  public:
-  // Only the facts that meet `common` add to any of them.
-  Family(List* filters, List* common, const FilterRule& rule)
+  // Only the facts that meet `common` add to any of them. Those from `late` on come last.
+  Family(List* filters, List* common, const FilterRule& rule, std::size_t late = 0)
       : filters_(filters),
         common_(common),
         rule_(rule),
@@ -46,15 +57,12 @@ class Family {
         implies_(size_ * size_),
         order_(size_) {
     Vector<List*> tests;
-    for (Node* filter : Each(filters)) tests.push_back(Folded(filter));
+    for (Node* filter : Each(filters)) tests.push_back(Folded(filter, rule));
     Vector<int> narrower(size_);
     for (std::size_t a = 0; a < size_; ++a) {
       CHECK_FOR_INTERRUPTS();
       for (std::size_t b = 0; b < a; ++b) {
-        if (predicate_refuted_by(tests[a], tests[b], /*weak=*/true) ||
-            predicate_refuted_by(tests[b], tests[a], /*weak=*/true)) {
-          continue;
-        }
+        if (AreDisjoint(tests[a], tests[b])) continue;
         for (const auto& [one, other] : {std::pair(a, b), std::pair(b, a)}) {
           overlaps_[At(one, other)] = true;
           if (!predicate_implied_by(tests[other], tests[one], /*weak=*/false)) continue;
@@ -64,13 +72,14 @@ class Family {
       }
     }
     std::ranges::iota(order_, 0);
-    std::ranges::sort(order_, {}, [&](std::size_t i) { return std::pair(narrower[i], i); });
+    std::ranges::sort(order_, {},
+                      [&](std::size_t i) { return std::tuple(i >= late, narrower[i], i); });
   }
 
   // None, or one.
-  [[nodiscard]] List* ConditionsOf(const Aggref& call) const {
-    const auto own = std::ranges::find_if(
-        order_, [&](std::size_t i) { return equal(Filter(i), call.aggfilter); });
+  [[nodiscard]] List* ConditionsOf(const void* filter) const {
+    const auto own =
+        std::ranges::find_if(order_, [&](std::size_t i) { return equal(Filter(i), filter); });
     Vector<std::size_t> linked = {*own};
     Vector<std::size_t> others(order_.begin(), own);
     for (std::size_t next = 0; next < linked.size(); ++next) {
@@ -170,34 +179,74 @@ bool IsCount(const Aggref& call) {
   return call.aggfnoid == F_COUNT_ || call.aggfnoid == F_COUNT_ANY;
 }
 
+// A sum of equal values is one.
+bool MayBeCount(const Aggref& call) {
+  return IsCount(call) || FunctionName(call.aggfnoid) == std::string_view("sum");
+}
+
 // The column whose NULLs it leaves out, if any.
 Node* ColumnOf(const Aggref& call, const FilterRule& rule) {
   Node* argument = call.args != NIL ? ArgumentOf(call) : nullptr;
-  return As<Var>(argument) != nullptr && !rule.is_entity(argument) ? argument : nullptr;
+  return As<Var>(argument) != nullptr ? rule.column_of(*As<Var>(argument)) : nullptr;
 }
 
-// Two counts that differ in more than their facts: by the people who lack a value, or by those who
-// have no fact that passes the narrower filter. Null if they don't.
-Node* DiffersByEnough(const Aggref& call, const Aggref& other, const FilterRule& rule) {
-  if (!IsCount(call) || !IsCount(other) || (call.aggdistinct == NIL) != (other.aggdistinct == NIL))
-    return nullptr;
-  Node* column = ColumnOf(call, rule);
-  if (call.aggdistinct == NIL) {
-    if (column == nullptr || equal(column, ColumnOf(other, rule))) return nullptr;
-    Node* lacking = Participants(rule.entity, lappend(Conjuncts(Copy(call.aggfilter)),
-                                                      Negation(IsNotNullTest(Copy(column)))));
-    return AnyOf(ListOf(Compared(lacking, "=", 0), Compared(lacking, ">=", rule.least)));
+// count(column) is a count(*) with a narrower filter. That nobody lacks a value is no secret.
+void CompareCountsOfColumns(const List* calls, List* conditions, const FilterRule& rule) {
+  const auto counts_facts = [](const Aggref* call) {
+    return IsCount(*call) && call->aggdistinct == NIL;
+  };
+  const auto filter_of = [&](const Aggref& call) {
+    return Conjunction(lappend(Conjuncts(call.aggfilter), IsNotNullTest(ColumnOf(call, rule))));
+  };
+  List* filters = NIL;
+  List* columns = NIL;
+  for (const Aggref* call : Each<Aggref>(calls) | std::views::filter(counts_facts)) {
+    Intern(filters, call->aggfilter);
+    Intern(columns, ColumnOf(*call, rule));
   }
-  if (column != nullptr || ColumnOf(other, rule) != nullptr ||
-      equal(call.aggfilter, other.aggfilter) ||
-      !predicate_implied_by(Folded(call.aggfilter), Folded(other.aggfilter), /*weak=*/false)) {
+  if (list_length(columns) < 2) return;
+  const auto plain = static_cast<std::size_t>(list_length(filters));
+  for (const Aggref* call : Each<Aggref>(calls) | std::views::filter(counts_facts)) {
+    if (ColumnOf(*call, rule) != nullptr) Intern(filters, filter_of(*call));
+  }
+  const auto always = [](List*) { return true; };
+  const FilterRule lenient{rule.entity, rule.column_of, rule.parameters,
+                           rule.least,  always,         rule.is_apart};
+  const Family family(filters, NIL, lenient, plain);
+  for (auto [call, own] : std::views::zip(Each<Aggref>(calls), Cells(conditions))) {
+    Node* column = counts_facts(call) ? ColumnOf(*call, rule) : nullptr;
+    if (column == nullptr) continue;
+    Node* lacking = Participants(
+        rule.entity, lappend(Conjuncts(call->aggfilter), Negation(IsNotNullTest(column))));
+    own.ptr_value = lappend(AsList(own.ptr_value),
+                            AnyOf(ListOf(Compared(lacking, "=", 0),
+                                         Conjunction(family.ConditionsOf(filter_of(*call))))));
+  }
+}
+
+// Two counts of participants differ by those who have no fact that passes the narrower filter,
+// however many facts fail it. Null if `other` can't be the narrower.
+Node* DiffersByEnough(const Aggref& call, const Aggref& other, const FilterRule& rule,
+                      bool may_pair) {
+  if (call.aggdistinct == NIL || other.aggdistinct == NIL || ColumnOf(call, rule) != nullptr ||
+      ColumnOf(other, rule) != nullptr || equal(call.aggfilter, other.aggfilter)) {
     return nullptr;
   }
+  List* wider = Folded(call.aggfilter, rule);
+  List* narrower = Folded(other.aggfilter, rule);
+  const bool is_nested = predicate_implied_by(wider, narrower, /*weak=*/false);
+  if (!is_nested &&
+      (AreDisjoint(wider, narrower) || predicate_implied_by(narrower, wider, /*weak=*/false)))
+    return nullptr;
+  Node* all = Participants(rule.entity, Conjuncts(call.aggfilter));
   Node* some = Participants(rule.entity, Conjuncts(other.aggfilter));
-  Node* rest = Operator("-", Participants(rule.entity, Conjuncts(call.aggfilter)), some);
-  List* cases = ListOf(Compared(some, "<", rule.least), Compared(rest, ">=", rule.least));
-  if (rule.may_show_none(ListOf(call.aggfilter, other.aggfilter)))
-    cases = lappend(cases, Compared(rest, "=", 0));
+  Node* rest = Operator("-", all, some);
+  List* cases = ListOf(Compared(some, "<", rule.least), Compared(rest, ">=", rule.least),
+                       Compared(rest, "<", 0));
+  List* both = ListOf(call.aggfilter, other.aggfilter);
+  if (rule.may_show_none(both)) cases = lappend(cases, Compared(rest, "=", 0));
+  if (!is_nested && may_pair)
+    cases = lappend(cases, Operator("<", all, Participants(rule.entity, ListOf(AnyOf(both)))));
   return AnyOf(cases);
 }
 
@@ -222,18 +271,19 @@ Node* Participants(Var* entity, List* conditions) {
 
 List* ConditionsOfShowing(const List* calls, const FilterRule& rule) {
   List* conditions = NIL;
-  List* columns = ListOf<Node>(nullptr);  // That one stands for all the counts.
+  List* columns = ListOf<Node>(nullptr);  // That one stands for all that may be counts.
   for (const Aggref* call : Each<Aggref>(calls)) {
     Intern(columns, ColumnOf(*call, rule));
     List* own = NIL;
     for (const Aggref* other : Each<Aggref>(calls)) {
-      if (Node* condition = DiffersByEnough(*call, *other, rule)) Intern(own, condition);
+      if (Node* condition = DiffersByEnough(*call, *other, rule, list_length(calls) <= kMostPaired))
+        Intern(own, condition);
     }
     conditions = lappend(conditions, own);
   }
   for (Node* column : Each(columns)) {
     const auto belongs = [&](const Aggref* call) {
-      return column != nullptr ? equal(column, ColumnOf(*call, rule)) : IsCount(*call);
+      return column != nullptr ? equal(column, ColumnOf(*call, rule)) : MayBeCount(*call);
     };
     List* filters = NIL;
     for (const Aggref* call : Each<Aggref>(calls)) {
@@ -242,9 +292,10 @@ List* ConditionsOfShowing(const List* calls, const FilterRule& rule) {
     const Family family(filters, column != nullptr ? ListOf(IsNotNullTest(column)) : NIL, rule);
     for (auto [call, own] : std::views::zip(Each<Aggref>(calls), Cells(conditions))) {
       if (belongs(call))
-        own.ptr_value = list_concat(AsList(own.ptr_value), family.ConditionsOf(*call));
+        own.ptr_value = list_concat(AsList(own.ptr_value), family.ConditionsOf(call->aggfilter));
     }
   }
+  CompareCountsOfColumns(calls, conditions, rule);
   return conditions;
 }
 

@@ -7,7 +7,9 @@ namespace shellcube::postgres {
 
 struct FilterRule {
   Var* entity = nullptr;
-  absl::FunctionRef<bool(Node*)> is_entity;  // A view may have it twice.
+  // The same Var for all a view's copies of one column, or null for the entity's.
+  absl::FunctionRef<Node*(Var&)> column_of;
+  ParamListInfo parameters = nullptr;
   std::uint32_t least = 0;
   // Whether it may be known that nobody passes these filters. Then they test only levels.
   absl::FunctionRef<bool(List* filters)> may_show_none;

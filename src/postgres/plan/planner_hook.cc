@@ -291,7 +291,7 @@ PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListI
     SpellOutMedians(AsNode(query));
     // A fallback would stream the facts.
     if (const std::uint32_t least = LatestPolicies()->min_participants()) {
-      MaskSmallCounts(*query, least);
+      MaskSmallCounts(*query, least, parameters);
       return PlanPushed(query, source, options, parameters);
     }
     return PlanWithFallback(query, options, [&](Query* planned, bool is_fallback) {

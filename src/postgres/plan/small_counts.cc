@@ -114,6 +114,12 @@ class Source {
     return column != nullptr ? column->role : schema::Role::kMeasure;
   }
 
+  [[nodiscard]] AttrNumber AttributeOf(const Var& var) const {
+    if (inner_ == nullptr) return var.varattno;
+    return inner_->AttributeOf(
+        *As<Var>(get_tle_by_resno(inner_->query_.targetList, var.varattno)->expr));
+  }
+
   [[nodiscard]] bool Reads(Node* node, schema::Role role) const {
     if (node == nullptr) return false;
     if (const auto* var = As<Var>(node)) return RoleOf(*var) == role;
@@ -211,7 +217,7 @@ class Source {
 
 class Masker {
  public:
-  explicit Masker(std::uint32_t least) : least_(least) {}
+  Masker(std::uint32_t least, ParamListInfo parameters) : least_(least), parameters_(parameters) {}
 
   // Whatever reads only masked results is free to do anything with them.
   void Visit(Node* node) {
@@ -365,13 +371,22 @@ class Masker {
     List* people = NIL;
     for (const Aggref* call : Each<Aggref>(calls))
       people = lappend(people, ParticipantsOf(*call, source, entity));
-    const auto is_entity = [&](Node* column) { return source.IsEntity(column); };
+    List* seen = NIL;
+    const auto column_of = [&](Var& column) -> Node* {
+      if (source.IsEntity(AsNode(&column))) return nullptr;
+      for (Var* earlier : Each<Var>(seen)) {
+        if (source.AttributeOf(*earlier) == source.AttributeOf(column)) return AsNode(earlier);
+      }
+      seen = lappend(seen, &column);
+      return AsNode(&column);
+    };
     const auto may_show_none = [&](List* filters) {
       return source.AllConditions(&Source::IsOfLevels) && source.IsOfLevels(AsNode(filters));
     };
     const List* conditions = ConditionsOfShowing(
         calls, {.entity = entity,
-                .is_entity = is_entity,
+                .column_of = column_of,
+                .parameters = parameters_,
                 .least = least_,
                 .may_show_none = may_show_none,
                 .is_apart = OwnFunction("is_apart",
@@ -446,12 +461,15 @@ class Masker {
   }
 
   std::uint32_t least_;
+  ParamListInfo parameters_;
   List* aggregated_ = NIL;
 };
 
 }  // namespace
 
-void MaskSmallCounts(Query& query, std::uint32_t least) { Masker(least).Visit(AsNode(&query)); }
+void MaskSmallCounts(Query& query, std::uint32_t least, ParamListInfo parameters) {
+  Masker(least, parameters).Visit(AsNode(&query));
+}
 
 bool IsMasked(const RTEPermissionInfo& table, std::uint32_t least) {
   return table.requiredPerms == ACL_SELECT &&

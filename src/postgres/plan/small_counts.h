@@ -7,7 +7,7 @@ namespace shellcube::postgres {
 
 // Makes every aggregate of facts NULL unless it is of at least `least` participants, and marks the
 // fact tables that it has dealt with. Raises if they are read in any way that it doesn't know.
-void MaskSmallCounts(Query& query, std::uint32_t least);
+void MaskSmallCounts(Query& query, std::uint32_t least, ParamListInfo parameters);
 
 // Whether a plan reads this table only through such masks. Nothing else can leave that mark, so a
 // table that came into the plan later, or a plan from before the policy, lacks it.

@@ -162,7 +162,6 @@ void FindMembers(const Listing& listing, std::string_view table, std::string_vie
   const Search search(RelationNamed(table));
   Vector<Candidate> candidates = search.Candidates(text);
   std::ranges::make_heap(candidates, std::greater());
-  bool with_counts = true;
   for (std::size_t wanted = std::max(most, 0); wanted > 0;) {
     Vector<Candidate> best;
     for (; !candidates.empty() && best.size() < std::min(wanted, kCountedAtOnce);
@@ -171,9 +170,9 @@ void FindMembers(const Listing& listing, std::string_view table, std::string_vie
       if (!search.IsHidden(candidates.back())) best.push_back(candidates.back());
     }
     if (best.empty()) return;
-    wanted -= search.List(listing, best, with_counts);
     // Counts are masked against each other only within one request.
-    with_counts = StatementPolicies().min_participants() == 0;
+    wanted -= search.List(listing, best,
+                          StatementPolicies().min_participants() == 0 || ClaimOnlyAggregates());
   }
 }
 

@@ -37,6 +37,7 @@ struct Statement {
   const Oid user = GetUserId();  // A cursor may be fetched from as another.
   bool has_read = false;
   bool audited = false;
+  bool has_aggregating_call = false;
   bool is_extract = false;
   bool is_renewed = false;  // The query's snapshot isn't the one that PostgreSQL makes active.
 };
@@ -199,6 +200,12 @@ const Policies& StatementPolicies() {
   Statement& statement = running != nullptr ? *running : *Own<Statement>(nullptr);
   Read(statement);
   return *statement.policies;
+}
+
+bool ClaimOnlyAggregates() {
+  return running != nullptr && !std::exchange(running->has_aggregating_call, true) &&
+         std::ranges::none_of(Each<RTEPermissionInfo>(running->query->plannedstmt->permInfos),
+                              [](const auto* table) { return IsMasked(*table, 1); });
 }
 
 Oid StatementUser() { return running != nullptr ? running->user : GetUserId(); }

@@ -14,6 +14,10 @@ const Snapshot& StatementSnapshot();
 // The same, giving the policies that went with those rights.
 const Policies& StatementPolicies();
 
+// For a function that gives aggregates. True only the first time in a statement, and only if that
+// reads no facts itself.
+bool ClaimOnlyAggregates();
+
 // For a scan that is starting: a cursor reads the epoch of its DECLARE, not of its first FETCH.
 void PinWhenStarted();
 
