@@ -13,6 +13,10 @@
 
 **Cause.** `Whereabouts::Ask` believes that a node lacks a file if none of its disks has failed, and the empty folder is in use as a new disk. By the code, a real mount point is guarded by its record in `run/`, unless that is new too.
 
-**Open.** Believing only nodes whose own state is `UP` was tried, and `drop` still succeeded. `status` does call these nodes catching up, but that is the controller's word for lacking files. A node's own state tells only of its witness. Either `drop` must need `--accept-loss` for any lost list, or a node must say that it has a new disk. Until then, withdraw the participants again when `create` warns.
+**Fix.** `drop` needs `--accept-loss` for any list that it can't read. Only an operator knows that a disk won't return.
 
-**Test.** `test_it_waits_for_holders_whose_disks_are_late`, in tests/cluster/test_drop_without_its_list.py, expected to fail.
+Believing only nodes whose own state is `UP` was tried first, and `drop` still succeeded: that state tells only of the witness. Having a node say that it has a new disk would miss a disk that is an old copy.
+
+**Cost.** A script that drops a table whose list is really lost needs the option.
+
+**Test.** `test_it_waits_for_holders_whose_disks_are_late`, in tests/cluster/test_drop_without_its_list.py.

@@ -74,17 +74,13 @@ def test_it_keeps_what_is_left_of_a_list_that_is_partly_lost(wide):
     for copy in copies:
         copy.unlink()
     wide.restart(*{copy.parts[-4] for copy in copies})
-    wide.run("drop", "--table", table)
+    assert "--accept-loss" in wide.refusal("drop", "--table", table)
+    wide.run("drop", "--table", table, "--accept-loss")
     warnings, loaded = made_again(wide, table, 900, 901)
     assert loaded == [900]
     assert f"{table} was dropped without its whole list" in warnings
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="the participant is back"),
-    reason="an empty folder passes for a replaced disk",
-)
 def test_it_waits_for_holders_whose_disks_are_late(make_cluster, tmp_path):
     cluster = make_cluster(nodes=5, disks=3, options=("--threads", 1, "--memory-mib", 256))
     cluster.wait_until_healthy()

@@ -19,8 +19,13 @@ Result<pb::ErasureRecord> LastRecordOf(const Session& session, const cluster::Sn
     Result<Bytes> part = reader.Get(file);
     if (part) {
       parts.push_back(*std::move(part));
-    } else if (accepts_loss || part.error().Is(code::kNotFound)) {
+    } else if (accepts_loss) {
       loss = part.error().cause;
+    } else if (part.error().Is(code::kNotFound)) {  // A late disk looks just like a lost one.
+      return Fail(
+          code::kNotFound,
+          "the table's list of the withdrawn must be kept, but no disk in use has all of it",
+          "Put back any disk that is missing. If it is gone for good, add --accept-loss.");
     } else {
       return Fail(code::kUnavailable,
                   "the table's list of the withdrawn must be kept, but " + part.error().cause,

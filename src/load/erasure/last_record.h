@@ -7,9 +7,8 @@
 
 namespace shellcube::load {
 
-// It is partial if files of the list of the withdrawn are lost. While they are only out of reach it
-// fails with code::kUnavailable, unless the operator `accepts_loss`. Requires: `base` has the
-// table.
+// It fails if a file of the list of the withdrawn can't be read, unless the operator
+// `accepts_loss`. It is then partial. Requires: `base` has the table.
 Result<pb::ErasureRecord> LastRecordOf(const Session& session, const cluster::SnapshotPtr& base,
                                        const pb::Table& table, bool accepts_loss);
 
