@@ -11,8 +11,16 @@
 5. Load a batch. It is acknowledged, and can be read.
 6. Start the seven. They finish the recovery: the epoch leaps by a million, the batch is gone, and `status` says Healthy.
 
-**Cause.** `Promises::Vote` refuses on a node with no seat in a jury, so the six other running nodes keep no trace of the proposal. They vouch for the five returning witnesses, which are a write quorum. A commit is stopped only if a node that has promised answers it.
+**Cause.** `Promises::Vote` refused on a node with no seat in a jury, so the six other running nodes kept no trace of the proposal. They vouched for the five returning witnesses, which are a write quorum. A commit is stopped only if a node that has promised answers it.
 
-**Open.** No fix has been tried. It takes an interrupted recovery that under three of the old witnesses answered. Nodes outside the juries could record the proposal too, and stop commits until it is settled.
+**Fix.** Every node that answers now promises, so a writer's announcement meets the proposal, and nothing is acknowledged.
 
-**Test.** tests/cluster/test_promised_recovery.py, expected to fail.
+That was the whole plan, and it is not enough. Of nine nodes, the four that answer can all die, and the five old witnesses need nobody else to start. So before the nodes finish a recovery by themselves, they ask
+the old witnesses too. If those have published a version that the plan didn't know, and nobody has the new root, the recovery stays open. `status` says so, and a second `recover` goes on from the later version.
+Dropping the promise instead would be unsafe: a node that is down may have the root.
+
+One case is left, and it is that of a recovery that succeeded: a node has the new root, *every* node that heard the proposal is down, and the witnesses that were given up are started. Nothing that runs then knows of it.
+
+**Cost.** A recovery that is refused keeps every node, and not only the juries, from taking a root for five seconds. One that is interrupted may need a second run, even if only the controller has committed since.
+
+**Test.** tests/cluster/test_promised_recovery.py. Its first form raced the nodes' own count. It now holds back one vote that every count needs.

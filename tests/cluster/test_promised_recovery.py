@@ -1,50 +1,74 @@
-"""A recovery dies together with every node that has promised it."""
+"""A recovery dies together with its voters, and the witnesses that it gave up return first."""
 
-import contextlib
+import os
+import re
+import signal
 
-import pytest
+from test_interrupted_recovery import promises
 from test_lost_disks import CONTROLLERS
 
-from backed_up import SCHEMA, load, people
-from harness import wait_until
+from backed_up import SCHEMA, facts, load, people
+from harness import has_ended, wait_until
 from held_up import held_up, needs_strace
 
+pytestmark = needs_strace
 
-@needs_strace
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="the batch is undone"),
-    reason="the other nodes keep no trace of the proposal",
-)
-def test_it_undoes_no_later_batch(make_cluster):
-    cluster = make_cluster(nodes=18, disks=1)
+
+def interrupted(make_cluster, count, spares_the_rest):
+    """Every node that runs has promised, and none has the root. The juries then die."""
+    cluster = make_cluster(nodes=count, disks=1, options=("--threads", 1, "--memory-mib", 256))
     cluster.wait_until_healthy()
-    witnesses = [node["name"] for node in cluster.status()["nodes"] if node["witness"]]
+    nodes = cluster.status()["nodes"]
+    witnesses = [node["name"] for node in nodes if node["witness"]]
     cluster.kill(*CONTROLLERS)
+    before = set(cluster.folder.glob(states := "data/node-*/*/files-v1/0-0-0-*"))
     cluster.create(SCHEMA.format("visits"))
-    states = list(cluster.folder.glob("data/node-*/*/files-v1/0-0-0-*"))
-    latest = max(states, key=lambda path: path.stat().st_mtime_ns).name
-    holders = sorted(path.parts[-4] for path in states if path.name == latest)
-    quick, slow, *away = sorted(witnesses, key=lambda name: (name != holders[0], name in holders))
+    holders = {path.parts[-4] for path in set(cluster.folder.glob(states)) - before}
+    first = min(holders & set(witnesses))  # Both sides get a copy of the state.
+    away = sorted(witnesses, key=lambda name: (name != first, name in holders))[2:]
     cluster.kill(*away)
-
-    def promised():
-        return [path.stem for path in cluster.folder.glob("run/*.promises")]
-
-    with (
-        held_up(cluster.pid(slow), "fsync", [cluster.folder / "run"]),
-        cluster.spawn("recover", "--accept-loss") as recovery,
-    ):
-        try:
-            wait_until(lambda: len(promised()) == 7 and {quick, slow} <= set(promised()))
-        finally:
-            recovery.kill()
-        cluster.pause(*(dead := promised()))
-    cluster.kill(*dead)
+    running = [node["name"] for node in nodes if node["name"] not in away]
+    # The vote of this old witness is needed, and it never leaves the node.
+    with held_up(cluster.pid(first), "fsync", [cluster.folder / "run"]):
+        with cluster.spawn("recover", "--accept-loss") as recovery:
+            try:
+                wait_until(lambda: all(promises(cluster, node).exists() for node in running))
+            finally:
+                recovery.kill()
+        dead = running
+        if spares_the_rest:
+            proposal = promises(cluster, first).read_bytes()
+            jury = re.findall(rb"\x1a\x09\x0a\x07(.{7})", proposal, re.DOTALL)[-1]  # Seven ids.
+            dead = [name for name in running if name in witnesses or int(name[5:]) in jury]
+        pids = [cluster.pid(node) for node in dead]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: all(map(has_ended, pids)))
     cluster.start(*away, *CONTROLLERS)
-    load(cluster, "visits", "later", 1)
-    cluster.start(*dead)
-    with contextlib.suppress(AssertionError):  # They finish the recovery only after a while.
-        wait_until(lambda: (cluster.status()["epoch"] or 0) >= 10**6, timeout=30)
+    return cluster, dead
+
+
+def recover_with(cluster, dead):
+    cluster.run("start", "--wait", 0, "--name", *dead)
+    wait_until(lambda: all(node["state"] != "down" for node in cluster.status()["nodes"]))
+    assert "earlier recovery was interrupted" in cluster.run("recover", check=False).stdout
+    cluster.kill(*CONTROLLERS)  # Or their commits could outdate the plan.
+    cluster.run("recover", "--accept-loss")
+    cluster.up()
     cluster.wait_until_healthy()
-    assert people(cluster, "visits") == [1], "the batch is undone"
+
+
+def test_nodes_with_no_seat_keep_a_batch_from_being_acknowledged(make_cluster):
+    cluster, dead = interrupted(make_cluster, 18, spares_the_rest=True)
+    batch = "--table", "visits", "--batch", "later", facts(cluster, 1)
+    assert "recovery is under way" in cluster.refusal("load", "--timeout", 10, *batch)
+    recover_with(cluster, dead)
+    cluster.run("load", *batch)
+    assert people(cluster, "visits") == [1]
+
+
+def test_it_undoes_no_later_batch(make_cluster):
+    cluster, dead = interrupted(make_cluster, 9, spares_the_rest=False)
+    load(cluster, "visits", "later", 1)
+    recover_with(cluster, dead)
+    assert people(cluster, "visits") == [1]

@@ -27,7 +27,7 @@ struct Findings {
   cluster::Config config;
   Result<pb::Health> health;  // The controller's account.
   Status epoch;               // Fails if no statement can learn it, and says who is needed.
-  Status writing;             // Fails if a site's own etcd takes no write.
+  Status writing;             // Fails if a recovery is open, or a site's etcd takes no write.
   std::vector<Error> failed_trials;
   // By name. A node's health is taken from the controller's account, if that has the node.
   std::map<std::string, MemberFinding> members;

@@ -21,6 +21,7 @@
 #include "cluster/cluster.h"
 #include "cluster/runtime/health_endpoint.h"
 #include "cluster/runtime/process.h"
+#include "cluster/witness/promises.h"
 #include "cluster/witness/witness_client.h"
 #include "net/certificates.h"
 
@@ -35,12 +36,28 @@ constexpr std::size_t kCheckingThreads = 128;
 // Enough for new connections to each, and all that a stopped cluster adds to the command.
 constexpr std::chrono::seconds kWitnessPatience{1};
 constexpr std::chrono::seconds kMetricsTimeout{2};
+// Every node that a recovery reached has promised, so some will do.
+constexpr std::size_t kNodesAskedForPromises = 32;
 
 struct StatusOptions {
   bool json = false;
   bool nodes = false;
   bool check = false;
 };
+
+// One stays open only while some of its voters are down, or can't catch up.
+Status CheckNoOpenRecovery(net::Network& network, const pb::Health& health) {
+  const auto is_up = [](const pb::NodeHealth& one) { return one.state() == pb::NodeHealth::UP; };
+  if (std::ranges::all_of(health.nodes(), is_up)) return {};
+  std::vector<pb::Node> asked;
+  for (const auto state : {pb::NodeHealth::CATCHING_UP, pb::NodeHealth::UP}) {
+    for (const pb::NodeHealth& one : health.nodes()) {
+      if (one.state() == state && asked.size() < kNodesAskedForPromises)
+        asked.push_back(one.node());
+    }
+  }
+  return cluster::CheckNoPromises(network, asked);
+}
 
 // Without a controller, it asks the witnesses itself, for `epoch`. A site's own etcd has no members
 // to be asked, so it is tried, for `writing`.
@@ -62,6 +79,7 @@ Result<pb::Health> AskController(const Config& config, Status& epoch, Status& wr
     if (config.WithRole(net::Role::kCatalog).empty()) {
       writing = TryWriting(cluster.catalog());
     }
+    if (writing) writing = CheckNoOpenRecovery(cluster.network(), health);
     if (!health.doubt().empty()) {
       epoch = Fail(code::kUnavailable, health.doubt(), health.doubt_remedy());
     }

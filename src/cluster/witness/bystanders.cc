@@ -136,9 +136,7 @@ Status Announce(net::Network& network, const Snapshot& snapshot,
   if (tally->synced >= WriteQuorum(ring.size()) || patience == 0ms) return {};
   const std::vector<pb::Node> unable = tally->unable;
   lock.unlock();
-  if (AskForPromises(network, unable).empty()) return {};
-  return Fail(code::kUnavailable, "a recovery is under way, or was interrupted",
-              "Start the nodes that are down, or run 'shellcube recover' again.");
+  return CheckNoPromises(network, unable);
 }
 
 Canvass::Canvass(const Config& config, net::Network& network)

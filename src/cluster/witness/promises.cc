@@ -12,7 +12,9 @@
 
 #include "base/file.h"
 #include "cluster/transfer/ask_all.h"
+#include "cluster/witness/bystanders.h"
 #include "cluster/witness/quorum.h"
+#include "store/takeover_tag.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -28,6 +30,27 @@ constexpr auto kCommandsTurn = 5s;
 constexpr auto kAskingTimeout = 2s;
 
 std::uint32_t IdOfTakeover(const pb::Takeover& takeover) { return IdOf(takeover.root()); }
+
+bool HasSeat(const pb::Takeover& takeover, std::uint32_t node) {
+  return std::ranges::any_of(takeover.juries(), [&](const pb::Takeover::Jury& jury) {
+    return std::ranges::contains(jury.nodes(), node);
+  });
+}
+
+// Whether nobody has its root yet, and the witnesses that it meant to give up have published a
+// version that the plan didn't know.
+bool IsOutdated(net::Network& network, const pb::Takeover& takeover, const pb::Root& own) {
+  std::vector<pb::Node> nodes(own.contacts().begin(), own.contacts().end());
+  nodes.insert(nodes.end(), takeover.nodes().begin(), takeover.nodes().end());
+  const std::uint64_t version = takeover.root().version();
+  bool has_gone_on = false;
+  for (const auto& reply : AskForRoots(network, nodes)) {
+    if (!reply) continue;
+    if (reply->version() >= version) return false;
+    has_gone_on |= LastPublished(reply->root()) + store::kTakeoverLeap > version;
+  }
+  return has_gone_on;
+}
 
 }  // namespace
 
@@ -81,6 +104,12 @@ std::vector<pb::Root> AskForPromises(net::Network& network, std::span<const pb::
   return roots;
 }
 
+Status CheckNoPromises(net::Network& network, std::span<const pb::Node> nodes) {
+  if (AskForPromises(network, nodes).empty()) return {};
+  return Fail(code::kUnavailable, "a recovery is under way, or was interrupted",
+              "Start the nodes that are down, or run 'shellcube recover' again.");
+}
+
 Promises::Promises(std::filesystem::path file) : file_(std::move(file)), least_version_(kUnread) {
   if (const auto read = Beyond(0); !read) spdlog::error("{}", read.error().Text());
 }
@@ -125,8 +154,8 @@ Result<pb::Promises> Promises::Beyond(std::uint64_t version) {
   return open;
 }
 
-Result<bool> Promises::Vote(const pb::TakeoverProposal& proposal, std::uint32_t node,
-                            const pb::Root& own, std::uint64_t stamp) {
+Result<bool> Promises::Vote(const pb::TakeoverProposal& proposal, const pb::Root& own,
+                            std::uint64_t stamp) {
   const pb::Takeover& takeover = proposal.takeover();
   const std::scoped_lock lock(mutex_);
   SC_TRY(Read());
@@ -134,12 +163,8 @@ Result<bool> Promises::Vote(const pb::TakeoverProposal& proposal, std::uint32_t 
   const auto is_heard = [&](std::uint32_t id) {
     return id == 0 || std::ranges::contains(proposal.heard(), id);
   };
-  const auto has_seat = [&](const pb::Takeover::Jury& jury) {
-    return std::ranges::contains(jury.nodes(), node);
-  };
   if (refused_.contains(IdOfTakeover(takeover)) || (proposal.stamp() ^ stamp) >> 32U != 0 ||
-      !is_heard(IdOf(own)) || !std::ranges::all_of(held_.takeovers(), is_heard, IdOfTakeover) ||
-      std::ranges::none_of(takeover.juries(), has_seat)) {
+      !is_heard(IdOf(own)) || !std::ranges::all_of(held_.takeovers(), is_heard, IdOfTakeover)) {
     refused_.insert(IdOfTakeover(takeover));
     return false;
   }
@@ -177,18 +202,23 @@ void Promises::Fulfil(std::uint64_t own_version) {
   Forget([&](const pb::Takeover& one) { return one.root().version() <= own_version; });
 }
 
-void Promises::Settle(net::Network& network, std::uint64_t own_version) {
-  Fulfil(own_version);
+void Promises::Settle(net::Network& network, std::uint32_t node, const pb::Root& own) {
+  Fulfil(own.version());
   std::unique_lock lock(mutex_);
   if (Clock::now() < settle_after_) return;
-  for (const pb::Promises open = held_; const pb::Takeover& takeover : open.takeovers()) {
+  for (pb::Promises open = held_; pb::Takeover& takeover : *open.mutable_takeovers()) {
+    // A thousand nodes may be counting, and they mustn't all connect to each other.
+    erase_if(*takeover.mutable_nodes(),
+             [&](const pb::Node& one) { return one.id() != node && !HasSeat(takeover, one.id()); });
     pb::TakeoverVoteRequest request;
     request.set_version(takeover.root().version());
     request.set_id(IdOfTakeover(takeover));
     lock.unlock();
     const auto votes = AskAll<pb::TakeoverVote>(network, takeover.nodes(), kAskingTimeout,
                                                 [&](const pb::Node&) { return request; });
-    const Verdict verdict = Conclude(network, takeover, votes);
+    const bool must_wait =
+        CountVotes(takeover, votes) == Verdict::kAgreed && IsOutdated(network, takeover, own);
+    const Verdict verdict = must_wait ? Verdict::kOpen : Conclude(network, takeover, votes);
     lock.lock();
     if (verdict != Verdict::kRefused) continue;
     spdlog::warn("the recovery to version {} was refused", request.version());

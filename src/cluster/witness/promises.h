@@ -31,6 +31,8 @@ Verdict Conclude(net::Network& network, const pb::Takeover& takeover,
 
 // The roots of the takeovers that any of them is bound by. Requires: this is no network thread.
 std::vector<pb::Root> AskForPromises(net::Network& network, std::span<const pb::Node> nodes);
+// code::kUnavailable if there is one.
+Status CheckNoPromises(net::Network& network, std::span<const pb::Node> nodes);
 
 // One node's promises, which it keeps in a file until they are settled.
 // Thread-safety: any thread, but all except is_bound may wait for the disk.
@@ -43,16 +45,16 @@ class Promises {
   // Those that a node of that version has yet to fulfil.
   Result<pb::Promises> Beyond(std::uint64_t version);
 
-  // Whether the node votes for it. Requires: it takes no other root than `own` meanwhile.
-  Result<bool> Vote(const pb::TakeoverProposal& proposal, std::uint32_t node, const pb::Root& own,
-                    std::uint64_t stamp);
+  // Whether the node votes for it. One with no seat in a jury promises too, so that writers hear of
+  // it when the juries are gone. Requires: it takes no other root than `own` meanwhile.
+  Result<bool> Vote(const pb::TakeoverProposal& proposal, const pb::Root& own, std::uint64_t stamp);
   Result<bool> Vote(const pb::TakeoverVoteRequest& request, const pb::Root& own);
 
   // Forgets those that a node of that version has fulfilled.
   void Fulfil(std::uint64_t own_version);
   // The same, and it forgets those that are refused, and tries to conclude any whose command
-  // hasn't done so in time.
-  void Settle(net::Network& network, std::uint64_t own_version);
+  // hasn't done so in time. One that would give up more than its plan knew of is left open.
+  void Settle(net::Network& network, std::uint32_t node, const pb::Root& own);
 
  private:
   // These require the lock.

@@ -147,11 +147,9 @@ void CallRoll(const Census& replies, TakeoverPlan& plan) {
   }
   const auto votes = [&](std::uint32_t id) {
     const auto node = std::ranges::find(plan.answering, id, &pb::Node::id);
-    if (node == plan.answering.end()) return false;
-    const pb::WitnessReply& reply = replies.at(node->name());
-    return reply.caught_up() && !(plan.promised_epoch > 0 && reply.cannot_sync());
+    return node != plan.answering.end() && replies.at(node->name()).caught_up();
   };
-  plan.is_needed = !plan.is_confirmed || !HasWriteQuorum(root, votes);
+  plan.is_needed = !plan.is_confirmed || plan.promised_epoch > 0 || !HasWriteQuorum(root, votes);
 }
 
 void NoteStrangers(std::span<const pb::Node> nodes, TakeoverPlan& plan) {

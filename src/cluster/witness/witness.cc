@@ -70,7 +70,7 @@ class Witness::Impl {
 
   bool caught_up() {
     const std::lock_guard lock(mutex_);
-    return memory_.caught_up() && has_record_;
+    return memory_.caught_up() && has_record_ && !promises_.is_bound(memory_.root().version());
   }
 
   bool IsLeaving(std::uint64_t version) {
@@ -106,7 +106,7 @@ class Witness::Impl {
   void ServeTakeovers() {
     ServeOnSyncer<pb::TakeoverProposal>({net::Role::kAdmin}, [this](const auto& proposal) {
       return Vote([&](const pb::WitnessReply& own) {
-        return promises_.Vote(proposal, id_, own.root(), own.stamp());
+        return promises_.Vote(proposal, own.root(), own.stamp());
       });
     });
     ServeOnSyncer<pb::TakeoverVoteRequest>({net::Role::kNode}, [this](const auto& request) {
@@ -198,7 +198,7 @@ class Witness::Impl {
   // A disk may be emptied, damaged or swapped under a running node, and one may come late.
   void GuardRecord(const std::stop_token& stop) {
     while (Sleep(stop, kRecordCheckInterval)) {
-      promises_.Settle(network_, Remembered().version());
+      promises_.Settle(network_, id_, Remembered());
       const WitnessRecord::Reading reading = record_.Read();
       std::ranges::for_each(reading.roots, std::bind_front(&Impl::HearFromDisk, this));
       const std::lock_guard writing(disk_mutex_);
@@ -236,7 +236,7 @@ class Witness::Impl {
   void CatchUp(const std::stop_token& stop) {
     for (std::size_t attempt = 0; !stop.stop_requested() && !HasCaughtUp(); ++attempt) {
       ReadRecord();
-      promises_.Settle(network_, Remembered().version());
+      promises_.Settle(network_, id_, Remembered());
       const Result<pb::Root> root = TryToCatchUp(attempt);
       if (root && CheckHistory(*root) && Sync(*root, true)) {
         spdlog::info("the witness has caught up, at version {}", root->version());

@@ -24,7 +24,7 @@ class Witness {
           WitnessRecord::IsUsable is_usable, WitnessRecord::MakeRoom make_room);
   ~Witness();
 
-  // Whether it has caught up, and a disk has its root.
+  // Whether it has caught up, a disk has its root, and no promise keeps it from following.
   [[nodiscard]] bool caught_up() const;
   // Whether a takeover has given up that version's history, or is about to.
   [[nodiscard]] bool IsLeaving(std::uint64_t version) const;

@@ -34,7 +34,7 @@ class Promising : public testing::Test {
   ~Promising() override { unlink(file_.c_str()); }
 
   bool Propose(std::uint32_t own = 5, std::uint64_t stamp = kStamp) {
-    return promises_.Vote(proposal_, 0, RootAt(own, own), stamp).value();
+    return promises_.Vote(proposal_, RootAt(own, own), stamp).value();
   }
 
   std::filesystem::path file_ = std::format("{}promises-{}", testing::TempDir(), getpid());
