@@ -19,6 +19,8 @@ using nlohmann::json;
 // Each try gets longer, so that a paused member costs little and a slow network still works.
 constexpr std::chrono::milliseconds kFirstTimeout = 1s;
 constexpr auto kCallPatience = 6s;
+// Halved until a page fits the 4 MiB that the gateway passes on before etcd 3.4.17. One key does.
+constexpr int kMostKeysInPage = 256;
 
 // The gateway leaves out a field that has its default value.
 const json& Field(const json& object, std::string_view name) {
@@ -42,6 +44,10 @@ Integer Number(const json& object, std::string_view name) {
 std::string Binary(const json& object, std::string_view name) {
   std::string bytes;
   return absl::Base64Unescape(Text(object, name), &bytes) ? bytes : std::string();
+}
+
+std::uint64_t TermOf(const json& reply) {
+  return Number(Field(reply, "header"), "raft_term") ^ Number(Field(reply, "header"), "cluster_id");
 }
 
 std::string Spell(LeaseId lease) { return std::to_string(std::to_underlying(lease)); }
@@ -93,6 +99,8 @@ std::unexpected<Error> Refusal(const json& reply) {
   const json& error = streamed ? reply["error"] : reply;
   const json& number = Field(error, streamed && error.contains("grpc_code") ? "grpc_code" : "code");
   const std::string cause = "the catalog said: " + Text(error, "message");
+  // Its code, 8, also stands for a full or busy server.
+  if (cause.contains("message larger than max")) return Fail(code::kLimit, cause);
   switch (number.is_number_integer() ? number.get<int>() : 0) {
     case 3:
       return Fail(code::kLimit, cause);
@@ -165,16 +173,53 @@ Result<json> Etcd::Call(std::string_view path, const json& request) {
   }
 }
 
+Result<json> Etcd::CallInPages(json request) {
+  const json steps = request["success"];
+  for (json& step : request["success"]) {
+    if (step.contains("request_range")) step["request_range"]["count_only"] = true;
+  }
+  json reply = SC_TRY(Call("kv/txn", request));
+  if (Field(reply, "succeeded") != true) return reply;
+  reply["responses"] = json::array();
+  for (const json& step : steps) {
+    if (!step.contains("request_range")) continue;
+    json range = step["request_range"];
+    range["revision"] = Field(Field(reply, "header"), "revision");
+    json entries = json::array();
+    for (int limit = kMostKeysInPage;;) {
+      range["limit"] = limit;
+      const Result<json> page = Call("kv/range", range);
+      if (!page && page.error().Is(code::kLimit) && limit > 1) {
+        limit /= 2;
+        continue;
+      }
+      if (!page) return page;
+      if (TermOf(*page) != TermOf(reply))  // The revision may now be that of another history.
+        return Fail(code::kUnavailable, "the catalog had an election during a long read");
+      for (const json& entry : Field(*page, "kvs")) entries.push_back(entry);
+      if (entries.empty() || Field(*page, "more") != true) break;
+      range["key"] = absl::Base64Escape(Binary(entries.back(), "key") + '\0');
+    }
+    reply["responses"].push_back({{"response_range", {{"kvs", std::move(entries)}}}});
+  }
+  return reply;
+}
+
 Result<Outcome> Etcd::Apply(const Transaction& transaction) {
   const json request = EncodeTransaction(transaction, key_prefix_);
   // A member that is cut off would judge the guards by its own, old copy.
   if (request["success"].empty())
     return Fail(code::kInvalid, "a transaction in the catalog must read or write");
-  const json reply = SC_TRY(Call("kv/txn", request));
+  // Its writes would have happened by the time that an answer turned out too long.
+  const bool reads = !transaction.read_prefixes.empty();
+  const bool is_mixed = reads && request["success"].size() > transaction.read_prefixes.size();
+  Result<json> answer = is_mixed ? CallInPages(request) : Call("kv/txn", request);
+  if (reads && !is_mixed && !answer && answer.error().Is(code::kLimit))
+    answer = CallInPages(request);
+  const json reply = SC_TRY(std::move(answer));
   Outcome outcome{.applied = Field(reply, "succeeded") == true,
                   .revision = Number(Field(reply, "header"), "revision"),
-                  .term = Number(Field(reply, "header"), "raft_term") ^
-                          Number(Field(reply, "header"), "cluster_id")};
+                  .term = TermOf(reply)};
   for (const json& step : Field(reply, "responses")) {
     if (!step.contains("response_range")) continue;
     std::vector<Entry>& entries = outcome.reads.emplace_back();

@@ -27,6 +27,8 @@ class Etcd final : public Catalog {
   Status Revoke(LeaseId lease) override;
 
  private:
+  // For reads that don't fit one answer. The transaction only fixes their revision.
+  Result<nlohmann::json> CallInPages(nlohmann::json request);
   Result<nlohmann::json> Call(std::string_view path, const nlohmann::json& request);
   Result<nlohmann::json> Post(const std::string& url, const std::string& body,
                               std::chrono::milliseconds timeout);
