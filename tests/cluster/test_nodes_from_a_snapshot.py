@@ -1,6 +1,10 @@
 """Nodes' disks are put back from one snapshot, and the catalog is not."""
 
+import fcntl
+import os
 import shutil
+import subprocess
+from pathlib import Path
 
 import pytest
 from test_lost_disks import CONTROLLERS
@@ -164,7 +168,23 @@ def test_recover_takes_no_state_that_was_never_committed(make_cluster, tmp_path)
     assert people(cluster, "visits") == [1, 2]
 
 
-def test_recover_passes_over_a_state_that_a_controller_stored_again(make_cluster, tmp_path):
+def recover_twice(cluster):
+    """A commit comes while the command waits to print its plan, so its first try leaves a state."""
+    output, full = os.pipe()
+    os.write(full, b"\n" * fcntl.fcntl(full, fcntl.F_GETPIPE_SZ))
+    command = ["stdbuf", "-oL", *cluster.command("recover", "--accept-loss")]
+    with subprocess.Popen(command, stdout=full, stderr=full) as recovery, open(output) as said:
+        os.close(full)
+        call = Path(f"/proc/{recovery.pid}/syscall")
+        wait_until(lambda: call.read_text().split()[1:2] == ["0x1"])
+        cluster.run("group add", "any", check=False)
+        return said.read().strip() + cluster.run("recover", "--accept-loss").stdout
+
+
+@pytest.mark.parametrize("has_failed", [False, True])
+def test_recover_passes_over_a_state_that_a_controller_stored_again(
+    make_cluster, tmp_path, has_failed
+):
     cluster = make_cluster(nodes=3, disks=1)
     load(cluster, "visits", "one", 1, 2)
     save(cluster, tmp_path)
@@ -176,12 +196,17 @@ def test_recover_passes_over_a_state_that_a_controller_stored_again(make_cluster
         shutil.copytree(tmp_path / node, cluster.folder / "data" / node)
     cluster.run("start", "--wait", 0, "--name", *NODES)
     wait_until(lambda: cluster.status()["version"] > version)
-    assert "Epoch 2 is known" in cluster.run("recover", "--accept-loss").stdout
+    said = recover_twice(cluster) if has_failed else cluster.run("recover", "--accept-loss").stdout
+    assert "Epoch 2 is known" in said
+    assert "The facts of epoch 1 are now" in said
     assert people(cluster, "visits") == [1, 2]
 
 
 @needs_strace
-def test_recover_takes_no_loser_whose_rival_came_after_the_snapshot(make_cluster, tmp_path):
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_recover_takes_no_loser_whose_rival_came_after_the_snapshot(
+    make_cluster, tmp_path, is_forgotten
+):
     cluster = make_cluster(nodes=3, disks=1)
     cluster.kill(*CONTROLLERS)  # So that nothing is cleaned up.
     load(cluster, "visits", "one", 1)
@@ -198,6 +223,11 @@ def test_recover_takes_no_loser_whose_rival_came_after_the_snapshot(make_cluster
         loser.kill()
     save(cluster, tmp_path)
     load(cluster, "visits", "two", 2)
+    if is_forgotten:  # No root lists those versions, as when 512 have followed.
+        for record in tmp_path.glob("node-*/*/witness"):
+            record.unlink()
+        cluster.down()
+        cluster.run("reset-catalog")
     put_back(cluster, tmp_path, "controller-0")
     for old in tmp_path.glob("node-*/*/witness"):
         record = cluster.folder / "data" / old.relative_to(tmp_path)
@@ -205,3 +235,15 @@ def test_recover_takes_no_loser_whose_rival_came_after_the_snapshot(make_cluster
     assert "go on from epoch 1." in cluster.run("recover", "--accept-loss").stdout
     cluster.up()
     assert people(cluster, "visits") == [1]
+
+
+def test_recover_gives_up_no_table_that_has_all_its_files(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1)
+    cluster.kill(*CONTROLLERS)  # So that the earlier states stay.
+    load(cluster, "trial", "one", 1)
+    load(cluster, "visits", "one", 2, 3)
+    for run in cluster.folder.glob("data/node-*/*/files-v1/1-1-*"):
+        run.unlink()
+    cluster.restart(*NODES)
+    assert "nothing to recover" in cluster.run("recover", "--accept-loss").stdout
+    assert people(cluster, "visits") == [2, 3]

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <format>
+#include <functional>
 #include <map>
 #include <optional>
 #include <ranges>
@@ -22,6 +23,7 @@
 #include "cluster/rights/spare_access.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/transfer/files.h"
+#include "cluster/transfer/relayout.h"
 #include "cluster/witness/bystanders.h"
 #include "cluster/witness/promises.h"
 #include "cluster/witness/state_mark.h"
@@ -67,11 +69,32 @@ std::optional<Snapshot> LatestReadable(net::Network& network, std::vector<pb::Ro
   return std::nullopt;
 }
 
-bool HasLostFiles(const pb::State& state, const Whereabouts& found) {
-  return std::ranges::any_of(ShardsOf(state), [&](const pb::Shard& shard) {
+bool HasLostFiles(const pb::State& state, auto&& shards, const Whereabouts& found) {
+  return std::ranges::any_of(shards, [&](const pb::Shard& shard) {
     return std::ranges::any_of(shard.files(),
                                [&](const pb::File& file) { return found.IsGone(state, file); });
   });
+}
+
+// Whether going back from `latest` would give up a batch of a table that has all its files.
+bool LacksIntactBatch(const pb::State& earlier, const pb::State& latest, const Whereabouts& found) {
+  return std::ranges::any_of(LiveTables(latest), [&](const pb::Table& table) {
+    const auto then = std::ranges::find(earlier.tables(), table.id(), &pb::Table::id);
+    const auto is_lacking = [&](const pb::Batch& batch) {
+      return batch.rows() > 0 && batch.retracted_epoch() == 0 &&
+             (then == earlier.tables().end() || batch.number() > then->batches());
+    };
+    return std::ranges::any_of(table.batch_log(), is_lacking) && RowsOf(table) > 0 &&
+           !HasLostFiles(latest, table.shards(), found);
+  });
+}
+
+// Whether it removes facts, and its parent hadn't been cleaned up, so it may never have committed.
+bool MayBeAbandonedErasure(const pb::State& state, std::span<const Snapshot> stored) {
+  return state.erasure_version() == state.version() &&
+         std::ranges::any_of(stored, [&](const Snapshot& other) {
+           return other.state.commands_size() + 1 == state.commands_size();
+         });
 }
 
 // Whether `root` has another state at that version. A missing mark shows so only after one that is
@@ -90,9 +113,10 @@ bool PassesOver(const pb::Root& root, const pb::Root& rival, std::span<const Sna
 // Nodes that were put back from a snapshot take a later root from whoever knows one, and then no
 // root names the state that they have. Changes that lost a race leave states of the same number.
 // The ancestors that `roots` list tell which won. Failing that, the one that holds more is taken.
-// None is taken that `found` shows to have lost files.
+// Only one that `suits` is taken.
 std::optional<Snapshot> LatestStored(net::Network& network, const std::vector<pb::Node>& nodes,
-                                     std::span<const pb::Root> roots, const Whereabouts& found) {
+                                     std::span<const pb::Root> roots,
+                                     const std::function<bool(const pb::State&)>& suits) {
   const auto lists = AskAll<pb::Inventory>(network, nodes, kListTimeout,
                                            [](const pb::Node&) { return pb::InventoryRequest(); });
   std::map<Digest, pb::File> states;
@@ -112,7 +136,7 @@ std::optional<Snapshot> LatestStored(net::Network& network, const std::vector<pb
   for (const pb::File& file : std::views::values(states)) {
     auto state =
         files.Get(file).and_then([](const Bytes& bytes) { return DecodeState(bytes.view); });
-    if (!state || state->version() == 0 || HasLostFiles(*state, found)) continue;
+    if (!state || state->version() == 0 || !suits(*state)) continue;
     candidates.push_back({RootOf(*state, file), *std::move(state)});
   }
   if (candidates.empty()) return std::nullopt;
@@ -121,9 +145,11 @@ std::optional<Snapshot> LatestStored(net::Network& network, const std::vector<pb
     const pb::File& file = candidate.root.state();
     const bool is_listed = std::ranges::any_of(
         roots, [&](const pb::Root& root) { return ListsState(root, state.version(), file); });
-    const bool may_have_won = is_listed || std::ranges::none_of(roots, [&](const pb::Root& root) {
-                                return PassesOver(root, candidate.root, candidates);
-                              });
+    const auto passes_over = [&](const pb::Root& root) {
+      return PassesOver(root, candidate.root, candidates);
+    };
+    const bool may_have_won = is_listed || (std::ranges::none_of(roots, passes_over) &&
+                                            !MayBeAbandonedErasure(state, candidates));
     // A takeover may have failed, and has no facts beyond the last version that it heard of.
     const bool is_doubtful = !is_listed && of_takeovers.contains(DigestOf(file));
     return std::tuple(may_have_won, state.version() - (is_doubtful ? kTakeoverLeap : 0), is_listed,
@@ -239,15 +265,23 @@ Result<TakeoverPlan> ChooseBase(net::Network& network, const Poll& poll,
   if (keep.empty()) {
     // A controller stores the latest state again from its memory, even if the files are gone.
     const Whereabouts found = Whereabouts::Ask(network, poll.answering);
-    if (!base || HasLostFiles(base->state, found)) {
-      auto whole = LatestStored(network, poll.answering, roots, found);
-      // A later one means that the cluster has gone on, and cleaned up.
-      if (whole && (!base || whole->root.version() < base->root.version())) {
+    const auto is_whole = [&](const pb::State& state) {
+      return !HasLostFiles(state, ShardsOf(state), found);
+    };
+    // A later one means that the cluster has gone on, and cleaned up, unless a takeover left it.
+    const auto suits = [&](const pb::State& state) {
+      return is_whole(state) && !(base && store::HasLeapt(base->root.version(), state.version()));
+    };
+    if (!base || !is_whole(base->state)) {
+      auto whole = LatestStored(network, poll.answering, roots, suits);
+      if (whole && (!base || (whole->root.version() < base->root.version() &&
+                              !LacksIntactBatch(whole->state, base->state, found)))) {
         base = std::move(whole);
         plan.is_confirmed = false;
       }
     }
-    if (!base) base = LatestStored(network, poll.answering, roots, {});
+    if (!base)
+      base = LatestStored(network, poll.answering, roots, [](const pb::State&) { return true; });
   }
   if (!base) {
     return Fail(code::kUnavailable, "no version is left whose state can be read",

@@ -1,0 +1,16 @@
+# `recover` chose wrongly among the stored states
+
+**Found by** a model testing the operator's tools. The first two came with the fix that lets `recover` pass over a version whose files are lost, and are in no release.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| One small table had lost a file. `recover --accept-loss` went back to epoch 0, and emptied every table | Any earlier state that lacked no file was preferred, and one with no facts never does | It doesn't go back if that gives up a batch of a table that has all its files |
+| After one failed run, it said "nothing to recover" for good | The failed run's own state ranked first, and passed for a sign that the cluster had gone on | A state that has leapt past the latest version is no candidate |
+| From a snapshot over 512 versions old, it took the state of a `drop` that never committed | No root reaches back so far, and the higher number won | Unless a root lists it, a state that removes facts gives way to its parent, if that is still stored |
+
+In the third case nothing says whether the removal committed. If it did, the snapshot was taken before the clean-up that followed, and is now treated as one from just before it. `recover` already says to repeat any removal that the epoch lacks.
+Two loads that tie in so old a snapshot are still told apart only by chance. The plan names the last batch that it keeps.
+
+**Cost.** None.
+
+**Tests.** In tests/cluster/test_nodes_from_a_snapshot.py: `test_recover_gives_up_no_table_that_has_all_its_files`, and the second cases of `test_recover_passes_over_a_state_that_a_controller_stored_again` and `test_recover_takes_no_loser_whose_rival_came_after_the_snapshot`.
