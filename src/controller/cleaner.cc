@@ -58,7 +58,8 @@ class Cleaning {
     // Until it is published, new statements still read its parent.
     if (!SC_TRY(cluster::Reconcile(cluster_, stored, kWitnessPatience))) return true;
     const cluster::SnapshotPtr latest = SC_TRY(cluster_.Open(stored.root));
-    const bool are_pins_known = SC_TRY(AwaitPins(*latest, GraceFor(stored), stop));
+    const bool are_pins_known =
+        SC_TRY(AwaitPins(*latest, GraceFor(stored, view.term->revision), stop));
     if (stop.stop_requested()) return false;
 
     Liveness liveness = survey_.liveness();
@@ -66,7 +67,10 @@ class Cleaning {
     AddHoldings(latest->root, latest->state, kept);
     // Only older versions matter. A later version's files are the latest's, or above the horizon.
     const auto pinned = SC_TRY(pins_.Read(*latest, read.reads[2]));
-    if (!cluster::HasKeptPins(stored, SC_TRY(cluster::ReadRoot(cluster_.catalog())))) return true;
+    const cluster::Outcome after = SC_TRY(
+        cluster_.catalog().Apply({.guards = {*view.term}, .read_prefixes = {cluster::kRootKey}}));
+    if (!after.applied) return false;
+    if (!cluster::HasKeptPins(stored, SC_TRY(cluster::RootIn(after)))) return true;
     for (const cluster::Snapshot& version : pinned) AddHoldings(version.root, version.state, kept);
     pb::State retired = RetiredFiles(latest->state, pinned);
     if (!pinned.empty()) AddEveryCopy(retired, liveness);
@@ -111,13 +115,16 @@ class Cleaning {
   };
 
   // A catalog that was replaced, or had an election, may have lost pins. Nobody lists the commands
-  // that have any, so they all get the time to record theirs again.
-  Millis GraceFor(const cluster::StoredRoot& stored) {
+  // that have any, so they all get the time to record theirs again. So they do if this controller
+  // has lost its office, since a catalog that revokes every lease does that too.
+  Millis GraceFor(const cluster::StoredRoot& stored, std::uint64_t office) {
     // The first version after the founding has the last base of ids that no such event gave.
-    const bool has_kept = last_read_ ? cluster::HasKeptPins(*last_read_, stored)
-                                     : stored.root.id_base() <= cluster::IdBaseAt(2);
+    const bool has_kept = last_read_
+                              ? office == last_office_ && cluster::HasKeptPins(*last_read_, stored)
+                              : stored.root.id_base() <= cluster::IdBaseAt(2);
     if (!has_kept) pins_due_ = Clock::now() + cluster::kPinLifetime;
     last_read_ = stored;
+    last_office_ = office;
     return std::max<Millis>(kPinGrace, std::chrono::ceil<Millis>(pins_due_ - Clock::now()));
   }
 
@@ -211,6 +218,7 @@ class Cleaning {
   PurgeReport& report_;
   std::map<std::uint32_t, Obeyed> obeyed_;
   std::optional<cluster::StoredRoot> last_read_;
+  std::uint64_t last_office_ = 0;
   Clock::time_point pins_due_;
   std::uint64_t awaited_version_ = 0;
   Clock::time_point awaited_since_;

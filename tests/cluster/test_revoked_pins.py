@@ -3,6 +3,8 @@
 import threading
 import time
 
+import pytest
+
 from backed_up import facts, load
 from harness import wait_until
 from tapped_catalog import reads_of, tapped
@@ -10,12 +12,15 @@ from tapped_catalog import reads_of, tapped
 PIN_LIFETIME_S = 20
 
 
-def test_a_transaction_keeps_its_files(make_cluster, tmp_path):
+@pytest.mark.parametrize("pause_s", [0, 12])
+def test_a_transaction_keeps_its_files(make_cluster, tmp_path, pause_s):
     cluster = make_cluster(start=False)
     with (
         tapped(cluster, tmp_path, ["node,gateway", "node", "node"]) as tap,
         cluster.connect() as db,
     ):
+        if pause_s:  # So that the same one is elected again.
+            cluster.kill(*(one["name"] for one in cluster.status()["controllers"][1:]))
         load(cluster, "t", "old", 1, 2)
         db.execute("SET shellcube.result_cache = off; BEGIN ISOLATION LEVEL REPEATABLE READ")
         assert db.execute("SELECT count(*) FROM t").fetchall() == [(2,)]
@@ -30,9 +35,15 @@ def test_a_transaction_keeps_its_files(make_cluster, tmp_path):
                 return
             if not revoked.is_set():
                 revoked.set()
+                if pause_s:  # It can't record its pins again so soon, and every lease goes.
+                    cluster.pause("gateway-0")
+                    threading.Timer(pause_s, cluster.resume, ["gateway-0"]).start()
+                    tap.revoke_leases_under("/cluster/leader")
                 tap.revoke_leases_under("/cluster/pins/")
             rounds.append(time.monotonic())
 
         tap.before_request = watch
-        wait_until(lambda: rounds and rounds[-1] > rounds[0] + 3, 120, "the next clean-up")
+        wait_until(
+            lambda: rounds and rounds[-1] > rounds[0] + 3 + pause_s, 120, "the next clean-up"
+        )
         assert db.execute("SELECT id FROM t ORDER BY 1").fetchall() == [(1,), (2,)]
