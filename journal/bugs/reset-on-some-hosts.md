@@ -6,7 +6,7 @@
 
 **Cause.** The manual says to reset all five, but a member's log seemed to mean only those that had lost their data. etcd doesn't let a founder join members that have earlier data.
 
-**Fix.** The log and `status` both say to reset every member. The catalog still stays down until that is done.
+**Fix.** The log and `status` both say to reset every member. Those that were reset [now join the others](catalog-servers-stayed-out.md) anyway.
 
 **Cost.** None.
 

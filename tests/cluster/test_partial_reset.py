@@ -1,14 +1,15 @@
 """`reset-catalog` was run only on the hosts whose members had lost their data."""
 
 import shutil
-import time
 
+from test_blank_catalog_hosts import answers_peers
 from test_controller import CATALOG
 
+from harness import wait_until
 from small_table import fill, load_small
 
 
-def test_the_catalog_returns_or_status_gives_the_remedy(make_cluster, tmp_path):
+def test_the_catalog_returns(make_cluster, tmp_path):
     cluster = fill(make_cluster())
     cluster.wait_until_healthy()
     lost, kept = CATALOG[:3], CATALOG[3:]
@@ -23,10 +24,10 @@ def test_the_catalog_returns_or_status_gives_the_remedy(make_cluster, tmp_path):
         shutil.move(tmp_path / path.name, path)
 
     cluster.run("start", "--wait", 0, "--name", *kept)
-    time.sleep(6)
-    started = cluster.run("start", "--wait", 20, "--name", *lost, check=False)
-    if started.returncode == 0:
-        load_small(cluster, "second")
-    else:
-        advice = f"{started.stderr[-700:]} {cluster.status()['problems']}"
-        assert "reset-catalog" in advice
+    wait_until(
+        lambda: all(
+            (answers_peers(cluster, name) or b"").count(b"clientURLs") == 5 for name in kept
+        )
+    )
+    cluster.start(*lost)
+    load_small(cluster, "second")

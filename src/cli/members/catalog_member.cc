@@ -73,6 +73,7 @@ struct Seat {
   std::string id;
   std::string peer_url;
   bool learner = false;
+  bool was_used = false;
 };
 
 std::vector<Seat> SeatsIn(const json& reply) {
@@ -162,34 +163,53 @@ Result<std::string> TakeTurn(const Config& config, const Member& leader) {
   return Fail(code::kConflict, "another member is joining");
 }
 
+// Members answer their peers even without a quorum. It is empty if this one doesn't.
+std::string AskAsPeer(const Config& config, const Member& other, const std::string& path,
+                      std::vector<std::string> headers = {}) {
+  const auto response = cluster::Fetch({.url = PeerUrl(other) + path,
+                                        .credentials = config.CredentialsFor(other.role),
+                                        .timeout = kPatience / 4,
+                                        .headers = std::move(headers)});
+  return response ? response->body : "";
+}
+
+std::vector<Seat> SeatsKnownTo(const Config& config, const Member& other) {
+  const json members = json::parse(AskAsPeer(config, other, "/members"), nullptr, false);
+  std::vector<Seat> seats;
+  if (!members.is_array()) return seats;
+  for (const json& member : members) {
+    seats.push_back({.id = member.value("id", json()).dump(),
+                     .peer_url = member.value("/peerURLs/0"_json_pointer, ""),
+                     .learner = member.value("isLearner", false),
+                     .was_used = !member.value("clientURLs", json()).empty()});
+  }
+  return seats;
+}
+
 // Each rejoining gives a member a new id, so an old disk has one that the others turn away. If any
-// of them does, this gives the seats that it knows. They answer their peers even without a quorum.
+// of them does, this gives the seats that it knows.
 std::optional<std::vector<Seat>> SeatsIfTurnedAway(const Config& config, const Member& self) {
   const std::optional<EtcdIdentity> own =
       ReadEtcdIdentity(fs::exists(LogOf(self)) ? LogOf(self) : OldLogOf(self));
   if (!own) return std::nullopt;
   for (const Member& other : config.WithRole(net::Role::kCatalog)) {
-    const auto get = [&](const std::string& path) {
-      const auto response =
-          cluster::Fetch({.url = PeerUrl(other) + path,
-                          .credentials = config.CredentialsFor(self.role),
-                          .timeout = kPatience / 4,
-                          .headers = {"X-Server-Version: 3.4.0",
-                                      std::format("X-Etcd-Cluster-ID: {:x}", own->cluster)}});
-      return response ? response->body : "";
-    };
     // The request names no recipient, so it opens no stream even if the id is good.
-    if (!get(std::format("/raft/stream/message/{:x}", own->member)).starts_with("removed member")) {
-      continue;
-    }
-    const json members = json::parse(get("/members"), nullptr, false);
-    if (!members.is_array()) continue;
-    std::vector<Seat> seats;
-    for (const json& member : members) {
-      seats.push_back({.id = member.value("id", json()).dump(),
-                       .peer_url = member.value("/peerURLs/0"_json_pointer, "")});
-    }
-    return seats;
+    const std::string answer = AskAsPeer(
+        config, other, std::format("/raft/stream/message/{:x}", own->member),
+        {"X-Server-Version: 3.4.0", std::format("X-Etcd-Cluster-ID: {:x}", own->cluster)});
+    if (!answer.starts_with("removed member")) continue;
+    if (auto seats = SeatsKnownTo(config, other); !seats.empty()) return seats;
+  }
+  return std::nullopt;
+}
+
+// For a member with no data. They would turn it away as a founder, since its seat has been used.
+std::optional<std::vector<Seat>> SeatsIfUsed(const Config& config, const Member& self) {
+  for (const Member& other : config.WithRole(net::Role::kCatalog)) {
+    std::vector<Seat> seats = SeatsKnownTo(config, other);
+    const auto own = std::ranges::find(seats, PeerUrl(self), &Seat::peer_url);
+    if (own != seats.end() && own->was_used && CheckSeatsAreOurs(config, other, seats))
+      return seats;
   }
   return std::nullopt;
 }
@@ -238,12 +258,21 @@ Result<Entrance> Enter(const Config& config, const Member& self, bool await_elec
   }
   SC_TRY(CheckDataIsOwn(self));
   // The others can't give it a new seat without its vote, so it takes the one that it last had.
-  if (const auto seats = SeatsIfTurnedAway(config, self)) {
+  auto seats = SeatsIfTurnedAway(config, self);
+  if (!seats && !fs::exists(LogOf(self)) && (never_started || !await_election)) {
+    seats = SeatsIfUsed(config, self);
+    // One that knows of its loss waits for the others, unless one of them has discarded its data
+    // to rejoin. Two losses then leave too few.
+    if (seats && !never_started &&
+        std::ranges::count(*seats, false, &Seat::learner) == std::ssize(all))
+      seats.reset();
+  }
+  if (seats) {
     if (!std::ranges::contains(*seats, PeerUrl(self), &Seat::peer_url)) {
       return Fail(code::kUnavailable, "it has given up its seat, and the catalog has no quorum",
                   kCatalogRemedy);
     }
-    spdlog::warn("its data is an old copy, so it takes the other members' instead");
+    spdlog::warn("its data is an old copy or gone, so it takes the other members' instead");
     if (fs::exists(LogOf(self))) {
       fs::remove_all(OldLogOf(self));
       fs::rename(LogOf(self), OldLogOf(self));
@@ -296,12 +325,17 @@ void AwaitPredecessor(const Config& config, const Member& self) {
   }
 }
 
-// Its next start discards its data and rejoins. One that `start` launched has nobody else for that.
+// Whether something starts it again when it ends. One that `start` launched has only its watcher.
+bool IsSupervised(const Config& config, const Member& self, pid_t etcd) {
+  return RunsUnderSystemd(config, self) || getsid(etcd) != etcd;
+}
+
+// Its next start discards its data and rejoins.
 void EndToRejoin(const Config& config, const Member& self, pid_t etcd,
                  std::string_view why = "the other members have gone on without this one's data") {
   if (cluster::PidOf(config, self) != etcd) return;
   spdlog::warn("ending, since {}", why);
-  const bool is_supervised = RunsUnderSystemd(config, self) || getsid(etcd) != etcd;
+  const bool is_supervised = IsSupervised(config, self, etcd);
   kill(etcd, SIGKILL);
   while (cluster::PidOf(config, self) == etcd) std::this_thread::sleep_for(10ms);
   if (!is_supervised) std::ignore = StartMembers(config, {self}, 0s);
@@ -412,9 +446,15 @@ void WatchInBackground(const Config& config, const Member& self, Entrance::Way w
   const pid_t child = fork();
   if (child == 0) {
     if (fork() == 0) {
+      // Asking closes the lock's file, which would release the lock in the process that holds it.
+      const bool is_supervised = IsSupervised(config, self, etcd);
       if (way == Entrance::Way::kOnOwnData) EndIfLeftBehind(config, self, etcd);
       if (way == Entrance::Way::kInOwnSeat) EndIfDeadlocked(config, self, etcd);
       Promote(config, self, etcd);
+      // It ends by itself if it started before the members that turn its id away.
+      if (!is_supervised && !cluster::PidOf(config, self) && fs::exists(LogOf(self)) &&
+          SeatsIfTurnedAway(config, self))
+        std::ignore = StartMembers(config, {self}, 0s);
       if (way == Entrance::Way::kOnOwnData) EndIfDiverged(config, self, etcd);
       VoteUntilFounded(config, self, etcd);
     }

@@ -6,7 +6,7 @@
 
 namespace shellcube::cli {
 
-// For a catalog without a quorum. Members that were reset can't join those that kept their data.
+// For a catalog without a quorum.
 inline constexpr const char* kCatalogRemedy =
     "Start its members. If most have lost their data, stop them all, run 'shellcube reset-catalog' "
     "on every member's host, and start them.";

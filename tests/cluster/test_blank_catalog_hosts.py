@@ -1,0 +1,73 @@
+"""Two catalog servers come back with nothing, while the others have no quorum."""
+
+import contextlib
+import shutil
+import ssl
+import tomllib
+import urllib.request
+
+import pytest
+from test_controller import CATALOG
+from test_old_catalog import ask_etcd
+
+from backed_up import load, people
+from harness import wait_until
+
+BLANK, KEPT = CATALOG[:2], CATALOG[2:]
+
+
+def answers_peers(cluster, name):
+    members = tomllib.loads((cluster.folder / "cluster.toml").read_text())["member"]
+    own = [one for one in members if one["role"] == "catalog"][CATALOG.index(name)]
+    folder = cluster.folder / "credentials"
+    context = ssl.create_default_context(cafile=folder / "authority.crt")
+    context.check_hostname, context.verify_flags = False, ssl.VERIFY_DEFAULT
+    context.load_cert_chain(folder / "catalog.crt", folder / "catalog.key")
+    url = f"https://{own['host']}:{own['peer_port']}/members"
+    with contextlib.suppress(OSError), urllib.request.urlopen(url, None, 2, context=context) as got:
+        return got.read()
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1)
+    load(cluster, "visits", "one", 1)
+    cluster.wait_until_healthy()
+    return cluster
+
+
+def assert_recovers(cluster):
+    cluster.wait_until_healthy()
+    load(cluster, "visits", "two", 2)
+    assert people(cluster, "visits") == [1, 2]
+
+
+def test_new_hosts_that_start_first_need_no_second_start(cluster):
+    for name in BLANK:  # Each then has another id than a founder's.
+        cluster.restart(name)
+        cluster.wait_until_healthy()
+    cluster.run("down", "--name", *CATALOG)
+    for name in BLANK:
+        shutil.rmtree(cluster.folder / "data" / name)
+        (cluster.folder / "run" / f"{name}.started").unlink()
+    cluster.run("start", "--wait", 0, "--name", *BLANK)
+    wait_until(lambda: all(answers_peers(cluster, name) for name in BLANK))
+    cluster.run("start", "--wait", 0, "--name", *KEPT)
+    assert_recovers(cluster)
+
+
+def test_two_disks_are_lost_while_a_third_server_is_between_seats(cluster):
+    third = wait_until(lambda: ask_etcd(cluster, KEPT[0], "maintenance/status"))["header"]
+    cluster.kill(KEPT[0])
+
+    def has_left():  # As it does itself when it restarts.
+        ask_etcd(cluster, KEPT[1], "cluster/member/remove", ID=third["member_id"])
+        lists = [answers_peers(cluster, name) for name in KEPT[1:]]
+        return all(one and third["member_id"].encode() not in one for one in lists)
+
+    wait_until(has_left)
+    cluster.kill(*BLANK)
+    for names in BLANK, KEPT[:1]:
+        cluster.wipe(*names)
+        cluster.run("start", "--wait", 0, "--name", *names)
+    assert_recovers(cluster)
