@@ -131,9 +131,9 @@ None has been followed. Each was seen once, or comes from reading.
 
 | Part | Lead |
 |---|---|
-| Commands | `--replace-by` fixes its key's ids before it waits for the lock, and matches columns by name afterwards. A `retract --where` that matches nothing leaves no trace, so an older paused load follows it. Commands that start during an outage of the catalog queue in any order. `withdraw --timeout 20` waited 41 s |
+| Commands | `--replace-by` fixes its key's ids before it waits for the lock, and matches columns by name afterwards. |
 | Removals | In a text list, `A1,`, `'A1'` and `A1` with a no-break space remove nobody, with only a note. In a key of `--replace-by`, `?` and `#N/A` become NULL. `withdraw --file d` takes 3 from `d/pid=3/a.csv`. One list that is named twice is refused |
-| Recovery | In snapshots over 512 versions old, two rival states can tie. `node remove` just after `reset-catalog` may miss a backup's pin. A copy's `backup --keep` isn't refused. A disk that is out of use counts as purged |
+| Recovery | In snapshots over 512 versions old, [two rival loads can tie](bugs/recover-chose-the-wrong-stored-state.md). A copy's `backup --keep` isn't refused. A disk that is out of use counts as purged |
 | Restores | A killed backup leaves `epochs/*.tmp`. `--keep 1` keeps an older format's manifest of the same epoch. Clocks order a load and a removal of two clusters that never met |
 | Views | A row constant in a cursor, or a PL/pgSQL row variable, is unguarded during a widening. Once a row type is given up, rows convert by place. Some widened views with `GROUPING()` can't be shared again. In an open transaction, a policy may test the level that used to have its name |
 | Order | A decorrelated `LIMIT 1` ignores the order of `LATERAL (VALUES ...)`. Tie-breakers are lost behind a constant column. A constant among a subquery's sort keys stops some pushes to the nodes |

@@ -25,13 +25,15 @@ auto FindById(Tables& tables, TableId id) -> Result<decltype(&*tables.begin())> 
 }  // namespace
 
 Result<cluster::SnapshotPtr> Session::Reach() const {
+  const auto start = Clock::now();
   Session brief = *this;
   brief.timeout = std::min(timeout, kFirstContact);
   const auto latest = [&] { return cluster.Latest(); };
   Result<cluster::SnapshotPtr> snapshot = brief.Persist<cluster::SnapshotPtr>(latest);
   if (snapshot || timeout == brief.timeout) return snapshot;
   if (!cluster.Published() && !cluster.Unconfirmed()) return snapshot;
-  return Persist<cluster::SnapshotPtr>(latest);
+  brief.timeout = timeout - std::chrono::floor<std::chrono::seconds>(Clock::now() - start);
+  return brief.Persist<cluster::SnapshotPtr>(latest);
 }
 
 Result<pb::Table> Session::FindTable(std::string_view name) const {
@@ -50,9 +52,11 @@ cluster::ChangeOptions Session::Options(std::string purpose, TableId table,
   return {.purpose = std::move(purpose),
           .table = table,
           .lock = lock,
+          .began = began,
           .lock_patience = timeout,
           .patience = timeout,
-          .on_wait = tell};
+          .on_wait = tell,
+          .on_timeout = [count = timeouts] { ++*count; }};
 }
 
 cluster::ChangeOptions Session::InTurn(std::string purpose, TableId table, pb::TableLock lock,
@@ -60,12 +64,16 @@ cluster::ChangeOptions Session::InTurn(std::string purpose, TableId table, pb::T
   cluster::ChangeOptions options = Options(std::move(purpose), table, lock);
   options.place = std::make_shared<cluster::Place>();
   options.order = order;
+  if (order != cluster::Order::kAny)
+    options.subject = std::format("table/{}", std::to_underlying(table));
   return options;
 }
 
 bool Session::Patience::Outwait(const Error& error) {
   if (!first_failure_) first_failure_ = Clock::now();
-  if (!IsPassing(error) || Clock::now() - *first_failure_ >= session_.timeout) return false;
+  if (!IsPassing(error) || *session_.timeouts != earlier_timeouts_ ||
+      Clock::now() - *first_failure_ >= session_.timeout)
+    return false;
   session_.tell(std::format("trying again, since {}", error.cause));
   std::this_thread::sleep_for(pause_);
   pause_ = std::min(2 * pause_, kLongestPause);

@@ -1,6 +1,7 @@
 // What the commands that change a table share: a cluster, patience, and a user to keep informed.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <memory>
@@ -21,6 +22,9 @@ struct Session {
   // The longest wait for another writer, for a batch's other parts, or for the cluster to recover.
   std::chrono::seconds timeout;
   std::function<void(const std::string&)> tell;  // Told why the command is waiting.
+  std::chrono::system_clock::time_point began = std::chrono::system_clock::now();
+  // How many of its changes' waits have lasted `timeout`.
+  std::shared_ptr<std::atomic<int>> timeouts = std::make_shared<std::atomic<int>>();
 
   // The latest version, and a table in it. These wait only briefly, unless some nodes answer: the
   // cluster may not be running at all.
@@ -34,7 +38,8 @@ struct Session {
                                               pb::TableLock lock, cluster::Order order) const;
 
   // Repeats `attempt` while it fails for a passing reason, for up to `timeout` after the first
-  // time. Requires: nothing in it can fail after a commit that mustn't be made twice.
+  // time, unless it has itself waited that long.
+  // Requires: nothing in it can fail after a commit that mustn't be made twice.
   template <class T>
   Result<T> Persist(const std::function<Result<T>()>& attempt) const {
     Patience patience(*this);
@@ -52,6 +57,7 @@ struct Session {
 
    private:
     const Session& session_;
+    const int earlier_timeouts_ = *session_.timeouts;
     std::optional<Clock::time_point> first_failure_;
     std::chrono::milliseconds pause_{100};
   };

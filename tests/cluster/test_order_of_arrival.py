@@ -1,6 +1,8 @@
 """A command that tries again keeps its place, and one that has lost it undoes no later command."""
 
+import os
 import signal
+import socket
 
 import pytest
 from test_load_faults import await_message
@@ -44,12 +46,13 @@ def test_a_load_that_has_lost_its_turn_undoes_no_later_command(cluster):
     """They run side by side, since each waits for a lease to end."""
     pairs = {"both": (BY_KEY, BY_KEY), "older": (BY_KEY, ()), "newer": ((), BY_KEY)}
     paused = [begin_monday(cluster, f"{name}_corrects", *pairs[name][0]) for name in pairs]
-    paused.append(begin_monday(cluster, "retracted"))
+    paused += [begin_monday(cluster, table) for table in ("retracted", "unmatched")]
     try:
         for writer in paused:
             writer.send_signal(signal.SIGSTOP)
         succeed(
             cluster.spawn("retract", "--table", "retracted", "--where", "d = 'a'"),
+            cluster.spawn("retract", "--table", "unmatched", "--where", "d = 'b'"),
             *(
                 load(cluster, f"{one}_corrects", "tuesday", "7,a,3", *pairs[one][1])
                 for one in pairs
@@ -83,3 +86,70 @@ def test_a_load_that_loses_a_node_keeps_its_place(cluster):
         await_message(writer, "trying again")
     succeed(*commands)
     assert [values(cluster, table) for table in tables] == [[4], [4]]
+
+
+def test_a_command_that_began_in_an_outage_undoes_no_later_one(cluster):
+    cluster.create(SCHEMA.format("outage"))
+    succeed(load(cluster, "outage", "sunday", "7,a,1"))
+    cluster.run("release create", "kept")
+    cluster.status()
+    cluster.pause(*(servers := [f"catalog-{number}" for number in range(5)]))
+    older = [
+        load(cluster, "outage", "monday", "7,a,2", *BY_KEY),
+        cluster.spawn("retract", "--table", "outage", "--where", "d = 'a'"),
+        cluster.spawn("drop", "--table", "outage"),
+        cluster.spawn("release drop", "kept"),
+    ]
+    try:
+        try:
+            for command in older:
+                await_message(command, "trying again")
+                command.send_signal(signal.SIGSTOP)  # As in the pause between two tries.
+        finally:
+            cluster.resume(*servers)
+        succeed(
+            load(cluster, "outage", "tuesday", "7,a,3"), cluster.spawn("release create", "kept")
+        )
+        for command in older:
+            command.send_signal(signal.SIGCONT)
+            assert "lost its turn" in command.communicate(timeout=60)[1]
+    finally:
+        for command in older:
+            command.kill()
+    assert values(cluster, "outage") == [1, 3]
+    assert cluster.query("SELECT count(*) FROM shellcube.releases") == [(1,)]
+
+
+def test_a_command_waits_for_its_timeout_only_once(cluster):
+    with begin_monday(cluster, "busy") as holder:
+        try:
+            said = cluster.refusal("withdraw", "--table", "busy", "--only", "--timeout", 2, 7)
+        finally:
+            holder.kill()
+    assert "busy with the load" in said
+    assert "trying again, since the table is busy" not in said
+
+
+def test_a_load_whose_store_is_silent_holds_up_no_withdrawal(cluster, monkeypatch):
+    cluster.create(SCHEMA.format("held"))
+    with socket.create_server(("127.0.0.1", 0)) as store:
+        store.settimeout(60)
+        for name, value in {
+            "AWS_ENDPOINT_URL": f"http://127.0.0.1:{store.getsockname()[1]}",
+            "AWS_ACCESS_KEY_ID": "nobody",
+            "AWS_SECRET_ACCESS_KEY": "none",
+            "AWS_REGION": "us-east-1",
+            "AWS_EC2_METADATA_DISABLED": "true",
+            "AWS_CONFIG_FILE": os.devnull,
+            "no_proxy": "127.0.0.1",
+        }.items():
+            monkeypatch.setenv(name, value)
+        with cluster.spawn("load", "--table", "held", "--batch", "b", "s3://lake/d/") as loader:
+            try:
+                with store.accept()[0]:
+                    done = cluster.run(
+                        "withdraw", "--table", "held", "--only", "--timeout", 10, 1, check=False
+                    )
+            finally:
+                loader.kill()
+    assert done.returncode == 0, "the table is held"

@@ -14,6 +14,7 @@
 #include "base/file_digest.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
+#include "cluster/commit/arrivals.h"
 #include "cluster/commit/commit_rules.h"
 #include "cluster/commit/lease.h"
 #include "cluster/commit/place.h"
@@ -41,6 +42,8 @@ constexpr auto kProbeTimeout = 1s;
 constexpr std::size_t kCopyThreads = 64;
 // Trades a waiting writer's reads of the catalog against its delay once the lock is free.
 constexpr auto kLockPollInterval = 100ms;
+// For a command that has a place, and has yet to ask for the lock. Most list their files sooner.
+constexpr auto kPlacePatience = 5s;
 // Losing a race to commit needn't mean asking every holder again, unless it took long.
 constexpr auto kConfirmationLife = 3s;
 // The longest that upkeep lets others commit first, since one of them may be stuck.
@@ -89,6 +92,7 @@ class Change::Impl {
   }
 
   Status Begin() {
+    wants_lock_ = true;
     SC_TRY(Queue());
     SC_TRY(AwaitLock());
     return ReadBase();
@@ -157,7 +161,10 @@ class Change::Impl {
 
   template <class Attempt>
   std::invoke_result_t<Attempt> Patiently(const Attempt& attempt) {
-    return Persist(options_.patience, attempt, options_.on_wait);
+    auto result = Persist(options_.patience, attempt, options_.on_wait);
+    if (!result && result.error().Is(code::kUnavailable) && options_.on_timeout)
+      options_.on_timeout();
+    return result;
   }
 
   [[nodiscard]] std::chrono::seconds lifetime() const {
@@ -200,7 +207,7 @@ class Change::Impl {
       pulse_ = SC_TRY(Pulse::Start(cluster_.catalog(), change_.lease, options_.lifetime));
     }
     change_.record.set_id_base(stored.root.id_base());
-    change_.record.set_seen_version(stored.root.version());
+    change_.record.set_seen_version(wants_lock_ ? stored.root.version() : 0);
     if (place() != nullptr) {
       change_.record.set_place(place()->number);
       // This stands for the record's id, if that should go before this process has seen it.
@@ -235,10 +242,18 @@ class Change::Impl {
     return *found;
   }
 
+  // A command that only keeps its place may be stalled on its input, and has read no facts. It
+  // holds back only those that must follow it.
+  [[nodiscard]] bool MayPass(const OpenChange& other) const {
+    return other.record.seen_version() == 0 &&
+           (options_.order == Order::kAny || PlaceOf(change_) < PlaceOf(other));
+  }
+
   Status AwaitLock() {
     const auto deadline = Clock::now() + options_.lock_patience;
+    const auto passes_from = Clock::now() + kPlacePatience;
     for (std::uint64_t announced = 0;; std::this_thread::sleep_for(kLockPollInterval)) {
-      const auto changes = SC_TRY(Patiently([&] { return ReadChanges(); }));
+      auto changes = SC_TRY(Patiently([&] { return ReadChanges(); }));
       change_ = SC_TRY(FindOwn(changes));
       EndPulseless(cluster_.catalog(), changes);
       if (place() != nullptr && MustGiveWay(changes, change_)) {
@@ -246,12 +261,16 @@ class Change::Impl {
         SC_TRY(Queue());
         continue;
       }
+      if (Clock::now() >= passes_from)
+        std::erase_if(changes, [&](const OpenChange& other) { return MayPass(other); });
       const OpenChange* blocker = Blocker(changes, change_);
       if (blocker == nullptr) return {};
       const std::string reason =
           std::format("the table is busy with the {}", blocker->record.purpose());
-      if (Clock::now() >= deadline || options_.stop.stop_requested())
+      if (Clock::now() >= deadline || options_.stop.stop_requested()) {
+        if (options_.on_timeout && options_.lock_patience > 0ms) options_.on_timeout();
         return Fail(code::kConflict, reason, "Try again later.");
+      }
       if (std::exchange(announced, blocker->revision) != blocker->revision && options_.on_wait) {
         options_.on_wait(reason);
       }
@@ -272,8 +291,12 @@ class Change::Impl {
     const SnapshotPtr parent = SC_TRY(cluster_.Open(stored->root));
     pb::State state = parent->state;
     const Effect effect = SC_TRY(mutation(state));
+    if (effect != Effect::kNone) SC_TRY(CheckNotOvertaken(parent->state, options_));
+    if (!options_.subject.empty()) {
+      arrival_ = SC_TRY(NoteArrival(cluster_.catalog(), options_, effect, stored->revision));
+      if (!arrival_) return LostRace();
+    }
     if (effect == Effect::kNone) return parent;
-    SC_TRY(CheckNotOvertaken(parent->state, options_));
     NoteServed(state, options_);
     // Or each attempt would leave a state on the disks.
     SC_TRY(CheckPublishable(cluster_.network(), RootOf(state, {}), kWitnessPatience));
@@ -384,6 +407,7 @@ class Change::Impl {
     Descend(parent, RandomId(), root);
     Transaction commit = CommitOf(root, parent.revision, change_);
     std::ranges::copy(fences_, std::back_inserter(commit.guards));
+    if (arrival_) commit.guards.push_back(*arrival_);
     // A version that is committed and can't be published stops every query.
     SC_TRY(CheckPublishable(cluster_.network(), root, kWitnessPatience));
     const Outcome notice = SC_TRY(cluster_.catalog().Apply(NoticeOf(commit)));
@@ -482,6 +506,7 @@ class Change::Impl {
   const ChangeOptions options_;
   std::vector<Transaction::Guard> fences_;  // Further conditions of a commit.
   OpenChange change_;
+  bool wants_lock_ = false;  // Otherwise its record only keeps a place, and has seen no version.
   bool is_staged_ = false;
   Tenure first_tenure_;
   std::unique_ptr<Lease> lease_;
@@ -489,6 +514,7 @@ class Change::Impl {
   SnapshotPtr base_;
 
   Turn turn_;
+  std::optional<Transaction::Guard> arrival_;
   std::vector<pb::Shard> confirmed_;
   Clock::time_point confirmed_until_;
   Tenure confirmed_tenure_;

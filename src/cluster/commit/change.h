@@ -39,7 +39,10 @@ struct ChangeOptions {
   // Shared by a command's tries, which then get the lock before any command that came later. The
   // lock stays taken between them, and until the last copy of this is gone.
   std::shared_ptr<Place> place;
-  Order order = Order::kAny;  // Any other requires a place.
+  Order order = Order::kAny;
+  // What it changes, such as "table/3", and when its command began. See arrivals.h.
+  std::string subject;
+  std::chrono::system_clock::time_point began;
   // How long the change outlives the last process that holds it. Its lease is doubled for each of
   // this process's last changes that reached the catalog but could not renew one: see pulse.h.
   std::chrono::seconds lifetime{10};
@@ -47,8 +50,9 @@ struct ChangeOptions {
   std::chrono::milliseconds lock_patience = std::chrono::hours(24);
   std::chrono::milliseconds patience = std::chrono::minutes(10);
   std::function<void(const std::string& reason)> on_wait;  // Told when a wait starts.
-  std::optional<Transaction::Guard> fence;                 // A further condition of each commit.
-  std::stop_token stop;                                    // Ends the wait for the lock.
+  std::function<void()> on_timeout;         // Told when one has used up its patience.
+  std::optional<Transaction::Guard> fence;  // A further condition of each commit.
+  std::stop_token stop;                     // Ends the wait for the lock.
   // Otherwise, files that the parent has keep their holders. Nothing checks the new holders, so
   // such a change ends at any election in the catalog.
   bool moves_files = false;

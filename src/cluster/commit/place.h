@@ -21,6 +21,7 @@ struct Place {
 // A place goes with its lease, and a later command may then commit first. This fails for good if
 // one has, and the order of the two matters.
 Status CheckNotOvertaken(const pb::State& state, const ChangeOptions& options);
+std::unexpected<Error> LostTurn(const ChangeOptions& options);
 
 // Records a commit for that check.
 void NoteServed(pb::State& state, const ChangeOptions& options);

@@ -28,6 +28,14 @@ Result<cluster::SnapshotPtr> Commit(const Session& session, const cluster::Chang
       [&] { return cluster::CommitChange(session.cluster, options, mutation); });
 }
 
+cluster::ChangeOptions ForRelease(const Session& session, const std::string& deed,
+                                  const std::string& name, cluster::Order order) {
+  auto options = session.Options(deed + " of release " + name, {}, pb::TABLE_LOCK_NONE);
+  options.order = order;
+  options.subject = "release/" + name;
+  return options;
+}
+
 // Whether the layout does what the schema's overrides ask.
 bool FollowsOverrides(const pb::Table& table) {
   const pb::TableSchema& schema = table.schema();
@@ -184,7 +192,7 @@ Result<pb::Release> CreateRelease(const Session& session, const std::string& nam
     return std::ranges::count(state.dropped_releases(), name, &pb::Release::name);
   };
   const auto known_drops = drops_in(SC_TRY(session.Reach())->state);
-  const auto options = session.Options("naming of release " + name, {}, pb::TABLE_LOCK_NONE);
+  const auto options = ForRelease(session, "naming", name, cluster::Order::kAdds);
   const auto named = SC_TRY(Commit(session, options, [&](pb::State& state) -> Result<Effect> {
     const bool is_new = SC_TRY(cluster::NameRelease(
         state, name, epoch.value_or(Epoch{state.epoch()}), std::time(nullptr)));
@@ -201,7 +209,7 @@ Status DropRelease(const Session& session, const std::string& name) {
           return *found;
         });
       }));
-  const auto options = session.Options("drop of release " + name, {}, pb::TABLE_LOCK_NONE);
+  const auto options = ForRelease(session, "drop", name, cluster::Order::kOverrides);
   SC_TRY(Commit(session, options, [&](pb::State& state) {
     const auto found = cluster::FindRelease(state, name);
     if (!found || !cluster::IsSameRelease(**found, meant)) return Effect::kNone;

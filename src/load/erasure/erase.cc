@@ -208,7 +208,8 @@ Result<std::optional<Erased>> TryErase(const Session& session,
     // A load that came before it may yet bring facts that match.
     if (options.lock == pb::TABLE_LOCK_NONE && options.order == cluster::Order::kOverrides)
       return std::nullopt;
-    if (erasure.additions.empty()) {
+    // A condition still commits, so that an earlier load that has lost its turn can't follow it.
+    if (erasure.additions.empty() && options.order != cluster::Order::kOverrides) {
       SC_TRY(session.cluster.Publish(change->base()->root));
     } else {
       SC_TRY(change->Commit([&](pb::State& state) -> Result<cluster::Effect> {
