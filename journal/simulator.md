@@ -73,5 +73,5 @@ A seed covers about 66 simulated seconds, 9 faults, 12 commands and 58 checked a
 - **It is not built under the sanitizers,** which replace the same functions of the C library.
 - **etcd is a model,** and PostgreSQL, TLS, backups, `recover` and loads in several parts are absent. Only one table has facts, a few dozen.
 - **It needs glibc,** and a system that lets a process turn off address randomization.
-- The old simulation also had one seed of 1,000 nodes. The unit tests now go up to 40. One seed of 1,000 has passed, but took 81 s of CPU time and 2.3 GB.
+- The old simulation also had one seed of 1,000 nodes. The unit tests went only up to 40 for a time, and now have such a seed again. It took 81 s of CPU time and 2.3 GB.
 - The simulation of the witnesses' decisions stays, since it calls the real code and runs far more rounds a second.

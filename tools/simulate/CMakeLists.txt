@@ -29,3 +29,4 @@ shellcube_plant(ignores-pins "clean-up left the pinned")
 add_test(NAME simulate.Simulation.ASeedReplaysExactly COMMAND shellcube-simulate --seeds 10 --twice)
 # From 32 nodes on, homes are placed otherwise, and a lost node is awaited.
 add_test(NAME simulate.Simulation.FortyNodes COMMAND shellcube-simulate --seeds 3 --nodes 40)
+add_test(NAME simulate.Simulation.AThousandNodes COMMAND shellcube-simulate --nodes 1000)

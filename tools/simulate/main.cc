@@ -30,7 +30,8 @@ void Stop(std::string_view failure) {
 
 namespace {
 
-constexpr unsigned kLongestRunS = 300;  // Of real time. A thread that never waits stops the clock.
+// Of real time, since a thread that never waits stops the clock. A thousand nodes take minutes.
+constexpr unsigned kLongestRunS = 850;
 
 struct Options {
   std::uint64_t first = 1;
