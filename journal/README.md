@@ -100,6 +100,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 
 | Entry | Asks | Withdrawn |
 |---|---|---|
+| [waits](waits.md) | Which waits must stay, and why? | |
 | [witnesses](witnesses.md) | How does no query go back in time, with old or empty disks? | That the catalog may stand in for a witness, which lost a batch, and skipped version numbers: [its later section](witnesses.md#quorum-intersection). That a witness should keep the first of two rivals: [the next](witnesses.md#rivals) |
 | [beyond-two-faults](beyond-two-faults.md) | Which losses can no fix reach? | |
 | [without-etcd](without-etcd.md) | What would it take to remove etcd? | |

@@ -8,7 +8,7 @@ cluster folder was moved.
 **Cause.** With no roster that fits, a witness must read every disk. Earlier releases wrote none, and a roster named disks by
 their whole paths.
 
-**Open.** The move is mended: a disk inside the folder is named from there. The upgrade is not, and no safe fix exists. 0.3.0 wrote a root
+**Fix.** The move is mended: a disk inside the folder is named from there. The upgrade is not, and no safe fix exists. 0.3.0 wrote a root
 only to a node's first disk that was in use, and noted nowhere which that was. Take five nodes, and two pasts:
 
 1. Nothing went wrong. All five have version 9 on their first disks.
@@ -21,4 +21,4 @@ it is dead. `status` names the node, and an empty disk in its place ends the wai
 
 **Cost.** None.
 
-**Test.** tests/cluster/test_dead_disk_without_roster.py. That of the upgrade is expected to fail.
+**Test.** tests/cluster/test_dead_disk_without_roster.py. That of the upgrade requires the wait, its reason in `status`, and the remedy.

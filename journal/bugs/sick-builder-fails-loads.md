@@ -6,7 +6,7 @@
 
 **Cause.** The builder's own error code reached the load, which retries only passing errors.
 
-**Fix.** A builder's denial, I/O error or damaged data counts as passing, so the load tries again with second builders. `status` still doesn't notice the missing key.
+**Fix.** A builder's denial, I/O error or damaged data counts as passing, so the load tries again with second builders. A member that can't open its key reports no days left of its certificate, so `status` names it.
 
 **Cost.** A fault of that kind on every builder is reported only after the retries.
 

@@ -1,6 +1,8 @@
-"""One dead disk of ten doesn't keep a cluster down after a documented whole stop."""
+"""One dead disk of ten doesn't keep a cluster down after a documented whole stop.
+After a release that kept no roster it must, until an empty one takes its place."""
 
-import pytest
+import shutil
+
 from test_late_disks import away
 from test_lost_disks import epoch_served
 
@@ -18,18 +20,22 @@ def assert_answers_without(cluster, disk):
 
 
 @needs_last
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="waited 30 s for an answer"),
-    reason="earlier releases left no roster, so every disk is needed",
-)
-def test_an_upgrade_needs_no_disk_that_never_had_the_record(make_cluster):
+def test_an_upgrade_waits_for_a_disk_that_may_have_the_record_and_says_so(make_cluster):
     new = make_cluster(start=False)
     old = Cluster(new.folder, LAST / "bin/shellcube")
     old.up("--nodes", 5, "--disks", 2)
     fill(old).wait_until_healthy()
     old.down()
-    assert_answers_without(new, old.paths("node-0")[1])
+    disk = old.paths("node-0")[1]
+    shutil.rmtree(disk)
+    disk.touch()
+    new.run("start", "--wait", 0)
+    wait_until(lambda: "node-0 have disks that they can" in str(new.status()["problems"]))
+    assert not epoch_served(new)
+    new.run("down", "--name", "node-0")
+    disk.unlink()
+    new.up()
+    assert new.query(TOTALS) == totals(1)
 
 
 def test_a_moved_folder_needs_no_disk_that_has_only_a_copy_of_the_record(make_cluster):

@@ -105,6 +105,7 @@ def test_status_and_cancel_reach_a_gateway_that_the_operators_file_lacks(make_cl
         asked = "SELECT FROM pg_stat_activity WHERE usename = 'ann'"
         wait_until(lambda: not cluster.query(asked, gateway=1))
         ann.close()
+    wait_until(lambda: "not in cluster.toml: gateway-1" in str(operator.status()["problems"]))
 
 
 def test_a_purge_waits_for_an_added_gateway_until_it_is_removed(make_cluster):

@@ -22,6 +22,7 @@ def test_a_load_does_without_a_node_that_has_lost_its_key(make_cluster, tmp_path
         (tmp_path / "credentials/node.key").unlink()
         load_small(cluster, "second")
         assert cluster.query(TOTALS) == totals(2)
+        assert "unreadable or about to expire: node-2" in str(cluster.status()["problems"])
     finally:
         host.run("down", "--name", "node-2")
 

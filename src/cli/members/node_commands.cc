@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 #include <print>
+#include <set>
 #include <thread>
 
 #include "base/file.h"
@@ -34,6 +35,8 @@ struct NodeOptions {
   ClusterShape shape{.nodes = 1, .disks = 0};
   bool no_wait = false;
   bool lost = false;
+  int timeout_s = 1800;  // Outlasts the ten minutes for which a lost node is awaited.
+  std::chrono::steady_clock::time_point began = std::chrono::steady_clock::now();
 };
 
 Result<Members> NamedNodes(const Config& config, const std::vector<std::string>& names) {
@@ -47,11 +50,23 @@ Result<Members> NamedNodes(const Config& config, const std::vector<std::string>&
 }
 
 // Repeats `step` for as long as it fails with code::kUnavailable, and says now and then why.
-Status Persist(const std::function<Status()>& step) {
+// Its reasons count the work that is left, so only a new one shows progress.
+Status Persist(const NodeOptions& options, const std::function<Status()>& step) {
+  std::set<std::string> reasons;
+  std::chrono::steady_clock::time_point deadline;
   auto next_notice = std::chrono::steady_clock::now() + 2s;
   while (true) {
     Status outcome = step();
     if (outcome || !outcome.error().Is(code::kUnavailable)) return outcome;
+    if (reasons.insert(outcome.error().cause).second) {
+      deadline = std::chrono::steady_clock::now() + std::chrono::seconds(options.timeout_s);
+    } else if (std::chrono::steady_clock::now() > deadline) {
+      return Fail(
+          code::kUnavailable,
+          std::format("nothing has changed for {} s: {}", options.timeout_s, outcome.error().cause),
+          "See 'shellcube status'. The controller goes on moving data, and 'node remove' can be "
+          "run again.");
+    }
     if (std::chrono::steady_clock::now() > next_notice) {
       std::println(stderr, "waiting: {}", outcome.error().cause);
       next_notice = std::chrono::steady_clock::now() + 10s;
@@ -84,10 +99,10 @@ Status CheckMoved(Cluster& cluster, const std::vector<std::string>& names) {
 }
 
 // Returns once no version in use needs the draining nodes.
-Status AwaitUnneeded(Cluster& cluster, const Config& config,
+Status AwaitUnneeded(Cluster& cluster, const Config& config, const NodeOptions& options,
                      const std::vector<std::string>& names) {
   std::uint64_t version = 0;
-  SC_TRY(Persist([&]() -> Status {
+  SC_TRY(Persist(options, [&]() -> Status {
     version = SC_TRY(cluster::VersionWithout(cluster, names));
     return {};
   }));
@@ -95,10 +110,15 @@ Status AwaitUnneeded(Cluster& cluster, const Config& config,
   std::optional<cluster::StoredRoot> seen;
   std::chrono::steady_clock::time_point since;
   std::chrono::steady_clock::time_point pins_due;  // Any that were revoked are then back.
-  return Persist([&]() -> Status {
+  auto changed_by = options.began;
+  return Persist(options, [&]() -> Status {
     if (!seen) {
       seen = SC_TRY(cluster::ReadRoot(cluster.catalog()));
       since = std::chrono::steady_clock::now();
+      // The catalog has been replaced, or had an election, perhaps just now. Nobody lists the
+      // commands that have pins, so they all get the time to record theirs again.
+      if (seen->root.id_base() > cluster::IdBaseAt(2))
+        std::this_thread::sleep_until(changed_by + cluster::kPinLifetime);
     }
     const bool is_early = std::chrono::steady_clock::now() < pins_due;
     Status moved = cluster::CheckPinnedFilesMoved(cluster, gateways, version, since);
@@ -109,6 +129,7 @@ Status AwaitUnneeded(Cluster& cluster, const Config& config,
     }
     if (cluster::HasKeptPins(*seen, SC_TRY(cluster::ReadRoot(cluster.catalog())))) return moved;
     seen.reset();
+    changed_by = std::chrono::steady_clock::now();
     return Fail(code::kUnavailable, "the catalog has changed, and may lack the gateways' pins");
   });
 }
@@ -168,14 +189,14 @@ Status Add(Cluster& cluster, Config config, const NodeOptions& options) {
   }
   if (!IsLocal(config)) return {};
   SC_TRY(StartMembers(config, nodes));
-  return options.no_wait ? Status() : Persist([&] { return CheckMoved(cluster, names); });
+  return options.no_wait ? Status() : Persist(options, [&] { return CheckMoved(cluster, names); });
 }
 
 Status Drain(Cluster& cluster, const Config& config, const NodeOptions& options) {
   SC_TRY(cluster::DrainNodes(cluster, options.names));
   if (options.no_wait) return {};
-  SC_TRY(Persist([&] { return CheckMoved(cluster, options.names); }));
-  return AwaitUnneeded(cluster, config, options.names);
+  SC_TRY(Persist(options, [&] { return CheckMoved(cluster, options.names); }));
+  return AwaitUnneeded(cluster, config, options, options.names);
 }
 
 // Whether no file is left. Unlike remove_all, it goes on past what stays, such as a mount point.
@@ -231,15 +252,18 @@ Status Remove(Cluster& cluster, Config config, const NodeOptions& options) {
     SC_TRY(cluster::DrainNodes(cluster, known));
   }
   for (const Member& node : nodes) {
-    SC_TRY(AwaitUnneeded(cluster, config, {node.name}));
-    SC_TRY(Persist([&] { return cluster::RemoveNode(cluster, node.name); }));
+    SC_TRY(AwaitUnneeded(cluster, config, options, {node.name}));
+    SC_TRY(Persist(options, [&] { return cluster::RemoveNode(cluster, node.name); }));
     SC_TRY(Retire(config, node));
   }
   return {};
 }
 
 template <class Work>
-ClusterAction Connected(std::shared_ptr<NodeOptions> options, Work work) {
+ClusterAction Connected(CLI::App& app, std::shared_ptr<NodeOptions> options, Work work) {
+  app.add_option("--timeout", options->timeout_s, "Seconds to wait with no progress")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
   return [options = std::move(options), work](const Config& config) {
     return WithCluster(config, [&](Cluster& cluster) { return work(cluster, config, *options); });
   };
@@ -265,14 +289,14 @@ const Command kAdd("node add", "Adds nodes, which then get their share of the da
                      AddPortOption(app, options->shape);
                      app.add_flag("--no-wait", options->no_wait,
                                   "Returns while the data is still moving");
-                     return Connected(options, Add);
+                     return Connected(app, options, Add);
                    });
 
 const Command kDrain("node drain", "Moves all the data off nodes", [](CLI::App& app) {
   auto options = std::make_shared<NodeOptions>();
   app.add_option("names", options->names, "The nodes")->required();
   app.add_flag("--no-wait", options->no_wait, "Returns while the data is still moving");
-  return Connected(options, Drain);
+  return Connected(app, options, Drain);
 });
 
 const Command kRemove(
@@ -281,7 +305,7 @@ const Command kRemove(
       app.add_option("names", options->names, "The nodes")->required();
       app.add_flag("--lost-witnesses", options->lost,
                    "First runs 'recover --accept-loss', for witnesses that are gone for good");
-      return Connected(options, Remove);
+      return Connected(app, options, Remove);
     });
 
 }  // namespace

@@ -61,7 +61,8 @@ void ReportOutages(const Findings& findings, std::vector<Error>& problems) {
     add(std::format("queries fail, since at least {} no live copy",
                     Counted(health.unavailable_size(), "shard") +
                         (health.unavailable_size() == 1 ? " has" : " have")),
-        "Bring back the nodes that are down, or restore a backup.");
+        "Repair mends those whose files are all alive. Bring back the nodes that are down, or "
+        "restore a backup.");
   }
   if (const int needed = cluster::WriteQuorum(static_cast<int>(health.witnesses()));
       findings.epoch && std::cmp_less(health.witnesses_up(), needed)) {
@@ -183,6 +184,13 @@ std::vector<Error> Problems(const Findings& findings) {
   }
   Report(problems, strangers, "node", "in cluster.toml but not in the cluster",
          "Finish with 'shellcube node add --name' or 'shellcube node remove'.");
+  std::vector<std::string> unlisted;
+  if (findings.health) {
+    std::ranges::copy_if(findings.health->gateways(), std::back_inserter(unlisted),
+                         [&](const std::string& name) { return !findings.config.Find(name); });
+  }
+  Report(problems, unlisted, "gateway", "in the cluster but not in cluster.toml",
+         "Copy the current cluster.toml here, or finish with 'shellcube gateway remove'.");
   for (const auto& [role, noun] : {std::pair{Role::kGateway, "gateway"},
                                    {Role::kCatalog, "catalog member"},
                                    {Role::kController, "controller"}}) {

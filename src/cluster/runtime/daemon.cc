@@ -105,9 +105,11 @@ std::uint64_t Daemon::memory_bytes() const {
 Status Daemon::WaitForStop(const std::function<Status()>& health) const {
   const sigset_t signals = StopSignals();
   const Descriptor stop(signalfd(-1, &signals, SFD_CLOEXEC));
-  metrics::BeforeScrape([certificate = credentials().certificate] {
+  metrics::BeforeScrape([files = credentials()] {
+    const auto days = net::DaysLeft(files.certificate);
+    const bool is_usable = days && access(files.key.c_str(), R_OK) == 0;
     metrics::Gauge("certificate_days_left", "Until this host's certificate for the role expires")
-        .Set(static_cast<double>(net::DaysLeft(certificate).value_or(std::chrono::days()).count()));
+        .Set(is_usable ? static_cast<double>(days->count()) : 0);
   });
   metrics::BeforeScrape([] {
     metrics::Gauge("memory_held_bytes", "What the member has drawn on its memory_mib")
