@@ -8,6 +8,7 @@ import pytest
 from test_load_faults import await_message
 
 from backed_up import SCHEMA
+from harness import free_port
 
 BY_KEY = "--replace-by", "d"
 
@@ -33,7 +34,8 @@ def begin_monday(cluster, table, *options):
     """It has the table's lock until its second part comes."""
     cluster.create(SCHEMA.format(table))
     succeed(load(cluster, table, "sunday", "7,a,1"))
-    writer = load(cluster, table, "monday", "7,a,2", "--part", "1/2", *options)
+    listen = "--listen", f"127.0.0.1:{free_port()}"  # The whole machine has few default ports.
+    writer = load(cluster, table, "monday", "7,a,2", "--part", "1/2", *listen, *options)
     await_message(writer, "waiting for part 2")
     return writer
 
@@ -61,7 +63,7 @@ def test_a_load_that_has_lost_its_turn_undoes_no_later_command(cluster):
         for writer in paused:
             writer.send_signal(signal.SIGCONT)
         for writer in paused:
-            assert "monday lost its turn" in writer.communicate(timeout=60)[1]
+            assert "monday lost its turn" in writer.communicate(timeout=60)[1], writer
             assert writer.returncode == 1
     finally:
         for writer in paused:

@@ -64,6 +64,7 @@ def test_a_drain_that_makes_no_progress_says_so_and_ends(make_cluster):
     cluster.down()
     cluster.run("reset-catalog")
     cluster.up()
+    cluster.run("release create", "after")  # It waits until the catalog has the root again.
     began = time.monotonic()
     cluster.run("node remove", "node-3")
     assert time.monotonic() - began >= 20, "a backup had no time to record its pin again"

@@ -440,8 +440,19 @@ void VoteUntilFounded(const Config& config, const Member& self, pid_t etcd) {
   }
 }
 
+// etcd ends by itself if it meets members that turn its id away, or have since changed their seats.
+bool WasRefused(const Config& config, const Member& self, const Entrance& entrance) {
+  if (fs::exists(LogOf(self))) return SeatsIfTurnedAway(config, self).has_value();
+  return entrance.way == Entrance::Way::kInOwnSeat &&
+         std::ranges::any_of(config.WithRole(net::Role::kCatalog), [&](const Member& other) {
+           const std::size_t seats = SeatsKnownTo(config, other).size();
+           return seats != 0 && seats != entrance.peers.size();
+         });
+}
+
 // In a grandchild, since etcd would never reap a child.
-void WatchInBackground(const Config& config, const Member& self, Entrance::Way way) {
+void WatchInBackground(const Config& config, const Member& self, const Entrance& entrance) {
+  const Entrance::Way way = entrance.way;
   const pid_t etcd = getpid();
   const pid_t child = fork();
   if (child == 0) {
@@ -451,9 +462,7 @@ void WatchInBackground(const Config& config, const Member& self, Entrance::Way w
       if (way == Entrance::Way::kOnOwnData) EndIfLeftBehind(config, self, etcd);
       if (way == Entrance::Way::kInOwnSeat) EndIfDeadlocked(config, self, etcd);
       Promote(config, self, etcd);
-      // It ends by itself if it started before the members that turn its id away.
-      if (!is_supervised && !cluster::PidOf(config, self) && fs::exists(LogOf(self)) &&
-          SeatsIfTurnedAway(config, self))
+      if (!is_supervised && !cluster::PidOf(config, self) && WasRefused(config, self, entrance))
         std::ignore = StartMembers(config, {self}, 0s);
       if (way == Entrance::Way::kOnOwnData) EndIfDiverged(config, self, etcd);
       VoteUntilFounded(config, self, etcd);
@@ -527,7 +536,7 @@ Status RunCatalogMember(const Config& config, const Member& self) {
     SC_TRY(ReplaceFile(UrlRecordOf(self), PeerUrl(self)));
   }
   if (entrance->way == Entrance::Way::kFounding) AwaitPredecessor(config, self);
-  WatchInBackground(config, self, entrance->way);
+  WatchInBackground(config, self, *entrance);
   ClearEnvironment();
   return cluster::Execute(EtcdArguments(config, self, *entrance));
 }
