@@ -208,7 +208,7 @@ def fill(cluster, seed, count):
                 copy.write_row(row)
         for table in LOADED:
             load_look_up(cluster, table)
-            connection.execute(f"CREATE TABLE plain.{table} AS TABLE {table}")
+            connection.execute(f"CREATE TABLE plain.{table} AS TABLE {table} ORDER BY 1, 2")
     for batch, part in ("first", rows[: count * 3 // 4]), ("second", rows[count * 3 // 4 :]):
         path = cluster.folder / f"{batch}.csv"
         with open(path, "w", newline="", encoding="utf-8") as file:
