@@ -1,5 +1,6 @@
 #include "simulate/planted.h"
 
+#include "cluster/commit/arrivals.h"
 #include "cluster/commit/commit_rules.h"
 #include "cluster/commit/place.h"
 #include "cluster/snapshots.h"
@@ -29,6 +30,15 @@ SC_WRAP(CheckNotOvertaken,
         "_ZN9shellcube7cluster17CheckNotOvertakenERKNS_2pb5StateERKNS0_13ChangeOptionsE");
 Status PlantedCheckNotOvertaken(const pb::State& state, const cluster::ChangeOptions& options) {
   return planted == Bug::kOvertakes ? Status() : RealCheckNotOvertaken(state, options);
+}
+
+SC_WRAP(NoteArrival,
+        "_ZN9shellcube7cluster11NoteArrivalERNS0_7CatalogERKNS0_13ChangeOptionsENS0_6EffectEm");
+Result<std::optional<cluster::Transaction::Guard>> PlantedNoteArrival(
+    cluster::Catalog& catalog, const cluster::ChangeOptions& options, cluster::Effect effect,
+    std::uint64_t root_revision) {
+  if (planted == Bug::kOvertakes) effect = cluster::Effect::kNone;  // That is never refused.
+  return RealNoteArrival(catalog, options, effect, root_revision);
 }
 
 SC_WRAP(ReadPins, "_ZN9shellcube7cluster8ReadPinsERNS0_7CatalogESt6vectorINS0_5EntryESaIS4_EE");
