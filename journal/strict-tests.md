@@ -4,7 +4,7 @@ A reading of 0.4.0 against 0.3.1 found tests that had been loosened, or couldn't
 
 | Test | Was | Now |
 |---|---|---|
-| test_extreme_tables.py | It checked `max` only after the purge | It checks before and after. The plain form passes; with `HAVING` it is still [expected to fail](bugs/replaced-labels-still-count.md) |
+| test_extreme_tables.py | It checked `max` only after the purge | It checks before and after. It passes with `HAVING` too, after [a fix](bugs/replaced-labels-still-count.md) |
 | test_late_disks.py | It might edit no record, and pass | It asserts that it edits each. It still forges the half-published version |
 | test_unfinished_removals.py | Its search had no control | It first finds the label in a node's files |
 | test_rights_of_another_history.py | One kind of lost edit, under a name that claimed more | All seven kinds, and the late gateway. While the catalog survives, nothing need be repeated. Otherwise nobody reads until the operator has [repeated the edits](whole-rights.md) |
@@ -57,3 +57,28 @@ command with `--timeout` 1 or 2 (test_drop_without_its_list.py, test_lost_answer
 | test_moved_part.py | The time for which two loaders of one part overlap. If it is too short, the test is only easier |
 | test_controller.py, test_learned_cuboids.py, test_one_folder_twice.py, test_restore_namesakes.py | Time for something not to happen |
 | harness.py, page.py, query_facts.py, test_gateway_files.py, test_small_nodes.py | The pace of a loop |
+
+## A third reading
+
+Another model, which wrote none of them, read the changes that followed.
+
+| Test | Verdict |
+|---|---|
+| test_loader_memory.py | Narrower. The file and the 400 MB are the same, but the loader is now told that it has 800 MB. That is the manual's promise; the old test asked for more, and its case isn't claimed as mended. It also moved to the quiet phase, and gained a refusal |
+| test_small_nodes.py | Its limit changed, from 64 to 48 MiB, so that it can't pass by chance. But the manual allows the program 16 MiB more, so a node that kept its promise would fail too. It can't show that the bug is gone. Whoever mends that must allow those 16 |
+| test_dead_disk_without_roster.py | Reversed, with no fix: it asked for an answer, and now for the wait, its reason and its remedy. It rests on [the argument](bugs/dead-disk-without-roster.md) that no start is safe |
+| test_lost_disks.py | As strict. `healthy` means no problems, and it overlooks only a held-up purge, which is a new one |
+| forked_histories.py | Stricter in the refusals that it allows, and in which namesake a drop takes. It now asks the product a third thing, which corrections stay undone, but only among those that an earlier restore undid. With life.py, it never chooses `--doubtful-retractions ignore`; test_restore_removals.py does |
+| test_restore_removals.py | One expected failure asked for exactly the moved fact. It now asks for a refusal, and for both choices' results, neither of which is that. The other became stricter |
+| test_promised_recovery.py | Rewritten. With 18 nodes, the batch is now refused where it was acknowledged and undone. With 9 it is acknowledged, and must survive. Both now need the operator to repeat `recover` |
+| test_long_lists_of_withdrawn.py | `large_share` has a `--timeout` of 60 s where it had 20, and its purge may wait for room. It checks much more of the result |
+| test_open_bugs.py, in both folders | Each case has a passing successor. The capped stay lost its 2.2 million rows, and now counts requests instead. The silent store's withdrawal gained `--only`, since it shares its cluster |
+| test_later_tables.py | The warning now needs `--only`. Without it, a new test requires that they are barred |
+| test_small_counts.py | It expects less to be shown: no `median`, and no level with a 0. That is stricter on privacy, and a loss to guests |
+| test_sql_shapes.py, test_edges_of_sql.py, test_log_disk.py, test_drop_without_its_list.py, disk_keeper_test.cc, the URLs, `user confirm` after restores | As strict: they follow new behaviour |
+| test_partial_reset.py, test_lagging_shares.py, test_copy_moved_earlier.py | Stricter |
+| The other expected failures that lost their marks | The same cases, or more |
+| The judge of random statements | It lost the excuse for `INTERSECT`, and tries more plans and estimates. Only an error that PostgreSQL raises for the same statement is excused |
+
+Three races were mended. test_order_of_arrival.py repeated a `release create` beside a load, and was seen to fail when the load won. It also resumed the catalog
+before its commands were sure to have stopped. test_sick_builder.py asked `status` once, which leaves out a member that is slow to answer.

@@ -8,7 +8,7 @@ import pytest
 from test_load_faults import await_message
 
 from backed_up import SCHEMA
-from harness import free_port
+from harness import free_port, pause
 
 BY_KEY = "--replace-by", "d"
 
@@ -106,12 +106,11 @@ def test_a_command_that_began_in_an_outage_undoes_no_later_one(cluster):
         try:
             for command in older:
                 await_message(command, "trying again")
-                command.send_signal(signal.SIGSTOP)  # As in the pause between two tries.
+                pause(command.pid)  # As in the pause between two tries.
         finally:
             cluster.resume(*servers)
-        succeed(
-            load(cluster, "outage", "tuesday", "7,a,3"), cluster.spawn("release create", "kept")
-        )
+        cluster.run("release create", "kept")  # After the load, it would name another epoch.
+        succeed(load(cluster, "outage", "tuesday", "7,a,3"))
         for command in older:
             command.send_signal(signal.SIGCONT)
             assert "lost its turn" in command.communicate(timeout=60)[1]

@@ -5,7 +5,7 @@ import shutil
 
 from test_learned_cuboids import check, filled, ids, optimize
 
-from harness import Cluster
+from harness import Cluster, wait_until
 from small_table import TOTALS, fill, load_small, totals
 
 
@@ -22,7 +22,8 @@ def test_a_load_does_without_a_node_that_has_lost_its_key(make_cluster, tmp_path
         (tmp_path / "credentials/node.key").unlink()
         load_small(cluster, "second")
         assert cluster.query(TOTALS) == totals(2)
-        assert "unreadable or about to expire: node-2" in str(cluster.status()["problems"])
+        problem = "unreadable or about to expire: node-2"
+        wait_until(lambda: problem in str(cluster.status()["problems"]))
     finally:
         host.run("down", "--name", "node-2")
 
