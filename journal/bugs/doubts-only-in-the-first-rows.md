@@ -6,7 +6,7 @@
 
 **Cause.** An earlier fix had made the delimiter cast doubt only with a second sign, and looked for that in the first block alone. The survey of all rows knew nothing of delimiters, bare integers, or which file a column was in. A code's comma counted only in its own column.
 
-**Fix.** The survey gathers the same signs from every row, by the same tests, and judges them for the whole batch. A code's decimal comma casts doubt on its neighbours. Its point doesn't, since programs write that as it was given to them.
+**Fix.** The survey gathers the same signs from every row, by the same tests, and judges them for the whole batch. A code's decimal comma casts doubt on a neighbour's `3,250`. At first it did on `3.250` too, which the seeded spellings showed to be a false refusal. Its point doesn't, since programs write that as it was given to them.
 Reading each file twice was the first idea, and would have slowed every file that `%.3f` wrote. A skipped column is still seen only in the first 2 MiB, since nothing else parses it.
 
 **Cost.** A test of each distinct number in a column whose mark nothing has settled.

@@ -127,8 +127,8 @@ class FileHabits {
     if (!own.has_only_numbers) return;
     // Programs write a code's point as it was given to them, even among decimal commas.
     const bool has_comma_in_code = !own.mark_of_nulls.Allows(DecimalMark::kPoint);
-    marks_.Add(own.mark.empty() && has_comma_in_code ? own.mark_of_nulls : own.mark,
-               declared.decimal_mark);
+    has_stray_comma_ |= has_comma_in_code && declared.decimal_mark != DecimalMark::kComma;
+    marks_.Add(own.mark, declared.decimal_mark);
     may_have_commas_ |= own.mark.empty()
                             ? declared.decimal_mark == DecimalMark::kComma || has_comma_in_code
                             : !own.mark.Allows(DecimalMark::kPoint);
@@ -146,7 +146,8 @@ class FileHabits {
       const bool is_comma = declared == DecimalMark::kComma;
       const bool has_other_mark = is_comma ? own.has_points : own.has_commas;
       if ((spelling.HasOtherMarksDelimiter() && (has_other_mark || own.has_bare_integers)) ||
-          (!own.mark_of_nulls.Allows(declared) && (has_other_mark || may_be_grouped))) {
+          (!own.mark_of_nulls.Allows(declared) && (has_other_mark || may_be_grouped)) ||
+          (has_stray_comma_ && !is_comma && has_other_mark)) {
         spelling.decimal_mark = DecimalMark::kUnknown;
       }
       return;
@@ -165,7 +166,8 @@ class FileHabits {
 
  private:
   char delimiter_;
-  bool may_have_commas_;  // For decimal marks.
+  bool may_have_commas_;          // For decimal marks.
+  bool has_stray_comma_ = false;  // In a code for NULL, where no format declares one.
   Doubts<DecimalMark> marks_;
   Doubts<DateOrder> orders_;
 };
