@@ -9,6 +9,8 @@ export ENVIRONMENT := $(CURDIR)/.env
 export PATH := $(ENVIRONMENT)/bin:$(PATH)
 export PYTHONNOUSERSITE := 1
 export RC_PARAMS ?= seed=1
+# Unit tests with deadlines, which other work on the machine could make them miss.
+export QUIET_UNITS := RelayTest|AHolderThatKeptOneReadWaiting|WorkMemory
 export SHELLCUBE_BIN := $(abspath $(BUILD))/bin
 
 .PHONY: help environment page build build-all earlier demo check test test-busy test-quiet lint format sanitize test-install test-systemd install dist bench clean
@@ -45,15 +47,17 @@ check: build-all ## Runs the linters on what has changed since BASE, and the qui
 
 test: test-busy test-quiet ## Runs the tests; ARGS go to pytest
 
+CTEST = env ctest --test-dir "$(BUILD)" --output-on-failure --parallel $$(nproc) --timeout 900
 # pytest exits with 5 if ARGS choose none of a phase's tests.
 PYTEST = env pytest --numprocesses auto -m $(1) $(ARGS) $(if $(ARGS),|| [ $$? = 5 ])
 
 test-busy: build-all
-	@env ctest --test-dir "$(BUILD)" --output-on-failure --parallel $$(nproc) --timeout 900
+	@$(CTEST) --exclude-regex '$(QUIET_UNITS)'
 	@$(call PYTEST,'not quiet')
 
 # Those with limits on memory or time, which other work on the machine could make them miss.
-test-quiet: build
+test-quiet: build-all
+	@$(CTEST) --tests-regex '$(QUIET_UNITS)'
 	@$(call PYTEST,quiet)
 
 earlier: environment ## Builds earlier releases, so that the tests can upgrade from them

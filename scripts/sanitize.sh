@@ -61,12 +61,10 @@ finish() {
   exit $status
 }
 
-# These have deadlines, which other work on the machine could make them miss.
-quiet="RelayTest|AHolderThatKeptOneReadWaiting|WorkMemory"
 case ${PHASE:-} in
-  busy) skipped="$skipped|$quiet" ;;
+  busy) skipped="$skipped|$QUIET_UNITS" ;;
   quiet)
-    unit_tests --no-tests=error --tests-regex "$quiet" || status=1
+    unit_tests --no-tests=error --tests-regex "$QUIET_UNITS" || status=1
     finish
     ;;
 esac
