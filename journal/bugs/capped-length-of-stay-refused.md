@@ -11,6 +11,9 @@ A list of times is a comparison with each. A zone may be an interval, or an abbr
 
 Two such spellings of one length in one choice, such as `1 mon` and `720 hours`, are still left to PostgreSQL.
 
+**What that broke.** A model testing it found that the gateway's own sort ranked those codes as they are, and that an abbreviation which the zone's data lacks was an hour off before the clocks go back. Both are mended.
+It also found an older fault: a time compared with a date past the year 294276 gave NULL, since "no such timestamp" was returned as a NULL one.
+
 **Cost.** None.
 
-**Test.** `test_expressions_take_no_list_of_the_times` and `test_aggregates_of_times_run_on_the_nodes` in `tests/cluster/test_timestamps.py`.
+**Test.** `test_spellings_far_dates_and_lost_abbreviations_are_postgres_own`, `test_expressions_take_no_list_of_the_times` and `test_aggregates_of_times_run_on_the_nodes` in `tests/cluster/test_timestamps.py`.

@@ -22,6 +22,9 @@ An owner of our own wouldn't do there, because a rewind has no hook.
 
 Rows that have gone no longer make an error final. Their hashes are summed, and the second plan goes on if it begins with the same bag of rows.
 
+**What that broke.** A model testing cursors found that the second plan went by the partitions, functions and search path of the `FETCH`. The first error now stands if it has a table that the first plan lacked, or a function that another transaction has replaced since. A function that the cursor's own transaction replaces, or that another search path finds, isn't noticed.
+The first error also stands once a cursor has scrolled back, as one that is `SCROLL` and `WITH HOLD` does at its commit.
+
 **Cost.** A subtransaction for each `FETCH`, and a hash of the first million rows that aren't sent directly.
 
 **Open: past a million facts.** The fallback would turn a true error into hours of streaming, and a greater bound only moves that. What would mend it is to carry errors as values through every kernel and merge, which wasn't tried.

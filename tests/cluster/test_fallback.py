@@ -86,6 +86,24 @@ def test_rows_that_would_not_come_again_leave_the_first_error(facts, first):
         assert outcome(session, "SELECT last_value FROM drawn") == [(1,)]
 
 
+@pytest.mark.parametrize(
+    ("weight", "change"),
+    [
+        ("(SELECT sum(w) FROM parts)", "ALTER TABLE parts ATTACH PARTITION two FOR VALUES IN (2)"),
+        ("weight()", "CREATE OR REPLACE FUNCTION weight() RETURNS int STABLE RETURN 7"),
+    ],
+)
+def test_a_cursor_takes_up_no_later_definition(facts, weight, change):
+    with facts.connect() as other, facts.connect(options="-c enable_hashagg=off") as session:
+        other.execute("""
+            DROP TABLE IF EXISTS parts, two; CREATE TABLE two AS SELECT 2 w;
+            CREATE TABLE parts (w int) PARTITION BY LIST (w);
+            CREATE OR REPLACE FUNCTION weight() RETURNS int STABLE RETURN 1""")
+        session.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT {weight}, * FROM ({FIRST}) s")
+        other.execute(change)
+        assert outcome(session, "FETCH c") == "22012"
+
+
 def test_a_fetch_size_outlasts_a_look_up_that_gains_repeated_keys(facts):
     def load(batch, rows):
         (path := facts.folder / "classes.csv").write_text(f"class,code,weight\n{rows}")

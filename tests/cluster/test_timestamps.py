@@ -341,3 +341,19 @@ def test_aggregates_of_times_run_on_the_nodes(stays, sql):
 def test_a_mean_fails_where_the_sum_of_its_intervals_does(stays):
     sql = "SELECT avg(CASE WHEN kind <> '' THEN interval '2000000000 hours' END) FROM {}"
     assert outcome(stays, sql.format("stays")) == outcome(stays, sql.format("copied")) == "22008"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """SELECT id FROM stays WHERE kind = 'usual' GROUP BY 1
+           ORDER BY max(CASE WHEN id % 2 = 0 THEN a - a ELSE '1 day -24 hours' END), id LIMIT 9""",
+        """SELECT kind, max(least(a - b, '48 hours')) FROM stays WHERE kind = 'usual' GROUP BY 1
+           UNION ALL SELECT kind, max(least(a - b, '3 days')) FROM stays WHERE kind = 'far'
+           GROUP BY 1 ORDER BY 2""",
+        "SELECT sum(extract(minute FROM y AT TIME ZONE 'LHDT')) FROM stays",
+        "SELECT count(*) FROM stays WHERE a < date '5874897-12-31' AND y < date '5874897-12-31'",
+    ],
+)
+def test_spellings_far_dates_and_lost_abbreviations_are_postgres_own(stays, sql):
+    assert outcome(stays, sql) == stays.execute(sql.replace("stays", "copied")).fetchall()

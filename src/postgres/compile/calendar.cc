@@ -48,7 +48,8 @@ std::optional<Value> Widened(Node* constant, Oid type) {
     time = (type == TIMESTAMPOID ? date2timestamp_opt_overflow : date2timestamptz_opt_overflow)(
         DatumGetDateADT(*value), &overflow);
   }
-  return overflow == 0 ? std::optional(Value(time)) : std::nullopt;
+  if (overflow != 0) return std::nullopt;
+  return Value(time);
 }
 
 }  // namespace

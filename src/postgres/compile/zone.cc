@@ -114,7 +114,9 @@ pb::ValueMap* Zone::Changes(bool to_local, google::protobuf::Arena* arena) const
        next > now;
        now = next) {
     if (to_local) {
-      times.push_back(next);
+      // An abbreviation that the zone's data lacks goes by the local time, which may be repeated.
+      times.insert(times.end(), {next, next + after - before, next + before - after,
+                                 next + SECS_PER_DAY - after});
     } else {
       times.insert(times.end(), {next + before, next + after, next + SECS_PER_DAY});
     }

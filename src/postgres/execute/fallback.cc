@@ -9,6 +9,7 @@
 #include "postgres/session/statement.h"
 
 extern "C" {
+#include <access/genam.h>
 #include <tcop/pquery.h>
 }
 
@@ -101,6 +102,39 @@ PlannedStmt* PlanAgain(const QueryDesc& query, SecondPlan kind, int options) {
                                                PlannerPass::kGatherTables},
                                               make);
   return plan;
+}
+
+// Whether another transaction has replaced one of the plan's functions since that snapshot.
+bool CallsLaterFunction(const PlannedStmt& plan, ::Snapshot snapshot) {
+  ScanKeyData key;
+  ScanKeyInit(&key, Anum_pg_proc_oid, BTGreaterEqualStrategyNumber, F_OIDGE,
+              ObjectIdGetDatum(FirstNormalObjectId));
+  Relation functions = table_open(ProcedureRelationId, AccessShareLock);
+  SysScanDesc scan = systable_beginscan(functions, ProcedureOidIndexId, true, nullptr, 1, &key);
+  bool is_later = false;
+  while (HeapTuple row = systable_getnext(scan)) {
+    const TransactionId maker = HeapTupleHeaderGetXmin(row->t_data);
+    const Datum function = ObjectIdGetDatum(reinterpret_cast<Form_pg_proc>(GETSTRUCT(row))->oid);
+    is_later |=
+        !TransactionIdIsCurrentTransactionId(maker) && XidInMVCCSnapshot(maker, snapshot) &&
+        std::ranges::contains(Each<PlanInvalItem>(plan.invalItems),
+                              GetSysCacheHashValue1(PROCOID, function), &PlanInvalItem::hashValue);
+  }
+  systable_endscan(scan);
+  table_close(functions, AccessShareLock);
+  return is_later;
+}
+
+// Planning inlines functions and lists partitions as they are now, and under the present search
+// path. A cursor means them as they were when it was opened.
+bool MeansTheSame(const PlannedStmt& plan, const QueryDesc& opened) {
+  const auto is_new = [&](const RangeTblEntry* entry) {
+    return entry->rtekind == RTE_RELATION &&
+           !std::ranges::contains(Each<RangeTblEntry>(opened.plannedstmt->rtable), entry->relid,
+                                  &RangeTblEntry::relid);
+  };
+  return std::ranges::none_of(Each<RangeTblEntry>(plan.rtable), is_new) &&
+         !CallsLaterFunction(plan, opened.snapshot);
 }
 
 // Raises what the second plan does, or the first error if the second passes a limit.
@@ -206,7 +240,11 @@ void Fetch(QueryDesc& query, Cursor& cursor, uint64 count) {
     const Failure& first = cursor.failure.emplace(Diagnose(query, error, rows));
     AfterFailure(first, [&] {
       return RunOrAbandon(query, [&] {
-        ReplaceExecutor(query, [&] { return PlanAgain(query, first.remedy, options); });
+        ReplaceExecutor(query, [&] {
+          PlannedStmt* plan = PlanAgain(query, first.remedy, options);
+          if (is_portals && !MeansTheSame(*plan, query)) ReThrowError(first.error);
+          return plan;
+        });
         cursor.executor = query.estate;
         RunFromStart(query, rows, count);
       });

@@ -110,8 +110,8 @@ bool ResultColumn::AppendRanks(Oid collation, Column& ranks) const {
   if (values_ == nullptr) return false;
   const Operand& operand = reader_->stored->operand;
   const bool is_text = operand.form == Form::kLabel || operand.form == Form::kRank;
-  // Values that look different can be equal in the two forms that are left out.
-  if (text_ == Text::kMean || operand.form == Form::kListed ||
+  // Values that look different can be equal in the forms that are left out.
+  if (text_ == Text::kMean || operand.form == Form::kListed || operand.has_equal_codes() ||
       operand.form == Form::kPackedNumeric || (is_text && !SortsBytewise(collation))) {
     return false;
   }
