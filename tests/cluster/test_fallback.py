@@ -33,6 +33,15 @@ WAYS = {
     ],
     "a true error": [f"DECLARE c CURSOR FOR {GROUPS}", "FETCH 3 c", "FETCH 3 c", "ROLLBACK"],
     "a later fetch": [f"DECLARE c CURSOR FOR {LATE}", "FETCH 7 c", "MOVE 19992 c", "FETCH 3 c"],
+    "scrolled back": [
+        f"DECLARE c SCROLL CURSOR FOR {LATE}",
+        *("FETCH 7 c", "FETCH BACKWARD 3 c", "MOVE ABSOLUTE 19999 c", "MOVE BACKWARD 4 c"),
+        *("FETCH 7 c", "FETCH BACKWARD 3 c", "FETCH FIRST c"),
+    ],
+    "rewound to be held": [
+        f"DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT 0, 0 UNION ALL ({FIRST})",
+        *("FETCH c", "COMMIT", "FETCH ALL c"),
+    ],
     "a long fetch": [f"DECLARE c CURSOR FOR {LATE}", "FETCH 20001 c", "FETCH ALL c"],
     "a long answer": [LATE],
     "a new table": [f"CREATE TEMP TABLE t AS {LATE}", "TABLE t"],

@@ -215,11 +215,13 @@ void Fetch(QueryDesc& query, Cursor& cursor, uint64 count) {
   const bool is_portals = ActivePortal != nullptr && ActivePortal->queryDesc == &query;
   const int options =
       is_portals ? ActivePortal->cursorOptions & (CURSOR_OPT_SCROLL | CURSOR_OPT_FAST_PLAN) : 0;
-  // It has gone back. So has a scrolling one that is being stored at the end of its transaction.
-  cursor.sent.is_final |=
-      is_portals && cursor.sent.rows.count > 0 &&
-      (ActivePortal->portalPos != cursor.sent.rows.count ||
-       (ActivePortal->holdStore != nullptr && (options & CURSOR_OPT_SCROLL) != 0));
+  if (is_portals) {
+    // A scrolling one is rewound before it is stored at the end of its transaction.
+    const bool is_rewound =
+        ActivePortal->holdStore != nullptr && (options & CURSOR_OPT_SCROLL) != 0;
+    cursor.sent.position = is_rewound ? 0 : ActivePortal->portalPos;
+    cursor.sent.is_final |= cursor.sent.position > cursor.sent.rows.count;
+  }
   if (cursor.sent.is_final && !cursor.failure) return next_run(&query, ForwardScanDirection, count);
 
   MemoryContext scratch =
@@ -267,7 +269,7 @@ void Run(QueryDesc* query, ScanDirection direction, uint64 count) {
   if (OwnerOf(*query) == nullptr) return next_run(query, direction, count);
   Cursor& cursor = CursorOf(*query, original);
   if (may_fall_back) return Fetch(*query, cursor, count);
-  cursor.sent.is_final |= !ScanDirectionIsNoMovement(direction);
+  cursor.sent.is_final |= ScanDirectionIsForward(direction);
   next_run(query, direction, count);
 }
 

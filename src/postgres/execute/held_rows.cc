@@ -51,7 +51,7 @@ HeldRows::HeldRows(const QueryDesc& query, SentRows& sent, const ResourceOwner& 
       owner_(&owner),
       has_rows_(query.operation == CMD_SELECT || query.plannedstmt->hasReturning),
       slot_(MakeTupleTableSlot(query.tupDesc, &TTSOpsMinimalTuple)),
-      sent_before_(sent.rows.count) {
+      sent_before_(sent.position) {
   if (has_rows_) receiver_->rStartup(receiver_, query.operation, query.tupDesc);
 }
 
@@ -74,7 +74,7 @@ bool HeldRows::Forward(TupleTableSlot* row) {
   // The receiver's own error may leave half a row behind, and so is final.
   const bool is_final = std::exchange(sent_->is_final, true) || !sent_->may_repeat ||
                         sent_->rows.count == kMostDigested;
-  if (!is_final) sent_->rows.Add(*row);
+  if (!is_final && sent_->position++ == sent_->rows.count) sent_->rows.Add(*row);
   ResourceOwner attempt = std::exchange(CurrentResourceOwner, *owner_);
   const bool wants_more =
       InContext(memory_, [&] { return receiver_->receiveSlot(row, receiver_); });
@@ -93,16 +93,21 @@ bool HeldRows::Release() {
 void HeldRows::Discard() {
   held_ = NIL;
   held_bytes_ = 0;
-  if (receiver_->mydest == DestIntoRel) sent_->rows = {};  // They were undone with the attempt.
+  // Those of a new table were undone with the attempt.
+  if (receiver_->mydest == DestIntoRel) *sent_ = {.may_repeat = sent_->may_repeat};
 }
 
 bool HeldRows::Resume(QueryDesc& query, uint64 count) {
   Skipper& skipper = *New<Skipper>();
   query.dest = &skipper.methods;
   standard_ExecutorRun(&query, ForwardScanDirection, sent_->rows.count);
-  query.dest = &methods_;
   if (skipper.rows != sent_->rows) return false;
-  const uint64 given = sent_->rows.count - sent_before_;
+  if (sent_->position < sent_->rows.count) {
+    ExecutorRewind(&query);
+    if (sent_->position > 0) standard_ExecutorRun(&query, ForwardScanDirection, sent_->position);
+  }
+  query.dest = &methods_;
+  const uint64 given = sent_->position - sent_before_;
   query.estate->es_processed = 0;
   if (count == 0 || count > given)
     standard_ExecutorRun(&query, ForwardScanDirection, count == 0 ? 0 : count - given);

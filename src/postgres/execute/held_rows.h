@@ -19,6 +19,7 @@ struct RowDigest {
 // What a statement has sent, over all its fetches.
 struct SentRows {
   RowDigest rows;
+  uint64 position = 0;      // Less than their count, once a cursor has gone back.
   bool may_repeat = false;  // Whether making them again would have no effects.
   bool is_final = false;    // No other plan can go on from them.
 };
