@@ -20,7 +20,8 @@ namespace {
 
 // A piece takes about twice its facts' memory at the worst, and the loader may have half of all.
 std::size_t ThreadsBeside(std::uint64_t held_bytes) {
-  const std::uint64_t left = memory::Limit() - std::min(memory::Limit(), held_bytes);
+  static const std::uint64_t kMostBytes = cluster::UsableMemoryBytes() / 2;
+  const std::uint64_t left = kMostBytes - std::min(kMostBytes, held_bytes);
   return std::clamp<std::size_t>(left / (2 * kMostFactsBytes), 1, CoreCount());
 }
 
@@ -105,7 +106,8 @@ class PiecePool {
 Status ForEachPiece(const Sources& sources,
                     const std::function<Status(std::size_t, std::unique_ptr<Piece>)>& work,
                     const std::function<std::uint64_t()>& held_bytes) {
-  memory::SetLimit(cluster::UsableMemoryBytes() / 2);  // Near it, freed memory is given back.
+  // Near this, freed memory is given back. The rest of the half is for what only the kernel counts.
+  memory::SetLimit(cluster::UsableMemoryBytes() / 8 * 3);
   // Giving gigabytes back to the system takes over half a second, so the caller doesn't wait for
   // the threads to end. They are joined by its next call, or when it ends itself.
   thread_local std::vector<std::jthread> threads;
