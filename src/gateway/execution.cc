@@ -7,7 +7,6 @@
 #include "base/work.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/runtime/metrics.h"
-#include "gateway/long_lists.h"
 #include "gateway/slice_ranges.h"
 #include "query/cuboid/ranges.h"
 #include "query/merge/finish.h"
@@ -125,6 +124,24 @@ Result<query::Answer> Execution::Assemble(const query::Lowered& lowered,
 Result<query::Partial> Execution::Scan(const pb::Cuboid& cuboid) {
   const LongList list(cuboid);
   if (list.parts() < 2) return ScanWhole(cuboid);
+  if (cuboid.has_row_limit() && confinement_.has_slices()) return ScanPieceOfRows(cuboid, list);
+  return ScanInCuts(cuboid, list);
+}
+
+// The next piece skips as many rows as this one has, in the order of a whole scan. So cuts can give
+// only a piece that is both the first of its slices and the last.
+Result<query::Partial> Execution::ScanPieceOfRows(const pb::Cuboid& cuboid, const LongList& list) {
+  Result<query::Partial> whole = ScanWhole(cuboid);
+  if (!FailedWith(whole, {code::kOutOfMemory, kCrowded}) || Work::Current()->is_stopped() ||
+      confinement_.slices().skipped_rows() > 0) {
+    return whole;
+  }
+  query::Partial cut = SC_TRY(ScanInCuts(cuboid, list));
+  if (cut.tables.front().rows >= cuboid.row_limit()) return whole;
+  return cut;
+}
+
+Result<query::Partial> Execution::ScanInCuts(const pb::Cuboid& cuboid, const LongList& list) {
   std::vector<query::Partial> merged;
   const auto take = [&](std::size_t begin, std::size_t end) -> Result<bool> {
     Result<query::Partial> part =

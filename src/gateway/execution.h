@@ -10,6 +10,7 @@
 #include "cube/route.h"
 #include "gateway/admission.h"
 #include "gateway/fan_out.h"
+#include "gateway/long_lists.h"
 #include "gateway/query_log.h"
 #include "gateway/shape_keeper.h"
 #include "gateway/slow_scans.h"
@@ -71,6 +72,8 @@ class Execution {
   Execution OfThePresent();
   void LogShape(const pb::Cuboid& cuboid, const pb::WorkStats& before);
   Result<query::Partial> Scan(const pb::Cuboid& cuboid);
+  Result<query::Partial> ScanPieceOfRows(const pb::Cuboid& cuboid, const LongList& list);
+  Result<query::Partial> ScanInCuts(const pb::Cuboid& cuboid, const LongList& list);
   Result<query::Partial> ScanWhole(const pb::Cuboid& cuboid);
   Result<std::vector<query::Answer>> ScanInShares(const pb::Cuboid& request,
                                                   const query::ShareKeys& keys);

@@ -1,5 +1,7 @@
 """A row policy whose participants are millions, with a gap after each."""
 
+import contextlib
+
 import psycopg
 import pytest
 from test_crowded_hash_tables import node_ticks
@@ -46,6 +48,16 @@ def test_small_nodes_answer_under_it(scattered):
                 f"WITH v AS NOT MATERIALIZED (SELECT * FROM visits WHERE site = 2) {sql}"
             )
             assert sorted(found) == expected, sql
+
+
+def test_an_extract_under_it_is_whole_or_refused(scattered):
+    cluster, connect = scattered
+    declare(cluster, "labs", "id bigint", ["n bigint"], ["site integer"])
+    draw(cluster, "labs", 6000, "i % 1500 * 5332 AS id, i AS n, 1 AS site")
+    cluster.run("grant", "--user", "ana", "--table", "labs")
+    with connect() as session, contextlib.suppress(psycopg.errors.OutOfMemory):
+        session.execute("SET shellcube.piece_values = 100")  # So a slice takes several pieces.
+        assert sorted(session.execute("SELECT n FROM labs")) == [(n,) for n in range(6000)]
 
 
 @pytest.mark.xfail(
