@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| One small table had lost a file. `recover --accept-loss` went back to epoch 0, and emptied every table | Any earlier state that lacked no file was preferred, and one with no facts never does | It doesn't go back if that gives up a batch of a table that has all its files |
+| One small table had lost a file. `recover --accept-loss` went back to epoch 0, and emptied every table | Any earlier state that lacked no file was preferred, and one with no facts never does | It doesn't go back if that gives up a batch of a table that has all its files, or empties one that has runs left |
 | After one failed run, it said "nothing to recover" for good | The failed run's own state ranked first, and passed for a sign that the cluster had gone on | A state that has leapt past the latest version is no candidate |
 | From a snapshot over 512 versions old, it took the state of a `drop` that never committed | No root reaches back so far, and the higher number won | Unless a root lists it, a state that removes facts gives way to its parent, if that is still stored |
 

@@ -247,3 +247,14 @@ def test_recover_gives_up_no_table_that_has_all_its_files(make_cluster):
     cluster.restart(*NODES)
     assert "nothing to recover" in cluster.run("recover", "--accept-loss").stdout
     assert people(cluster, "visits") == [2, 3]
+
+
+def test_recover_empties_no_table_for_one_lost_run(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1)
+    cluster.kill(*CONTROLLERS)
+    load(cluster, "visits", "one", *range(40))
+    runs = list(cluster.folder.glob("data/node-*/*/files-v1/1-1-*"))
+    for copy in (run for run in runs if run.name == runs[0].name):
+        copy.unlink()
+    cluster.restart(*NODES)
+    assert "nothing to recover" in cluster.run("recover", "--accept-loss").stdout

@@ -30,3 +30,4 @@ add_test(NAME simulate.Simulation.ASeedReplaysExactly COMMAND shellcube-simulate
 # From 32 nodes on, homes are placed otherwise, and a lost node is awaited.
 add_test(NAME simulate.Simulation.FortyNodes COMMAND shellcube-simulate --seeds 3 --nodes 40)
 add_test(NAME simulate.Simulation.AThousandNodes COMMAND shellcube-simulate --nodes 1000)
+set_tests_properties(simulate.Simulation.AThousandNodes PROPERTIES COST 1000)  # So it starts first.

@@ -76,7 +76,8 @@ bool HasLostFiles(const pb::State& state, auto&& shards, const Whereabouts& foun
   });
 }
 
-// Whether going back from `latest` would give up a batch of a table that has all its files.
+// Whether going back from `latest` would give up a batch of a table that has all its files,
+// or empty one that still has some of its runs.
 bool LacksIntactBatch(const pb::State& earlier, const pb::State& latest, const Whereabouts& found) {
   return std::ranges::any_of(LiveTables(latest), [&](const pb::Table& table) {
     const auto then = std::ranges::find(earlier.tables(), table.id(), &pb::Table::id);
@@ -84,8 +85,16 @@ bool LacksIntactBatch(const pb::State& earlier, const pb::State& latest, const W
       return batch.rows() > 0 && batch.retracted_epoch() == 0 &&
              (then == earlier.tables().end() || batch.number() > then->batches());
     };
+    const bool was_empty = then == earlier.tables().end() || RowsOf(*then) == 0;
+    const auto has_run_left = [&](const pb::Shard& shard) {
+      return shard.key().kind() == pb::SHARD_KIND_SLICE &&
+             std::ranges::any_of(shard.files(), [&](const pb::File& file) {
+               return found.copies.contains(DigestOf(file));
+             });
+    };
     return std::ranges::any_of(table.batch_log(), is_lacking) && RowsOf(table) > 0 &&
-           !HasLostFiles(latest, table.shards(), found);
+           (!HasLostFiles(latest, table.shards(), found) ||
+            (was_empty && std::ranges::any_of(table.shards(), has_run_left)));
   });
 }
 
