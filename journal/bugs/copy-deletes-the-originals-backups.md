@@ -11,6 +11,9 @@ cluster backed up next. Now that cluster must have most of its nodes at the addr
 A copy that was also moved under the earlier release passed that. But no copy can use its original's catalog, and etcd counts the writes of the root's key, which are one for each version.
 A catalog with fewer has replaced another, and such a cluster is refused too. An exact comparison refused every cluster of 0.2.0, which skipped a version at each election, so the catalog must lack more than the backup has epochs and tables. The root's base of ids was no use for this, since it also leaps at each election.
 
+**Still open.** A cluster that had more elections under 0.2.0 than its backup has epochs and tables is refused too, and needs a new folder. Allowing one skipped version for each of the catalog's terms let the copy through again, so the refusal stays.
+`test_a_cluster_that_was_only_restarted_keeps_its_folder` is expected to fail.
+
 **Cost.** A cluster whose whole catalog has moved since its last backup needs a new folder. So does one that has had `reset-catalog` or `recover`, if its last backup is from 0.3.1 or earlier. It can still restore from the old one.
 
 **Test.** `test_a_copy_deletes_none_of_the_originals_backups` in tests/cluster/test_copied_cluster.py, and `test_a_copy_leaves_an_earlier_releases_backups_alone` in tests/cluster/test_stored.py.

@@ -6,7 +6,7 @@
 
 **Cause.** Only plain spaces were weighed. Anything else was an id with no facts yet.
 
-**Fix.** An unknown id is refused if a stored one differs only in case or in such characters at its ends. Taking it for the stored one could erase another person.
+**Fix.** An unknown id is refused if a stored one differs only in case or in such characters at its ends. That holds even if an earlier use of the list has barred it, which the first fix missed, unless only its case differs. Taking it for the stored one could erase another person.
 
 **Cost.** Such an id can no longer be barred before it has facts.
 

@@ -10,6 +10,7 @@ A table with another name and the other type of id barred nobody at all, and `cr
 
 **Fix.** A load, a shared table and a restore try each integer with every padding up to 32 digits. That works for the lists that exist. Listing the number at the withdrawal would not, and would keep the id.
 The first table whose entity has a known name and the other type inherits those who left every table, whatever its own name.
+At first a table that was made again unchanged also inherited from a study that it had lived beside. It no longer does.
 
 **Cost.** Up to 32 hashes for each row of an integer table whose list has a key above 2^34, as hashes are. That was not timed. A study of other people needs another name for its entity, or a load is refused for ids that the first study withdrew.
 

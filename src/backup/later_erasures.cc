@@ -49,6 +49,17 @@ void TakeWithdrawn(const Record& record, bool with_confined, const Record& then,
   }
 }
 
+void DoubtRetyped(const Record& record, const Record& then, Removals& removals) {
+  for (const std::int64_t key : record.withdrawn()) {
+    if (!load::HasWithdrawn(record, key, /*confined=*/false) ||
+        load::HasWithdrawn(then, key, /*confined=*/true)) {
+      continue;
+    }
+    removals.doubtful.insert(key);
+    removals.was_retyped = true;
+  }
+}
+
 // The saved table was restored in the knowledge of these, so they have nothing more to take from
 // it.
 using Settled = std::span<const Record* const>;
@@ -273,7 +284,18 @@ void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, c
                other->entity().name() == table.then.entity().name() &&
                load::IsSameEntity(other->entity(), record->entity());
       };
-      if (std::ranges::none_of(records.subspan(end), is_namesake)) continue;
+      if (std::ranges::none_of(records.subspan(end), is_namesake)) {
+        // Under another name it may be another study, as it is if the backup has one of that type.
+        const auto is_its_kind = [&](const Table& saved) {
+          return load::IsSameEntity(saved.then.entity(), record->entity());
+        };
+        if (std::cmp_greater_equal(index, end) &&
+            record->entity().name() == table.then.entity().name() &&
+            std::ranges::none_of(tables_, is_its_kind)) {
+          DoubtRetyped(*record, table.then, table.removals);
+        }
+        continue;
+      }
       table.removals.was_retyped = true;
     }
     const auto is_alike = [&](const RecordPtr& other) { return IsAlike(*other, *record); };

@@ -347,6 +347,7 @@ def test_a_restore_repeats_later_changes(make_cluster, tmp_path):
     cluster = make_cluster(nodes=3, disks=1)
     told = cluster.run("restore", "--from", tmp_path, "--epoch", epoch).stdout
     assert "dropped column clinic of saved" in told
+    cluster.run("user confirm")
     table.check_on(cluster)
     with cluster.connect(user="ana", password=password) as session:
         shown = sum(row["note"] == "r1" for row in table.rows)

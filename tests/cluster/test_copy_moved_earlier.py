@@ -1,11 +1,12 @@
 """A copy of a cluster that an earlier release moved leaves the original's backups alone."""
 
 import pytest
+from test_backup_folder import run_by
 from test_stored import sole_use, unpack  # noqa: F401
 
-from backed_up import contents
-from harness import RELEASED, ROOT
-from needs import needs_released
+from backed_up import contents, load
+from harness import EARLIER, RELEASED, ROOT
+from needs import needs_earlier, needs_released
 
 HOST = "127.83.1.2"
 
@@ -25,3 +26,17 @@ def test_it_deletes_none_of_them(make_cluster):
     saved = contents(folder := copy.folder.parent / "backup")
     assert "another copy" in copy.refusal("backup", "--to", folder, "--keep", 1)
     assert contents(folder) == saved
+
+
+@needs_earlier
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="another copy"),
+    reason="journal/bugs/copy-deletes-the-originals-backups.md",
+)
+def test_a_cluster_that_was_only_restarted_keeps_its_folder(make_cluster, tmp_path):
+    cluster = make_cluster(start=False)
+    present = cluster.program
+    run_by(cluster, EARLIER / "bin/shellcube").run("backup", "--to", tmp_path)
+    load(run_by(cluster, cluster.program), "visits", "one", 1)
+    run_by(cluster, present).run("backup", "--to", tmp_path)

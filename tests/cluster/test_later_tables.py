@@ -120,3 +120,12 @@ def test_another_name_type_and_padding_readmit_nobody(cluster, first, second, is
         session.execute(f"CREATE TEMP TABLE cohort AS SELECT {ids} AS {name}")
         session.execute(f"SELECT shellcube.share('cohort', 'of_{name}')")
     assert cluster.query(f"SELECT {name}::int FROM of_{name}.cohort") == [(1230,)]
+
+
+def test_a_table_made_again_as_it_was_bars_nobody_of_the_study_beside_it(cluster):
+    create(cluster, "humans", "subject bigint")
+    create(cluster, "mice", "subject text")
+    cluster.run("withdraw", "--table", "humans", 5)
+    cluster.run("drop", "--table", "mice")
+    assert "would accept 1 id" in create(cluster, "mice", "subject text")
+    assert accepted(cluster, "mice", "subject", "0005") == [5]

@@ -24,6 +24,7 @@ def site(cluster, tmp_path):
 def test_an_id_that_was_pasted_badly_is_refused(site):
     site.entity = "code text"
     site.run("create", site.schema())
+    site.run("withdraw", "--table", "t", "A1,")
     site.load("a", "code,site", [("A1", "x"), ("B2", "x"), ("b2", "x")])
     for pasted in "A1,", "'A1'", "A1\u00a0", "\u200bA1", "\u201cA1\u201d;", "a1":
         assert "but 'A1' has" in site.cluster.refusal("withdraw", "--table", "t", pasted, "B2")
@@ -167,3 +168,24 @@ def test_keep_deletes_an_earlier_releases_unpurged_backup(make_cluster, tmp_path
     upgrade()
     site.run("backup", "--to", tmp_path / "backup", "--keep", 1)
     assert not has_label()
+
+
+@pytest.mark.parametrize("place", ["backup", "cohort"])
+def test_a_withdrawal_reaches_the_past_of_a_table_with_another_name_and_type(site, place):
+    site.entity = f"{place} bigint"
+    site.run("create", site.schema())
+    site.load("a", f"{place},site", [(1, "x"), (2, "x")])
+    site.run("group add", f"of_{place}")
+    with site.cluster.connect() as session:
+        session.execute(f"CREATE TEMP TABLE t AS SELECT {place} FROM t")
+        session.execute(f"SELECT shellcube.share('t', 'of_{place}')")
+    site.back_up()
+    site.run("drop", "--table", "t")
+    site.cluster.create(site.schema().read_text().replace('"t"', '"u"').replace("bigint", "text"))
+    site.run("withdraw", "--table", "u", 1)
+    site.run("drop", "--table", "u")
+    if place == "backup":
+        assert "--doubtful-withdrawals" in site.restore(check=False).stderr
+        site.restore("--doubtful-withdrawals", "apply")
+    table = "t" if place == "backup" else "of_cohort.t"
+    assert site.cluster.query(f"SELECT {place} FROM {table}") == [(2,)]

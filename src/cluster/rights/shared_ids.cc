@@ -141,9 +141,25 @@ bool HasEntities(const pb::State& state) { return !EntitiesOf(state).empty(); }
 
 std::vector<pb::ColumnSchema> EntitiesOf(const pb::IdColumn& column, const pb::State& state) {
   std::vector entities{column.entity()};
+  // It came after every table with the recorded entity had gone, and none of its kind before that.
+  const auto is_successor = [&](const pb::Table& table) {
+    const pb::ColumnSchema& entity = table.schema().entity();
+    std::uint64_t ended = 0;
+    for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
+      if (IsSameEntity(dropped.entity(), column.entity()))
+        ended = std::max(ended, dropped.dropped_epoch());
+    }
+    const auto lived_beside = [&](const pb::Table& other) {
+      return IsSameEntity(other.schema().entity(), column.entity()) ||
+             (IsSameEntity(other.schema().entity(), entity) && other.first_epoch() <= ended);
+    };
+    return entity.name() == column.entity().name() && ended != 0 &&
+           std::ranges::none_of(LiveTables(state), lived_beside);
+  };
   for (const pb::Table& table : LiveTables(state)) {
     const pb::ColumnSchema& entity = table.schema().entity();
-    if (!entity.name().empty() && std::ranges::contains(column.tables(), table.schema().name()) &&
+    if (!entity.name().empty() &&
+        (std::ranges::contains(column.tables(), table.schema().name()) || is_successor(table)) &&
         std::ranges::none_of(entities, std::bind_front(IsSameEntity, entity))) {
       entities.push_back(entity);
     }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 
 #include <algorithm>
@@ -124,6 +125,13 @@ Result<std::vector<std::string>> SettlePadding(const Session& session,
   for (const std::string& id : listed) {
     const std::string bare = Bare(id);
     const std::vector<std::string>& twins = known.spellings.at(bare);
+    // An earlier use of the list proves nothing, but an id in another case may have been real.
+    const std::string& alike = known.alike.at(Loose(id));
+    if (twins.empty() && !alike.empty() &&
+        !(absl::EqualsIgnoreCase(bare, Bare(alike)) &&
+          (known.HasLeft(id) || known.HasLeft(bare)))) {
+      return Twins(id, alike, "case, quotes, separators or spaces");
+    }
     if (known.IsStored(id, bare) || known.HasLeft(id)) {
       ids.push_back(id);
       if (bare == id) continue;
@@ -134,9 +142,6 @@ Result<std::vector<std::string>> SettlePadding(const Session& session,
       }
     } else if (known.has_padded_ids && !twins.empty()) {
       return Twins(id, twins.front());
-    } else if (const std::string& alike = known.alike.at(Loose(id));
-               twins.empty() && !alike.empty() && !known.HasLeft(bare)) {
-      return Twins(id, alike, "case, quotes, separators or spaces");
     } else {
       ids.emplace_back(bare);
       // With no facts to go by, a later batch may have either.

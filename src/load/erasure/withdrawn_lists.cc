@@ -87,8 +87,18 @@ Result<Departed> DepartedFrom(cluster::Files& files, const pb::State& state,
   const auto is_sibling = [&](const pb::Table& other) {
     return IsSameEntity(other.schema().entity(), table.entity());
   };
+  const auto last =
+      std::ranges::find_last(state.dropped_tables(), table.name(), &pb::ErasureRecord::table);
+  const bool keeps_its_type = !last.empty() && IsSameEntity(last.front().entity(), table.entity());
+  // One that is made again as it was takes nothing from a study that it has lived beside.
+  const bool is_beside_others =
+      keeps_its_type &&
+      std::ranges::any_of(cluster::LiveTables(state), [&](const pb::Table& other) {
+        return IsSameEntity(other.schema().entity(), retyped) &&
+               other.first_epoch() <= last.front().dropped_epoch();
+      });
   if (std::ranges::any_of(state.dropped_tables(), is_its_past) ||
-      std::ranges::none_of(cluster::LiveTables(state), is_sibling)) {
+      (!is_beside_others && std::ranges::none_of(cluster::LiveTables(state), is_sibling))) {
     departed.from_every_table.merge(namesakes.from_every_table);
   }
   return departed;
