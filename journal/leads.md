@@ -66,7 +66,7 @@ Rows 30, 37 and 38 were run on b11bb26, and most tries with counts on ab4d50c.
 | Two slices with equal runs and no entity lose rows | Not reproduced, by another model, on 12,000 equal rows in pieces of 10 values |
 | One statement's parts meet two layouts | Fixed: [statement-mixes-layouts](bugs/statement-mixes-layouts.md), [disagreeing-parts-abort-gateway](bugs/disagreeing-parts-abort-gateway.md) |
 | A cached probe of another layout, in an export or a top | The cause is fixed: [cached-probe-of-another-layout](bugs/cached-probe-of-another-layout.md). 24 exports and 72 tops were then right |
-| A recompiled piece repeats or loses rows | Not reproduced, by earlier models, in 22 shapes and 8 cursors. No recompile was confirmed in mid-stream |
+| A recompiled piece repeats or loses rows | Fixed: [recompiled-exchange-repeats-rows](bugs/recompiled-exchange-repeats-rows.md) |
 | A kept cohort outlives a change of type or settings | Fixed: [kept-cohort-altered-type](bugs/kept-cohort-altered-type.md), [kept-cohort-json-settings](bugs/kept-cohort-json-settings.md) |
 | `shellcube.batches` reads a later epoch | Fixed: [batches-view-read-a-later-epoch](bugs/batches-view-read-a-later-epoch.md) |
 | A cancel leaves a pin, or drops one | Fixed: [cancel-left-a-pin](bugs/cancel-left-a-pin.md), [cancelled-release-dropped-a-pin](bugs/cancelled-release-dropped-a-pin.md) |
@@ -135,12 +135,12 @@ None has been followed. Each was seen once, or comes from reading.
 | Removals | In a text list, `A1,`, `'A1'` and `A1` with a no-break space remove nobody, with only a note. In a key of `--replace-by`, `?` and `#N/A` become NULL. `withdraw --file d` takes 3 from `d/pid=3/a.csv`. One list that is named twice is refused |
 | Recovery | In snapshots over 512 versions old, [two rival loads can tie](bugs/recover-chose-the-wrong-stored-state.md). A copy's `backup --keep` isn't refused. A disk that is out of use counts as purged |
 | Restores | A killed backup leaves `epochs/*.tmp`. `--keep 1` keeps an older format's manifest of the same epoch. Clocks order a load and a removal of two clusters that never met |
-| Views | A row constant in a cursor, or a PL/pgSQL row variable, is unguarded during a widening. Once a row type is given up, rows convert by place. Some widened views with `GROUPING()` can't be shared again. In an open transaction, a policy may test the level that used to have its name |
-| Order | A decorrelated `LIMIT 1` ignores the order of `LATERAL (VALUES ...)`. Tie-breakers are lost behind a constant column. A constant among a subquery's sort keys stops some pushes to the nodes |
-| Planning | About 100 random statements passed a limit of 3 or 8 s on a crowded machine. Two got 53200 where PostgreSQL found no rows, as did a chain of ten fenced steps over facts |
+| Views | Some widened views with `GROUPING()` can't be shared again. After a drop, views on a `BEGIN ATOMIC` function of `SELECT *` fail with 42P13 for every column |
+| Order | `any_value` by participant over a sorted own list with an `EXISTS` of facts loses the order. So do a `LIMIT` behind a constant key over a view of `(r).*`, and a look-up in a sorted own list if exchanges are forced |
+| Planning | Two random statements got 53200 for a huge join that PostgreSQL skipped |
 | Files | A link `site=Oxford` to `site=ox` gives two values. `infer` makes `1,250` beside `70,5` an integer. An empty part refuses a folder. `20260131T093000Z`, Oracle's dotted times and Parquet's times of day are refused |
 
 ## Seen in random statements, and not traced
 
-- Eleven of 215,000 statements [timed out](random-statements.md#040) on a busy machine, and were not replayed. 44329802969 is the shortest that was seen.
+- Eleven of 215,000 statements [timed out](random-statements.md#040) on a busy machine. Only the seed 44329802969 was kept, and it gave the right answer when [replayed](random-statements.md#041).
 - Seed 33329359854 raises [a known false error](bugs/false-errors-without-fallback.md). Of the earlier leads, 33329362043 is mended, and 33329354501 and 33329365280 didn't differ when replayed with every strategy.

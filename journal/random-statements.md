@@ -181,3 +181,23 @@ One more run isn't counted. It found within 20 statements that the new `semi_joi
 
 Seed 33329362043 took 3.0 to 3.7 s in `Australia/Lord_Howe`. Each conversion did repeat the zone's table, and the backend moved the rest of the request after each `send`. Mending the second and counting
 the tables in an expression's size gave 2.2 to 2.6 s. Measuring the whole expression too gave 0.5 s, in one run.
+
+## 0.4.1
+
+The judge no longer excuses an error by forcing a side of an `INTERSECT`, since that ran another statement. The other excuses run the same statement on the same rows: each table in turn is made to seem large, under every plan.
+
+`--rows 400000` makes a table with several fragments and with mini-cubes. Statements that PostgreSQL expects to be costly are left out there, which is 42%. Of the rest, 3% were read from a cube.
+
+150,000 statements ran on 72 facts, from fresh seeds, with every strategy and small pieces, under a load of 60 to 190. Another 3,485 ran on the large table. The aim of 200,000 was missed.
+
+| Verdict | 85e4d15b | With most of the planner's later fixes | With nearly all | Large, on 85e4d15b |
+|---|---|---|---|---|
+| First seed | 49889050000 | 16508400000 | 48392850000 | 0 |
+| Another of equal values, or something computed from it, by reading | 1 | 4 | 0 | 2 |
+| A false error, by reading from a part that the ordinary table's plans skip | 4 | 3 | 1 | 0 |
+| 53200, for a join of all facts with all | 0 | 0 | 0 | 1 |
+| A missed error. The one that was shrunk is an unread column of a stored `WITH` | 1 | 0 | 3 | 0 |
+| Timed out, at 20, 20, 10 and 15 s | 6 | 4 | 41 | 14 |
+
+Five time-outs were replayed with 300 s, 0.4.0's 44329802969 among them. Four gave the right answer. 49889053320 timed out again: it has three correlated subqueries inside each other, each with a request for each outer row.
+0.4.0's false error, 33329359854, is one that the ordinary table raises under some plan.
