@@ -131,8 +131,8 @@ def large_share(cluster, disks):
 
     share_a_large_cohort(cluster, disks)
     before, left = parts(), "SELECT count(*), bool_or(pid IN ('N1', 'N2')) FROM cardio.large"
-    for leaver in "N1", "N2":
-        cluster.run("withdraw", "--table", "t", leaver, "--timeout", 60)
+    for leaver, timeout in ("N1", 20), ("N2", 60):
+        cluster.run("withdraw", "--table", "t", leaver, "--timeout", timeout)
     assert cluster.query(left) == [(599_998, False)]
     assert "purging shared cardio.large (the disks had no room" in cluster.run("status").stdout
     backup = "backup", "--to", cluster.folder / "backup", "--keep", 1
