@@ -128,14 +128,14 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [under-systemd](under-systemd.md) | What did running the units find? | |
 | [beyond-a-withdrawal](beyond-a-withdrawal.md) | What does no withdrawal reach, and why? | |
 | [forked-histories](forked-histories.md) | How does a restore tell columns, batches and removals apart? | |
-| [beyond-two-faults](beyond-two-faults.md) | Which losses can no fix reach? | |
+| [permission-differences](permission-differences.md) | Where do permission checks differ from PostgreSQL's, and what can an analyst pass on? | |
 
 ## Measuring and checking
 
 | Entry | Asks | Withdrawn |
 |---|---|---|
 | [benchmark-tools](benchmark-tools.md) | How are facts and statements generated, and answers checked? | |
-| [composed-statements](composed-statements.md) | How are the planner's rewrites checked against each other? | |
+| [weakened-promises](weakened-promises.md) | What became of each promise that 0.4.0 weakened? | |
 | [strict-tests](strict-tests.md) | Which tests had been loosened, or couldn't fail? | |
 | [hard-mix](hard-mix.md) | What did the first workload hide? | |
 | [peers](peers.md) | How were DuckDB and ClickHouse tuned? | |

@@ -24,3 +24,7 @@ Each ran on fa148167, with load averages of up to 290 on 32 cores.
 | The four of those that need `ids`, `user confirm` or `strategy = exchange`, so changed | Right |
 | `make demo`, twice in one folder, and then its command to stop | It answered each time, and left nothing listening |
 | A second model's reading of the changes to older tests since 303365d1 | None is less strict. Three tests went with `SHELLCUBE_CUBOIDS_FIRST`, the switch that they tested |
+
+## With the fixes of 0.4.1
+
+All the scripts, with those for the bugs of 0.4.0, ran on 9bba9a46 at load averages of 100 to 190. Of the 207, only the same eleven were not right.
