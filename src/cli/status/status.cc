@@ -31,7 +31,7 @@ namespace {
 using cluster::Config;
 using cluster::Member;
 
-// They only wait. With many members silent, the command takes a timeout for each this many.
+// They only wait. With many members silent, the command takes two timeouts for each so many.
 constexpr std::size_t kCheckingThreads = 128;
 // Enough for new connections to each, and all that a stopped cluster adds to the command.
 constexpr std::chrono::seconds kWitnessPatience{1};
@@ -113,6 +113,9 @@ Status CheckAll(const Members& members, Findings& findings) {
   return ParallelFor(members.size(), kCheckingThreads, [&](std::size_t index) -> Status {
     const Member& member = members[index];
     Status& health = findings.members.at(member.name).health = CheckMember(findings.config, member);
+    // One missed answer may only mean that either machine is busy.
+    if (!health && health.error().Is(code::kUnavailable))
+      health = CheckMember(findings.config, member);
     if (health && member.role == net::Role::kGateway) health = Knock(member);
     return {};
   });
