@@ -345,6 +345,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`recover` undid revocations that a gateway had seen](recover-silent-on-rights.md)
 - [`recover` takes a `drop` that never committed](recover-takes-a-drop-that-never-committed.md)
 - [`recover` went on from a state that was never committed](recover-takes-an-uncommitted-state.md)
+- [`recover` gave up at the state of its own first try](recover-trips-on-its-own-try.md)
 - [`recover` found nothing to recover in a state whose files were gone](recover-trusts-a-state-without-files.md)
 - [An analyst with no right could block every query on a table](refused-ddl-blocks-readers.md)
 - [An id that only a refused part had was never purged](refused-part-outlives-withdrawal.md)
@@ -462,6 +463,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A site's settings stopped the gateway's own work, or changed shared values](site-settings-reached-the-gateway.md)
 - [The end of a slot was taken for an offset](slot-read-as-an-offset.md)
 - [A load sent its facts twice because builders were slow](slow-builders-made-every-part-feed-again.md)
+- [`status` called live members down](slow-member-called-down.md)
 - [A restored etcd snapshot could revive a change whose files were deleted](snapshot-revives-a-change.md)
 - [A sorted list lost its order to look-ups of its facts](sorted-list-lost-its-order.md)
 - [After a split, extracts left out whole participants](split-loses-rows-of-extracts.md)

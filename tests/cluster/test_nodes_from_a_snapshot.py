@@ -168,7 +168,7 @@ def test_recover_takes_no_state_that_was_never_committed(make_cluster, tmp_path)
     assert people(cluster, "visits") == [1, 2]
 
 
-def recover_twice(cluster):
+def recover_beside(cluster, commit):
     """A commit comes while the command waits to print its plan, so its first try leaves a state."""
     output, full = os.pipe()
     os.write(full, b"\n" * fcntl.fcntl(full, fcntl.F_GETPIPE_SZ))
@@ -177,8 +177,32 @@ def recover_twice(cluster):
         os.close(full)
         call = Path(f"/proc/{recovery.pid}/syscall")
         wait_until(lambda: call.read_text().split()[1:2] == ["0x1"])
-        cluster.run("group add", "any", check=False)
-        return said.read().strip() + cluster.run("recover", "--accept-loss").stdout
+        commit()
+        return said.read().strip()
+
+
+def recover_twice(cluster):
+    said = recover_beside(cluster, lambda: cluster.run("group add", "any", check=False))
+    return said + cluster.run("recover", "--accept-loss").stdout
+
+
+def test_recover_goes_on_past_the_state_of_its_own_first_try(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3, disks=1)
+    load(cluster, "visits", "one", 1, 2)
+    save(cluster, tmp_path)
+    load(cluster, "visits", "two", 3)
+    put_back(cluster, tmp_path)
+
+    def elect():
+        """A new leader commits an empty version, since the catalog has restarted."""
+        cluster.run("start", "--wait", 0, "--name", "controller-0")
+        stuck = "keeping the layout must wait: the cluster's state can't be read"
+        wait_until(lambda: stuck in cluster.log("controller-0"))
+
+    said = recover_beside(cluster, elect)
+    assert "The facts of epoch 1 are now" in said
+    cluster.up()
+    assert people(cluster, "visits") == [1, 2]
 
 
 @pytest.mark.parametrize("has_failed", [False, True])

@@ -100,14 +100,22 @@ Status CarryOut(Cluster& cluster, const TakeoverPlan& plan, std::span<const std:
 Status CarryOutBesideUpkeep(Cluster& cluster, const Config& config, const std::string& keep,
                             const TakeoverPlan& accepted) {
   constexpr int kMostTries = 10;
+  // A try that fails leaves its state, which the next plan may take for the latest.
+  std::vector own_versions = {accepted.last_version + cluster::kTakeoverLeap};
   Status done = CarryOut(cluster, accepted, {});
   for (int tries = 1; !done && done.error().Is(code::kConflict) && tries < kMostTries; ++tries) {
-    const Result<TakeoverPlan> plan = Plan(cluster, config, keep);
+    Result<TakeoverPlan> plan = Plan(cluster, config, keep);
+    if (plan && !plan->is_confirmed &&
+        std::ranges::contains(own_versions, plan->base.root.version())) {
+      plan->base = accepted.base;
+      plan->strangers = accepted.strangers;
+    }
     if (!plan || !plan->is_needed || !plan->silent.empty() ||
-        plan->last_epoch != accepted.last_epoch ||
+        plan->committed_epoch != accepted.committed_epoch ||
         plan->base.root.version() != accepted.base.root.version()) {
       break;
     }
+    own_versions.push_back(plan->last_version + cluster::kTakeoverLeap);
     done = CarryOut(cluster, *plan, {});
   }
   return done;

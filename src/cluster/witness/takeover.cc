@@ -254,6 +254,7 @@ Result<TakeoverPlan> ChooseBase(net::Network& network, const Poll& poll,
   for (const pb::Node& node : plan.answering)
     plan.stamps[node.id()] = replies.at(node.name()).stamp();
   for (const pb::Root& root : roots) NoteHistory(root, plan);
+  plan.committed_epoch = plan.last_epoch;
   if (keep.empty()) {
     SC_TRY(CheckOneHistory(replies));
     // The catalog's root may be of a history that no node has any longer.

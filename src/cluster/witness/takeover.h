@@ -22,6 +22,7 @@ struct TakeoverPlan {
   // The highest of any history that was heard of.
   std::uint64_t last_version = 0;
   std::uint64_t last_epoch = 0;
+  std::uint64_t committed_epoch = 0;  // The last that a root has, which a failed takeover lacks.
   std::uint64_t promised_epoch = 0;  // Of an earlier takeover that is not settled, or 0.
   bool is_confirmed = false;         // A read quorum vouches for `base`, so nothing is given up.
   bool is_needed = true;             // Otherwise the cluster can go on by itself.
