@@ -23,9 +23,9 @@ struct TakeoverPlan {
   std::uint64_t last_version = 0;
   std::uint64_t last_epoch = 0;
   std::uint64_t committed_epoch = 0;  // The last that a root has, which a failed takeover lacks.
-  std::uint64_t promised_epoch = 0;  // Of an earlier takeover that is not settled, or 0.
-  bool is_confirmed = false;         // A read quorum vouches for `base`, so nothing is given up.
-  bool is_needed = true;             // Otherwise the cluster can go on by itself.
+  std::uint64_t promised_epoch = 0;   // Of an earlier takeover that is not settled, or 0.
+  bool is_confirmed = false;          // A read quorum vouches for `base`, so nothing is given up.
+  bool is_needed = true;              // Otherwise the cluster can go on by itself.
   std::vector<pb::Node> answering;
   std::map<std::uint32_t, std::uint64_t> stamps;  // Of their replies.
   std::set<std::uint32_t> heard;                  // See TakeoverProposal.
