@@ -82,3 +82,5 @@ Another model, which wrote none of them, read the changes that followed.
 
 Three races were mended. test_order_of_arrival.py repeated a `release create` beside a load, and was seen to fail when the load won. It also resumed the catalog
 before its commands were sure to have stopped. test_sick_builder.py asked `status` once, which leaves out a member that is slow to answer.
+
+The test of time-outs failed again, for another reason. It paused every witness, so its watcher worked only while its half-second lease of the rights lasted. It now pauses one run's holders among seven nodes.

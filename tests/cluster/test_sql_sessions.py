@@ -106,12 +106,18 @@ def test_a_kept_plan_notices_that_a_joined_table_has_gained_repeats(session):
     assert one(session, "EXECUTE joined") == (2 * once,)
 
 
-def test_timeouts_and_cancels_stop_a_request_and_leave_the_session_usable(facts, session):
+def test_timeouts_and_cancels_stop_a_request_and_leave_the_session_usable(make_cluster):
+    """The watcher needs a quorum of witnesses, so only one run's holders are paused."""
+    facts = sql_table.fill(make_cluster(nodes=7, disks=1))
+    facts.kill("controller-0", "controller-1", "controller-2")
+    runs = sorted(facts.folder.glob("data/node-*/*/files-v1/1-1-*"))
+    digest = runs[0].name.split("-")[3]
+    nodes = {run.parts[-4] for run in runs if run.name.split("-")[3] == digest}
     hard = "SELECT count(DISTINCT pid) FROM visits WHERE cost > 1"
-    expected = one(session, hard)
     running = "SELECT user_name IS NOT NULL, table_name, query FROM shellcube.queries"
-    nodes = ["node-0", "node-1", "node-2"]
-    with facts.connect() as watcher:
+    with facts.connect() as session, facts.connect() as watcher:
+        session.execute("SET shellcube.result_cache = off")
+        expected = one(session, hard)
         for connection in session, watcher:
             connection.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; {READ}; SAVEPOINT kept")
         facts.pause(*nodes)
@@ -131,8 +137,8 @@ def test_timeouts_and_cancels_stop_a_request_and_leave_the_session_usable(facts,
             wait_until(lambda: not watcher.execute(running).fetchall())
         finally:
             facts.resume(*nodes)
-    session.execute("ROLLBACK TO kept")
-    assert one(session, hard) == expected
+        session.execute("ROLLBACK TO kept")
+        assert one(session, hard) == expected
 
 
 @pytest.mark.parametrize(
