@@ -1,4 +1,4 @@
-"""Times loads, backups and small statements on a new cluster: journal/cost-of-the-fixes.md.
+"""Times loads, backups and small statements on a new cluster: journal/cost-of-0.4.1.md.
 
 Usage: python command_times.py BIN
 """

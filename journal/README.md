@@ -142,6 +142,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [baseline](baseline.md) | How do commits compare with the first that did the whole job? | That AVX2 kept 96% and so memory was the limit: [that machine had no AVX-512](baseline.md#the-machine-had-no-avx-512) |
 | [benchmark-runs](benchmark-runs.md) | What did each run on one machine measure? | `mixed` as the headline, up to 0.2.0: [hard-mix](hard-mix.md) |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes for the bugs of 0.3.0 cost in speed? | |
+| [cost-of-0.4.1](cost-of-0.4.1.md) | What did the fixes for the bugs of 0.4.0 cost a query, a load and a backup? | |
 | [earlier-figures](earlier-figures.md) | What did policies, exports, large answers and forms of SQL cost before the tiled runs? | |
 | [scale](scale.md) | What happened on up to 400 machines? | |
 | [hard-mix-at-400](hard-mix-at-400.md) | What holds the hard mix back on 400 machines? | |
