@@ -18,7 +18,7 @@ class Request(BaseHTTPRequestHandler):
     def do_GET(self):
         url = urlsplit(self.path)
         self.key = unquote(url.path).removeprefix("/lake").removeprefix("/")
-        self.query = dict(parse_qsl(url.query))
+        self.query = dict(parse_qsl(url.query, keep_blank_values=True))
         status, body, headers = self.server.fault(self) or self.answer()
         self.send_response(status)
         for name, value in (headers | {"Content-Length": len(body)}).items():
@@ -53,6 +53,20 @@ class Request(BaseHTTPRequestHandler):
             if objects[key] is not None
         )
         return listing(entries, start + 3 if start + 3 < len(keys) else None)
+
+    def page_of_versions(self):
+        """Only a `fault` gives it. Each key has an older version, and a page has three keys."""
+        objects, entries = self.server.objects, ""
+        keys = sorted(key for key in objects if key.startswith(self.query["prefix"]))
+        keys = [key for key in keys if key > self.query.get("key-marker", "")]
+        for key in keys[:3]:
+            latest = "DeleteMarker" if objects[key] is None else "Version"
+            for tag, flag in (latest, "true"), ("Version", "false"):
+                size = f"<Size>{len(objects[key] or '')}</Size>"
+                entries += f"<{tag}><Key>{key}</Key><IsLatest>{flag}</IsLatest>{size}</{tag}>"
+        if keys[3:]:
+            entries += f"<IsTruncated>true</IsTruncated><NextKeyMarker>{keys[2]}</NextKeyMarker>"
+        return 200, f"<ListVersionsResult><Name>lake</Name>{entries}</ListVersionsResult>", {}
 
 
 def listing(entries, token):

@@ -94,6 +94,40 @@ def test_a_page_that_wrongly_passes_for_the_last_loses_no_object(table, store):
     assert ids_in(t) == [1, 2, 3, 5, 6, 7]
 
 
+def count_deleted_keys(request):
+    """As SeaweedFS does, which calls a page the last if they have used it up."""
+    if "versions" in request.query:
+        return request.page_of_versions()
+    return not request.key and "<Key>" not in request.page()[1] and listing("", None)
+
+
+def test_a_page_of_deleted_keys_hides_no_object(table, store):
+    store.objects = {f"{at}/1{n}": None for n in range(8) for at in ("d", "e/_delta_log", "f")}
+    store.objects |= {"d/0.csv": facts(1), "d/2.csv": facts(2), "f/2.csv": facts(3)}
+    store.objects |= {"e/_delta_log/2.json": "{}", "e/a.csv": facts(9)}
+    store.fault, t = count_deleted_keys, table()
+    load(t, store, "d")
+    load(t, store, "f")
+    assert ids_in(t) == [1, 2, 3]
+    assert "Delta" in load(t, store, "e/a.csv").stderr
+
+
+@pytest.mark.parametrize("reply", [*NO_LISTINGS.values(), error(403, "AccessDenied")])
+def test_a_listing_of_versions_must_be_complete(table, store, reply):
+    store.objects = {f"v/{n}.csv": facts(n) for n in range(8)}
+    store.fault = lambda asked: "key-marker" in asked.query and reply or count_deleted_keys(asked)
+    assert "cannot read s3://lake/v/" in load(t := table(), store, "v/").stderr
+    assert ids_in(t) == []
+
+
+@pytest.mark.parametrize("reply", [error(403, "AccessDenied"), error(501, "NotImplemented")])
+def test_a_store_need_not_list_versions(table, store, reply):
+    store.objects = {"v/a.csv": facts(1)}
+    store.fault = lambda request: "versions" in request.query and reply
+    assert "note" not in load(t := table(), store, "v").stderr
+    assert ids_in(t) == [1]
+
+
 def test_a_folders_marker_may_have_bytes(table, store):
     store.objects = {"v/": "placeholder", "v/a.csv": facts(1), "v/w/": "x", "v/w/b.csv": facts(2)}
     load(t := table(), store, "v")

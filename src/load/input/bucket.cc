@@ -5,6 +5,7 @@
 #include <aws/s3/S3Client.h>
 #include <aws/s3/model/GetObjectRequest.h>
 #include <aws/s3/model/HeadObjectRequest.h>
+#include <aws/s3/model/ListObjectVersionsRequest.h>
 #include <aws/s3/model/ListObjectsV2Request.h>
 
 #include <algorithm>
@@ -52,23 +53,14 @@ std::string TrustedAuthorities() {
 }
 
 // The SDK reads any reply with status 200, even an empty one, as a last page with no keys.
-// `tokens` are those of the earlier pages.
-Result<model::ListObjectsV2Result> FetchPage(const Aws::S3::S3Client& client,
-                                             const model::ListObjectsV2Request& request,
-                                             const std::set<std::string>& tokens) {
-  const auto was_asked_for = [&](const model::Object& object) {
-    return object.GetKey().starts_with(request.GetPrefix());
-  };
+template <class Page>
+Result<Page> FetchPage(const auto& ask, const auto& is_sound) {
   for (int retry = 0; retry <= kRetries; ++retry) {
     std::this_thread::sleep_for(std::chrono::milliseconds(50) * retry);
-    auto outcome = client.ListObjectsV2(request);
+    auto outcome = ask();
     if (!outcome.IsSuccess()) return Failure(outcome.GetError());
-    const model::ListObjectsV2Result& page = outcome.GetResult();
-    const std::string& next = page.GetNextContinuationToken();
-    if (!page.GetName().empty() && std::ranges::all_of(page.GetContents(), was_asked_for) &&
-        (!page.GetIsTruncated() || (!next.empty() && !tokens.contains(next)))) {
+    if (!outcome.GetResult().GetName().empty() && is_sound(outcome.GetResult()))
       return outcome.GetResultWithOwnership();
-    }
   }
   return Fail(code::kIo, "the server's replies make no complete listing",
               std::string(kCheckServer));
@@ -78,14 +70,68 @@ using Sizes = std::map<std::string, std::int64_t>;
 
 Status AddPages(const Aws::S3::S3Client& client, model::ListObjectsV2Request request,
                 bool one_will_do, Sizes& sizes) {
-  for (std::set<std::string> tokens;;) {
-    const model::ListObjectsV2Result page = SC_TRY(FetchPage(client, request, tokens));
+  using Page = model::ListObjectsV2Result;
+  std::set<std::string> tokens;  // Of the earlier pages.
+  const auto ask = [&] { return client.ListObjectsV2(request); };
+  const auto was_asked_for = [&](const model::Object& object) {
+    return object.GetKey().starts_with(request.GetPrefix());
+  };
+  const auto is_sound = [&](const Page& page) {
+    const std::string& next = page.GetNextContinuationToken();
+    return std::ranges::all_of(page.GetContents(), was_asked_for) &&
+           (!page.GetIsTruncated() || (!next.empty() && !tokens.contains(next)));
+  };
+  for (;;) {
+    const Page page = SC_TRY(FetchPage<Page>(ask, is_sound));
     for (const model::Object& object : page.GetContents())
       sizes.emplace(object.GetKey(), object.GetSize());
     const std::string& next = page.GetNextContinuationToken();
     if (next.empty() || !tokens.insert(next).second || (one_will_do && !sizes.empty())) return {};
     request.SetContinuationToken(next);
   }
+}
+
+// For these credentials, or for any.
+bool IsNotOffered(HttpResponseCode status) {
+  using enum HttpResponseCode;
+  return status == BAD_REQUEST || status == FORBIDDEN || status == NOT_FOUND ||
+         status == METHOD_NOT_ALLOWED || status == NOT_IMPLEMENTED;
+}
+
+// Deleted keys are entries of this listing, so they can't use up a page unseen. It adds nothing if
+// the store doesn't offer it.
+Status AddLatestVersions(const Aws::S3::S3Client& client, model::ListObjectVersionsRequest request,
+                         bool one_will_do, Sizes& sizes) {
+  using Page = model::ListObjectVersionsResult;
+  std::set<std::pair<std::string, std::string>> markers;  // Of the earlier pages.
+  bool is_offered = true;
+  const auto ask = [&] {
+    auto outcome = client.ListObjectVersions(request);
+    is_offered = outcome.IsSuccess() || !markers.empty() ||
+                 !IsNotOffered(outcome.GetError().GetResponseCode());
+    return outcome;
+  };
+  // A first page has no marker if the store has taken the request for another kind of listing.
+  const auto is_sound = [&](const Page& page) {
+    const std::string& next = page.GetNextKeyMarker();
+    return !page.GetIsTruncated() || markers.empty() ||
+           (!next.empty() && !markers.contains({next, page.GetNextVersionIdMarker()}));
+  };
+  while (!one_will_do || sizes.empty()) {
+    const Result<Page> page = FetchPage<Page>(ask, is_sound);
+    if (!page) return is_offered ? std::unexpected(page.error()) : Status();
+    for (const model::ObjectVersion& version : page->GetVersions()) {
+      if (version.GetIsLatest() && version.GetKey().starts_with(request.GetPrefix()))
+        sizes.emplace(version.GetKey(), version.GetSize());
+    }
+    const std::string& key = page->GetNextKeyMarker();
+    const std::string& id = page->GetNextVersionIdMarker();
+    if (!page->GetIsTruncated() || key.empty()) break;
+    markers.emplace(key, id);
+    request.SetKeyMarker(key);
+    if (!id.empty() || request.VersionIdMarkerHasBeenSet()) request.SetVersionIdMarker(id);
+  }
+  return {};
 }
 
 }  // namespace
@@ -140,6 +186,10 @@ Result<std::vector<Bucket::Entry>> Bucket::List(const std::string& prefix, bool 
     const Status more = AddPages(*client_, request, one_will_do, sizes);
     if (has_misled || sizes.size() > known) SC_TRY(more);
   }
+  // They can also hide the rest of a subfolder, or all that follows a thousand of them.
+  model::ListObjectVersionsRequest versions;
+  versions.WithBucket(name_).WithPrefix(prefix).SetMaxKeys(request.GetMaxKeys());
+  SC_TRY(AddLatestVersions(*client_, versions, one_will_do, sizes));
   std::vector<Entry> entries;
   for (const auto& [key, bytes] : sizes) entries.push_back({.key = key, .bytes = bytes});
   return entries;

@@ -1,4 +1,4 @@
-// The three requests that are made of S3. No reply counts unless it shows that it answers its
+// The requests that are made of S3. No reply counts unless it shows that it answers its
 // request, which Arrow's file system doesn't check. Arrow only starts the SDK, and finds the
 // credentials, the endpoint and the region.
 #pragma once

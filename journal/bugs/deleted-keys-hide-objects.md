@@ -1,0 +1,14 @@
+# Deleted keys hid objects from a listing
+
+**Found by** a model following the leads of the readers.
+
+**How it showed.** In a versioned bucket of SeaweedFS 4.18, a folder had 5 objects, then 1,010 deleted keys, then 5 more. Only the first 5 loaded, with exit 0. The lead had expected a refusal. Ten deleted keys were enough in the first of two subfolders: 1,082 of 1,090 objects loaded.
+
+**Cause.** That store reads only a page's worth of entries from each directory, deleted ones included, and then calls the directory finished. The [earlier fix](store-ends-a-listing-early.md) asks what follows the last key, which finds no gap in the middle, and may give an empty last page again.
+
+**Fix.** The listing of versions has an entry for each deleted key, so its pages move on. Its latest versions are added to the plain listing. A store that refuses the first such request is believed, as before, and a failure on any later page fails the command.
+It doesn't replace the plain listing, since many credentials and some stores lack it.
+
+**Cost.** One more request for each listing, and one for each thousand versions.
+
+**Test.** `test_a_page_of_deleted_keys_hides_no_object` and the two after it, in `tests/cluster/test_s3_faults.py`. They use the store in memory, since the real one once answered a new bucket's first writes with status 500.
