@@ -247,6 +247,11 @@ def test_an_export_that_runs_again_has_its_effects_once(facts, session, tmp_path
         ("SELECT 1 / (pid - 3410) AS n FROM visits", "division by zero"),
         ("SELECT odd::numeric FROM visits", "Cast the column"),
         ("SELECT numeric 'infinity' AS n", "Cast the column"),
+        # PostgreSQL doesn't hold a record's fields to the precision and scale that are declared.
+        *(
+            (f"SELECT n FROM unnest(ARRAY[ROW({n})]) t(n numeric(3, 1))", f"has the value {n},")
+            for n in ("100.0", "-100.0", "1.25")
+        ),
         ("SELECT date 'infinity'", "Replace the value"),
         ("SELECT pid, pid FROM visits", 'two columns named "pid"'),
         ("DELETE FROM plain.visits RETURNING *", "only a SELECT"),

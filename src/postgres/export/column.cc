@@ -105,7 +105,10 @@ std::int64_t ExportColumn::Encoded(Datum value) {
       return number;
     case Type::kDecimal:
       number = DatumGetInt64(DirectFunctionCall1(numeric_int8, Shifted(value, field_.scale)));
-      if (number / PowerOfTen(field_.precision) != 0) Refuse(value, kForNumerics);
+      // The fields of a record needn't fit the types that a statement declares for them.
+      if (number / PowerOfTen(field_.precision) != 0 ||
+          (ScaleOf(value) > field_.scale && Compare(value, Rounded(value, field_.scale)) != 0))
+        Refuse(value, kForNumerics);
       return number;
     case Type::kWideDecimal:
     case Type::kText:
