@@ -156,7 +156,8 @@ Status AddFiles(const fs::path& path, const ColumnNames* names, std::vector<fs::
 }  // namespace
 
 Result<std::vector<fs::path>> ListFiles(std::span<const fs::path> paths,
-                                        const pb::TableSchema* schema, Notes& notes) {
+                                        const pb::TableSchema* schema, Notes& notes,
+                                        bool may_repeat) {
   const ColumnNames names(schema);
   std::vector<fs::path> files;
   for (const fs::path& path : paths) {
@@ -172,6 +173,7 @@ Result<std::vector<fs::path>> ListFiles(std::span<const fs::path> paths,
     SC_TRY(CheckOutsideTables(real.emplace_back(StorageOf(file).RealPath(file)), checked, notes));
   }
   SC_TRY(CheckTransactions(real));
+  if (may_repeat) return files;
   std::ranges::sort(real);
   if (const auto twice = std::ranges::adjacent_find(real); twice != real.end()) {
     return Fail(code::kInvalid, std::format("{} is named twice", twice->string()),

@@ -130,7 +130,8 @@ Result<std::vector<std::string>> ReadIds(std::span<const std::filesystem::path> 
                                          Notes& notes) {
   options.keys = {schema.entity().id()};
   options.wants_only_keys = true;
-  const std::vector<std::filesystem::path> files = SC_TRY(ListFiles(paths, &schema, notes));
+  const std::vector<std::filesystem::path> files =
+      SC_TRY(ListFiles(paths, &schema, notes, /*may_repeat=*/true));
   const std::vector<Stamp> stamps = SC_TRY(StampsOf(files));
   std::vector<std::string> ids;
   const Status read = [&]() -> Status {

@@ -36,6 +36,12 @@ MissingMark MissingMarkOf(std::string_view text) {
                                                                   : MissingMark::kNone;
 }
 
+bool MayHideValue(std::string_view text) {
+  const MissingMark mark = MissingMarkOf(text);
+  return mark == MissingMark::kLikelyLabel ||
+         (mark == MissingMark::kLikelyNull && text.contains('#'));
+}
+
 bool IsPaddedDash(std::string_view cell) {
   return cell.starts_with(' ') && cell.ends_with(' ') && absl::StripAsciiWhitespace(cell) == "-";
 }

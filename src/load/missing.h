@@ -19,6 +19,9 @@ enum class MissingMark : std::uint8_t {
 
 MissingMark MissingMarkOf(std::string_view text);
 
+// Whether it is a mark that a person types, or that a spreadsheet's formula leaves when it fails.
+bool MayHideValue(std::string_view text);
+
 // As a spreadsheet's accounting format shows 0.
 bool IsPaddedDash(std::string_view cell);
 

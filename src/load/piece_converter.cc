@@ -34,6 +34,10 @@ constexpr Problem kZeroOrNull{
     .what = "could be a missing value, or 0 in a spreadsheet's accounting format",
     .remedy = "Export plain numbers or, if it means NULL, pass --null=-."};
 
+constexpr Problem kUnknownKey{
+    .what = "may stand for a value that wasn't found, but would replace the facts that have NULL",
+    .remedy = "Fill it in or, if it means NULL, pass it to --null."};
+
 template <std::ranges::sized_range Positions>
 Column Gather(const Column& from, Positions&& positions) {
   Column column;
@@ -64,6 +68,7 @@ class PieceConverter {
     facts_.rows = SC_TRY(piece_.Open());
     if (facts_.rows == 0) return Converted();
     SC_TRY(CheckUnnamedColumns());
+    if (rules_.survey != nullptr) SC_TRY(rules_.survey->formats.ReadSkipped(source_, piece_));
     if (schema_.has_entity()) entities_ = SC_TRY(ReadEntities());
     facts_.dimensions.resize(schema_.dimensions_size());
     SC_TRY(ParallelFor(facts_.dimensions.size(), share.threads, [&](std::size_t step) -> Status {
@@ -213,10 +218,15 @@ class PieceConverter {
     const CellType& type = TypeOf(column);
     const bool is_level = labels_.Has(column.id()) && ColumnId{column.id()} != kEntityColumn;
     const bool is_spelled = source_.columns[positions_[column.id()]].is_spelled;
+    // An entity that is NULL is refused for that.
+    const bool is_key =
+        source_.columns[positions_[column.id()]].is_key && ColumnId{column.id()} != kEntityColumn;
     for (const std::uint32_t code : used) {
       Parsed<Value> value = Convert(cells.entries[code], type, column);
       if (!value && is_spelled && IsNumber(column) && IsPaddedDash(cells.entries[code]))
         return Refuse(column, cells, code, kZeroOrNull);
+      if (!value && is_spelled && is_key && MayHideValue(cells.entries[code]))
+        return Refuse(column, cells, code, kUnknownKey);
       if (is_spelled && NoteMark(column, cells.entries[code]) && !value) value = Value();
       if (!value) return Refuse(column, cells, code, value.error());
       if (!is_spelled && !*value) return Refuse(column, cells, code, kBlankString);

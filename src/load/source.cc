@@ -52,6 +52,7 @@ void ApplySchema(const pb::TableSchema& schema, const ReadOptions& options, Sour
   const ColumnNames names(&schema);
   for (SourceColumn& column : source.columns) {
     if (const pb::ColumnSchema* known = names.Find(column.name)) {
+      column.is_key = options.IsKey(*known);
       if (!known->nulls().empty() || !options.nulls.empty())
         column.nulls = std::make_shared<NullCodes>(*known, column.type, options.nulls);
       continue;

@@ -99,6 +99,7 @@ struct SourceColumn {
   bool is_spelled = false;  // Its text may stand for any type, as in CSV.
   bool is_from_folder = false;
   bool is_skipped = false;
+  bool is_key = false;  // See ReadOptions::keys.
   std::optional<FolderClaim> claim;
   std::shared_ptr<const NullCodes> nulls;  // If the table has the column, and there are any.
 };

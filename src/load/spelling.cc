@@ -314,6 +314,12 @@ Parsed<Value> ParseDated(std::string_view text, const pb::ColumnSchema& column,
   return CheckRange(day, column);
 }
 
+bool Spells(pb::Type type, std::string_view text, Spelling spelling) {
+  pb::ColumnSchema column;
+  column.set_type(type);
+  return ParseValue(text, column, spelling).has_value();
+}
+
 }  // namespace
 
 Parsed<Value> ParseValue(std::string_view text, const pb::ColumnSchema& column, Spelling spelling) {
@@ -368,6 +374,17 @@ bool HasSeparators(std::string_view text) {
 bool HasLeadingZero(std::string_view text) {
   text = Unsigned(text);
   return text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1]);
+}
+
+bool MayBeNumber(std::string_view text) {
+  return Spells(pb::TYPE_DOUBLE, text,
+                {.decimal_mark = std::max(DecimalMarkOf(text), DecimalMark::kPoint)});
+}
+
+bool MayBeDated(std::string_view text) {
+  const Spelling dated{.date_order = std::max(DateOrderOf(text), DateOrder::kDayFirst)};
+  return Spells(pb::TYPE_DATE, text, dated) || Spells(pb::TYPE_TIMESTAMP, text, dated) ||
+         Spells(pb::TYPE_TIMESTAMPTZ, text, dated);
 }
 
 DecimalMark DecimalMarkOf(std::string_view text) {

@@ -116,6 +116,10 @@ bool MayGroupWithPoints(const pb::ColumnSchema& column, char delimiter);
 // Such as 007, which is a code and not a number.
 bool HasLeadingZero(std::string_view text);
 
+// Whether some decimal mark makes it a number, or some order a date or a time.
+bool MayBeNumber(std::string_view text);
+bool MayBeDated(std::string_view text);
+
 // What one value proves about its writer's habits, which may be nothing.
 DecimalMark DecimalMarkOf(std::string_view text);
 DateOrder DateOrderOf(std::string_view text);

@@ -1,12 +1,15 @@
 """A command that removes facts acts only on keys that were really given, and have one reading."""
 
 import itertools
+import signal
 
 import pytest
 import test_misread_files as misread
 from test_files_as_written import left_after, withdrawal_refusal
+from test_load_faults import await_message
+from test_order_of_arrival import succeed
 
-from harness import wait_until
+from harness import free_port, wait_until
 
 table, file = misread.table, misread.file
 
@@ -67,6 +70,20 @@ def test_a_list_may_be_a_folder_and_have_nested_columns(table, file, tmp_path):
     assert left_after(t, "--file", tmp_path / "left") == [3]
 
 
+def test_a_list_may_be_named_twice(table, file):
+    t = table()
+    t.load(file("id,city\n1,a\n2,a\n"))
+    listed = file("id\n1\n", "left/a.csv")
+    assert left_after(t, "--file", listed, "--file", listed.parent) == [2]
+
+
+def test_a_list_may_be_partitioned_by_its_ids(table, file, tmp_path):
+    t = table()
+    t.load(file("id,city\n1,a\n3,a\n"))
+    file("form,why\n1,asked\n", "left/id=3/a.csv")
+    assert left_after(t, "--file", tmp_path / "left") == [1]
+
+
 def test_a_folders_name_never_stands_for_the_listed_ids(table, file):
     assert "folder above it" in withdrawal_refusal(table(), "--file", file("1\n2\n", "id=3/left"))
 
@@ -87,6 +104,44 @@ def test_a_correction_needs_its_keys(table, file, correction, cause):
     words = "--table", t.name, "--batch", "b", "--missing-null", "--skip-unknown"
     assert cause in t.cluster.refusal("load", *words, "--replace-by=drug,day", file(correction))
     assert set(rows_of(t)) == set(rows)
+
+
+@pytest.mark.parametrize("mark", ["?", "#N/A", "missing"])
+def test_a_key_that_was_not_found_replaces_no_fact_that_has_null(table, file, mark):
+    t = table("id bigint", "drug integer", "dose integer")
+    rows = t.load(file("id,drug,dose\n1,,1\n"))
+    words = "load", "--table", t.name, "--replace-by=drug", "--batch"
+    correction = file(f"id,drug,dose\n1,{mark},2\n")
+    assert "--null" in t.cluster.refusal(*words, "b", correction)
+    assert rows_of(t) == rows
+    t.cluster.run(*words, "b", correction, f"--null={mark}")
+    assert rows_of(t) == [(1, None, 2)]
+    t.cluster.run(*words, "c", file(f"id,drug,dose\n1,NA,{mark}\n"))
+    assert rows_of(t) == [(1, None, None)]
+
+
+def test_a_key_whose_name_is_exchanged_meanwhile_takes_no_other_facts(table, file):
+    t = table("id bigint", "a integer", "b integer")
+    rows = t.load(file("id,a,b\n1,1,1\n1,2,2\n"))
+    declared = t.cluster.run("schema", "--table", t.name).stdout
+
+    def load(batch, row, *options):
+        path = file(f"id,a,b\n{row}\n", f"{row}.csv")
+        return t.cluster.spawn("load", "--table", t.name, "--batch", batch, path, *options)
+
+    holder = load("held", "2,0,0", "--part", "1/2", "--listen", f"127.0.0.1:{free_port()}")
+    await_message(holder, "waiting for part 2")
+    await_message(correction := load("fix", "1,1,2", "--replace-by=a"), "busy with")
+    try:
+        correction.send_signal(signal.SIGSTOP)
+        succeed(load("held", "3,0,0", "--part", "2/2"), holder)
+        for old, new in "ac", "ba", "cb":
+            declared = declared.replace(f'"{old} ', f'"{new} ')
+            t.cluster.run("alter", file(declared, "t.toml"), "--rename", f"{old}={new}")
+    finally:
+        correction.send_signal(signal.SIGCONT)
+    assert "lost its turn" in correction.communicate(timeout=120)[1]
+    assert rows_of(t)[:2] == sorted(rows)
 
 
 @pytest.mark.parametrize(
@@ -124,6 +179,15 @@ def pair(table, file):
         return tables
 
     return make
+
+
+def test_ids_that_are_joined_withdraw_nobody(pair, file):
+    (visits,) = pair(["A1", "B2", "B2|x"])
+    words = "withdraw", "--table", visits.name
+    for joined in ["A1,B2"], ["Z9 A1"], ["A1\nB2"], ["--file", file("B2\nA1 by phone\n")]:
+        assert "but 'A1' has" in visits.cluster.refusal(*words, *joined)
+    visits.cluster.run(*words, "B2|y", "Y8 Z9")
+    assert len(rows_of(visits)) == 3
 
 
 def test_a_padded_list_that_was_used_before_still_withdraws(pair):

@@ -171,6 +171,29 @@ def test_a_neighbours_decimal_comma_casts_doubt_on_a_format(read, file, more, ro
     assert "--decimal" in read("float8', 'w float8", f"formats.v = 'point'\n{more}", path)
 
 
+@pytest.mark.parametrize(
+    ("type", "more", "usual", "sign", "option"),
+    [
+        ("float8", "", "3.251", "70,5", "--decimal"),
+        ("float8", "formats.v = 'point'", "3,251", "70,5", "--decimal"),
+        ("float8", COMMA, "3.251", "70.5", "--decimal"),
+        ("timestamp", "formats.v = 'mdy'", "01/02/2026", "31/01/2026", "--date-order"),
+        ("timestamp', 'w timestamp", "formats.v = 'mdy'", "1/2/2026", "31/1/2026", "--date-order"),
+    ],
+)
+@pytest.mark.parametrize("rows", [1, 150_000])
+def test_a_neighbour_casts_doubt_from_any_row(read, file, type, more, usual, sign, option, rows):
+    path = file("id\tv\tw\n" + f"1000000000\t{usual}\t\n" * rows + f"1\t{usual}\t{sign}\n")
+    read(type, more, path)
+    assert "error" in read.said and option in read.said
+
+
+@pytest.mark.parametrize("last", ["3.251\tnone taken", "0.5\t"])
+def test_late_text_or_a_columns_own_mark_ends_a_neighbours_doubt(read, file, last):
+    many = "id\tv\tw\n" + "1000000000\t3.251\t\n" * 150_000
+    assert read("float8", "", file(f"{many}1\t3.251\t70,5\n2\t{last}\n"))[0] == "3.251"
+
+
 def test_no_participant_is_taken_for_a_code(read, file):
     path = file("p;id;v\n99999;1;2,5\n7;2;99,999\n")
     assert read("float8", f"{COMMA}entity = 'p bigint'", "--null=99,999", path) == ["2.5", None]

@@ -32,12 +32,6 @@ class Proof {
   std::set<Habit> seen_;
 };
 
-bool Spells(pb::Type type, std::string_view field, Spelling spelling) {
-  pb::ColumnSchema column;
-  column.set_type(type);
-  return ParseValue(field, column, spelling).has_value();
-}
-
 // Of one column.
 struct Habits {
   Proof<DecimalMark> mark;
@@ -63,7 +57,7 @@ struct Habits {
   }
 
   void AddNull(std::string_view field) {
-    if (Spells(pb::TYPE_DOUBLE, field, {})) mark_of_nulls.Add(DecimalMarkOf(field));
+    if (MayBeNumber(field)) mark_of_nulls.Add(DecimalMarkOf(field));
     if (ReadTime(field, {})) order_of_nulls.Add(DateOrderOf(field));
   }
 
@@ -75,22 +69,14 @@ struct Habits {
     has_last_zeros |= HasPointAndLastZero(field);
     has_bare_integers |= IsBareInteger(field);
     const DecimalMark own = DecimalMarkOf(field);
-    if (own != DecimalMark::kUnknown && Spells(pb::TYPE_DOUBLE, field, {.decimal_mark = own})) {
-      mark.Add(own);
-    }
+    if (own != DecimalMark::kUnknown && MayBeNumber(field)) mark.Add(own);
     if (!field.contains('e')) {
       plain_digits =
           std::max<std::size_t>(plain_digits, std::ranges::count_if(field, absl::ascii_isdigit));
     }
     if (type != pb::TYPE_UNSPECIFIED || MissingMarkOf(field) != MissingMark::kNone) return;
-    has_only_numbers =
-        has_only_numbers &&
-        Spells(pb::TYPE_DOUBLE, field, {.decimal_mark = std::max(own, DecimalMark::kPoint)});
-    if (!has_only_dates) return;
-    const Spelling dated{.date_order = std::max(DateOrderOf(field), DateOrder::kDayFirst)};
-    has_only_dates = Spells(pb::TYPE_DATE, field, dated) ||
-                     Spells(pb::TYPE_TIMESTAMP, field, dated) ||
-                     Spells(pb::TYPE_TIMESTAMPTZ, field, dated);
+    has_only_numbers = has_only_numbers && MayBeNumber(field);
+    has_only_dates = has_only_dates && MayBeDated(field);
   }
 };
 

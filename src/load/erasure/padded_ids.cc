@@ -3,11 +3,13 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <array>
 #include <format>
+#include <set>
 
 #include "load/cells.h"
 #include "load/commit/stored.h"
@@ -17,6 +19,8 @@
 
 namespace shellcube::load {
 namespace {
+
+constexpr std::string_view kSeparators = ",;| \t\r\n";
 
 // Quotes that follow a space have yet to be taken off.
 std::string Bare(std::string_view id) {
@@ -38,6 +42,15 @@ std::string Loose(std::string_view id) {
   return absl::AsciiStrToLower(id);
 }
 
+// The ids that it would hold, were it a list or a row.
+std::vector<std::string> PiecesOf(std::string_view id) {
+  std::vector<std::string> pieces;
+  for (const std::string_view piece : absl::StrSplit(id, absl::ByAnyChar(kSeparators)))
+    pieces.push_back(Loose(piece));
+  std::erase(pieces, "");
+  return pieces;
+}
+
 std::int64_t KeyOfText(std::string_view id) { return cluster::WithdrawalKey(id).value_or(0); }
 
 struct Known {
@@ -46,6 +59,17 @@ struct Known {
   absl::flat_hash_map<std::string, std::string> alike;  // By its Loose form, one that has facts.
   std::vector<WithdrawnList> lists;                     // Of each table.
   bool has_padded_ids = false;
+  std::set<char> separators;  // Those that are inside ids of the tables.
+
+  // One that has facts, and that `bare` joins to more text as none of the tables' ids does.
+  [[nodiscard]] std::string_view IdWithin(std::string_view bare) const {
+    const auto is_foreign = [&](char c) { return bare.contains(c) && !separators.contains(c); };
+    if (std::ranges::none_of(kSeparators, is_foreign)) return {};
+    for (const std::string& piece : PiecesOf(bare)) {
+      if (!alike.at(piece).empty()) return alike.at(piece);
+    }
+    return {};
+  }
 
   // Whether an earlier withdrawal was meant for all the tables, though it may have been cut short.
   [[nodiscard]] bool HasLeft(std::string_view id) const {
@@ -77,6 +101,9 @@ struct Known {
         for (const std::string_view id : schema::SplitLabels(column.labels())) {
           const std::string bare = Bare(id);
           has_padded_ids |= bare != id;
+          for (const char c : kSeparators) {
+            if (bare.contains(c)) separators.insert(c);
+          }
           if (const auto found = spellings.find(bare); found != spellings.end()) {
             found->second.emplace_back(id);
           }
@@ -95,6 +122,7 @@ Result<Known> Look(const Session& session, std::span<const TableId> tables,
   for (const std::string& id : listed) {
     known.spellings[Bare(id)];
     known.alike[Loose(id)];
+    for (const std::string& piece : PiecesOf(Bare(id))) known.alike[piece];
   }
   const cluster::SnapshotPtr latest = SC_TRY(session.Reach());
   cluster::Files files(session.cluster.network(), latest->state.nodes());
@@ -142,6 +170,12 @@ Result<std::vector<std::string>> SettlePadding(const Session& session,
       }
     } else if (known.has_padded_ids && !twins.empty()) {
       return Twins(id, twins.front());
+    } else if (const std::string_view inner = known.IdWithin(bare);
+               !inner.empty() && !known.HasLeft(bare)) {
+      return Fail(code::kBadData,
+                  std::format("the id {} has no facts, but {} has, which is a part of it",
+                              Excerpt(id), Excerpt(inner)),
+                  "Give each id as an argument or a line of its own. Nobody has been withdrawn.");
     } else {
       ids.emplace_back(bare);
       // With no facts to go by, a later batch may have either.

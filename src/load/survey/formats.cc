@@ -7,7 +7,9 @@
 #include <algorithm>
 #include <format>
 #include <map>
+#include <ranges>
 
+#include "load/missing.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -87,6 +89,31 @@ std::string_view FormatOfCode(std::string_view text, bool is_date) {
   return own.is_ambiguous ? "" : own.format;
 }
 
+pb::FormatExamples Described(const Source& source, std::string_view column, const Examples& shown,
+                             const Examples& assumed) {
+  const auto example = [&](std::string_view text) {
+    return std::format("column {}: {} in {}", column, Excerpt(text),
+                       absl::Utf8SafeCEscape(source.path.string()));
+  };
+  pb::FormatExamples own;
+  for (const auto& [format, text] : shown) (*own.mutable_shown())[format] = example(text);
+  for (const auto& [format, text] : assumed) (*own.mutable_assumed())[format] = example(text);
+  return own;
+}
+
+// Nothing if the cells are not all dates, or not all numbers.
+std::optional<Examples> ShownByUntyped(const Cells& cells, bool is_date) {
+  Examples shown;
+  for (const std::string_view entry : cells.entries) {
+    const std::string_view text = absl::StripAsciiWhitespace(entry);
+    if ((!is_date && IsBareInteger(text)) || MissingMarkOf(text) != MissingMark::kNone) continue;
+    if (!(is_date ? MayBeDated(text) : MayBeNumber(text))) return std::nullopt;
+    const auto [format, is_ambiguous] = FormatOf(text, is_date, {});
+    if (!format.empty() && !is_ambiguous) shown.try_emplace(std::string(format), text);
+  }
+  return shown;
+}
+
 }  // namespace
 
 void Formats::Read(const Source& source, const SourceColumn& read, const pb::ColumnSchema& column,
@@ -125,17 +152,14 @@ void Formats::Read(const Source& source, const SourceColumn& read, const pb::Col
     }
   }
   if (shown.empty() && assumed.empty()) return;
-  const auto example = [&](std::string_view text) {
-    return std::format("column {}: {} in {}", column.name(), Excerpt(text),
-                       absl::Utf8SafeCEscape(source.path.string()));
-  };
-  pb::FormatExamples own;
-  for (const auto& [format, text] : shown) (*own.mutable_shown())[format] = example(text);
-  for (const auto& [format, text] : assumed) (*own.mutable_assumed())[format] = example(text);
+  const pb::FormatExamples own = Described(source, column.name(), shown, assumed);
 
   const std::scoped_lock lock(mutex_);
   (*seen_.mutable_formats())[column.id()].MergeFrom(own);
-  if (is_date || read.is_from_folder) return;
+  if (read.is_from_folder) return;
+  if (source.is_csv)
+    AddReading(source, read, is_date, {.examples = own, .casts_doubt = column.format().empty()});
+  if (is_date) return;
   pb::FormatExamples all;
   const std::string by = column.format().empty() ? "" : kDeclared;
   for (const auto& [format, text] : own.shown()) (*all.mutable_shown())[by + format] = text;
@@ -147,10 +171,46 @@ void Formats::Read(const Source& source, const SourceColumn& read, const pb::Col
   seen_.mutable_numbers()->MergeFrom(all);
 }
 
+Status Formats::ReadSkipped(const Source& source, Piece& piece) {
+  if (!source.is_csv) return {};
+  for (const auto& [position, read] : std::views::enumerate(source.columns)) {
+    if (!read.is_skipped || read.is_from_folder || IsArtefact(read.name)) continue;
+    const Cells cells = SC_TRY(piece.Read(position, false));
+    for (const bool is_date : {false, true}) {
+      const std::optional<Examples> shown = ShownByUntyped(cells, is_date);
+      const Reading some{
+          .examples = Described(source, Excerpt(read.name), shown.value_or(Examples()), {}),
+          .casts_doubt = shown.has_value()};
+      const std::scoped_lock lock(mutex_);
+      AddReading(source, read, is_date, some);
+    }
+  }
+  return {};
+}
+
+void Formats::AddReading(const Source& source, const SourceColumn& read, bool is_date,
+                         const Reading& some) {
+  Reading& all = readings_[source.path][{&read - source.columns.data(), is_date}];
+  all.examples.MergeFrom(some.examples);
+  all.casts_doubt &= some.casts_doubt;
+}
+
+Status Formats::JudgeReadings(const Readings& readings) {
+  pb::FormatExamples file;
+  for (const auto& [own, casts_doubt] : readings | std::views::values) {
+    if (casts_doubt) file.mutable_shown()->insert(own.shown().begin(), own.shown().end());
+    for (const auto& [format, example] : own.assumed()) {
+      if (!own.shown().contains(format)) file.mutable_assumed()->try_emplace(format, example);
+    }
+  }
+  return JudgeExamples(file, file);
+}
+
 Status Formats::Report(pb::Evidence& evidence, Notes& notes) {
   const std::scoped_lock lock(mutex_);
   for (const auto& [file, numbers] : by_file_)
     SC_TRY(JudgeExamples(numbers, numbers, kDeclared, ""));
+  for (const auto& [file, readings] : readings_) SC_TRY(JudgeReadings(readings));
   Merge(evidence, seen_);
   for (const auto& [id, examples] : seen_.formats()) {
     for (const Format& format : kFormats) {
