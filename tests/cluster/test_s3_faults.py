@@ -1,6 +1,8 @@
 """Whatever a store replies, a command acts on all the objects, each of one version, or on none."""
 
+import itertools
 import re
+from email.utils import formatdate
 
 import pytest
 import test_misread_files as misread
@@ -152,6 +154,19 @@ def test_a_list_that_is_replaced_as_it_is_read_is_refused(table, file, store, co
     said = t.cluster.refusal(command, *words, "s3://lake/left.csv", env=store.environment)
     assert "changed while it was read" in said
     assert ids_in(t) == [100, 1002, 100871]
+
+
+@pytest.mark.parametrize("tag", [{}, {"ETag": f'"{"0" * 32}-1"'}], ids=["digest", "constant"])
+def test_a_later_time_is_no_change_if_the_digest_is_the_same(table, store, tag):
+    times = itertools.count()
+
+    def write_again(request):
+        status, body, headers = request.answer()
+        return status, body, headers | tag | {"Last-Modified": formatdate(next(times), usegmt=True)}
+
+    store.objects, store.fault = {"a.csv": facts(1)}, write_again
+    assert ("changed while" in load(t := table(), store, "a.csv").stderr) == bool(tag)
+    assert ids_in(t) == ([] if tag else [1])
 
 
 def test_a_reply_that_is_not_the_object_withdraws_nobody(table, file, store):

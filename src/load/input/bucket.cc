@@ -91,6 +91,13 @@ Status AddPages(const Aws::S3::S3Client& client, model::ListObjectsV2Request req
   }
 }
 
+// Such a tag changes whenever the bytes do. Some stores give other tags that never change.
+bool IsDigest(std::string_view tag) {
+  constexpr std::size_t kQuotedMd5 = 34;
+  return tag.size() >= kQuotedMd5 &&
+         tag.find_first_not_of("\"0123456789abcdef") == std::string_view::npos;
+}
+
 // For these credentials, or for any.
 bool IsNotOffered(HttpResponseCode status) {
   using enum HttpResponseCode;
@@ -167,10 +174,12 @@ Result<std::optional<Bucket::Version>> Bucket::Head(const std::string& key) cons
     return Failure(outcome.GetError());
   }
   const model::HeadObjectResult& head = outcome.GetResult();
-  return Version{
-      .bytes = head.GetContentLength(),
-      .tag = head.GetETag(),
-      .id_and_time = std::format("{} {}", head.GetVersionId(), head.GetLastModified().Millis())};
+  return Version{.bytes = head.GetContentLength(),
+                 .tag = head.GetETag(),
+                 .id_and_time = IsDigest(head.GetETag())
+                                    ? ""
+                                    : std::format("{} {}", head.GetVersionId(),
+                                                  head.GetLastModified().Millis())};
 }
 
 Result<std::vector<Bucket::Entry>> Bucket::List(const std::string& prefix, bool one_will_do) const {

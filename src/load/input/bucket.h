@@ -24,7 +24,7 @@ class Bucket {
   struct Version {
     std::int64_t bytes = 0;
     std::string tag;
-    std::string id_and_time;
+    std::string id_and_time;  // Empty if the tag alone shows a change.
     bool operator==(const Version&) const = default;
   };
   struct Entry {
