@@ -23,6 +23,18 @@ def small(make_module_cluster):
     return cluster
 
 
+@pytest.fixture(scope="module")
+def cohort(small):
+    small.run("group add", "team")
+    with small.connect() as session:
+        session.execute("""
+            CREATE TABLE cohort AS SELECT generate_series(1, 2) AS code;
+            SELECT shellcube.share('cohort', 'team', ids => '{}')""")
+        session.execute("""
+            CREATE FUNCTION members() RETURNS SETOF integer LANGUAGE plpgsql
+            AS 'BEGIN RETURN QUERY TABLE team.cohort; END'""")
+
+
 def test_an_export_leaves_a_file_that_appeared_meanwhile(small, tmp_path):
     target = tmp_path / "out.parquet"
     query = "SELECT 1 AS n FROM pg_advisory_lock(7)"
@@ -85,10 +97,12 @@ def test_new_names_are_synced(make_cluster, tmp_path):
 
 
 @needs(shutil.which("strace"), "strace")
-def test_no_fact_leaves_before_its_audit_record_is_synced(small):
+@pytest.mark.usefixtures("cohort")
+@pytest.mark.parametrize("source", ["visits", "team.cohort", "members()"])
+def test_no_fact_leaves_before_its_audit_record_is_synced(small, source):
     with small.connect() as session, ThreadPoolExecutor() as pool:
         with held_up(session.info.backend_pid, "fdatasync") as trace:
-            answer = pool.submit(session.execute, "SELECT count(*) FROM visits")
+            answer = pool.submit(session.execute, f"SELECT count(*) FROM {source}")
             wait_until(lambda: "/audit-" in trace() or answer.done())
             assert not answer.done()
         assert answer.result().fetchall() == [(2,)]

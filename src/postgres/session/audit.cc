@@ -36,6 +36,7 @@ constexpr std::size_t kCutBytes = 8 << 10;
 Descriptor log_file;
 std::string log_date;
 bool is_name_synced = false;  // Whoever made the file may have died before it did that.
+bool has_unsynced = false;
 
 bool IsAudited() { return *CurrentSettings().audit_directory != '\0' && MyProcPort != nullptr; }
 
@@ -122,6 +123,7 @@ bool Append(std::string_view line) {
     return false;
   }
   const ssize_t written = write(log_file.get(), line.data(), line.size());
+  has_unsynced = true;
   if (written > 0) ChargeLog(written);
   if (written == std::ssize(line) || written < 0) return written >= 0;
   AuditLogIsTorn() = true;
@@ -131,8 +133,9 @@ bool Append(std::string_view line) {
 
 // False sets errno.
 bool Sync() {
-  if (fdatasync(log_file.get()) != 0) return false;
-  if (is_name_synced) return true;
+  if (has_unsynced && fdatasync(log_file.get()) != 0) return false;
+  has_unsynced = false;
+  if (is_name_synced || log_date.empty()) return true;
   const Descriptor folder(open(CurrentSettings().audit_directory, O_RDONLY | O_CLOEXEC));
   return is_name_synced = folder.get() >= 0 && fsync(folder.get()) == 0;
 }
@@ -149,8 +152,7 @@ Written Write(const Record& record) {
 }
 
 // The gateway must still take rights away, and purge, while its log is full.
-void WriteOrRaise(const Record& record) {
-  const Written written = Write(record);
+void RaiseUnless(Written written) {
   const int reason = errno;
   if (written == Written::kYes || IsGatewaysOwn()) return;
   const char* remedy =
@@ -177,7 +179,12 @@ void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
     const std::string_view text = TextOfStatement(source, plan);
     const bool is_role =
         IsA(plan->utilityStmt, CreateRoleStmt) || IsA(plan->utilityStmt, AlterRoleStmt);
-    WriteOrRaise({.statement = is_role ? WithoutPassword(text) : text});
+    RaiseUnless(Write({.statement = is_role ? WithoutPassword(text) : text}));
+  }
+  // That reads the table with no executor.
+  if (IsA(plan->utilityStmt, CopyStmt)) {
+    const auto* copy = castNode(CopyStmt, plan->utilityStmt);
+    if (copy->relation != nullptr && !copy->is_from) SyncAuditLog();
   }
   next_utility(plan, source, read_only, context, parameters, environment, receiver, completion);
 }
@@ -246,7 +253,11 @@ void AuditQuery(const QueryDesc* query, const QueryDesc* caller,
       record.parameters = BuildParamLogString(query->params, nullptr, -1);
     }
   }
-  WriteOrRaise(record);
+  RaiseUnless(Write(record));
+}
+
+void SyncAuditLog() {
+  if (!IsGatewaysOwn()) RaiseUnless(Sync() ? Written::kYes : Written::kFailed);
 }
 
 }  // namespace shellcube::postgres

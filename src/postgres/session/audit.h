@@ -18,4 +18,7 @@ std::string_view TextOf(const QueryDesc* query);
 void AuditQuery(const QueryDesc* query, const QueryDesc* caller,
                 std::optional<std::uint64_t> epoch);
 
+// Makes this session's records durable, or raises. AuditQuery does so itself if it has an epoch.
+void SyncAuditLog();
+
 }  // namespace shellcube::postgres

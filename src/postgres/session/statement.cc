@@ -153,9 +153,13 @@ bool TakesRowsAsTheyCome(const QueryDesc& query, uint64 count) {
 
 // The client may hang up at any row, so the record can't wait for the end.
 void AuditOnce(Statement& statement) {
-  if (statement.audited || statement.is_nested || IsExpression(*statement.query->plannedstmt))
-    return;
-  AuditQuery(statement.query, nullptr, std::nullopt);
+  if (statement.audited) return;
+  const PlannedStmt& plan = *statement.query->plannedstmt;
+  if (!statement.is_nested && !IsExpression(plan))
+    AuditQuery(statement.query, nullptr, std::nullopt);
+  if (std::ranges::any_of(Each<RTEPermissionInfo>(plan.permInfos), IsShared,
+                          &RTEPermissionInfo::relid))
+    SyncAuditLog();
   statement.audited = true;
 }
 
