@@ -115,7 +115,7 @@ Status Disk::Observe(Status status) {
 
 bool Disk::Confirm() { return healthy() && Observe(CheckMarks()); }
 
-void Disk::Check() {
+void Disk::Check(std::uint64_t for_marks) {
   const Watchdog::Task watched(&reading_.watchdog());
   const bool agrees = is_readable() && Observe(CheckMarks()) && AgreesWithFolder();
   FileSystem::Space space{.free_bytes = free_bytes_};
@@ -143,7 +143,7 @@ void Disk::Check() {
     if (name.shard.kind == pb::SHARD_KIND_WITHDRAWN) list_bytes += name.bytes;
   }
   const Watchdog::Task restoring(&writing_.watchdog());
-  reserve_.Restore(state_bytes, list_bytes, space);
+  reserve_.Restore(state_bytes, list_bytes, for_marks, space);
 }
 
 void Disk::GiveUp() {
@@ -299,13 +299,15 @@ Status Disk::CheckRoom(std::uint64_t bytes) const {
 Status Disk::Write(const FileName& name, std::string_view bytes) {
   if (name.shard.kind != pb::SHARD_KIND_STATE && name.shard.kind != pb::SHARD_KIND_WITHDRAWN) {
     SC_TRY(Observe(CheckRoom(bytes.size())));
-  } else if (Status status = WriteOnce(name, bytes);
-             status || !status.error().Is(code::kDiskFull)) {
-    return status;
-  } else {
-    reserve_.Release();
+    return WriteOnce(name, bytes);
   }
-  return WriteOnce(name, bytes);
+  // The file system needs some blocks for itself, and another program may take what is freed.
+  constexpr std::uint64_t kBesideAFile = 16 << 10;
+  for (std::uint64_t wanted = bytes.size() + kBesideAFile;; wanted *= 2) {
+    if (Status status = WriteOnce(name, bytes); status || !status.error().Is(code::kDiskFull))
+      return status;
+    if (!reserve_.Release(wanted)) return WriteOnce(name, bytes);
+  }
 }
 
 Status Disk::WriteOnce(const FileName& name, std::string_view bytes) {

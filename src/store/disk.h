@@ -37,8 +37,8 @@ class Disk {
   Disk& operator=(const Disk&) = delete;
   ~Disk();
 
-  // Makes the list of files agree with the folder.
-  void Check();
+  // Makes the list of files agree with the folder, and restores the reserve.
+  void Check(std::uint64_t for_marks);
   // Whether it is in use, and the same disk is still at its path. If not, it goes out of use.
   bool Confirm();
   // As after an I/O error, but without waiting for whatever is stuck on the disk.
@@ -53,7 +53,7 @@ class Disk {
   Status Write(const FileName& name, std::string_view bytes);
   // Writes and deletes a small file, only to time that, if the last write was slow.
   void RetryIfSlow();
-  void ReleaseReserve() { reserve_.Release(); }
+  void ReleaseReserve() { reserve_.Release(UINT64_MAX); }
   Status Retag(const Digest& digest, std::uint64_t change);
   // Deletes the file, durably. False if it has another name by now, as when it was retagged.
   Result<bool> Remove(const FileName& name);

@@ -117,6 +117,15 @@ class PosixFileSystem final : public FileSystem {
     return {};
   }
 
+  Status Shorten(const Path& file, std::uint64_t bytes) override {
+    const int descriptor = open(file.c_str(), O_WRONLY | O_CLOEXEC);
+    if (descriptor < 0) return Failure("open", file);
+    const absl::Cleanup closer = [descriptor] { close(descriptor); };
+    if (ftruncate(descriptor, static_cast<off_t>(bytes)) != 0 || fsync(descriptor) != 0)
+      return Failure("shorten", file);
+    return {};
+  }
+
   Status Rename(const Path& from, const Path& to) override {
     if (rename(from.c_str(), to.c_str()) != 0) return Failure("rename", from);
     return {};

@@ -25,7 +25,9 @@ constexpr std::uint64_t kDiskPerWithdrawal = 32;
 // a state of sixteen such drops, beside the state before.
 constexpr std::uint64_t kListCopies = 32;
 // The file is made in memory. This is enough for two states with 1.5 million ids.
-constexpr std::uint64_t kMostForLists = 32 << 20;
+constexpr std::uint64_t kMostForIds = 32 << 20;
+// Many tables' marks may take at most this part of a small disk.
+constexpr std::uint64_t kDiskPerMarks = 4;
 
 // No file system can compress it.
 std::string Noise(std::uint64_t bytes) {
@@ -40,18 +42,23 @@ std::string Noise(std::uint64_t bytes) {
 
 }  // namespace
 
-void Reserve::Restore(std::uint64_t state_bytes, std::uint64_t list_bytes,
-                      const FileSystem::Space& space) {
-  const std::scoped_lock lock(mutex_);
-  wanted_ =
-      std::max({kLeastBytes,
-                std::min(kForOneWithdrawal, std::bit_floor(space.total_bytes / kDiskPerWithdrawal)),
-                std::bit_ceil(kStates * state_bytes),
-                std::min(std::bit_ceil(kListCopies * list_bytes), kMostForLists)});
-  wanted_ = std::min(wanted_, space.total_bytes / 2);
+std::uint64_t Reserve::Held() const {
   const auto entries = file_system_.List(root_).value_or(std::vector<FileSystem::Entry>());
   const auto file = std::ranges::find(entries, kName, &FileSystem::Entry::name);
-  std::uint64_t held = file == entries.end() ? 0 : file->bytes;
+  return file == entries.end() ? 0 : file->bytes;
+}
+
+void Reserve::Restore(std::uint64_t state_bytes, std::uint64_t list_bytes, std::uint64_t for_marks,
+                      const FileSystem::Space& space) {
+  const std::scoped_lock lock(mutex_);
+  wanted_ = std::max(
+      {kLeastBytes,
+       std::min(kForOneWithdrawal, std::bit_floor(space.total_bytes / kDiskPerWithdrawal)),
+       std::bit_ceil(kStates * state_bytes),
+       std::min(std::bit_ceil(kListCopies * list_bytes), kMostForIds),
+       std::min({std::bit_ceil(for_marks), kMostForIds, space.total_bytes / kDiskPerMarks})});
+  wanted_ = std::min(wanted_, space.total_bytes / 2);
+  std::uint64_t held = Held();
   // One that can't be whole grows to half the room, unless that is of no use to a state.
   const std::uint64_t room = held + space.free_bytes;
   const std::uint64_t size = room >= wanted_ ? wanted_ : std::bit_floor(room / 2);
@@ -60,12 +67,17 @@ void Reserve::Restore(std::uint64_t state_bytes, std::uint64_t list_bytes,
   shortfall_ = wanted_ - std::min(held, wanted_);
 }
 
-void Reserve::Release() {
+bool Reserve::Release(std::uint64_t bytes) {
   const std::scoped_lock lock(mutex_);
+  const std::uint64_t held = Held();
+  const std::uint64_t kept = held / 2 >= bytes ? held - bytes : 0;
+  shortfall_ = wanted_ - std::min(kept, wanted_);
+  if (kept > 0 && file_system_.Shorten(root_ / kName, kept)) return true;
   shortfall_ = wanted_;
   // A journalling file system may reuse the blocks only once the deletion is committed.
   std::ignore =
       file_system_.Remove(root_ / kName).and_then([&] { return file_system_.SyncFolder(root_); });
+  return false;
 }
 
 }  // namespace shellcube::store

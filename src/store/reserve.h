@@ -18,16 +18,20 @@ class Reserve {
 
   // Makes the file, or grows it if there is room. It suits the largest state that the disk holds,
   // once drops have copied the disk's lists of the withdrawn into that. Half of the disk is left
-  // for facts.
-  void Restore(std::uint64_t state_bytes, std::uint64_t list_bytes, const FileSystem::Space& space);
+  // for facts. See Store::ReserveForMarks for `for_marks`.
+  void Restore(std::uint64_t state_bytes, std::uint64_t list_bytes, std::uint64_t for_marks,
+               const FileSystem::Space& space);
 
-  // Deletes the file.
-  void Release();
+  // Frees that much, and keeps the rest from other programs unless it is less. False if none is
+  // left.
+  bool Release(std::uint64_t bytes);
 
   // How much of the free space other files must leave alone, since the file doesn't hold it.
   [[nodiscard]] std::uint64_t shortfall() const { return shortfall_; }
 
  private:
+  [[nodiscard]] std::uint64_t Held() const;
+
   const std::filesystem::path root_;
   FileSystem& file_system_;
   std::mutex mutex_;

@@ -243,7 +243,7 @@ Store::Store(const std::vector<std::filesystem::path>& disks, std::string_view o
   for (const auto& one : impl_->disks) {
     const auto checked = std::async(std::launch::async, [disk = one.get()] {
       std::ignore = disk->reading().Await([disk] {
-        disk->Check();
+        disk->Check(/*for_marks=*/0);
         return Status();
       });
     });
@@ -458,11 +458,11 @@ pb::NodeStatus Store::Describe() const {
 }
 
 void Store::CheckDisks() {
-  for (const auto& disk : impl_->disks) disk->Check();
+  for (const auto& disk : impl_->disks) disk->Check(for_marks_);
 }
 
 void Store::CheckDisk(std::size_t disk) {
-  impl_->disks[disk]->Check();
+  impl_->disks[disk]->Check(for_marks_);
   impl_->disks[disk]->RetryIfSlow();
 }
 

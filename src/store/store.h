@@ -1,6 +1,7 @@
 // A node's disks, and the immutable files on them. docs/internals/storage.md describes the folders.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -125,6 +126,8 @@ class Store {
   // Whether the disk is in use, and still bears this owner's mark. Touches the disk.
   bool ConfirmDisk(std::size_t disk);
 
+  // From their next checks, the disks keep this much for the states of a long withdrawal.
+  void ReserveForMarks(std::uint64_t bytes) { for_marks_ = bytes; }
   // Frees the room that the disk keeps for commits, until its next check. Touches the disk.
   void ReleaseReserve(std::size_t disk);
 
@@ -144,6 +147,7 @@ class Store {
 
   class Impl;
   std::unique_ptr<Impl> impl_;
+  std::atomic<std::uint64_t> for_marks_ = 0;
 };
 
 }  // namespace shellcube::store

@@ -1,6 +1,9 @@
 """A root that outgrows its block can be written on full disks."""
 
+import os
 import re
+
+import pytest
 
 from own_network import run_scenario, run_script
 from small_disks import cluster_on_small_disks, leave_room
@@ -27,8 +30,19 @@ def label_racks(cluster, length):
         cluster.run("node add", "--name", f"node-{node}")
 
 
+def spend_reserves(cluster, disks):
+    """A folder in its place keeps a node from making another."""
+    cluster.down()
+    for disk in disks:
+        (disk / "reserve").unlink(missing_ok=True)
+        (disk / "reserve").mkdir()
+    cluster.up()
+
+
 def outgrow_the_block(folder):
     with cluster_on_small_disks(folder, 16) as (cluster, disks):
+        if os.environ["RESERVE"] == "spent":
+            spend_reserves(cluster, disks)
         label_racks(cluster, (BLOCK - 100 - size_of_root(disks)) // 3)
         cluster.kill(
             *(member["name"] for member in cluster.status()["controllers"])
@@ -42,7 +56,9 @@ def outgrow_the_block(folder):
         assert size_of_root(disks) > BLOCK
 
 
-def test_a_root_may_outgrow_its_block(tmp_path):
+@pytest.mark.parametrize("reserve", ["whole", "spent"])
+def test_a_root_may_outgrow_its_block(tmp_path, monkeypatch, reserve):
+    monkeypatch.setenv("RESERVE", reserve)
     assert run_script(__file__, tmp_path) == 0
 
 

@@ -28,6 +28,16 @@ constexpr auto kLaggardPatience = 1s;
 // Whoever sent the root has given up by then, and sends it again.
 constexpr auto kWritePatience = 4s;
 
+// A root grows by 2 KiB over its first commits, and with the labels of the nodes that it lists.
+constexpr off_t kRoomToGrow = 4 << 10;
+
+// Takes blocks past the record's end, since a full disk can't be cleaned up until it has the next
+// root.
+bool LacksRoomToGrow(const Descriptor& file, off_t bytes) {
+  return fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, (2 * bytes) + kRoomToGrow) != 0 &&
+         (errno == ENOSPC || errno == EDQUOT);
+}
+
 // What passes the old end goes first, so that the old record stays whole if there is no room.
 bool Overwrite(const Result<Descriptor>& file, std::string_view bytes) {
   const off_t end = file ? lseek(file->get(), 0, SEEK_END) : -1;
@@ -40,7 +50,11 @@ bool Overwrite(const Result<Descriptor>& file, std::string_view bytes) {
     std::ignore = ftruncate(file->get(), end);
     return false;
   }
-  return write_from(0) && ftruncate(file->get(), std::ssize(bytes)) == 0 && fsync(file->get()) == 0;
+  // Any truncation frees the blocks past the end.
+  if (!write_from(0) || (end > std::ssize(bytes) && ftruncate(file->get(), std::ssize(bytes)) != 0))
+    return false;
+  std::ignore = LacksRoomToGrow(*file, std::ssize(bytes));
+  return fsync(file->get()) == 0;
 }
 
 bool SyncName(const fs::path& path) {
@@ -118,6 +132,7 @@ Status WitnessRecord::Replace(std::size_t disk, std::string_view bytes) const {
   const fs::path temporary = std::format("{}.{}.tmp", path.string(), gettid());
   absl::Cleanup remover = [&] { unlink(temporary.c_str()); };
   const Descriptor file = SC_TRY(OpenOwn(disk, temporary, O_WRONLY | O_CREAT | O_TRUNC));
+  if (LacksRoomToGrow(file, std::ssize(bytes))) return FailFromErrno("write", temporary);
   while (!bytes.empty()) {
     const ssize_t written = write(file.get(), bytes.data(), bytes.size());
     if (written < 0) return FailFromErrno("write", temporary);

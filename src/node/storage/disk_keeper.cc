@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "base/random_id.h"
+#include "cluster/commit/records.h"
+#include "cluster/transfer/relayout.h"
 
 namespace shellcube::node {
 namespace {
@@ -16,6 +18,18 @@ constexpr std::uint64_t kScrubBytesPerTick = 4 << 20;  // For each disk: 180 GB 
 constexpr auto kShortestPass = 30s;
 // Disks that answer within this take turns on one thread, which keeps an idle node small.
 constexpr auto kTurn = 100ms;
+// One withdrawal of this many needs no free space: see docs/guide/erasing.md.
+constexpr std::uint64_t kIdsOnFullDisks = 100'000;
+// An id takes up to ten bytes in a table's list, and as many in each of two states.
+constexpr std::uint64_t kBytesPerId = 30;
+
+std::uint64_t RoomForMarks(const pb::State& state) {
+  std::uint64_t ids = 0;
+  for (const pb::Table& table : state.tables()) {
+    if (table.schema().has_entity()) ids += std::min(cluster::RowsOf(table), kIdsOnFullDisks);
+  }
+  return ids * kBytesPerId;
+}
 
 }  // namespace
 
@@ -40,9 +54,28 @@ void DiskKeeper::Tick() {
     rounds.current.wait_for(kTurn);
   }
   if (evening_.valid() && evening_.wait_for(0s) != std::future_status::ready) return;
-  std::packaged_task<void()> evening([this] { store_.EvenDisks(); });
+  std::packaged_task<void()> evening([this] {
+    SizeReserves();
+    store_.EvenDisks();
+  });
   evening_ = evening.get_future();
   workers_.Post(std::move(evening));
+}
+
+// Only the state tells the tables: a node lacks the files of some, and others share theirs.
+void DiskKeeper::SizeReserves() {
+  std::optional<store::FileName> latest;
+  for (std::size_t disk = 0; disk < rounds_.size(); ++disk) {
+    for (const store::FileName& file : store_.FilesOn(disk)) {
+      if (file.shard.kind == pb::SHARD_KIND_STATE && (!latest || file.change > latest->change))
+        latest = file;
+    }
+  }
+  if (!latest || std::exchange(sized_for_, latest->digest) == latest->digest) return;
+  const Result<pb::State> state = store_.Read(latest->digest).and_then([](const Bytes& bytes) {
+    return cluster::DecodeState(bytes.view);
+  });
+  if (state) store_.ReserveForMarks(RoomForMarks(*state));
 }
 
 // These may be the last copies, so they don't wait for the scrub's credit.

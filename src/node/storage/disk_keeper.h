@@ -40,10 +40,12 @@ class DiskKeeper {
     Clock::time_point next_reexamination;
   };
 
+  void SizeReserves();
   void Reexamine(std::size_t disk, Rounds& rounds);
   void Scrub(std::size_t disk, Rounds& rounds);
 
   store::Store& store_;
+  Digest sized_for_;  // The state that the reserves suit.
   std::vector<Rounds> rounds_;
   std::future<void> evening_;
   Workers workers_;

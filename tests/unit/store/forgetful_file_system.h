@@ -77,6 +77,12 @@ class ForgetfulFileSystem : public FileSystem {
     return {};
   }
 
+  Status Shorten(const Path& file, std::uint64_t bytes) override {
+    const auto lock = SC_TRY(Begin(file));
+    Record({.to = file, .bytes = SC_TRY(Contents(file)).substr(0, bytes)});
+    return {};
+  }
+
   Status Rename(const Path& from, const Path& to) override {
     const auto lock = SC_TRY(Begin(from));
     Record({.from = from, .to = to, .bytes = SC_TRY(Contents(from))});

@@ -147,6 +147,13 @@ Status Disk::Write(const Path& file, std::string_view bytes) {
   return {};
 }
 
+Status Disk::Shorten(const Path& file, std::uint64_t bytes) {
+  const auto contents = SC_TRY(Open(file));
+  contents->bytes.resize(bytes);
+  Sync(*contents);
+  return {};
+}
+
 Status Disk::Rename(const Path& from, const Path& to) {
   auto contents = SC_TRY(Open(from));
   Record({.from = from, .to = to, .contents = std::move(contents)});
