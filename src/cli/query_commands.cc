@@ -37,19 +37,25 @@ struct Poll {
   Status complete;
 };
 
-// The operator's file may lack some. Sessions can be reached even while the state can't be read.
-Result<Config> WithEveryGateway(Config config) {
-  SC_TRY(WithCluster(Config(config), [&](cluster::Cluster& cluster) -> Status {
+// The operator's file may lack some. It takes seconds to find that the state can't be read.
+Result<std::vector<Member>> UnlistedGateways(const Config& config) {
+  std::vector<Member> gateways;
+  SC_TRY(WithCluster(config, [&](cluster::Cluster& cluster) -> Status {
     const Result<cluster::SnapshotPtr> latest = cluster.Published();
     if (!latest) {
       spdlog::warn("only the gateways in cluster.toml are asked: {}", latest.error().cause);
       return {};
     }
     for (const Member& gateway : cluster::GatewaysOf(config, (*latest)->state)) {
-      if (!config.Find(gateway.name)) config.members.push_back(gateway);
+      if (!config.Find(gateway.name)) gateways.push_back(gateway);
     }
     return {};
   }));
+  return gateways;
+}
+
+Result<Config> WithEveryGateway(Config config) {
+  std::ranges::move(SC_TRY(UnlistedGateways(config)), std::back_inserter(config.members));
   return config;
 }
 
@@ -149,20 +155,40 @@ Result<CancelRequests> RequestsFor(const Config& config, const CancelOptions& op
   return requests;
 }
 
-Status Cancel(const Config& config, const CancelOptions& options) {
+Result<Poll> CancelOn(const Config& config, const CancelOptions& options) {
   const CancelRequests requests = SC_TRY(RequestsFor(config, options));
-  const Poll poll = SC_TRY(AskAll<pb::CancelSessionsRequest>(
+  Poll poll = SC_TRY(AskAll<pb::CancelSessionsRequest>(
       config, [&](const Member& gateway) { return requests.at(gateway.name); }));
   for (const GatewaySession& one : poll.sessions) {
     std::println("{} {} of {}", one.session.state(), one.Id(), OneLine(one.session.user()));
   }
+  return poll;
+}
+
+// The gateways in the operator's file don't wait while others are looked for.
+Status CancelUser(Config config, const CancelOptions& options) {
+  const Poll listed = SC_TRY(CancelOn(config, options));
+  const std::vector<Member> unlisted = SC_TRY(UnlistedGateways(config));
+  std::erase_if(config.members, [](const Member& one) { return one.role == net::Role::kGateway; });
+  std::ranges::copy(unlisted, std::back_inserter(config.members));
+  const Poll others = SC_TRY(CancelOn(config, options));
+  SC_TRY(listed.complete);
+  SC_TRY(others.complete);
+  if (listed.sessions.empty() && others.sessions.empty())
+    std::println("{} is running nothing", options.user);
+  return {};
+}
+
+Status Cancel(Config config, const CancelOptions& options) {
+  if (options.ids.empty()) return CancelUser(std::move(config), options);
+  if (!RequestsFor(config, options)) config = SC_TRY(WithEveryGateway(config));
+  const Poll poll = SC_TRY(CancelOn(config, options));
   SC_TRY(poll.complete);
   for (const std::string& id : options.ids) {
     if (std::ranges::contains(poll.sessions, id, &GatewaySession::Id)) continue;
     return Fail(code::kNotFound, std::format("{} has no statement or transaction open", id),
                 "It may have just ended. 'shellcube query list' shows those that have.");
   }
-  if (poll.sessions.empty()) std::println("{} is running nothing", options.user);
   return {};
 }
 
@@ -184,9 +210,7 @@ const Command kCancel(
       CLI::Option* ids = app.add_option("ID", options->ids, "As 'query list' gives them");
       app.add_option("--user", options->user, "All of this user's")->excludes(ids);
       app.add_flag("--disconnect", options->disconnect, "Ends running sessions too");
-      return [options](const Config& config) -> Status {
-        return Cancel(SC_TRY(WithEveryGateway(config)), *options);
-      };
+      return [options](const Config& config) -> Status { return Cancel(config, *options); };
     });
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+from contextlib import closing
 
 import psycopg
 import pytest
@@ -127,3 +128,14 @@ def test_a_purge_waits_for_an_added_gateway_until_it_is_removed(make_cluster):
     assert not is_purged(cluster)
     cluster.run("gateway remove", "gateway-1")
     wait_until(lambda: is_purged(cluster))
+
+
+def test_a_cancel_does_not_wait_for_nodes_that_are_down(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1)
+    password = cluster.run("user add", "ann").stdout.split()[0]
+    with closing(cluster.connect(user="ann", password=password)) as ann:
+        ann.execute("BEGIN; SELECT 1")
+        cluster.kill("node-0", "node-1", "node-2")
+        cancel = cluster.run("query cancel", f"gateway-0/{ann.info.backend_pid}")
+    assert "of ann" in cancel.stdout
+    assert not cancel.stderr  # It would warn that it had not been able to read the state.
