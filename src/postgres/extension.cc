@@ -167,6 +167,12 @@ Datum shellcube_make_view(FunctionCallInfo fcinfo) {
   return Entered([&] { return TextDatum(MakeView(TextOf(PG_GETARG_DATUM(0)))); });
 }
 
+PG_FUNCTION_INFO_V1(shellcube_pass_readers_on);
+Datum shellcube_pass_readers_on(FunctionCallInfo fcinfo) {
+  Entered([&] { PassReadersOn(PG_GETARG_OID(0), PG_GETARG_OID(1)); });
+  PG_RETURN_VOID();
+}
+
 PG_FUNCTION_INFO_V1(shellcube_announce_changes);
 Datum shellcube_announce_changes(FunctionCallInfo /*call*/) {
   AnnounceChanges();

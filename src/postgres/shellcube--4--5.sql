@@ -6,10 +6,12 @@ CREATE FUNCTION "shellcube private".widen(facts regclass, attributes smallint[],
   RETURNS void AS 'MODULE_PATHNAME', 'shellcube_widen' LANGUAGE C STRICT;
 CREATE FUNCTION "shellcube private".make_view(shared bytea)
   RETURNS bytea AS 'MODULE_PATHNAME', 'shellcube_make_view' LANGUAGE C STRICT;
+CREATE FUNCTION "shellcube private".pass_readers_on(retired regclass, successor regclass)
+  RETURNS void AS 'MODULE_PATHNAME', 'shellcube_pass_readers_on' LANGUAGE C STRICT;
 CREATE FUNCTION "shellcube private".announce_changes()
   RETURNS void AS 'MODULE_PATHNAME', 'shellcube_announce_changes' LANGUAGE C;
 REVOKE ALL ON FUNCTION "shellcube private".widen, "shellcube private".make_view,
-  "shellcube private".announce_changes FROM PUBLIC;
+  "shellcube private".pass_readers_on, "shellcube private".announce_changes FROM PUBLIC;
 
 -- Gives the row, or fails if that column has been dropped: see postgres/session/retyping.h.
 CREATE FUNCTION with_field(whole_row anyelement, attribute bigint) RETURNS anyelement

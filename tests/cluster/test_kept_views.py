@@ -94,7 +94,6 @@ def test_work_comes_back_after_a_view_has_had_fewer_columns_or_more_decimals(clu
             ana.execute("REFRESH MATERIALIZED VIEW mine")
 
 
-@pytest.mark.xfail(strict=True, raises=errors.UndefinedTable, reason="no view can lose a column")
 def test_work_comes_back_after_a_view_has_had_more_columns(cluster):
     with add_team(cluster, "longer")() as ana:
         for number, columns in enumerate(["1 AS dose", "1 AS dose, 2 AS days", "1 AS dose"]):
@@ -103,6 +102,30 @@ def test_work_comes_back_after_a_view_has_had_more_columns(cluster):
                 SELECT shellcube.share('given', 'longer'); DROP VIEW given""")
             ana.execute(f"CREATE VIEW mine{number} AS SELECT dose FROM longer.given")
         assert ana.execute("TABLE mine0").fetchall() == [(1,)]
+
+
+def test_work_follows_a_view_whenever_it_begins_with_the_old_columns(cluster):
+    with add_team(cluster, "growing")() as ana:
+
+        def offer(columns, rows):
+            ana.execute(f"""
+                CREATE VIEW given AS
+                  SELECT n AS participant_id {columns} FROM generate_series(1, {rows}) n;
+                SELECT shellcube.share('given', 'growing'); DROP VIEW given""")
+            let_it_clear_away(cluster)
+
+        offer("", 5)
+        build_on(ana, "growing.given")
+        offer(", 2 AS days", 6)
+        ana.execute(
+            "CREATE VIEW later AS SELECT days FROM growing.given JOIN mine USING (participant_id)"
+        )
+        for rows, columns in enumerate(["", ", 2 AS days", "", ", 'x' AS days", ", 3 AS days"], 7):
+            offer(columns, rows)
+            assert answers(ana) == [rows, rows, 5, 5]
+            assert count(ana, "later") == (rows if rows in (8, 11) else "42P01")
+        ana.execute("REFRESH MATERIALIZED VIEW baseline")
+        assert count(ana, "baseline") == 11
 
 
 def test_work_outlasts_a_fact_table_and_a_shared_view_of_it(cluster):

@@ -140,6 +140,25 @@ def test_it_computes_what_it_did(cluster, before, n):
             assert ask(first, sql) == before[n]
 
 
+def test_a_view_with_grouping_can_be_shared_again(cluster):
+    views = [
+        """SELECT grouping(y), count(*) OVER (ORDER BY y RANGE 1 PRECEDING)
+           FROM rolled GROUP BY ROLLUP (y)""",
+        """SELECT grouping(y::integer) FROM rolled FULL JOIN (VALUES (1)) v (y) USING (y)
+           GROUP BY ROLLUP (y::integer)""",
+    ]
+    add_facts(cluster, "rolled")
+    cluster.run("group add", "rollers")
+    with cluster.connect() as session:
+        answers = [ask(session, sql) for sql in views]
+        for n, sql in enumerate(views):
+            session.execute(f"CREATE VIEW rolled{n} AS {sql}")
+        widen(cluster, "rolled")
+        for n, answer in enumerate(answers):
+            session.execute(f"SELECT shellcube.share('rolled{n}', 'rollers')")
+            assert ask(session, f"TABLE rollers.rolled{n}") == answer
+
+
 def test_a_numeric_keeps_the_precision_that_it_is_cast_to(cluster):
     declare(cluster, "create", "costs", "x numeric(6,2)", "y integer")
     with cluster.connect() as session:
@@ -334,3 +353,26 @@ def test_a_rename_is_admitted_before_the_widening_beside_it_waits_for_readers(cl
         assert admin.execute("""
             SELECT age(s.xmin) > age(a.xmin) FROM pg_foreign_server s, pg_attribute a
             WHERE (attrelid, attname) = ('mixed'::regclass, 'z')""").fetchone() == (True,)
+
+
+def test_a_parsed_function_of_all_columns_outlasts_the_drop_of_one(cluster):
+    add_facts(cluster, "thinner")
+    with cluster.connect() as session:
+        bodies = {
+            "every_row": "SELECT * FROM thinner WHERE y > 0 ORDER BY -y",
+            "exchanged": "SELECT id, d, y, x FROM thinner",
+            "unlike": "SELECT DISTINCT * FROM thinner",
+        }
+        for name, body in bodies.items():
+            session.execute(f"""
+                CREATE FUNCTION {name}() RETURNS SETOF thinner STABLE BEGIN ATOMIC {body}; END;
+                CREATE VIEW {name} AS SELECT * FROM {name}()""")
+        declare(
+            cluster, "alter", "thinner", "y integer", entity="id integer", options=["--drop", "x"]
+        )
+        assert ask(session, "SELECT d, y FROM every_row") == ask(
+            session, "SELECT d, y FROM thinner"
+        )
+        assert outcome(session, "SELECT x FROM every_row") == "42703"
+        for name in "exchanged", "unlike":
+            assert outcome(session, f"SELECT y FROM {name}") == "42P13"

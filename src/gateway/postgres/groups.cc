@@ -187,11 +187,29 @@ Status ShowTable(SqlTransaction& transaction, const pb::Shared& shared, cluster:
   return Finish(transaction, shared, LabelOf(shared, parts) + held);
 }
 
+// No view can lose a column, so a retired one may have readers that were made for just these.
+Status TakeOverReaders(SqlTransaction& transaction, const pb::Shared& view) {
+  PostgresSession& session = transaction.session();
+  const Listing listing = SC_TRY(ListShared(session));
+  for (const Present& retired : listing.retired) {
+    if (!retired.is_view || !WasSameObject(retired, view)) continue;
+    SC_TRY(transaction.ChangeUnlessHeld(std::format(
+        R"(SELECT "shellcube private".pass_readers_on({}, {}))",
+        session.Literal(NameOf(session, retired.names)), session.Literal(NameOf(session, view)))));
+  }
+  return {};
+}
+
 // A view is replaced in place if it can be, so that others' views on it go on working. That fails
 // while a transaction holds it.
 Status ShowView(SqlTransaction& transaction, const pb::Shared& view, const std::string& label,
                 const Listing& listing) {
   const Present* old = listing.Find(view);
+  std::vector<const Present*> bases;
+  for (const Present& retired : listing.retired) {
+    if (WasSameObject(retired, view) && retired.MayBecome(view)) bases.push_back(&retired);
+  }
+  if (old != nullptr) bases.insert(old->is_needed ? bases.begin() : bases.end(), old);
   const auto make_of = [&](const Present* base) {
     return transaction.Try([&]() -> Status {
       if (old != nullptr && old != base) SC_TRY(Retire(transaction, *old));
@@ -200,14 +218,12 @@ Status ShowView(SqlTransaction& transaction, const pb::Shared& view, const std::
             "ALTER VIEW {} SET (security_invoker)", NameOf(transaction.session(), base->names))));
         if (base != old) SC_TRY(HandOver(transaction, *base, view));
       }
-      return Finish(transaction, view, label + SC_TRY(MakeView(transaction, view)));
+      SC_TRY(Finish(transaction, view, label + SC_TRY(MakeView(transaction, view))));
+      const auto has_readers = [&](const Present* one) { return one != base && one->is_needed; };
+      return std::ranges::any_of(bases, has_readers) ? TakeOverReaders(transaction, view)
+                                                     : Status();
     });
   };
-  std::vector<const Present*> bases;
-  for (const Present& retired : listing.retired) {
-    if (WasSameObject(retired, view) && retired.MayBecome(view)) bases.push_back(&retired);
-  }
-  if (old != nullptr) bases.insert(old->is_needed ? bases.begin() : bases.end(), old);
   for (const Present* base : bases) {
     if (Status made = make_of(base); made || !made.error().Is(kOtherColumns)) return made;
   }

@@ -6,6 +6,7 @@
 extern "C" {
 #include <parser/parse_func.h>
 #include <parser/parse_type.h>
+#include <rewrite/rewriteManip.h>
 }
 
 namespace shellcube::postgres {
@@ -348,11 +349,25 @@ class Retyper {
         As<NullTest>(node)->arg = AsExpr(WideOrRow(AsNode(As<NullTest>(node)->arg)));
         return node;
       case T_GroupingFunc:
-        for (ListCell& key : Cells(As<GroupingFunc>(node)->args))
-          key.ptr_value = Wide(AsNode(key.ptr_value));
+        CopyKeys(*As<GroupingFunc>(node));
         return node;
       default:
         return Parts(node);
+    }
+  }
+
+  // They are never evaluated, but the query's text is valid only if they are its keys.
+  void CopyKeys(GroupingFunc& call) const {
+    const auto depth = static_cast<int>(call.agglevelsup);
+    const Query& query = *Nth<Query>(scopes_, depth);
+    for (auto&& [argument, reference] : std::views::zip(Cells(call.args), Cells(call.refs))) {
+      Node* key = AsNode(get_sortgroupref_tle(reference.int_value, query.targetList)->expr);
+      if (const auto* column = As<Var>(key); column != nullptr && column->varlevelsup == 0) {
+        const RangeTblEntry& entry = *rt_fetch(column->varno, query.rtable);
+        if (entry.rtekind == RTE_GROUP) key = Nth(entry.groupexprs, column->varattno - 1);
+      }
+      argument.ptr_value = key = Copy(key);
+      IncrementVarSublevelsUp(key, depth, 0);
     }
   }
 
@@ -799,6 +814,35 @@ void CheckGivesNoHiddenColumn(const Query& query) {
   for (int column = 1; column <= ExecCleanTargetListLength(query.targetList); ++column) {
     if (GivesHiddenColumn(query, column)) RaiseColumnIsDropped();
   }
+}
+
+void LeaveOutHiddenColumns(Node* body, Oid table) {
+  const List* statements = IsA(body, List) ? Nth<List>(AsList(body), 0) : NIL;
+  if (statements == NIL || !OidIsValid(table)) return;
+  Query& last = *As<Query>(llast(statements));
+  List* kept = NIL;
+  AttrNumber given = 0;
+  const auto next_shown = [&] {
+    auto column = static_cast<AttrNumber>(given + 1);
+    while (AttributeOf(table, column).attisdropped) ++column;
+    return column;
+  };
+  for (auto* target : Each<TargetEntry>(last.targetList)) {
+    if (!target->resjunk) {
+      if (target->resorigtbl != table || target->resorigcol <= given ||
+          target->resorigcol > next_shown())
+        return;
+      given = target->resorigcol;
+    }
+    if (target->resjunk || !AttributeOf(table, given).attisdropped) {
+      kept = lappend(kept, target);
+    } else if (target->ressortgroupref != 0) {
+      return;
+    }
+  }
+  if (AttributeOf(table, next_shown()).attnum != InvalidAttrNumber) return;
+  for (AttrNumber place = 0; auto* target : Each<TargetEntry>(kept)) target->resno = ++place;
+  last.targetList = kept;
 }
 
 Node* Retyped(Node* tree, RetypeOptions options) {

@@ -26,6 +26,9 @@ void CheckHasField(Oid row_type, AttrNumber field);
 bool GivesHiddenColumn(const Query& query, int column);
 // For the body of a function, whose columns are matched by place to those that are left.
 void CheckGivesNoHiddenColumn(const Query& query);
+// Takes those out of the stored body of a function that returns the table's rows, if it ends in
+// what was a SELECT * of that table.
+void LeaveOutHiddenColumns(Node* body, Oid table);
 
 // Whether a rewritten query must be retyped before it is planned. Raises if that can't help.
 bool NeedsRetyping(Query& query);

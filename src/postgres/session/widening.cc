@@ -47,6 +47,18 @@ constexpr const char* kReaders = R"(
   SELECT DISTINCT classid, objid FROM pg_depend
   WHERE (refclassid, refobjid, deptype) = ('pg_class'::regclass, %u, 'n'))";
 
+constexpr const char* kMoveDependencies = R"(
+  DO $$ BEGIN
+    UPDATE pg_depend SET refobjid = %u
+    WHERE (classid, objid, refclassid, refobjid, deptype) = (%u, %u, 'pg_class'::regclass, %u, 'n');
+  END $$)";
+
+// Analysts' own. The gateway makes the shared views again from their text.
+constexpr const char* kUnlessShared = R"(
+  AND NOT EXISTS (
+    SELECT FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class
+    WHERE (r.tableoid, r.oid) = (classid, objid) AND relowner = '"shellcube keeper"'::regrole))";
+
 // The views and functions that have a constant of a row type, which is a stored row too.
 constexpr const char* kRowConstants = R"(
   SELECT objid FROM pg_type t
@@ -140,9 +152,12 @@ bool SetType(Oid relation, AttrNumber column, Oid type, int32 modifier) {
   return true;
 }
 
+// Gives a changed copy of a stored tree, or else an equal one.
+using Edit = absl::FunctionRef<Node*(Node* tree, bool is_view)>;
+
 // Gives the view that it defines, if a column of that has changed its type. Only a view is locked:
 // a statement that has read any other's tree is retyped when it is planned.
-Oid Refit(const Store& store, Oid object) {
+Oid Rewrite(const Store& store, Oid object, Edit edit) {
   Relation catalog = table_open(store.catalog, RowExclusiveLock);
   HeapTuple row = nullptr;
   const auto read = [&](AttrNumber column) -> Datum {
@@ -156,12 +171,12 @@ Oid Refit(const Store& store, Oid object) {
   const bool is_view = store.catalog == RewriteRelationId &&
                        get_rel_relkind(relation) == RELKIND_VIEW &&
                        DatumGetChar(read(Anum_pg_rewrite_ev_type)) == '0' + CMD_SELECT;
-  // Null if it needs no change. A function casts its results itself, to the types that it declares.
+  // Null if it needs no change.
   const auto refitted = [&]() -> Node* {
     const Datum stored = read(store.tree);
     Node* old = stored != 0 ? AsNode(stringToNode(TextDatumGetCString(stored))) : nullptr;
     if (old == nullptr) return nullptr;
-    Node* tree = Retyped(old, {.keeps_results = !is_view && store.catalog != ProcedureRelationId});
+    Node* tree = edit(old, is_view);
     return equal(tree, old) ? nullptr : tree;
   };
   Node* tree = refitted();
@@ -190,20 +205,86 @@ Oid Refit(const Store& store, Oid object) {
   return has_changed ? relation : InvalidOid;
 }
 
-// One that can't be fitted, as for its depth, must not keep the column from everyone else. It is
-// tried again whenever it is planned.
-Oid RefitOrLeave(const Store& store, Oid object) {
+Oid Refit(const Store& store, Oid object) {
+  return Rewrite(store, object, [&](Node* old, bool is_view) {
+    if (store.catalog != ProcedureRelationId) return Retyped(old, {.keeps_results = !is_view});
+    // A function casts its results itself, to the types that it declares.
+    Node* body = Retyped(old, {});
+    LeaveOutHiddenColumns(body, get_typ_typrelid(get_func_rettype(object)));
+    return body;
+  });
+}
+
+// How many of their first columns are alike.
+int ColumnsInCommon(Oid one, Oid other) {
+  for (AttrNumber column = 1;; ++column) {
+    const FormData_pg_attribute a = AttributeOf(one, column);
+    const FormData_pg_attribute b = AttributeOf(other, column);
+    if (!OidIsValid(a.atttypid) || strcmp(NameStr(a.attname), NameStr(b.attname)) != 0 ||
+        a.atttypid != b.atttypid || a.atttypmod != b.atttypmod || a.attcollation != b.attcollation)
+      return column - 1;
+  }
+}
+
+// Raises if the tree was made when `from` had a column that `to` lacks, or takes its rows whole.
+void Redirect(Node* node, Oid from, Oid to) {
+  if (auto* entry = As<RangeTblEntry>(node)) {
+    if (entry->relid != from) return;
+    if (list_length(entry->eref->colnames) > ColumnsInCommon(from, to))
+      Raise(ERRCODE_UNDEFINED_COLUMN, "the shared view has other columns");
+    entry->relid = to;
+    return;
+  }
+  if (const auto* query = As<Query>(node)) {
+    for (auto* read : Each<RTEPermissionInfo>(query->rteperminfos)) {
+      if (read->relid != from) continue;
+      if (bms_is_member(-FirstLowInvalidHeapAttributeNumber, read->selectedCols))
+        Raise(ERRCODE_DATATYPE_MISMATCH, "the shared view has another row type");
+      read->relid = to;
+    }
+  }
+  ForEachChild(node, [&](Node* child) { Redirect(child, from, to); }, QTW_EXAMINE_RTES_BEFORE);
+}
+
+void PassOn(Oid catalog, Oid reader, Oid from, Oid to) {
+  bool has_moved = false;
+  for (const Store& store : kStores) {
+    if (store.catalog != catalog) continue;
+    Rewrite(store, reader, [&](Node* old, bool /*is_view*/) {
+      Node* tree = Copy(old);
+      Redirect(tree, from, to);
+      has_moved |= !equal(tree, old);
+      return tree;
+    });
+  }
+  if (has_moved) RunSql(psprintf(kMoveDependencies, to, catalog, reader, from));
+}
+
+// Undoes work that fails. It raises the error if another try might succeed.
+ErrorData* LastingErrorOf(absl::FunctionRef<void()> work) {
   MemoryContext scratch =
       AllocSetContextCreate(CurrentMemoryContext, "shellcube widening", ALLOCSET_DEFAULT_SIZES);
-  Oid view = InvalidOid;
-  ErrorData* error =
-      ErrorOf([&] { view = InContext(scratch, [&] { return Refit(store, object); }); });
+  ErrorData* error = ErrorOf([&] {
+    InContext(scratch, [&] {
+      work();
+      return true;
+    });
+  });
   MemoryContextDelete(scratch);
-  if (error == nullptr) return view;
   static constexpr std::array kLasting{ERRCODE_PROGRAM_LIMIT_EXCEEDED,
                                        ERRCODE_FEATURE_NOT_SUPPORTED,
                                        ERRCODE_SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION};
-  if (!std::ranges::contains(kLasting, ERRCODE_TO_CATEGORY(error->sqlerrcode))) ReThrowError(error);
+  if (error != nullptr && !std::ranges::contains(kLasting, ERRCODE_TO_CATEGORY(error->sqlerrcode)))
+    ReThrowError(error);
+  return error;
+}
+
+// One that can't be fitted, as for its depth, must not keep the column from everyone else. It is
+// tried again whenever it is planned.
+Oid RefitOrLeave(const Store& store, Oid object) {
+  Oid view = InvalidOid;
+  const ErrorData* error = LastingErrorOf([&] { view = Refit(store, object); });
+  if (error == nullptr) return view;
   const ObjectAddress address{store.catalog, object, 0};
   ereport(WARNING, errmsg("%s can't take a column's wider type, since %s",
                           getObjectDescription(&address, false), error->message));
@@ -335,6 +416,12 @@ void Widen(Oid relation, std::span<const NewType> columns) {
   for (const Oid view : views) {
     if (narrows && IsShared(view) && !IsSetAside(view)) DeleteComments(view, RelationRelationId, 0);
   }
+}
+
+void PassReadersOn(Oid from, Oid to) {
+  const Vector<Oid> readers = RunSql(psprintf("%s%s", psprintf(kReaders, from), kUnlessShared));
+  for (const auto reader : readers | std::views::chunk(2))
+    std::ignore = LastingErrorOf([&] { PassOn(reader[0], reader[1], from, to); });
 }
 
 FormData_pg_attribute WithType(FormData_pg_attribute attribute, Oid type, int32 modifier) {

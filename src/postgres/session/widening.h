@@ -37,6 +37,11 @@ Vector<NewType> NewTypes(Datum columns, Datum types);
 // the readers to those that have been hidden.
 void Widen(Oid relation, std::span<const NewType> columns);
 
+// Has analysts' views and functions read a shared view in place of a retired one. It leaves those
+// that were made for columns with which the new one doesn't begin, or that take whole rows as
+// values.
+void PassReadersOn(Oid from, Oid to);
+
 // The attribute with all that follows from another type.
 FormData_pg_attribute WithType(FormData_pg_attribute attribute, Oid type, int32 modifier);
 // Writes it to the catalog, and does nothing else.
