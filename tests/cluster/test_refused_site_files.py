@@ -7,7 +7,8 @@ from analysts import add_analyst
 from harness import wait_until
 
 
-def test_a_gateway_starts_with_what_postgres_last_accepted(make_cluster):
+@pytest.mark.parametrize("mistake", ["wrok = 1", "shared_buffers = 256mb"])
+def test_a_gateway_starts_with_what_postgres_last_accepted(make_cluster, mistake):
     def write(name, text, verdict):
         (staged := cluster.folder / name).write_text(text)
         staged.rename(site / name)
@@ -19,7 +20,8 @@ def test_a_gateway_starts_with_what_postgres_last_accepted(make_cluster):
     (site := cluster.folder / "site").mkdir()
     write("pg_hba.conf", "host all bob all reject", "accepted")
     write("pg_hba.conf", "host all bob all rejectt", "refused")
-    write("postgresql.conf", "wrok = 1", "refused")
+    write("postgresql.conf", "shared_buffers = 130MB", "accepted")
+    write("postgresql.conf", mistake, "refused")
     cluster.kill("gateway-0")
     cluster.up()
     ana().close()

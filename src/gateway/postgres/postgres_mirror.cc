@@ -183,9 +183,11 @@ Status Mirror::ShowUsers(PostgresSession& session, net::Network& network,
 }
 
 // PostgreSQL's own messages may quote a secret, so they stay in its log.
-Result<Obstacles> Mirror::CheckSettings(PostgresSession& session) {
+Result<Obstacles> Mirror::CheckSettings(PostgresSession& session, bool would_refuse_to_start) {
+  auto files = SC_TRY(session.Run(kRefusedFiles));
+  if (would_refuse_to_start) files.push_back({"postgresql.conf"});
   Obstacles refused;
-  for (const auto& row : SC_TRY(session.Run(kRefusedFiles))) {
+  for (const auto& row : files) {
     refused.emplace("file site/" + row[0], Error{.sqlstate = std::string(code::kInvalid),
                                                  .cause = "PostgreSQL refuses it",
                                                  .remedy = "Its own log says why."});

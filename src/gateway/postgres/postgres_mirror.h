@@ -45,7 +45,7 @@ class Mirror {
 
   // Notes whether PostgreSQL refuses its files of settings. It then goes on with the earlier ones,
   // and would fail at its next start.
-  Result<Obstacles> CheckSettings(PostgresSession& session);
+  Result<Obstacles> CheckSettings(PostgresSession& session, bool would_refuse_to_start);
 
   [[nodiscard]] Obstacles obstacles() const;
   // The subjects that have no obstacle, and only wait for large tables to be filled.

@@ -253,6 +253,15 @@ Result<bool> PostgresProcess::Configure() {
   return true;
 }
 
+// Asked for one setting, it first reads them all as it would to start.
+Result<bool> PostgresProcess::WouldRefuseToStart() const {
+  if (of_site_.at("postgresql.conf").empty()) return false;
+  const pid_t child = SC_TRY(Run("postgres", {"-C", "port", "-D", data_}, data_, "/dev/null"));
+  int status = 0;
+  if (waitpid(child, &status, 0) != child) return FailFromErrno("check the settings in", data_);
+  return status != 0;
+}
+
 Status PostgresProcess::NoteRefusals(const Obstacles& refused) const {
   for (const char* name : {"postgresql.conf", "pg_hba.conf", "pg_ident.conf"})
     SC_TRY(site_.Judge(name, of_site_.at(name), refused.contains(SiteSubject(name))));

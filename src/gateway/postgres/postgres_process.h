@@ -40,6 +40,9 @@ class PostgresProcess {
 
   // Passes on renewed certificates and the site's settings. Returns whether any had changed.
   Result<bool> Configure();
+  // For its postgresql.conf. A running server doesn't tell a bad value from one that needs a
+  // restart.
+  [[nodiscard]] Result<bool> WouldRefuseToStart() const;
   // Remembers which of those files PostgreSQL has refused, so that it can start without them.
   [[nodiscard]] Status NoteRefusals(const Obstacles& refused) const;
   [[nodiscard]] const Obstacles& unreadable_files() const { return site_.unreadable(); }

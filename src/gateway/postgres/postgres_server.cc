@@ -73,7 +73,8 @@ class Supervisor {
       return Fail(code::kUnavailable, "shared tables are being filled");
     if (!process_.open()) SC_TRY(OpenPort());
     if (!settings_checked_) {
-      const Result<Obstacles> refused = mirror_->CheckSettings(*session_);
+      const Result<Obstacles> refused = process_.WouldRefuseToStart().and_then(
+          [&](bool would) { return mirror_->CheckSettings(*session_, would); });
       settings_checked_ = refused && process_.NoteRefusals(*refused);
     }
     open_ = true;
