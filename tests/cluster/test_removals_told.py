@@ -65,6 +65,16 @@ def test_a_release_says_that_its_columns_have_changed(site, measures, options, c
     assert said == [(changes,)]
 
 
+@pytest.mark.parametrize("change", [("--rename", "kg=mass"), ("--drop", "kg")])
+def test_so_does_a_release_whose_table_was_empty(site, change):
+    site.run("create", site.schema("kg integer"))
+    site.run("release create", "paper")
+    site.run("alter", site.schema("mass integer"), *change)
+    said = site.cluster.query("SELECT changed FROM shellcube.releases")
+    site.run("release drop", "paper")
+    assert said == [(True,)]
+
+
 def test_status_counts_the_facts_of_a_restore_before_its_purge(site):
     site.run("create", site.schema("kg integer"))
     site.load("a", "pid,site,kg", [(n, f"s{n % 4}", 1) for n in range(100, 200)])

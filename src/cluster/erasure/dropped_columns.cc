@@ -90,10 +90,10 @@ bool SetSchema(pb::State& state, TableId id, pb::TableSchema schema, Epoch epoch
     const pb::TableSchema old = std::exchange(*table.mutable_schema(), schema);
     if (table.origin() == 0) BindSharedViews(state, table);
     if (table.has_layout()) RenameDimensions(old, schema, *table.mutable_layout());
-    if (RenamesOrWidens(old, schema)) NoteLoss(state, table, Epoch{state.epoch()});
+    if (RenamesOrWidens(old, schema)) NoteDrop(state, table, Epoch{state.epoch()});
     if (schema::DroppedColumns(old).size() == schema::DroppedColumns(schema).size()) continue;
     has_dropped = true;
-    NoteLoss(state, table, epoch);
+    NoteDrop(state, table, epoch);
     if (!table.has_layout()) continue;
     if (table.origin() != 0) ForgetLearned(table);
     ForgetGroups(state, table);

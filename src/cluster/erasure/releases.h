@@ -42,7 +42,7 @@ Status CheckNoneNeedsDropped(const pb::State& state, const pb::Table& table);
 
 // Records that the releases which read `table` lose facts at `epoch`.
 void NoteLoss(pb::State& state, const pb::Table& table, Epoch epoch);
-// The same for those that have it, even with no facts.
+// The same for those that have it, even with no facts, as it loses its name or a column changes.
 void NoteDrop(pb::State& state, const pb::Table& table, Epoch epoch);
 
 // The state as a statement under the release reads it. It has the release's epoch and tables, each
