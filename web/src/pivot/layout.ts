@@ -125,12 +125,21 @@ export class Layout {
     const order = memberOrder(level);
     const children = [...node.children.values()].sort((a, b) => order(memberOf(a), memberOf(b)));
     for (const [place, child] of children.entries()) {
-      const before = children[place - 1];
-      if (!before || memberOf(child) === null) continue;
-      if (this.adjacencies.get(level)?.(memberOf(before), memberOf(child)))
-        this.previous.set(child, before);
+      const before = this.findPrevious(level, child, children[place - 1]);
+      if (before) this.previous.set(child, before);
     }
     for (const child of arrange(children)) this.walk(tree, child, shown, arrange);
+  }
+
+  /** Beside a calendar, a member of another dimension is compared with itself a period earlier. */
+  private findPrevious(level: Column, node: Node, sibling: Node | undefined): Node | undefined {
+    const member = memberOf(node);
+    if (this.calendar && level.dimension !== this.calendar.dimension)
+      return node.parent && this.previous.get(node.parent)?.children.get(member);
+    const isAdjacent = this.adjacencies.get(level);
+    return sibling && member !== null && isAdjacent?.(memberOf(sibling), member)
+      ? sibling
+      : undefined;
   }
 
   /** Rows that have no figure come last either way. */
@@ -139,8 +148,9 @@ export class Layout {
     const place = this.pivot.measures.findIndex(({ name }) => name === sort?.measure);
     if (!sort || !column || place < 0) return (nodes) => nodes;
     const parse = this.pivot.measures[place]?.isTime ? millisecondsOf : Number;
+    const isBySize = !column.parent && sort.measure === this.pivot.top?.by;
     const key = (node: Node): number => {
-      const value = parse(node.cells.get(column)?.[place] ?? "NaN");
+      const value = parse(node.cells.get(column)?.[place] ?? ((isBySize && node.size) || "NaN"));
       return Number.isNaN(value) ? Infinity : sort.descending ? -value : value;
     };
     return (nodes) =>

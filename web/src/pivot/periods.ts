@@ -2,21 +2,68 @@
 import type { Column } from "../data/catalog";
 import type { Member } from "../data/view";
 
-/** Its place in time, in units of its own if it is a year, a quarter or a month. */
-function placeOf(level: Column, member: Member): { at: number; isUnit: boolean } {
-  const text = member ?? "NaN";
-  if (level.order.includes(text)) return { at: level.order.indexOf(text), isUnit: true };
-  if (level.type === "date") return { at: Date.parse(text), isUnit: false };
-  const [, year, quarter, part] = text.match(/^(\d{4})-(Q?)(\d\d?)$/) ?? [];
-  if (year && (quarter || level.name.includes("month")))
-    return { at: Number(year) * (quarter ? 4 : 12) + Number(part), isUnit: true };
-  return {
-    at: /^\d{1,4}$/.test(text) ? Number(text) : Number.NaN,
-    isUnit: level.name.endsWith("year"),
-  };
+const DAY_MS = 86_400_000;
+// The least and most days in each period that a date may stand for.
+const LENGTHS = {
+  week: [7, 7],
+  fortnight: [14, 14],
+  month: [28, 31],
+  quarter: [89, 92],
+  half: [181, 184],
+  year: [365, 366],
+} as const;
+
+/** Counted from a Monday. A year's first week has its 4 January. */
+function isoWeek(year: number, week: number): number {
+  return Math.floor((Date.UTC(year, 0, 4) / DAY_MS + 3) / 7) + week;
 }
 
-/** A date may stand for a week or a month, so the least step between `members` is taken for one. */
+/** Of a period that is written with its year, as 2022-Q1, 202206, 2022-W23 and FY2022/23 are. */
+function countOfPeriods({ name }: Column, text: string): number {
+  const [, year, letter, part] = text.match(/^(?:FY ?)?(\d{4})[-/ .]?([HQMW]?)(\d{0,4})$/i) ?? [];
+  const unit = letter?.toLowerCase() || name.match(/half|quarter|month|week/)?.[0].charAt(0);
+  if (!unit || !part) return name.endsWith("year") ? Number(year) : Number.NaN;
+  if (unit === "w") return isoWeek(Number(year), Number(part));
+  const perYear = part.length > 2 ? undefined : { h: 2, q: 4, m: 12 }[unit];
+  return Number(year) * (perYear ?? Number.NaN) + Number(part);
+}
+
+function dayOf(text: string): number {
+  const parts = text.match(/^(\d{4})[-/]?(\d\d)[-/]?(\d\d)$/);
+  return parts ? Date.parse(parts.slice(1).join("-")) / DAY_MS : Number.NaN;
+}
+
+interface Place {
+  at: number;
+  unit: "period" | "day" | "unknown";
+}
+
+function placeOf(level: Column, member: Member): Place {
+  const text = member ?? "NaN";
+  const isNamed = /(year|quarter|month|week|day)(_of_\w+|_number)?$/.test(level.name);
+  const readings: Place[] = [
+    { at: level.order.includes(text) ? level.order.indexOf(text) : Number.NaN, unit: "period" },
+    { at: dayOf(text), unit: "day" },
+    { at: countOfPeriods(level, text), unit: "period" },
+    {
+      at: /^\d{1,4}$/.test(text) ? Number(text) : Number.NaN,
+      unit: isNamed ? "period" : "unknown",
+    },
+  ];
+  return readings.find(({ at }) => Number.isFinite(at)) ?? { at: Number.NaN, unit: "unknown" };
+}
+
+/** A date stands for the period in its level's name, or for one of the least step, or for a day. */
+function daysInPeriod({ name }: Column, step: number): number {
+  const lengths = Object.entries(LENGTHS);
+  const [, length] =
+    lengths.find(([word]) => name.includes(word)) ??
+    lengths.find(([, [least, most]]) => least <= step && step <= most) ??
+    [];
+  return length?.[1] ?? 1;
+}
+
+/** Where nothing else tells a period's length, the least step between `members` is taken for one. */
 export function adjacency(level: Column, members: Member[]): (a: Member, b: Member) => boolean {
   if (!level.calendar) return () => true;
   const places = [...new Set(members.map((member) => placeOf(level, member).at))]
@@ -26,9 +73,10 @@ export function adjacency(level: Column, members: Member[]): (a: Member, b: Memb
     (least, at, i) => Math.min(least, at - (places[i - 1] ?? -Infinity)),
     Infinity,
   );
+  const steps = { period: 1, day: daysInPeriod(level, step), unknown: step };
   return (a, b) => {
     const [from, to] = [placeOf(level, a), placeOf(level, b)];
     // Months differ in length, and a member that has no place leaves no known gap.
-    return !(to.at - from.at > 1.5 * (to.isUnit ? 1 : step));
+    return !(to.at < from.at || to.at - from.at > 1.5 * steps[to.unit]);
   };
 }

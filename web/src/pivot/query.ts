@@ -23,6 +23,8 @@ export interface Node {
   children: Map<Member, Node>;
   /** In the tree of rows: the measures' values at each node of the columns. */
   cells: Map<Node, Row>;
+  /** What a top ranks it by, if its total is masked for a small part. It is never shown. */
+  size?: string | null;
 }
 
 export interface Tree {
@@ -180,6 +182,33 @@ GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT ${pivot.top.count}`,
   return rows.map(([member]) => toMember(level, member));
 }
 
+/** A statement without the rows' parts gives the totals that those have masked. */
+async function fetchSizes(run: Run, table: Table, pivot: Pivot): Promise<void> {
+  const { rows, columns, measures, top } = pivot;
+  if (!top) return;
+  const measure = named(measures, top.by);
+  const lacksTotal = ({ cells }: Node): boolean =>
+    !cells.get(columns.root)?.[measures.indexOf(measure)];
+  const parents = withDescendants(rows.root).filter(
+    ({ children }) => children.size > top.count && [...children.values()].some(lacksTotal),
+  );
+  for (const [depth, paths] of Map.groupBy(
+    parents.map(({ path }) => path),
+    ({ length }) => length,
+  )) {
+    const fixed = rows.chain.slice(0, depth + 1);
+    const tier = { fixed, rolled: [], conditions: [isUnderAny(rows.chain, paths)] };
+    const [sizes = []] = await run([statement(table, { ...pivot, measures: [measure] }, [tier])]);
+    for (const row of sizes) {
+      const node = fixed.reduce<Node | undefined>(
+        (parent, level, place) => parent?.children.get(toMember(level, row[place])),
+        rows.root,
+      );
+      if (node) node.size = row.at(-1);
+    }
+  }
+}
+
 /** A named measure's formula may have been altered since the catalog was read. */
 async function fetchMeasures(run: Run, table: Table, names: string[]): Promise<Measure[]> {
   const measures = names.map((name) => named(table.measures, name));
@@ -231,5 +260,6 @@ export async function fetchPivot(run: Run, scope: Scope, question: Question): Pr
     }
   }
   if (results[pairs.length]?.[0]?.[0] === null) maskTotals(pivot);
+  await fetchSizes(run, table, pivot);
   return pivot;
 }

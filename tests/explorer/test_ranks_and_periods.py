@@ -1,0 +1,62 @@
+"""Which rows a top keeps, and what a change is a change from."""
+
+import csv
+
+import pytest
+
+from explorer.site import new_analyst
+
+
+def add_table(cluster, account, table, dimensions, sizes):
+    """`sizes` has the number of people for each row of members."""
+    declared = "".join(f"d{n} = {levels}\n" for n, levels in enumerate(dimensions))
+    cluster.create(f'table = "{table}"\nentity = "who bigint"\n[dimensions]\n{declared}')
+    header = ["who", *(level.split()[0] for levels in dimensions for level in levels)]
+    facts = [members for members, size in sizes.items() for _ in range(size)]
+    with (path := cluster.folder / f"{table}.csv").open("w") as file:
+        csv.writer(file).writerows([header, *((who, *fact) for who, fact in enumerate(facts))])
+    cluster.load(table, "all", path)
+    cluster.run("grant", "--user", account["user"], "--table", table)
+
+
+def test_a_guests_top_has_the_largest_though_their_totals_are_masked(page_of, cluster):
+    guest = new_analyst(cluster)
+    cluster.run("policy add", "few", "--user", guest["user"], "--min-participants", 10)
+    sizes = {("all", drug, 2021): 20 + 10 * n for n, drug in enumerate("abcdefg")}
+    sizes["all", "g", 2020] = 3
+    add_table(cluster, guest, "tops", [["kind text", "drug text"], ["year integer"]], sizes)
+    page = page_of(guest)
+    page.open(table="tops", rows=["kind", "drug"], columns=["year"], top=5)
+    page.expect(lambda: [row[0] for row in page.rows()[3:]], list("gfedc"))
+    assert page.rows()[3][1] == "masked"
+
+
+@pytest.mark.parametrize(
+    ("rows", "changes"),
+    [
+        (["year", "sex"], ["", "", "", "", "+15", "+10", "+5"]),
+        (["sex", "year"], ["", "", "", "+10", "", "", "+5"]),
+    ],
+)
+def test_men_are_not_compared_with_women(page, cluster, analyst, rows, changes):
+    sizes = {(2021, "F"): 50, (2021, "M"): 10, (2022, "F"): 60, (2022, "M"): 15}
+    add_table(cluster, analyst, f"by_{rows[0]}", [["year integer"], ["sex text"]], sizes)
+    page.open(table=f"by_{rows[0]}", rows=rows, show="change")
+    page.expect(lambda: [row[-1] for row in page.rows()[1:]], changes)
+
+
+def test_no_spelling_hides_an_absent_period(page, cluster, analyst):
+    periods = {
+        "fiscal_year text": ["2018/19", "2020/21", "2021/22"],
+        "quarter text": ["2018Q4", "2020Q4", "2021Q1"],
+        "year_month integer": [201812, 202012, 202101],
+        "week text": ["2018-W49", "2020-W53", "2021-W01"],
+        "day date": ["2018-12-05", "2021-01-03", "2021-01-04"],
+    }
+    sizes = dict(zip(zip(*periods.values(), strict=True), [1, 3, 7], strict=True))
+    add_table(cluster, analyst, "gaps", [list(periods)], sizes)
+    earlier = {"kind": "range", "column": "day", "from": "", "to": "2021-01-03"}
+    for level in periods:
+        for filters, changes in ([], ["", "", "+4"]), ([earlier], ["", ""]):
+            page.open(table="gaps", rows=[level.split()[0]], filters=filters, show="change")
+            page.expect(lambda: [row[-1] for row in page.rows()[2:]], changes)
