@@ -1,6 +1,8 @@
 """Figures that must say no more and no less than the facts do."""
 
+import pyarrow
 import pytest
+from pyarrow import parquet
 from selenium.webdriver import Keys
 
 from explorer.figures import expect_body, lines, shown
@@ -219,3 +221,15 @@ def test_a_roll_up_keeps_the_analysts_own_filter(page, cluster, regions):
     expect_body(page, lines(cluster, "clinic", where="region = 'south'"))
     page.click("ash", "Roll up to region")
     expect_body(page, lines(cluster, "region", where=f"region = ANY (ARRAY{regions})"))
+
+
+def test_a_download_drops_no_character(page, cluster, analyst):
+    cluster.create('table = "odd"\n[dimensions]\nd = ["dose text"]')
+    labels = ["1\x1f2", "1<U+001F>2", "5 \ufffdg"]
+    parquet.write_table(pyarrow.table({"dose": labels}), path := cluster.folder / "odd.parquet")
+    cluster.load("odd", "all", path)
+    cluster.run("grant", "--user", analyst["user"], "--table", "odd")
+    page.open(table="odd", rows=["dose"])
+    page.shows("Epoch")
+    wanted = ["1<U+001F>2", "1<U+003C>U+001F>2", "5 <U+FFFD>g"]
+    assert [row[0] for row in page.download()[2:]] == wanted

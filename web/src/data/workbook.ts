@@ -30,6 +30,14 @@ export function countCell(count: string | null = null): SheetCell {
   return count === null ? "masked" : numberCell(count);
 }
 
+/** The writer would leave out characters that XML can't hold, and U+FFFD. */
+function spelledOut(text: string): string {
+  return text.replace(
+    /[^\P{Cc}\t\n\r\x7f-\x9f]|[\ufffd-\uffff]|<(?=U\+[\dA-F]{4}>)/gu,
+    (sign) => `<U+${sign.charCodeAt(0).toString(16).toUpperCase().padStart(4, "0")}>`,
+  );
+}
+
 export async function download(name: string, sheet: Sheet, answer: Answer<unknown>): Promise<void> {
   const width = sheet[0]?.length ?? 0;
   if (width > MAX_COLUMNS) {
@@ -40,12 +48,16 @@ export async function download(name: string, sheet: Sheet, answer: Answer<unknow
     ["Link", location.href],
     ...(answer.masking ? [["Masking", answer.masking]] : []),
     ...answer.statements.map((sql) => ["SQL", sql]),
-  ].map((row) => row.flatMap((text) => text.match(new RegExp(`.{1,${MAX_TEXT}}`, "gs")) ?? []));
+  ].map((row) =>
+    row.flatMap((text) => spelledOut(text).match(new RegExp(`.{1,${MAX_TEXT}}`, "gs")) ?? []),
+  );
   const { default: write } = await import("write-excel-file/universal-single-thread");
   const blob = await write([
     {
       sheet: "Figures",
-      data: sheet,
+      data: sheet.map((row) =>
+        row.map((cell) => (typeof cell === "string" ? spelledOut(cell) : cell)),
+      ),
       columns: Array(width).fill({ width: 18 }),
       stickyRowsCount: 1,
     },
