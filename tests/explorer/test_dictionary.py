@@ -152,3 +152,20 @@ def test_a_member_is_not_found_once_its_people_have_withdrawn(cluster):
         assert guest.execute(find).fetchall() == [("island", None)]
         cluster.run("withdraw", "--table", "visits", "--only", 0, 1, 2)
         assert cluster.query(find) == guest.execute(find).fetchall() == []
+
+
+def test_a_guest_sees_no_two_columns_that_differ_by_a_few_people(page_of, cluster):
+    guest = new_analyst(cluster)
+    cluster.run("policy add", "few", "--user", guest["user"], "--min-participants", 10)
+    cluster.create(
+        'table = "sizes"\nentity = "who bigint"\nmeasures = ["height integer", "bmi integer"]\n'
+        '[dimensions]\nd = ["d text"]'
+    )
+    values = [","] * 100 + ["170,"] + ["170,25"] * 899
+    facts = "".join(f"{who},a,{both}\n" for who, both in enumerate(values))
+    (path := cluster.folder / "sizes.csv").write_text("who,d,height,bmi\n" + facts)
+    cluster.load("sizes", "all", path)
+    cluster.run("grant", "--user", guest["user"], "--table", "sizes")
+    page = page_of(guest)
+    page.open(table="sizes", page="dictionary", column="bmi")
+    page.expect(lambda: [row[3] for row in page.rows("Columns")[1:]], ["masked"] * 2)

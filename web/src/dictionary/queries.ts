@@ -35,9 +35,17 @@ FROM ${table.sql} WHERE ${sql} IS NOT NULL`,
       role === "level" ? ` GROUP BY ROLLUP (${sql}) HAVING grouping(${sql}) = 1` : ""
     }`;
   const gaps = onlyValue(least) === "0" ? [] : (await run(columns.map(check))).map(onlyValue);
+  // Two columns' counts would give away the few who have only one of the values.
+  const isCloseToAnother = (count: string | null | undefined, at: number): boolean =>
+    results.some(([other]) => {
+      const gap = Math.abs(Number(count ?? "NaN") - Number(other?.[at] ?? "NaN"));
+      return gap > 0 && gap < Number(onlyValue(least));
+    });
   return new Map(
-    columns.map(({ name }, place) => {
+    columns.map(({ name }, place): [string, Coverage] => {
       const [facts, size = null, members = null] = results[place]?.[0] ?? [];
+      if ([facts, size].some(isCloseToAnother))
+        return [name, { size: null, members, missing: undefined }];
       const missing = facts && all && gaps[place] !== null ? 1 - Number(facts) / all : undefined;
       return [name, { size: gaps.includes(null) ? null : size, members, missing }];
     }),
