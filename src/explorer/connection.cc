@@ -197,6 +197,11 @@ Status Connection::CheckGateway() const {
   return Fail(code::kUnavailable, "the gateway has stopped answering", kTryAgain);
 }
 
+Result<std::string> Connection::UseZone(const std::string& zone) {
+  return zone.empty() ? Promptly("SELECT current_setting('timezone')")
+                      : Promptly("SELECT set_config('timezone', $1, false)", {zone.c_str()});
+}
+
 bool Connection::is_usable() const {
   return PQtransactionStatus(connection_.get()) == PQTRANS_IDLE;
 }

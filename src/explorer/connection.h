@@ -50,6 +50,9 @@ class Connection {
   // If it is abandoned, the running statement is cancelled.
   Result<std::string> Run(const Batch& batch, const IsAbandoned& is_abandoned);
 
+  // Sets the time zone, unless `zone` is empty, and gives the one in force.
+  Result<std::string> UseZone(const std::string& zone);
+
   [[nodiscard]] bool is_usable() const;
 
  private:

@@ -13,6 +13,8 @@ namespace {
 // A gateway takes 1,000 connections, which 300 analysts share with their other clients.
 constexpr std::size_t kMaxIdleConnections = 2;
 constexpr auto kIdleLife = std::chrono::minutes(5);
+// Then the first gateway is tried again, which takes seconds if it is still paused.
+constexpr auto kStayOnSpare = std::chrono::minutes(1);
 // Past this, a sign-in ends the user's oldest session.
 constexpr std::ptrdiff_t kMaxSessionsOfUser = 16;
 
@@ -37,6 +39,10 @@ Result<std::string> Session::Run(const Batch& batch, const IsAbandoned& is_aband
   std::optional<Connection> idle;
   {
     const std::scoped_lock lock(mutex_);
+    if (gateway_ != 0 && (batch.writes || Clock::now() - moved_ > kStayOnSpare)) {
+      gateway_ = 0;
+      idle_.clear();
+    }
     first = gateway_;
     if (!idle_.empty()) {
       idle = std::move(idle_.back());
@@ -45,14 +51,30 @@ Result<std::string> Session::Run(const Batch& batch, const IsAbandoned& is_aband
   }
   Result<std::string> answer = Fail(code::kUnavailable, "no gateway was tried");
   if (idle) answer = RunOn(*std::move(idle), first, batch, is_abandoned);
-  for (std::size_t tried = 0; tried < gateways_.size(); ++tried) {
+  for (std::size_t tried = 0; tried < (batch.writes ? 1 : gateways_.size()); ++tried) {
     if (answer || !IsGatewayLost(answer.error()) || is_abandoned()) break;
     const std::size_t gateway = (first + tried) % gateways_.size();
-    answer = Connection::Open(gateways_[gateway], credentials_).and_then([&](Connection&& opened) {
+    answer = Open(gateway).and_then([&](Connection&& opened) {
       return RunOn(std::move(opened), gateway, batch, is_abandoned);
     });
   }
+  if (batch.writes && !answer && IsGatewayLost(answer.error()))
+    answer.error().cause.insert(0, "the gateway that keeps your cohorts is out of reach: ");
   return answer;
+}
+
+// ALTER ROLE sets a time zone on one gateway alone, and days must not move with the session.
+Result<Connection> Session::Open(std::size_t gateway) {
+  Connection connection = SC_TRY(Connection::Open(gateways_[gateway], credentials_));
+  std::string zone;
+  if (gateway != 0) {
+    const std::scoped_lock lock(mutex_);
+    zone = zone_;
+  }
+  zone = SC_TRY(connection.UseZone(zone));
+  const std::scoped_lock lock(mutex_);
+  zone_ = std::move(zone);
+  return connection;
 }
 
 Result<std::string> Session::RunOn(Connection connection, std::size_t gateway, const Batch& batch,
@@ -60,7 +82,10 @@ Result<std::string> Session::RunOn(Connection connection, std::size_t gateway, c
   Result<std::string> answer = connection.Run(batch, is_abandoned);
   if (!connection.is_usable() || (!answer && IsGatewayLost(answer.error()))) return answer;
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(gateway_, gateway) != gateway) idle_.clear();
+  if (std::exchange(gateway_, gateway) != gateway) {
+    idle_.clear();
+    moved_ = Clock::now();
+  }
   if (idle_.size() < kMaxIdleConnections) idle_.push_back(std::move(connection));
   used_ = Clock::now();
   return answer;
@@ -68,9 +93,7 @@ Result<std::string> Session::RunOn(Connection connection, std::size_t gateway, c
 
 void Session::CloseIfIdle(Clock::time_point now) {
   const std::scoped_lock lock(mutex_);
-  if (now - used_ < kIdleLife) return;
-  idle_.clear();
-  gateway_ = 0;
+  if (now - used_ >= kIdleLife) idle_.clear();
 }
 
 Result<std::string> Sessions::SignIn(Credentials credentials, const IsAbandoned& is_abandoned) {

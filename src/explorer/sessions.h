@@ -28,8 +28,8 @@ class Session {
   Session(std::span<const std::string> gateways, Credentials credentials)
       : gateways_(gateways), credentials_(std::move(credentials)) {}
 
-  // As Connection::Run. The session keeps to one gateway, since what an analyst saves stays there.
-  // If that one is lost, the batch is run again from its start on each other in turn.
+  // As Connection::Run. What an analyst saves stays on one gateway, so only the first takes writes.
+  // If a read's gateway is lost, it is run again from its start on each other in turn.
   Result<std::string> Run(const Batch& batch, const IsAbandoned& is_abandoned);
 
   void CloseIfIdle(Clock::time_point now);
@@ -38,6 +38,7 @@ class Session {
   [[nodiscard]] Clock::time_point began() const { return began_; }
 
  private:
+  Result<Connection> Open(std::size_t gateway);
   Result<std::string> RunOn(Connection connection, std::size_t gateway, const Batch& batch,
                             const IsAbandoned& is_abandoned);
 
@@ -48,6 +49,8 @@ class Session {
   std::mutex mutex_;
   std::size_t gateway_ ABSL_GUARDED_BY(mutex_) = 0;
   std::vector<Connection> idle_ ABSL_GUARDED_BY(mutex_);  // All are to `gateway_`.
+  Clock::time_point moved_ ABSL_GUARDED_BY(mutex_);       // When `gateway_` last changed.
+  std::string zone_ ABSL_GUARDED_BY(mutex_);
   Clock::time_point used_ ABSL_GUARDED_BY(mutex_);
 };
 

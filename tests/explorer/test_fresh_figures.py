@@ -81,6 +81,14 @@ def test_a_refusal_takes_the_searchs_figures_too(page_of, cluster):
     page.shows("Nothing matches")
 
 
+def test_a_refused_search_takes_the_pivots_figures_too(page_of, cluster):
+    page = page_of(account := new_analyst(cluster))
+    expect_body(page, lines(cluster, "sex")[:1])
+    cluster.run("revoke", "--user", account["user"], "--table", "visits")
+    page.press("/", "z")  # No field has that, so only members are sought.
+    page.expect(page.rows, [])
+
+
 def test_a_refused_table_can_be_tried_again(page_of, cluster):
     account = new_analyst(cluster)
     cluster.run("revoke", "--user", account["user"], "--table", "visits")

@@ -152,6 +152,65 @@ def test_the_page_says_what_is_saved_and_why_something_is_not(page, analyst):
     page.expect(lambda: page.texts("output"), [])
 
 
+def answer(page, how):
+    getattr(eventually(lambda: page.browser.switch_to.alert, 20), how)()
+    page.settle()
+
+
+def test_what_a_group_has_is_replaced_only_after_a_question(page, cluster, analyst, expect_saved):
+    cluster.run("group add", "renal", analyst["user"])
+    with cluster.connect(**analyst) as session:
+        session.execute("CREATE TEMP TABLE treated AS SELECT 'statin' AS drug")
+        session.execute("SELECT shellcube.share('treated', 'renal')")
+    page.open(page="cohorts", draft={"name": "treated", "steps": [taking("statin")]})
+    page.choose("Share with", "Share with renal")
+    page.click("Save")
+    answer(page, "dismiss")
+    assert cluster.query("TABLE renal.treated") == [("statin",)]
+    page.expect(lambda: page.texts("[data-pending]"), [])
+    page.click("Save")
+    answer(page, "accept")
+    page.shows("In SQL it is renal.treated")
+    expect_saved(STATIN, "renal")
+
+
+def test_an_edit_in_sql_is_replaced_only_after_a_question(page, cluster, analyst, expect_saved):
+    save(page, "treated", taking("statin"))
+    with cluster.connect(**analyst) as session:
+        session.execute(f"""CREATE OR REPLACE VIEW treated AS
+            SELECT DISTINCT participant_id FROM visits WHERE {NORTHERN_STATIN}""")
+    page.click("Replace")
+    answer(page, "dismiss")
+    page.shows("may have other people")
+    expect_saved(NORTHERN_STATIN)
+
+
+def test_a_cohort_is_saved_only_where_it_will_be_found(page, cluster, expect_saved):
+    save(page, "treated", taking("statin"))
+    cluster.kill("gateway-0")
+    try:
+        page.pick("Add a condition", "north")
+        page.click("Replace")
+        page.shows("that keeps your cohorts is out of reach")
+    finally:
+        cluster.up()
+    page.click("Replace")
+    page.shows("Saved.")
+    expect_saved(NORTHERN_STATIN)
+
+
+def test_a_cohort_that_loses_its_column_is_not_everyone(page, cluster, analyst):
+    step = {"kind": "saved", "never": False, "name": f"{analyst['user']}.cases"}
+    with cluster.connect(**analyst) as session:
+        session.execute("CREATE TABLE cases AS SELECT generate_series(1, 10) AS participant_id")
+        page.open(within={"steps": [step]})
+        page.shows("Epoch")
+        page.settle()
+        session.execute("ALTER TABLE cases RENAME participant_id TO eid")
+    page.click("sex", "Add to rows")
+    page.shows("doesn't exist or isn't granted")
+
+
 def test_a_name_that_has_passed_to_another_column_changes_no_cohort_unasked(
     page, cluster, expect_saved, tmp_path
 ):

@@ -127,3 +127,15 @@ def test_a_guest_filters_by_a_range_of_times(page_of, cluster, ask):
         WHERE booked::date BETWEEN '2024-03-02' AND '2024-03-31' GROUP BY 1 ORDER BY 1""")
     assert small == ["e", "1"]
     expect_body(page, [["Total", "masked"], *wards])
+
+
+def test_a_lost_gateway_changes_no_time_zone(page, cluster):
+    page.open(table="admissions", rows=["ward"], measures=EXTREMES)
+    page.shows("+12")
+    before = page.rows()
+    cluster.kill("gateway-0")
+    try:
+        page.browser.refresh()
+        page.expect(page.rows, before)
+    finally:
+        cluster.up()

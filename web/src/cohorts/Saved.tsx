@@ -38,14 +38,39 @@ function write(statements: string[]): Promise<Reply> {
   });
 }
 
-/** It replaces only a view that the explorer has made. */
-async function save(scope: Scope, { name, steps }: Draft, group: string): Promise<void> {
+/** Asks before anything is replaced that the page's catalog lacks, or has as it was earlier. */
+async function mayReplace(scope: Scope, name: string, group: string): Promise<boolean> {
+  const lookUp = (schema: string): string =>
+    `SELECT pg_get_viewdef(c.oid) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+WHERE nspname = ${quoteText(schema)} AND relname = ${quoteText(name)}`;
+  const { results } = await write([scope.catalog.user, group].map(lookUp));
+  // Undefined if there is none, and null for a table.
+  const [own, shared] = results.map((rows) => rows[0]?.[0]);
+  const known = ownNamed(scope, name);
+  const questions = [
+    known &&
+      own &&
+      own !== known.definition &&
+      `Your saved cohort ${name} has changed. Replace it?`,
+    shared !== undefined &&
+      (!shared || shared !== own) &&
+      `${group} already has another ${name}. Replace it for everyone in the group?`,
+  ];
+  return questions.every((question) => !question || confirm(question));
+}
+
+/** Of the analyst's own, it replaces only a view that the explorer has made. False if declined. */
+async function save(scope: Scope, { name, steps }: Draft, group: string): Promise<boolean> {
   if (new Blob([name]).size > MAX_NAME_BYTES) {
     throw new Failure("42622", "the name is too long", `Use at most ${MAX_NAME_BYTES} bytes.`);
   }
   const view = `${quoteName(scope.catalog.user)}.${quoteName(name)}`;
   const id = entityOf(scope.table);
   const query = queryOf(scope, { steps });
+  if (!(await mayReplace(scope, name, group))) {
+    await reloadCatalog();
+    return false;
+  }
   const comment = (note: Note): string =>
     `COMMENT ON VIEW ${view} IS ${quoteText(JSON.stringify(note))}`;
   const { results } = await write([
@@ -58,6 +83,7 @@ async function save(scope: Scope, { name, steps }: Draft, group: string): Promis
   ]);
   await write([comment({ steps, query, definition: `${results[1]?.[0]?.[0]}` })]);
   await reloadCatalog();
+  return true;
 }
 
 export function SaveForm({ draft }: { draft: Draft }): ReactNode {
@@ -83,7 +109,7 @@ export function SaveForm({ draft }: { draft: Draft }): ReactNode {
           (isAsSaved(own) && draft.origin === originOf(user, { name, steps: own.recipe.steps }));
         if (!isMeant && !confirm(`Replace your saved cohort ${name}?`)) return;
         const next = { name, steps: draft.steps, origin: originOf(user, { ...draft, name }) };
-        saving.mutate(next, { onSuccess: () => go({ draft: next }) });
+        saving.mutate(next, { onSuccess: (isSaved) => isSaved && go({ draft: next }) });
       }}
     >
       <input

@@ -6,6 +6,7 @@ import {
   EPOCH_MOVED,
   Failure,
   isFailure,
+  NO_SUCH_TABLE,
   post,
   type Reply,
   type Run,
@@ -38,6 +39,7 @@ export interface Asked<T> {
 
 /** Empty after a refusal or an outage, since no figure is then known to hold. */
 let pageMoment = "";
+let lastAnswersMoment = "";
 const listeners = new Set<() => void>();
 
 function subscribe(listener: () => void): () => void {
@@ -67,7 +69,10 @@ async function fetchAnswer<T>(
   };
   const value = await ask(async (statements) => {
     const reply = await post<Reply>("run", { statements, release }, signal).catch((error) => {
-      if (!signal.aborted && (isFailure(error, DENIED) || isFailure(error, UNAVAILABLE)))
+      if (
+        !signal.aborted &&
+        [DENIED, NO_SUCH_TABLE, UNAVAILABLE].some((code) => isFailure(error, code))
+      )
         moveTo("");
       throw error;
     });
@@ -84,7 +89,8 @@ async function fetchAnswer<T>(
     // A quicker answer has overtaken it. Otherwise a lower one is only another gateway's.
     if (pageMoment !== momentBefore && BigInt(answer.moment) < BigInt(pageMoment)) throw moved;
     // A name may now stand for another column.
-    if (pageMoment && pageMoment !== answer.moment) void reloadCatalog();
+    if (lastAnswersMoment && lastAnswersMoment !== answer.moment) void reloadCatalog();
+    lastAnswersMoment = answer.moment;
     moveTo(answer.moment);
   }
   return { ...answer, value, milliseconds: performance.now() - began };

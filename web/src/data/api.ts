@@ -6,6 +6,7 @@ export type Row = (string | null)[];
 export const INVALID = "22023";
 export const NOT_SIGNED_IN = "28000";
 export const DENIED = "42501";
+export const NO_SUCH_TABLE = "42P01";
 const NO_SUCH_COLUMN = "42703";
 export const TOO_LARGE = "54000";
 export const UNAVAILABLE = "08006";
@@ -70,7 +71,7 @@ export const client: QueryClient = new QueryClient({
   },
   queryCache: new QueryCache({
     onError(error, query) {
-      const isStale = [DENIED, NOT_SIGNED_IN, NO_SUCH_COLUMN].some((code) =>
+      const isStale = [DENIED, NOT_SIGNED_IN, NO_SUCH_TABLE, NO_SUCH_COLUMN].some((code) =>
         isFailure(error, code),
       );
       if (isStale && query.queryKey !== CATALOG_KEY) void reloadCatalog();

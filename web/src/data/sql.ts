@@ -139,16 +139,22 @@ function dateOf(table: Table, event: Event): string {
 // More could take a date out of its range.
 const MAX_DAYS = 100_000;
 
+/** A subquery's bare name would be the outer table's, if its own had just been renamed. */
+function conditionsOn(alias: string, table: Table, { conditions }: Event): string[] {
+  const columns = table.columns.map((column) => ({ ...column, sql: `${alias}.${column.sql}` }));
+  return conditionsSql({ ...table, columns }, conditions);
+}
+
 function stepSql(scope: Scope, step: Step): string {
   const id = entityOf(scope.table);
-  const test = `${id} ${step.never ? "NOT IN" : "IN"} (\n    SELECT ${id} FROM`;
+  const test = `${id} ${step.never ? "NOT IN" : "IN"} (\n    SELECT a.${id} FROM`;
   if (step.kind === "saved") {
     const saved = cohortsOf(scope).find(({ sql }) => sql === step.name) ?? unreadable(step.name);
-    return `${test} ${saved.sql} WHERE ${id} IS NOT NULL)`;
+    return `${test} ${saved.sql} a WHERE a.${id} IS NOT NULL)`;
   }
   const source = named(familyOf(scope), step.event.table);
-  const tests = conditionsSql(source, step.event.conditions);
-  if (!step.near) return `${test} ${source.sql}${where(tests, "    ")})`;
+  const tests = conditionsOn("a", source, step.event);
+  if (!step.near) return `${test} ${source.sql} a${where(tests, "    ")})`;
 
   const { event, from, to, side } = step.near;
   if (from > to) {
@@ -165,7 +171,7 @@ function stepSql(scope: Scope, step: Step): string {
   const day = `a.${dateOf(source, step.event)}`;
   const [first, last] = side === "after" ? [`+ ${from}`, `+ ${to}`] : [`- ${to}`, `- ${from}`];
   const isNear = (fact: string): string[] => [
-    ...conditionsSql(other, event.conditions),
+    ...conditionsOn(fact, other, event),
     `${fact}.${dateOf(other, event)} BETWEEN ${day} ${first} AND ${day} ${last}`,
   ];
   const nearby = `FROM ${other.sql} b${where([`b.${id} = a.${id}`, ...isNear("b")], "        ")}`;
