@@ -16,7 +16,7 @@ A reading of 0.4.0's manual against 0.3.1's found 33 weaker promises or new limi
 | W10 | Guests get one aggregating `SELECT` | Safer: that is what stops subtraction | [masks](masked-totals.md) |
 | W11 | A join's plan shows a power of ten | Stays: time shows as much | [argument](permission-differences.md#what-an-analyst-can-pass-on) |
 | W12, C3 | A restore undoes corrections, or is refused for a release | The first is mended. The refusal keeps the release whole | [bug](bugs/undone-correction-meets-a-condition.md), [argument](beyond-a-withdrawal.md) |
-| W13, C4 | `alter` changes a release | The release now says so | [bug](bugs/altered-release-said-unchanged.md) |
+| W13, C4 | `alter` changes a release | Its facts never change, and it now says when a column is renamed or widened. Its own names and types would need a new format | [bug](bugs/altered-release-said-unchanged.md) |
 | W14, W17, W32 | Widening disturbs readers, and breaks some objects | Mostly mended. A session that holds whole rows is ended, since they would be garbled. The 1,600 columns are PostgreSQL's | [stored rows](bugs/stored-row-blocks-widening.md), [held rows](bugs/widening-garbled-held-rows.md) |
 | W15, W16 | Rights wait for an operator | Safer: merged rights brought revoked ones back | [rights](whole-rights.md) |
 | W18 | Sound disks are taken for hung | Mended. The large run wasn't repeated | [bug](bugs/busy-node-gave-up-sound-disks.md) |

@@ -8,8 +8,8 @@
 its first 512 commits. The write that needed another block failed half done, and so also spoiled the old record.
 
 **Fix.** The new end is written first, and is taken back if it doesn't fit. The witness then uses the disk's reserve, as a state does. It also does so for its first record.
-If states have used up the reserve to the last block, such a root still waits for room.
+That left a root waiting if states had used up the reserve to the last block, and clean-up waited for that root. So each record now holds blocks past its end, by `fallocate`, and grows into them. A file system without that call has only the reserve.
 
-**Cost.** None.
+**Cost.** A few blocks of each witness's disks, and one more call for each root.
 
 **Test.** tests/cluster/test_long_roots.py.

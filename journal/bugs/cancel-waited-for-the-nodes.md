@@ -1,0 +1,13 @@
+# `query cancel` waited for nodes that were down
+
+**Found by** a model trying the journal's [leads](../leads.md).
+
+**How it showed.** Nothing was cancelled until the read of the state had failed.
+
+**Cause.** [An earlier fix](cancel-misses-a-gateway.md) looked in the state for more gateways before it asked any.
+
+**Fix.** The gateways in `cluster.toml` are asked first. For ids that are all theirs, the state isn't read.
+
+**Cost.** None. With the nodes down, `--user` cancels at once but still returns late, as `query list` does. A shorter wait could miss a gateway of a busy cluster.
+
+**Test.** `test_a_cancel_does_not_wait_for_nodes_that_are_down` in tests/cluster/test_purge_progress.py.

@@ -1,0 +1,13 @@
+# A change was from another sex, or from years before
+
+**Found by** a model testing the explorer.
+
+**How it showed.** Under a year, men were compared with that year's women. `2022-W23` was compared with `2018-W49`.
+
+**Cause.** Any two neighbours were taken for successive periods, unless a gap was known, and few spellings showed one.
+
+**Fix.** Beside a calendar, other members are compared with themselves a period earlier. Weeks, halves, fiscal years and numbers such as 202206 have places in time. A date stands for a day, unless its level's name or the least step says otherwise.
+
+**Cost.** None. Labels with no known spelling are still taken in their order.
+
+**Test.** tests/explorer/test_ranks_and_periods.py.

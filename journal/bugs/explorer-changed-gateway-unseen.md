@@ -1,0 +1,13 @@
+# The explorer changed gateway unseen
+
+**Found by** a model testing the explorer.
+
+**How it showed.** After one request fell in a restart, a cohort was replaced on the spare gateway, and had its old people again at the next sign-in. Delete dropped a namesake there. Days moved, since the account's time zone wasn't set there.
+
+**Cause.** Any request went to any gateway, though views and `ALTER ROLE` stay on one.
+
+**Fix.** Only the first gateway takes writes. A session takes its time zone along, and tries the first again after a minute.
+
+**Cost.** No cohort can be saved while the first gateway is down. If it is paused, one request a minute waits five seconds. A session that begins on a spare has that gateway's time zone until the first is back.
+
+**Test.** `test_a_cohort_is_saved_only_where_it_will_be_found` in tests/explorer/test_saved_cohorts.py. `test_a_lost_gateway_changes_no_time_zone` in tests/explorer/test_times.py.
