@@ -95,7 +95,7 @@ bool Steps::AddMatches(Node* condition, const Step& step, Draft& join, Vector<Te
     if (step.inputs.back()->Shows(column)) return (table = Of(column).table) == nullptr;
     const schema::ColumnDictionary* labels = Of(column).operand.labels;
     if (labels != nullptr) most_labels = std::max<std::int64_t>(most_labels, std::ssize(*labels));
-    return labels == nullptr || !Of(column).level || !step.inputs.front()->Shows(column);
+    return labels == nullptr || !compiler_.LevelOf(column) || !step.inputs.front()->Shows(column);
   });
   Draft* values = ValuesIn(join.inputs.back());
   if (reads_other || table == nullptr || most_labels == 0 || values == nullptr ||

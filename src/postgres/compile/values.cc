@@ -88,9 +88,16 @@ Level Compiler::StoredLevel(Oid table, const Var& var) const {
                                                                    : Level();
 }
 
+// A step's column may have only members of a level, and yet other codes for them.
 Level Compiler::LevelOf(const Var& var) const {
-  if (var.varno == kStepVarno) return steps_->Of(var).level;
-  return var.varno == kFactsVarno ? StoredLevel(request_.table, var) : Level();
+  if (var.varno == kFactsVarno) return StoredLevel(request_.table, var);
+  if (var.varno != kStepVarno || !steps_->Of(var).level) return {};
+  const auto& [operand, level, table] = steps_->Of(var);
+  const Operand stored = OperandFor(*level.column->column);
+  const bool has_its_codes =
+      operand.form == stored.form && operand.scale == stored.scale &&
+      (stored.form != Form::kLabel || operand.labels == &level.table->Members(*level.column));
+  return has_its_codes ? level : Level();
 }
 
 Operand Compiler::ColumnValue(const Var& var) {

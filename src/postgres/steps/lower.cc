@@ -102,9 +102,10 @@ Node* StepLowering::WhereFound(Node* value, Step*& side) {
   if (ReadsAny(value, *side) && !contain_nonstrict_functions(value)) return value;
   // Conditions stay on top, where the join can take them.
   Step*& marked = side->kind == kFilter ? side->inputs.front() : side;
-  if (marked->kind != kCompute) {
+  Node* mark = makeBoolConst(true, false);
+  if (marked->kind != kCompute || !equal(Nth(marked->values, 0), mark)) {
     marked = NewStep(kCompute, {marked});
-    Define(*marked, makeBoolConst(true, false));
+    Define(*marked, mark);
   }
   return Choice(IsNotNullTest(Nth(marked->columns, 0)), value, NullLike(value));
 }
