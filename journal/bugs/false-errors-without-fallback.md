@@ -22,7 +22,7 @@ An owner of our own wouldn't do there, because a rewind has no hook.
 
 Rows that have gone no longer make an error final. Their hashes are summed, and the second plan goes on if it begins with the same bag of rows.
 
-**What that broke.** A model testing cursors found that the second plan went by the partitions, functions and search path of the `FETCH`. The first error now stands if it has a table that the first plan lacked, or a function that another transaction has replaced since. A function that the cursor's own transaction replaces, or that another search path finds, isn't noticed.
+**What that broke.** A model testing cursors found that the second plan went by the partitions, functions and search path of the `FETCH`. The first error now stands if it has a table that the first plan lacked, or [its functions may have changed](cursor-took-up-later-definitions.md).
 A cursor that had scrolled back kept its error too. Its second plan is now checked as far as the first had come, and then rewound.
 
 **Cost.** A subtransaction for each `FETCH`, and a hash of the first million rows that aren't sent directly.

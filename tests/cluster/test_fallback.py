@@ -113,6 +113,53 @@ def test_a_cursor_takes_up_no_later_definition(facts, weight, change):
         assert outcome(session, "FETCH c") == "22012"
 
 
+DEFINITIONS = """CREATE SCHEMA own; CREATE SCHEMA other; SET LOCAL search_path = own, public;
+    CREATE VIEW one AS SELECT 1 n;
+    CREATE FUNCTION inlined() RETURNS int STABLE RETURN 1;
+    CREATE FUNCTION other.inlined() RETURNS int STABLE RETURN 7;
+    CREATE FUNCTION folded() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT inlined()';
+    CREATE FUNCTION viewed() RETURNS SETOF int STABLE LANGUAGE sql AS 'TABLE one'"""
+REPLACE = "CREATE OR REPLACE FUNCTION inlined() RETURNS int STABLE RETURN 7"
+
+
+@pytest.mark.parametrize(
+    ("call", "change", "wanted"),
+    [
+        ("inlined()", REPLACE, "22012"),
+        ("folded()", REPLACE, "22012"),
+        ("folded()", "SET search_path = other, public", "22012"),
+        ("(SELECT * FROM viewed())", "CREATE OR REPLACE VIEW one AS SELECT 7 n", "22012"),
+        ("inlined()", "DELETE FROM plain.visits WHERE id = 0", [(1, 0)]),
+        ("1", REPLACE, [(1, 0)]),
+    ],
+)
+def test_a_cursor_takes_up_no_change_of_its_own_transaction(facts, call, change, wanted):
+    with facts.connect(options="-c enable_hashagg=off") as session:
+        session.execute(f"""BEGIN; {DEFINITIONS};
+            DECLARE c CURSOR FOR SELECT {call}, days * sum FROM ({FIRST}) s; {change}""")
+        got = outcome(session, "FETCH c")
+        session.execute("ROLLBACK")
+        assert got == wanted
+
+
+def test_a_cursor_folds_no_function_that_another_has_replaced(facts):
+    define = "CREATE OR REPLACE FUNCTION fixed() RETURNS int IMMUTABLE RETURN"
+    with facts.connect() as other, facts.connect(options="-c enable_hashagg=off") as session:
+        other.execute(f"{define} 1")
+        session.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT fixed(), * FROM ({FIRST}) s")
+        other.execute(f"{define} 7")
+        assert outcome(session, "FETCH c") == "22012"
+
+
+def test_a_scrolling_cursor_keeps_each_row_in_its_place(facts):
+    # The second plan has the first one's rows in the opposite order.
+    rows = "SELECT n, 0 FROM generate_series(1, 4) n ORDER BY n * current_setting('my.sign')::int"
+    with facts.connect(options="-c enable_hashagg=off -c my.sign=1") as session:
+        session.execute(f"""BEGIN; DECLARE c SCROLL CURSOR FOR ({rows}) UNION ALL ({FIRST});
+            FETCH 4 c; MOVE BACKWARD 2 c; SET my.sign = -1""")
+        assert outcome(session, "FETCH ALL c") == "22012"
+
+
 def test_a_fetch_size_outlasts_a_look_up_that_gains_repeated_keys(facts):
     def load(batch, rows):
         (path := facts.folder / "classes.csv").write_text(f"class,code,weight\n{rows}")

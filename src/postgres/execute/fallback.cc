@@ -2,6 +2,7 @@
 
 #include "postgres/compile/steps.h"
 #include "postgres/execute/held_rows.h"
+#include "postgres/execute/later_definitions.h"
 #include "postgres/execute/replaceable.h"
 #include "postgres/plan/single_use.h"
 #include "postgres/plan/switches.h"
@@ -9,7 +10,6 @@
 #include "postgres/session/statement.h"
 
 extern "C" {
-#include <access/genam.h>
 #include <tcop/pquery.h>
 }
 
@@ -102,39 +102,6 @@ PlannedStmt* PlanAgain(const QueryDesc& query, SecondPlan kind, int options) {
                                                PlannerPass::kGatherTables},
                                               make);
   return plan;
-}
-
-// Whether another transaction has replaced one of the plan's functions since that snapshot.
-bool CallsLaterFunction(const PlannedStmt& plan, ::Snapshot snapshot) {
-  ScanKeyData key;
-  ScanKeyInit(&key, Anum_pg_proc_oid, BTGreaterEqualStrategyNumber, F_OIDGE,
-              ObjectIdGetDatum(FirstNormalObjectId));
-  Relation functions = table_open(ProcedureRelationId, AccessShareLock);
-  SysScanDesc scan = systable_beginscan(functions, ProcedureOidIndexId, true, nullptr, 1, &key);
-  bool is_later = false;
-  while (HeapTuple row = systable_getnext(scan)) {
-    const TransactionId maker = HeapTupleHeaderGetXmin(row->t_data);
-    const Datum function = ObjectIdGetDatum(reinterpret_cast<Form_pg_proc>(GETSTRUCT(row))->oid);
-    is_later |=
-        !TransactionIdIsCurrentTransactionId(maker) && XidInMVCCSnapshot(maker, snapshot) &&
-        std::ranges::contains(Each<PlanInvalItem>(plan.invalItems),
-                              GetSysCacheHashValue1(PROCOID, function), &PlanInvalItem::hashValue);
-  }
-  systable_endscan(scan);
-  table_close(functions, AccessShareLock);
-  return is_later;
-}
-
-// Planning inlines functions and lists partitions as they are now, and under the present search
-// path. A cursor means them as they were when it was opened.
-bool MeansTheSame(const PlannedStmt& plan, const QueryDesc& opened) {
-  const auto is_new = [&](const RangeTblEntry* entry) {
-    return entry->rtekind == RTE_RELATION &&
-           !std::ranges::contains(Each<RangeTblEntry>(opened.plannedstmt->rtable), entry->relid,
-                                  &RangeTblEntry::relid);
-  };
-  return std::ranges::none_of(Each<RangeTblEntry>(plan.rtable), is_new) &&
-         !CallsLaterFunction(plan, opened.snapshot);
 }
 
 // Raises what the second plan does, or the first error if the second passes a limit.
@@ -243,8 +210,11 @@ void Fetch(QueryDesc& query, Cursor& cursor, uint64 count) {
     AfterFailure(first, [&] {
       return RunOrAbandon(query, [&] {
         ReplaceExecutor(query, [&] {
+          const RangeTblEntry& carrier = *llast_node(RangeTblEntry, query.plannedstmt->rtable);
+          if (is_portals && CallsMayHaveChanged(*carrier.subquery, carrier.ctename, query.snapshot))
+            ReThrowError(first.error);
           PlannedStmt* plan = PlanAgain(query, first.remedy, options);
-          if (is_portals && !MeansTheSame(*plan, query)) ReThrowError(first.error);
+          if (is_portals && HasOtherTable(*plan, *query.plannedstmt)) ReThrowError(first.error);
           return plan;
         });
         cursor.executor = query.estate;
@@ -290,6 +260,7 @@ PlannedStmt* PlanWithFallback(Query* query, int options,
   carrier->rtekind = RTE_RESULT;
   carrier->eref = makeAlias("fallback", NIL);
   carrier->subquery = original;
+  carrier->ctename = pstrdup(namespace_search_path);  // Only a WITH query's entry uses that field.
   pushed->rtable = lappend(pushed->rtable, carrier);
   return pushed;
 }
@@ -311,6 +282,7 @@ void ChargeFallback(std::size_t rows) {
 }
 
 void InstallFallback() {
+  WatchDefinitions();
   InstallReplaceableExecutors(
       [](const PlannedStmt& plan) { return OriginalQuery(plan) != nullptr; });
   next_run = ReplaceHook(ExecutorRun_hook, Run, standard_ExecutorRun);

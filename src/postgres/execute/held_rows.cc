@@ -41,6 +41,7 @@ void RowDigest::Add(TupleTableSlot& row) {
                         column.attbyval ? value : datum_image_hash(value, false, column.attlen));
   }
   sum += hash;
+  chain = absl::HashOf(chain, hash);
   ++count;
 }
 
@@ -101,7 +102,10 @@ bool HeldRows::Resume(QueryDesc& query, uint64 count) {
   Skipper& skipper = *New<Skipper>();
   query.dest = &skipper.methods;
   standard_ExecutorRun(&query, ForwardScanDirection, sent_->rows.count);
-  if (skipper.rows != sent_->rows) return false;
+  const bool can_scroll = (query.estate->es_top_eflags & EXEC_FLAG_REWIND) != 0;
+  const auto hash = can_scroll ? &RowDigest::chain : &RowDigest::sum;
+  if (skipper.rows.count != sent_->rows.count || skipper.rows.*hash != sent_->rows.*hash)
+    return false;
   if (sent_->position < sent_->rows.count) {
     ExecutorRewind(&query);
     if (sent_->position > 0) standard_ExecutorRun(&query, ForwardScanDirection, sent_->position);

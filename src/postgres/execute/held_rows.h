@@ -7,13 +7,12 @@
 
 namespace shellcube::postgres {
 
-// Rows as a bag, whatever their order.
 struct RowDigest {
   uint64 count = 0;
-  std::size_t sum = 0;
+  std::size_t sum = 0;    // Of the rows' hashes, whatever their order.
+  std::size_t chain = 0;  // Of the same, in their order.
 
   void Add(TupleTableSlot& row);
-  bool operator==(const RowDigest&) const = default;
 };
 
 // What a statement has sent, over all its fetches.
@@ -38,7 +37,8 @@ class HeldRows {
   // Forgets the rows of an attempt that has been undone, as far as it can.
   void Discard();
   // Runs a new executor past the rows that have gone, and on to `count` rows of this fetch, or with
-  // 0 to the end. False if it begins with other rows. Requires: some have gone.
+  // 0 to the end. False if it begins with other rows, or can scroll and has them in another order.
+  // Requires: some have gone.
   [[nodiscard]] bool Resume(QueryDesc& query, uint64 count);
   // Sends what is held, and shuts the receiver down.
   void Finish();
