@@ -19,8 +19,18 @@ That was the whole plan, and it is not enough. Of nine nodes, the four that answ
 the old witnesses too. If those have published a version that the plan didn't know, and nobody has the new root, the recovery stays open. `status` says so, and a second `recover` goes on from the later version.
 Dropping the promise instead would be unsafe: a node that is down may have the root.
 
-One case is left, and it is that of a recovery that succeeded: a node has the new root, *every* node that heard the proposal is down, and the witnesses that were given up are started. Nothing that runs then knows of it.
+That left a case, which lost a batch at the first try: one node has the new root, *every* node that heard the proposal is down, and the witnesses that were given up are started.
+No node that runs knows of the recovery. But every commit needs the catalog. So if fewer than three old witnesses answer, the root goes there first, by a write that fails if anything has committed since the plan.
+Either the batch comes first, and no node ever gets the root, or the root does, and the load waits for the new witnesses.
+
+| Also considered | Why not |
+|---|---|
+| After a whole stop, the witnesses wait for all but two nodes | It needs no catalog, but three dead nodes of 400 would keep the rest from starting |
+| Call a later commit of the old history a fork | Only clocks tell it from a commit that the operator gave up |
+
+A catalog that then loses its data forgets the root. If all those nodes are still down, no byte that can be read differs from a cluster that was never recovered.
 
 **Cost.** A recovery that is refused keeps every node, and not only the juries, from taking a root for five seconds. One that is interrupted may need a second run, even if only the controller has committed since.
+With fewer than three witnesses, `recover` needs the catalog, and the nodes need a controller to finish it.
 
 **Test.** tests/cluster/test_promised_recovery.py. Its first form raced the nodes' own count. It now holds back one vote that every count needs.

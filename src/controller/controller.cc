@@ -12,6 +12,7 @@
 #include "base/random_id.h"
 #include "cluster/catalog/upkeep.h"
 #include "cluster/waiting.h"
+#include "cluster/witness/takeover.h"
 #include "cluster/witness/witness_client.h"
 #include "controller/access_keeper.h"
 #include "controller/duty.h"
@@ -84,6 +85,12 @@ class Controller::Impl {
                                              [this](const auto&, std::shared_ptr<net::Call> call) {
                                                confirmed_root_.Add(std::move(call));
                                              });
+    network.Handle<pb::TakeoverProposal>(
+        {Role::kNode}, [this](pb::TakeoverProposal agreed, std::shared_ptr<net::Call> call) {
+          const std::lock_guard lock(agreed_mutex_);
+          agreed_ = std::move(agreed);
+          entered_root_.Add(std::move(call));
+        });
     network.Handle<pb::HealthRequest>(
         {Role::kAdmin, Role::kGateway},
         [this](const pb::HealthRequest& request, std::shared_ptr<net::Call> call) {
@@ -223,6 +230,14 @@ class Controller::Impl {
                 .highest;
   }
 
+  Result<pb::Root> EnteredRoot() {
+    std::unique_lock lock(agreed_mutex_);
+    const pb::TakeoverProposal agreed = agreed_;
+    lock.unlock();
+    SC_TRY(cluster::EnterTakeover(cluster_.catalog(), agreed));
+    return agreed.takeover().root();
+  }
+
   const std::string name_;
   cluster::Cluster cluster_;
   Office office_;
@@ -235,6 +250,9 @@ class Controller::Impl {
     return cluster::ReadRoot(cluster_.catalog()).transform([](auto stored) { return stored.root; });
   }};
   SharedAnswer<pb::Root> confirmed_root_{[this] { return ConfirmedRoot(); }};
+  std::mutex agreed_mutex_;
+  pb::TakeoverProposal agreed_;  // The last that a node has asked to be entered in the catalog.
+  SharedAnswer<pb::Root> entered_root_{[this] { return EnteredRoot(); }};
   SharedAnswer<pb::Health> health_{[this] { return Report(); }};
   SharedAnswer<pb::Health> fresh_health_{[this] { return FreshReport(); }};
   std::vector<std::jthread> threads_;

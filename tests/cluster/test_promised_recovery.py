@@ -4,7 +4,7 @@ import os
 import re
 import signal
 
-from test_interrupted_recovery import promises
+from test_interrupted_recovery import interrupt, promises
 from test_lost_disks import CONTROLLERS
 
 from backed_up import SCHEMA, facts, load, people
@@ -14,8 +14,8 @@ from held_up import held_up, needs_strace
 pytestmark = needs_strace
 
 
-def interrupted(make_cluster, count, spares_the_rest):
-    """Every node that runs has promised, and none has the root. The juries then die."""
+def without_five_witnesses(make_cluster, count):
+    """Gives the cluster, the witnesses, the nodes that run, with a witness first, and the rest."""
     cluster = make_cluster(nodes=count, disks=1, options=("--threads", 1, "--memory-mib", 256))
     cluster.wait_until_healthy()
     nodes = cluster.status()["nodes"]
@@ -27,7 +27,14 @@ def interrupted(make_cluster, count, spares_the_rest):
     first = min(holders & set(witnesses))  # Both sides get a copy of the state.
     away = sorted(witnesses, key=lambda name: (name != first, name in holders))[2:]
     cluster.kill(*away)
-    running = [node["name"] for node in nodes if node["name"] not in away]
+    others = [node["name"] for node in nodes if node["name"] not in [first, *away]]
+    return cluster, witnesses, [first, *others], away
+
+
+def interrupted(make_cluster, count, spares_the_rest, restarts=True):
+    """Every node that runs has promised, and none has the root. The juries then die."""
+    cluster, witnesses, running, away = without_five_witnesses(make_cluster, count)
+    first = running[0]
     # The vote of this old witness is needed, and it never leaves the node.
     with held_up(cluster.pid(first), "fsync", [cluster.folder / "run"]):
         with cluster.spawn("recover", "--accept-loss") as recovery:
@@ -44,7 +51,8 @@ def interrupted(make_cluster, count, spares_the_rest):
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
     wait_until(lambda: all(map(has_ended, pids)))
-    cluster.start(*away, *CONTROLLERS)
+    if restarts:
+        cluster.start(*away, *CONTROLLERS)
     return cluster, dead
 
 
@@ -72,3 +80,30 @@ def test_it_undoes_no_later_batch(make_cluster):
     load(cluster, "visits", "later", 1)
     recover_with(cluster, dead)
     assert people(cluster, "visits") == [1]
+
+
+def test_a_root_on_one_dead_node_undoes_no_later_batch(make_cluster):
+    cluster, _, running, away = without_five_witnesses(make_cluster, 9)
+    interrupt(cluster, ["recover", "--accept-loss"], "root", running[:1], running[1:])
+    cluster.run("start", "--wait", 0, "--name", *away, *CONTROLLERS)
+    batch = "--table", "visits", "--batch", "later", facts(cluster, 1)
+    is_acknowledged = cluster.run("load", "--timeout", 10, *batch, check=False).returncode == 0
+    cluster.run("start", "--wait", 0, "--name", *running)
+    wait_until(lambda: (cluster.status()["epoch"] or 0) >= 10**6)
+    cluster.wait_until_healthy()
+    load(cluster, "visits", "last", 2)
+    assert people(cluster, "visits") == ([1, 2] if is_acknowledged else [2])
+
+
+def test_the_nodes_finish_it_through_a_controller(make_cluster):
+    cluster, dead = interrupted(make_cluster, 9, spares_the_rest=False, restarts=False)
+    cluster.start(*dead, *CONTROLLERS)
+    assert load(cluster, "visits", "later", 1) > 10**6
+
+
+def test_it_needs_three_witnesses_or_the_catalog(make_cluster):
+    cluster, *_ = without_five_witnesses(make_cluster, 9)
+    cluster.kill(*(servers := [f"catalog-{number}" for number in range(5)]))
+    assert "fewer than three witnesses answer" in cluster.refusal("recover", "--accept-loss")
+    cluster.start(*servers)
+    cluster.run("recover", "--accept-loss")

@@ -71,8 +71,10 @@ Verdict CountVotes(const pb::Takeover& takeover, std::span<const Result<pb::Take
   return verdict;
 }
 
+bool NeedsCatalog(int jury_size) { return jury_size <= kMostFaults; }
+
 Verdict Conclude(net::Network& network, const pb::Takeover& takeover,
-                 std::span<const Result<pb::TakeoverVote>> votes) {
+                 std::span<const Result<pb::TakeoverVote>> votes, const Enter& enter) {
   std::vector<pb::Node> voters;
   std::map<std::uint32_t, std::uint64_t> stamps;
   for (const auto& [node, vote] : std::views::zip(takeover.nodes(), votes)) {
@@ -84,6 +86,10 @@ Verdict Conclude(net::Network& network, const pb::Takeover& takeover,
   }
   const Verdict verdict = CountVotes(takeover, votes);
   if (verdict != Verdict::kAgreed) return verdict;
+  if (std::ranges::any_of(takeover.juries(), NeedsCatalog, &pb::Takeover::Jury::nodes_size) &&
+      !enter(takeover)) {
+    return Verdict::kOpen;
+  }
   AskAll<pb::WitnessReply>(network, voters, kAskingTimeout, [&](const pb::Node& node) {
     pb::WitnessRequest order;
     order.set_takeover(true);
@@ -202,7 +208,8 @@ void Promises::Fulfil(std::uint64_t own_version) {
   Forget([&](const pb::Takeover& one) { return one.root().version() <= own_version; });
 }
 
-void Promises::Settle(net::Network& network, std::uint32_t node, const pb::Root& own) {
+void Promises::Settle(net::Network& network, std::uint32_t node, const pb::Root& own,
+                      const Enter& enter) {
   Fulfil(own.version());
   std::unique_lock lock(mutex_);
   if (Clock::now() < settle_after_) return;
@@ -218,7 +225,7 @@ void Promises::Settle(net::Network& network, std::uint32_t node, const pb::Root&
                                                 [&](const pb::Node&) { return request; });
     const bool must_wait =
         CountVotes(takeover, votes) == Verdict::kAgreed && IsOutdated(network, takeover, own);
-    const Verdict verdict = must_wait ? Verdict::kOpen : Conclude(network, takeover, votes);
+    const Verdict verdict = must_wait ? Verdict::kOpen : Conclude(network, takeover, votes, enter);
     lock.lock();
     if (verdict != Verdict::kRefused) continue;
     spdlog::warn("the recovery to version {} was refused", request.version());

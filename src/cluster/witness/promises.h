@@ -24,10 +24,17 @@ enum class Verdict : std::uint8_t { kOpen, kAgreed, kRefused };
 // `votes` are those of the takeover's nodes, in order.
 Verdict CountVotes(const pb::Takeover& takeover, std::span<const Result<pb::TakeoverVote>> votes);
 
-// The same, and if it is agreed, gives its root to those that voted.
-// Requires: this is no network thread.
+// Whether the rest of a set of witnesses could publish, though so many of it have promised. Only
+// the catalog can then stop that history, so it must have the root before any node does.
+bool NeedsCatalog(int jury_size);
+
+// Whether the catalog has the takeover's root by now. See EnterTakeover in takeover.h.
+using Enter = std::function<bool(const pb::Takeover&)>;
+
+// Counts the votes, and if it is agreed, gives its root to those that voted. It stays open if it
+// needs the catalog and `enter` fails. Requires: this is no network thread.
 Verdict Conclude(net::Network& network, const pb::Takeover& takeover,
-                 std::span<const Result<pb::TakeoverVote>> votes);
+                 std::span<const Result<pb::TakeoverVote>> votes, const Enter& enter);
 
 // The roots of the takeovers that any of them is bound by. Requires: this is no network thread.
 std::vector<pb::Root> AskForPromises(net::Network& network, std::span<const pb::Node> nodes);
@@ -54,7 +61,7 @@ class Promises {
   void Fulfil(std::uint64_t own_version);
   // The same, and it forgets those that are refused, and tries to conclude any whose command
   // hasn't done so in time. One that would give up more than its plan knew of is left open.
-  void Settle(net::Network& network, std::uint32_t node, const pb::Root& own);
+  void Settle(net::Network& network, std::uint32_t node, const pb::Root& own, const Enter& enter);
 
  private:
   // These require the lock.

@@ -232,14 +232,18 @@ class Poll {
   std::set<std::pair<std::string, std::string>> asked_;  // Names and addresses.
 };
 
+void NoteJury(const pb::Root& root, TakeoverPlan& plan) {
+  std::vector<std::uint32_t> jury;
+  std::ranges::copy_if(root.witnesses(), std::back_inserter(jury),
+                       [&](std::uint32_t node) { return plan.stamps.contains(node); });
+  if (!root.witnesses().empty()) plan.juries.insert(std::move(jury));
+}
+
 void NoteHistory(const pb::Root& root, TakeoverPlan& plan) {
   plan.last_version = std::max(plan.last_version, root.version());
   plan.last_epoch = std::max(plan.last_epoch, root.epoch());
   plan.heard.insert(root.lineage().begin(), root.lineage().end());
-  std::vector<std::uint32_t> jury;
-  std::ranges::copy_if(root.witnesses(), std::back_inserter(jury),
-                       [&](std::uint32_t node) { return plan.stamps.contains(node); });
-  if (!jury.empty()) plan.juries.insert(std::move(jury));
+  NoteJury(root, plan);
 }
 
 // `roots` are those from elsewhere than the poll.
@@ -321,7 +325,18 @@ Status CheckStill(net::Network& network, const TakeoverPlan& plan) {
   return {};
 }
 
-Status Propose(net::Network& network, const TakeoverPlan& plan, const pb::Root& root) {
+Status CheckCanStopOthers(Catalog& catalog, const TakeoverPlan& plan) {
+  if (std::ranges::none_of(plan.juries, NeedsCatalog, std::ranges::ssize) || ReadRoot(catalog))
+    return {};
+  return Fail(code::kUnavailable,
+              "fewer than three witnesses answer, and the catalog doesn't, so nothing could keep "
+              "the others from committing if they return",
+              "Start more witnesses, or the catalog. If that has lost its data, run "
+              "'shellcube reset-catalog' first.");
+}
+
+Status Propose(Cluster& cluster, const TakeoverPlan& plan, const pb::Root& root) {
+  net::Network& network = cluster.network();
   pb::TakeoverProposal proposal;
   proposal.mutable_heard()->Assign(plan.heard.begin(), plan.heard.end());
   pb::Takeover& takeover = *proposal.mutable_takeover();
@@ -336,16 +351,21 @@ Status Propose(net::Network& network, const TakeoverPlan& plan, const pb::Root& 
         proposal.set_stamp(plan.stamps.at(node.id()));
         return proposal;
       });
-  const Verdict verdict = Conclude(network, takeover, votes);
+  Status entered;
+  const Verdict verdict = Conclude(network, takeover, votes, [&](const pb::Takeover&) {
+    entered = EnterTakeover(cluster.catalog(), proposal);
+    return entered.has_value();
+  });
   if (verdict == Verdict::kAgreed) return {};
   const auto failed = std::ranges::find(votes, false, &Result<pb::TakeoverVote>::has_value);
-  if (verdict == Verdict::kRefused || failed == votes.end()) {
+  if (verdict == Verdict::kRefused || (entered && failed == votes.end())) {
     return Fail(code::kConflict,
                 "nodes have committed or restarted meanwhile, so nothing was changed",
                 "Run this again.");
   }
   return Fail(code::kUnavailable,
-              "the recovery may or may not take effect, since " + failed->error().cause,
+              "the recovery may or may not take effect, since " +
+                  (entered ? failed->error() : entered.error()).cause,
               "Run this again.");
 }
 
@@ -371,6 +391,7 @@ Result<TakeoverPlan> PlanTakeover(Cluster& cluster, const Config& config, const 
     // An earlier takeover may yet take effect, so this one must outrank it.
     for (const pb::Root& promised : AskForPromises(cluster.network(), plan.answering)) {
       plan.heard.insert(IdOf(promised));
+      NoteJury(promised, plan);
       plan.last_version = std::max(plan.last_version, promised.version());
       plan.promised_epoch = std::max(plan.promised_epoch, promised.epoch());
     }
@@ -385,6 +406,7 @@ Result<TakeoverPlan> PlanTakeover(Cluster& cluster, const Config& config, const 
 
 Result<pb::Root> TakeOver(Cluster& cluster, const TakeoverPlan& plan,
                           std::span<const std::string> lost) {
+  SC_TRY(CheckCanStopOthers(cluster.catalog(), plan));
   pb::State state = plan.base.state;
   for (const pb::Node& node : plan.strangers) (*state.add_nodes() = node).set_draining(true);
   SC_TRY(MarkDraining(state, lost));
@@ -415,13 +437,24 @@ Result<pb::Root> TakeOver(Cluster& cluster, const TakeoverPlan& plan,
   root.set_id_base(IdBaseAt(state.version()));
   SetLineage(root, {}, RandomId());
   SC_TRY(CheckStill(cluster.network(), plan));
-  SC_TRY(Propose(cluster.network(), plan, root));
+  SC_TRY(Propose(cluster, plan, root));
   SC_TRY(cluster.Publish(root));
   // If the catalog is down, the controller does this once it is back.
   if (const auto stored = ReadRoot(cluster.catalog())) {
     std::ignore = Reconcile(cluster, *stored, kPatience);
   }
   return root;
+}
+
+Status EnterTakeover(Catalog& catalog, const pb::TakeoverProposal& agreed) {
+  const pb::Root& root = agreed.takeover().root();
+  while (true) {
+    const StoredRoot stored = SC_TRY(ReadRoot(catalog));
+    if (std::ranges::contains(stored.root.lineage(), IdOf(root))) return {};
+    if (IdOf(stored.root) != 0 && !std::ranges::contains(agreed.heard(), IdOf(stored.root)))
+      return Fail(code::kConflict, "the cluster has committed meanwhile");
+    SC_TRY(catalog.Apply(RestoreRoot(root, stored.revision)));
+  }
 }
 
 }  // namespace shellcube::cluster

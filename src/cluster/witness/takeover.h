@@ -1,5 +1,5 @@
 // An operator's order to go on without witnesses that are needed. It is the one step that can give
-// up an acknowledged change. It needs three nodes, and no catalog.
+// up an acknowledged change. It needs three nodes, and the catalog unless three witnesses answer.
 #pragma once
 
 #include <cstdint>
@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "cluster/cluster.h"
+#include "proto/takeover.pb.h"
 #include "store/takeover_tag.h"
 
 namespace shellcube::cluster {
@@ -50,5 +51,9 @@ Result<TakeoverPlan> PlanTakeover(Cluster& cluster, const Config& config, const 
 // cluster has committed since the plan was made. If it is interrupted, the nodes finish or drop it.
 Result<pb::Root> TakeOver(Cluster& cluster, const TakeoverPlan& plan,
                           std::span<const std::string> lost);
+
+// Puts its root in the catalog, after which nothing commits in the history that it leaves.
+// code::kConflict if the catalog has a version that it hasn't heard of. Requires: it is agreed.
+Status EnterTakeover(Catalog& catalog, const pb::TakeoverProposal& agreed);
 
 }  // namespace shellcube::cluster

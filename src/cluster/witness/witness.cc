@@ -195,10 +195,22 @@ class Witness::Impl {
     memory_.OnRead(std::move(reading.root), reading.is_whole, reading.has_past);
   }
 
+  // A node can't reach the catalog itself.
+  void SettlePromises() {
+    const pb::Root own = Remembered();
+    promises_.Settle(network_, id_, own, [&](const pb::Takeover& takeover) {
+      pb::TakeoverProposal agreed;
+      *agreed.mutable_takeover() = takeover;
+      *agreed.mutable_heard() = own.lineage();
+      const Result<pb::Root> catalogs = AskController(RandomId(), agreed);
+      return catalogs && SameVersion(*catalogs, takeover.root());
+    });
+  }
+
   // A disk may be emptied, damaged or swapped under a running node, and one may come late.
   void GuardRecord(const std::stop_token& stop) {
     while (Sleep(stop, kRecordCheckInterval)) {
-      promises_.Settle(network_, id_, Remembered());
+      SettlePromises();
       const WitnessRecord::Reading reading = record_.Read();
       std::ranges::for_each(reading.roots, std::bind_front(&Impl::HearFromDisk, this));
       const std::lock_guard writing(disk_mutex_);
@@ -236,7 +248,7 @@ class Witness::Impl {
   void CatchUp(const std::stop_token& stop) {
     for (std::size_t attempt = 0; !stop.stop_requested() && !HasCaughtUp(); ++attempt) {
       ReadRecord();
-      promises_.Settle(network_, id_, Remembered());
+      SettlePromises();
       const Result<pb::Root> root = TryToCatchUp(attempt);
       if (root && CheckHistory(*root) && Sync(*root, true)) {
         spdlog::info("the witness has caught up, at version {}", root->version());
