@@ -19,7 +19,7 @@ The note is a guard of the commit, so it needs no lock. A `retract --where` that
 | Refuse a command if anything has committed since it began | It needs no clock, but refuses all that wait their turn behind another |
 | Order the queue by the clocks | A wrong clock would then reorder commands. Now it can only refuse one, or miss one as before |
 
-The same model showed a paused `drop` that follows a *repeated* load. That is left: the repeat changes nothing, and says that an earlier command loaded the batch. Noting it would let a script's repeat refuse a correction that is at work.
+The same model showed a paused `drop` that follows a *repeated* load. That has [its own entry](command-with-nothing-to-do-is-undone.md).
 
 **Cost.** A read and a write of the catalog for each such commit. The older command must be run again. A host whose clock is behind may be refused once. A catalog that loses its data forgets the notes.
 

@@ -13,12 +13,16 @@
 namespace shellcube::cli {
 
 Status ChangeAccess(const cluster::Config& config, const std::string& subject,
-                    const AccessEdit& edit, bool is_new) {
+                    const AccessEdit& edit, std::vector<cluster::Topic> topics, bool is_new) {
+  for (cluster::Topic& topic : topics)
+    topic.name = std::format("rights/{}/{}", subject, topic.name);
+  const cluster::ChangeOptions options{.topics = std::move(topics),
+                                       .began = std::chrono::system_clock::now()};
   return WithCluster(config, [&](cluster::Cluster& cluster) -> Status {
     SC_TRY(cluster.Published());  // It says soon, and why, if the cluster doesn't answer.
     if (is_new) SC_TRY(CheckNamesAreFree(config, cluster, {subject}));
     std::vector<std::string> subjects;
-    SC_TRY(cluster::EditAccess(cluster, [&](pb::Access& access, const pb::State& state) {
+    const auto edit_and_list = [&](pb::Access& access, const pb::State& state) {
       // A group's grants are given to each member's role.
       subjects = {subject};
       const auto add_members = [&] {
@@ -32,7 +36,8 @@ Status ChangeAccess(const cluster::Config& config, const std::string& subject,
       Status edited = edit(access, state);
       add_members();
       return edited;
-    }));
+    };
+    SC_TRY(cluster::EditAccess(cluster, edit_and_list, options));
     return AwaitGateways(config, cluster, subjects);
   });
 }

@@ -18,9 +18,10 @@ inline constexpr std::string_view kUnconfirmedRights =
     "withdrawals. Repeat any that are missing, and run 'shellcube user confirm'.";
 
 // Makes the edit, and returns once every live gateway shows it. `subject` is as in a pb::Subjects.
-// If it `is_new`, no object made in SQL may have its name.
+// The topics are named within it. If it `is_new`, no object made in SQL may have its name.
 Status ChangeAccess(const cluster::Config& config, const std::string& subject,
-                    const AccessEdit& edit, bool is_new = false);
+                    const AccessEdit& edit, std::vector<cluster::Topic> topics,
+                    bool is_new = false);
 
 // Fails unless a new user or group can have the name.
 Status CheckNewName(const pb::Access& access, const std::string& name);

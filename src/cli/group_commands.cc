@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <format>
 #include <print>
+#include <set>
 
 #include "cli/access_commands.h"
+#include "cluster/commit/arrivals.h"
 #include "net/certificates.h"
 
 namespace shellcube::cli {
@@ -93,6 +95,17 @@ void List(const pb::Access& access, const pb::State& state) {
   }
 }
 
+// A command that names few users countermands only those that name one of them.
+std::vector<cluster::Topic> TopicsOf(GroupEdit edit, const Options& options) {
+  using enum cluster::Order;
+  const std::set users(options.users.begin(), options.users.end());
+  if (edit == Remove || users.size() >= cluster::kMostTopics) return {{"members", kOverrides}};
+  std::vector<cluster::Topic> topics = {{"members", kAdds}};
+  for (const std::string& user : users)
+    topics.push_back({"member/" + user, edit == Leave ? kOverrides : kAdds});
+  return topics;
+}
+
 ClusterAction Declare(CLI::App& app, GroupEdit edit) {
   auto options = std::make_shared<Options>();
   app.add_option("name", options->name, "The group's name")->required();
@@ -102,7 +115,8 @@ ClusterAction Declare(CLI::App& app, GroupEdit edit) {
     if (edit == Add) SC_TRY(CheckNewName({}, options->name));
     return ChangeAccess(
         config, cluster::GroupSubject(options->name),
-        [&](pb::Access& access, const pb::State&) { return edit(access, *options); }, edit == Add);
+        [&](pb::Access& access, const pb::State&) { return edit(access, *options); },
+        TopicsOf(edit, *options), edit == Add);
   };
 }
 

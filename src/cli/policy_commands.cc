@@ -132,7 +132,7 @@ Status Add(const cluster::Config& config, const Options& options) {
       return Status();
     });
   };
-  return ChangeAccess(config, options.holder.subject(), add);
+  return ChangeAccess(config, options.holder.subject(), add, {{"policy/" + options.name}});
 }
 
 Status Remove(const cluster::Config& config, const Options& options) {
@@ -143,9 +143,10 @@ Status Remove(const cluster::Config& config, const Options& options) {
                 std::format("{} has no policy '{}'", options.holder.subject(), options.name),
                 "'shellcube policy list' shows the policies.");
   };
-  return ChangeAccess(config, options.holder.subject(), [&](pb::Access& access, const pb::State&) {
+  const auto edit = [&](pb::Access& access, const pb::State&) {
     return options.holder.Edit(access, remove);
-  });
+  };
+  return ChangeAccess(config, options.holder.subject(), edit, {{"policy/" + options.name}});
 }
 
 std::string Spelt(std::int64_t value, pb::Type type) {

@@ -67,7 +67,7 @@ Status SetPassword(const Config& config, const UserOptions& options, bool adding
         ->set_verifier(password.empty() ? "" : VerifierOf(password));
     return {};
   };
-  SC_TRY(ChangeAccess(config, cluster::UserSubject(options.name), edit, adding));
+  SC_TRY(ChangeAccess(config, cluster::UserSubject(options.name), edit, {{"login"}}, adding));
   if (!options.external && !options.password_from_input) std::println("{}", password);
   return {};
 }
@@ -95,7 +95,7 @@ Status Remove(const Config& config, const UserOptions& options) {
       google::protobuf::erase(*group.mutable_members(), options.name);
     return {};
   };
-  SC_TRY(ChangeAccess(config, cluster::UserSubject(options.name), edit));
+  SC_TRY(ChangeAccess(config, cluster::UserSubject(options.name), edit, {{"login"}}));
   return WithCluster(config, [&](Cluster& cluster) {
     return OnEachGateway(config, [&](const cluster::Member& gateway) {
       ReportLeftovers(cluster.network(), gateway, removed);
@@ -161,14 +161,17 @@ Status ChangeGrant(const Config& config, const UserOptions& options, bool granti
       return {};
     });
   };
-  return ChangeAccess(config, options.holder.subject(), edit);
+  const cluster::Topic topic{"grant/" + absl::AsciiStrToLower(options.table),
+                             granting ? cluster::Order::kAdds : cluster::Order::kOverrides};
+  return ChangeAccess(config, options.holder.subject(), edit, {topic});
 }
 
 Status Confirm(const Config& config) {
-  return ChangeAccess(config, /*subject=*/"", [](pb::Access& access, const pb::State&) {
+  const auto confirm = [](pb::Access& access, const pb::State&) {
     access.clear_unconfirmed();
     return Status();
-  });
+  };
+  return ChangeAccess(config, /*subject=*/"", confirm, {});
 }
 
 void List(const pb::Access& access, const pb::State& state) {

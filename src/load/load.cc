@@ -38,6 +38,7 @@ cluster::Nodes RelaysOf(std::uint32_t part, const cluster::Config& config) {
 }
 
 // Calls `work` unless the batch is already in the table, and `arrive` before it looks at the files.
+// Only the part that speaks for its batch has `arrive`.
 Result<Loaded> UnlessRepeat(const Session& session, LoadRequest request, LoadProgress& progress,
                             const std::function<Result<pb::Batch>(Part&, const pb::Table&)>& work,
                             const std::function<Status(TableId)>& arrive = {}) {
@@ -64,6 +65,7 @@ Result<Loaded> UnlessRepeat(const Session& session, LoadRequest request, LoadPro
         SC_TRY(session.Persist<std::optional<pb::Batch>>([&] { return part.FindCommitted(); }));
     if (batch) {
       SC_TRY(session.Persist<void>([&] { return part.CheckPartitions(*batch); }));
+      if (arrive) SC_TRY(session.Persist<pb::Batch>([&] { return ConfirmRepeat(part); }));
       return Loaded{.batch = *batch, .is_repeat = true};
     }
   }

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <format>
 
+#include "cluster/commit/arrivals.h"
 #include "cluster/commit/place.h"
 #include "load/source.h"
+#include "load/topics.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -39,7 +41,13 @@ Result<cluster::SnapshotPtr> Session::Reach() const {
 Result<pb::Table> Session::FindTable(std::string_view name) const {
   const cluster::SnapshotPtr latest = SC_TRY(Reach());
   const std::string folded = FoldName(name);
-  if (const pb::Table* table = cluster::FindTable(latest->state, folded)) return *table;
+  if (const pb::Table* table = cluster::FindTable(latest->state, folded)) {
+    cluster::ChangeOptions options = Options("command", {}, pb::TABLE_LOCK_NONE);
+    options.topics = {NameTopic(folded, cluster::Order::kOverrides),
+                      NameTopic("", cluster::Order::kOverrides)};
+    SC_TRY(Persist<void>([&] { return cluster::CheckArrival(cluster.catalog(), options); }));
+    return *table;
+  }
   std::vector<std::string> names;
   for (const pb::Table& table : cluster::LiveTables(latest->state))
     names.push_back(table.schema().name());
@@ -64,8 +72,11 @@ cluster::ChangeOptions Session::InTurn(std::string purpose, TableId table, pb::T
   cluster::ChangeOptions options = Options(std::move(purpose), table, lock);
   options.place = std::make_shared<cluster::Place>();
   options.order = order;
-  if (order != cluster::Order::kAny)
-    options.subject = std::format("table/{}", std::to_underlying(table));
+  if (order != cluster::Order::kAny) {
+    options.topics.push_back({.name = std::format("table/{}", std::to_underlying(table)),
+                              .order = order,
+                              .ties = cluster::Topic::Ties::kAll});
+  }
   return options;
 }
 

@@ -83,6 +83,25 @@ OVERTAKEN = {
     "naming": ([CREATE, FIRST], NAME, [NAME, UNNAME]),
     "change of rights": ([CREATE, USER], GRANT, [REVOKE]),
 }
+# The same, where the later command finds nothing to do. The purpose follows the colon.
+OVERTAKEN |= {
+    "a repeated load: drop": ([CREATE, FIRST], DROP, [FIRST]),
+    "a repeated load: retraction": ([CREATE, FIRST], ("retract", *TABLE, "--batch", "1"), [FIRST]),
+    "a repeated load: load of batch 2": ([CREATE, FIRST], (*SECOND, "--replace", "1"), [FIRST]),
+    "a repeated create: drop": ([CREATE], DROP, [CREATE]),
+    "a repeated create: change of schema": (
+        [CREATE, ADD_COLUMN],
+        DROP_COLUMN,
+        [("create", "wide.toml")],
+    ),
+}
+# These are paused so briefly that they keep their leases.
+COUNTERMANDED = {
+    "a repeated load: drop": OVERTAKEN["a repeated load: drop"],
+    "a repeated name: drop": ([CREATE, FIRST, NAME], UNNAME, [NAME]),
+    "revoke: change of rights": OVERTAKEN["change of rights"],
+    "leave: change of rights": ([USER, GROUP], JOIN, [LEAVE]),
+}
 NUMBERS = itertools.count()
 
 
@@ -193,10 +212,20 @@ def test_it_does_not_undo_what_came_meanwhile(shared, tmp_path, case):
     assert unanswered(cluster, tap, command, meanwhile) == [everything(cluster)]
 
 
-@pytest.mark.parametrize("purpose", OVERTAKEN)
-def test_one_that_is_paused_before_its_commit_undoes_no_later_one(shared, tmp_path, purpose):
+@pytest.mark.parametrize("case", OVERTAKEN)
+def test_one_that_is_paused_before_its_commit_undoes_no_later_one(shared, tmp_path, case):
+    overtake(shared, tmp_path, case, OVERTAKEN[case], expires=True)
+
+
+@pytest.mark.parametrize("case", COUNTERMANDED)
+def test_one_that_is_paused_briefly_undoes_no_later_one_with_nothing_to_do(shared, tmp_path, case):
+    overtake(shared, tmp_path, case, COUNTERMANDED[case], expires=False)
+
+
+def overtake(shared, tmp_path, case, commands, expires):
     cluster, tap = shared
-    before, command, later = OVERTAKEN[purpose]
+    purpose = case.split(": ")[-1]
+    before, command, later = commands
     command, *others = spell_out(tmp_path, command, *before, *later)
     for words in others[: len(before)]:
         cluster.run(*words)
@@ -211,7 +240,7 @@ def test_one_that_is_paused_before_its_commit_undoes_no_later_one(shared, tmp_pa
     started.set_result(process := cluster.spawn(*command))
     try:
         assert paused.wait(60)
-        wait_until(lambda: not tap.has_change(purpose))
+        wait_until(lambda: not (expires and tap.has_change(purpose)))
         for words in others[len(before) :]:
             cluster.run(*words)
         wanted = everything(cluster)

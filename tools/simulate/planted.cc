@@ -34,7 +34,7 @@ Status PlantedCheckNotOvertaken(const pb::State& state, const cluster::ChangeOpt
 
 SC_WRAP(NoteArrival,
         "_ZN9shellcube7cluster11NoteArrivalERNS0_7CatalogERKNS0_13ChangeOptionsENS0_6EffectEm");
-Result<std::optional<cluster::Transaction::Guard>> PlantedNoteArrival(
+Result<std::optional<std::vector<cluster::Transaction::Guard>>> PlantedNoteArrival(
     cluster::Catalog& catalog, const cluster::ChangeOptions& options, cluster::Effect effect,
     std::uint64_t root_revision) {
   if (planted == Bug::kOvertakes) effect = cluster::Effect::kNone;  // That is never refused.

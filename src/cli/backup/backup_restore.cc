@@ -26,6 +26,7 @@
 #include "cluster/transfer/shape_logs.h"
 #include "load/erasure/records.h"
 #include "load/session.h"
+#include "load/topics.h"
 
 namespace shellcube::cli {
 namespace {
@@ -351,7 +352,9 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
   SC_TRY(
       session.Persist<cluster::SnapshotPtr>([&] { return cluster::PublishedWithAccess(cluster); }));
   auto change = SC_TRY(cluster::Change::Begin(
-      cluster, {.purpose = std::format("restore of epoch {}", backup.epoch())}));
+      cluster, {.purpose = std::format("restore of epoch {}", backup.epoch()),
+                .topics = {load::NameTopic("", cluster::Order::kAdds)},
+                .began = session.began}));
   const pb::State& base = change->base()->state;
   const bool is_repeat = SC_TRY(IsRestored(base, backup, SourceOf(backup, sequel, options)));
   RightsOf whose = RightsOf::kBackup;

@@ -86,8 +86,13 @@ class Change::Impl {
                                   << doublings);
     change_.record.set_has_pulse(doublings > 0);
     change_.revision = 0;
+    if (options_.place && !options_.place->notes_ahead) {
+      options_.place->notes_ahead =
+          SC_TRY(Patiently([&] { return NotesAhead(cluster_.catalog(), options_.topics); }));
+    }
     while (!is_staged_) is_staged_ = SC_TRY(Patiently([&] { return TryStage(); }));
-    if (place() != nullptr) *place() = {.number = PlaceOf(change_)};
+    if (place() != nullptr)
+      *place() = {.number = PlaceOf(change_), .notes_ahead = place()->notes_ahead};
     return {};
   }
 
@@ -292,10 +297,9 @@ class Change::Impl {
     pb::State state = parent->state;
     const Effect effect = SC_TRY(mutation(state));
     if (effect != Effect::kNone) SC_TRY(CheckNotOvertaken(parent->state, options_));
-    if (!options_.subject.empty()) {
-      arrival_ = SC_TRY(NoteArrival(cluster_.catalog(), options_, effect, stored->revision));
-      if (!arrival_) return LostRace();
-    }
+    auto notes = SC_TRY(NoteArrival(cluster_.catalog(), options_, effect, stored->revision));
+    if (!notes) return LostRace();
+    notes_ = *std::move(notes);
     if (effect == Effect::kNone) return parent;
     NoteServed(state, options_);
     // Or each attempt would leave a state on the disks.
@@ -407,7 +411,7 @@ class Change::Impl {
     Descend(parent, RandomId(), root);
     Transaction commit = CommitOf(root, parent.revision, change_);
     std::ranges::copy(fences_, std::back_inserter(commit.guards));
-    if (arrival_) commit.guards.push_back(*arrival_);
+    std::ranges::copy(notes_, std::back_inserter(commit.guards));
     // A version that is committed and can't be published stops every query.
     SC_TRY(CheckPublishable(cluster_.network(), root, kWitnessPatience));
     const Outcome notice = SC_TRY(cluster_.catalog().Apply(NoticeOf(commit)));
@@ -514,7 +518,7 @@ class Change::Impl {
   SnapshotPtr base_;
 
   Turn turn_;
-  std::optional<Transaction::Guard> arrival_;
+  std::vector<Transaction::Guard> notes_;  // See arrivals.h.
   std::vector<pb::Shard> confirmed_;
   Clock::time_point confirmed_until_;
   Tenure confirmed_tenure_;

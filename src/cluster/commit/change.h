@@ -9,6 +9,7 @@
 #include <stop_token>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/error.h"
 #include "base/ids.h"
@@ -32,6 +33,16 @@ enum class Order : std::uint8_t {
   kOverrides,  // Only those of kAny. It would undo what the others did.
 };
 
+// Something that a command changes, or finds as it wants it. See arrivals.h.
+struct Topic {
+  // Which commands that began within a second of each other may commit in either order.
+  enum class Ties : std::uint8_t { kNone, kOfOneOrder, kAll };
+
+  std::string name;  // Such as "table/3".
+  Order order = Order::kOverrides;
+  Ties ties = Ties::kOfOneOrder;
+};
+
 struct ChangeOptions {
   std::string purpose;  // For `status`, such as "load of batch 2027-01-04".
   TableId table{};
@@ -40,9 +51,8 @@ struct ChangeOptions {
   // lock stays taken between them, and until the last copy of this is gone.
   std::shared_ptr<Place> place;
   Order order = Order::kAny;
-  // What it changes, such as "table/3", and when its command began. See arrivals.h.
-  std::string subject;
-  std::chrono::system_clock::time_point began;
+  std::vector<Topic> topics;
+  std::chrono::system_clock::time_point began;  // Its command, if it has topics.
   // How long the change outlives the last process that holds it. Its lease is doubled for each of
   // this process's last changes that reached the catalog but could not renew one: see pulse.h.
   std::chrono::seconds lifetime{10};

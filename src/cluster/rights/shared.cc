@@ -152,7 +152,11 @@ Result<std::uint64_t> Sharing::Commit(Cluster& cluster, const pb::SharingRequest
     *access.add_shared() = std::move(shared);
     return {};
   };
-  return SC_TRY(EditAccessAndFiles(cluster, edit))->state.access().serial();
+  // A call goes on here after its statement is cancelled, and the next may follow at once.
+  const ChangeOptions options{
+      .topics = {{.name = "shared/" + SharedSubject(request.shared()), .ties = Topic::Ties::kNone}},
+      .began = std::chrono::system_clock::now()};
+  return SC_TRY(EditAccessAndFiles(cluster, edit, options))->state.access().serial();
 }
 
 Status Sharing::Store(net::Network& network, std::uint64_t change, pb::State& state,

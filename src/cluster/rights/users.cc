@@ -30,8 +30,9 @@ Result<Effect> Mutate(Cluster& cluster, const AccessAndFilesEdit& edit, std::uin
 }
 
 Result<SnapshotPtr> Commit(Cluster& cluster, const AccessAndFilesEdit& edit,
-                           std::chrono::milliseconds patience) {
-  const ChangeOptions options{.purpose = "change of rights", .patience = patience};
+                           std::chrono::milliseconds patience, ChangeOptions options = {}) {
+  options.purpose = "change of rights";
+  options.patience = patience;
   // After a pause that can end a lease, it may have been taken for dead, and countermanded.
   const auto deadline = std::chrono::steady_clock::now() +
                         std::min<std::chrono::milliseconds>(patience, options.lifetime * 4 / 5);
@@ -101,14 +102,16 @@ std::vector<pb::User> EffectiveUsers(const pb::Access& access) {
   return users;
 }
 
-Result<SnapshotPtr> EditAccess(Cluster& cluster, const AccessEdit& edit) {
-  return EditAccessAndFiles(cluster, [&](pb::Access& access, pb::State& state, std::uint64_t) {
+Result<SnapshotPtr> EditAccess(Cluster& cluster, const AccessEdit& edit, ChangeOptions options) {
+  const auto without_files = [&](pb::Access& access, pb::State& state, std::uint64_t) {
     return edit(access, state);
-  });
+  };
+  return EditAccessAndFiles(cluster, without_files, std::move(options));
 }
 
-Result<SnapshotPtr> EditAccessAndFiles(Cluster& cluster, const AccessAndFilesEdit& edit) {
-  SnapshotPtr committed = SC_TRY(Commit(cluster, edit, kPatience));
+Result<SnapshotPtr> EditAccessAndFiles(Cluster& cluster, const AccessAndFilesEdit& edit,
+                                       ChangeOptions options) {
+  SnapshotPtr committed = SC_TRY(Commit(cluster, edit, kPatience, std::move(options)));
   const Result<SnapshotPtr> saved = Persist(
       kPatience, [&] { return SaveSpare(cluster).and_then([&] { return cluster.Published(); }); });
   if (!saved) {

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "cluster/cluster.h"
+#include "cluster/commit/change.h"
 #include "proto/access.pb.h"
 #include "proto/table.pb.h"
 
@@ -36,11 +37,14 @@ using AccessEdit = std::function<Status(pb::Access&, const pb::State&)>;
 
 // Commits the edit, and gives a published version that has it. `edit` runs again if another commit
 // gets in first. After a failure that isn't the edit's own, it may or may not have been made.
-Result<SnapshotPtr> EditAccess(Cluster& cluster, const AccessEdit& edit);
+// Of the options, give only the topics and when the command began.
+Result<SnapshotPtr> EditAccess(Cluster& cluster, const AccessEdit& edit,
+                               ChangeOptions options = {});
 
 // The same for an edit that also changes State.shared_rows, with files that it tags with `change`.
 using AccessAndFilesEdit = std::function<Status(pb::Access&, pb::State&, std::uint64_t change)>;
-Result<SnapshotPtr> EditAccessAndFiles(Cluster& cluster, const AccessAndFilesEdit& edit);
+Result<SnapshotPtr> EditAccessAndFiles(Cluster& cluster, const AccessAndFilesEdit& edit,
+                                       ChangeOptions options = {});
 
 // The user or group of that name, or null.
 template <class Records>

@@ -15,6 +15,7 @@
 #include "load/erasure/erase.h"
 #include "load/erasure/identity.h"
 #include "load/erasure/last_record.h"
+#include "load/topics.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -31,8 +32,7 @@ Result<cluster::SnapshotPtr> Commit(const Session& session, const cluster::Chang
 cluster::ChangeOptions ForRelease(const Session& session, const std::string& deed,
                                   const std::string& name, cluster::Order order) {
   auto options = session.Options(deed + " of release " + name, {}, pb::TABLE_LOCK_NONE);
-  options.order = order;
-  options.subject = "release/" + name;
+  options.topics = {{"release/" + name, order}};
   return options;
 }
 
@@ -73,9 +73,9 @@ std::unexpected<Error> DroppedMeanwhile(const std::string& what) {
 
 Result<bool> TryCreate(const Session& session, const pb::TableSchema& schema,
                        std::span<const std::uint64_t> known_drops) {
-  const auto change = SC_TRY(cluster::Change::Begin(
-      session.cluster,
-      session.Options("creation of table " + schema.name(), {}, pb::TABLE_LOCK_NONE)));
+  auto options = session.Options("creation of table " + schema.name(), {}, pb::TABLE_LOCK_NONE);
+  options.topics = {SchemaTopic(schema.name(), cluster::Order::kAdds)};
+  const auto change = SC_TRY(cluster::Change::Begin(session.cluster, options));
   bool is_new = false;
   SC_TRY(change->Commit([&](pb::State& state) -> Result<Effect> {
     const pb::Table* existing = cluster::FindTable(state, schema.name());
@@ -166,6 +166,7 @@ Result<schema::Alteration> AlterTable(const Session& session, const pb::TableSch
   for (pb::ColumnChange& change : changes) change.set_id(RandomId());
   auto options =
       session.InTurn("change of schema", id, pb::TABLE_LOCK_REWRITE, cluster::Order::kOverrides);
+  options.topics.push_back(SchemaTopic(wanted.name(), cluster::Order::kOverrides));
   const auto [done, table] =
       SC_TRY(session.Persist<Altered>([&] { return TryAlter(session, options, wanted, changes); }));
   options.place.reset();  // A new layout needs the lock.
@@ -220,9 +221,12 @@ Status DropRelease(const Session& session, const std::string& name) {
 }
 
 Result<Epoch> DropTable(const Session& session, std::string_view name, bool accepts_loss) {
-  const TableId id{SC_TRY(session.FindTable(name)).id()};
-  const auto options =
-      session.InTurn("drop", id, pb::TABLE_LOCK_REWRITE, cluster::Order::kOverrides);
+  const pb::Table table = SC_TRY(session.FindTable(name));
+  const TableId id{table.id()};
+  auto options = session.InTurn("drop", id, pb::TABLE_LOCK_REWRITE, cluster::Order::kOverrides);
+  options.topics.push_back(SchemaTopic(table.schema().name(), cluster::Order::kOverrides));
+  options.topics.push_back(BatchTopic(id, "", cluster::Order::kOverrides));
+  options.topics.push_back(NameTopic(table.schema().name(), cluster::Order::kAdds));
   return session.Persist<Epoch>([&] { return TryDrop(session, options, accepts_loss); });
 }
 

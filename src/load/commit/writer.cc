@@ -21,6 +21,7 @@
 #include "load/commit/stored.h"
 #include "load/erasure/erase.h"
 #include "load/erasure/records.h"
+#include "load/topics.h"
 
 namespace shellcube::load {
 namespace {
@@ -322,9 +323,8 @@ Result<pb::Batch> TryBatch(Part& part, const cluster::ChangeOptions& options, Pa
   const Session& session = part.session;
   const auto change = SC_TRY(cluster::Change::Begin(session.cluster, options));
   const pb::Table& table = *SC_TRY(TableIn(change->base()->state, part.table));
-  if (const pb::Batch* committed = FindBatch(table, part.request.batch)) {
-    SC_TRY(session.cluster.Publish(change->base()->root));
-    return part.Recognise(*committed);
+  if (FindBatch(table, part.request.batch) != nullptr) {
+    return ConfirmRepeat(part);
   }
   SC_TRY(cluster::CheckNotOvertaken(change->base()->state, options));  // Before all the work.
   return Attempt(part, server, *change, table)
@@ -341,6 +341,10 @@ Result<cluster::ChangeOptions> QueueBatch(const Session& session, const LoadRequ
       std::format("load of batch {}", request.batch), table,
       is_by_key || !request.replace.empty() ? pb::TABLE_LOCK_REWRITE : pb::TABLE_LOCK_APPEND,
       is_by_key ? cluster::Order::kOverrides : cluster::Order::kAdds);
+  if (!request.replace.empty())
+    options.topics.push_back(BatchTopic(table, request.replace, cluster::Order::kOverrides));
+  const cluster::Topic own = BatchTopic(table, request.batch, cluster::Order::kAdds);
+  if (own.name != options.topics.back().name) options.topics.push_back(own);
   // More parts keep the writer busier, and make the loss of its change dearer.
   options.lifetime += std::chrono::seconds(std::min(request.parts / 20, 50U));
   SC_TRY(cluster::Change::Queue(session.cluster, options));
@@ -357,6 +361,25 @@ Result<pb::Batch> WriteBatch(Part& part, const pb::Table& table, cluster::Change
   int tries = 0;
   return part.session.Persist<pb::Batch>(
       [&] { return TryBatch(part, options, server.get(), tries++ > 0); });
+}
+
+Result<pb::Batch> ConfirmRepeat(const Part& part) {
+  const std::string& name = part.request.batch;
+  auto options = part.session.Options("repeat of batch " + name, part.table, pb::TABLE_LOCK_NONE);
+  options.topics = {BatchTopic(part.table, name, cluster::Order::kAdds),
+                    BatchTopic(part.table, "", cluster::Order::kAdds)};
+  pb::Batch batch;
+  const auto recognise = [&](const pb::State& state) -> Result<cluster::Effect> {
+    const pb::Batch* found = FindBatch(*SC_TRY(TableIn(state, part.table)), name);
+    if (found == nullptr) {
+      return Fail(code::kNotFound, "a recovery has undone the batch meanwhile",
+                  "Run the same command again.");
+    }
+    batch = SC_TRY(part.Recognise(*found));
+    return cluster::Effect::kNone;
+  };
+  SC_TRY(cluster::CommitChange(part.session.cluster, options, recognise));
+  return batch;
 }
 
 Result<pb::Batch> TryOutBatch(Part& part) {

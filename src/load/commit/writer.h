@@ -19,4 +19,7 @@ Result<pb::Batch> TryOutBatch(Part& part);
 // For the table's next batch. Its plan has only the schema.
 pb::Assignment AssignmentFor(const pb::Table& table);
 
+// Gives the batch that the part repeats, which no command that began earlier can then remove whole.
+Result<pb::Batch> ConfirmRepeat(const Part& part);
+
 }  // namespace shellcube::load

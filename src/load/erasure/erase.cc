@@ -17,6 +17,7 @@
 #include "load/erasure/mark_of_condition.h"
 #include "load/erasure/records.h"
 #include "load/facts_reader.h"
+#include "load/topics.h"
 #include "schema/labels.h"
 #include "schema/schema.h"
 
@@ -251,8 +252,11 @@ Result<Erasure> PlanRetraction(const Retractee& what, const pb::Table& table,
 }
 
 Result<Erased> Erase(const Session& session, std::string purpose, TableId table,
-                     pb::TableLock first_lock, cluster::Order order, const Planner& plan) {
+                     pb::TableLock first_lock, cluster::Order order, const Planner& plan,
+                     std::string_view batch = {}) {
   auto options = session.InTurn(std::move(purpose), table, pb::TABLE_LOCK_REWRITE, order);
+  if (!batch.empty())
+    options.topics.push_back(BatchTopic(table, batch, cluster::Order::kOverrides));
   // It reads beside earlier loads. It would take the facts of later ones too, so those wait.
   if (order == cluster::Order::kOverrides) SC_TRY(cluster::Change::Queue(session.cluster, options));
   options.lock = first_lock;
@@ -291,7 +295,8 @@ Result<Erased> Retract(const Session& session, TableId table, const Retractee& w
                         std::uint64_t) { return PlanRetraction(what, locked, files); };
   return Erase(session, what.batch.empty() ? "retraction" : "retraction of batch " + what.batch,
                table, pb::TABLE_LOCK_NONE,
-               what.batch.empty() ? cluster::Order::kOverrides : cluster::Order::kAny, plan);
+               what.batch.empty() ? cluster::Order::kOverrides : cluster::Order::kAny, plan,
+               what.batch);
 }
 
 Result<Erased> RehearseRetraction(const Session& session, TableId id, const Retractee& what) {
