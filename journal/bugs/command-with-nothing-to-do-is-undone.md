@@ -14,6 +14,7 @@
 | `retract --batch`, `drop` or `create`, before its first answer from the catalog | `drop`, and then `create` and a load, or `restore` |
 
 **Cause.** The catalog noted arrivals only by a table's id and by release. A repeated load, `create`, `restore` and changes of rights left no note, and a name that was looked up late gave another id.
+A command also took the time only after its first connection, as a model testing the operator's tools found.
 
 **Fix.** Each command lists its [topics](../../docs/internals/epochs.md#order-of-arrival), and notes them whether or not it commits. They are narrow, so a script's repeat doesn't refuse a `--replace-by` that is at work.
 Commands that contradict each other and have no places get no second's grace.

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <format>
 
+#include "cli/began.h"
 #include "cli/connection.h"
 #include "schema/schema.h"
 
@@ -16,8 +17,7 @@ Status ChangeAccess(const cluster::Config& config, const std::string& subject,
                     const AccessEdit& edit, std::vector<cluster::Topic> topics, bool is_new) {
   for (cluster::Topic& topic : topics)
     topic.name = std::format("rights/{}/{}", subject, topic.name);
-  const cluster::ChangeOptions options{.topics = std::move(topics),
-                                       .began = std::chrono::system_clock::now()};
+  const cluster::ChangeOptions options{.topics = std::move(topics), .began = kBegan};
   return WithCluster(config, [&](cluster::Cluster& cluster) -> Status {
     SC_TRY(cluster.Published());  // It says soon, and why, if the cluster doesn't answer.
     if (is_new) SC_TRY(CheckNamesAreFree(config, cluster, {subject}));

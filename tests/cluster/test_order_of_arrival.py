@@ -1,14 +1,21 @@
 """A command that tries again keeps its place, and one that has lost it undoes no later command."""
 
 import os
+import shutil
 import signal
 import socket
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 from test_load_faults import await_message
 
-from backed_up import SCHEMA
-from harness import free_port, pause
+from backed_up import SCHEMA, drop
+from harness import free_port, pause, wait_until
+from held_up import held_up, needs_strace
+from needs import needs
 
 BY_KEY = "--replace-by", "d"
 
@@ -154,3 +161,106 @@ def test_a_load_whose_store_is_silent_holds_up_no_withdrawal(cluster, monkeypatc
             finally:
                 loader.kill()
     assert done.returncode == 0, "the table is held"
+
+
+def test_a_name_that_is_looked_up_late_reaches_no_later_table(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3, disks=1)
+    for table in "again", "restored", "gone":
+        cluster.create(SCHEMA.format(table))
+        succeed(load(cluster, table, "sunday", "7,a,1"))
+    cluster.run("backup", "--to", tmp_path / "backup")
+    (schema := tmp_path / "gone.toml").write_text(SCHEMA.format("gone"))
+    cluster.status()
+    cluster.pause(*(servers := [f"catalog-{number}" for number in range(5)]))
+    older = [
+        cluster.spawn("retract", "--table", "again", "--batch", "sunday"),
+        cluster.spawn("drop", "--table", "restored"),
+        cluster.spawn("create", schema),
+    ]
+    try:
+        try:
+            for command in older:
+                await_message(command, "trying again")
+                pause(command.pid)
+        finally:
+            cluster.resume(*servers)
+        drop(cluster, "again", "restored", "gone")
+        cluster.run("restore", "--from", tmp_path / "backup")
+        drop(cluster, "again", "gone")
+        cluster.create(SCHEMA.format("again"))
+        succeed(load(cluster, "again", "sunday", "7,a,2"))
+        for command in older:
+            command.send_signal(signal.SIGCONT)
+            assert "lost its turn" in command.communicate(timeout=60)[1]
+    finally:
+        for command in older:
+            command.kill()
+    assert [values(cluster, table) for table in ("again", "restored")] == [[2], [1]]
+    assert len(cluster.status()["tables"]) == 2
+
+
+def test_a_cancelled_share_undoes_no_later_one(cluster):
+    cluster.run("group add", "team")
+    names = [f"list{number}" for number in range(8)]
+    share = "SELECT shellcube.share('public.{}', 'team')"
+    waiting = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query ~ 'again$'"
+
+    def share_twice(name):
+        with cluster.connect() as session, pytest.raises(psycopg.errors.QueryCanceled):
+            session.execute("SET statement_timeout = '500ms'")
+            session.execute(share.format(name))
+        with cluster.connect() as session:
+            session.execute(f"UPDATE public.{name} SET word = 'new'")
+            session.execute(share.format(name) + " AS again")
+
+    with cluster.connect() as session, ThreadPoolExecutor(len(names)) as pool:
+        for name in names:
+            session.execute(f"CREATE TABLE public.{name} AS SELECT 'old' AS word")
+        cluster.status()
+        cluster.pause(*(servers := [f"catalog-{number}" for number in range(5)]))
+        try:
+            calls = [pool.submit(share_twice, name) for name in names]
+            wait_until(
+                lambda: (
+                    session.execute(waiting).fetchone() == (len(names),)
+                    or any(call.done() for call in calls)
+                )
+            )
+        finally:
+            cluster.resume(*servers)
+        for call in calls:
+            call.result()
+        wait_until(lambda: not cluster.status()["changes"])
+        assert {session.execute(f"TABLE team.{name}").fetchone() for name in names} == {("new",)}
+
+
+@needs(shutil.which("faketime"), "faketime")
+def test_a_clock_that_is_ahead_refuses_no_later_load(cluster, monkeypatch):
+    cluster.create(SCHEMA.format("skewed"))
+    succeed(load(cluster, "skewed", "sunday", "7,a,1"))
+    monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+    retract = cluster.command("retract", "--table", "skewed", "--where", "d = 'b'")
+    subprocess.run(["faketime", "-m", "-f", "+25", *retract], check=True)
+    noted_by = time.time() + 25
+    with begin_monday(cluster, "skewed") as writer:
+        wait_until(lambda: time.time() > noted_by)
+        succeed(load(cluster, "skewed", "monday", "8,a,2", "--part", "2/2"), writer)
+
+
+@needs_strace
+def test_a_command_that_stalls_at_its_first_connection_undoes_no_later_one(cluster):
+    cluster.create(SCHEMA.format("stalled"))
+    command = "sh", "-c", 'read go; exec "$@"', "-", *cluster.command("drop", "--table", "stalled")
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+    ) as older:
+        try:
+            with held_up(older.pid, "connect") as trace:
+                print(file=older.stdin, flush=True)
+                wait_until(lambda: "connect(" in trace())
+                time.sleep(1.1)  # Commands that begin within a second may go in either order.
+                succeed(load(cluster, "stalled", "sunday", "7,a,1"))
+            assert "lost its turn" in older.communicate(timeout=60)[1]
+        finally:
+            older.kill()
+    assert values(cluster, "stalled") == [1]

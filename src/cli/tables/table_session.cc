@@ -7,6 +7,7 @@
 #include <print>
 
 #include "base/parallel.h"
+#include "cli/began.h"
 #include "cli/connection.h"
 
 namespace shellcube::cli {
@@ -38,7 +39,8 @@ ClusterAction WithSession(CLI::App& app, std::function<Status(const load::Sessio
       return work({.config = config,
                    .cluster = cluster,
                    .timeout = std::chrono::seconds(*timeout_s),
-                   .tell = Tell});
+                   .tell = Tell,
+                   .began = kBegan});
     };
     return WithCluster(config, in_session, threads);
   };
