@@ -1,6 +1,8 @@
 #include "query/cuboid/split.h"
 
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
 #include "query/aggregate/states.h"
 
@@ -20,10 +22,16 @@ pb::Cuboid PartOf(const pb::Cuboid& whole, bool of_entities) {
     moved_to.push_back(stays ? part.aggregates_size() : -1);
     if (stays) *part.add_aggregates() = aggregate;
   }
-  for (int set = 0; set < whole.sets_size(); ++set) {
-    part.mutable_sets(set)->clear_aggregates();
-    for (const std::uint32_t index : whole.sets(set).aggregates()) {
-      if (moved_to[index] >= 0) part.mutable_sets(set)->add_aggregates(moved_to[index]);
+  for (auto [set, own] : std::views::zip(whole.sets(), *part.mutable_sets())) {
+    own.clear_aggregates();
+    own.clear_guides();
+    for (const auto [position, index] : std::views::enumerate(set.aggregates())) {
+      if (moved_to[index] < 0) continue;
+      for (const pb::Guide& guide : set.guides()) {
+        if (std::cmp_equal(guide.position(), position))
+          (*own.add_guides() = guide).set_position(own.aggregates_size());
+      }
+      own.add_aggregates(moved_to[index]);
     }
   }
   return part;

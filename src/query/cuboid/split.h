@@ -17,7 +17,7 @@ struct SplitCuboid {
 // Gives nothing unless the lowered cuboid both counts entities and has another aggregate.
 std::optional<SplitCuboid> SplitOffEntities(const pb::Cuboid& whole);
 
-// Whatever aggregates it has. Requires: none is named by a top, a having or a guide.
+// Whatever aggregates it has. Requires: none is named by a top or a having.
 SplitCuboid SplitEntities(const pb::Cuboid& whole);
 
 // The whole's partial, from those of its two parts over the same facts.
