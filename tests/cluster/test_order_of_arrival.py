@@ -255,9 +255,9 @@ def test_a_command_that_stalls_at_its_first_connection_undoes_no_later_one(clust
         command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True
     ) as older:
         try:
-            with held_up(older.pid, "connect") as trace:
+            with held_up(older.pid, "sendto,sendmsg") as trace:
                 print(file=older.stdin, flush=True)
-                wait_until(lambda: "connect(" in trace())
+                wait_until(lambda: "send" in trace())
                 time.sleep(1.1)  # Commands that begin within a second may go in either order.
                 succeed(load(cluster, "stalled", "sunday", "7,a,1"))
             assert "lost its turn" in older.communicate(timeout=60)[1]
