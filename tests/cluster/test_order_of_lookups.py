@@ -42,6 +42,9 @@ STATEMENTS = {
     "tiles in a subquery": f"""SELECT tile, max(score) FROM (SELECT score, ntile(4) OVER () tile
         FROM {BY_SCORE} WHERE {LATEST} > 1900) w GROUP BY 1 ORDER BY 1""",
     "any_value": f"SELECT any_value(pid) FROM {BY_SCORE} WHERE {LATEST} > 1900",
+    "any_value of each": """SELECT pid, any_value(serial)
+        FROM (TABLE plain ORDER BY pid, serial DESC) s
+        WHERE EXISTS (SELECT FROM {t} v WHERE v.pid = s.pid) GROUP BY 1 ORDER BY 1""",
     "the first listed of each": f"""SELECT DISTINCT ON (k) pid, {LATEST}
         FROM (VALUES (1, 50), (1, 3), (1, 20), (2, 70), (2, 1), (3, 2), (3, 90)) s (k, pid)""",
     "control: no look-up": f"SELECT * FROM ({RANKED}) s LIMIT 5",
@@ -71,6 +74,15 @@ def test_the_answer_is_postgresqls(session, name):
         session.execute(STATEMENTS[name].format(t=table)).fetchall()
         for table in ("visits", "plain")
     )
+    assert got == wanted
+
+
+def test_no_exchange_deals_out_a_list_whose_first_row_is_wanted(session):
+    sql = f"""SELECT sum((SELECT serial FROM (TABLE plain ORDER BY serial DESC) s
+        WHERE s.days = a.days AND {LATEST} > 1800 LIMIT 1)) FROM {{t}} a WHERE serial < 60"""
+    with session.transaction():
+        session.execute("SET LOCAL shellcube.repartition_rows = 0")
+        got, wanted = (session.execute(sql.format(t=t)).fetchall() for t in ("visits", "plain"))
     assert got == wanted
 
 

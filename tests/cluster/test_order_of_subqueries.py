@@ -68,6 +68,19 @@ STATEMENTS = {
         FROM (SELECT * FROM plain ORDER BY days, serial) s) w LIMIT 5""",
     "look-ups for sorted branches": f"""{COUNTED} ((TABLE plain ORDER BY serial DESC)
         UNION ALL (TABLE plain ORDER BY serial)) w LIMIT 5""",
+    **{
+        f"behind {key} of {rows}": f"""SELECT serial FROM (SELECT * FROM ({rows}) c
+            ORDER BY {key}, year, serial DESC) s ORDER BY year LIMIT 5"""
+        for key, rows in (
+            ("k", "SELECT (r).* FROM (SELECT r FROM (SELECT 1 k, * FROM {t}) r) x"),
+            ("k + 1", "SELECT 1 k, * FROM {t}"),
+            ("city", "SELECT * FROM {t} WHERE city = 'oslo'"),
+        )
+    },
+    "by a lateral column": """SELECT sum(days) FROM (SELECT DISTINCT ON (pid) days FROM (
+        SELECT * FROM {t} v, LATERAL (SELECT -v.serial k) l ORDER BY pid, k) s) f""",
+    "only by a lateral column": """SELECT serial FROM (
+        SELECT * FROM {t} v, LATERAL (SELECT -v.serial k) l ORDER BY k) s LIMIT 5""",
     "behind a constant column": """SELECT serial FROM (SELECT * FROM (SELECT 1 k, * FROM {t}) c
         ORDER BY k, year, serial DESC) s ORDER BY year LIMIT 5""",
     **{

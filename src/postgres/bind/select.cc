@@ -69,9 +69,10 @@ Binder::Scope& Binder::Select(const Query& query, Scope& outer, bool only_existe
   }
   if (plan_.failed()) return scope;
   query.setOperations != nullptr ? SetOperations(scope) : From(scope);
-  // One that is correlated has all the list for each entity, and so keeps its order.
+  // One that is correlated has all the list for each entity, and so keeps its order. But an
+  // exchange may deal the list out by the entities of its own look-ups.
   if (!only_existence && !scope.is_small && !LeadsWithFacts(*scope.rows) && ChoosesByList(query) &&
-      ReadsFacts(AsNode(&rest)) && !ReadsPlan(query, outer.depth))
+      ReadsFacts(AsNode(&rest)) && (plan_.repartitions || !ReadsPlan(query, outer.depth)))
     Refuse(kOrderOfList);
 
   if (IsGrouped(query)) {

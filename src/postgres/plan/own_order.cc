@@ -34,28 +34,6 @@ bool IsConstant(Node* value) {
          !expression_returns_set(value);
 }
 
-// The same, for a column that PostgreSQL replaces by its subquery's expression.
-bool PassesOnConstant(Node* value, const Query& query) {
-  const auto* column = As<Var>(value);
-  if (column == nullptr || column->varlevelsup != 0 || column->varattno <= 0 ||
-      column->varnullingrels != nullptr || query.setOperations != nullptr)
-    return false;
-  const Query* rows = rt_fetch(column->varno, query.rtable)->subquery;
-  if (rows == nullptr || !IsPlainSelect(*rows) || !KeepsRows(*rows) || rows->sortClause != NIL)
-    return false;
-  value = AsNode(get_tle_by_resno(rows->targetList, column->varattno)->expr);
-  return IsConstant(value) || PassesOnConstant(value, *rows);
-}
-
-Vector<Key> KeysOf(const Query& query, const List* clauses) {
-  Vector<Key> keys;
-  for (auto* clause : Each<SortGroupClause>(clauses)) {
-    Node* value = get_sortgroupclause_expr(clause, query.targetList);
-    if (!PassesOnConstant(value, query)) keys.emplace_back(value, clause);
-  }
-  return keys;
-}
-
 // Appends the expressions that the query's WHERE holds to one value, as a sort would compare them.
 List* AddFixed(const Query& query, List* fixed) {
   for (Node* condition : Each(Conjuncts(query.jointree->quals))) {
@@ -71,6 +49,42 @@ List* AddFixed(const Query& query, List* fixed) {
     }
   }
   return fixed;
+}
+
+// Whether it is constant once PostgreSQL has merged the subqueries that it reads. For a whole key
+// it is enough that one's WHERE fixes it, though a function could tell such equal values apart.
+bool PassesOnConstant(Node* value, const Query& query, bool is_key) {
+  check_stack_depth();
+  if (query.setOperations != nullptr) return false;
+  if (IsA(value, FieldSelect)) value = eval_const_expressions(nullptr, value);
+  if (IsConstant(value)) return true;
+  Node* record = value;
+  while (IsA(record, FieldSelect)) record = AsNode(castNode(FieldSelect, record)->arg);
+  const auto* column = As<Var>(record);
+  if (column == nullptr) {
+    const auto varies = [&](Node* part) { return !PassesOnConstant(part, query, false); };
+    return IsScalarStep(value) && !AnyChild(value, varies);
+  }
+  if (column->varnullingrels != nullptr) return false;
+  const RangeTblEntry& entry = *rt_fetch(column->varno, query.rtable);
+  const Query* rows = entry.subquery;
+  if (rows == nullptr || !IsPlainSelect(*rows) || !KeepsRows(*rows) || rows->sortClause != NIL)
+    return false;
+  value = Inside(value, column->varno, *rows);
+  if (value == nullptr) return false;
+  // What is constant in one run of a lateral subquery may differ in the next.
+  if (entry.lateral) return IsA(eval_const_expressions(nullptr, value), Const);
+  return (is_key && list_member(AddFixed(*rows, NIL), value)) ||
+         PassesOnConstant(value, *rows, is_key);
+}
+
+Vector<Key> KeysOf(const Query& query, const List* clauses) {
+  Vector<Key> keys;
+  for (auto* clause : Each<SortGroupClause>(clauses)) {
+    Node* value = get_sortgroupclause_expr(clause, query.targetList);
+    if (!PassesOnConstant(value, query, /*is_key=*/true)) keys.emplace_back(value, clause);
+  }
+  return keys;
 }
 
 // What a reader sorts by, in terms of some query below it.
@@ -294,7 +308,7 @@ bool ChoosesByList(const Query& query) {
   const auto chooses = [&](this auto self, Node* node) -> bool {
     if (const auto* total = As<Aggref>(node))
       return total->aggorder == NIL && total->aggdistinct == NIL && IsOfOrder(total->aggfnoid) &&
-             ListBreaksTies(query, query.groupClause);
+             (total->aggfnoid == F_ANY_VALUE || ListBreaksTies(query, query.groupClause));
     if (const auto* call = IsGrouped(query) ? nullptr : As<WindowFunc>(node)) {
       const WindowClause& window = WindowOf(*call, query);
       if (HeedsTies(*call, window) &&
