@@ -46,13 +46,26 @@ def test_a_cursor_raises_no_error_of_a_group_that_is_never_read(facts):
     alike(facts, steps)
 
 
+@pytest.mark.parametrize(
+    ("rest", "wanted"),
+    [
+        ("sum({}) FROM visits", "22003"),
+        ("count(*) FROM visits WHERE {} > 0", "22003"),
+        ("sum({}) FROM visits WHERE days < 4", [(None,)]),
+        ("sum(CASE WHEN days < 4 THEN {} END) FROM visits", [(None,)]),
+    ],
+)
+def test_an_operand_beside_a_null_subquery_still_fails(facts, rest, wanted):
+    sql = "SELECT " + rest.format("(SELECT NULL::integer) + days * 700000000")
+    assert alike(facts, lambda session: outcome(session, sql)) == wanted
+
+
 @pytest.mark.xfail(
     strict=True, raises=MISSED_ERROR, reason="the nodes skip a value that can't change the answer"
 )
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT sum((SELECT NULL::integer) + days * 700000000) FROM visits",
         "WITH w AS MATERIALIZED (SELECT id, 1 / days FROM visits) SELECT count(*) FROM w",
         """SELECT count(*) FROM (SELECT FROM visits GROUP BY id
            HAVING count(*) > 0 OR sum(1 / days) > 0) s""",

@@ -153,6 +153,20 @@ class LazyBinder {
     return AsNode(bound);
   }
 
+  // Folding drops a strict call of a NULL. PostgreSQL learns a subquery's value too late for that,
+  // and so raises the errors of the other operands.
+  static void TryOperandsBesideNull(Node* call, const List* given, Reaches reaches) {
+    const auto is_null = [](Node* operand) {
+      const auto* constant = As<Const>(Simplified(operand));
+      return constant != nullptr && constant->constisnull;
+    };
+    if (!(IsA(call, OpExpr) || IsA(call, FuncExpr)) || !MayFail(call) || !is_null(call)) return;
+    for (Node* operand :
+         Each(IsA(call, OpExpr) ? As<OpExpr>(call)->args : As<FuncExpr>(call)->args)) {
+      if (MayFail(operand) && !is_null(operand)) reaches(With(given, IsNotNullTest(operand)));
+    }
+  }
+
   Node* Value(Node* node, List* given, Reaches reaches) {
     check_stack_depth();
     if (node == nullptr) return nullptr;
@@ -161,15 +175,20 @@ class LazyBinder {
       return EntityValue(*aggregate, given, reaches);
     if (const auto* parameter = As<Param>(node)) {
       if (arguments_.is_pending(parameter->paramid) && !reaches(given)) return NullLike(node);
-      return ConstantLike(node, arguments_.evaluate(parameter->paramid));
+      const SqlValue value = arguments_.evaluate(parameter->paramid);
+      null_subqueries_ += int{!value};
+      return ConstantLike(node, value);
     }
+    const int nulls_before = null_subqueries_;
     Node* bound = Children(node, given, reaches);
+    if (null_subqueries_ != nulls_before) TryOperandsBesideNull(bound, given, reaches);
     if (!IsFoldable(bound) || Succeeds([&] { bound = Folded(bound); })) return bound;
     return reaches(given) ? Folded(bound) : NullLike(bound);
   }
 
   const Request& unbound_;
-  Request bound_;  // Has the entity aggregates so far.
+  Request bound_;            // Has the entity aggregates so far.
+  int null_subqueries_ = 0;  // So far. Only subqueries are left for it to bind.
   const Arguments& arguments_;
   absl::FunctionRef<bool(const Request&)> has_rows_;
 };
@@ -178,13 +197,15 @@ class LazyBinder {
 
 Request Bind(const Request& request, const Arguments& arguments,
              absl::FunctionRef<bool(const Request&)> has_rows) {
-  bool waits = false;
+  List* waiting = NIL;  // The subqueries that may fail, or that are NULL.
   const auto substitute = [&](this auto self, Node* node) -> Node* {
     const auto* parameter = As<Param>(node);
     if (parameter == nullptr) return MapChildren(node, self);
     const int number = parameter->paramid;
-    if (arguments.is_pending(number) && !list_member_int(request.safe_arguments, number)) {
-      waits = true;
+    if (list_member_int(waiting, number) ||
+        (arguments.is_pending(number) &&
+         (!list_member_int(request.safe_arguments, number) || !arguments.evaluate(number)))) {
+      waiting = lappend_int(waiting, number);
       return node;
     }
     return ConstantLike(node, arguments.evaluate(number));
@@ -203,6 +224,7 @@ Request Bind(const Request& request, const Arguments& arguments,
     for (List** list : ExpressionsOf(target)) *list = AsList(Folded(AsNode(*list)));
   };
   Request folded = bound;
+  const bool waits = waiting != NIL;
   if (!waits && !has_work) fold(folded);
   if (!waits && (!has_work || Succeeds([&] { fold(folded); }))) return folded;
   folded = LazyBinder(bound, arguments, has_rows).Bind();
