@@ -305,10 +305,13 @@ bool HeedsTies(const WindowFunc& call, const WindowClause& window) {
 
 bool ChoosesByList(const Query& query) {
   if (!ListBreaksTies(query, NIL)) return false;
+  const RangeTblEntry* list = rt_fetch(LeadingEntry(query), query.rtable);
+  const bool is_sorted = list->rtekind == RTE_CTE || GivesSortedRows(list);
   const auto chooses = [&](this auto self, Node* node) -> bool {
     if (const auto* total = As<Aggref>(node))
       return total->aggorder == NIL && total->aggdistinct == NIL && IsOfOrder(total->aggfnoid) &&
-             (total->aggfnoid == F_ANY_VALUE || ListBreaksTies(query, query.groupClause));
+             ((is_sorted && total->aggfnoid == F_ANY_VALUE) ||
+              ListBreaksTies(query, query.groupClause));
     if (const auto* call = IsGrouped(query) ? nullptr : As<WindowFunc>(node)) {
       const WindowClause& window = WindowOf(*call, query);
       if (HeedsTies(*call, window) &&
