@@ -84,3 +84,24 @@ Three races were mended. test_order_of_arrival.py repeated a `release create` be
 before its commands were sure to have stopped. test_sick_builder.py asked `status` once, which leaves out a member that is slow to answer.
 
 The test of time-outs failed again, for another reason. It paused every witness, so its watcher worked only while its half-second lease of the rights lasted. It now pauses one run's holders among seven nodes.
+
+## A fourth reading
+
+Another model, which wrote none of them, read these changes.
+
+| Test | Verdict |
+|---|---|
+| The test of time-outs | As strict. Its limit and assertions are the same, and the statement must still be stuck. It no longer cancels while every node is paused |
+| test_nodes_from_a_snapshot.py | It only gained cases and assertions |
+| test_long_lists_of_withdrawn.py | Stricter. The first withdrawal has its 20 s again, and only the added one has 60. `large_share_taken_back` expected a refusal, and now a success and a purge |
+| `QUIET_UNITS` | Every unit test still runs. One pattern excludes them from the busy phase and selects them in the quiet one, and CI runs both, also under each sanitizer |
+| test_finished_by_postgres.py, test_kept_views.py, test_spent_reserve.py | An expected failure must now pass, on the same input |
+| test_long_roots.py, test_lost_answers.py, test_promised_recovery.py, test_refused_site_files.py, test_written_files.py | The old cases are kept beside new ones |
+| faulty_store.py, planted.cc | As strict: they follow a new request and a new signature |
+
+The test of a half-published version, in test_old_catalog.py, failed once on a crowded machine. It waited for node-0 to hear of a load, with the controllers dead. But a load needn't tell
+the two slowest nodes, and an earlier published root could also end the wait. It now takes the first node that has the new epoch. With node-0 paused from before the load, the old test
+timed out and the new one passed. Whether the first failure had that cause is unknown. A guess that wasn't borne out: that the catalog's disks are copied at different moments. Two
+runs with copies 6 s apart passed.
+
+The test of a load that has lost its turn also failed once, and no cause was found. Each later command waits for the paused load's lock, so every lease has ended before the loads resume.

@@ -173,23 +173,32 @@ def test_a_version_that_the_catalog_lost_half_published_never_returns(make_clust
     facts = loaded(cluster := make_cluster(nodes=7, disks=1), 3000)
     nodes = [node["name"] for node in wait_until_settled(cluster)["nodes"]]
     cluster.kill(*CONTROLLERS)
-    restores = [copy_disks(cluster, name, tmp_path) for name in [*CATALOG, *nodes[1:]]]
+    restores = {name: copy_disks(cluster, name, tmp_path) for name in [*CATALOG, *nodes]}
+    records = {name: cluster.paths(name)[0] / "witness" for name in nodes}
+    earlier = b"".join(record.read_bytes() for record in records.values())
     kept = list(facts.rows)
     facts.load("lost", 1000)
     facts.rows = kept
-    # As if the power had failed when only node-0 had heard of that commit.
-    record = cluster.paths("node-0")[0] / "witness"
-    wait_until(lambda: record.read_bytes()[-20:-18] == PUBLISHED)
+
+    def has_heard(name):
+        """A load needn't tell the two slowest nodes. The epoch's id follows that field."""
+        stored = records[name].read_bytes()
+        return stored[-20:-18] == PUBLISHED and stored[-17:-9] not in earlier
+
+    # As if the power had failed when only one node had heard of that commit.
+    hearer = wait_until(lambda: next(filter(has_heard, nodes), None))
+    record = records[hearer]
+    del restores[hearer]
     cluster.kill(*CATALOG, *nodes, "gateway-0")
     lost_root = framed(record.read_bytes()[16:-20] + record.read_bytes()[-18:])
     record.write_bytes(lost_root)
-    for restore in restores:
+    for restore in restores.values():
         restore()
 
-    cluster.start(*CATALOG, *nodes[1:])
+    cluster.start(*restores)
     facts.load("second", 2000)
     assert record.read_bytes() == lost_root
-    cluster.start("node-0")
+    cluster.start(hearer)
     wait_until(lambda: record.read_bytes() != lost_root, 10)
     cluster.start("gateway-0")
     assert_right(facts)
