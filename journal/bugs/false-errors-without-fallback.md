@@ -27,9 +27,19 @@ A cursor that had scrolled back kept its error too. Its second plan is now check
 
 **Cost.** A subtransaction for each `FETCH`, and a hash of the first million rows that aren't sent directly.
 
-**Open: past a million facts.** The fallback would turn a true error into hours of streaming, and a greater bound only moves that. What would mend it is to carry errors as values through every kernel and merge, which wasn't tried.
+**Open: past a million facts.** The bound was taken out, and statements ran once each on 20 million facts, on a busy machine.
 
-**Open: missed errors.** The nodes would have to compute all that some plan of PostgreSQL's does. Statements that are right today would lose their cubes for that, or be refused past 2 million inputs, only so that they might fail. That wasn't tried either.
+| Statement | With the bound | Without |
+|---|---|---|
+| A group past the `LIMIT`, as a `SELECT` | False error | The same, since a `SELECT` may stream only 5 million facts |
+| That in `CREATE TABLE AS` | False error, in 0.4 s | No error, in 7.6 s |
+| A true error in sorted groups, likewise | 0.3 s | 10.6 s |
+| A true error beside `count(DISTINCT id)`, likewise | 0.4 s | 19.5 s |
+
+At that rate a plain division by zero among 1.5 billion facts would take over 20 minutes to show, while the gateway sorted them all on its disk. So the bound was put back.
+Carrying errors as values through every kernel and merge would mend this case, though not the side of a join that is never read. That wasn't tried.
+
+**Missed errors** are [partly mended](errors-of-unneeded-values.md).
 
 [SQL leaves both open](../what-sql-leaves-open.md).
 

@@ -60,29 +60,65 @@ def test_an_operand_beside_a_null_subquery_still_fails(facts, rest, wanted):
     assert alike(facts, lambda session: outcome(session, sql)) == wanted
 
 
-@pytest.mark.xfail(
-    strict=True, raises=MISSED_ERROR, reason="the nodes skip a value that can't change the answer"
-)
 @pytest.mark.parametrize(
     "sql",
     [
         "WITH w AS MATERIALIZED (SELECT id, 1 / days FROM visits) SELECT count(*) FROM w",
         """SELECT count(*) FROM (SELECT FROM visits GROUP BY id
            HAVING count(*) > 0 OR sum(1 / days) > 0) s""",
+        "WITH w AS MATERIALIZED (SELECT *, 1 / days n FROM visits) SELECT n FROM w WHERE days > 9",
+        "SELECT sum(1 / days) FROM visits GROUP BY id HAVING count(*) > 9",
     ],
 )
 def test_an_error_in_a_value_that_nothing_needs_is_raised(facts, sql):
     alike(facts, lambda session: outcome(session, sql))
 
 
+def test_no_volatile_value_is_tried(facts):
+    def steps(session):
+        session.execute("""CREATE TEMP SEQUENCE drawn; SELECT FROM visits WHERE id < 9
+            GROUP BY id HAVING count(*) > 0 OR sum(days + nextval('drawn')) > 0""")
+        return outcome(session, "SELECT last_value FROM drawn")
+
+    assert alike(facts, steps) == [(45,)]
+
+
+@pytest.mark.xfail(strict=True, raises=MISSED_ERROR, reason="nothing under a join is tried")
+def test_an_error_in_an_unread_column_under_a_join_is_raised(facts):
+    sql = """WITH w AS (SELECT id, 1 / days FROM visits)
+             SELECT count(*) FROM w a JOIN w b USING (id)"""
+    alike(facts, lambda session: outcome(session, sql))
+
+
+@pytest.fixture(scope="module")
+def large(facts):
+    facts.create("""table = "large"
+        entity = "id bigint"
+        measures = ["n integer"]
+        [dimensions]
+        d = ["d integer"]""")
+    path = facts.folder / "large.parquet"
+    duckdb.sql(f"COPY (SELECT n // 10 id, n, n % 5 d FROM range(1100000) r(n)) TO '{path}'")
+    facts.load("large", "first", path)
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "(SELECT id FROM large GROUP BY 1 HAVING count(*) > 0 OR sum(n / id) > 0) s WHERE id > 0",
+        "(SELECT FROM large GROUP BY id HAVING id > 0 AND count(*) > 0 AND sum(n / id) > 0) s",
+    ],
+)
+@pytest.mark.usefixtures("large")
+def test_no_value_is_tried_that_a_condition_on_keys_excludes(facts, rows):
+    assert facts.query(f"SELECT count(*) FROM {rows}") == [(109_999,)]
+
+
 @pytest.mark.xfail(
     strict=True, raises=FALSE_ERROR, reason="PostgreSQL's own plan may read only a million facts"
 )
+@pytest.mark.usefixtures("large")
 def test_a_large_table_raises_no_error_of_a_group_that_is_never_read(facts):
-    facts.create('table = "large"\nmeasures = ["n integer"]\n[dimensions]\nd = ["d integer"]')
-    path = facts.folder / "large.parquet"
-    duckdb.sql(f"COPY (SELECT n, n % 5 d FROM range(1100000) r(n)) TO '{path}'")
-    facts.load("large", "first", path)
     sql = "SELECT d, sum(100 / (4 - d + 0 * n)) FROM large GROUP BY d ORDER BY d LIMIT 1"
     with facts.connect(options="-c enable_hashagg=off") as session:
         assert outcome(session, sql) == [(0, 25 * 220_000)]

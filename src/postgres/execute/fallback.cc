@@ -4,6 +4,7 @@
 #include "postgres/execute/held_rows.h"
 #include "postgres/execute/later_definitions.h"
 #include "postgres/execute/replaceable.h"
+#include "postgres/execute/skipped_values.h"
 #include "postgres/plan/single_use.h"
 #include "postgres/plan/switches.h"
 #include "postgres/properties.h"
@@ -157,7 +158,11 @@ void RunOnce(QueryDesc& query, Query& original, uint64 count) {
   auto& rows = *New<HeldRows>(query, *New<SentRows>(SentRows{.may_repeat = MayRepeat(original)}),
                               *New<ResourceOwner>(CurrentResourceOwner));
   TakeUseOfSteps();
-  if (ErrorData* error = Attempt(query, rows, count, [&] { return query.plannedstmt; })) {
+  const auto first_plan = [&] {
+    TrySkippedValues(original);
+    return query.plannedstmt;
+  };
+  if (ErrorData* error = Attempt(query, rows, count, first_plan)) {
     const Failure first = Diagnose(query, error, rows);
     AfterFailure(first, [&] {
       return Attempt(query, rows, count, [&] { return PlanAgain(query, first.remedy, 0); });
