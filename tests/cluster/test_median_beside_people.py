@@ -27,8 +27,9 @@ def test_the_aggregate_after_a_median_keeps_its_values(make_cluster):
         cluster.run("optimize", "--table", "visits")
         for last in "count(DISTINCT code)", "sum(DISTINCT days)":
             for groups in "", "GROUP BY sex ORDER BY sex":
-                got, wanted = (
-                    session.execute(f"SELECT {FIRST}, {last} FROM {table} {groups}").fetchall()
-                    for table in ("visits", "plain")
+                ours, plain = (
+                    f"SELECT {FIRST}, {last} FROM {table} {groups}" for table in ("visits", "plain")
                 )
+                assert "Cubes Helped" in str(session.execute(f"EXPLAIN ANALYZE {ours}").fetchall())
+                got, wanted = (session.execute(sql).fetchall() for sql in (ours, plain))
                 assert got == wanted
