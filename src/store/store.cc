@@ -479,8 +479,7 @@ bool Store::HasHungDisk() const {
                              [](const auto& disk) { return disk->reading().is_cut(); });
 }
 
-Result<Bytes> Store::Spill(std::string text) {
-  const Bytes bytes = Bytes::Own(std::move(text));
+Result<Bytes> Store::Spill(const Bytes& bytes) {
   std::vector<std::pair<std::uint64_t, Disk*>> by_space;
   for (const auto& disk : impl_->disks) {
     if (disk->healthy()) by_space.emplace_back(disk->free_bytes(), disk.get());

@@ -140,7 +140,7 @@ class Store {
   void WatchDisks();
 
   // Room for data that need not outlive the process, on the healthy disk with the most space.
-  Result<Bytes> Spill(std::string text);
+  Result<Bytes> Spill(const Bytes& bytes);
 
  private:
   [[nodiscard]] pb::Inventory ListOnce(const pb::InventoryRequest& request) const;

@@ -55,9 +55,9 @@ Time Now() { return std::chrono::steady_clock::now(); }
 
 // Whether the cause lies with the node rather than the query.
 bool AnotherNodeMayDoBetter(const Error& error) {
-  return std::ranges::contains(
-      std::array{code::kUnavailable, code::kNotFound, code::kCorrupt, code::kIo, code::kOverloaded},
-      error.sqlstate);
+  return std::ranges::contains(std::array{code::kUnavailable, code::kNotFound, code::kCorrupt,
+                                          code::kIo, code::kOverloaded, code::kDiskFull},
+                               error.sqlstate);
 }
 
 Gather::Report ReportOf(const pb::ScanReply& reply) {

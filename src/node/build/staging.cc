@@ -60,7 +60,7 @@ Status Staging::MakeRoom() {
     std::string joined;
     joined.reserve(size);
     for (const auto& message : chosen) joined += message->bytes.view;
-    Bytes spilled = SC_TRY(store_.Spill(std::move(joined)));
+    Bytes spilled = SC_TRY(store_.Spill(Bytes::Own(std::move(joined))));
     lock.lock();
     for (const auto& message : chosen) {
       const std::size_t length = message->bytes.view.size();

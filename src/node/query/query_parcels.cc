@@ -35,6 +35,15 @@ std::shared_ptr<const query::Slice> Charged(const std::shared_ptr<const query::S
   return {slice.get(), [slice, room, bytes](const query::Slice*) { room->bytes += bytes; }};
 }
 
+// If no disk takes the file, it stays on the heap, and takes its bytes from `room`.
+Result<Bytes> SpillOrCharge(const Bytes& file, store::Store& store, const OpenRoom& room) {
+  if (Result<Bytes> spilled = store.Spill(file); spilled || MemoryShares::IsShort(0))
+    return spilled;
+  room->bytes -= std::ssize(file.view);
+  const auto release = [file, room](const void*) { room->bytes += std::ssize(file.view); };
+  return Bytes{.view = file.view, .owner = {file.owner.get(), release}};
+}
+
 // The part of opening a shard that waits for one file's disk, and may be left behind there.
 struct FileRead {
   Status ReadCube() {
@@ -155,8 +164,9 @@ Status CachedShard::Read(OpenShard& open, const OpenShard* last) const {
     if (converts) room_->conversions.release();
   };
   // The next list of files takes over any copies that this makes.
-  SC_TRY(query::Slice::Align(open.runs,
-                             [this](std::string file) { return store_.Spill(std::move(file)); }));
+  SC_TRY(query::Slice::Align(open.runs, [this](std::string file) {
+    return SpillOrCharge(Bytes::Own(std::move(file)), store_, room_);
+  }));
   open.marks = shard_.marks();
   SC_TRY(open.FindRemoved(last));
   open.slice = Charged(
