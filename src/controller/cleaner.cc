@@ -159,7 +159,8 @@ class Cleaning {
     }
   }
 
-  // Returns whether every node has now obeyed in full.
+  // Returns whether every node has purged. Under steady loads a node may spare some late file at
+  // every order, so its disks' word counts too.
   bool Clean(const cluster::StoredRoot& stored, const pb::State& state, const Holdings& kept,
              std::uint64_t horizon, std::uint64_t purgeable, const Liveness& before,
              const Liveness& liveness) {
@@ -199,7 +200,7 @@ class Cleaning {
     for (std::size_t i = 0; i < nodes.size(); ++i) {
       if (replies[i] && replies[i]->complete()) {
         obeyed_[nodes[i].id()] = receipts[i];
-      } else {
+      } else if (!replies[i] || !liveness[nodes[i].id()].HasPurged(purgeable)) {
         complete = false;
       }
     }

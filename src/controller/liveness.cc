@@ -55,9 +55,8 @@ bool Sighting::HasDisk() const {
 }
 
 bool Sighting::HasPurged(std::uint64_t erasure) const {
-  return std::ranges::all_of(status.disks(), [&](const pb::DiskStatus& disk) {
-    return !disk.failure().empty() || disk.purged_version() >= erasure;
-  });
+  return std::ranges::all_of(
+      status.disks(), [&](const pb::DiskStatus& disk) { return disk.purged_version() >= erasure; });
 }
 
 void AddHoldings(const pb::Root& root, const pb::State& state, Holdings& holdings) {

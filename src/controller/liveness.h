@@ -42,7 +42,7 @@ struct Sighting {
   absl::flat_hash_set<Digest> missing;
 
   [[nodiscard]] bool HasDisk() const;
-  // Whether each disk that was in use when it was last heard had.
+  // Whether each of its disks had, when it was last heard.
   [[nodiscard]] bool HasPurged(std::uint64_t erasure) const;
   [[nodiscard]] bool IsLost() const { return spent_grace >= kGrace; }
   [[nodiscard]] bool CanStore() const { return alive && HasDisk() && refusing <= Millis(); }

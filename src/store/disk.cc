@@ -1,5 +1,6 @@
 #include "store/disk.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -169,7 +170,7 @@ void Disk::Watch() {
 
 Status Disk::Revive() {
   is_marked_ = false;
-  purged_version_ = 0;
+  purged_.Void();
   Occupants::All().Leave(root_);
   SC_TRY(mount_.Check(mark_));
   SC_TRY(file_system_.MakeFolder(root_));
@@ -281,7 +282,7 @@ Status Disk::Reconcile() {
   absl::erase_if(set_aside, [&](const auto& one) { return found.contains(one.first); });
   const std::scoped_lock lock(mutex_);
   if (!std::ranges::all_of(found, [&](const auto& one) { return files_.contains(one.first); })) {
-    purged_version_ = 0;
+    purged_.Void();
   }
   files_ = std::move(found);
   set_aside_ = std::move(set_aside);
@@ -297,6 +298,8 @@ Status Disk::CheckRoom(std::uint64_t bytes) const {
 }
 
 Status Disk::Write(const FileName& name, std::string_view bytes) {
+  SC_TRY(purged_.BeginWrite(name));
+  const absl::Cleanup ended = [&] { purged_.EndWrite(name); };
   if (name.shard.kind != pb::SHARD_KIND_STATE && name.shard.kind != pb::SHARD_KIND_WITHDRAWN) {
     SC_TRY(Observe(CheckRoom(bytes.size())));
     return WriteOnce(name, bytes);
@@ -463,9 +466,11 @@ Result<std::vector<FileName>> Disk::ListFolder() {
   return names;
 }
 
-void Disk::Clean(const absl::flat_hash_set<Digest>& keep, const pb::CleanRequest& order,
-                 std::uint64_t writes, pb::CleanResponse& response) {
-  bool is_complete = true;
+void Disk::Clean(const KeptFiles& keep, const pb::CleanRequest& order, std::uint64_t writes,
+                 pb::CleanResponse& response) {
+  purged_.BeginOrder(order, keep);
+  bool has_takeover = false;
+  std::vector<FileName> spared;
   const auto clean = [&]() -> Status {
     const std::uint64_t before = response.files();
     for (const FileName& name : SC_TRY(ListFolder())) {
@@ -476,13 +481,13 @@ void Disk::Clean(const absl::flat_hash_set<Digest>& keep, const pb::CleanRequest
       // That state may be from before an erasure.
       if (may_commit && IsTakeoverTag(name.change) && order.erasure_version() > 0) {
         response.set_needs_later_version(true);
-        is_complete = false;
+        has_takeover = true;
       }
-      if (!replaced && (keep.contains(name.digest) || may_commit)) continue;
+      if (!replaced && (keep->contains(name.digest) || may_commit)) continue;
       SC_TRY(Exclusively([&]() -> Status {
         const auto written = written_.find(name.digest);
         if (!replaced && written != written_.end() && written->second > writes) {
-          is_complete = false;
+          spared.push_back(name);
           return {};
         }
         // Retagging renames a file, so this name can't be that of one retagged since the listing.
@@ -495,11 +500,15 @@ void Disk::Clean(const absl::flat_hash_set<Digest>& keep, const pb::CleanRequest
     }
     return response.files() > before ? file_system_.SyncFolder(folder_) : Status();
   };
-  if (healthy() && Observe(clean()) && is_complete) {
-    purged_version_ = std::max(purged_version_.load(), order.purged_version());
-  } else {
-    response.set_complete(false);
-  }
+  // The listing may have missed a file that was stored or renamed meanwhile.
+  const auto left = [&] {
+    std::vector<FileName> names = Files();
+    names.insert(names.end(), spared.begin(), spared.end());
+    return names;
+  };
+  const bool is_purged =
+      healthy() && Observe(clean()) && !has_takeover && purged_.EndOrder(order, left);
+  if (!is_purged || !spared.empty()) response.set_complete(false);
 }
 
 void Disk::Remember(const FileName& name) {
@@ -544,7 +553,7 @@ pb::DiskStatus Disk::Describe() const {
   status.set_writes(writes_);
   status.set_writing_us(writing_us_);
   status.set_last_write_us(last_write_us_);
-  status.set_purged_version(purged_version_);
+  status.set_purged_version(purged_.version());
   const std::scoped_lock lock(mutex_);
   for (const auto& [digest, name] : files_) status.set_bytes(status.bytes() + name.bytes);
   status.set_files(files_.size());

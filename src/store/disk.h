@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <atomic>
 #include <functional>
@@ -15,6 +14,7 @@
 #include "store/file_name.h"
 #include "store/file_system.h"
 #include "store/mount_record.h"
+#include "store/purge_proof.h"
 #include "store/reserve.h"
 #include "store/tether.h"
 
@@ -49,7 +49,7 @@ class Disk {
   Tether& reading() { return reading_; }
   Tether& writing() { return writing_; }
 
-  // A state or a list of the withdrawn may use the reserve.
+  // A state or a list of the withdrawn may use the reserve. See PurgeProof for late files.
   Status Write(const FileName& name, std::string_view bytes);
   // Writes and deletes a small file, only to time that, if the last write was slow.
   void RetryIfSlow();
@@ -70,8 +70,8 @@ class Disk {
   static std::uint64_t CountWrite();  // Returns the new count.
 
   // Spares the files stored or retagged since Writes() was `writes`. Adds the rest to `response`.
-  void Clean(const absl::flat_hash_set<Digest>& keep, const pb::CleanRequest& order,
-             std::uint64_t writes, pb::CleanResponse& response);
+  void Clean(const KeptFiles& keep, const pb::CleanRequest& order, std::uint64_t writes,
+             pb::CleanResponse& response);
 
   void CountRead(std::uint64_t bytes) { bytes_read_.fetch_add(bytes, std::memory_order_relaxed); }
 
@@ -121,7 +121,7 @@ class Disk {
   std::atomic<std::uint64_t> writes_ = 0;  // These three are as in pb::DiskStatus.
   std::atomic<std::uint64_t> writing_us_ = 0;
   std::atomic<std::uint64_t> last_write_us_ = 0;
-  std::atomic<std::uint64_t> purged_version_ = 0;  // 0 again once it is found to have other files.
+  PurgeProof purged_;
 
   std::mutex names_mutex_;  // Held while names in the folder change or are read. Taken first.
   std::vector<std::pair<Digest, Drop>> dropped_;

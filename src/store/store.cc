@@ -418,7 +418,7 @@ pb::CleanResponse Store::Clean(const pb::CleanRequest& request) {
     const auto cleaned =
         one->writing().Await([disk = one.get(), keep, order, before = *writes, sum = response] {
           Result<pb::CleanResponse> more = sum;
-          disk->Clean(*keep, order, before, *more);
+          disk->Clean(keep, order, before, *more);
           return more;
         });
     if (cleaned) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -72,8 +73,11 @@ class ForgetfulFileSystem : public FileSystem {
   }
 
   Status Write(const Path& file, std::string_view bytes) override {
-    const auto lock = SC_TRY(Begin(file, /*needs_space=*/true));
+    auto lock = SC_TRY(Begin(file, /*needs_space=*/true));
     Record({.to = file, .bytes = std::string(bytes)});
+    const auto meanwhile = std::exchange(during_next_write, nullptr);
+    lock.unlock();
+    if (meanwhile) meanwhile();
     return {};
   }
 
@@ -124,6 +128,7 @@ class ForgetfulFileSystem : public FileSystem {
 
   std::atomic<bool> is_stalled = false;  // Syncs and spills wait until it is cleared, and notified.
   std::atomic<std::size_t> spilled_bytes = 0;
+  std::function<void()> during_next_write;
 
  private:
   using Files = std::map<Path, std::string>;

@@ -56,6 +56,76 @@ class StoreTest : public testing::Test {
   std::unique_ptr<Store> store_;
 };
 
+class PurgeTest : public StoreTest {
+ protected:
+  static constexpr std::uint64_t kErasure = 7;
+
+  bool Purge(const std::vector<std::string>& kept, std::uint64_t horizon) {
+    pb::CleanRequest order = Keeping(kept, horizon);
+    order.set_purged_version(kErasure);
+    return store_->Clean(order).complete();
+  }
+  bool IsPurged() {
+    const pb::NodeStatus status = store_->Describe();
+    return std::ranges::all_of(status.disks(),
+                               [](const auto& disk) { return disk.purged_version() == kErasure; });
+  }
+};
+
+TEST_F(PurgeTest, WaitsForAWriteThatIsUnderWay) {
+  file_system_->during_next_write = [&] {
+    EXPECT_FALSE(Purge({}, 10));
+    EXPECT_FALSE(IsPurged());
+  };
+  ASSERT_TRUE(Put("withdrawn", 1, 5));
+  EXPECT_FALSE(IsPurged());
+  EXPECT_TRUE(Purge({}, 10));
+  EXPECT_TRUE(IsPurged());
+  EXPECT_EQ(file_system_->FileCount(), 0);
+}
+
+TEST_F(PurgeTest, RefusesALateFileOfAnEarlierChange) {
+  ASSERT_TRUE(Purge({"kept"}, 10));
+  EXPECT_FALSE(Put("withdrawn", 1, 5));
+  EXPECT_EQ(file_system_->FileCount(), 0);
+  EXPECT_TRUE(Put("kept", 1, 5));
+  EXPECT_TRUE(IsPurged());
+}
+
+TEST_F(PurgeTest, IsInDoubtAfterARefillThatNoOrderHasKept) {
+  ASSERT_TRUE(Purge({"kept"}, 10));
+  ASSERT_TRUE(Put("kept", 1, 0));
+  EXPECT_TRUE(IsPurged());
+  ASSERT_TRUE(Put("withdrawn", 1, 0));
+  EXPECT_FALSE(IsPurged());
+  EXPECT_TRUE(Purge({"kept"}, 10));
+  EXPECT_TRUE(IsPurged());
+  EXPECT_FALSE(Has("withdrawn"));
+}
+
+TEST_F(PurgeTest, IsNotPutOffByTheSlowWritesOfLaterChanges) {
+  file_system_->during_next_write = [&] { EXPECT_FALSE(Purge({}, 10)); };
+  ASSERT_TRUE(Put("withdrawn", 1, 5));
+  file_system_->during_next_write = [&] { EXPECT_TRUE(Purge({}, 20)); };
+  ASSERT_TRUE(Put("slow", 1, 15));
+  EXPECT_TRUE(Put("late", 1, 16));
+  EXPECT_TRUE(IsPurged());
+  EXPECT_FALSE(Has("withdrawn"));
+}
+
+TEST_F(PurgeTest, IsNotPutOffByALaterChangesFileThatIsSpared) {
+  file_system_->during_next_write = [&] { Purge({}, 10); };
+  ASSERT_TRUE(Put("withdrawn", 1, 5));
+  pb::CleanRequest order = Keeping({}, 20);
+  order.set_purged_version(kErasure);
+  order.mutable_as_of()->set_incarnation(Incarnation());
+  order.mutable_as_of()->set_writes(store_->Describe().writes());
+  ASSERT_TRUE(Put("late", 1, 15));
+  EXPECT_FALSE(store_->Clean(order).complete());
+  EXPECT_TRUE(IsPurged());
+  EXPECT_FALSE(Has("withdrawn"));
+}
+
 TEST_F(StoreTest, SlicesMoveToTheDisksThatOthersHaveLeft) {
   std::vector<std::string> kept;
   for (std::uint32_t slice = 0; slice < 6 * disks_.size(); ++slice) {
