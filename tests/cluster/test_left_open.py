@@ -38,3 +38,18 @@ def test_an_ordinary_table_has_several_outcomes(session, sql):
         outcomes.add(str(outcome(session, sql, prepare=False)))
         session.execute("ROLLBACK")
     assert len(outcomes) > 1, outcomes
+
+
+@pytest.mark.parametrize(("hindrance", "wanted"), [("", 1), ("SECURITY DEFINER", 7)])
+def test_inlining_decides_which_definition_a_cursor_calls(session, hindrance, wanted):
+    define = f"CREATE OR REPLACE FUNCTION weight() RETURNS int STABLE {hindrance} RETURN"
+    with session.transaction(force_rollback=True):
+        session.execute(f"{define} 1; DECLARE c CURSOR FOR SELECT weight(); {define} 7")
+        assert outcome(session, "FETCH c") == [(wanted,)]
+
+
+def test_a_second_sort_settles_ties_by_its_method(session):
+    sql = "SELECT n FROM (SELECT (r).* FROM (SELECT r FROM t r ORDER BY k, n) x) s ORDER BY k"
+    with session.transaction(force_rollback=True):
+        session.execute("CREATE TEMP TABLE t AS SELECT n, n % 2 k FROM generate_series(0, 99) n")
+        assert session.execute(f"{sql} LIMIT 5").fetchall() != session.execute(sql).fetchmany(5)
