@@ -7,9 +7,16 @@ It also used an `IMMUTABLE` function that another transaction had replaced.
 
 **Cause.** The check passed over the cursor's own transaction, and went by the plan's list of functions. That list lacks any call that planning has replaced by its value, and all that such a call calls.
 
-**Fix.** `execute/later_definitions.cc` asks whether the query as written calls any user's function. If so, the first error stands once the search path has changed, the transaction has defined anything, or another has defined a function.
-Planning the fallback at `DECLARE` would avoid that error, but would plan every such cursor twice, and wasn't built.
+A `FETCH ALL` from a cursor that can't scroll had no check at all.
 
-**Cost.** Such a cursor also keeps a false error after a definition that has nothing to do with it.
+**Fix.** A cursor or a named portal that calls any user's function gets PostgreSQL's own plan when it is opened, and keeps it in reserve. It then gives PostgreSQL's answer.
+
+**What failed on the way.** The first fix kept the first error once the search path had changed, the transaction had defined anything, or another had defined a function. A model testing it showed that this was both too little and too much.
+It missed renamed schemas, time zones and truncated tables. And it gave false errors where a snapshot is older than the cursor, or a function with its own search path had opened it.
+
+**Cost.** Such a cursor is planned twice, and its `IMMUTABLE` calls of constants are evaluated once more.
+
+**Left.** The plan that follows outgrown look-ups, or a load during planning, is still made when it is needed. So is an unnamed portal's. The first error stands if a function that it lists has been replaced.
+Other changes can reach it, [as they reach any function that isn't inlined](../what-sql-leaves-open.md).
 
 **Test.** `tests/cluster/test_fallback.py`: `test_a_cursor_takes_up_no_change_of_its_own_transaction` and the next.

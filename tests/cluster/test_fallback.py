@@ -96,25 +96,36 @@ def test_rows_that_would_not_come_again_leave_the_first_error(facts, first):
 
 
 @pytest.mark.parametrize(
-    ("weight", "change"),
+    ("weight", "change", "wanted"),
     [
-        ("(SELECT sum(w) FROM parts)", "ALTER TABLE parts ATTACH PARTITION two FOR VALUES IN (2)"),
-        ("weight()", "CREATE OR REPLACE FUNCTION weight() RETURNS int STABLE RETURN 7"),
+        (
+            "(SELECT sum(w) FROM parts)",
+            "ALTER TABLE parts ATTACH PARTITION two FOR VALUES IN (2)",
+            "22012",
+        ),
+        (
+            "weight()",
+            "CREATE OR REPLACE FUNCTION weight() RETURNS int STABLE RETURN 7",
+            [(1, 0)] * 3,
+        ),
     ],
 )
-def test_a_cursor_takes_up_no_later_definition(facts, weight, change):
+@pytest.mark.parametrize("count", ["3", "ALL"])
+def test_a_cursor_takes_up_no_later_definition(facts, weight, change, wanted, count):
     with facts.connect() as other, facts.connect(options="-c enable_hashagg=off") as session:
         other.execute("""
             DROP TABLE IF EXISTS parts, two; CREATE TABLE two AS SELECT 2 w;
             CREATE TABLE parts (w int) PARTITION BY LIST (w);
             CREATE OR REPLACE FUNCTION weight() RETURNS int STABLE RETURN 1""")
-        session.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT {weight}, * FROM ({FIRST}) s")
+        sql = f"SELECT {weight}, 0 * sum FROM ({FIRST}) s"
+        session.execute(f"BEGIN; DECLARE c NO SCROLL CURSOR FOR {sql}")
         other.execute(change)
-        assert outcome(session, "FETCH c") == "22012"
+        assert outcome(session, f"FETCH {count} c") == wanted
 
 
 DEFINITIONS = """CREATE SCHEMA own; CREATE SCHEMA other; SET LOCAL search_path = own, public;
-    CREATE VIEW one AS SELECT 1 n;
+    CREATE VIEW one AS SELECT 1 n; SET LOCAL TIME ZONE UTC;
+    CREATE FUNCTION zoned() RETURNS int IMMUTABLE RETURN extract(hour FROM to_timestamp(3600));
     CREATE FUNCTION inlined() RETURNS int STABLE RETURN 1;
     CREATE FUNCTION other.inlined() RETURNS int STABLE RETURN 7;
     CREATE FUNCTION folded() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT inlined()';
@@ -123,32 +134,33 @@ REPLACE = "CREATE OR REPLACE FUNCTION inlined() RETURNS int STABLE RETURN 7"
 
 
 @pytest.mark.parametrize(
-    ("call", "change", "wanted"),
+    ("call", "change"),
     [
-        ("inlined()", REPLACE, "22012"),
-        ("folded()", REPLACE, "22012"),
-        ("folded()", "SET search_path = other, public", "22012"),
-        ("(SELECT * FROM viewed())", "CREATE OR REPLACE VIEW one AS SELECT 7 n", "22012"),
-        ("inlined()", "DELETE FROM plain.visits WHERE id = 0", [(1, 0)]),
-        ("1", REPLACE, [(1, 0)]),
+        ("inlined()", REPLACE),
+        ("folded()", REPLACE),
+        ("folded()", "SET search_path = other, public"),
+        ("folded()", "ALTER SCHEMA own RENAME TO former; ALTER SCHEMA other RENAME TO own"),
+        ("zoned()", "SET TIME ZONE 'Asia/Tokyo'"),
+        ("(SELECT * FROM viewed())", "CREATE OR REPLACE VIEW one AS SELECT 7 n"),
+        ("inlined()", "CREATE TEMP TABLE unrelated ()"),
     ],
 )
-def test_a_cursor_takes_up_no_change_of_its_own_transaction(facts, call, change, wanted):
+def test_a_cursor_takes_up_no_change_of_its_own_transaction(facts, call, change):
     with facts.connect(options="-c enable_hashagg=off") as session:
         session.execute(f"""BEGIN; {DEFINITIONS};
             DECLARE c CURSOR FOR SELECT {call}, days * sum FROM ({FIRST}) s; {change}""")
         got = outcome(session, "FETCH c")
         session.execute("ROLLBACK")
-        assert got == wanted
+        assert got == [(1, 0)]
 
 
 def test_a_cursor_folds_no_function_that_another_has_replaced(facts):
     define = "CREATE OR REPLACE FUNCTION fixed() RETURNS int IMMUTABLE RETURN"
     with facts.connect() as other, facts.connect(options="-c enable_hashagg=off") as session:
         other.execute(f"{define} 1")
-        session.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT fixed(), * FROM ({FIRST}) s")
+        session.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT fixed(), 0 * sum FROM ({FIRST}) s")
         other.execute(f"{define} 7")
-        assert outcome(session, "FETCH c") == "22012"
+        assert outcome(session, "FETCH c") == [(1, 0)]
 
 
 def test_a_scrolling_cursor_keeps_each_row_in_its_place(facts):

@@ -24,6 +24,7 @@ constexpr std::int64_t kRowsForARequest = 100;  // So a correlated subquery runs
 
 constexpr int kFallbackOption = 1 << 30;  // Beyond the planner's own options.
 
+ExecutorStart_hook_type next_start = nullptr;
 ExecutorRun_hook_type next_run = nullptr;
 std::optional<std::int64_t> rows_left;  // Set while a fallback runs.
 
@@ -51,6 +52,8 @@ struct Cursor {
 
   const EState* executor;
   SentRows sent;
+  // PostgreSQL's own plan, if that was made when it was opened. Null if planning failed.
+  std::optional<PlannedStmt*> spare;
   std::optional<Failure> failure;  // Set once it has its second plan.
 };
 
@@ -103,6 +106,22 @@ PlannedStmt* PlanAgain(const QueryDesc& query, SecondPlan kind, int options) {
                                                PlannerPass::kGatherTables},
                                               make);
   return plan;
+}
+
+// Raises the first error if the plan might not mean what the cursor did when it was opened.
+PlannedStmt* PlanCursorAgain(const QueryDesc& query, const Cursor& cursor, const Failure& first,
+                             int options) {
+  const bool takes_spare = cursor.spare && first.remedy == SecondPlan::kOfPostgres;
+  PlannedStmt* plan =
+      takes_spare ? cursor.spare.value_or(nullptr) : PlanAgain(query, first.remedy, options);
+  if (plan == nullptr || HasOtherTable(*plan, *query.plannedstmt) ||
+      (!takes_spare && CallsLaterFunction(*plan, query.snapshot)))
+    ReThrowError(first.error);
+  return plan;
+}
+
+int OptionsOfPortal() {
+  return ActivePortal->cursorOptions & (CURSOR_OPT_SCROLL | CURSOR_OPT_FAST_PLAN);
 }
 
 // Raises what the second plan does, or the first error if the second passes a limit.
@@ -164,8 +183,13 @@ void RunOnce(QueryDesc& query, Query& original, uint64 count) {
   };
   if (ErrorData* error = Attempt(query, rows, count, first_plan)) {
     const Failure first = Diagnose(query, error, rows);
+    const auto found = std::ranges::find(cursors, query.estate, &Cursor::executor);
+    const Cursor* cursor = found != cursors.end() ? *found : nullptr;
     AfterFailure(first, [&] {
-      return Attempt(query, rows, count, [&] { return PlanAgain(query, first.remedy, 0); });
+      return Attempt(query, rows, count, [&] {
+        return cursor != nullptr ? PlanCursorAgain(query, *cursor, first, 0)
+                                 : PlanAgain(query, first.remedy, 0);
+      });
     });
   }
   rows.Finish();
@@ -183,10 +207,26 @@ Cursor& CursorOf(const QueryDesc& query, Query* original) {
   });
 }
 
+// Other commands may come before a named portal is read. Nothing records all that a user's function
+// depends on, so a plan that may inline or evaluate one can't wait until it is needed.
+void Start(QueryDesc* query, int flags) {
+  next_start(query, flags);
+  Query* original = OriginalQuery(*query->plannedstmt);
+  if (original == nullptr || ActivePortal == nullptr || !ActivePortal->visible ||
+      *ActivePortal->name == '\0' || !list_member_ptr(ActivePortal->stmts, query->plannedstmt))
+    return;
+  Cursor& cursor = CursorOf(*query, original);
+  MemoryContext outer = MemoryContextSwitchTo(query->estate->es_query_cxt);
+  if (CallsUsersFunction(*original) && !Succeeds([&] {
+        cursor.spare = PlanAgain(*query, SecondPlan::kOfPostgres, OptionsOfPortal());
+      }))
+    cursor.spare = nullptr;
+  MemoryContextSwitchTo(outer);
+}
+
 void Fetch(QueryDesc& query, Cursor& cursor, uint64 count) {
   const bool is_portals = ActivePortal != nullptr && ActivePortal->queryDesc == &query;
-  const int options =
-      is_portals ? ActivePortal->cursorOptions & (CURSOR_OPT_SCROLL | CURSOR_OPT_FAST_PLAN) : 0;
+  const int options = is_portals ? OptionsOfPortal() : 0;
   if (is_portals) {
     // A scrolling one is rewound before it is stored at the end of its transaction.
     const bool is_rewound =
@@ -215,12 +255,8 @@ void Fetch(QueryDesc& query, Cursor& cursor, uint64 count) {
     AfterFailure(first, [&] {
       return RunOrAbandon(query, [&] {
         ReplaceExecutor(query, [&] {
-          const RangeTblEntry& carrier = *llast_node(RangeTblEntry, query.plannedstmt->rtable);
-          if (is_portals && CallsMayHaveChanged(*carrier.subquery, carrier.ctename, query.snapshot))
-            ReThrowError(first.error);
-          PlannedStmt* plan = PlanAgain(query, first.remedy, options);
-          if (is_portals && HasOtherTable(*plan, *query.plannedstmt)) ReThrowError(first.error);
-          return plan;
+          return is_portals ? PlanCursorAgain(query, cursor, first, options)
+                            : PlanAgain(query, first.remedy, options);
         });
         cursor.executor = query.estate;
         RunFromStart(query, rows, count);
@@ -265,7 +301,6 @@ PlannedStmt* PlanWithFallback(Query* query, int options,
   carrier->rtekind = RTE_RESULT;
   carrier->eref = makeAlias("fallback", NIL);
   carrier->subquery = original;
-  carrier->ctename = pstrdup(namespace_search_path);  // Only a WITH query's entry uses that field.
   pushed->rtable = lappend(pushed->rtable, carrier);
   return pushed;
 }
@@ -287,9 +322,9 @@ void ChargeFallback(std::size_t rows) {
 }
 
 void InstallFallback() {
-  WatchDefinitions();
   InstallReplaceableExecutors(
       [](const PlannedStmt& plan) { return OriginalQuery(plan) != nullptr; });
+  next_start = ReplaceHook(ExecutorStart_hook, Start, standard_ExecutorStart);
   next_run = ReplaceHook(ExecutorRun_hook, Run, standard_ExecutorRun);
 }
 

@@ -7,11 +7,10 @@
 
 namespace shellcube::postgres {
 
-void WatchDefinitions();
+bool CallsUsersFunction(Query& query);
 
-// Whether the query calls a user's function, and anything that such a one might use has been
-// defined since it was opened, under that path and snapshot.
-bool CallsMayHaveChanged(Query& query, const char* search_path, ::Snapshot snapshot);
+// Whether one of the plan's functions has been replaced since that snapshot.
+bool CallsLaterFunction(const PlannedStmt& plan, ::Snapshot snapshot);
 
 bool HasOtherTable(const PlannedStmt& second, const PlannedStmt& first);
 
