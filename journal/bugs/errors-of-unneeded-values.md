@@ -14,6 +14,7 @@
 
 **What failed on the way.** The first version counted them anywhere in a statement. That gave a new false error on a large table, for groups that an outer `WHERE` excludes.
 Now it looks only where no plan can skip the value: under no join, `LIMIT`, window or `DISTINCT`, and for aggregates under no condition.
+A model testing the fix got another false error, from an operand whose guard is written after it. So only the last condition's operands are tried.
 
 **Cost.** One more scan and one more audit record for such a statement. In the first version, on 20 million facts, `count(*)` of a stored `WITH` with an unread quotient went from 5 to 8 ms to 60 to 66 ms, in three runs.
 

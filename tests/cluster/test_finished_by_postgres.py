@@ -114,6 +114,12 @@ def test_no_value_is_tried_that_a_condition_on_keys_excludes(facts, rows):
     assert facts.query(f"SELECT count(*) FROM {rows}") == [(109_999,)]
 
 
+@pytest.mark.usefixtures("large")
+def test_no_operand_is_tried_before_a_later_guard(facts):
+    sql = "SELECT count(*) FROM large WHERE 1.5 / (n - d) > (SELECT NULL::int) AND n - d <> 0"
+    assert facts.query(sql) == [(0,)]
+
+
 @pytest.mark.xfail(
     strict=True, raises=FALSE_ERROR, reason="PostgreSQL's own plan may read only a million facts"
 )

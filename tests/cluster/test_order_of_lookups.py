@@ -45,6 +45,9 @@ STATEMENTS = {
     "any_value of each": """SELECT pid, any_value(serial)
         FROM (TABLE plain ORDER BY pid, serial DESC) s
         WHERE EXISTS (SELECT FROM {t} v WHERE v.pid = s.pid) GROUP BY 1 ORDER BY 1""",
+    "any_value through a subquery": f"""WITH s AS (TABLE plain ORDER BY pid, serial DESC),
+        e AS (SELECT * FROM s WHERE {LATEST} > 1900)
+        SELECT pid, any_value(serial), (SELECT count(*) FROM s) FROM e GROUP BY 1 ORDER BY 1""",
     "the first listed of each": f"""SELECT DISTINCT ON (k) pid, {LATEST}
         FROM (VALUES (1, 50), (1, 3), (1, 20), (2, 70), (2, 1), (3, 2), (3, 90)) s (k, pid)""",
     "control: no look-up": f"SELECT * FROM ({RANKED}) s LIMIT 5",

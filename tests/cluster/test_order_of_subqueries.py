@@ -73,6 +73,7 @@ STATEMENTS = {
             ORDER BY {key}, year, serial DESC) s ORDER BY year LIMIT 5"""
         for key, rows in (
             ("k", "SELECT (r).* FROM (SELECT r FROM (SELECT 1 k, * FROM {t}) r) x"),
+            ("k", "SELECT * FROM {t}, LATERAL (SELECT current_date k) l"),
             ("k + 1", "SELECT 1 k, * FROM {t}"),
             ("city", "SELECT * FROM {t} WHERE city = 'oslo'"),
         )

@@ -82,9 +82,12 @@ class LazyBinder {
       ranked.emplace_back(MayFailAtAnyDepth(whole) ? 2 : int{needs_binding(whole)}, condition);
     }
     List* bound = NIL;
+    const bool around = has_later_guard_;
     for (const int turn : {0, 1, 2}) {
       for (const auto& [rank, condition] : ranked) {
-        if (rank == turn) bound = lappend(bound, Value(condition, bound, reaches));
+        if (rank != turn) continue;
+        has_later_guard_ = around || list_length(bound) + 1 < list_length(conditions);
+        bound = lappend(bound, Value(condition, bound, reaches));
       }
     }
     return bound;
@@ -181,14 +184,16 @@ class LazyBinder {
     }
     const int nulls_before = null_subqueries_;
     Node* bound = Children(node, given, reaches);
-    if (null_subqueries_ != nulls_before) TryOperandsBesideNull(bound, given, reaches);
+    if (null_subqueries_ != nulls_before && !has_later_guard_)
+      TryOperandsBesideNull(bound, given, reaches);
     if (!IsFoldable(bound) || Succeeds([&] { bound = Folded(bound); })) return bound;
     return reaches(given) ? Folded(bound) : NullLike(bound);
   }
 
   const Request& unbound_;
-  Request bound_;            // Has the entity aggregates so far.
-  int null_subqueries_ = 0;  // So far. Only subqueries are left for it to bind.
+  Request bound_;                 // Has the entity aggregates so far.
+  int null_subqueries_ = 0;       // So far. Only subqueries are left for it to bind.
+  bool has_later_guard_ = false;  // A condition that isn't bound yet, and may be tested first.
   const Arguments& arguments_;
   absl::FunctionRef<bool(const Request&)> has_rows_;
 };

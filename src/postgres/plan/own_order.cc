@@ -73,7 +73,7 @@ bool PassesOnConstant(Node* value, const Query& query, bool is_key) {
   value = Inside(value, column->varno, *rows);
   if (value == nullptr) return false;
   // What is constant in one run of a lateral subquery may differ in the next.
-  if (entry.lateral) return IsA(eval_const_expressions(nullptr, value), Const);
+  if (entry.lateral) return IsConstant(value) && !ReachesOut(value);
   return (is_key && list_member(AddFixed(*rows, NIL), value)) ||
          PassesOnConstant(value, *rows, is_key);
 }
@@ -283,6 +283,12 @@ bool GivesSortedRows(const RangeTblEntry* entry) {
          std::ranges::any_of(Each<RangeTblEntry>(rows.rtable), GivesSortedRows);
 }
 
+bool ReadsSortedWith(const RangeTblEntry* entry) {
+  if (entry->rtekind == RTE_CTE) return SortKeysOfWith(*entry) > 0;
+  return entry->rtekind == RTE_SUBQUERY &&
+         std::ranges::any_of(Each<RangeTblEntry>(entry->subquery->rtable), ReadsSortedWith);
+}
+
 }  // namespace
 
 void NoteOrders(Query& statement) { NoteOrders(AsNode(&statement), NIL); }
@@ -306,7 +312,7 @@ bool HeedsTies(const WindowFunc& call, const WindowClause& window) {
 bool ChoosesByList(const Query& query) {
   if (!ListBreaksTies(query, NIL)) return false;
   const RangeTblEntry* list = rt_fetch(LeadingEntry(query), query.rtable);
-  const bool is_sorted = list->rtekind == RTE_CTE || GivesSortedRows(list);
+  const bool is_sorted = ReadsSortedWith(list) || GivesSortedRows(list);
   const auto chooses = [&](this auto self, Node* node) -> bool {
     if (const auto* total = As<Aggref>(node))
       return total->aggorder == NIL && total->aggdistinct == NIL && IsOfOrder(total->aggfnoid) &&
