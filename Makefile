@@ -10,7 +10,7 @@ export PATH := $(ENVIRONMENT)/bin:$(PATH)
 export PYTHONNOUSERSITE := 1
 export RC_PARAMS ?= seed=1
 # Unit tests with deadlines, which other work on the machine could make them miss.
-export QUIET_UNITS := RelayTest|AHolderThatKeptOneReadWaiting|WorkMemory
+export QUIET_UNITS := RelayTest|AHolderThatKeptOneReadWaiting|WorkMemory|AFeedWaitsForASlowBuilder
 export SHELLCUBE_BIN := $(abspath $(BUILD))/bin
 
 .PHONY: help environment page build build-all earlier demo check test test-busy test-quiet lint format sanitize test-install test-systemd install dist bench clean
