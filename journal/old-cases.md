@@ -28,3 +28,5 @@ Each ran on fa148167, with load averages of up to 290 on 32 cores.
 ## With the fixes of 0.4.1
 
 All the scripts, with those for the bugs of 0.4.0, ran on 9bba9a46 at load averages of 100 to 190. Of the 207, only the same eleven were not right.
+
+All 267 ran again on 280d9363. 256 were right, with all 60 for the bugs of 0.4.0 among them. The rest were those eleven.
