@@ -11,8 +11,9 @@ cluster backed up next. Now that cluster must have most of its nodes at the addr
 A copy that was also moved under the earlier release passed that. But no copy can use its original's catalog, and etcd counts the writes of the root's key, which are one for each version.
 A catalog with fewer has replaced another, and such a cluster is refused too. An exact comparison refused every cluster of 0.2.0, which skipped a version at each election, so the catalog must lack more than the backup has epochs and tables. The root's base of ids was no use for this, since it also leaps at each election.
 
-**Still open.** A cluster that had more elections under 0.2.0 than its backup has epochs and tables is refused too, and needs a new folder. Allowing one skipped version for each of the catalog's terms let the copy through again, so the refusal stays.
-`test_a_cluster_that_was_only_restarted_keeps_its_folder` is expected to fail.
+That refused a cluster that had more elections under 0.2.0. Allowing one skipped version for each of the catalog's terms let the copy through again.
+But 0.2.0's versions have no ids, so the root's lineage shows how many there were, and at most half were skipped. A copy's catalog lacks them all, since 0.2.0 [couldn't start at new addresses](changed-addresses.md).
+The lineage reaches back 512 versions. Such a cluster still needs a new folder if it has had more since 0.2.0, and no backup by 0.4.0 or later.
 
 **Cost.** A cluster whose whole catalog has moved since its last backup needs a new folder. So does one that has had `reset-catalog` or `recover`, if its last backup is from 0.3.1 or earlier. It can still restore from the old one.
 

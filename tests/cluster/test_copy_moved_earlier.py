@@ -29,11 +29,6 @@ def test_it_deletes_none_of_them(make_cluster):
 
 
 @needs_earlier
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="another copy"),
-    reason="journal/bugs/copy-deletes-the-originals-backups.md",
-)
 def test_a_cluster_that_was_only_restarted_keeps_its_folder(make_cluster, tmp_path):
     cluster = make_cluster(start=False)
     present = cluster.program

@@ -22,6 +22,7 @@
 #include "cluster/rights/users.h"
 #include "cluster/transfer/files.h"
 #include "cluster/transfer/shape_logs.h"
+#include "cluster/witness/lineage.h"
 #include "net/anchors.h"
 
 namespace shellcube::cli {
@@ -41,6 +42,16 @@ std::unexpected<Error> GoneBack(const pb::Backup& last, std::uint64_t epoch) {
       "Keep that folder for what the cluster has lost, and use a new one.");
 }
 
+// How many versions an original's catalog may lack, since 0.2.0 skipped one at each election. A
+// copy's lacks more: the backup's commits, and all of 0.2.0's, which couldn't start a moved cluster.
+std::uint64_t Leeway(const pb::Root& root, const pb::State& state, const pb::Backup& last) {
+  const std::uint64_t commits =
+      state.restores().empty() ? last.epoch() + std::ranges::distance(cluster::LiveTables(last)) : 0;
+  if (root.lineage_size() == cluster::kLineageLength) return commits;
+  // 0.2.0's versions have no ids, and it skipped at most every second.
+  return std::max(commits, (root.version() - root.lineage_size()) / 2);
+}
+
 // Releases up to 0.3.1 recorded no address in a backup. But a copy can't use its original's
 // catalog, and a catalog that has replaced another has had fewer roots than there have been
 // versions.
@@ -52,12 +63,8 @@ Status CheckWasNeverMoved(const cluster::Config& config, cluster::Catalog& catal
   };
   const std::vector<cluster::Member> nodes = config.WithRole(net::Role::kNode);
   const std::optional<cluster::Entry> root = SC_TRY(catalog.Get(cluster::kRootKey));
-  // 0.2.0 skipped a version at each election. A copy's catalog lacks at least the backup's commits.
-  const std::uint64_t leeway = state.restores().empty()
-                                   ? last.epoch() + std::ranges::distance(cluster::LiveTables(last))
-                                   : 0;
   if (2 * std::ranges::count_if(nodes, has_stayed) > std::ssize(nodes) && root &&
-      root->writes + leeway >= state.version()) {
+      root->writes + Leeway(SC_TRY(cluster::DecodeRoot(root->value)), state, last) >= state.version()) {
     return {};
   }
   return Fail(code::kInvalid,
