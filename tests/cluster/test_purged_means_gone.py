@@ -130,7 +130,7 @@ def test_no_file_has_a_participant_after_every_kind_of_use(cluster, tmp_path):
         assert traces(cluster) == {}
 
 
-def test_it_waits_for_a_shared_table_that_is_set_aside(cluster):
+def test_it_waits_for_a_shared_table_that_is_set_aside(cluster, tmp_path):
     cluster.run("group add", "donors")
     with cluster.connect() as session:
         session.execute(f"""
@@ -148,8 +148,11 @@ def test_it_waits_for_a_shared_table_that_is_set_aside(cluster):
         )
         assert "purging shared donors.gifts" in cluster.run("status").stdout
         assert not cluster.status()["purged"] and LEAVER in traces(cluster)
+        assert "gifts is set aside" in cluster.refusal("backup", "--to", tmp_path, "--keep", 1)
     finally:
         cluster.query("SELECT shellcube.unshare('gifts', 'donors')")
+    cluster.run("backup", "--to", tmp_path, "--keep", 1)
+    assert not any(b"gifts" in path.read_bytes() for path in tmp_path.glob("epochs/*"))
     await_purge(cluster)
     assert LEAVER not in traces(cluster)
 

@@ -43,10 +43,12 @@ std::unexpected<Error> GoneBack(const pb::Backup& last, std::uint64_t epoch) {
 }
 
 // How many versions an original's catalog may lack, since 0.2.0 skipped one at each election. A
-// copy's lacks more: the backup's commits, and all of 0.2.0's, which couldn't start a moved cluster.
+// copy's lacks more: the backup's commits, and all of 0.2.0's, which couldn't start a moved
+// cluster.
 std::uint64_t Leeway(const pb::Root& root, const pb::State& state, const pb::Backup& last) {
   const std::uint64_t commits =
-      state.restores().empty() ? last.epoch() + std::ranges::distance(cluster::LiveTables(last)) : 0;
+      state.restores().empty() ? last.epoch() + std::ranges::distance(cluster::LiveTables(last))
+                               : 0;
   if (root.lineage_size() == cluster::kLineageLength) return commits;
   // 0.2.0's versions have no ids, and it skipped at most every second.
   return std::max(commits, (root.version() - root.lineage_size()) / 2);
@@ -64,7 +66,8 @@ Status CheckWasNeverMoved(const cluster::Config& config, cluster::Catalog& catal
   const std::vector<cluster::Member> nodes = config.WithRole(net::Role::kNode);
   const std::optional<cluster::Entry> root = SC_TRY(catalog.Get(cluster::kRootKey));
   if (2 * std::ranges::count_if(nodes, has_stayed) > std::ssize(nodes) && root &&
-      root->writes + Leeway(SC_TRY(cluster::DecodeRoot(root->value)), state, last) >= state.version()) {
+      root->writes + Leeway(SC_TRY(cluster::DecodeRoot(root->value)), state, last) >=
+          state.version()) {
     return {};
   }
   return Fail(code::kInvalid,
@@ -153,13 +156,25 @@ Status WarnOfWithdrawn(const backup::BackupFolder& folder, const pb::Backup& lat
   return {};
 }
 
+// Only its author can say which of such a table's rows are the withdrawn's.
+Status CheckNoneIsSetAside(const pb::State& state) {
+  for (const pb::Shared& shared : state.access().shared()) {
+    if (shared.set_aside().empty() || !cluster::MayKeepWithdrawn(shared, state)) continue;
+    return Fail(code::kInvalid, cluster::SharedSubject(shared) + " is set aside");
+  }
+  return {};
+}
+
+// `reached` says whether withdrawals have reached all of its shared tables.
 Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cluster,
-                             const backup::BackupFolder& folder, backup::SoundFiles& sound) {
+                             const backup::BackupFolder& folder, backup::SoundFiles& sound,
+                             Status& reached) {
   const std::time_t began = std::time(nullptr);
   const cluster::SnapshotPtr pinned = SC_TRY(cluster::PublishedWithAccess(cluster));
   const std::optional<pb::Backup> last =
       SC_TRY(ReadLast(folder, config, cluster.catalog(), pinned->state));
 
+  reached = CheckNoneIsSetAside(pinned->state);
   pb::Backup backup;
   backup.set_cluster(config.id);
   for (const cluster::Member& anchor : config.Anchors()) backup.add_anchors(anchor.Address());
@@ -198,8 +213,9 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
       SC_TRY(backup::BackupFolder::Open(options.folder, backup::BackupFolder::Access::kWrite));
   const auto earlier = SC_TRY(folder.Manifests());
   backup::SoundFiles sound;
+  Status reached;
   // The facts are safe first, however long a purge takes.
-  pb::Backup backup = SC_TRY(CopyEpoch(config, cluster, folder, sound));
+  pb::Backup backup = SC_TRY(CopyEpoch(config, cluster, folder, sound, reached));
   std::vector<TableId> unpurged;
   for (const pb::Table& table : cluster::LiveTables(backup))
     std::ranges::copy(Unpurged(backup.tables(), table), std::back_inserter(unpurged));
@@ -211,7 +227,7 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
       purged = cluster::PurgeShared(cluster, {.purpose = "purge of shared tables"});
     if (purged) {
       const backup::BackupFolder::Manifest first = SC_TRY(folder.Manifests()).back();
-      backup = SC_TRY(CopyEpoch(config, cluster, folder, sound));
+      backup = SC_TRY(CopyEpoch(config, cluster, folder, sound, reached));
       // One command takes only one of the places that are kept.
       if (first.epoch != backup.epoch() &&
           !std::ranges::contains(earlier, first.epoch, &backup::BackupFolder::Manifest::epoch)) {
@@ -225,6 +241,10 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   SC_TRY(WarnOfWithdrawn(folder, backup));
   if (!options.keep && cluster::HaveMarkedRows(backup.shared()))
     std::println(stderr, "warning: the backup holds withdrawn rows of a shared table");
+  if (!reached && !options.keep)
+    std::println(stderr, "warning: the backup may hold the withdrawn, since {}",
+                 reached.error().cause);
+  if (purged) purged = reached;
   if (purged || !options.keep) return {};
   return Fail(purged.error().sqlstate,
               "the backup is whole, but holds facts that were withdrawn or retracted, since " +
