@@ -49,9 +49,13 @@ void TakeWithdrawn(const Record& record, bool with_confined, const Record& then,
   }
 }
 
-void DoubtRetyped(const Record& record, const Record& then, Removals& removals) {
+void DoubtRetyped(const Record& record, const Record& then, std::span<const Record* const> before,
+                  Removals& removals) {
   for (const std::int64_t key : record.withdrawn()) {
-    if (!load::HasWithdrawn(record, key, /*confined=*/false) ||
+    const auto has = [&](const Record* one) {
+      return load::HasWithdrawn(*one, key, /*confined=*/false);
+    };
+    if (!has(&record) || std::ranges::any_of(before, has) ||
         load::HasWithdrawn(then, key, /*confined=*/true)) {
       continue;
     }
@@ -277,27 +281,15 @@ void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, c
       TakeWithdrawn(*record, true, table.then, {}, PeersOf(*record, records), table.removals);
       continue;
     }
-    if (!load::IsSameEntity(record->entity(), table.then.entity())) {
-      // The table may have been made again with the other type of ids.
-      const auto is_namesake = [&](const RecordPtr& other) {
-        return other->table() == table.then.table() &&
-               other->entity().name() == table.then.entity().name() &&
-               load::IsSameEntity(other->entity(), record->entity());
-      };
-      if (std::ranges::none_of(records.subspan(end), is_namesake)) {
-        // Under another name it may be another study, as it is if the backup has one of that type.
-        const auto is_its_kind = [&](const Table& saved) {
-          return load::IsSameEntity(saved.then.entity(), record->entity());
-        };
-        if (std::cmp_greater_equal(index, end) &&
-            record->entity().name() == table.then.entity().name() &&
-            std::ranges::none_of(tables_, is_its_kind)) {
-          DoubtRetyped(*record, table.then, table.removals);
-        }
-        continue;
-      }
-      table.removals.was_retyped = true;
-    }
+    // The table may have been made again with the other type of ids.
+    const bool is_retyped = !load::IsSameEntity(record->entity(), table.then.entity());
+    if (is_retyped && record->entity().name() != table.then.entity().name()) continue;
+    const bool has_namesake =
+        std::ranges::any_of(records.subspan(end), [&](const RecordPtr& other) {
+          return other->table() == table.then.table() &&
+                 load::IsSameEntity(other->entity(), record->entity());
+        });
+    table.removals.was_retyped |= is_retyped && has_namesake;
     const auto is_alike = [&](const RecordPtr& other) { return IsAlike(*other, *record); };
     if (std::cmp_less(index, end)) {
       std::erase_if(table.beside, [&](const RecordPtr& other) {
@@ -309,6 +301,15 @@ void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, c
     std::vector<const Record*> before;
     for (const RecordPtr& other : table.beside | std::views::filter(is_alike)) {
       before.push_back(other.get());
+    }
+    if (is_retyped && !has_namesake) {
+      // If the backup has both types, whoever left it beside this table left another study.
+      const auto is_its_kind = [&](const Table& saved) {
+        return load::IsSameEntity(saved.then.entity(), record->entity());
+      };
+      if (std::ranges::none_of(tables_, is_its_kind)) before.clear();
+      DoubtRetyped(*record, table.then, before, table.removals);
+      continue;
     }
     // A table that was made again under its name is the same study.
     TakeWithdrawn(*record, record->table() == table.then.table(), table.then, before,

@@ -5,7 +5,7 @@ from psycopg import OperationalError
 from test_restore_removals import Site, begin_in_the_latest_release
 
 from analysts import add_analyst
-from backed_up import contents
+from backed_up import contents, drop
 from harness import free_port, wait_until
 from needs import needs_latest
 
@@ -199,3 +199,25 @@ def test_a_withdrawal_reaches_the_past_of_a_table_with_another_name_and_type(sit
         site.restore("--doubtful-withdrawals", "apply")
     table = "t" if place == "backup" else "of_cohort.t"
     assert site.cluster.query(f"SELECT {place} FROM {table}") == [(2,)]
+
+
+def test_a_withdrawal_reaches_the_past_of_tables_that_were_retyped_one_by_one(
+    make_cluster, tmp_path
+):
+    def create_with_text_ids(name):
+        text = site.schema().read_text().replace('"t"', f'"{name}"')
+        site.cluster.create(text.replace("bigint", "text"))
+
+    site = Site(make_cluster(nodes=3, disks=1), tmp_path)
+    site.run("create", site.schema())
+    site.load("a", "pid,site", [(1, "x"), (2, "x")])
+    create_with_text_ids("first")
+    site.run("withdraw", "--table", "first", 2)  # It leaves t as it is.
+    site.back_up()
+    site.run("drop", "--table", "t")
+    create_with_text_ids("second")
+    site.run("withdraw", "--table", "second", 1)
+    drop(site.cluster, "first", "second")
+    assert "--doubtful-withdrawals" in site.restore(check=False).stderr
+    site.restore("--doubtful-withdrawals", "apply")
+    assert site.cluster.query("SELECT pid FROM t") == [(2,)]

@@ -26,7 +26,8 @@ Status CheckNoneIsDoubtful(const backup::LaterErasures& erasures, const pb::Back
       code::kInvalid,
       std::format(
           "withdrawals from other tables may or may not be meant for {}. They were made from "
-          "tables that the backups never had, or by a release that didn't record --only",
+          "tables that the backups never had or whose ids have another type, or by a release that "
+          "didn't record --only",
           absl::StrJoin(counts, " and ")),
       "Nothing was restored. Find them in logs/changes.jsonl, and add "
       "'--doubtful-withdrawals apply' if those people left every study, or "
