@@ -3,8 +3,10 @@
 import contextlib
 import shutil
 import ssl
+import subprocess
 import tomllib
 import urllib.request
+from pathlib import Path
 
 import pytest
 from test_controller import CATALOG
@@ -12,6 +14,7 @@ from test_old_catalog import ask_etcd
 
 from backed_up import load, people
 from harness import wait_until
+from held_up import held_up, needs_strace
 
 BLANK, KEPT = CATALOG[:2], CATALOG[2:]
 
@@ -70,4 +73,33 @@ def test_two_disks_are_lost_while_a_third_server_is_between_seats(cluster):
     for names in BLANK, KEPT[:1]:
         cluster.wipe(*names)
         cluster.run("start", "--wait", 0, "--name", *names)
+    assert_recovers(cluster)
+
+
+@needs_strace
+def test_a_server_starts_again_if_the_seats_change_as_it_joins(cluster):
+    joiner, leaver = BLANK
+    etcd = Path(f"/proc/{cluster.pid(joiner)}/cmdline").read_text().split("\0")[0]
+    seat = wait_until(lambda: ask_etcd(cluster, leaver, "maintenance/status"))["header"][
+        "member_id"
+    ]
+
+    def has_left():
+        ask_etcd(cluster, KEPT[0], "cluster/member/remove", ID=seat)
+        lists = [answers_peers(cluster, name) for name in KEPT]
+        return all(one and seat.encode() not in one for one in lists)
+
+    cluster.kill(joiner)
+    start = cluster.command("start", "--wait", 0, "--name", joiner)
+    gated = "sh", "-c", 'read go; exec "$@"', "-", *start
+    with (
+        subprocess.Popen(gated, stdin=subprocess.PIPE) as starter,
+        held_up(starter.pid, "execve", [etcd]) as trace,
+    ):
+        starter.stdin.close()
+        wait_until(lambda: "execve(" in trace())
+        cluster.kill(leaver)
+        wait_until(has_left)
+    wait_until(lambda: "member count is unequal" in cluster.log(joiner))
+    cluster.run("start", "--wait", 0, "--name", leaver)
     assert_recovers(cluster)

@@ -441,18 +441,17 @@ void VoteUntilFounded(const Config& config, const Member& self, pid_t etcd) {
 }
 
 // etcd ends by itself if it meets members that turn its id away, or have since changed their seats.
-bool WasRefused(const Config& config, const Member& self, const Entrance& entrance) {
+// Those may have changed again, so only its log, from `log_start`, tells that from being stopped.
+bool WasRefused(const Config& config, const Member& self, std::uintmax_t log_start) {
   if (fs::exists(LogOf(self))) return SeatsIfTurnedAway(config, self).has_value();
-  return entrance.way == Entrance::Way::kInOwnSeat &&
-         std::ranges::any_of(config.WithRole(net::Role::kCatalog), [&](const Member& other) {
-           const std::size_t seats = SeatsKnownTo(config, other).size();
-           return seats != 0 && seats != entrance.peers.size();
-         });
+  return ReadFile(config.LogOf(self)).value_or("").find("error validating peerURLs", log_start) !=
+         std::string::npos;
 }
 
 // In a grandchild, since etcd would never reap a child.
-void WatchInBackground(const Config& config, const Member& self, const Entrance& entrance) {
-  const Entrance::Way way = entrance.way;
+void WatchInBackground(const Config& config, const Member& self, Entrance::Way way) {
+  std::error_code ignored;  // A supervisor keeps the log elsewhere.
+  const std::uintmax_t log_start = fs::file_size(config.LogOf(self), ignored);
   const pid_t etcd = getpid();
   const pid_t child = fork();
   if (child == 0) {
@@ -462,7 +461,7 @@ void WatchInBackground(const Config& config, const Member& self, const Entrance&
       if (way == Entrance::Way::kOnOwnData) EndIfLeftBehind(config, self, etcd);
       if (way == Entrance::Way::kInOwnSeat) EndIfDeadlocked(config, self, etcd);
       Promote(config, self, etcd);
-      if (!is_supervised && !cluster::PidOf(config, self) && WasRefused(config, self, entrance))
+      if (!is_supervised && !cluster::PidOf(config, self) && WasRefused(config, self, log_start))
         std::ignore = StartMembers(config, {self}, 0s);
       if (way == Entrance::Way::kOnOwnData) EndIfDiverged(config, self, etcd);
       VoteUntilFounded(config, self, etcd);
@@ -536,7 +535,7 @@ Status RunCatalogMember(const Config& config, const Member& self) {
     SC_TRY(ReplaceFile(UrlRecordOf(self), PeerUrl(self)));
   }
   if (entrance->way == Entrance::Way::kFounding) AwaitPredecessor(config, self);
-  WatchInBackground(config, self, *entrance);
+  WatchInBackground(config, self, entrance->way);
   ClearEnvironment();
   return cluster::Execute(EtcdArguments(config, self, *entrance));
 }
