@@ -12,6 +12,8 @@ All three recur once a standby is changed, or a cluster goes back. Five bugs had
 | Clocks alone | One that is set back reorders a single cluster's deeds |
 | **A hybrid clock** | Chosen. It is the time in nanoseconds, but always above all that the cluster has given out or restored. It serves as the id too |
 
+With a standby's clock ten minutes ahead, both clusters loaded one batch, the source retracted it, and restoring the standby's backup there brought it back. Every stored byte is as if the standby had loaded it ten minutes later, when it must stay.
+
 A condition could list its batches. With a retraction each night, the state would then grow with the square of the nights. So it has a range of numbers, and the table's record has the log that gives those a meaning.
 A restored table no longer logs the conditions that were repeated on it. The cluster keeps the records, and those that a backup has were all weighed when its table was restored.
 
@@ -30,4 +32,4 @@ The price is that a correction which no backup has can't be repeated. The restor
 ## The model
 
 `tests/forked_histories.py` plays two clusters. Its model gives every fact and column a number, and keeps each removal as the set that it took.
-It leaves two things open. A fact that had already gone when a removal ran may be taken by it once it is back. A column may have its saved name or a later one.
+It predicts the columns' names. A fact that had already gone from its table when a removal ran may or may not be taken by it once it is back.

@@ -38,6 +38,15 @@ class Deed:
     took: frozenset = frozenset()  # Facts' serial numbers.
     columns: frozenset = frozenset()
     matches: Callable = lambda _: False
+    missed: frozenset = frozenset()  # Facts of its table's batches that matched, and had gone.
+
+
+@dataclass(frozen=True)
+class Past:
+    """The times of the changes of columns that a table made, and of all that it knew of."""
+
+    made: frozenset
+    seen: frozenset
 
 
 @dataclass
@@ -48,6 +57,11 @@ class Table:
     releases: dict = field(default_factory=dict)  # The facts of each (name, time).
     dropped: dict = field(default_factory=dict)  # Columns' last names.
     undone: set = field(default_factory=set)  # The batches of corrections.
+    made: set = field(default_factory=set)
+    seen: set = field(default_factory=set)
+
+    def past(self):
+        return Past(frozenset(self.made), frozenset(self.seen | self.made))
 
 
 @dataclass
@@ -55,6 +69,7 @@ class Backup:
     table: Table
     deeds: set
     releases: set
+    pasts: set
 
 
 class Site:
@@ -63,6 +78,7 @@ class Site:
         self.table, self.deeds = None, set()
         self.releases = set()
         self.backups = {}
+        self.pasts = set()
         self.undone = set()  # By its last restore.
 
     def run(self, *command, check=True):
@@ -110,6 +126,10 @@ class History:
         with site.cluster.connect() as session:
             listed = session.execute("SELECT release FROM shellcube.releases").fetchall()
             assert sorted(listed) == sorted((name,) for name, _ in site.releases)
+            shown = [one.name for one in session.execute("TABLE t LIMIT 0").description]
+            assert [one for one in shown if one in NAMES] == [*table.columns.values()], (
+                table.columns
+            )
             for release, facts in versions.items():
                 session.execute(f"SET shellcube.release = '{release}'")
                 sql = f"SELECT serial, {', '.join(table.columns.values())} FROM t ORDER BY 1"
@@ -119,9 +139,17 @@ class History:
 
     def note(self, site, kind, subject=None, columns=(), matches=lambda _: False):
         took = frozenset(one for one in site.table.facts if matches(self.rows[one]))
+        deed = Deed(kind, 0, subject, took, frozenset(columns), matches)
+        if kind in ("where", "correct"):
+            if not took:
+                return
+            had = {one for one, row in self.rows.items() if row["batch"] in site.table.batches}
+            deed.missed = frozenset(one for one in had - took if matches(self.rows[one]))
+        deed.time = next(self.clock)
         site.table.facts -= took
-        if took or kind not in ("where", "correct"):
-            site.deeds.add(Deed(kind, next(self.clock), subject, took, frozenset(columns), matches))
+        site.deeds.add(deed)
+        if kind in ("rename", "drop"):
+            site.table.made.add(deed.time)
 
     def schema(self, columns):
         lines = ['table = "t"']
@@ -273,18 +301,25 @@ class History:
     def back_up(self, site):
         told = site.run("backup", "--to", site.folder).stdout
         epoch = int(re.findall(r"backed up epoch (\d+)", told)[-1])
-        site.backups[epoch] = Backup(copy.deepcopy(site.table), set(site.deeds), set(site.releases))
+        site.backups[epoch] = Backup(
+            copy.deepcopy(site.table),
+            set(site.deeds),
+            set(site.releases),
+            site.pasts | {site.table.past()},
+        )
 
     def restore(self, site):
         source = self.chance.choice([one for one in self.sites if one.backups])
         epoch = self.chance.choice(list(source.backups)[-3:])
         saved = source.backups[epoch]
         known = site.deeds | source.backups[max(source.backups)].deeds
-        due = sorted(known - saved.deeds, key=lambda deed: deed.time)
-        sequel = known if site is source else source.backups[max(source.backups)].deeds
-        due = [self.as_meant(deed, saved.table) if deed in sequel else deed for deed in due]
+        theirs = source.backups[max(source.backups)].deeds
+        deeds = sorted(known - saved.deeds, key=lambda deed: (deed not in theirs, deed.time))
+        sequel = known if site is source else theirs
+        due = [self.as_meant(deed, saved.table) if deed in sequel else deed for deed in deeds]
         if site.table:
             site.run("drop", "--table", "t")
+            site.pasts.add(site.table.past())
             site.table = None
         command = "restore", "--from", source.folder, "--epoch", epoch
         for choice in [], ["--corrected-facts", "omit"], ["--corrected-facts", "restore"]:
@@ -304,14 +339,17 @@ class History:
             undone |= {deed.subject for deed in due if deed.kind == "correct"}
         else:
             assert undone <= site.undone | source.backups[max(source.backups)].table.undone
-        due = [deed for deed in due if deed.kind != "correct" or deed.subject not in undone]
         site.table, site.deeds = copy.deepcopy(saved.table), known
+        for number, backup in source.backups.items():
+            if number >= epoch:
+                site.pasts |= backup.pasts
+        self.alter_again(site.table, deeds, due, site.pasts)
+        due = [deed for deed in due if deed.kind != "correct" or deed.subject not in undone]
         site.undone = site.table.undone = site.table.undone | undone
         site.releases |= saved.releases
         site.releases -= {deed.subject for deed in known if deed.kind == "release"}
         for deed in due:
             self.repeat(deed, site.table)
-        self.settle_names(site, saved.table, due)
         self.settle_doubts(site, due)
 
     def as_meant(self, deed, table):
@@ -351,29 +389,31 @@ class History:
         if deed.kind == "batch" and (deed.subject in loaded or deed.subject not in table.batches):
             table.facts -= {one for one in table.facts if deed.matches(self.rows[one])}
             table.batches[deed.subject] = None
-        elif deed.kind == "drop" and deed.subject in table.columns:
-            table.dropped[deed.subject] = table.columns.pop(deed.subject)
         elif deed.kind == "release":
             table.releases.pop(deed.subject, None)
 
-    def settle_names(self, site, saved, due):
-        """A column has its saved name, or one that it got after the backup's last load."""
-        with site.cluster.connect() as session:
-            shown = [one.name for one in session.execute("TABLE t LIMIT 0").description]
-        names = [name for name in shown if name in NAMES]
-        site.table.columns = dict(zip(site.table.columns, names, strict=True))
-        since = max(time or 0 for time in saved.batches.values())
-        later = {deed.subject for deed in due if deed.kind == "rename" and deed.time > since}
-        assert site.table.columns.items() <= saved.columns.items() | later
+    def alter_again(self, table, deeds, meant, pasts):
+        """A rename is repeated unless the backup has a later load, or changes of columns that each
+        history with the rename lacks, or another column has the name, or it has a later one."""
+        saved, last_load = table.past(), max(time or 0 for time in table.batches.values())
+        named = {}
+        for deed, its in zip(deeds, meant, strict=True):
+            if deed.kind == "drop" and its.subject in table.columns:
+                table.dropped[its.subject] = table.columns.pop(its.subject)
+                table.made.add(deed.time)
+            elif deed.kind == "rename" and deed.time > last_load:
+                key, name = its.subject
+                follows = any(deed.time in one.made and saved.made <= one.seen for one in pasts)
+                is_due = follows and key in table.columns and deed.time > named.get(key, 0)
+                if is_due and name not in table.columns.values():
+                    table.columns[key], named[key] = name, deed.time
+                    table.made.add(deed.time)
+            table.seen.add(deed.time)
 
     def settle_doubts(self, site, repeated):
-        """A removal may also take a fact that it missed only because that had gone already."""
-        gone_once = {one for other in self.sites for deed in other.deeds for one in deed.took}
-        doubtful = {
-            one
-            for one, deed in itertools.product(gone_once & site.table.facts, repeated)
-            if deed.kind in ("where", "correct") and deed.matches(self.rows[one])
-        }
+        """The manual leaves open whether a removal takes a fact that it missed only because that had
+        gone already."""
+        doubtful = site.table.facts & {one for deed in repeated for one in deed.missed}
         site.table.facts -= doubtful - {
             one for (one,) in site.cluster.query("SELECT serial FROM t")
         }

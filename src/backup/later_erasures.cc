@@ -129,9 +129,13 @@ void TakeCorrections(const Record& record, Settled settled, const pb::Table& sav
   }
 }
 
-// A drop holds in every history. A column keeps its saved name if that is the later one.
-void TakeColumnChanges(const Record& record, const pb::Table& saved, std::uint64_t saved_stamp,
-                       bool is_sequel, Removals& removals) {
+// A drop holds in every history. A column keeps a name that a later load or rename has used.
+void TakeColumnChanges(const Record& record, const pb::Table& saved, bool is_sequel,
+                       Removals& removals) {
+  std::uint64_t last_load = 0;
+  for (const pb::Batch& batch : saved.batch_log()) {
+    if (batch.retracted_epoch() == 0) last_load = std::max(last_load, batch.stamp());
+  }
   const auto has = [](const auto& changes, const pb::ColumnChange& change) {
     return std::ranges::contains(changes, change.id(), &pb::ColumnChange::id);
   };
@@ -142,7 +146,11 @@ void TakeColumnChanges(const Record& record, const pb::Table& saved, std::uint64
   for (pb::ColumnChange change : record.column_changes()) {
     if (has(saved.schema().changes(), change)) continue;
     change.set_column(load::ColumnMeant(saved, record, change, is_sequel));
-    if (!change.to().empty() && (has_forked || change.stamp() < saved_stamp)) change.clear_column();
+    const bool is_outdone = std::ranges::any_of(taken, [&](const pb::ColumnChange& other) {
+      return other.column() == change.column() && other.stamp() > change.stamp();
+    });
+    if (!change.to().empty() && (has_forked || is_outdone || change.stamp() < last_load))
+      change.clear_column();
     const auto known = std::ranges::find(taken, change.id(), &pb::ColumnChange::id);
     if (known == taken.end()) {
       taken.push_back(std::move(change));
@@ -177,7 +185,7 @@ std::vector<std::int64_t> Removals::Undecided() const {
 }
 
 Result<LaterErasures> LaterErasures::After(const BackupFolder& folder, const pb::Backup& earlier) {
-  LaterErasures erasures(folder, earlier.last_stamp());
+  LaterErasures erasures(folder);
   for (const pb::Table& table : earlier.tables()) {
     erasures.tables_.push_back(
         {.saved = &table, .then = SC_TRY(folder.RecordOf(table, /*with_earlier=*/true))});
@@ -274,7 +282,7 @@ void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, c
       const pb::Table& saved = *table.saved;
       const auto identified = std::make_shared<Record>(*record);
       load::IdentifyColumns(saved.schema(), *identified);
-      TakeColumnChanges(*identified, saved, last_stamp_, is_sequel, table.removals);
+      TakeColumnChanges(*identified, saved, is_sequel, table.removals);
       TakeConditions(identified, table.settled, saved, table.removals);
       TakeCorrections(*record, table.settled, saved, table.removals);
       TakeRetracted(*record, table.settled, saved, table.removals);

@@ -37,7 +37,7 @@ struct Removals {
   std::set<std::string> repeatable;
   std::vector<Condition> conditions;
   std::vector<Correction> corrections;
-  std::vector<pb::ColumnChange> column_changes;  // Oldest first.
+  std::vector<pb::ColumnChange> column_changes;  // Each history's in their order.
 
   // With the doubtful.
   [[nodiscard]] std::set<std::int64_t> Withdrawn() const;
@@ -80,8 +80,7 @@ class LaterErasures {
     Removals removals;
   };
 
-  LaterErasures(const BackupFolder& folder, std::uint64_t last_stamp)
-      : folder_(&folder), last_stamp_(last_stamp) {}
+  explicit LaterErasures(const BackupFolder& folder) : folder_(&folder) {}
   // The records are in the order in which their tables ended, and it was there until `end` of them.
   void Apply(std::span<const RecordPtr> records, std::size_t end, const RecordPtr& own,
              bool is_sequel, Table& table) const;
@@ -91,7 +90,6 @@ class LaterErasures {
       const pb::ErasureRecord& record, std::span<const RecordPtr> records) const;
 
   const BackupFolder* folder_;
-  std::uint64_t last_stamp_;  // Of the earlier backup.
   std::vector<Table> tables_;
   load::ErasureRecords records_;
 };

@@ -6,7 +6,7 @@ import pytest
 
 from forked_histories import History
 
-FIRST, LAST = map(int, os.environ.get("SHELLCUBE_HISTORY_SEEDS", "1-3").split("-"))
+FIRST, LAST = map(int, os.environ.get("SHELLCUBE_HISTORY_SEEDS", "1-4").split("-"))
 
 
 @pytest.fixture(scope="module")
