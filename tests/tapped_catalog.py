@@ -25,6 +25,11 @@ def reads_of(request):
     return _keys(step["request_range"] for step in steps if "request_range" in step)
 
 
+def puts_of(request):
+    steps = request.get("success", [])
+    return _keys(step["request_put"] for step in steps if "request_put" in step)
+
+
 class _Handler(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True

@@ -9,8 +9,9 @@
 | From a snapshot over 512 versions old, it took the state of a `drop` that never committed | No root reaches back so far, and the higher number won | Unless a root lists it, a state that removes facts gives way to its parent, if that is still stored |
 
 In the third case nothing says whether the removal committed. If it did, the snapshot was taken before the clean-up that followed, and is now treated as one from just before it. `recover` already says to repeat any removal that the epoch lacks.
-Two loads that tie in so old a snapshot are still told apart only by chance. The plan names the last batch that it keeps.
+Loads that tie in so old a snapshot were told apart by chance, and a killed one displaced one that had been acknowledged. The later now wins, since a writer that loses to an earlier one tries again.
+That can still be wrong in a snapshot from the moment between those two tries. The plan names the last batch that it keeps.
 
 **Cost.** None.
 
-**Tests.** In tests/cluster/test_nodes_from_a_snapshot.py: `test_recover_gives_up_no_table_that_has_all_its_files`, and the second cases of `test_recover_passes_over_a_state_that_a_controller_stored_again` and `test_recover_takes_no_loser_whose_rival_came_after_the_snapshot`.
+**Tests.** In tests/cluster/test_nodes_from_a_snapshot.py: `test_recover_gives_up_no_table_that_has_all_its_files`, `test_recover_tells_a_load_from_rivals_that_no_root_lists`, and the second cases of `test_recover_passes_over_a_state_that_a_controller_stored_again` and `test_recover_takes_no_loser_whose_rival_came_after_the_snapshot`.

@@ -9,9 +9,10 @@ from pathlib import Path
 import pytest
 from test_lost_disks import CONTROLLERS
 
-from backed_up import SCHEMA, drop, load, people
+from backed_up import SCHEMA, drop, facts, load, people
 from harness import wait_until
 from held_up import held_up, needs_strace
+from tapped_catalog import puts_of, tapped
 
 NODES = [f"node-{number}" for number in range(3)]
 CATALOG = [f"catalog-{number}" for number in range(5)]
@@ -259,6 +260,34 @@ def test_recover_takes_no_loser_whose_rival_came_after_the_snapshot(
     assert "go on from epoch 1." in cluster.run("recover", "--accept-loss").stdout
     cluster.up()
     assert people(cluster, "visits") == [1]
+
+
+def test_recover_tells_a_load_from_rivals_that_no_root_lists(make_cluster, tmp_path):
+    def kill_at_its_notice(request):
+        if any(key.endswith("/proposal") for key in puts_of(request)):
+            losers[-1].kill()
+            losers[-1].wait()
+
+    cluster, losers = make_cluster(start=False), []
+    with tapped(cluster, tmp_path, ["node,gateway", "node", "node"]) as tap:
+        others = [f"other{number}" for number in range(5)]
+        for table in "visits", *others:
+            cluster.create(SCHEMA.format(table))
+        cluster.kill(*CONTROLLERS)  # So that nothing is cleaned up.
+        tap.before_request = kill_at_its_notice
+        for table in others:
+            losers.append(
+                cluster.spawn("load", "--table", table, "--batch", "b", facts(cluster, 1))
+            )
+            losers[-1].communicate()
+        cluster.load("visits", "won", facts(cluster, 2))
+        cluster.run("down")
+        for record in cluster.folder.glob("data/node-*/*/witness"):
+            record.unlink()
+        tap.is_cut = True
+        cluster.run("start", "--wait", 0, "--name", *NODES)
+        plan = wait_until(lambda: cluster.run("recover", check=False).stdout)
+        assert "The last batch of visits is then 'won'" in plan
 
 
 def test_recover_gives_up_no_table_that_has_all_its_files(make_cluster):
