@@ -188,7 +188,7 @@ The judge no longer excuses an error by forcing a side of an `INTERSECT`, since 
 
 `--rows 400000` makes a table with several fragments and with mini-cubes. Statements that PostgreSQL expects to be costly are left out there, which is 42%. Of the rest, 3% were read from a cube.
 
-150,000 statements ran on 72 facts, from fresh seeds, with every strategy and small pieces, under a load of 60 to 190. Another 3,485 ran on the large table. The aim of 200,000 was missed.
+150,000 statements ran on 72 facts, from fresh seeds, with every strategy and small pieces, under a load of 60 to 190. Another 3,485 ran on the large table.
 
 | Verdict | 85e4d15b | With most of the planner's later fixes | With nearly all | Large, on 85e4d15b |
 |---|---|---|---|---|
@@ -201,3 +201,25 @@ The judge no longer excuses an error by forcing a side of an `INTERSECT`, since 
 
 Five time-outs were replayed with 300 s, 0.4.0's 44329802969 among them. Four gave the right answer. 49889053320 timed out again: it has three correlated subqueries inside each other, each with a request for each outer row.
 0.4.0's false error, 33329359854, is one that the ordinary table raises under some plan.
+
+### The rest of the 200,000
+
+78,000 more ran from fresh seeds, with every strategy, on three connections. Without the 1,272 that were left out as too costly for the large table, that is 76,728. No member crashed.
+
+| Verdict | 280d9363 | Large, on 280d9363 | With the first fixes of orders and missed errors |
+|---|---|---|---|
+| Statements | 50,000 | 3,000 | 25,000 |
+| First seed | 16072850000 | 23216800000 | 1834250000 |
+| Another of equal values: a scale from an `INTERSECT`, and -0 | 2 | 0 | 0 |
+| PostgreSQL takes a key of a `ROLLUP` for a constant, and misorders its subtotals (16072899113) | 1 | 0 | 0 |
+| A false error, by reading from a side of a join or an `INTERSECT` whose other side is empty (16072869865, 16072876195, 1834250852) | 2 | 0 | 1 |
+| A missed error: an unread window's key (23216802395), and by reading an operand beside an outer join's NULL (1834262092) | 0 | 1 | 1 |
+| 53200 for a huge join under forced exchanges, where PostgreSQL raises 22003 (23216801553) | 0 | 1 | 0 |
+| Timed out, at 20 s | 3 | 8 | 3 |
+
+None of these was mended, and the time-outs were not replayed. The [false](bugs/false-errors-without-fallback.md) and [missed](bugs/errors-of-unneeded-values.md) errors are of the kinds that are open.
+The earlier runs' false and missed errors couldn't be replayed, since their seeds weren't kept.
+
+49889053320 is still slow, but it can be cancelled: a `statement_timeout` of 3 s ended it after 3.005 s.
+
+Meanwhile a model that read the code found [three](bugs/median-guides-the-next-aggregate.md) [wrong](bugs/filtered-level-taken-for-a-level.md) [answers](bugs/recoded-column-taken-for-a-match.md) in 280d9363, and none of these statements showed any of them.
