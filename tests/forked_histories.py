@@ -411,8 +411,8 @@ class History:
             table.seen.add(deed.time)
 
     def settle_doubts(self, site, repeated):
-        """The manual leaves open whether a removal takes a fact that it missed only because that had
-        gone already."""
+        """The manual leaves open whether a removal takes a fact that it missed only because that
+        had gone already."""
         doubtful = site.table.facts & {one for deed in repeated for one in deed.missed}
         site.table.facts -= doubtful - {
             one for (one,) in site.cluster.query("SELECT serial FROM t")

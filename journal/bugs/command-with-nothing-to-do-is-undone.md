@@ -19,6 +19,10 @@ A command also took the time only after its first connection, as a model testing
 **Fix.** Each command lists its [topics](../../docs/internals/epochs.md#order-of-arrival), and notes them whether or not it commits. They are narrow, so a script's repeat doesn't refuse a `--replace-by` that is at work.
 Commands that contradict each other and have no places get no second's grace.
 
+A model testing the fix found four faults in its first form. A share was timed by its gateway, which may be paused, and not by its statement. Policies and passwords still had the second's grace.
+A grant or join reached a table or user that was made again. And changes of different columns, or a large join and a small one, refused each other.
+Its scripts also stopped a command in a library's constructor, which looks up the user, so the time is now taken before those.
+
 Having `create` and the repeat wait their turn would refuse nobody. But a script that runs `create` before each part of a load would wait for its own first part.
 
 **Cost.** A repeated load and a change of rights write to the catalog, and looking up a table reads it once more. A `drop` or `alter` that is only waiting is refused if `create` is repeated meanwhile, and so is a batch's removal if its load is.

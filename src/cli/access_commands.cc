@@ -9,14 +9,15 @@
 
 #include "cli/began.h"
 #include "cli/connection.h"
+#include "load/topics.h"
 #include "schema/schema.h"
 
 namespace shellcube::cli {
 
 Status ChangeAccess(const cluster::Config& config, const std::string& subject,
                     const AccessEdit& edit, std::vector<cluster::Topic> topics, bool is_new) {
-  for (cluster::Topic& topic : topics)
-    topic.name = std::format("rights/{}/{}", subject, topic.name);
+  const cluster::Topic name = load::NameTopic(subject, cluster::Order::kAny);
+  if (!std::ranges::contains(topics, name.name, &cluster::Topic::name)) topics.push_back(name);
   const cluster::ChangeOptions options{.topics = std::move(topics), .began = kBegan};
   return WithCluster(config, [&](cluster::Cluster& cluster) -> Status {
     SC_TRY(cluster.Published());  // It says soon, and why, if the cluster doesn't answer.
@@ -40,6 +41,24 @@ Status ChangeAccess(const cluster::Config& config, const std::string& subject,
     SC_TRY(cluster::EditAccess(cluster, edit_and_list, options));
     return AwaitGateways(config, cluster, subjects);
   });
+}
+
+cluster::Topic TopicOf(const std::string& subject, const std::string& what) {
+  return {.name = std::format("rights/{}/{}", subject, what), .ties = cluster::Topic::Ties::kNone};
+}
+
+std::vector<cluster::Topic> TopicsOf(const std::string& subject, const std::string& set,
+                                     const std::set<std::string>& items, bool gives) {
+  using enum cluster::Order;
+  const std::string name = TopicOf(subject, set).name;
+  const std::string own = name + (gives ? "/gives" : "/takes");
+  const std::string opposed = name + (gives ? "/takes" : "/gives");
+  if (items.empty() || items.size() > kMostItems)
+    return {{own + " some", kAdds}, {own + " all", kAdds}, {opposed + " some", kAny}};
+  std::vector<cluster::Topic> topics = {{own + " some", kAdds}, {opposed + " all", kAny}};
+  for (const std::string& item : items)
+    topics.push_back({std::format("{}/item/{}", name, item), gives ? kAdds : kOverrides});
+  return topics;
 }
 
 Status CheckNewName(const pb::Access& access, const std::string& name) {

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <string_view>
 
 #include "cli/await_gateways.h"
 #include "cli/command.h"
+#include "cluster/commit/arrivals.h"
 #include "cluster/rights/users.h"
 
 namespace shellcube::cli {
@@ -18,10 +20,18 @@ inline constexpr std::string_view kUnconfirmedRights =
     "withdrawals. Repeat any that are missing, and run 'shellcube user confirm'.";
 
 // Makes the edit, and returns once every live gateway shows it. `subject` is as in a pb::Subjects.
-// The topics are named within it. If it `is_new`, no object made in SQL may have its name.
+// If it `is_new`, no object made in SQL may have its name.
 Status ChangeAccess(const cluster::Config& config, const std::string& subject,
                     const AccessEdit& edit, std::vector<cluster::Topic> topics,
                     bool is_new = false);
+
+// For something that each command replaces whole, such as a password.
+cluster::Topic TopicOf(const std::string& subject, const std::string& what);
+// For a command that gives or takes some items of a set, or with none listed, all.
+std::vector<cluster::Topic> TopicsOf(const std::string& subject, const std::string& set,
+                                     const std::set<std::string>& items, bool gives);
+// More are taken for all.
+inline constexpr std::size_t kMostItems = cluster::kMostTopics / 2 - 5;
 
 // Fails unless a new user or group can have the name.
 Status CheckNewName(const pb::Access& access, const std::string& name);

@@ -5,6 +5,6 @@
 namespace shellcube::cli {
 
 // When the command began, which is before anything that could hold it up.
-inline const std::chrono::system_clock::time_point kBegan = std::chrono::system_clock::now();
+extern const std::chrono::system_clock::time_point kBegan;
 
 }  // namespace shellcube::cli

@@ -8,7 +8,7 @@
 #include <set>
 
 #include "cli/access_commands.h"
-#include "cluster/commit/arrivals.h"
+#include "load/topics.h"
 #include "net/certificates.h"
 
 namespace shellcube::cli {
@@ -95,14 +95,14 @@ void List(const pb::Access& access, const pb::State& state) {
   }
 }
 
-// A command that names few users countermands only those that name one of them.
-std::vector<cluster::Topic> TopicsOf(GroupEdit edit, const Options& options) {
-  using enum cluster::Order;
-  const std::set users(options.users.begin(), options.users.end());
-  if (edit == Remove || users.size() >= cluster::kMostTopics) return {{"members", kOverrides}};
-  std::vector<cluster::Topic> topics = {{"members", kAdds}};
+std::vector<cluster::Topic> TopicsFor(GroupEdit edit, const Options& options) {
+  const std::string subject = cluster::GroupSubject(options.name);
+  std::set users(options.users.begin(), options.users.end());
+  auto topics = TopicsOf(subject, "members", users, edit == Add || edit == Join);
+  if (edit == Remove) topics.push_back(load::NameTopic(subject, cluster::Order::kAdds));
+  if (users.size() > kMostItems) users = {""};  // Every user's removal is noted there too.
   for (const std::string& user : users)
-    topics.push_back({"member/" + user, edit == Leave ? kOverrides : kAdds});
+    topics.push_back(load::NameTopic(cluster::UserSubject(user), cluster::Order::kAny));
   return topics;
 }
 
@@ -116,7 +116,7 @@ ClusterAction Declare(CLI::App& app, GroupEdit edit) {
     return ChangeAccess(
         config, cluster::GroupSubject(options->name),
         [&](pb::Access& access, const pb::State&) { return edit(access, *options); },
-        TopicsOf(edit, *options), edit == Add);
+        TopicsFor(edit, *options), edit == Add);
   };
 }
 

@@ -12,6 +12,7 @@
 #include "cluster/rights/policies.h"
 #include "load/cells.h"
 #include "load/erasure/erase.h"
+#include "load/topics.h"
 #include "schema/column_changes.h"
 #include "schema/schema.h"
 
@@ -132,7 +133,8 @@ Status Add(const cluster::Config& config, const Options& options) {
       return Status();
     });
   };
-  return ChangeAccess(config, options.holder.subject(), add, {{"policy/" + options.name}});
+  return ChangeAccess(config, options.holder.subject(), add,
+                      {TopicOf(options.holder.subject(), "policy/" + options.name)});
 }
 
 Status Remove(const cluster::Config& config, const Options& options) {
@@ -146,7 +148,8 @@ Status Remove(const cluster::Config& config, const Options& options) {
   const auto edit = [&](pb::Access& access, const pb::State&) {
     return options.holder.Edit(access, remove);
   };
-  return ChangeAccess(config, options.holder.subject(), edit, {{"policy/" + options.name}});
+  return ChangeAccess(config, options.holder.subject(), edit,
+                      {TopicOf(options.holder.subject(), "policy/" + options.name)});
 }
 
 std::string Spelt(std::int64_t value, pb::Type type) {

@@ -14,6 +14,7 @@
 #include "cli/access_commands.h"
 #include "cli/connection.h"
 #include "cluster/rights/users.h"
+#include "load/topics.h"
 #include "net/certificates.h"
 #include "proto/sessions.pb.h"
 #include "schema/schema.h"
@@ -67,7 +68,8 @@ Status SetPassword(const Config& config, const UserOptions& options, bool adding
         ->set_verifier(password.empty() ? "" : VerifierOf(password));
     return {};
   };
-  SC_TRY(ChangeAccess(config, cluster::UserSubject(options.name), edit, {{"login"}}, adding));
+  const std::string subject = cluster::UserSubject(options.name);
+  SC_TRY(ChangeAccess(config, subject, edit, {TopicOf(subject, "login")}, adding));
   if (!options.external && !options.password_from_input) std::println("{}", password);
   return {};
 }
@@ -95,7 +97,10 @@ Status Remove(const Config& config, const UserOptions& options) {
       google::protobuf::erase(*group.mutable_members(), options.name);
     return {};
   };
-  SC_TRY(ChangeAccess(config, cluster::UserSubject(options.name), edit, {{"login"}}));
+  const std::string subject = cluster::UserSubject(options.name);
+  SC_TRY(ChangeAccess(config, subject, edit,
+                      {TopicOf(subject, "login"), load::NameTopic(subject, cluster::Order::kAdds),
+                       load::NameTopic(cluster::UserSubject(""), cluster::Order::kAdds)}));
   return WithCluster(config, [&](Cluster& cluster) {
     return OnEachGateway(config, [&](const cluster::Member& gateway) {
       ReportLeftovers(cluster.network(), gateway, removed);
@@ -161,9 +166,20 @@ Status ChangeGrant(const Config& config, const UserOptions& options, bool granti
       return {};
     });
   };
-  const cluster::Topic topic{"grant/" + absl::AsciiStrToLower(options.table),
-                             granting ? cluster::Order::kAdds : cluster::Order::kOverrides};
-  return ChangeAccess(config, options.holder.subject(), edit, {topic});
+  std::set<std::string> ids;
+  if (!options.columns.empty()) {
+    SC_TRY(WithCluster(config, [&](Cluster& cluster) -> Status {
+      const cluster::SnapshotPtr latest = SC_TRY(cluster.Published());
+      const pb::Table& table = *SC_TRY(FindLiveTable(latest->state, options.table));
+      for (const std::uint32_t id : SC_TRY(ColumnIds(table.schema(), options.columns)))
+        ids.insert(std::to_string(id));
+      return {};
+    }));
+  }
+  const std::string table = absl::AsciiStrToLower(options.table);
+  auto topics = TopicsOf(options.holder.subject(), "grant/" + table, ids, granting);
+  topics.push_back(load::NameTopic(table, cluster::Order::kAny));
+  return ChangeAccess(config, options.holder.subject(), edit, std::move(topics));
 }
 
 Status Confirm(const Config& config) {

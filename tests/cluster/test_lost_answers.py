@@ -101,6 +101,11 @@ COUNTERMANDED = {
     "a repeated name: drop": ([CREATE, FIRST, NAME], UNNAME, [NAME]),
     "revoke: change of rights": OVERTAKEN["change of rights"],
     "leave: change of rights": ([USER, GROUP], JOIN, [LEAVE]),
+    "policy: change of rights": ([CREATE, USER, POLICY], NO_POLICY, [POLICY]),
+    "a new table: change of rights": ([CREATE, USER], GRANT, [DROP, CREATE]),
+    "a new user: change of rights": ([CREATE, USER], GRANT, [NO_USER, USER]),
+    "a new member: change of rights": ([USER, GROUP], JOIN, [NO_USER, USER]),
+    "a column: change of rights": ([CREATE, USER], (*GRANT, "--columns", "n"), [REVOKE]),
 }
 NUMBERS = itertools.count()
 
@@ -222,7 +227,12 @@ def test_one_that_is_paused_briefly_undoes_no_later_one_with_nothing_to_do(share
     overtake(shared, tmp_path, case, COUNTERMANDED[case], expires=False)
 
 
-def overtake(shared, tmp_path, case, commands, expires):
+def test_a_change_of_another_column_countermands_nothing(shared, tmp_path):
+    commands = [CREATE, USER], (*GRANT, "--columns", "n"), [(*REVOKE, "--columns", "d")]
+    overtake(shared, tmp_path, "change of rights", commands, expires=False, is_refused=False)
+
+
+def overtake(shared, tmp_path, case, commands, expires, is_refused=True):
     cluster, tap = shared
     purpose = case.split(": ")[-1]
     before, command, later = commands
@@ -248,6 +258,9 @@ def overtake(shared, tmp_path, case, commands, expires):
         said = process.communicate(timeout=60)[1]
     finally:
         process.kill()
+    if not is_refused:
+        assert process.returncode == 0, said
+        return
     assert (process.returncode, everything(cluster)) == (1, wanted)
     assert re.search("error: .*(lost its turn|has expired)", said)
 

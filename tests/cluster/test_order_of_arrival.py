@@ -248,19 +248,56 @@ def test_a_clock_that_is_ahead_refuses_no_later_load(cluster, monkeypatch):
 
 
 @needs_strace
-def test_a_command_that_stalls_at_its_first_connection_undoes_no_later_one(cluster):
+def test_a_command_that_stalls_at_its_first_connection_undoes_no_later_one(cluster, monkeypatch):
+    monkeypatch.delenv("USER", raising=False)  # A library then asks the name service, before main.
     cluster.create(SCHEMA.format("stalled"))
     command = "sh", "-c", 'read go; exec "$@"', "-", *cluster.command("drop", "--table", "stalled")
     with subprocess.Popen(
         command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True
     ) as older:
         try:
-            with held_up(older.pid, "sendto,sendmsg") as trace:
+            with held_up(older.pid, "connect") as trace:
                 print(file=older.stdin, flush=True)
-                wait_until(lambda: "send" in trace())
+                wait_until(lambda: "connect(" in trace())
                 time.sleep(1.1)  # Commands that begin within a second may go in either order.
                 succeed(load(cluster, "stalled", "sunday", "7,a,1"))
             assert "lost its turn" in older.communicate(timeout=60)[1]
         finally:
             older.kill()
     assert values(cluster, "stalled") == [1]
+
+
+def test_a_share_that_waited_for_a_paused_gateway_undoes_no_later_one(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1, gateways=2)
+    cluster.run("group add", "team")
+    share = "shellcube.share('public.list', 'team')"
+    with (
+        cluster.connect() as older,
+        cluster.connect() as gate,
+        cluster.connect(1) as later,
+        ThreadPoolExecutor() as pool,
+    ):
+
+        def waits_for(kind):
+            sql = "SELECT wait_event_type FROM pg_stat_activity WHERE pid = %s"
+            return gate.execute(sql, [pid]).fetchone() == (kind,)
+
+        pid = older.info.backend_pid
+        older.execute(f"CREATE TABLE public.list AS SELECT 'old' AS word; SELECT {share}")
+        later.execute("CREATE TABLE public.list AS SELECT 'new' AS word")
+        gate.execute("SELECT pg_advisory_lock(1)")
+        call = pool.submit(older.execute, f"SELECT shellcube.epoch(), pg_advisory_lock(1), {share}")
+        wait_until(lambda: waits_for("Lock"))
+        cluster.pause("gateway-0")
+        try:
+            gate.execute("SELECT pg_advisory_unlock(1)")
+            wait_until(lambda: waits_for("Extension"))
+            older.cancel()
+            assert isinstance(call.exception(60), psycopg.errors.QueryCanceled)
+            later.execute(f"SELECT {share}")
+        finally:
+            cluster.resume("gateway-0")
+        older.execute("SELECT shellcube.epoch()")  # The gateway answers a session's calls in order.
+        wait_until(lambda: not cluster.status()["changes"])
+        cluster.run("group add", "last")  # It waits until the gateways are up to date.
+        assert later.execute("TABLE team.list").fetchall() == [("new",)]

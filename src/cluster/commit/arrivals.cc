@@ -54,7 +54,7 @@ Status CheckNotes(std::span<const Note> notes, const ChangeOptions& options) {
       return noted > UnixMs(options.began) + (may_tie ? kAtOnceMs : 0) && !IsAhead(noted, options);
     };
     if (is_later(note.overriding, Order::kOverrides) ||
-        (topic.order == Order::kOverrides && is_later(note.adding, Order::kAdds))) {
+        (topic.order != Order::kAdds && is_later(note.adding, Order::kAdds))) {
       return LostTurn(options);
     }
   }
@@ -72,6 +72,7 @@ Result<std::optional<std::vector<Transaction::Guard>>> NoteArrival(Catalog& cata
   Transaction noting;
   for (auto [topic, note] : std::views::zip(options.topics, notes)) {
     noting.guards.push_back(note.unchanged);
+    if (topic.order == Order::kAny) continue;
     std::int64_t& last = topic.order == Order::kOverrides ? note.overriding : note.adding;
     if (last >= UnixMs(options.began) && !IsAhead(last, options)) continue;
     last = UnixMs(options.began);

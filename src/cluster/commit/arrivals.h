@@ -17,7 +17,8 @@ inline constexpr std::size_t kMostTopics = 100;
 
 // code::kOvertaken if the command has an effect, and must not follow one that began later.
 // Otherwise it is noted, and its commit must have the guards. Nothing, if the root or a note has
-// changed. Requires: the topics differ.
+// changed. On a topic of Order::kAny it yields to all, and leaves no note. Requires: the topics
+// differ.
 Result<std::optional<std::vector<Transaction::Guard>>> NoteArrival(Catalog& catalog,
                                                                    const ChangeOptions& options,
                                                                    Effect effect,

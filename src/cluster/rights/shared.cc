@@ -153,9 +153,11 @@ Result<std::uint64_t> Sharing::Commit(Cluster& cluster, const pb::SharingRequest
     return {};
   };
   // A call goes on here after its statement is cancelled, and the next may follow at once.
+  // The request's token is the time of the call, which may have waited for a paused gateway.
   const ChangeOptions options{
       .topics = {{.name = "shared/" + SharedSubject(request.shared()), .ties = Topic::Ties::kNone}},
-      .began = std::chrono::system_clock::now()};
+      .began = std::chrono::system_clock::time_point(
+          std::chrono::milliseconds(request.shared().token()))};
   return SC_TRY(EditAccessAndFiles(cluster, edit, options))->state.access().serial();
 }
 

@@ -1,5 +1,7 @@
 #include "postgres/session/sharing.h"
 
+#include <chrono>
+
 #include "postgres/harmless.h"
 #include "postgres/plan/tables.h"
 #include "postgres/session/coordinator.h"
@@ -186,6 +188,9 @@ pb::SharingRequest& NewRequest(pb::BackendRequest& request, const char* name, co
   shared.set_author(GetUserNameFromId(GetSessionUserId(), false));
   shared.set_group(group);
   shared.set_name(name);
+  // The gateway draws the token. Until then it says when the call began.
+  shared.set_token(std::chrono::system_clock::now().time_since_epoch() /
+                   std::chrono::milliseconds(1));
   return *request.mutable_sharing();
 }
 
