@@ -54,12 +54,17 @@ class Request(BaseHTTPRequestHandler):
         )
         return listing(entries, start + 3 if start + 3 < len(keys) else None)
 
-    def page_of_versions(self):
+    def page_of_versions(self, order=None):
         """Only a `fault` gives it. Each key has an older version, and a page has three keys."""
-        objects, entries = self.server.objects, ""
-        keys = sorted(key for key in objects if key.startswith(self.query["prefix"]))
-        keys = [key for key in keys if key > self.query.get("key-marker", "")]
+        objects, prefix, entries = self.server.objects, self.query["prefix"], ""
+        keys = {key for key in objects if key.startswith(prefix)}
+        if "delimiter" in self.query:
+            keys = {prefix + "".join(key.removeprefix(prefix).partition("/")[:2]) for key in keys}
+        keys = [key for key in sorted(keys, key=order) if key > self.query.get("key-marker", "")]
         for key in keys[:3]:
+            if key not in objects:
+                entries += f"<CommonPrefixes><Prefix>{key}</Prefix></CommonPrefixes>"
+                continue
             latest = "DeleteMarker" if objects[key] is None else "Version"
             for tag, flag in (latest, "true"), ("Version", "false"):
                 size = f"<Size>{len(objects[key] or '')}</Size>"

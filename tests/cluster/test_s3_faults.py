@@ -114,6 +114,33 @@ def test_a_page_of_deleted_keys_hides_no_object(table, store):
     assert "Delta" in load(t, store, "e/a.csv").stderr
 
 
+def test_folders_that_are_walked_out_of_order_hide_no_object(table, store):
+    def walk_by_folders(request):
+        """As SeaweedFS does, which takes a/ before a.b/."""
+        if "versions" in request.query:
+            return request.page_of_versions(order=lambda key: key.split("/"))
+        return count_deleted_keys(request)
+
+    store.objects = {f"v/a/{n}.csv": facts(n) for n in range(4)}
+    store.objects |= {f"v/a.b/c/{n}.csv": None for n in range(3)} | {"v/a.b/c/4.csv": facts(4)}
+    store.fault = walk_by_folders
+    load(t := table(), store, "v/")
+    assert ids_in(t) == [0, 1, 2, 3, 4]
+
+
+def test_a_deleted_object_whose_version_passes_for_the_latest_is_left_out(table, store):
+    def call_all_latest(request):
+        if "versions" not in request.query:
+            entries = (f"<Contents><Key>{key}</Key></Contents>" for key in store.objects)
+            return request.query.get("prefix") == "v/" and listing("".join(entries), None)
+        status, body, headers = request.page_of_versions()
+        return status, body.replace("<IsLatest>false", "<IsLatest>true"), headers
+
+    store.objects, store.fault = {"v/1.csv": facts(1), "v/2.csv": None}, call_all_latest
+    load(t := table(), store, "v/")
+    assert ids_in(t) == [1]
+
+
 @pytest.mark.parametrize("reply", [*NO_LISTINGS.values(), error(403, "AccessDenied")])
 def test_a_listing_of_versions_must_be_complete(table, store, reply):
     store.objects = {f"v/{n}.csv": facts(n) for n in range(8)}

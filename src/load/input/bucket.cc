@@ -14,9 +14,11 @@
 #include <filesystem>
 #include <format>
 #include <map>
+#include <mutex>
 #include <set>
 #include <thread>
 
+#include "base/parallel.h"
 #include "load/input/s3.h"
 
 namespace shellcube::load {
@@ -105,10 +107,19 @@ bool IsNotOffered(HttpResponseCode status) {
          status == METHOD_NOT_ALLOWED || status == NOT_IMPLEMENTED;
 }
 
-// Deleted keys are entries of this listing, so they can't use up a page unseen. It adds nothing if
-// the store doesn't offer it.
-Status AddLatestVersions(const Aws::S3::S3Client& client, model::ListObjectVersionsRequest request,
-                         bool one_will_do, Sizes& sizes) {
+struct Versions {
+  Sizes latest;                   // The keys of which a version is called the latest.
+  std::set<std::string> deleted;  // Of which a deletion is.
+  std::set<std::string> folders;
+  bool has_several_pages = false;
+
+  void AddFolderOf(const std::string& key) { folders.insert(key.substr(0, key.rfind('/') + 1)); }
+};
+
+// Deleted keys are entries of this listing, so they can't use up a page unseen. It is empty if the
+// store doesn't offer it.
+Result<Versions> ListVersions(const Aws::S3::S3Client& client,
+                              model::ListObjectVersionsRequest request) {
   using Page = model::ListObjectVersionsResult;
   std::set<std::pair<std::string, std::string>> markers;  // Of the earlier pages.
   bool is_offered = true;
@@ -124,21 +135,55 @@ Status AddLatestVersions(const Aws::S3::S3Client& client, model::ListObjectVersi
     return !page.GetIsTruncated() || markers.empty() ||
            (!next.empty() && !markers.contains({next, page.GetNextVersionIdMarker()}));
   };
-  while (!one_will_do || sizes.empty()) {
+  for (Versions found;; found.has_several_pages = true) {
     const Result<Page> page = FetchPage<Page>(ask, is_sound);
-    if (!page) return is_offered ? std::unexpected(page.error()) : Status();
+    if (!is_offered) return found;
+    if (!page) return std::unexpected(page.error());
     for (const model::ObjectVersion& version : page->GetVersions()) {
-      if (version.GetIsLatest() && version.GetKey().starts_with(request.GetPrefix()))
-        sizes.emplace(version.GetKey(), version.GetSize());
+      if (version.GetIsLatest()) found.latest.emplace(version.GetKey(), version.GetSize());
+      found.AddFolderOf(version.GetKey());
     }
+    for (const auto& deletion : page->GetDeleteMarkers()) {
+      if (deletion.GetIsLatest()) found.deleted.insert(deletion.GetKey());
+    }
+    for (const auto& folder : page->GetCommonPrefixes()) found.AddFolderOf(folder.GetPrefix());
     const std::string& key = page->GetNextKeyMarker();
     const std::string& id = page->GetNextVersionIdMarker();
-    if (!page->GetIsTruncated() || key.empty()) break;
+    if (!page->GetIsTruncated() || key.empty()) return found;
     markers.emplace(key, id);
     request.SetKeyMarker(key);
     if (!id.empty() || request.VersionIdMarkerHasBeenSet()) request.SetVersionIdMarker(id);
   }
-  return {};
+}
+
+// SeaweedFS walks a/ before a.b/, but resumes by the order of keys, and so can skip a part of a
+// folder between two pages. A listing of one folder has only one order.
+Result<Versions> ListEveryVersion(const Aws::S3::S3Client& client,
+                                  const model::ListObjectVersionsRequest& request,
+                                  const Sizes& known) {
+  Versions all = SC_TRY(ListVersions(client, request));
+  if (!all.has_several_pages) return all;
+  all.folders.insert(request.GetPrefix());
+  for (const auto& [key, bytes] : known) all.AddFolderOf(key);
+  std::mutex mutex;
+  for (std::set<std::string> listed;;) {
+    std::vector<std::string> next;
+    for (const std::string& folder : all.folders) {
+      if (folder.starts_with(request.GetPrefix()) && listed.insert(folder).second)
+        next.push_back(folder);
+    }
+    if (next.empty()) return all;
+    SC_TRY(ParallelFor(next.size(), kS3Requests, [&](std::size_t i) -> Status {
+      Versions own = SC_TRY(ListVersions(
+          client,
+          model::ListObjectVersionsRequest(request).WithPrefix(next[i]).WithDelimiter("/")));
+      const std::scoped_lock lock(mutex);
+      all.latest.merge(own.latest);
+      all.deleted.merge(own.deleted);
+      all.folders.merge(own.folders);
+      return {};
+    }));
+  }
 }
 
 }  // namespace
@@ -198,7 +243,15 @@ Result<std::vector<Bucket::Entry>> Bucket::List(const std::string& prefix, bool 
   // They can also hide the rest of a subfolder, or all that follows a thousand of them.
   model::ListObjectVersionsRequest versions;
   versions.WithBucket(name_).WithPrefix(prefix).SetMaxKeys(request.GetMaxKeys());
-  SC_TRY(AddLatestVersions(*client_, versions, one_will_do, sizes));
+  Versions found;
+  if (!one_will_do || sizes.empty()) found = SC_TRY(ListEveryVersion(*client_, versions, sizes));
+  for (const auto& [key, bytes] : found.latest) {
+    if (key.starts_with(prefix)) sizes.emplace(key, bytes);
+  }
+  // An object from before the bucket kept versions may stay in both listings after it is deleted.
+  for (const std::string& key : found.deleted) {
+    if (sizes.contains(key) && !SC_TRY(Head(key))) sizes.erase(key);
+  }
   std::vector<Entry> entries;
   for (const auto& [key, bytes] : sizes) entries.push_back({.key = key, .bytes = bytes});
   return entries;

@@ -153,7 +153,6 @@ class S3 : public Storage {
                 std::format("Rename the object or, for the folder alone, write {}/", url));
   }
 
-  // A request for each thousand objects, however many partitions they are in.
   static Result<Folders> ListAllUnder(const Bucket& bucket, const fs::path& top) {
     const std::string prefix = PrefixOf(top);
     const std::vector<Bucket::Entry> entries = SC_TRY(About(top, bucket.List(prefix)));
