@@ -59,6 +59,7 @@ struct Cells {
 
   std::vector<std::uint32_t> codes;              // Into `entries`, for each row.
   std::vector<std::string_view> entries = {{}};  // They may be unused or repeated.
+  std::vector<std::string_view> null_words;      // Those of --null that a CSV file had here.
   std::shared_ptr<const void> owner;             // Of the entries' bytes.
   std::vector<Doubt> doubts;
 };

@@ -188,6 +188,27 @@ def test_a_neighbour_casts_doubt_from_any_row(read, file, type, more, usual, sig
     assert "error" in read.said and option in read.said
 
 
+@pytest.mark.parametrize(
+    ("type", "more", "usual", "code", "option"),
+    [
+        ("timestamp", "formats.v = 'dmy'", "01/02/2026", "12/31/9999", "--date-order"),
+        ("timestamp", "formats = {v='dmy', w='dmy'}", "01/02/2026", "12/31/9999", "--date-order"),
+        ("float8", "", "3.251", "-99,9", "--decimal"),
+        ("float8", "formats = {v='point', w='point'}", "3,251", "-99,9", "--decimal"),
+        ("float8", "formats.v = 'point'", "3.251", "-99,9", None),
+        ("float8", "formats = {v='comma', w='comma'}", "3,251", "-99.9", None),
+    ],
+)
+@pytest.mark.parametrize("rows", [1, 150_000])
+def test_a_neighbours_code_counts_alike_in_any_row(
+    read, file, type, more, usual, code, option, rows
+):
+    path = file("id\tv\tw\n" + f"1000000000\t{usual}\t\n" * rows + f"1\t{usual}\t{code}\n")
+    outcome = read(f"{type}', 'w {type}", more, f"--null={code}", path)
+    assert (option or "3.251") in outcome
+    assert ("error" in read.said) == bool(option)
+
+
 @pytest.mark.parametrize("last", ["3.251\tnone taken", "0.5\t"])
 def test_late_text_or_a_columns_own_mark_ends_a_neighbours_doubt(read, file, last):
     many = "id\tv\tw\n" + "1000000000\t3.251\t\n" * 150_000

@@ -119,6 +119,7 @@ void CsvColumns::Add(const arrow::csv::BlockParser& parsed) {
 
 Cells CsvColumns::Take(std::size_t column) {
   Cells cells{.entries = std::move(columns_[column].entries),
+              .null_words = std::move(columns_[column].null_words),
               .owner = memory_,
               .doubts = std::move(columns_[column].doubts)};
   cells.codes.reserve(tiles_.size() * kTileRows);
@@ -145,7 +146,7 @@ std::uint32_t* CsvColumns::CodesOf(std::size_t row) {
   Table& table = tables_[column];
   if (++table.used * (table.mask < kFewSlots ? 8 : 2) > table.mask) Grow(column);
   Slot key = KeyOf(field);
-  key.code = value.text.empty() ? Cells::kNull : AddEntry(column, value);
+  key.code = value.text.empty() ? CodeOfValue(column, value) : AddEntry(column, value);
   return (*SlotFor(table, key, HashOf(key)) = key).code;
 }
 
@@ -162,10 +163,12 @@ void CsvColumns::Grow(std::size_t column) {
 
 [[gnu::noinline]] std::uint32_t CsvColumns::CodeOfValue(std::size_t column,
                                                         FieldReader::Field field) {
+  Column& own = columns_[column];
+  if (field.null_word != nullptr && !std::ranges::contains(own.null_words, *field.null_word))
+    own.null_words.emplace_back(*field.null_word);
   if (field.text.empty()) return Cells::kNull;
   // The same text may be beyond doubt elsewhere, inside quotes.
   if (field.doubt != nullptr) return AddEntry(column, field);
-  Column& own = columns_[column];
   if (own.SeldomRepeats()) return AddEntry(column, field);
   if (const auto known = own.by_value.find(field.text); known != own.by_value.end()) {
     return known->second;

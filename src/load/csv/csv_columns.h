@@ -69,6 +69,7 @@ class CsvColumns {
   struct Column {
     std::vector<std::string_view> entries = {{}};
     absl::flat_hash_map<std::string_view, std::uint32_t> by_value;  // For what no slot can hold.
+    std::vector<std::string_view> null_words;
     std::vector<Cells::Doubt> doubts;
     bool has_times = false;
 

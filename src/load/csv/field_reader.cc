@@ -68,7 +68,8 @@ FieldReader::Field FieldReader::Unquoted(std::size_t column, std::string_view va
     value = absl::StripAsciiWhitespace(value);
     if (may_have_quotes && was_quoted) value = rewritten_ = Unpadded(value);
   }
-  if (std::ranges::contains(options_.nulls, value)) return {};
+  if (const auto word = std::ranges::find(options_.nulls, value); word != options_.nulls.end())
+    return {.null_word = &*word};
   if (was_quoted) return {value};
   if (MissingMarkOf(value) == MissingMark::kLikelyNull) {
     if (std::ranges::contains(options_.labels, value)) return {value};

@@ -13,8 +13,9 @@ namespace shellcube::load {
 class FieldReader {
  public:
   struct Field {
-    std::string_view text;           // Empty for NULL. It lasts until the next call.
-    const Problem* doubt = nullptr;  // See Cells::Doubt.
+    std::string_view text;                   // Empty for NULL. It lasts until the next call.
+    const Problem* doubt = nullptr;          // See Cells::Doubt.
+    const std::string* null_word = nullptr;  // The option that made it NULL.
   };
 
   // Requires: both outlive this.

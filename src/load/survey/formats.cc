@@ -89,6 +89,23 @@ std::string_view FormatOfCode(std::string_view text, bool is_date) {
   return own.is_ambiguous ? "" : own.format;
 }
 
+Examples ShownByCodes(std::span<const std::string_view> codes, bool is_date) {
+  Examples shown;
+  for (const std::string_view code : codes) shown.emplace(FormatOfCode(code, is_date), code);
+  shown.erase("");
+  return shown;
+}
+
+std::vector<std::string_view> CodesIn(const SourceColumn& read, const Cells& cells,
+                                      const Column& values) {
+  std::vector<std::string_view> codes = cells.null_words;
+  for (std::size_t code = 1; read.nulls && code < values.size(); ++code) {
+    if (values.nulls[code] != 0 && read.nulls->Has(cells.entries[code]))
+      codes.push_back(cells.entries[code]);
+  }
+  return codes;
+}
+
 pb::FormatExamples Described(const Source& source, std::string_view column, const Examples& shown,
                              const Examples& assumed) {
   const auto example = [&](std::string_view text) {
@@ -140,25 +157,23 @@ void Formats::Read(const Source& source, const SourceColumn& read, const pb::Col
     if (!is_settled && (is_ambiguous || is_date)) assumed.try_emplace(std::string(format), text);
     assumes_grouping |= is_ambiguous && text.contains(grouping);
   }
-  // Programs write -99.9 as it was given to them, even among decimal commas. So a number casts
-  // doubt only where its decimal mark would be taken to group thousands.
-  if (read.nulls && is_known && !is_settled && (is_date || assumes_grouping)) {
-    for (std::size_t code = 1; code < values.size(); ++code) {
-      const std::string_view text = cells.entries[code];
-      if (values.nulls[code] == 0) continue;
-      const std::string_view format = FormatOfCode(text, is_date);
-      if (!format.empty() && format != column.format() && read.nulls->Has(text))
-        shown.try_emplace(std::string(format), text);
-    }
-  }
-  if (shown.empty() && assumed.empty()) return;
+  Examples codes = is_settled ? Examples() : ShownByCodes(CodesIn(read, cells, values), is_date);
+  codes.erase(column.format());
+  if (shown.empty() && assumed.empty() && codes.empty()) return;
+  Reading reading{.examples = Described(source, column.name(), shown, assumed),
+                  .casts_doubt = column.format().empty(),
+                  .heeds_codes = is_date || assumes_grouping || column.format().empty()};
+  // Programs write -99.9 as it was given to them, even among decimal commas. So it casts doubt only
+  // within its column, and only where its decimal mark would be taken to group thousands.
+  if (is_known && (is_date || assumes_grouping)) shown.insert(codes.begin(), codes.end());
+  codes.erase("point");
+  reading.codes = Described(source, column.name(), codes, {});
   const pb::FormatExamples own = Described(source, column.name(), shown, assumed);
 
   const std::scoped_lock lock(mutex_);
   (*seen_.mutable_formats())[column.id()].MergeFrom(own);
   if (read.is_from_folder) return;
-  if (source.is_csv)
-    AddReading(source, read, is_date, {.examples = own, .casts_doubt = column.format().empty()});
+  if (source.is_csv) AddReading(source, read, is_date, reading);
   if (is_date) return;
   pb::FormatExamples all;
   const std::string by = column.format().empty() ? "" : kDeclared;
@@ -178,8 +193,11 @@ Status Formats::ReadSkipped(const Source& source, Piece& piece) {
     const Cells cells = SC_TRY(piece.Read(position, false));
     for (const bool is_date : {false, true}) {
       const std::optional<Examples> shown = ShownByUntyped(cells, is_date);
+      Examples codes = shown ? ShownByCodes(cells.null_words, is_date) : Examples();
+      codes.erase("point");
       const Reading some{
           .examples = Described(source, Excerpt(read.name), shown.value_or(Examples()), {}),
+          .codes = Described(source, Excerpt(read.name), codes, {}),
           .casts_doubt = shown.has_value()};
       const std::scoped_lock lock(mutex_);
       AddReading(source, read, is_date, some);
@@ -192,18 +210,26 @@ void Formats::AddReading(const Source& source, const SourceColumn& read, bool is
                          const Reading& some) {
   Reading& all = readings_[source.path][{&read - source.columns.data(), is_date}];
   all.examples.MergeFrom(some.examples);
+  all.codes.MergeFrom(some.codes);
   all.casts_doubt &= some.casts_doubt;
+  all.heeds_codes |= some.heeds_codes;
 }
 
 Status Formats::JudgeReadings(const Readings& readings) {
   pb::FormatExamples file;
-  for (const auto& [own, casts_doubt] : readings | std::views::values) {
+  pb::FormatExamples by_codes;
+  for (const auto& [own, codes, casts_doubt, heeds_codes] : readings | std::views::values) {
     if (casts_doubt) file.mutable_shown()->insert(own.shown().begin(), own.shown().end());
+    const auto is_shown = [&](const Format& format) { return own.shown().contains(format.name); };
+    if (std::ranges::none_of(kFormats, is_shown)) by_codes.MergeFrom(codes);
     for (const auto& [format, example] : own.assumed()) {
-      if (!own.shown().contains(format)) file.mutable_assumed()->try_emplace(format, example);
+      if (own.shown().contains(format)) continue;
+      file.mutable_assumed()->try_emplace(format, example);
+      if (heeds_codes) by_codes.mutable_assumed()->try_emplace(format, example);
     }
   }
-  return JudgeExamples(file, file);
+  SC_TRY(JudgeExamples(file, file));
+  return JudgeExamples(by_codes, by_codes);
 }
 
 Status Formats::Report(pb::Evidence& evidence, Notes& notes) {

@@ -34,7 +34,9 @@ class Formats {
   // What one column of a CSV file has, as numbers or else as dates.
   struct Reading {
     pb::FormatExamples examples;
+    pb::FormatExamples codes;  // What its codes for NULL show.
     bool casts_doubt = true;
+    bool heeds_codes = false;  // Those of the other columns.
   };
   // By the column's place in its file, and whether it is read as dates.
   using Readings = std::map<std::pair<std::size_t, bool>, Reading>;
