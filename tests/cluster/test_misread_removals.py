@@ -190,6 +190,14 @@ def test_ids_that_are_joined_withdraw_nobody(pair, file):
     assert len(rows_of(visits)) == 3
 
 
+def test_joined_ids_may_have_separators_of_their_own(pair):
+    ids = ["943 476|5919", "943 476|5870"]
+    (visits,) = pair(ids)
+    for separator in ",", "; ", "\r\n":
+        said = visits.cluster.refusal("withdraw", "--table", visits.name, separator.join(ids))
+        assert f"but '{ids[0]}' has" in said
+
+
 def test_a_padded_list_that_was_used_before_still_withdraws(pair):
     visits, labs = pair(["Z9"], ["A1", "Z9"])
     for options in ["--only"], [], []:

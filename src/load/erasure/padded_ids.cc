@@ -42,11 +42,20 @@ std::string Loose(std::string_view id) {
   return absl::AsciiStrToLower(id);
 }
 
-// The ids that it would hold, were it a list or a row.
+// The ids that it might hold, were it a list or a row. Any of its separators may belong to the ids
+// themselves, so it is cut at each choice of them.
 std::vector<std::string> PiecesOf(std::string_view id) {
+  std::vector<std::string> choices;
+  for (const char c : kSeparators) {
+    if (!id.contains(c)) continue;
+    for (const std::string& others : std::vector(choices)) choices.push_back(others + c);
+    choices.emplace_back(1, c);
+  }
   std::vector<std::string> pieces;
-  for (const std::string_view piece : absl::StrSplit(id, absl::ByAnyChar(kSeparators)))
-    pieces.push_back(Loose(piece));
+  for (const std::string& chosen : choices) {
+    for (const std::string_view piece : absl::StrSplit(id, absl::ByAnyChar(chosen)))
+      pieces.push_back(Loose(piece));
+  }
   std::erase(pieces, "");
   return pieces;
 }
