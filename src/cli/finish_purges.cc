@@ -35,6 +35,10 @@ std::vector<TableId> Unpurged(const Tables& tables, const pb::Table& table) {
 
 Status FinishPurges(cluster::Cluster& cluster, std::vector<TableId> tables) {
   cluster::PurgeRounds rounds;
+  for (const auto first = SC_TRY(cluster.Latest());
+       const pb::Table& table : first->state.tables()) {
+    if (std::ranges::contains(tables, TableId{table.id()})) rounds.Owe(table);
+  }
   std::string marks;
   Clock::time_point deadline;
   Status outcome;
@@ -42,7 +46,7 @@ Status FinishPurges(cluster::Cluster& cluster, std::vector<TableId> tables) {
     pb::State state = SC_TRY(cluster.Latest())->state;
     std::erase_if(tables, [&](TableId id) {
       const pb::Table* table = cluster::FindTable(state, id);
-      return table == nullptr || !cluster::AwaitsPurge(*table);
+      return table == nullptr || !cluster::AwaitsPurge(*table) || !rounds.Owes(id);
     });
     if (tables.empty()) return {};
     if (std::exchange(marks, MarksOf(state)) != MarksOf(state)) deadline = Clock::now() + kPatience;

@@ -40,17 +40,8 @@ std::map<std::uint32_t, std::vector<std::int64_t>> EntitiesBySlice(const pb::Tab
   return entities;
 }
 
-// The filled slices that are listed, or were split from one that is.
-SliceIds SlicesUnder(const pb::Table& table, const auto& ancestors) {
-  if (ancestors.empty()) return {};
-  const SliceIds listed(ancestors.begin(), ancestors.end());
-  SliceIds slices;
-  for (const std::uint32_t slice : FilledSlices(table)) {
-    for (std::uint32_t ancestor = slice; ancestor > 0; ancestor /= 2) {
-      if (listed.contains(ancestor)) slices.insert(slice);
-    }
-  }
-  return slices;
+SliceIds SlicesListedIn(const pb::Table& table, const auto& record) {
+  return SlicesUnder(table, {record.slices().begin(), record.slices().end()});
 }
 
 // Puts a slice in the place of its two halves, so that a mark of every slice lists one.
@@ -100,12 +91,6 @@ std::int32_t LastKept(const pb::RowDrop& all, const pb::Mark& mark) {
     return other.has_keys() && other.keys().batch() == mark.first_batch() && KeepsRows(other);
   });
   return holds_keys ? mark.last_batch() : mark.first_batch() - 1;
-}
-
-bool ReadsDroppedColumn(const pb::Table& table) {
-  return std::ranges::any_of(table.erasing().rows().marks(), [&](const pb::Mark& mark) {
-    return DroppedColumnOf(mark, table.schema()) != nullptr;
-  });
 }
 
 std::optional<std::uint64_t> MarkedRowsOf(const pb::Table& table) {
@@ -185,7 +170,18 @@ pb::Table WithMarksInSlices(pb::Table table) {
 SliceIds SlicesThatMayHold(const pb::Table& table, const pb::RowDrop& rows) {
   if (!rows.batches().empty()) return FilledSlices(table);
   SliceIds slices = EntitiesBySlice(table, rows) | std::views::keys | std::ranges::to<SliceIds>();
-  for (const pb::Mark& mark : rows.marks()) slices.merge(SlicesUnder(table, mark.slices()));
+  for (const pb::Mark& mark : rows.marks()) slices.merge(SlicesListedIn(table, mark));
+  return slices;
+}
+
+SliceIds SlicesUnder(const pb::Table& table, const SliceIds& listed) {
+  if (listed.empty()) return {};
+  SliceIds slices;
+  for (const std::uint32_t slice : FilledSlices(table)) {
+    for (std::uint32_t ancestor = slice; ancestor > 0; ancestor /= 2) {
+      if (listed.contains(ancestor)) slices.insert(slice);
+    }
+  }
   return slices;
 }
 
@@ -195,7 +191,7 @@ SliceIds SlicesOfMarkedEntities(const pb::Table& table) {
 }
 
 SliceIds SlicesToPurge(const pb::Table& table) {
-  SliceIds slices = SlicesUnder(table, table.erasing().slices());
+  SliceIds slices = SlicesListedIn(table, table.erasing());
   slices.merge(SlicesOfMarkedEntities(table));
   return slices;
 }
@@ -245,6 +241,12 @@ const pb::ColumnSchema* DroppedColumnOf(const pb::Mark& mark, const pb::TableSch
   return nullptr;
 }
 
+bool ReadsDroppedColumn(const pb::Table& table) {
+  return std::ranges::any_of(table.erasing().rows().marks(), [&](const pb::Mark& mark) {
+    return DroppedColumnOf(mark, table.schema()) != nullptr;
+  });
+}
+
 pb::TableSchema StoredSchema(const pb::Table& table) {
   pb::TableSchema stored = table.schema();
   for (const pb::ColumnChange& change : table.schema().changes()) {
@@ -270,7 +272,7 @@ bool KeepLess(pb::Table& table, pb::Mark& mark, std::uint32_t kept_through) {
 
 void NotePurged(pb::Table& table, const SliceIds& slices, std::uint64_t rows) {
   const auto entities = EntitiesBySlice(table, table.erasing().rows());
-  SliceIds pending = SlicesUnder(table, table.erasing().slices());
+  SliceIds pending = SlicesListedIn(table, table.erasing());
   std::erase_if(pending, [&](std::uint32_t slice) { return slices.contains(slice); });
 
   pb::PendingErasure& erasing = *table.mutable_erasing();

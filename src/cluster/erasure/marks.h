@@ -60,6 +60,9 @@ pb::Table WithMarksInSlices(pb::Table table);
 
 SliceIds SlicesThatMayHold(const pb::Table& table, const pb::RowDrop& rows);
 
+// The filled slices that are listed, or were split from one that is.
+SliceIds SlicesUnder(const pb::Table& table, const SliceIds& listed);
+
 // The slices that may still hold a marked entity.
 SliceIds SlicesOfMarkedEntities(const pb::Table& table);
 // Those, and the others that may hold marked rows which aren't kept.
@@ -77,6 +80,7 @@ void MarkAndGiveUpCubes(pb::Table& table, const pb::RowDrop& rows,
 
 // One that the mark reads, or null. No such mark may keep rows.
 const pb::ColumnSchema* DroppedColumnOf(const pb::Mark& mark, const pb::TableSchema& schema);
+bool ReadsDroppedColumn(const pb::Table& table);  // Whether any of its marks does.
 // What a run is written again with: the table's columns, and the dropped ones that a mark still
 // reads. Once those marks are worked off, the purge goes through the slices a second time.
 pb::TableSchema StoredSchema(const pb::Table& table);

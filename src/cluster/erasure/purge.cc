@@ -54,9 +54,9 @@ const pb::Table* TableToPurge(const pb::State& state, TableId id) {
   return table == state.tables().end() || !AwaitsPurge(*table) ? nullptr : &*table;
 }
 
-Status CommitRound(Change& change, const pb::Table& base,
-                   absl::FunctionRef<void(pb::Table&)> edit) {
-  SC_TRY(change.Commit([&](pb::State& state) -> Result<Effect> {
+Result<SnapshotPtr> CommitRound(Change& change, const pb::Table& base,
+                                absl::FunctionRef<void(pb::Table&)> edit) {
+  return change.Commit([&](pb::State& state) -> Result<Effect> {
     pb::Table* table = FindTable(state, TableId{base.id()});
     if (table == nullptr || !HaveSameMarks(*table, base)) return Effect::kNone;
     edit(*table);
@@ -65,8 +65,7 @@ Status CommitRound(Change& change, const pb::Table& base,
       if (!HasMarks(*table) && HasCubes(*table)) table->clear_erasing();
     }
     return Effect::kNewLayout;
-  }));
-  return {};
+  });
 }
 
 // Runs that loads have added meanwhile stay.
@@ -107,11 +106,12 @@ Status RestoreCubes(net::Network& network, Change& change, const pb::Table& tabl
   const Nodes& nodes = change.base()->state.nodes();
   const std::uint64_t marked_rows = SC_TRY(CountMarkedRows(network, change.id(), nodes, table));
   const std::vector<pb::Shard> cubes = SC_TRY(Rebuild(network, change.id(), nodes, table));
-  return CommitRound(change, table, [&](pb::Table& latest) {
+  SC_TRY(CommitRound(change, table, [&](pb::Table& latest) {
     ReplaceFiles(latest, cubes);
     latest.mutable_erasing()->set_marked_rows(marked_rows);
     latest.mutable_erasing()->clear_marked_without_cubes();
-  });
+  }));
+  return {};
 }
 
 }  // namespace
@@ -121,7 +121,9 @@ Result<bool> PurgeRounds::Run(Cluster& cluster, ChangeOptions options) {
   SnapshotPtr seen = SC_TRY(cluster.Latest());
   const pb::Table* table = TableToPurge(seen->state, options.table);
   if (table == nullptr) return false;
-  const bool is_due = labels_due_.erase(options.table) > 0;
+  const bool are_runs_done = SlicesDue(*table).empty();
+  const bool is_due =
+      labels_due_.erase(options.table) > 0 || (are_runs_done && NextStep(*table) == Step::kSlices);
   const Step step = is_due ? Step::kDictionary : NextStep(*table);
   if (step == Step::kNone) return false;
   if (step == Step::kSlices && SC_TRY(WaitsForCuboids(cluster, seen->state, options))) return false;
@@ -143,7 +145,23 @@ Result<bool> PurgeRounds::Run(Cluster& cluster, ChangeOptions options) {
                                    : RestoreCubes(network, *change, *table));
   last_round_ = Clock::now();
   if (is_next) most_slices_ = kAnyNumber;
+  const bool are_cubes_next = is_next && step == Step::kDictionary && !HasCubes(*table);
+  if (are_runs_done && !are_cubes_next) owed_.erase(options.table);
   return true;
+}
+
+// The owed ones, if the table has a debt, and otherwise all that await the purge.
+SliceIds PurgeRounds::SlicesDue(const pb::Table& table) {
+  SliceIds due = SlicesToPurge(table);
+  const auto owed = owed_.find(TableId{table.id()});
+  if (owed == owed_.end()) return due;
+  if (ReadsDroppedColumn(table)) {  // Each slice has a second turn to come.
+    owed->second = {kRootSlice};
+    return due;
+  }
+  const SliceIds left = SlicesUnder(table, owed->second);
+  std::erase_if(due, [&](std::uint32_t slice) { return !left.contains(slice); });
+  return owed->second = due;
 }
 
 // A round that began before a removal ends by taking those facts from its cells, for which it needs
@@ -166,8 +184,9 @@ Result<bool> PurgeRounds::WaitsForCuboids(Cluster& cluster, const pb::State& sta
 Result<bool> PurgeRounds::RewriteSlices(net::Network& network, Change& change,
                                         const pb::Table& table) {
   const pb::State& base = change.base()->state;
+  const SliceIds pending = SlicesDue(table);
+  if (pending.empty()) return false;
   Room room = Room::Measure(network, base.nodes());
-  const SliceIds pending = SlicesToPurge(table);
   std::vector<const pb::Shard*> candidates;
   for (const pb::Shard& slice : table.shards() | std::views::filter(IsFilledSlice)) {
     if (pending.contains(slice.key().id())) candidates.push_back(&slice);
@@ -195,8 +214,10 @@ Result<bool> PurgeRounds::RewriteSlices(net::Network& network, Change& change,
     if (rewritten.error().Is(code::kDiskFull)) most_slices_ = (chosen.size() + 1) / 2;
     return std::unexpected(rewritten.error());
   }
-  SC_TRY(CommitRound(change, table,
-                     [&](pb::Table& latest) { RecordRewritten(chosen, *rewritten, latest); }));
+  const SnapshotPtr done = SC_TRY(CommitRound(
+      change, table, [&](pb::Table& latest) { RecordRewritten(chosen, *rewritten, latest); }));
+  // By the next round, another removal may have marked them again.
+  if (const pb::Table* after = TableToPurge(done->state, TableId{table.id()})) SlicesDue(*after);
   spdlog::info("purged {} slices of {}; {} are left", chosen.size(), table.schema().name(),
                pending.size() - chosen.size());
   last_round_ = Clock::now();

@@ -7,9 +7,11 @@
 #include <chrono>
 #include <cstddef>
 #include <limits>
+#include <map>
 #include <set>
 
 #include "cluster/commit/change.h"
+#include "cluster/erasure/marks.h"
 
 namespace shellcube::cluster {
 
@@ -24,10 +26,16 @@ class PurgeRounds {
   // fence, also wait for a build of cuboids. Requires: `options` has a table.
   Result<bool> Run(Cluster& cluster, ChangeOptions options);
 
+  // What the table now has to purge goes ahead of any later removal, and is owed until it has left
+  // the runs and the dictionary.
+  void Owe(const pb::Table& table) { owed_[TableId{table.id()}] = SlicesToPurge(table); }
+  [[nodiscard]] bool Owes(TableId table) const { return owed_.contains(table); }
+
  private:
   using Clock = std::chrono::steady_clock;
   static constexpr std::size_t kAnyNumber = std::numeric_limits<std::size_t>::max();
 
+  SliceIds SlicesDue(const pb::Table& table);
   Result<bool> RewriteSlices(net::Network& network, Change& change, const pb::Table& table);
   Result<bool> WaitsForCuboids(Cluster& cluster, const pb::State& state,
                                const ChangeOptions& options);
@@ -40,6 +48,7 @@ class PurgeRounds {
   // Their withdrawn entities have just left the runs. Their labels go next, ahead of any marked
   // batch or later removal, which could otherwise put that off for long.
   std::set<TableId> labels_due_;
+  std::map<TableId, SliceIds> owed_;  // Those that have not been seen purged since.
 };
 
 }  // namespace shellcube::cluster
