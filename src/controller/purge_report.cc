@@ -39,7 +39,23 @@ void PurgeReport::NoteOldestPin(const pb::Root& root) {
   oldest_pin_ = root;
 }
 
-PurgeWaits PurgeReport::WaitsOfDuties(const pb::State& state) const {
+// Pins don't say whose they are. But a change that has been open throughout the wait is one cause
+// of it, and may be the controller's own.
+std::string PurgeReport::WhyPinned(const View& view) {
+  if (std::exchange(awaited_version_, oldest_pin_.version()) != oldest_pin_.version()) {
+    last_early_change_ = 0;
+    for (const cluster::OpenChange& change : view.changes)
+      last_early_change_ = std::max(last_early_change_, change.id());
+  }
+  for (const cluster::OpenChange& change : view.changes) {
+    if (change.id() <= last_early_change_)
+      return std::format("the {} has not ended", change.record.purpose());
+  }
+  return "a transaction or a command still reads it";
+}
+
+PurgeWaits PurgeReport::WaitsOfDuties(const View& view) {
+  const pb::State& state = view.snapshot->state;
   PurgeWaits waits;
   for (const pb::Table& table : state.tables()) {
     if (const auto failure = failures_.find(TableId{table.id()});
@@ -48,8 +64,7 @@ PurgeWaits PurgeReport::WaitsOfDuties(const pb::State& state) const {
     }
   }
   if (oldest_pin_.version() != 0 && oldest_pin_.version() < state.erasure_version()) {
-    waits[std::format("epoch {}", oldest_pin_.epoch())] =
-        "a transaction or a command still reads it";
+    waits[std::format("epoch {}", oldest_pin_.epoch())] = WhyPinned(view);
   }
   return waits;
 }
@@ -69,7 +84,7 @@ void PurgeReport::Write(const View& view, const Liveness& liveness, pb::Health& 
   }
 
   const std::scoped_lock lock(mutex_);
-  if (view.term) waits.merge(WaitsOfDuties(state));
+  if (view.term) waits.merge(WaitsOfDuties(view));
   auto before = std::exchange(held_since_, {});
   for (const auto& [subject, reason] : waits) {
     if (reason.empty() || reason == GatewayPurges::kSilent) continue;

@@ -32,12 +32,15 @@ class PurgeReport {
  private:
   using Clock = std::chrono::steady_clock;
 
-  PurgeWaits WaitsOfDuties(const pb::State& state) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::string WhyPinned(const View& view) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  PurgeWaits WaitsOfDuties(const View& view) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   GatewayPurges& gateways_;
   std::mutex mutex_;
   std::map<TableId, std::string> failures_ ABSL_GUARDED_BY(mutex_);
   pb::Root oldest_pin_ ABSL_GUARDED_BY(mutex_);
+  std::uint64_t awaited_version_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::uint64_t last_early_change_ ABSL_GUARDED_BY(mutex_) = 0;  // Open when that wait began.
   std::map<std::string, Clock::time_point> held_since_ ABSL_GUARDED_BY(mutex_);
 };
 

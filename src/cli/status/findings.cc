@@ -10,6 +10,7 @@
 #include "cli/members/catalog_member.h"
 #include "cli/quantities.h"
 #include "cli/releases.h"
+#include "cluster/placement/placement.h"
 #include "cluster/witness/quorum.h"
 
 namespace shellcube::cli {
@@ -22,6 +23,8 @@ using net::Role;
 constexpr std::chrono::days kRenewalNotice{60};
 // Early enough to act, since loads and compaction write beside the files that they replace.
 constexpr double kFullShare = 0.9;
+// Other programs' files may have filled a disk on which the node has next to nothing.
+constexpr std::uint64_t kLeastFreeBytes = 1 << 20;
 constexpr std::string_view kStartRemedy =
     "Read each one's log on its host, and start it there: by systemctl, 'shellcube start' or "
     "'shellcube up'.";
@@ -41,6 +44,16 @@ void Report(std::vector<Error>& problems, const std::vector<std::string>& names,
   problems.push_back({.cause = std::format("{} {} {}: {}", Counted(names.size(), noun),
                                            names.size() == 1 ? "is" : "are", what, list),
                       .remedy = std::string(remedy)});
+}
+
+std::size_t WantedWitnesses(const pb::Health& health) {
+  pb::State state;
+  for (const pb::NodeHealth& one : health.nodes()) {
+    *state.add_nodes() = one.node();
+    if (one.in_ring()) state.add_ring(one.node().id());
+    if (one.witness()) state.add_witnesses(one.node().id());
+  }
+  return cluster::ChooseWitnesses(state).size();
 }
 
 void ReportOutages(const Findings& findings, std::vector<Error>& problems) {
@@ -87,6 +100,11 @@ void ReportOutages(const Findings& findings, std::vector<Error>& problems) {
                     Counted(health.under_replicated(), "shard")),
         "Repair is automatic while three nodes are up. Take no other node down meanwhile.");
   }
+  if (const std::size_t wanted = WantedWitnesses(health); health.witnesses() < wanted) {
+    add(std::format("only {} nodes are witnesses, where {} should be", health.witnesses(), wanted),
+        "More are added once the other nodes are up and can store files. Take no node down "
+        "meanwhile.");
+  }
 }
 
 void ReportNodes(const std::vector<NodeView>& nodes, bool epoch_is_known,
@@ -103,9 +121,11 @@ void ReportNodes(const std::vector<NodeView>& nodes, bool epoch_is_known,
     }
     for (const pb::DiskStatus& disk : node.health.status().disks()) {
       const auto room = static_cast<double>(disk.bytes() + disk.free_bytes());
+      const bool is_measured = disk.device() != 0;
       if (!disk.failure().empty()) {
         failed.push_back(std::format("{} on {} ({})", disk.path(), node.name, disk.failure()));
-      } else if (static_cast<double>(disk.bytes()) > kFullShare * room) {
+      } else if (static_cast<double>(disk.bytes()) > kFullShare * room ||
+                 (is_measured && disk.free_bytes() < kLeastFreeBytes)) {
         full.push_back(std::format("{} on {}", disk.path(), node.name));
       }
     }
@@ -114,7 +134,8 @@ void ReportNodes(const std::vector<NodeView>& nodes, bool epoch_is_known,
   Report(problems, failed, "disk", "out of use", "Replace or mount each, then restart its node.");
   Report(problems, slow, "node", "far slower than the rest",
          "Mend or remove each. It gets no builds or copies until it recovers.");
-  Report(problems, full, "disk", "over 90% full", "Add nodes with 'shellcube node add'.");
+  Report(problems, full, "disk", "over 90% full",
+         "Free space, or add nodes with 'shellcube node add'.");
   Report(problems, by_state["catching_up"], "node", "catching up",
          epoch_is_known ? "That needs no action." : "They wait for the epoch too.");
 }

@@ -77,6 +77,25 @@ TEST(Status, AThousandNodesFitOneScreenWithTheGravestProblemFirst) {
   EXPECT_THAT(StatusText(findings, true), HasSubstr("node-999"));
 }
 
+TEST(Status, TooFewWitnessesAreAProblem) {
+  Findings findings = Healthy(5);
+  for (pb::NodeHealth& node : *findings.health->mutable_nodes()) node.set_in_ring(true);
+  EXPECT_TRUE(Problems(findings).empty());
+  for (const int node : {3, 4}) findings.health->mutable_nodes(node)->set_witness(false);
+  findings.health->set_witnesses(3);
+  findings.health->set_witnesses_up(3);
+  EXPECT_THAT(StatusText(findings, false), HasSubstr("only 3 nodes are witnesses, where 5 should"));
+}
+
+TEST(Status, ADiskThatOthersHaveFilledIsFull) {
+  Findings findings = Healthy(5);
+  pb::DiskStatus& disk = *findings.health->mutable_nodes(2)->mutable_status()->add_disks();
+  disk.set_path("/d");
+  EXPECT_TRUE(Problems(findings).empty());  // It has yet to be measured.
+  disk.set_device(1);
+  EXPECT_THAT(StatusText(findings, false), HasSubstr("1 disk is over 90% full: /d on node-2"));
+}
+
 TEST(Status, AnyPasswordFitsTheUrl) {
   Findings findings = Healthy(3);
   findings.verifying_parameters = "a=b";
