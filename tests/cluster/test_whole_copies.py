@@ -56,6 +56,12 @@ def test_it_is_not_healthy_while_a_gateway_cannot_read_the_state(make_cluster):
     wait_until(lambda: "not ready: gateway-0" in str(cluster.status()["problems"]))
 
 
+def test_an_addition_that_makes_no_progress_advises_no_repeat(make_cluster):
+    cluster = fill(make_cluster(nodes=3, disks=1))
+    cluster.kill(*CONTROLLERS)
+    assert "need not be added again" in cluster.refusal("node add", "--timeout", 1)
+
+
 def test_a_drain_that_makes_no_progress_says_so_and_ends(make_cluster):
     cluster = fill(make_cluster(nodes=4, disks=1))
     cluster.kill(*CONTROLLERS)

@@ -51,7 +51,8 @@ Result<Members> NamedNodes(const Config& config, const std::vector<std::string>&
 
 // Repeats `step` for as long as it fails with code::kUnavailable, and says now and then why.
 // Its reasons count the work that is left, so only a new one shows progress.
-Status Persist(const NodeOptions& options, const std::function<Status()>& step) {
+Status Persist(const NodeOptions& options, const std::function<Status()>& step,
+               std::string_view advice = "the command can be run again") {
   std::set<std::string> reasons;
   std::chrono::steady_clock::time_point deadline;
   auto next_notice = std::chrono::steady_clock::now() + 2s;
@@ -64,8 +65,8 @@ Status Persist(const NodeOptions& options, const std::function<Status()>& step) 
       return Fail(
           code::kUnavailable,
           std::format("nothing has changed for {} s: {}", options.timeout_s, outcome.error().cause),
-          "See 'shellcube status'. The controller goes on moving data, and 'node remove' can be "
-          "run again.");
+          std::format("See 'shellcube status'. The controller goes on moving data, and {}.",
+                      advice));
     }
     if (std::chrono::steady_clock::now() > next_notice) {
       std::println(stderr, "waiting: {}", outcome.error().cause);
@@ -189,7 +190,9 @@ Status Add(Cluster& cluster, Config config, const NodeOptions& options) {
   }
   if (!IsLocal(config)) return {};
   SC_TRY(StartMembers(config, nodes));
-  return options.no_wait ? Status() : Persist(options, [&] { return CheckMoved(cluster, names); });
+  if (options.no_wait) return {};
+  return Persist(
+      options, [&] { return CheckMoved(cluster, names); }, "the nodes need not be added again");
 }
 
 Status Drain(Cluster& cluster, const Config& config, const NodeOptions& options) {
