@@ -26,7 +26,7 @@ tests/cluster/test_lost_disks.py builds the bad past, and fails if anything is s
 | Every file of a shard is alive, but no node has them all | It takes a load with two nodes down, and a third loss before `status` is healthy again. Repair takes such shards first, and needs no operator: see tests/cluster/test_whole_copies.py. A participant's facts must be on one node to be counted, so a scan could only do the same copying. `status` advised a restore, and now names repair first |
 | A transaction fails once its gateway has lost the catalog for 20 s | That gateway looks dead. Keeping its files would let a dead gateway keep every later version's too, until the disks were full. If the whole catalog is down, nothing is cleaned up, and nothing fails. [A shorter pause could fail one too](bugs/revoked-pin-of-a-paused-gateway.md), which is mended |
 | An `optimize` under constant faults hadn't ended after 240 s | By reading: it waits while any file lacks its third copy, says so, and fails after `--timeout`, which is 1,800 s. That run was not repeated |
-| A `create` stalled for a minute beside a rack's repair | Not tried again since [its two likely causes](repair.md) were mended. Each of its waits ends at `--timeout`, which [was counted twice](bugs/timeout-counted-twice.md) |
+| A `create` stalled for a minute beside a rack's repair | Its [two likely causes](repair.md) are mended. `ChangeTest.UpkeepLetsACommandCommitThatHasLostARace` brings about one, and `FilesTest.AStateIsStoredWhileUpkeepTakesEveryThreadThatWritesFiles` the other. Each of its waits ends at `--timeout`, which [was counted twice](bugs/timeout-counted-twice.md) |
 | Loads stalled once, perhaps when only new connections to etcd's leader failed | Not tried again. The same bound holds |
 
 ## `status` while queries hang

@@ -75,6 +75,26 @@ TEST_F(FilesTest, SubstitutesOvertakeHomesThatAnswerButNeverSync) {
   EXPECT_THAT(Put().value().holders(), ElementsAre(0, 1, 2));
 }
 
+TEST_F(FilesTest, AStateIsStoredWhileUpkeepTakesEveryThreadThatWritesFiles) {
+  constexpr std::chrono::minutes kTimeout{1};
+  StorageNode& node = cluster_[0];
+  node.holds_clean_up = true;
+  const auto answered = std::make_shared<std::atomic<int>>();
+  const auto count = [answered](const auto&) { ++*answered; };
+  for (int order = 0; order < 100; ++order)
+    cluster_.admin->Send<pb::CleanResponse>(node.address, pb::CleanRequest(), {}, kTimeout, count);
+  pb::PutFileRequest put;
+  put.set_change(1);
+  *put.mutable_file() = FileNamed(DigestOf(bytes_.view), bytes_.view.size());
+  put.mutable_shard()->set_kind(pb::SHARD_KIND_SLICE);
+  cluster_.admin->Send<pb::Done>(node.address, put, bytes_, kTimeout, count);
+  put.mutable_shard()->set_kind(pb::SHARD_KIND_STATE);
+  EXPECT_TRUE(cluster_.admin->Ask<pb::Done>(node.address, put, bytes_, kTimeout));
+  EXPECT_EQ(*answered, 0);
+  node.holds_clean_up = false;
+  node.holds_clean_up.notify_all();
+}
+
 TEST_F(FilesTest, AHolderThatKeptOneReadWaitingIsAskedLastByTheNext) {
   bytes_ = Bytes::Own(std::string(4 << 20, 'x'));
   const pb::File file = Put().value();

@@ -42,7 +42,8 @@ class StorageNode {
                              if (!is_starved) return;
                              status.set_starved_ms(1'000'000);
                              ++starved_answers;
-                           }});
+                           },
+                       .on_clean = [this](std::uint64_t) { holds_clean_up.wait(true); }});
     network_->Handle<pb::WitnessRequest>({net::Role::kAdmin},
                                          [this](const auto& request, const auto& call) {
                                            witness_.OnSynced(request.root());
@@ -78,7 +79,8 @@ class StorageNode {
   std::string address = "127.0.0.1:0";
   store::ForgetfulFileSystem disks;
   std::atomic<bool> has_queries = false;
-  std::atomic<bool> is_starved = false;  // It only says so.
+  std::atomic<bool> holds_clean_up = false;  // Its orders wait until it is cleared, and notified.
+  std::atomic<bool> is_starved = false;      // It only says so.
   std::atomic<int> starved_answers = 0;
 
  private:
