@@ -10,4 +10,4 @@
 
 **Cost.** The wait is bounded by that minute.
 
-**Test.** `test_a_withdrawal_need_not_wait_until_a_purges_hung_disk_is_given_up`, in `tests/cluster/test_waits_for_upkeep.py`. It is expected to fail.
+**Test.** `test_a_builder_whose_reads_hang_is_found_slow_before_its_disk_is_given_up`, in `tests/cluster/test_waits_for_upkeep.py`. It is expected to fail. It shows the cause, since a test of the withdrawal's own wait passed once on a crowded machine.

@@ -1,7 +1,6 @@
 """Commands don't wait for upkeep that isn't theirs, and `status` says what upkeep waits for."""
 
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -11,11 +10,7 @@ from test_purge_progress import files_with_secret, fill_with_secret
 
 from harness import free_port, wait_until
 from held_up import held_up, needs_strace
-from small_table import fill
-
-
-def is_purging(cluster):
-    return "purge of visits" in cluster.run("status").stdout
+from small_table import TOTALS, fill
 
 
 def test_a_backup_waits_for_no_removal_that_came_after_it(make_cluster, tmp_path):
@@ -62,19 +57,22 @@ def test_status_names_the_change_that_holds_up_a_purge(make_cluster, tmp_path):
 
 @needs_strace
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="bugs/purge-waits-for-a-hung-read.md")
-def test_a_withdrawal_need_not_wait_until_a_purges_hung_disk_is_given_up(make_cluster):
+def test_a_builder_whose_reads_hang_is_found_slow_before_its_disk_is_given_up(make_cluster):
+    """That verdict is what takes a build from it, and so frees the table's lock."""
     cluster = fill(make_cluster(disks=1))
-    cluster.wait_until_healthy()
-    cluster.kill(*CONTROLLERS)
-    cluster.run("withdraw", "--table", "visits", *range(300))
     cluster.restart("node-2")  # So that it has yet to open its runs.
-    runs = list(cluster.paths("node-2")[0].glob("files-v1/1-1-*"))
-    with held_up(cluster.pid("node-2"), "openat", runs):
-        cluster.run("start", "--name", *CONTROLLERS)
-        wait_until(lambda: is_purging(cluster) or cluster.status()["purged"], 180)
-        time.sleep(3)
-        if not is_purging(cluster):
-            pytest.xfail("the purge went round that node, which seemed short of CPU")
-        cluster.run("withdraw", "--table", "visits", 999, timeout=240)
-        if "it hangs" in str(cluster.status()["problems"]):
-            raise TimeoutError("it waited until the disk was given up")
+    cluster.wait_until_healthy()
+    (disk,), verdicts = cluster.paths("node-2"), []
+
+    def is_given_up():
+        session.execute(TOTALS)
+        problems = str(cluster.status()["problems"])
+        verdicts.append(f"disk {disk}" in problems)
+        return "it hangs" in problems
+
+    runs = list(disk.glob("files-v1/1-1-*"))
+    with held_up(cluster.pid("node-2"), "openat", runs), cluster.connect() as session:
+        session.execute("SET shellcube.result_cache = off; SET shellcube.use_cubes = off")
+        wait_until(is_given_up, 240)
+    if 2 * sum(verdicts) < len(verdicts):
+        raise TimeoutError("it passed for sound until its disk was given up")
