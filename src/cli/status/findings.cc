@@ -23,8 +23,6 @@ using net::Role;
 constexpr std::chrono::days kRenewalNotice{60};
 // Early enough to act, since loads and compaction write beside the files that they replace.
 constexpr double kFullShare = 0.9;
-// Other programs' files may have filled a disk on which the node has next to nothing.
-constexpr std::uint64_t kLeastFreeBytes = 1 << 20;
 constexpr std::string_view kStartRemedy =
     "Read each one's log on its host, and start it there: by systemctl, 'shellcube start' or "
     "'shellcube up'.";
@@ -121,11 +119,9 @@ void ReportNodes(const std::vector<NodeView>& nodes, bool epoch_is_known,
     }
     for (const pb::DiskStatus& disk : node.health.status().disks()) {
       const auto room = static_cast<double>(disk.bytes() + disk.free_bytes());
-      const bool is_measured = disk.device() != 0;
       if (!disk.failure().empty()) {
         failed.push_back(std::format("{} on {} ({})", disk.path(), node.name, disk.failure()));
-      } else if (static_cast<double>(disk.bytes()) > kFullShare * room ||
-                 (is_measured && disk.free_bytes() < kLeastFreeBytes)) {
+      } else if (static_cast<double>(disk.bytes()) > kFullShare * room) {
         full.push_back(std::format("{} on {}", disk.path(), node.name));
       }
     }

@@ -87,15 +87,6 @@ TEST(Status, TooFewWitnessesAreAProblem) {
   EXPECT_THAT(StatusText(findings, false), HasSubstr("only 3 nodes are witnesses, where 5 should"));
 }
 
-TEST(Status, ADiskThatOthersHaveFilledIsFull) {
-  Findings findings = Healthy(5);
-  pb::DiskStatus& disk = *findings.health->mutable_nodes(2)->mutable_status()->add_disks();
-  disk.set_path("/d");
-  EXPECT_TRUE(Problems(findings).empty());  // It has yet to be measured.
-  disk.set_device(1);
-  EXPECT_THAT(StatusText(findings, false), HasSubstr("1 disk is over 90% full: /d on node-2"));
-}
-
 TEST(Status, AnyPasswordFitsTheUrl) {
   Findings findings = Healthy(3);
   findings.verifying_parameters = "a=b";
