@@ -1,6 +1,6 @@
 # What a withdrawal or a restore can't do
 
-Each of these was weighed as a bug, by reasoning alone. `test_no_file_has_a_participant_after_every_kind_of_use` shows what is reached.
+Each of these was weighed as a bug. `test_no_file_has_a_participant_after_every_kind_of_use` shows what is reached.
 
 | What stays | Why |
 |---|---|
@@ -19,3 +19,14 @@ Each of these was weighed as a bug, by reasoning alone. `test_no_file_has_a_part
 | A copy of analysts' unshared tables and views | That is what `share` is for. Copying a gateway's whole database would be a new feature, and would put unreachable copies of the withdrawn into backups |
 
 `?` and `#N/A` in a key of `--replace-by`, and a `pid=3` folder in a list of ids, are read as the load that stored those facts read them. Any other reading would miss them.
+
+## What was tried
+
+| On three nodes | Outcome |
+|---|---|
+| Sharing `'P' \|\| pid`, and a second column of ids | Both were refused until `ids` said that they held none. After the purge, both still had the withdrawn id |
+| A shared view that names an id | One that filters the facts lost the participant. One of `VALUES` still gave the id |
+| `retract --where` | After the purge, a search of the data folders found the label only in the three copies of the state. A condition on the entity was refused |
+| A purge beside another table's split | Alone it took 5 s. Beside an open load of the other table it hadn't ended in 30 s, nor in 90 s once a split waited for that load too. It ended 34 s after the load was killed, with the split. So the load holds it up, and the split adds only its own work |
+
+None of these can be mended without guessing at ids, or another way to record a condition.

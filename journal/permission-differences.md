@@ -22,3 +22,5 @@ Checking the whole text would make them differ more, by refusing statements that
 | A function has its caller's rights | So does any in PostgreSQL. Shared views may not call one |
 | Time tells whether a label exists, and a join's plan the power of ten of a size | Hiding that needs every statement to take as long as a scan of the whole table |
 | A running statement finishes after a revocation | It began with the right, and reads an epoch from before. `query cancel` ends it, and an extract stops by itself |
+
+The first two were tried. Under a policy that showed 3 of 7 facts, a granted view gave 3 and a shared table 7. Once the reader had left the policy's group, the view was refused, since its owner was still under it. It was also refused after a `revoke` from the owner. `group leave` warned of the grants that were no longer narrowed. `user list` showed no `GRANT`: it reads the cluster's rights, and asking each gateway for its own would be a feature.

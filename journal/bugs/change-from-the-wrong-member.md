@@ -2,11 +2,11 @@
 
 **Found by** a model testing the explorer.
 
-**How it showed.** Under a year, men were compared with that year's women. `2022-W23` was compared with `2018-W49`.
+**How it showed.** Under a year, men were compared with that year's women. `2022-W23` was compared with `2018-W49`. With months down and years across, each month of 2021 fell by 100% in 2022.
 
 **Cause.** Any two neighbours were taken for successive periods, unless a gap was known, and few spellings showed one.
 
-**Fix.** Beside a calendar, other members are compared with themselves a period earlier. Weeks, halves, fiscal years and numbers such as 202206 have places in time. A date stands for a day, unless its level's name or the least step says otherwise.
+**Fix.** Beside a calendar, other members are compared with themselves a period earlier. Weeks, halves, fiscal years and numbers such as 202206 have places in time. A date stands for a day, unless its level's name or the least step says otherwise. With the calendar on both axes, an empty cell isn't taken for a period with no facts.
 
 **Cost.** None. Labels with no known spelling are still taken in their order.
 

@@ -11,5 +11,6 @@
 Listening only on loopback would have ended `status` and monitoring from other machines. `init` still binds every address, since a host's own name often resolves to loopback, but each port now authenticates.
 
 **Cost.** Prometheus needs three files, and loses etcd's own metrics, since etcd can't admit a certificate to those alone.
+A cluster from 0.4.0 lacks `monitor.*` until `renew`. That was tried: `status --check`, `/health` and local metrics worked meanwhile, and after `renew` the certificate worked with no restart. A start doesn't issue it, since members' hosts needn't have the authority's key, and Prometheus must be given it anyway.
 
 **Test.** tests/cluster/test_other_machines.py.

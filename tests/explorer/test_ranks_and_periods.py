@@ -60,3 +60,10 @@ def test_no_spelling_hides_an_absent_period(page, cluster, analyst):
         for filters, changes in ([], ["", "", "+4"]), ([earlier], ["", ""]):
             page.open(table="gaps", rows=[level.split()[0]], filters=filters, show="change")
             page.expect(lambda: [row[-1] for row in page.rows()[2:]], changes)
+
+
+def test_a_month_has_no_change_under_another_year(page, cluster, analyst):
+    sizes = {(2021, "2021-03"): 4, (2022, "2022-03"): 6}
+    add_table(cluster, analyst, "crossed", [["year integer", "month text"]], sizes)
+    page.open(table="crossed", rows=["month"], columns=["year"], show="change")
+    page.expect(lambda: [row[-1] for row in page.rows()[2:]], ["+2", "", ""])

@@ -238,7 +238,14 @@ export class Layout {
     const base = baseRow.cells.get(baseColumn)?.[place];
     if (base === null && masking) return masked;
     if (isChange && masking && pivot.lacksGroups && !own !== !base) return masked;
-    const absent = isChange && measure.accumulates ? "0" : "NaN";
+    // With the calendar on both axes, a cell such as 2021-03 under 2022 is no period at all.
+    const [across, node] = this.periods === "rows" ? [pivot.columns, column] : [pivot.rows, row];
+    const mayBeNoPeriod =
+      show !== "yearly" &&
+      across.chain
+        .slice(0, node.path.length)
+        .some(({ dimension }) => dimension === this.calendar?.dimension);
+    const absent = isChange && measure.accumulates && !mayBeNoPeriod ? "0" : "NaN";
     const [now, then] = [own ?? absent, base ?? absent];
     const isPercent = show !== "change";
     const [amount, unit] = isChange
