@@ -128,6 +128,36 @@ def test_work_follows_a_view_whenever_it_begins_with_the_old_columns(cluster):
         assert count(ana, "baseline") == 11
 
 
+def function_after_shares(session, group, first, *later):
+    """It returns the rows of the view as that was first shared."""
+    for number, columns in enumerate([first, *later]):
+        session.execute(f"""
+            CREATE VIEW given AS SELECT {columns};
+            SELECT shellcube.share('given', '{group}'); DROP VIEW given""")
+        if number == 0:
+            session.execute(f"""CREATE FUNCTION given() RETURNS SETOF {group}.given
+                LANGUAGE sql AS 'TABLE {group}.given'""")
+    return session.execute("SELECT * FROM given()").fetchall()
+
+
+def test_a_function_does_not_exchange_the_columns_of_a_reordered_view(cluster):
+    with (
+        add_team(cluster, "turned")() as ana,
+        pytest.raises(errors.UndefinedTable, match="returns the rows"),
+    ):
+        function_after_shares(ana, "turned", "170 AS cm, 60 AS kg", "60 AS kg, 170 AS cm")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=errors.UndefinedTable,
+    reason="journal/bugs/gateway-dropped-analysts-views.md",
+)
+def test_a_function_of_whole_rows_comes_back_after_a_view_has_had_more_columns(cluster):
+    with add_team(cluster, "wholes")() as ana:
+        assert function_after_shares(ana, "wholes", "1 AS a", "1 AS a, 2 AS b", "1 AS a") == [(1,)]
+
+
 def test_work_outlasts_a_fact_table_and_a_shared_view_of_it(cluster):
     add_table(cluster, "pilot")
     with add_team(cluster, "trial")() as ana, add_analyst(cluster, "bo", "pilot")() as bo:

@@ -376,3 +376,35 @@ def test_a_parsed_function_of_all_columns_outlasts_the_drop_of_one(cluster):
         assert outcome(session, "SELECT x FROM every_row") == "42703"
         for name in "exchanged", "unlike":
             assert outcome(session, f"SELECT y FROM {name}") == "42P13"
+
+
+def test_a_function_that_blanks_a_dropped_column_does_not_shift_the_rest(cluster):
+    add_facts(cluster, "blinded")
+    body = "SELECT id, d, NULL::integer, y FROM blinded"
+    with cluster.connect() as session:
+        session.execute(f"""
+            CREATE FUNCTION blind_parsed() RETURNS SETOF blinded BEGIN ATOMIC {body}; END;
+            CREATE FUNCTION blind_text() RETURNS SETOF blinded STABLE LANGUAGE sql AS '{body}'""")
+        declare(
+            cluster,
+            "alter",
+            "blinded",
+            "y integer",
+            "z integer",
+            entity="id integer",
+            options=["--drop", "x"],
+        )
+        for function in "blind_parsed", "blind_text":
+            assert outcome(session, f"SELECT y FROM {function}()") == "42703"
+
+
+def test_a_view_on_a_function_outlasts_columns_that_come_and_go(cluster):
+    add_facts(cluster, "passing")
+    with cluster.connect() as session:
+        session.execute("""
+            CREATE FUNCTION passed() RETURNS SETOF passing STABLE LANGUAGE sql AS 'TABLE passing';
+            CREATE VIEW passed AS SELECT * FROM passed()""")
+        for names, options in ("xyw", []), ("xy", ["--drop", "w"]), ("y", ["--drop", "x"]):
+            measures = [f"{name} integer" for name in names]
+            declare(cluster, "alter", "passing", *measures, entity="id integer", options=options)
+            assert ask(session, "SELECT y FROM passed") == ask(session, "SELECT y FROM passing")

@@ -136,10 +136,10 @@ void InlineFunctions(Node* node, PlannerGlobal& dependencies) {
   Query* body = inline_set_returning_function(&root, simplified);
   if (body == nullptr) return;
   InlineFunctions(AsNode(body), dependencies);
-  if (const Oid rows = typeOrDomainTypeRelid(call->funcresulttype)) {
-    CheckKeepsPlaces(rows);
-    if (get_rel_relkind(rows) == RELKIND_FOREIGN_TABLE) CheckGivesNoHiddenColumn(*body);
-  }
+  CheckFillsItsRows(call->funcid, body);
+  // A view's entry has no names for the columns that the rows have gained since.
+  while (list_length(entry->eref->colnames) < ExecCleanTargetListLength(body->targetList))
+    entry->eref->colnames = lappend(entry->eref->colnames, makeString(pstrdup("?column?")));
   if (!IsEnabled(PlannerPass::kInlineFunctions) || !ReadsFacts(AsNode(body))) return;
   entry->rtekind = RTE_SUBQUERY;
   entry->subquery = body;

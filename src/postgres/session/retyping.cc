@@ -810,16 +810,37 @@ bool ReadsHidden(Node* node, const List* scopes) {
 
 bool GivesHiddenColumn(const Query& query, int column) { return GivesHidden(query, column, NIL); }
 
-void CheckGivesNoHiddenColumn(const Query& query) {
-  for (int column = 1; column <= ExecCleanTargetListLength(query.targetList); ++column) {
-    if (GivesHiddenColumn(query, column)) RaiseColumnIsDropped();
+void CheckNoColumnShifts(const Query& query, Oid table) {
+  Vector<AttrNumber> shown;
+  for (AttrNumber column = 1; AttributeOf(table, column).attnum == column; ++column) {
+    if (!AttributeOf(table, column).attisdropped) shown.push_back(column);
+  }
+  if (ExecCleanTargetListLength(query.targetList) != std::ssize(shown))
+    return;  // PostgreSQL refuses.
+  for (const auto [target, fills] : std::views::zip(Each<TargetEntry>(query.targetList), shown)) {
+    // It was in its own place, until an earlier column was dropped.
+    const bool has_shifted = target->resorigtbl == table && target->resno <= target->resorigcol &&
+                             target->resorigcol < fills;
+    if (GivesHiddenColumn(query, target->resno)) RaiseColumnIsDropped();
+    const char* name = get_attname(table, fills, false);
+    if (has_shifted && (target->resname == nullptr || strcmp(target->resname, name) != 0)) {
+      Raise(ERRCODE_UNDEFINED_COLUMN,
+            psprintf("since a column was dropped, a function would give another's values as \"%s\"",
+                     name),
+            psprintf("Make the function again. If that is meant, write AS %s.",
+                     quote_identifier(name)));
+    }
   }
 }
 
-void LeaveOutHiddenColumns(Node* body, Oid table) {
+Query* LastStatementOf(Node* body) {
   const List* statements = IsA(body, List) ? Nth<List>(AsList(body), 0) : NIL;
-  if (statements == NIL || !OidIsValid(table)) return;
-  Query& last = *As<Query>(llast(statements));
+  return statements != NIL ? As<Query>(llast(statements)) : nullptr;
+}
+
+void LeaveOutHiddenColumns(Node* body, Oid table) {
+  if (LastStatementOf(body) == nullptr || !OidIsValid(table)) return;
+  Query& last = *LastStatementOf(body);
   List* kept = NIL;
   AttrNumber given = 0;
   const auto next_shown = [&] {

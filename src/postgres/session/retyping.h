@@ -25,7 +25,9 @@ void CheckHasField(Oid row_type, AttrNumber field);
 // Whether that column of the query's result only passes on one that has been dropped.
 bool GivesHiddenColumn(const Query& query, int column);
 // For the body of a function, whose columns are matched by place to those that are left.
-void CheckGivesNoHiddenColumn(const Query& query);
+void CheckNoColumnShifts(const Query& query, Oid table);
+// Of a stored BEGIN ATOMIC body, and otherwise null.
+Query* LastStatementOf(Node* body);
 // Takes those out of the stored body of a function that returns the table's rows, if it ends in
 // what was a SELECT * of that table.
 void LeaveOutHiddenColumns(Node* body, Oid table);

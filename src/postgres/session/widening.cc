@@ -324,7 +324,7 @@ void NoteAccess(ObjectAccessType access, Oid catalog, Oid object, int part, void
   std::ranges::for_each(std::span(arguments, count), KeepLayoutOf);
   pfree(arguments);
   KeepLayoutOf(result);
-  CheckKeepsPlaces(get_typ_typrelid(result));
+  CheckFillsItsRows(object, /*body=*/nullptr);
 }
 
 // A view asks for rights on each column that it names, and nobody has any on a dropped one. The
@@ -387,6 +387,36 @@ void CheckKeepsPlaces(Oid relation) {
           "a function or view has an earlier row type of a table that has since lost a column",
           "Make it again.");
   }
+}
+
+void CheckFillsItsRows(Oid function, const Query* body) {
+  const Oid rows = typeOrDomainTypeRelid(get_func_rettype(function));
+  if (!OidIsValid(rows)) return;
+  CheckKeepsPlaces(rows);
+  const bool is_facts = TableIdOf(rows).has_value();
+  // Its text would find the successor, whose columns may be in another order.
+  if (IsSetAside(rows) || (is_facts && get_rel_namespace(rows) != PG_PUBLIC_NAMESPACE)) {
+    Raise(
+        ERRCODE_UNDEFINED_TABLE,
+        psprintf(
+            "function \"%s\" returns the rows of a table or view that has been dropped or replaced",
+            get_func_name(function)),
+        "Make the function again.");
+  }
+  if (!is_facts) return;
+  if (body == nullptr) {
+    HeapTuple row = SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function));
+    bool is_text = true;
+    const Datum tree =
+        row != nullptr ? SysCacheGetAttr(PROCOID, row, Anum_pg_proc_prosqlbody, &is_text) : 0;
+    if (!is_text) body = LastStatementOf(AsNode(stringToNode(TextDatumGetCString(tree))));
+  } else if (list_length(body->rtable) == 1) {
+    // PostgreSQL has wrapped it, to give NULL for each dropped column.
+    const auto& only = *Nth<RangeTblEntry>(body->rtable, 0);
+    if (only.subquery != nullptr && strcmp(only.eref->aliasname, "*SELECT*") == 0)
+      body = only.subquery;
+  }
+  if (body != nullptr) CheckNoColumnShifts(*body, rows);
 }
 
 Vector<NewType> NewTypes(Datum columns, Datum types) {

@@ -22,6 +22,10 @@ void NoteRowValues(Node* node, PlannerGlobal& dependencies);
 // longer in the same places.
 void CheckKeepsPlaces(Oid relation);
 
+// Raises if a function's results might land in the wrong columns of the relation whose rows it
+// returns. Without `body`, it looks only at one that is stored parsed.
+void CheckFillsItsRows(Oid function, const Query* body);
+
 struct NewType {
   AttrNumber column;
   Oid type;

@@ -1,0 +1,15 @@
+# A function's results landed in the wrong columns
+
+**Found by** a model testing views and the explorer.
+
+**How it showed.** A function that returned a shared view's rows gave weights as heights, once the view was shared in another order. One that blanked a column gave each later column its neighbour's values, once that was dropped and another added. A view on a function failed with XX000 after columns had come and gone.
+
+**Cause.** PostgreSQL matches results to columns by place. The first kept the retired view's row type, while its text found the new view. The check for the second knew only a result that was the dropped column itself. The view lacked names for the later columns.
+
+**Fix.** A function fails with 42P01 if its rows are those of a retired relation. It fails with 42703 if it gives a column where that was before a drop, and would now fill a later one. The missing names are supplied.
+
+**Not done.** A body that is text and isn't inlined, or whose results are all expressions, still shifts. It does on an ordinary table too, and nothing records which columns it was written for.
+
+**Cost.** A function that moves a column to a later place on purpose can be refused, if the table has lost an earlier one. Naming the result with `AS` lifts that.
+
+**Test.** `test_a_function_does_not_exchange_the_columns_of_a_reordered_view` in tests/cluster/test_kept_views.py, and the last two of tests/cluster/test_widened_views.py.
