@@ -194,6 +194,15 @@ Status PostgresProcess::Start(bool open) {
   return {};
 }
 
+Status PostgresProcess::NoteStart() const {
+  return site_.NoteStart("postgresql.conf", started_with_);
+}
+
+void PostgresProcess::FallBack() {
+  if (site_.OfLastStart("postgresql.conf", started_with_) != started_with_)
+    unstartable_ = started_with_;
+}
+
 bool PostgresProcess::Running() {
   if (pid_ != 0 && waitpid(pid_, nullptr, WNOHANG) != 0) {
     spdlog::error("PostgreSQL has stopped; its log is in {}", LogFolder(config_, self_).string());
@@ -226,6 +235,10 @@ Result<bool> PostgresProcess::Configure() {
     files[name] = SC_TRY(site_.Read(name));
     if (pid_ == 0) files[name] = site_.ForStarting(name, files[name]);
   }
+  if (std::string& settings = files["postgresql.conf"]; pid_ == 0) {
+    if (settings == unstartable_) settings = site_.OfLastStart("postgresql.conf", settings);
+    started_with_ = settings;
+  }
   const std::map<std::string, std::string> of_site = files;
   if (files["server.key"].empty()) {
     const net::Credentials own = net::CredentialsIn(config_.credentials_folder(), net::kSqlSubject);
@@ -256,6 +269,7 @@ Result<bool> PostgresProcess::Configure() {
 // Asked for one setting, it first reads them all as it would to start.
 Result<bool> PostgresProcess::WouldRefuseToStart() const {
   if (of_site_.at("postgresql.conf").empty()) return false;
+  if (of_site_.at("postgresql.conf") == unstartable_) return true;
   const pid_t child = SC_TRY(Run("postgres", {"-C", "port", "-D", data_}, data_, "/dev/null"));
   int status = 0;
   if (waitpid(child, &status, 0) != child) return FailFromErrno("check the settings in", data_);
@@ -263,8 +277,14 @@ Result<bool> PostgresProcess::WouldRefuseToStart() const {
 }
 
 Status PostgresProcess::NoteRefusals(const Obstacles& refused) const {
-  for (const char* name : {"postgresql.conf", "pg_hba.conf", "pg_ident.conf"})
-    SC_TRY(site_.Judge(name, of_site_.at(name), refused.contains(SiteSubject(name))));
+  for (const std::string name : {"postgresql.conf", "pg_hba.conf", "pg_ident.conf"}) {
+    const std::string& contents = of_site_.at(name);
+    // A fall-back isn't stored, since the starts may have failed for another reason.
+    if (name == "postgresql.conf" && unstartable_ &&
+        (contents == unstartable_ || contents == started_with_))
+      continue;
+    SC_TRY(site_.Judge(name, contents, refused.contains(SiteSubject(name))));
+  }
   return {};
 }
 

@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,11 @@ class PostgresProcess {
 
   // Makes the data folder if there is none, and starts PostgreSQL, with its port open or not.
   Status Start(bool open);
+  // Call it once PostgreSQL has let a session in.
+  [[nodiscard]] Status NoteStart() const;
+  // Later starts take the settings of the last that succeeded, and the present ones count as
+  // refused. Some fail only at a start, as for a library or a TLS file.
+  void FallBack();
   void Stop();
   bool Running();
   [[nodiscard]] bool open() const { return open_; }
@@ -61,6 +67,8 @@ class PostgresProcess {
   SiteFiles site_{config_.folder / "site", self_.folder / "site"};
   std::map<std::string, std::string> written_;
   std::map<std::string, std::string> of_site_;  // The site's parts of those.
+  std::string started_with_;                    // The site's postgresql.conf, as is the next.
+  std::optional<std::string> unstartable_;
   pid_t pid_ = 0;
   bool open_ = false;
 };

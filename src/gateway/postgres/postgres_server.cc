@@ -32,6 +32,8 @@ constexpr milliseconds kStartingPause{50};
 constexpr milliseconds kPause{1000};
 // In a row. The gateway then stops, so that whoever started it hears.
 constexpr int kMaxFailedStarts = 5;
+// One or two may fail while a killed server's backends end.
+constexpr int kStartsBeforeFallback = 3;
 
 // One PostgreSQL, and how far it is in step.
 class Supervisor {
@@ -75,7 +77,7 @@ class Supervisor {
     if (!settings_checked_) {
       const Result<Obstacles> refused = process_.WouldRefuseToStart().and_then(
           [&](bool would) { return mirror_->CheckSettings(*session_, would); });
-      settings_checked_ = refused && process_.NoteRefusals(*refused);
+      settings_checked_ = refused && process_.NoteRefusals(*refused) && process_.NoteStart();
     }
     open_ = true;
     failed_starts_ = 0;
@@ -112,6 +114,7 @@ class Supervisor {
     if (!process_.Running()) {
       open_ = false;
       session_.reset();
+      if (failed_starts_ == kStartsBeforeFallback) process_.FallBack();
       if (failed_starts_++ == kMaxFailedStarts) cluster::Daemon::RequestStop();
       std::this_thread::sleep_until(next_start_);
       next_start_ = Clock::now() + kPause;

@@ -20,6 +20,10 @@ Result<std::string> ReadOrEmpty(const fs::path& path) {
   return "";
 }
 
+Status Keep(const fs::path& copy, const std::string& contents) {
+  return ReadFile(copy) == contents ? Status() : ReplaceFile(copy, contents);
+}
+
 }  // namespace
 
 Result<std::string> SiteFiles::Read(const std::string& name) {
@@ -41,8 +45,16 @@ Result<std::string> SiteFiles::Read(const std::string& name) {
 
 Status SiteFiles::Judge(const std::string& name, const std::string& contents,
                         bool is_refused) const {
-  const fs::path copy = copies_ / (name + (is_refused ? ".refused" : ".accepted"));
-  return ReadFile(copy) == contents ? Status() : ReplaceFile(copy, contents);
+  return Keep(copies_ / (name + (is_refused ? ".refused" : ".accepted")), contents);
+}
+
+Status SiteFiles::NoteStart(const std::string& name, const std::string& contents) const {
+  return Keep(copies_ / (name + ".started"), contents);
+}
+
+std::string SiteFiles::OfLastStart(const std::string& name, const std::string& contents) const {
+  if (ReadFile(copies_ / (name + ".accepted")) != contents) return contents;
+  return ReadFile(copies_ / (name + ".started")).value_or(contents);
 }
 
 std::string SiteFiles::ForStarting(const std::string& name, const std::string& contents) const {

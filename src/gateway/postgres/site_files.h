@@ -26,6 +26,11 @@ class SiteFiles {
   // `contents`, unless PostgreSQL has refused them, and so went on with others. Then those.
   [[nodiscard]] std::string ForStarting(const std::string& name, const std::string& contents) const;
 
+  // Records the contents that PostgreSQL has started with.
+  [[nodiscard]] Status NoteStart(const std::string& name, const std::string& contents) const;
+  // Those, if a running PostgreSQL has since accepted `contents`. Otherwise `contents`.
+  [[nodiscard]] std::string OfLastStart(const std::string& name, const std::string& contents) const;
+
   // Those that could not be read when last asked for.
   [[nodiscard]] const Obstacles& unreadable() const { return unreadable_; }
 
