@@ -6,7 +6,7 @@
 
 **Cause.** Any two neighbours were taken for successive periods, unless a gap was known, and few spellings showed one.
 
-**Fix.** Beside a calendar, other members are compared with themselves a period earlier. Weeks, halves, fiscal years and numbers such as 202206 have places in time. A date stands for a day, unless its level's name or the least step says otherwise. With the calendar on both axes, an empty cell isn't taken for a period with no facts.
+**Fix.** Beside a calendar, other members are compared with themselves a period earlier. Weeks, halves, fiscal years and numbers such as 202206 have places in time. A date stands for a day, unless its level's name or the least step says otherwise. Months, quarters or weeks alone make a calendar too, and one of births yields to another. With the calendar on both axes, an empty cell isn't taken for a period with no facts.
 
 **Cost.** None. Labels with no known spelling are still taken in their order.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The workbook's writer leaves those out, and escapes the format's own escapes.
 
-**Fix.** They are spelt out, as in `<U+FFFD>`. So is the `<` of text that already looks like that.
+**Fix.** They are spelt out, as in `<U+FFFD>`. So is the `<` of text that already looks like that. The first fix missed the writer's second list, of C1 controls and noncharacters.
 
 **Cost.** None.
 

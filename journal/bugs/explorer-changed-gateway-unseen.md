@@ -6,7 +6,7 @@
 
 **Cause.** Any request went to any gateway, though views and `ALTER ROLE` stay on one.
 
-**Fix.** Only the first gateway takes writes. A session takes its time zone along, and tries the first again after a minute.
+**Fix.** Only the first gateway takes writes, or reads of the analyst's own cohorts. The first fix left those reads out, and a namesake on the spare answered. A session takes its time zone along, and tries the first again after a minute.
 
 **Cost.** No cohort can be saved while the first gateway is down. If it is paused, one request a minute waits five seconds. A session that begins on a spare has that gateway's time zone until the first is back.
 

@@ -27,6 +27,7 @@ struct Batch {
   std::vector<std::string> statements;
   std::string release;  // Empty for the latest epoch.
   bool writes = false;
+  bool reads_own = false;  // Of the analyst's own tables and views.
 };
 
 // Says whether nobody is waiting for the answer any more.

@@ -35,11 +35,12 @@ std::string DigestOf(std::string token) {
 }  // namespace
 
 Result<std::string> Session::Run(const Batch& batch, const IsAbandoned& is_abandoned) {
+  const bool needs_first = batch.writes || batch.reads_own;
   std::size_t first = 0;
   std::optional<Connection> idle;
   {
     const std::scoped_lock lock(mutex_);
-    if (gateway_ != 0 && (batch.writes || Clock::now() - moved_ > kStayOnSpare)) {
+    if (gateway_ != 0 && (needs_first || Clock::now() - moved_ > kStayOnSpare)) {
       gateway_ = 0;
       idle_.clear();
     }
@@ -51,14 +52,14 @@ Result<std::string> Session::Run(const Batch& batch, const IsAbandoned& is_aband
   }
   Result<std::string> answer = Fail(code::kUnavailable, "no gateway was tried");
   if (idle) answer = RunOn(*std::move(idle), first, batch, is_abandoned);
-  for (std::size_t tried = 0; tried < (batch.writes ? 1 : gateways_.size()); ++tried) {
+  for (std::size_t tried = 0; tried < (needs_first ? 1 : gateways_.size()); ++tried) {
     if (answer || !IsGatewayLost(answer.error()) || is_abandoned()) break;
     const std::size_t gateway = (first + tried) % gateways_.size();
     answer = Open(gateway).and_then([&](Connection&& opened) {
       return RunOn(std::move(opened), gateway, batch, is_abandoned);
     });
   }
-  if (batch.writes && !answer && IsGatewayLost(answer.error()))
+  if (needs_first && !answer && IsGatewayLost(answer.error()))
     answer.error().cause.insert(0, "the gateway that keeps your cohorts is out of reach: ");
   return answer;
 }

@@ -28,8 +28,9 @@ class Session {
   Session(std::span<const std::string> gateways, Credentials credentials)
       : gateways_(gateways), credentials_(std::move(credentials)) {}
 
-  // As Connection::Run. What an analyst saves stays on one gateway, so only the first takes writes.
-  // If a read's gateway is lost, it is run again from its start on each other in turn.
+  // As Connection::Run. What an analyst saves stays on one gateway, so only the first writes or
+  // reads that. If another batch's gateway is lost, it is run again from its start on each other in
+  // turn.
   Result<std::string> Run(const Batch& batch, const IsAbandoned& is_abandoned);
 
   void CloseIfIdle(Clock::time_point now);

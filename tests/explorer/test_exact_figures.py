@@ -225,11 +225,11 @@ def test_a_roll_up_keeps_the_analysts_own_filter(page, cluster, regions):
 
 def test_a_download_drops_no_character(page, cluster, analyst):
     cluster.create('table = "odd"\n[dimensions]\nd = ["dose text"]')
-    labels = ["1\x1f2", "1<U+001F>2", "5 \ufffdg"]
+    labels = ["1\x1f2", "1<U+001F>2", "5 \ufffdg", "6\x96\r\U0001fffe7"]
     parquet.write_table(pyarrow.table({"dose": labels}), path := cluster.folder / "odd.parquet")
     cluster.load("odd", "all", path)
     cluster.run("grant", "--user", analyst["user"], "--table", "odd")
     page.open(table="odd", rows=["dose"])
     page.shows("Epoch")
-    wanted = ["1<U+001F>2", "1<U+003C>U+001F>2", "5 <U+FFFD>g"]
+    wanted = ["1<U+001F>2", "1<U+003C>U+001F>2", "5 <U+FFFD>g", "6<U+0096><U+000D><U+1FFFE>7"]
     assert [row[0] for row in page.download()[2:]] == wanted

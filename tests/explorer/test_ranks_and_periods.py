@@ -1,6 +1,7 @@
 """Which rows a top keeps, and what a change is a change from."""
 
 import csv
+import itertools
 
 import pytest
 
@@ -45,6 +46,17 @@ def test_men_are_not_compared_with_women(page, cluster, analyst, rows, changes):
     page.expect(lambda: [row[-1] for row in page.rows()[1:]], changes)
 
 
+@pytest.mark.parametrize(
+    ("levels", "periods"),
+    [(["month", "arm"], ["2021-12", "2022-01"]), (["visit_year", "birth_year"], [2021, 2022])],
+)
+def test_the_periods_are_those_of_the_events(page, cluster, analyst, levels, periods):
+    sizes = dict(zip(itertools.product(periods, [1950, 1951]), [50, 10, 60, 15], strict=True))
+    add_table(cluster, analyst, f"per_{levels[0]}", [[f"{one} text"] for one in levels], sizes)
+    page.open(table=f"per_{levels[0]}", rows=levels, show="change")
+    page.expect(lambda: [row[-1] for row in page.rows()[1:]], [""] * 4 + ["+15", "+10", "+5"])
+
+
 def test_no_spelling_hides_an_absent_period(page, cluster, analyst):
     periods = {
         "fiscal_year text": ["2018/19", "2020/21", "2021/22"],
@@ -66,4 +78,4 @@ def test_a_month_has_no_change_under_another_year(page, cluster, analyst):
     sizes = {(2021, "2021-03"): 4, (2022, "2022-03"): 6}
     add_table(cluster, analyst, "crossed", [["year integer", "month text"]], sizes)
     page.open(table="crossed", rows=["month"], columns=["year"], show="change")
-    page.expect(lambda: [row[-1] for row in page.rows()[2:]], ["+2", "", ""])
+    page.expect(lambda: [row[-1] for row in page.rows()[1:]], ["+2", "", ""])

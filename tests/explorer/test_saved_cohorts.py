@@ -199,6 +199,22 @@ def test_a_cohort_is_saved_only_where_it_will_be_found(page, cluster, expect_sav
     expect_saved(NORTHERN_STATIN)
 
 
+def test_a_spare_gateways_namesake_is_not_read(page, cluster, analyst):
+    with cluster.connect(1, **analyst) as session:
+        session.execute("CREATE TABLE treated AS SELECT 1 AS participant_id")
+    save(page, "treated", taking("statin"))
+    page.click("treated", "Explore in the pivot")
+    expect_body(page, wanted := lines(cluster, "sex", where=STATIN))
+    cluster.kill("gateway-0")
+    try:
+        page.click("Swap axes")
+        page.shows("out of reach")
+    finally:
+        cluster.up()
+    page.click("Swap axes")
+    expect_body(page, wanted)
+
+
 def test_a_cohort_that_loses_its_column_is_not_everyone(page, cluster, analyst):
     step = {"kind": "saved", "never": False, "name": f"{analyst['user']}.cases"}
     with cluster.connect(**analyst) as session:

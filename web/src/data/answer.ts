@@ -13,7 +13,7 @@ import {
   reloadCatalog,
   UNAVAILABLE,
 } from "./api";
-import { useScope } from "./catalog";
+import { type Catalog, useScope } from "./catalog";
 import { useView } from "./view";
 
 export interface Answer<T> {
@@ -57,6 +57,7 @@ type Ask<T> = (run: Run) => Promise<T>;
 async function fetchAnswer<T>(
   ask: Ask<T>,
   release: string | undefined,
+  { cohorts, user }: Catalog,
   signal: AbortSignal,
 ): Promise<Answer<T>> {
   const [began, momentBefore] = [performance.now(), pageMoment];
@@ -68,14 +69,21 @@ async function fetchAnswer<T>(
     masking: undefined as string | undefined,
   };
   const value = await ask(async (statements) => {
-    const reply = await post<Reply>("run", { statements, release }, signal).catch((error) => {
-      if (
-        !signal.aborted &&
-        [DENIED, NO_SUCH_TABLE, UNAVAILABLE].some((code) => isFailure(error, code))
-      )
-        moveTo("");
-      throw error;
-    });
+    // Another gateway may have a namesake. A comparison has its cohorts inside a quoted text.
+    const readsOwn = cohorts
+      .filter(({ schema }) => schema === user)
+      .flatMap(({ sql }) => [sql, sql.replaceAll("'", "''")])
+      .some((name) => statements.some((statement) => statement.includes(name)));
+    const reply = await post<Reply>("run", { statements, release, readsOwn }, signal).catch(
+      (error) => {
+        if (
+          !signal.aborted &&
+          [DENIED, NO_SUCH_TABLE, UNAVAILABLE].some((code) => isFailure(error, code))
+        )
+          moveTo("");
+        throw error;
+      },
+    );
     answer.epoch ||= reply.epoch;
     answer.moment ||= reply.moment;
     if (reply.epoch !== answer.epoch || reply.moment !== answer.moment) throw moved;
@@ -108,7 +116,7 @@ export function useAnswer<T>(key: unknown[], ask: Ask<T>): Asked<T> {
   const { data, error, isFetching, isPlaceholderData, refetch } = useQuery({
     queryKey: [...key, table, release, catalog.edition],
     placeholderData: keepPreviousData,
-    queryFn: ({ signal }) => fetchAnswer(ask, release, signal),
+    queryFn: ({ signal }) => fetchAnswer(ask, release, catalog, signal),
   });
   const isOutdated = !error && !!data?.epoch && data.moment !== moment;
   useEffect(() => {

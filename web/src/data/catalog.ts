@@ -18,7 +18,7 @@ export interface Column extends Described {
   dimension: string;
   unit: string;
   order: string[];
-  /** If its dimension is a calendar: whether that goes down to dates, or only has years. */
+  /** If its dimension is a calendar: whether that goes down to dates, or only has longer periods. */
   calendar?: "dates" | "years";
 }
 
@@ -169,7 +169,8 @@ function readTable(name: string, rows: Row[]): Table {
   const levels = columns.filter(({ role }) => role === "level");
   for (const hierarchy of Map.groupBy(levels, ({ dimension }) => dimension).values()) {
     const hasDates = hierarchy.some(({ type }) => type === "date");
-    if (!hasDates && !hierarchy.some(({ name }) => name.endsWith("year"))) continue;
+    if (!hasDates && !hierarchy.some(({ name }) => /(year|quarter|month|week)$/.test(name)))
+      continue;
     for (const level of hierarchy) level.calendar = hasDates ? "dates" : "years";
   }
   const entity = columns.find((column) => column.role === "entity");

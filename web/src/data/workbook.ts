@@ -33,8 +33,8 @@ export function countCell(count: string | null = null): SheetCell {
 /** The writer would leave out characters that XML can't hold, and U+FFFD. */
 function spelledOut(text: string): string {
   return text.replace(
-    /[^\P{Cc}\t\n\r\x7f-\x9f]|[\ufffd-\uffff]|<(?=U\+[\dA-F]{4}>)/gu,
-    (sign) => `<U+${sign.charCodeAt(0).toString(16).toUpperCase().padStart(4, "0")}>`,
+    /[^\P{Cc}\t\n]|[\ufffd\p{Noncharacter_Code_Point}]|<(?=U\+[\dA-F]{4}>)/gu,
+    (sign) => `<U+${sign.codePointAt(0)?.toString(16).toUpperCase().padStart(4, "0")}>`,
   );
 }
 

@@ -51,7 +51,9 @@ export function isOpen({ axis }: Tree, { path }: Node): boolean {
 
 /** A level of the dimension that periods are in. A view may have others, such as the year of birth. */
 function calendarOf({ rows, columns }: Pivot): Column | undefined {
-  const levels = [...rows.chain, ...columns.chain].filter(({ calendar }) => calendar);
+  const all = [...rows.chain, ...columns.chain].filter(({ calendar }) => calendar);
+  const ofEvents = all.filter(({ name, dimension }) => !/birth|born/.test(name + dimension));
+  const levels = ofEvents.length ? ofEvents : all;
   return levels.findLast(({ calendar }) => calendar === "dates") ?? levels.at(-1);
 }
 
@@ -134,7 +136,9 @@ export class Layout {
   /** Beside a calendar, a member of another dimension is compared with itself a period earlier. */
   private findPrevious(level: Column, node: Node, sibling: Node | undefined): Node | undefined {
     const member = memberOf(node);
-    if (this.calendar && level.dimension !== this.calendar.dimension)
+    const isPeriod = ({ dimension }: Column): boolean => dimension === this.calendar?.dimension;
+    const isUnderPeriod = this.pivot[this.periods].chain.slice(0, node.path.length).some(isPeriod);
+    if (this.calendar && !isPeriod(level) && (isUnderPeriod || !level.calendar))
       return node.parent && this.previous.get(node.parent)?.children.get(member);
     const isAdjacent = this.adjacencies.get(level);
     return sibling && member !== null && isAdjacent?.(memberOf(sibling), member)
