@@ -33,7 +33,7 @@ A reading of 0.4.0's manual against 0.3.1's found 33 weaker promises or new limi
 | W29 | Everyone reads the dictionary | Mended | [bug](bugs/dictionary-read-without-a-grant.md) |
 | W30 | The explorer doesn't verify gateways | Mended. Each new connection still needs the password | [bug](bugs/password-sent-to-an-impostor.md) |
 | W31 | `avg` of intervals, and a limit on times | Mended for the forms in the manual | [mean](bugs/mean-of-intervals-passed-their-range.md), [limit](bugs/capped-length-of-stay-refused.md) |
-| W33 | The upgrade to 0.4.0 needs room | The price of its format, from 0.3.1 or earlier. Tried with 213 MB of facts on each of three disks. With none free, the cluster started and a withdrawal succeeded. With a tenth of that free, the rewrite went on, and with half it ended with the right counts. Until then a scan failed with 53100, since it converts runs on the disk. Loads' wait for a release wasn't tried. Setting a table aside is safer than guessing whose ids it has | [shared ids](shared-ids.md) |
+| W33 | The upgrade to 0.4.0 needs room | The price of its format, from 0.3.1 or earlier. Tried with 213 MB of facts on each of three disks. With none free, the cluster started and a withdrawal succeeded. With a tenth of that free, the rewrite went on, and with half it ended with the right counts. Until then a scan failed with 53100, since it converted runs on the disk. It now keeps them in memory if no disk has room. Loads' wait for a release wasn't tried. Setting a table aside is safer than guessing whose ids it has | [shared ids](shared-ids.md) |
 | C1 | The README's promises have no conditions | It now names them. No design needs none | [witnesses](witnesses.md) |
 | C6 | Removals need no space, but three do | Two are mended. A commit's wait is **open** | [bug](bugs/long-root-on-full-disks.md) |
 | C7 | No process passes its memory | Mended for loaders, and **open** for small nodes | [loader](bugs/loader-outside-the-account.md), [nodes](bugs/small-nodes-pass-their-memory.md) |

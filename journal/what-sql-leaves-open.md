@@ -14,4 +14,4 @@ Each of these can differ from an ordinary table. `tests/cluster/test_left_open.p
 | No error for a value that can't change the answer | The order in which the rows are stored, or how the statement is spelt |
 
 PostgreSQL's manual, under "Expression Evaluation Rules", says that the order of evaluation isn't defined, and that parts which don't decide the result might not be evaluated.
-The last row is the weakest: for one spelling, such as an unread column of a stored `WITH` query that is joined, PostgreSQL 18 raises the error under every plan. [Some of those are mended](bugs/errors-of-unneeded-values.md). The answer here is the one that any value in its place would give, which the judge of random statements checks.
+The last row is the weakest: for one spelling, such as an unread column of a stored `WITH` query, PostgreSQL 18 raises the error under every plan. [An attempt to mend that failed](bugs/errors-of-unneeded-values.md). The answer here is the one that any value in its place would give, which the judge of random statements checks.

@@ -7,18 +7,14 @@
 
 **Cause.** The nodes compute only what the answer needs.
 
-**Fix.**
+**Fix, for the first only.** When a subquery's NULL folds a call away, `compile/arguments.cc` first has the nodes compute the other operands, for the rows that reach them.
+A model testing that got a false error from an operand whose guard is written after it. So only the last condition's operands are tried.
 
-- When a subquery's NULL folds a call away, `compile/arguments.cc` first has the nodes compute the other operands, for the rows that reach them.
-- `execute/skipped_values.cc` counts a stored `WITH` query's columns that may fail, and such aggregates of participants under a `HAVING`, in a statement of their own. After an error there, the [fallback](../false-errors.md) decides. The statement's own plan is as before, so it keeps its cubes, and a limit that the count meets is ignored.
+**What failed.** aa1ede46 counted a stored `WITH` query's columns that may fail, and such aggregates under a `HAVING`, in a statement of their own. Its first version gave a false error for groups
+that an outer `WHERE` excludes, so it was kept from joins, limits, windows and `DISTINCT`. We took it that no plan could then skip the value. A model testing it found two that do:
+a false guard such as `WHERE (SELECT min(n) FROM large) > 0`, and PL/pgSQL's `SELECT INTO`. Past a million facts, both had answered rightly and now failed.
+An unread `md5` also went from under 0.01 s to 3.5 to 5.4 s. In 4,000 random statements the judge excused 30 missed errors before it, and 30 after. So it was undone.
 
-**What failed on the way.** The first version counted them anywhere in a statement. That gave a new false error on a large table, for groups that an outer `WHERE` excludes.
-Now it looks only where no plan can skip the value: under no join, `LIMIT`, window or `DISTINCT`, and for aggregates under no condition.
-A model testing the fix got another false error, from an operand whose guard is written after it. So only the last condition's operands are tried.
+**Open.** The rest of the kind. Every way in which a plan may skip a value would have to be modelled, or large tables get false errors in place of right answers.
 
-**Cost.** One more scan and one more audit record for such a statement. In the first version, on 20 million facts, `count(*)` of a stored `WITH` with an unread quotient went from 5 to 8 ms to 60 to 66 ms, in three runs.
-
-**Open.** Most of the kind remains: those other places, cursors, queries with parameters, and a window's key that nothing reads. In 4,000 random statements the judge excused 30 such errors before the fix, and 30 after.
-Many depend on PostgreSQL's plan. To mend the others, a plan's every way of skipping a value would have to be modelled, or large tables would get false errors in place of right answers.
-
-**Test.** `tests/cluster/test_finished_by_postgres.py`. `test_an_error_in_an_unread_column_under_a_join_is_raised` is expected to fail.
+**Test.** `tests/cluster/test_finished_by_postgres.py`. `test_an_error_in_a_value_that_nothing_needs_is_raised` is expected to fail.

@@ -60,9 +60,11 @@ def test_an_operand_beside_a_null_subquery_still_fails(facts, rest, wanted):
     assert alike(facts, lambda session: outcome(session, sql)) == wanted
 
 
+@pytest.mark.xfail(strict=True, raises=MISSED_ERROR, reason="the nodes compute only what is needed")
 @pytest.mark.parametrize(
     "sql",
     [
+        "WITH w AS (SELECT id, 1 / days FROM visits) SELECT count(*) FROM w a JOIN w b USING (id)",
         "WITH w AS MATERIALIZED (SELECT id, 1 / days FROM visits) SELECT count(*) FROM w",
         """SELECT count(*) FROM (SELECT FROM visits GROUP BY id
            HAVING count(*) > 0 OR sum(1 / days) > 0) s""",
@@ -81,13 +83,6 @@ def test_no_volatile_value_is_tried(facts):
         return outcome(session, "SELECT last_value FROM drawn")
 
     assert alike(facts, steps) == [(45,)]
-
-
-@pytest.mark.xfail(strict=True, raises=MISSED_ERROR, reason="nothing under a join is tried")
-def test_an_error_in_an_unread_column_under_a_join_is_raised(facts):
-    sql = """WITH w AS (SELECT id, 1 / days FROM visits)
-             SELECT count(*) FROM w a JOIN w b USING (id)"""
-    alike(facts, lambda session: outcome(session, sql))
 
 
 @pytest.fixture(scope="module")
@@ -112,6 +107,30 @@ def large(facts):
 @pytest.mark.usefixtures("large")
 def test_no_value_is_tried_that_a_condition_on_keys_excludes(facts, rows):
     assert facts.query(f"SELECT count(*) FROM {rows}") == [(109_999,)]
+
+
+@pytest.mark.usefixtures("large")
+def test_no_value_is_tried_behind_a_false_guard(facts):
+    sql = """WITH w AS MATERIALIZED (SELECT id, 1 / n FROM large)
+             SELECT count(*) FROM w WHERE (SELECT min(n) FROM large) > 0"""
+    assert facts.query(sql) == [(0,)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=FALSE_ERROR, reason="a pruned partition is taken for a later one"
+)
+def test_a_cursor_falls_back_though_a_parameter_pruned_a_partition(facts):
+    with facts.connect(options="-c enable_hashagg=off") as session:
+        session.execute("""CREATE TEMP TABLE parts (w int) PARTITION BY LIST (w);
+            CREATE TEMP TABLE one PARTITION OF parts FOR VALUES IN (1);
+            CREATE TEMP TABLE two PARTITION OF parts FOR VALUES IN (2); BEGIN""")
+        session.execute(
+            """DECLARE c NO SCROLL CURSOR FOR SELECT (SELECT count(*) FROM parts WHERE w = %s), *
+               FROM (SELECT days, min(100 / (4 - days)) FROM visits
+                     GROUP BY 1 ORDER BY 1 LIMIT 1) s""",
+            [1],
+        )
+        assert outcome(session, "FETCH ALL c") == [(0, 0, 25)]
 
 
 @pytest.mark.usefixtures("large")

@@ -4,7 +4,6 @@
 #include "postgres/execute/held_rows.h"
 #include "postgres/execute/later_definitions.h"
 #include "postgres/execute/replaceable.h"
-#include "postgres/execute/skipped_values.h"
 #include "postgres/plan/single_use.h"
 #include "postgres/plan/switches.h"
 #include "postgres/properties.h"
@@ -177,11 +176,7 @@ void RunOnce(QueryDesc& query, Query& original, uint64 count) {
   auto& rows = *New<HeldRows>(query, *New<SentRows>(SentRows{.may_repeat = MayRepeat(original)}),
                               *New<ResourceOwner>(CurrentResourceOwner));
   TakeUseOfSteps();
-  const auto first_plan = [&] {
-    TrySkippedValues(original);
-    return query.plannedstmt;
-  };
-  if (ErrorData* error = Attempt(query, rows, count, first_plan)) {
+  if (ErrorData* error = Attempt(query, rows, count, [&] { return query.plannedstmt; })) {
     const Failure first = Diagnose(query, error, rows);
     const auto found = std::ranges::find(cursors, query.estate, &Cursor::executor);
     const Cursor* cursor = found != cursors.end() ? *found : nullptr;

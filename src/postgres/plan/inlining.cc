@@ -41,6 +41,12 @@ void Substitute(Node* node, const CommonTableExpr& with, bool is_fence, bool nee
       QTW_EXAMINE_RTES_AFTER);
 }
 
+// Whether PostgreSQL would compute it once, in full, before anything reads it.
+bool IsStored(const CommonTableExpr& with) {
+  return with.ctematerialized == CTEMaterializeAlways ||
+         (with.ctematerialized == CTEMaterializeDefault && with.cterefcount > 1);
+}
+
 bool ShouldInline(const CommonTableExpr& with) {
   const Query& query = *As<Query>(with.ctequery);
   if (with.cterecursive || query.commandType != CMD_SELECT || query.rowMarks != NIL) return false;
@@ -114,11 +120,6 @@ void Inline(Node* node, std::optional<const List*> stored, std::size_t& room) {
 }
 
 }  // namespace
-
-bool IsStored(const CommonTableExpr& with) {
-  return with.ctematerialized == CTEMaterializeAlways ||
-         (with.ctematerialized == CTEMaterializeDefault && with.cterefcount > 1);
-}
 
 void InlineFunctions(Node* node, PlannerGlobal& dependencies) {
   auto* entry = As<RangeTblEntry>(node);

@@ -5,9 +5,6 @@
 
 namespace shellcube::postgres {
 
-// Whether PostgreSQL would compute it once, with all its columns.
-bool IsStored(const CommonTableExpr& with);
-
 // How large inlining may make the query. A chain of WITH queries can double it at each link.
 std::size_t MostInlinedSize(Query& query);
 
