@@ -14,6 +14,7 @@ dependencies:
   - nodejs=26.10
   # Libraries
   - asio=1.36
+  - aws-sdk-cpp=1.11
   - cli11=2.7
   - cpp-httplib=0.43
   - indicators=2.3
