@@ -110,15 +110,17 @@ def test_rows_that_would_not_come_again_leave_the_first_error(facts, first):
         ),
     ],
 )
-@pytest.mark.parametrize("count", ["3", "ALL"])
-def test_a_cursor_takes_up_no_later_definition(facts, weight, change, wanted, count):
+@pytest.mark.parametrize(("kind", "count"), [("", 1), ("NO SCROLL", 3), ("NO SCROLL", "ALL")])
+def test_a_cursor_takes_up_no_later_definition(facts, weight, change, wanted, kind, count):
+    if count == 1 and wanted != "22012":
+        wanted = wanted[:1]
     with facts.connect() as other, facts.connect(options="-c enable_hashagg=off") as session:
         other.execute("""
             DROP TABLE IF EXISTS parts, two; CREATE TABLE two AS SELECT 2 w;
             CREATE TABLE parts (w int) PARTITION BY LIST (w);
             CREATE OR REPLACE FUNCTION weight() RETURNS int STABLE RETURN 1""")
         sql = f"SELECT {weight}, 0 * sum FROM ({FIRST}) s"
-        session.execute(f"BEGIN; DECLARE c NO SCROLL CURSOR FOR {sql}")
+        session.execute(f"BEGIN; DECLARE c {kind} CURSOR FOR {sql}")
         other.execute(change)
         assert outcome(session, f"FETCH {count} c") == wanted
 
@@ -143,6 +145,8 @@ REPLACE = "CREATE OR REPLACE FUNCTION inlined() RETURNS int STABLE RETURN 7"
         ("zoned()", "SET TIME ZONE 'Asia/Tokyo'"),
         ("(SELECT * FROM viewed())", "CREATE OR REPLACE VIEW one AS SELECT 7 n"),
         ("inlined()", "CREATE TEMP TABLE unrelated ()"),
+        ("inlined()", "DELETE FROM plain.visits WHERE id = 0"),
+        ("1", REPLACE),
     ],
 )
 def test_a_cursor_takes_up_no_change_of_its_own_transaction(facts, call, change):

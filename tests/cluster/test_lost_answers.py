@@ -132,7 +132,8 @@ def shared(make_module_cluster, tmp_path_factory):
 
 def everything(cluster):
     lists = [cluster.run(f"{kind} list").stdout for kind in ("user", "group", "policy")]
-    status = cluster.status()
+    # A busy cluster may not say its epoch in the time that `status` allows.
+    status = wait_until(lambda: (report := cluster.status())["epoch"] is not None and report)
     columns = """SELECT table_schema, table_name, column_name FROM information_schema.columns
                  WHERE table_name LIKE 'case%' ORDER BY 1, 2, 3"""
     return (
@@ -227,6 +228,7 @@ def test_one_that_is_paused_briefly_undoes_no_later_one_with_nothing_to_do(share
     overtake(shared, tmp_path, case, COUNTERMANDED[case], expires=False)
 
 
+@pytest.mark.quiet
 def test_a_change_of_another_column_countermands_nothing(shared, tmp_path):
     commands = [CREATE, USER], (*GRANT, "--columns", "n"), [(*REVOKE, "--columns", "d")]
     overtake(shared, tmp_path, "change of rights", commands, expires=False, is_refused=False)
@@ -253,7 +255,7 @@ def overtake(shared, tmp_path, case, commands, expires, is_refused=True):
         wait_until(lambda: not (expires and tap.has_change(purpose)))
         for words in others[len(before) :]:
             cluster.run(*words)
-        wanted = everything(cluster)
+        wanted = is_refused and everything(cluster)
         process.send_signal(signal.SIGCONT)
         said = process.communicate(timeout=60)[1]
     finally:

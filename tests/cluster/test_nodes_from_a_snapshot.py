@@ -263,16 +263,34 @@ def test_recover_takes_no_loser_whose_rival_came_after_the_snapshot(
 
 
 def test_recover_tells_a_load_from_rivals_that_no_root_lists(make_cluster, tmp_path):
+    cluster = make_cluster(start=False)
+    plan = plan_after_killed_loads(cluster, tmp_path, lambda: load(cluster, "visits", "won", 2))
+    assert "The last batch of visits is then 'won'" in plan
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="a killed load won"),
+    reason="bugs/recover-chose-the-wrong-stored-state.md",
+)
+def test_recover_tells_a_release_from_rivals_that_no_root_lists(make_cluster, tmp_path):
+    cluster = make_cluster(start=False)
+    plan = plan_after_killed_loads(cluster, tmp_path, lambda: cluster.run("release create", "won"))
+    assert "is then 'b'" not in plan, "a killed load won"
+
+
+def plan_after_killed_loads(cluster, tmp_path, winner):
     def kill_at_its_notice(request):
-        if any(key.endswith("/proposal") for key in puts_of(request)):
+        if losers and any(key.endswith("/proposal") for key in puts_of(request)):
             losers[-1].kill()
             losers[-1].wait()
 
-    cluster, losers = make_cluster(start=False), []
+    losers = []
     with tapped(cluster, tmp_path, ["node,gateway", "node", "node"]) as tap:
         others = [f"other{number}" for number in range(5)]
         for table in "visits", *others:
             cluster.create(SCHEMA.format(table))
+        cluster.load("visits", "first", facts(cluster, 3))
         cluster.kill(*CONTROLLERS)  # So that nothing is cleaned up.
         tap.before_request = kill_at_its_notice
         for table in others:
@@ -280,14 +298,13 @@ def test_recover_tells_a_load_from_rivals_that_no_root_lists(make_cluster, tmp_p
                 cluster.spawn("load", "--table", table, "--batch", "b", facts(cluster, 1))
             )
             losers[-1].communicate()
-        cluster.load("visits", "won", facts(cluster, 2))
+        winner()
         cluster.run("down")
         for record in cluster.folder.glob("data/node-*/*/witness"):
             record.unlink()
         tap.is_cut = True
         cluster.run("start", "--wait", 0, "--name", *NODES)
-        plan = wait_until(lambda: cluster.run("recover", check=False).stdout)
-        assert "The last batch of visits is then 'won'" in plan
+        return wait_until(lambda: cluster.run("recover", check=False).stdout)
 
 
 def test_recover_gives_up_no_table_that_has_all_its_files(make_cluster):

@@ -202,7 +202,7 @@ def test_a_name_that_is_looked_up_late_reaches_no_later_table(make_cluster, tmp_
 def test_a_cancelled_share_undoes_no_later_one(cluster):
     cluster.run("group add", "team")
     names = [f"list{number}" for number in range(8)]
-    share = "SELECT shellcube.share('public.{}', 'team')"
+    share = "SELECT shellcube.share('public.{}', 'team', ids => '{{}}')"
     waiting = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query ~ 'again$'"
 
     def share_twice(name):
@@ -248,23 +248,27 @@ def test_a_clock_that_is_ahead_refuses_no_later_load(cluster, monkeypatch):
 
 
 @needs_strace
-def test_a_command_that_stalls_at_its_first_connection_undoes_no_later_one(cluster, monkeypatch):
+@pytest.mark.parametrize(("calls", "traced"), [("connect", "connect("), ("sendto,sendmsg", "send")])
+def test_a_command_that_stalls_at_its_first_connection_undoes_no_later_one(
+    cluster, monkeypatch, calls, traced
+):
+    table = f"stalled_{traced[:4]}"
     monkeypatch.delenv("USER", raising=False)  # A library then asks the name service, before main.
-    cluster.create(SCHEMA.format("stalled"))
-    command = "sh", "-c", 'read go; exec "$@"', "-", *cluster.command("drop", "--table", "stalled")
+    cluster.create(SCHEMA.format(table))
+    command = "sh", "-c", 'read go; exec "$@"', "-", *cluster.command("drop", "--table", table)
     with subprocess.Popen(
         command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True
     ) as older:
         try:
-            with held_up(older.pid, "connect") as trace:
+            with held_up(older.pid, calls) as trace:
                 print(file=older.stdin, flush=True)
-                wait_until(lambda: "connect(" in trace())
+                wait_until(lambda: traced in trace())
                 time.sleep(1.1)  # Commands that begin within a second may go in either order.
-                succeed(load(cluster, "stalled", "sunday", "7,a,1"))
+                succeed(load(cluster, table, "sunday", "7,a,1"))
             assert "lost its turn" in older.communicate(timeout=60)[1]
         finally:
             older.kill()
-    assert values(cluster, "stalled") == [1]
+    assert values(cluster, table) == [1]
 
 
 def test_a_share_that_waited_for_a_paused_gateway_undoes_no_later_one(make_cluster):

@@ -35,7 +35,7 @@ def test_a_gateway_goes_back_from_settings_that_fail_only_at_a_start(make_cluste
     (site := cluster.folder / "site").mkdir()
     (site / "postgresql.conf").write_text("ssl_ciphers = 'HIHG'")
     accepted = cluster.paths("gateway-0")[0] / "site/postgresql.conf.accepted"
-    wait_until(lambda: "HIHG" in accepted.read_text())
+    wait_until(lambda: accepted.exists() and "HIHG" in accepted.read_text())
     for _ in range(2):
         cluster.kill("gateway-0")
         cluster.up()
