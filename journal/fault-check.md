@@ -391,3 +391,10 @@ The first model also read each change to an older test, from 99418689 to 2ca666a
 | Row indexes, in place of masks | Narrower: no cohorts, only samples with a run of over 35,000 rows, and two uses compared where there were six |
 | Quotients | Fewer random cases: 3,840 for each operator where there were 200,000, but also 20,000 rows against PostgreSQL |
 | The simulated copy of commits and clean-up | Deleted for the [simulator](simulator.md), whose code this reader didn't read |
+
+## With the fixes of 0.4.1
+
+A model that wrote none of the code made five records on 280d9363, of 5 to 33 nodes: 93,520 answers, 1,606 epochs and 176 faults, with 11 power cuts and an upgrade. They had no wrong answer, older epoch, lost batch or
+double commit, and its checker rejected nine falsified records. It didn't check `purged` on the disks, or restores of earlier epochs. Its four finds came from reading, since only one client changed rights and none cancelled a share.
+
+Another ran 250 clients on up to 100 nodes of 1931865a, with a night's load, a rebalance and two nodes lost. All 6,883 answers equalled DuckDB's. With a rack of 20 down, twelve `create`s took 0.6 to 6.3 s.

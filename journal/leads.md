@@ -127,18 +127,32 @@ None of these has a test.
 
 ## From the testing of 0.4.0 and its fixes
 
-None has been followed. Each was seen once, or comes from reading.
-
-| Part | Lead |
+| Part | Outcome |
 |---|---|
-| Commands | `--replace-by` fixes its key's ids before it waits for the lock, and matches columns by name afterwards. |
-| Removals | In a text list, `A1,`, `'A1'` and `A1` with a no-break space remove nobody, with only a note. In a key of `--replace-by`, `?` and `#N/A` become NULL. `withdraw --file d` takes 3 from `d/pid=3/a.csv`. One list that is named twice is refused |
-| Recovery | In snapshots over 512 versions old, [two rival loads can tie](bugs/recover-chose-the-wrong-stored-state.md). A copy's `backup --keep` isn't refused. A disk that is out of use counts as purged |
-| Restores | A killed backup leaves `epochs/*.tmp`. `--keep 1` keeps an older format's manifest of the same epoch. Clocks order a load and a removal of two clusters that never met |
-| Views | Some widened views with `GROUPING()` can't be shared again. After a drop, views on a `BEGIN ATOMIC` function of `SELECT *` fail with 42P13 for every column |
-| Order | `any_value` by participant over a sorted own list with an `EXISTS` of facts loses the order. So do a `LIMIT` behind a constant key over a view of `(r).*`, and a look-up in a sorted own list if exchanges are forced |
-| Planning | Two random statements got 53200 for a huge join that PostgreSQL skipped |
-| Files | A link `site=Oxford` to `site=ox` gives two values. `infer` makes `1,250` beside `70,5` an integer. An empty part refuses a folder. `20260131T093000Z`, Oracle's dotted times and Parquet's times of day are refused |
+| Commands | Not reproduced: that `--replace-by` fixes its key's ids before it waits for the lock |
+| Removals | Fixed: [unknown keys](bugs/unknown-key-replaces-null-facts.md), [joined ids](bugs/joined-ids-withdrew-nobody.md), [a list named twice](bugs/list-named-twice.md). An id from a folder's name is as documented |
+| Recovery | [Rival loads](bugs/recover-chose-the-wrong-stored-state.md) are partly mended. Fixed: [a disk that is out of use](bugs/unusable-disk-counted-as-purged.md) |
+| Restores | Fixed: [manifests that were left](bugs/keep-left-manifests.md). Open: [clocks](bugs/fast-standby-revives-a-batch.md) |
+| Views | Fixed, but for one form: [`GROUPING()`](bugs/widened-grouping-could-not-be-shared.md), [functions after a drop](bugs/parsed-function-failed-after-a-drop.md) |
+| Order | Fixed: [all three](bugs/orders-lost-behind-constant-keys-and-lists.md) |
+| Planning | Not followed: two random statements got 53200 for a huge join that PostgreSQL skipped |
+| Files | Tried, and unchanged. `infer` makes `1,250` beside `70,5` an integer, but asks for `--decimal`. An empty part, `20260131T093000Z`, Oracle's dotted times and Parquet's times of day are refused, and the manual offers none |
+
+## From the testing of 0.4.1
+
+None has been followed to its end.
+
+| Part | Seen | By reading |
+|---|---|---|
+| Restores | Seed 13 of `forked_histories.py` differs in a column's name. Once, a standby that had swapped two names swapped them again at a refresh, after the source retracted its last batch: later_erasures.cc ignores retracted batches. `restore --timeout 3` fails at once with one node of three down | `restore` and the node commands check no order of arrival |
+| Order of commands | Parallel `share`s of one name get 40000. A `revoke` from a clock 0.4 s behind failed in 2 of 6 tries | The notes of arrival are lost with the catalog's data. `user confirm` has no topic. A command that fails notes nothing. Commands that begin within a second may go in either order, though the promise says "never" |
+| Withdrawals | With only a note, nobody is withdrawn by `["A1","A2"]`, `="A1"`, `A1/A2`, JSON lines, RTF, or an id with U+200E or a no-break space inside | `is_successor` in shared_ids.cc stops holding once a table with the old type of id is created |
+| Files | A `--null` code or one `<0,1` in a skipped column ends its doubt. A deleted `_temporary/` marker still refused a versioned folder | `ReadSkipped` ignores a late quoted value that holds rows |
+| Upkeep | Pinned files were short of copies 150 s after the last fault. `status` misses a disk that another program filled: counting under 1 MiB free as full broke a test, and was undone | Steady retractions may starve the purge of the last slices |
+| Cursors | After `DECLARE`, `DROP FUNCTION` gives XX000 in `FETCH ALL`, and a domain's new check gives 23514 | The second plan of an unnamed portal, or after an outgrown look-up, is still made late |
+| Order | `array_agg` over a sorted subquery with an `EXISTS` of facts comes out reversed, as PostgreSQL picks another join. SQL leaves that open | |
+| Explorer | A guest's top at the first level has the right rows in the alphabet's order. Single days whose least gap is 7 are compared as weeks | A session that began on a spare gateway may change its time zone. `fetchSizes` may pass the limit on a request |
+| Scale | A self-join fails with 53200 on nodes of 192 MiB once one key has 1,150 rows. At a load average of 376, an exchanged window had no answer in 249 s | |
 
 ## Seen in random statements, and not traced
 

@@ -105,3 +105,16 @@ timed out and the new one passed. Whether the first failure had that cause is un
 runs with copies 6 s apart passed.
 
 The test of a load that has lost its turn also failed once, and no cause was found. Each later command waits for the paused load's lock, so every lease has ended before the loads resume.
+
+## A fifth reading
+
+Another model read the changes up to 64cabc68. Two had lost cases, which are back: test_fallback.py's plain cursor and two controls, and test_order_of_arrival.py's stalled send. The rest were as strict or stricter.
+
+A full run at load averages of up to 390 failed four tests. Only the first of these mends has had a second reader.
+
+| Test | Cause | Mend |
+|---|---|---|
+| `AFeedWaitsForASlowBuilderThatIsTheLast` | By reading, the slow builder was given up after 200 ms, before the dead one's refusal was handled. A load then tries again | It runs with the quiet tests |
+| test_lost_answers.py | `status` had no epoch to report, and the test compared that | It asks until there is one |
+| The cancelled share | It failed if an earlier test had made a table with text ids | It says that the column has no ids |
+| test_spent_reserve.py | [An open bug](bugs/states-pile-up-on-full-disks.md): clean-up fell behind, and the sixth table's withdrawal failed | It runs with the quiet tests. That bug has its own expected failure |

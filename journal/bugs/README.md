@@ -6,14 +6,18 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 
 - [A copy of a cluster deletes the original's backups](copy-deletes-the-originals-backups.md)
 - [One dead disk keeps a cluster down at the first start after an upgrade](dead-disk-without-roster.md)
+- [A statement answered where PostgreSQL always raises an error](errors-of-unneeded-values.md)
 - [A statement can raise an error for a value that PostgreSQL would never compute](false-errors-without-fallback.md)
+- [A standby whose clock is ahead can bring back a retracted batch](fast-standby-revives-a-batch.md)
 - [A gateway dropped analysts' own views](gateway-dropped-analysts-views.md)
 - [Open: a point that groups thousands, with nothing to show it](grouping-point-with-no-sign.md)
-- [A root that outgrew its block could not be written on full disks](long-root-on-full-disks.md)
-- [One withdrawal of very many ids needs free space](long-withdrawal-on-full-disks.md)
 - [A recovery whose voters all died undoes a later batch](promised-recovery-undoes-a-later-batch.md)
+- [One node's hung reads hold up a table's changes for a minute](purge-waits-for-a-hung-read.md)
+- [`recover` chose wrongly among the stored states](recover-chose-the-wrong-stored-state.md)
 - [Small nodes can't answer under a policy of millions of scattered participants](scattered-consent-refused.md)
 - [Small nodes pass their memory, and keep statements waiting, while they build](small-nodes-pass-their-memory.md)
+- [On full disks, single withdrawals can fail after a long one](states-pile-up-on-full-disks.md)
+- [A widened view with `GROUPING()` could not be shared again](widened-grouping-could-not-be-shared.md)
 
 ## Fixed
 
@@ -31,11 +35,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Autovacuum read facts for an analyst, unaudited and past her limit](autovacuum-read-facts.md)
 - [A restore left out every fact that a dropped column's back-fill had replaced](back-fill-of-a-dropped-column-empties-a-restore.md)
 - [A backup deleted files that it had never written](backup-deletes-other-files.md)
+- [`backup --keep 1` succeeded with withdrawn ids in a table that was set aside](backup-keeps-a-set-aside-table.md)
 - [`backup` succeeded, and pruned, while what it kept could not be restored](backup-keeps-damaged-files.md)
 - [`backup --keep 1` kept withdrawn and retracted facts that were only marked](backup-of-an-unpurged-frozen-copy.md)
 - [A cluster that was put back from a snapshot overwrote the backup of what it lost](backup-overwrites-another-history.md)
 - [The first backup after an upgrade replaced the way back, or gave 0.2.0 users without their policies](backup-replaces-the-way-back.md)
 - [`backup --keep 1` kept a retracted batch without saying so](backup-silent-on-retracted.md)
+- [A backup waited for removals that came after it](backup-waits-for-later-removals.md)
+- [A bad value of a setting that needs a restart was accepted](bad-restart-setting-was-accepted.md)
 - [shellcube.batches read a later epoch than the rest of its statement](batches-view-read-a-later-epoch.md)
 - [A file of only blank rows was refused as already loaded](blank-file-taken-for-a-repeat.md)
 - [A blank Parquet string loaded into a number, date or boolean as NULL](blank-parquet-string.md)
@@ -51,13 +58,16 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A cancel could take the transaction's epoch and its cursors with it](cancel-dropped-the-epoch.md)
 - [A statement that was cancelled while it pinned held up the purge for good](cancel-left-a-pin.md)
 - [`query cancel` and `status` missed a gateway](cancel-misses-a-gateway.md)
+- [`query cancel` waited for nodes that were down](cancel-waited-for-the-nodes.md)
 - [A cancel while a release was opened unpinned the transaction](cancelled-release-dropped-a-pin.md)
 - [A capped length of stay is refused past 2 million times](capped-length-of-stay-refused.md)
 - [A view lost its cast of a field or an array's element](cast-of-a-field-is-lost.md)
 - [Changes and clean-up stop once a prefix of the catalog passes 4 MiB](catalog-answers-past-4-mib.md)
 - [`purged` was true while the catalog's files held a withdrawn participant's shared rows](catalog-kept-shared-rows.md)
 - [etcd's NOSPACE alarm stopped all changes for good, while `status` was healthy](catalog-out-of-space.md)
+- [A catalog server died as it joined, and stayed down](catalog-server-died-as-it-joined.md)
 - [Catalog servers with no data stayed out while the others had no quorum](catalog-servers-stayed-out.md)
+- [A change was from another sex, or from years before](change-from-the-wrong-member.md)
 - [Nodes' new addresses strand a stopped cluster, and fail open transactions](changed-addresses.md)
 - [`status --check` passed while LDAP or a keytab kept analysts out](check-missed-ldap-and-keytab.md)
 - [`status --check` succeeded while analysts could not log in or read](check-only-inferred.md)
@@ -70,7 +80,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A condition on a label and its row of a code map took all of a gateway's memory](code-map-condition-exhausts-the-gateway.md)
 - [`--null 99,999` refused participant 99999](code-refuses-a-participant.md)
 - [A cohort's first rows of a sorted view were streamed](cohort-of-sorted-view-streams.md)
+- [A cohort that had lost its column became everyone](cohort-without-its-column-was-everyone.md)
 - [With column grants to many analysts, any change of users stopped them all for a minute](column-grants-stall-analysts.md)
+- [An older command undid a later one that had nothing to do](command-with-nothing-to-do-is-undone.md)
 - [`load` and `drop` exited 0 and did nothing under a catalog that had gone back](commands-trust-an-old-catalog.md)
 - [A table that had been given a comment under 0.2.0 was unreadable after the upgrade](comment-before-an-upgrade.md)
 - [A commit brought back a file that clean-up was about to delete](commit-revives-a-doomed-file.md)
@@ -93,15 +105,19 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [An open cursor gave no rows after its own table was truncated](cursor-lost-a-truncated-cohort.md)
 - [A cursor went on under a colleague's row security for a group that the reader had left](cursor-outlives-row-security.md)
 - [A cursor over a function read the epoch of its first FETCH](cursor-over-function-read-a-later-epoch.md)
+- [A cursor that fell back took up later definitions](cursor-took-up-later-definitions.md)
 - [An extract lost rows when its list of participants was cut](cut-list-lost-an-extracts-rows.md)
 - [A gateway that was cut off went on giving shared tables to a removed user](cut-off-gateway-serves-shares.md)
 - [Files were refused for what their schema declares](declarations-not-applied.md)
 - [A set-returning function with default arguments crashed the gateway](default-arguments-crash-gateway.md)
 - [A cursor that a SECURITY DEFINER function opened failed when its caller fetched](definers-cursor-refused.md)
+- [Deleted keys hid objects from a listing](deleted-keys-hide-objects.md)
+- [A deleted object failed its folder's load](deleted-object-stays-listed.md)
 - [With many tables, nodes ran out of descriptors together](descriptors-run-out.md)
 - [A participant's `stddev` of numerics was NULL if a value was NaN](deviation-of-nan.md)
 - [A gateway's dictionary image was never checked](dictionary-image-unchecked.md)
 - [Every user could read every data dictionary](dictionary-read-without-a-grant.md)
+- [A guest's dictionary showed counts that differed by one](dictionarys-counts-differed-by-one.md)
 - [Parts of an answer that disagreed aborted the gateway](disagreeing-parts-abort-gateway.md)
 - [A disk that was swapped between a check and a write was written to](disk-swapped-within-a-write.md)
 - [`DISTINCT` ignored a list's repeated keys](distinct-ignored-repeated-keys-of-a-list.md)
@@ -114,6 +130,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Some sums and variances of doubles were rounded on the way](doubles-rounded-on-the-way.md)
 - [Only a file's first rows could cast doubt on a decimal mark](doubts-only-in-the-first-rows.md)
 - [`down` returned while a paused PostgreSQL lived](down-leaves-paused-postgres.md)
+- [A download dropped characters of labels](download-dropped-characters.md)
 - [Dropping a column broke the views of users who were granted only some columns](drop-broke-views-under-column-grants.md)
 - [`drop` forgot who was withdrawn if the list's holders were down](drop-forgets-the-withdrawn.md)
 - [`drop` takes late disks for lost ones](drop-takes-late-disks-for-lost.md)
@@ -137,6 +154,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [An emptied witness and an emptied catalog waited for each other](empty-witness-and-empty-catalog.md)
 - [EXPLAIN counted the facts that a view hides](explain-counts-below-a-view.md)
 - ["Change from previous" skipped absent periods](explorer-change-skips-a-period.md)
+- [The explorer changed gateway unseen](explorer-changed-gateway-unseen.md)
 - [A download had changes under the headings of values](explorer-changes-called-values.md)
 - [Editing a cohort from another table changed whom it starts with](explorer-cohort-forgets-its-table.md)
 - [The explorer's pages give away a masked cohort's size](explorer-compare-gives-a-size-away.md)
@@ -166,15 +184,19 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [An export beside `policy add` wrote a file that was right under neither policy](export-mixes-policies.md)
 - [`export` failed on a file system without hard links](export-needs-hard-links.md)
 - [An export replaced a file that appeared while it ran](export-replaces-a-new-file.md)
+- [An export rounded a record's field to its declared scale](export-rounds-a-records-field.md)
 - [An export rounded numerics in silence](export-rounds-numerics.md)
 - [max_extract_rows didn't bound SELECT DISTINCT](extract-limit-ignored-groups.md)
 - [An extract through a function was refused past 5 million rows](extract-through-a-function-refused.md)
 - [`EXISTS` missed a clock time that its zone skips](extreme-of-a-skipped-clock-time.md)
 - [A failed `recover`'s state can outlive the purge of an erasure that it meant to give up](failed-recovery-before-an-erasure.md)
 - [The state that a failed `recover` had stored outlived `purged`](failed-recovery-leaves-its-state.md)
+- [A clock that was ahead refused a later load](fast-clock-refuses-a-later-load.md)
 - [Naming an obstacle failed a statement that reads a field of a record](field-of-a-record.md)
+- [Figures stayed beside a refused search](figures-stayed-beside-a-refused-search.md)
 - [A file's own column won in silence over a partition folder that disagreed](file-against-its-folder.md)
 - [`status` said purged while a node kept a file whose `stat` had failed](file-whose-stat-fails.md)
+- [A filtered level was taken for the level](filtered-level-taken-for-a-level.md)
 - [A final Ctrl-Z joined the last label](final-ctrl-z.md)
 - [The first row had a running total of several rows](first-rank-disagreed-with-a-running-total.md)
 - [Two `first_value` calls read different tied rows](first-values-from-different-rows.md)
@@ -182,25 +204,30 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A folded `coalesce` lost its type modifier](folded-choice-loses-modifier.md)
 - [An S3 folder was refused if its marker had bytes](folder-marker-with-bytes.md)
 - [A float or a `--null` value was refused as disagreeing with its own folder](folder-spelt-otherwise.md)
+- [Both listings left out objects](folders-out-of-order-hide-objects.md)
 - [Gateways' dictionary images outlived a withdrawal](foreseen-image-outlives-withdrawal.md)
 - [A format outweighed the signs against it](format-outweighed-the-delimiter.md)
 - [With `data/` and `run/` away, a second history was founded](founded-again-without-run.md)
 - [Erased hosts that ran again during `reset-catalog` founded a second, empty history](founded-again.md)
 - [A `RANGE` frame of days was wrong for an infinite date](frame-of-infinite-dates.md)
+- [One full disk failed everybody's scans after an upgrade](full-disk-failed-scans-after-upgrade.md)
 - [One analyst's advisory locks shut everybody out of a gateway](full-lock-table.md)
 - [A function that ran outside an executor read two epochs](function-read-two-epochs.md)
 - [After a drop and an addition, a function gave one column under another's name](function-shifts-columns-after-a-drop.md)
 - [An analyst's function was given labels that only the withdrawn had](function-was-given-withdrawn-labels.md)
+- [A function's results landed in the wrong columns](functions-rows-in-the-wrong-columns.md)
 - [A gateway's folder from another cluster skipped purges](gateway-of-another-cluster-skips-purges.md)
 - [Clean-up deleted an open transaction's files while its gateway had no record yet](gateway-without-a-pin-record.md)
 - [`purged` was true while gateways' files held a withdrawn participant's shared rows](gateways-kept-shared-rows.md)
 - [The id 1.000 withdrew participant 1](grouped-id-withdrew-another.md)
 - [A batch with more varied labels filled memory and disks with cells](groups-multiplied-by-a-batch.md)
 - [A guest is refused a cohort across two tables of text ids](guest-refused-a-cohort-across-text-ids.md)
+- [A guest's top rows were the first in the alphabet](guests-top-was-alphabetical.md)
 - [A hash of `concat(...)` ignored a cast from text](hash-ignores-cast.md)
 - [`status` said healthy while a transaction's runs had one copy](healthy-mixed-two-versions.md)
 - [`status` was healthy while only one node could answer for a shard](healthy-with-one-whole-holder.md)
 - [`status --check` succeeded while the only PostgreSQL took no connections](healthy-with-postgres-paused.md)
+- [`status` was healthy with too few witnesses](healthy-with-too-few-witnesses.md)
 - [A purge could be held up for good in a healthy cluster](held-up-purge-was-healthy.md)
 - [A hidden folder was loaded if its name had `=`](hidden-partition-loaded.md)
 - [One hung disk stopped a rewrite for good, and every load behind it](hung-disk-stops-builds.md)
@@ -222,6 +249,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A join missed a partition that another session was refreshing](join-missed-a-refreshed-partition.md)
 - [A join on `a.n = b.n + 1` tested every pair of a participant's rows](join-on-next-number.md)
 - [A join to a code list dropped its matches](join-to-code-list-dropped-matches.md)
+- [Joined ids that have spaces withdrew nobody](joined-ids-with-spaces.md)
+- [Ids that were joined withdrew nobody](joined-ids-withdrew-nobody.md)
 - [One `backup --keep 2` can delete every earlier backup](keep-counted-its-own-backup.md)
 - [`backup --keep` left manifests that held the withdrawn](keep-left-manifests.md)
 - [After DROP ATTRIBUTE, a join to a saved cohort gave one group as three](kept-cohort-altered-type.md)
@@ -238,9 +267,11 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [One statement could subtract its way to one person](large-figures-differ-by-one-person.md)
 - [Whole 32-bit floats past 2^24 were taken as exact](large-floats-taken-as-exact.md)
 - [A withdrawal from a large shared table needs free space](large-share-on-full-disks.md)
+- [A code for NULL cast doubt only from the first rows](late-code-casts-no-doubt.md)
 - [A paused writer committed deleted files into a catalog that had gone back, and no table could be read again](late-commit-into-an-old-catalog.md)
 - [Disks that were mounted late, after `reset-catalog`, founded a new cluster, and clean-up deleted every fact](late-disks-found-a-new-cluster.md)
 - [A cluster whose witnesses started before their disks were mounted stayed down](late-disks-never-recover.md)
+- [A skipped column, or a neighbour's date, cast doubt only from the first rows](late-neighbour-casts-no-doubt.md)
 - [A later exchange made `ntile`'s tiles unequal](later-exchange-redrew-the-tiles.md)
 - [A table that was created later accepted people who had withdrawn from everything](later-table-took-the-withdrawn.md)
 - [Every replicate of a LATERAL sample was the same](lateral-sample-drawn-once.md)
@@ -255,12 +286,15 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A leftover record on a second disk made the cluster serve an older epoch](leftover-witness-record.md)
 - [`LIMIT`, lists and `any_value` ignored the further keys of a sorted subquery](limit-ignores-sorted-subquery.md)
 - [A sorted view's further keys were lost behind a second view](limit-over-a-filtered-sorted-view.md)
+- [A list of ids that was named twice was refused](list-named-twice.md)
 - [`withdraw --file` trimmed text ids that `load` kept with spaces](listed-ids-trimmed.md)
 - [Any load cost a table its first round of cuboids](load-lost-the-first-round.md)
 - [While a batch loaded, statements that fitted failed with 53200](load-refuses-statements.md)
 - [A loader takes several times the size of a file's labels](loader-outside-the-account.md)
 - [`drop` failed on full disks once the list of the withdrawn was long](long-list-on-full-disks.md)
 - [A participant's list of some hundreds of codes fails with 08006](long-lists-drop-the-connection.md)
+- [A root that outgrew its block could not be written on full disks](long-root-on-full-disks.md)
+- [One withdrawal of very many ids needs free space](long-withdrawal-on-full-disks.md)
 - [A look-up lost a sorted view's order](look-up-lost-a-sorted-views-order.md)
 - [A look-up beside a self-join took the other visit's key](look-up-took-the-other-visits-key.md)
 - [A look-up by participant lost a sorted subquery's order](lookup-loses-order.md)
@@ -271,6 +305,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A plan kept its masks after `RESET ROLE`](masks-outlive-set-role.md)
 - [`min` and `max` are refused over some 12 million live labels](max-of-millions-of-labels.md)
 - [`avg` of intervals answered where PostgreSQL fails](mean-of-intervals-passed-their-range.md)
+- [A median's guide narrowed the next aggregate](median-guides-the-next-aggregate.md)
 - [A member of 127 groups couldn't be removed](member-of-127-groups.md)
 - [`status` was healthy although the members' certificates had 29 days left](members-certificates-unseen.md)
 - [Anyone on the network could read the metrics](metrics-open-to-all.md)
@@ -280,6 +315,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A date in a negative year was loaded as that year AD](negative-year-loses-sign.md)
 - [`LEAST`, `NULLIF` and `COALESCE` nested 8 to 10 deep were refused](nested-least-multiplies.md)
 - [A new backup folder, an export's name and the keys that `rekey` saves were not synced](new-names-are-not-synced.md)
+- [`node add` advised `node remove`](node-add-advises-removal.md)
 - [`node add`, `drain` and `remove` could wait for ever, and `remove` too briefly](node-commands-waited-for-ever.md)
 - [`node remove` failed a running backup](node-remove-fails-a-backup.md)
 - [`infer` took a column of only `NO` for a boolean](norway-inferred-as-false.md)
@@ -304,12 +340,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`withdraw --only` deleted a participant from other studies' cohorts](only-emptied-other-cohorts.md)
 - [Open cursors and prepared statements went on reading what a group had given](open-reads-outlive-group-leave.md)
 - [`substr(code, 1, days)` fails for a fact that PostgreSQL would have filtered out](option-from-a-column.md)
+- [Orders were lost behind constant keys, lateral columns and lists](orders-lost-behind-constant-keys-and-lists.md)
 - [A withdrawal deletes a shared row that holds the id's number with another meaning](other-number-taken-for-an-id.md)
 - [A test of pacing fails on a busy machine](pace-test-missed-the-ticks.md)
 - [`(id, upper(code)) NOT IN` a cohort exhausted the gateway](pair-not-in-a-cohort-exhausted-the-gateway.md)
 - [A restricted analyst got hidden rows through a colleague's function in a parallel worker](parallel-worker-passed-a-policy.md)
 - [A parallel worker read an epoch of its own, unaudited](parallel-worker-read-its-own-epoch.md)
 - [In Parquet's strings, `12.000` loaded as 12 beside another column's `1.234,50`](parquet-text-beside-commas.md)
+- [A `BEGIN ATOMIC` function of `SELECT *` failed after a column was dropped](parsed-function-failed-after-a-drop.md)
 - [A partition counted only if the argument spelt it](partition-unseen-from-inside.md)
 - [Grouping in passes or shares took quadratic time](passes-crowded-a-hash-table.md)
 - [A passing read error set sound files aside for good](passing-read-errors.md)
@@ -324,18 +362,20 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A policy showed other rows once its table was made again with a level of another type](policy-on-a-retyped-level.md)
 - [A policy that was replaced beside another change gave answers under both](policy-replaced-in-two-steps.md)
 - [A purge on nearly full disks never ended if a release had a frozen copy](purge-beside-frozen-copy.md)
+- [`status` blamed a client for a purge that none held up](purge-blamed-on-a-transaction.md)
 - [`purged` was true while an index or extended statistics on a shared table held withdrawn values](purge-missed-indexes-of-shares.md)
 - [`purged` is true while a gateway that was paused keeps a withdrawn id](purged-after-paused-gateway.md)
 - [`purged` was true while the controller had yet to read a version](purged-before-any-version.md)
 - [`purged` was true while a node that `recover` had forgotten kept the facts](purged-beside-a-forgotten-node.md)
 - [`purged` was true while a shared table that was set aside had the withdrawn](purged-beside-a-set-aside-table.md)
+- [`purged` while a slow write held the withdrawn](purged-during-a-slow-write.md)
 - [`withdraw --file` missed a quoted id that followed a space](quoted-id-after-a-space.md)
 - [random() in a LEFT JOIN's ON was drawn for each row, not each pair](random-in-a-join-condition.md)
 - [One failed `access` at a gateway's start replaced its database](read-error-replaces-database.md)
 - [A reader's open transaction held up `group remove`](reader-holds-up-group-remove.md)
+- [A recoded column was taken for the mark of a match](recoded-column-taken-for-a-match.md)
 - [Planning tripled at each subquery that recoded a column](recoded-column-triples-at-each-step.md)
 - [An extract over an exchange repeated some rows and lost others](recompiled-exchange-repeats-rows.md)
-- [`recover` chose wrongly among the stored states](recover-chose-the-wrong-stored-state.md)
 - [`recover` could not go on once every node was put back from a snapshot](recover-finds-no-state.md)
 - [`recover` with an older `cluster.toml` took running witnesses for silent, and lost acknowledged batches](recover-from-a-stale-configuration.md)
 - [A gateway that missed a recovery ordered `SELECT *` differently](recover-left-columns-in-old-order.md)
@@ -405,6 +445,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A restore brought back a batch that had been loaded again and then retracted](restore-revives-a-reloaded-batch.md)
 - [A restore brought back the facts that `--replace-by` had corrected](restore-revives-corrected-facts.md)
 - [A restore brought back a dropped consent table, and its policy showed those who had since refused](restore-revives-dropped-consent.md)
+- [A restore skipped a column's rename, or ended on the older of two](restore-skipped-a-rename.md)
 - [A restore spread `withdraw --only` to tables that the person never left](restore-spreads-a-confined-withdrawal.md)
 - [A restore retracted a live batch because a trial table had retracted one like it](restore-trusts-a-namesake.md)
 - [A restore applied `retract --where` to batches that were loaded after it](restored-condition-takes-later-loads.md)
@@ -435,9 +476,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Ids that SAS rounded loaded as exact](rounded-ids-taken-as-exact.md)
 - [`load` dropped rows above a fuller header as a title](rows-above-header-skipped.md)
 - [A run that was overwritten with another sound run reached answers and withdrawals](run-under-another-name.md)
+- [An object with the same bytes was refused as changed](same-bytes-taken-for-a-change.md)
 - [`ORDER BY md5(id) LIMIT n` failed with 42P22 for a text id](sample-by-md5-of-text.md)
 - [A site's sampled logging puts shared rows and password verifiers in the log](sampled-statements-logged.md)
+- [Saving a cohort replaced other work unasked](saved-cohort-replaced-a-shared-table.md)
 - [A saved cohort's file had no checksum](saved-cohort-unchecked.md)
+- [A scrolling cursor that fell back repeated and lost rows](scrolled-cursor-repeats-and-loses-rows.md)
 - [A search copies stored labels into the audit log](search-copies-labels-to-the-audit-log.md)
 - [A second header loads from Parquet](second-header-in-parquet.md)
 - [Over a self-join, a second subquery read the other side's column](second-subquery-read-the-other-side.md)
@@ -450,6 +494,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`withdraw 101,102,103` erased participant 101102103](several-ids-read-as-one.md)
 - [A share or unshare that had returned was undone if the catalog was lost](share-lost-with-the-catalog.md)
 - [A shared column that was named as an entity kept the withdrawn](shared-ids-of-a-later-entity.md)
+- [Shared rows left before their audit record was synced](shared-rows-left-before-their-record.md)
 - [`shellcube.share` dropped a column's collation](shared-table-lost-collation.md)
 - [A shared view vanished when its table was dropped and made again beside a reader](shared-view-lost-with-its-table.md)
 - [A shared view read another column, or couldn't be made](shared-view-read-another-column.md)
@@ -489,6 +534,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A running node wiped another owner's disk that appeared at its path](swapped-disk-is-wiped.md)
 - [A table whose name began with "dropped table " vanished when another was dropped](table-named-as-set-aside.md)
 - [`shellcube.tables` counted facts that were only marked as erased](tables-counts-marked-facts.md)
+- [A restore forgot a withdrawal if tables had changed their type of id one by one](tables-retyped-one-by-one.md)
 - [A cube gave NULL for a sum of doubles when another cell held a NaN](tail-read-as-nulls.md)
 - [One test's cluster took the ports of another's](test-takes-a-stopped-clusters-ports.md)
 - [Three exchanges hashed one key differently](three-exchanges-hashed-a-key-differently.md)
@@ -510,6 +556,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A user without a grant could keep the planner busy until the gateway's memory was gone](ungranted-subquery-planned-for-ever.md)
 - [A `UNION` after a `FULL JOIN` lost ids](union-after-a-full-join-lost-ids.md)
 - [A `UNION ALL` dropped its branches' `ORDER BY`, and mixed the branches](union-all-loses-order.md)
+- [A key that wasn't found replaced the facts that have NULL](unknown-key-replaces-null-facts.md)
 - [`share` succeeded for a table that no gateway could make, and every `withdraw` then failed](unmakeable-share.md)
 - [A correlated aggregate inside a user's unmarked function streamed its facts](unmarked-function-streams.md)
 - [With text ids, a list's unmatched row failed with XX001](unmatched-list-row-with-text-ids.md)

@@ -12,6 +12,10 @@ In the third case nothing says whether the removal committed. If it did, the sna
 Loads that tie in so old a snapshot were told apart by chance, and a killed one displaced one that had been acknowledged. The later now wins, since a writer that loses to an earlier one tries again.
 That can still be wrong in a snapshot from the moment between those two tries. The plan names the last batch that it keeps.
 
+**Open,** found by a model testing that fix. In so old a snapshot, a killed load's state has a higher epoch than that of a later command which changed no facts, such as `release create`, and so still wins.
+The test deletes the witnesses' records in place of 512 versions. On a real snapshot, one try with a release was right.
+Ranking by `last_stamp` and the change's tag before the epoch may mend it, and wasn't tried. `test_recover_tells_a_release_from_rivals_that_no_root_lists` is expected to fail.
+
 **Cost.** None.
 
 **Tests.** In tests/cluster/test_nodes_from_a_snapshot.py: `test_recover_gives_up_no_table_that_has_all_its_files`, `test_recover_tells_a_load_from_rivals_that_no_root_lists`, and the second cases of `test_recover_passes_over_a_state_that_a_controller_stored_again` and `test_recover_takes_no_loser_whose_rival_came_after_the_snapshot`.
