@@ -187,8 +187,8 @@ std::vector<std::int64_t> Removals::Undecided() const {
 Result<LaterErasures> LaterErasures::After(const BackupFolder& folder, const pb::Backup& earlier) {
   LaterErasures erasures(folder);
   for (const pb::Table& table : earlier.tables()) {
-    erasures.tables_.push_back(
-        {.saved = &table, .then = SC_TRY(folder.RecordOf(table, /*with_earlier=*/true))});
+    Record then = SC_TRY(folder.RecordOf(table, /*with_earlier=*/true));
+    erasures.tables_.push_back({.saved = &table, .then = std::move(then)});
     Table& added = erasures.tables_.back();
     for (const Record& dropped : earlier.dropped_tables()) {
       if (load::IsSameTable(dropped, added.then)) added.settled.push_back(&dropped);

@@ -49,7 +49,8 @@ SnapshotPtr Snapshots::Find(const pb::Root& root) {
 
 Result<SnapshotPtr> Snapshots::Open(const pb::Root& root) {
   if (SnapshotPtr found = Find(root)) return found;
-  return Adopt({.root = root, .state = SC_TRY(ReadState(network_, root))});
+  pb::State state = SC_TRY(ReadState(network_, root));
+  return Adopt({.root = root, .state = std::move(state)});
 }
 
 SnapshotPtr Snapshots::Adopt(Snapshot snapshot) {

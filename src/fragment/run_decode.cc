@@ -236,8 +236,8 @@ Result<Facts> Run::Decode(std::size_t threads, std::span<const std::uint32_t> so
     dimensions[index] = SC_TRY(DecodeDimension(*wanted[index], some));
     return {};
   }));
-  Facts facts{.rows = some.empty() ? rows() : some.size(),
-              .entities = SC_TRY(DecodeEntities(some))};
+  Facts facts{.rows = some.empty() ? rows() : some.size()};
+  facts.entities = SC_TRY(DecodeEntities(some));
   for (const pb::RunMeasure& measure : directory().measures()) {
     if (is_wanted(measure)) facts.measures.push_back(SC_TRY(DecodeMeasure(measure, some)));
   }

@@ -78,9 +78,10 @@ class PieceConverter {
     }));
     for (const pb::ColumnSchema& measure : schema_.measures()) {
       const Cells cells = SC_TRY(Read(measure, false));
+      auto values = SC_TRY(ValuesByRow(measure, cells));
       facts_.measures.push_back({.id = ColumnId{measure.id()},
                                  .is_double = measure.type() == pb::TYPE_DOUBLE,
-                                 .column = SC_TRY(ValuesByRow(measure, cells))});
+                                 .column = std::move(values)});
     }
     SC_TRY(NumberNewLabels());
     facts_.entities.assign(entities_.values.begin(), entities_.values.end());

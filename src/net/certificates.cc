@@ -124,7 +124,8 @@ Result<Identity> ReadOrMakeAuthority(const fs::path& folder, std::string_view na
     auto key = ReadPem<Key>(files.key, PEM_read_bio_PrivateKey);
     if (!key) key.error().remedy = "Run this where the cluster folder has the authority's key.";
     auto certificate = SC_TRY(ReadPem<Certificate>(files.certificate, PEM_read_bio_X509));
-    return Identity{.certificate = std::move(certificate), .key = SC_TRY(std::move(key))};
+    if (!key) return std::unexpected(std::move(key).error());
+    return Identity{.certificate = std::move(certificate), .key = *std::move(key)};
   }
   Key key = SC_TRY(ReadOrMakeKey(files.key));
   Certificate certificate = SC_TRY(Sign(std::string(name), key, kAuthorityDays,

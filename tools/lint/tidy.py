@@ -98,7 +98,8 @@ def precompile(plainest: Source) -> Path:
 
 
 def passes(source: Source, header: Path) -> bool:
-    command = ["nice", "clang-tidy", "--quiet", str(source.path), "--", *source.options]
+    command = ["nice", "clang-tidy", "--quiet", "--experimental-custom-checks", str(source.path)]
+    command += ["--", *source.options]
     command += ["-include-pch", str(header)] if source.uses_precompiled else []
     result = subprocess.run(command, capture_output=True, text=True)
     if result.returncode == 0:

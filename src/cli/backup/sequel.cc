@@ -47,7 +47,8 @@ bool WasMadeAgain(const pb::State& state, const pb::Table& table) {
 
 Result<Sequel> ReadSequel(const backup::BackupFolder& folder, const pb::Backup& chosen,
                           std::span<const backup::BackupFolder::Manifest> later) {
-  Sequel sequel{.latest = chosen, .erasures = SC_TRY(backup::LaterErasures::After(folder, chosen))};
+  auto erasures = SC_TRY(backup::LaterErasures::After(folder, chosen));
+  Sequel sequel{.latest = chosen, .erasures = std::move(erasures)};
   const auto take = [&](backup::BackupFolder::Manifest manifest) -> Status {
     sequel.latest = SC_TRY(folder.ReadManifest(manifest));
     return sequel.erasures.Add(sequel.latest);

@@ -122,7 +122,8 @@ Result<Altered> TryAlter(const Session& session, const cluster::ChangeOptions& o
     cluster::PurgeLearned(session.cluster.network(), change->id(), state, table);
     return Effect::kErasure;
   }));
-  return Altered{std::move(done), *SC_TRY(TableIn(committed->state, id))};
+  const pb::Table* altered = SC_TRY(TableIn(committed->state, id));
+  return Altered{std::move(done), *altered};
 }
 
 Result<Epoch> TryDrop(const Session& session, const cluster::ChangeOptions& options,

@@ -110,8 +110,8 @@ class Parser {
     }
     const bool is_date = TakeWord("date");
     if (Take("'")) {
-      Literal literal{.kind = is_date ? Literal::Kind::kDate : Literal::Kind::kQuoted,
-                      .text = SC_TRY(Quoted('\''))};
+      Literal literal{.kind = is_date ? Literal::Kind::kDate : Literal::Kind::kQuoted};
+      literal.text = SC_TRY(Quoted('\''));
       if (is_date || !Take("::")) return literal;
       literal.kind = TakeWord("text") ? Literal::Kind::kText : Literal::Kind::kDate;
       if (literal.kind == Literal::Kind::kDate && !TakeWord("date"))

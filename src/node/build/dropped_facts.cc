@@ -22,8 +22,9 @@ struct Found {
 
 Result<Found> Describe(const RowNumbers& rows, const pb::Mark::Keys& keys,
                        const fragment::Run& run) {
-  return Found{.tally = SC_TRY(fragment::TallyOf(run, rows)),
-               .keys = SC_TRY(fragment::KeysOf(run, keys, rows))};
+  Found found{.tally = SC_TRY(fragment::TallyOf(run, rows))};
+  found.keys = SC_TRY(fragment::KeysOf(run, keys, rows));
+  return found;
 }
 
 Status StoreKeyRows(BuildJob& job, const pb::BuildTask& task, const fragment::Facts& all,

@@ -80,9 +80,9 @@ Result<JointReader::SlicePtr> JointReader::Borrow(const JointSlice& joint, int m
   }
   SC_TRY(query::Slice::Align(lent.runs));
   SC_TRY(lent.FindRemoved());
-  loan = {.shard = joint.shards[member],
-          .slice = SC_TRY(
-              query::Slice::Open(lent.runs, SliceId{shard.key().id()}, nullptr, lent.removed))};
+  auto slice =
+      SC_TRY(query::Slice::Open(lent.runs, SliceId{shard.key().id()}, nullptr, lent.removed));
+  loan = {.shard = joint.shards[member], .slice = std::move(slice)};
   return loan.slice;
 }
 

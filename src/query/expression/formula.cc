@@ -147,7 +147,8 @@ class Formula::Chunk {
                                                          const Bits& active) const {
     const Operand left = SC_TRY(Evaluate(part.args[0], active, Room()));
     if (part.args.size() == 1) return std::array{left, left};
-    return std::array{left, SC_TRY(Evaluate(part.args[1], active, Room()))};
+    const Operand right = SC_TRY(Evaluate(part.args[1], active, Room()));
+    return std::array{left, right};
   }
 
   Result<Operand> Strict(const Part& part, const Bits& active, std::int64_t* room) const {
