@@ -1,11 +1,14 @@
 """Too few witnesses are left to publish a version. Nothing commits one, so queries go on."""
 
+import contextlib
+
 from test_controller import CATALOG
 from test_late_disks import away, is_out_of_use
 from test_lost_disks import CONTROLLERS, nodes
 
 from harness import wait_until
 from small_table import TOTALS, fill, load_small, querying, totals
+from tapped_catalog import puts_of, tapped
 
 SMALL = ("--threads", 1, "--memory-mib", 256)
 
@@ -53,8 +56,32 @@ def test_a_witness_without_a_working_disk_counts_in_no_write_quorum(make_cluster
     *down, sick = [node["name"] for node in cluster.status()["nodes"] if node["witness"]][0:6:2]
     with away(cluster.paths(sick)):
         wait_until(lambda: is_out_of_use(cluster, int(sick.removeprefix("node-")), 0))
+        # Queries must wait if the quorum goes during the last sync of a repair's commit.
+        cluster.kill(*CONTROLLERS)
+        assert cluster.query(TOTALS) == totals()  # It finishes any such sync.
         cluster.kill(*down)
+        cluster.start(*CONTROLLERS)
         dropping = cluster.spawn("drop", "--table", "visits")
         assert sick in next(line for line in dropping.stderr if "witnesses" in line)
         assert cluster.query(TOTALS) == totals()
     assert dropping.wait(60) == 0
+
+
+def test_a_witness_whose_disk_fails_during_a_commit_is_named(make_cluster, tmp_path):
+    cluster = make_cluster(start=False)
+    with tapped(cluster, tmp_path, ["node,gateway", "node", "node"]) as tap:
+        fill(cluster)
+        cluster.kill(*CONTROLLERS)  # So that the next commit is the command's.
+        disks = cluster.paths("node-2")
+        with contextlib.ExitStack() as fault:
+
+            def fail_at_the_commit(request):
+                if any(key.endswith("/cluster/root") for key in puts_of(request)):
+                    tap.before_request = lambda request: None
+                    fault.enter_context(away(disks))
+
+            tap.before_request = fail_at_the_commit
+            dropping = cluster.spawn("drop", "--table", "visits")
+            wait_until(lambda: "no disk can keep" in cluster.log("node-2"))
+            assert "node-2" in next(line for line in dropping.stderr if "witnesses" in line)
+        assert dropping.wait(60) == 0

@@ -168,6 +168,8 @@ Inquiry::Roll Inquiry::CallRoll() const {
       roll.unread.push_back(node);
     } else if (!found->second.caught_up) {
       (found->second.version == 0 ? roll.empty : roll.restarted).push_back(node);
+    } else if (found->second.cannot_sync) {
+      roll.unable.push_back(node);
     }
   }
   return roll;
@@ -194,6 +196,7 @@ Inquiry::Step Inquiry::OnReply(int round, std::uint32_t node, const pb::WitnessR
                                                       reply.endorsed() >= root_->endorsed())),
         .caught_up = reply.caught_up(),
         .unread = reply.unread(),
+        .cannot_sync = reply.cannot_sync(),
         .undisturbed = before != stamps_before_.end() && before->second == reply.stamp(),
         .same_boot = before != stamps_before_.end() && (before->second ^ reply.stamp()) >> 32U == 0,
     };

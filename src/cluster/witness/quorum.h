@@ -116,6 +116,7 @@ class Inquiry {
     std::vector<std::uint32_t> unread;
     std::vector<std::uint32_t> empty;
     std::vector<std::uint32_t> restarted;  // Not yet caught up, though their disks aren't empty.
+    std::vector<std::uint32_t> unable;     // Caught up, but they can't sync.
     bool has_disk_quorum = false;
   };
 
@@ -143,6 +144,7 @@ class Inquiry {
     bool in_step = false;  // It has the round's root, in the same ballot and at least as endorsed.
     bool caught_up = false;
     bool unread = false;
+    bool cannot_sync = false;
     bool undisturbed = false;  // Its stamp is the one heard before the round began.
     bool same_boot = false;    // As when it was heard before the round began.
   };

@@ -75,15 +75,20 @@ std::unexpected<Error> NoQuorum(const Inquiry& inquiry, const Hearsay& hearsay) 
         std::format("the witnesses {} have disks that they can't read", NamesOf(root, roll.unread)),
         "Mount or mend those, or replace any that is gone for good with an empty one.");
   }
+  const std::string unable =
+      NamesOf(root, roll.unable) + ", which await a recovery or have no working disk";
   if (!roll.silent.empty()) {
     const int all = root.witnesses_size();
     const int disks = std::max<int>(DiskQuorum(all), RootQuorum(all) + std::ssize(roll.empty));
     return fail(
-        std::format("it needs the witnesses {}, which don't answer", NamesOf(root, roll.silent)),
+        std::format("it needs the witnesses {}, which don't answer{}", NamesOf(root, roll.silent),
+                    roll.unable.empty() ? "" : ", or " + unable),
         std::format("Start them: {} of the {} must answer.",
                     is_restarting ? disks : WriteQuorum(all), all));
   }
-  return fail("too few witnesses have synced it", "See their logs, and check their disks.");
+  return fail(
+      roll.unable.empty() ? "too few witnesses have synced it" : "it needs the witnesses " + unable,
+      "See their logs, and check their disks.");
 }
 
 }  // namespace
