@@ -39,11 +39,10 @@ A cursor that had scrolled back kept its error too. Its second plan is now check
 At that rate a plain division by zero among 1.5 billion facts would take over 20 minutes to show, while the gateway sorted them all on its disk. So the bound was put back.
 Carrying errors as values through every kernel and merge would mend this case, though not the side of a join that is never read. That wasn't tried.
 
-**Open: a pruned partition,** found by a model testing cursors. If a parameter prunes a partition of an own table, the second plan, which is generic, lists it, and `HasOtherTable` takes it for one that was attached since.
-The cursor then keeps its false error. `test_a_cursor_falls_back_though_a_parameter_pruned_a_partition` is expected to fail. No fix was tried.
+A pruned partition [was taken for a later one](cursor-and-its-partitions.md), which is mended.
 
 **Missed errors** are [partly mended](errors-of-unneeded-values.md).
 
 [SQL leaves both open](../what-sql-leaves-open.md).
 
-**Test.** `tests/cluster/test_fallback.py`. Two in `test_finished_by_postgres.py` are expected to fail.
+**Test.** `tests/cluster/test_fallback.py`. One in `test_finished_by_postgres.py` is expected to fail.

@@ -125,6 +125,64 @@ def test_a_cursor_takes_up_no_later_definition(facts, weight, change, wanted, ki
         assert outcome(session, f"FETCH {count} c") == wanted
 
 
+PARTS = """CREATE TEMP TABLE parts (w int) PARTITION BY LIST (w);
+    CREATE TEMP TABLE one PARTITION OF parts FOR VALUES IN (1);
+    CREATE TEMP TABLE two PARTITION OF parts FOR VALUES IN (2);
+    INSERT INTO parts VALUES (1), (2); CREATE TEMP TABLE lone AS SELECT 1 w"""
+
+
+@pytest.mark.parametrize(
+    "weight",
+    [
+        "(SELECT sum(w) FROM parts WHERE w = %s)",
+        "(SELECT sum(abs(w)) FROM parts WHERE w = %s AND pg_temp.yes())",
+        "CASE %s WHEN 1 THEN 1 ELSE (SELECT sum(w) FROM lone) END",
+    ],
+)
+@pytest.mark.parametrize("count", [3, "ALL"])
+def test_a_cursor_falls_back_though_a_parameter_pruned_a_table(facts, weight, count):
+    with facts.connect(options="-c enable_hashagg=off") as session:
+        session.execute(
+            f"{PARTS}; CREATE FUNCTION pg_temp.yes() RETURNS bool STABLE RETURN true; BEGIN"
+        )
+        sql = f"SELECT {weight}, 0 * sum FROM ({FIRST}) s"
+        session.execute(f"DECLARE c NO SCROLL CURSOR FOR {sql}", [1])
+        assert outcome(session, f"FETCH {count} c") == [(1, 0)] * 3
+
+
+def test_a_cursor_loses_no_partition_that_is_detached_later(facts):
+    with facts.connect(options="-c enable_hashagg=off") as session:
+        session.execute(f"""{PARTS}; BEGIN;
+            DECLARE c CURSOR FOR SELECT (SELECT sum(w) FROM parts), 0 * sum FROM ({FIRST}) s;
+            ALTER TABLE parts DETACH PARTITION two""")
+        assert outcome(session, "FETCH c") == "22012"
+
+
+@pytest.mark.parametrize(
+    ("value", "groups", "change"),
+    [
+        ("pg_temp.one()", FIRST, "DROP FUNCTION pg_temp.one"),
+        ("days::pg_temp.free", FIRST, "ALTER DOMAIN pg_temp.free ADD CHECK (VALUE > 5)"),
+        (
+            "sum::pg_temp.bound",
+            "SELECT days, sum(id) FROM visits GROUP BY 1 ORDER BY 1",
+            "ALTER DOMAIN pg_temp.bound ADD CHECK (VALUE = 5)",
+        ),
+    ],
+    ids=["function", "domain", "checked domain"],
+)
+@pytest.mark.parametrize("count", [3, "ALL"])
+def test_a_cursor_outlasts_what_it_was_declared_with(facts, value, groups, change, count):
+    def steps(session):
+        session.execute(f"""SET enable_hashagg = off; BEGIN;
+            CREATE FUNCTION pg_temp.one() RETURNS int IMMUTABLE RETURN 1;
+            CREATE DOMAIN pg_temp.free AS int; CREATE DOMAIN pg_temp.bound AS int CHECK (VALUE > 0);
+            DECLARE c NO SCROLL CURSOR FOR SELECT {value}, sum FROM ({groups}) s; {change}""")
+        return outcome(session, f"FETCH {count} c")
+
+    assert isinstance(alike(facts, steps), list)
+
+
 DEFINITIONS = """CREATE SCHEMA own; CREATE SCHEMA other; SET LOCAL search_path = own, public;
     CREATE VIEW one AS SELECT 1 n; SET LOCAL TIME ZONE UTC;
     CREATE FUNCTION zoned() RETURNS int IMMUTABLE RETURN extract(hour FROM to_timestamp(3600));

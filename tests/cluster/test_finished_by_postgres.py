@@ -116,23 +116,6 @@ def test_no_value_is_tried_behind_a_false_guard(facts):
     assert facts.query(sql) == [(0,)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=FALSE_ERROR, reason="a pruned partition is taken for a later one"
-)
-def test_a_cursor_falls_back_though_a_parameter_pruned_a_partition(facts):
-    with facts.connect(options="-c enable_hashagg=off") as session:
-        session.execute("""CREATE TEMP TABLE parts (w int) PARTITION BY LIST (w);
-            CREATE TEMP TABLE one PARTITION OF parts FOR VALUES IN (1);
-            CREATE TEMP TABLE two PARTITION OF parts FOR VALUES IN (2); BEGIN""")
-        session.execute(
-            """DECLARE c NO SCROLL CURSOR FOR SELECT (SELECT count(*) FROM parts WHERE w = %s), *
-               FROM (SELECT days, min(100 / (4 - days)) FROM visits
-                     GROUP BY 1 ORDER BY 1 LIMIT 1) s""",
-            [1],
-        )
-        assert outcome(session, "FETCH ALL c") == [(0, 0, 25)]
-
-
 @pytest.mark.usefixtures("large")
 def test_no_operand_is_tried_before_a_later_guard(facts):
     sql = "SELECT count(*) FROM large WHERE 1.5 / (n - d) > (SELECT NULL::int) AND n - d <> 0"

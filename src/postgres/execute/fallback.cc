@@ -42,7 +42,8 @@ struct Failure {
 struct Cursor;
 std::vector<Cursor*> cursors;
 struct Cursor {
-  Cursor(const EState* first, bool may_repeat) : executor(first), sent{.may_repeat = may_repeat} {
+  Cursor(const EState* first, bool may_repeat, OpeningTables opening)
+      : executor(first), sent{.may_repeat = may_repeat}, tables(opening) {
     cursors.push_back(this);
   }
   Cursor(const Cursor&) = delete;
@@ -51,6 +52,7 @@ struct Cursor {
 
   const EState* executor;
   SentRows sent;
+  OpeningTables tables;
   // PostgreSQL's own plan, if that was made when it was opened. Null if planning failed.
   std::optional<PlannedStmt*> spare;
   std::optional<Failure> failure;  // Set once it has its second plan.
@@ -113,8 +115,9 @@ PlannedStmt* PlanCursorAgain(const QueryDesc& query, const Cursor& cursor, const
   const bool takes_spare = cursor.spare && first.remedy == SecondPlan::kOfPostgres;
   PlannedStmt* plan =
       takes_spare ? cursor.spare.value_or(nullptr) : PlanAgain(query, first.remedy, options);
-  if (plan == nullptr || HasOtherTable(*plan, *query.plannedstmt) ||
-      (!takes_spare && CallsLaterFunction(*plan, query.snapshot)))
+  if (plan == nullptr || cursor.tables.HasLostAnyOf(*query.plannedstmt) ||
+      cursor.tables.HasLostAnyOf(*plan) ||
+      (!takes_spare && (!cursor.tables.Cover(*plan) || CallsLaterFunction(*plan, query.snapshot))))
     ReThrowError(first.error);
   return plan;
 }
@@ -162,8 +165,18 @@ ErrorData* Attempt(QueryDesc& query, HeldRows& rows, uint64 count,
   return error;
 }
 
-// Whether the executor is neither watched nor used again.
+// Null if it has none yet.
+Cursor* FindCursor(const QueryDesc& query) {
+  const auto found = std::ranges::find(cursors, query.estate, &Cursor::executor);
+  return found != cursors.end() ? *found : nullptr;
+}
+
+// Whether the executor is neither watched nor used again, and a new one can take its place. That of
+// a cursor has the checks of domains as they were when it was opened.
 bool RunsOnce(const QueryDesc& query, uint64 count) {
+  if (FindCursor(query) != nullptr && OwnerOf(query) != nullptr &&
+      !query.plannedstmt->parallelModeNeeded)
+    return false;
   const bool is_select_into = query.dest->mydest == DestSPI &&
                               (ActivePortal == nullptr || ActivePortal->queryDesc != &query);
   return (count == 0 || is_select_into) && !query.already_executed &&
@@ -178,8 +191,7 @@ void RunOnce(QueryDesc& query, Query& original, uint64 count) {
   TakeUseOfSteps();
   if (ErrorData* error = Attempt(query, rows, count, [&] { return query.plannedstmt; })) {
     const Failure first = Diagnose(query, error, rows);
-    const auto found = std::ranges::find(cursors, query.estate, &Cursor::executor);
-    const Cursor* cursor = found != cursors.end() ? *found : nullptr;
+    const Cursor* cursor = FindCursor(query);
     AfterFailure(first, [&] {
       return Attempt(query, rows, count, [&] {
         return cursor != nullptr ? PlanCursorAgain(query, *cursor, first, 0)
@@ -194,11 +206,12 @@ void RunOnce(QueryDesc& query, Query& original, uint64 count) {
 }
 
 Cursor& CursorOf(const QueryDesc& query, Query* original) {
-  const auto found = std::ranges::find(cursors, query.estate, &Cursor::executor);
-  if (found != cursors.end()) return **found;
+  if (Cursor* cursor = FindCursor(query)) return *cursor;
   return *Entered([&] {
-    return InContext(query.estate->es_query_cxt,
-                     [&] { return Own<Cursor>(query.estate, MayRepeat(*original)); });
+    return InContext(query.estate->es_query_cxt, [&] {
+      return Own<Cursor>(query.estate, MayRepeat(*original),
+                         OpeningTables(*original, *query.plannedstmt));
+    });
   });
 }
 
@@ -212,7 +225,7 @@ void Start(QueryDesc* query, int flags) {
     return;
   Cursor& cursor = CursorOf(*query, original);
   MemoryContext outer = MemoryContextSwitchTo(query->estate->es_query_cxt);
-  if (CallsUsersFunction(*original) && !Succeeds([&] {
+  if (UsesUsersDefinition(*original, *query->plannedstmt) && !Succeeds([&] {
         cursor.spare = PlanAgain(*query, SecondPlan::kOfPostgres, OptionsOfPortal());
       }))
     cursor.spare = nullptr;
@@ -266,7 +279,7 @@ void Fetch(QueryDesc& query, Cursor& cursor, uint64 count) {
 
 void Run(QueryDesc* query, ScanDirection direction, uint64 count) {
   Query* original = OriginalQuery(*query->plannedstmt);
-  if (original == nullptr && !std::ranges::contains(cursors, query->estate, &Cursor::executor))
+  if (original == nullptr && FindCursor(*query) == nullptr)
     return next_run(query, direction, count);
   // A second plan's rights would be checked as the present user.
   const bool may_fall_back = ScanDirectionIsForward(direction) && StatementUser() == GetUserId();

@@ -4,9 +4,36 @@
 
 extern "C" {
 #include <access/genam.h>
+#include <catalog/pg_inherits.h>
 }
 
 namespace shellcube::postgres {
+namespace {
+
+struct Dependencies {
+  List* tables = NIL;
+  List* others = NIL;
+};
+
+Dependencies DependenciesOf(Query& query) {
+  Dependencies all;
+  bool has_row_security = false;
+  extract_query_dependencies(AsNode(&query), &all.tables, &all.others, &has_row_security);
+  return all;
+}
+
+// It takes no locks, since somebody may hold a partition that the plan has pruned.
+List* DescendantsOf(const List* tables) {
+  List* all = list_copy(tables);
+  for (int i = 0; i < list_length(all); ++i) {
+    const Oid table = list_nth_oid(all, i);
+    if (SearchSysCacheExists1(RELOID, ObjectIdGetDatum(table)))
+      all = list_concat(all, find_inheritance_children(table, NoLock));
+  }
+  return list_copy_tail(all, list_length(tables));
+}
+
+}  // namespace
 
 bool CallsLaterFunction(const PlannedStmt& plan, ::Snapshot snapshot) {
   ScanKeyData key;
@@ -30,20 +57,30 @@ bool CallsLaterFunction(const PlannedStmt& plan, ::Snapshot snapshot) {
   return is_later;
 }
 
-// A plan's own list lacks the calls that it has replaced by their values.
-bool CallsUsersFunction(Query& query) {
-  List* tables = NIL;
-  List* others = NIL;
-  bool has_row_security = false;
-  extract_query_dependencies(AsNode(&query), &tables, &others, &has_row_security);
-  return std::ranges::contains(Each<PlanInvalItem>(others), int{PROCOID}, &PlanInvalItem::cacheId);
+// A plan's own list lacks the calls that it has replaced by their values. It has the domains that
+// it has found to have no checks.
+bool UsesUsersDefinition(Query& query, const PlannedStmt& plan) {
+  const auto has = [](const List* items, int cache) {
+    return std::ranges::contains(Each<PlanInvalItem>(items), cache, &PlanInvalItem::cacheId);
+  };
+  return has(DependenciesOf(query).others, PROCOID) || has(plan.invalItems, TYPEOID);
 }
 
-bool HasOtherTable(const PlannedStmt& second, const PlannedStmt& first) {
-  return std::ranges::any_of(Each<RangeTblEntry>(second.rtable), [&](const RangeTblEntry* entry) {
-    return entry->rtekind == RTE_RELATION &&
-           !std::ranges::contains(Each<RangeTblEntry>(first.rtable), entry->relid,
-                                  &RangeTblEntry::relid);
+OpeningTables::OpeningTables(Query& query, const PlannedStmt& plan)
+    : named_(list_concat(DependenciesOf(query).tables, plan.relationOids)),
+      descendants_(DescendantsOf(named_)) {}
+
+bool OpeningTables::HasLostAnyOf(const PlannedStmt& plan) const {
+  const List* lost = list_difference_oid(descendants_, DescendantsOf(named_));
+  return std::ranges::any_of(Each<RangeTblEntry>(plan.rtable), [&](const RangeTblEntry* entry) {
+    return list_member_oid(lost, entry->relid);
+  });
+}
+
+bool OpeningTables::Cover(const PlannedStmt& plan) const {
+  return std::ranges::all_of(Each<RangeTblEntry>(plan.rtable), [&](const RangeTblEntry* entry) {
+    return entry->rtekind != RTE_RELATION || list_member_oid(named_, entry->relid) ||
+           list_member_oid(descendants_, entry->relid);
   });
 }
 

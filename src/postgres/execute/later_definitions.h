@@ -7,11 +7,25 @@
 
 namespace shellcube::postgres {
 
-bool CallsUsersFunction(Query& query);
+// A function or a domain.
+bool UsesUsersDefinition(Query& query, const PlannedStmt& plan);
 
 // Whether one of the plan's functions has been replaced since that snapshot.
 bool CallsLaterFunction(const PlannedStmt& plan, ::Snapshot snapshot);
 
-bool HasOtherTable(const PlannedStmt& second, const PlannedStmt& first);
+// What any plan of a query could have read when its cursor was opened, whatever the first has
+// pruned. Its lists are in the memory context in which it is made.
+class OpeningTables {
+ public:
+  OpeningTables(Query& query, const PlannedStmt& plan);
+
+  // Whether a partition or a child that the plan reads has since left its parent.
+  [[nodiscard]] bool HasLostAnyOf(const PlannedStmt& plan) const;
+  [[nodiscard]] bool Cover(const PlannedStmt& plan) const;
+
+ private:
+  const List* named_;
+  const List* descendants_;
+};
 
 }  // namespace shellcube::postgres
