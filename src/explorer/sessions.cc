@@ -64,11 +64,12 @@ Result<std::string> Session::Run(const Batch& batch, const IsAbandoned& is_aband
   return answer;
 }
 
-// ALTER ROLE sets a time zone on one gateway alone, and days must not move with the session.
+// ALTER ROLE sets a time zone on one gateway alone, and days must not move with the session. So it
+// keeps the zone of its sign-in.
 Result<Connection> Session::Open(std::size_t gateway) {
   Connection connection = SC_TRY(Connection::Open(gateways_[gateway], credentials_));
   std::string zone;
-  if (gateway != 0) {
+  {
     const std::scoped_lock lock(mutex_);
     zone = zone_;
   }

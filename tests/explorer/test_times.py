@@ -11,6 +11,8 @@ from selenium.webdriver import Keys
 from explorer.figures import expect_body, shown
 from explorer.page import eventually
 from explorer.site import new_analyst
+from explorer.test_server import Client
+from harness import wait_until
 
 SCHEMA = """table = "admissions"
 entity = "who bigint"
@@ -139,3 +141,17 @@ def test_a_lost_gateway_changes_no_time_zone(page, cluster):
         page.expect(page.rows, before)
     finally:
         cluster.up()
+
+
+def test_a_session_that_began_on_a_spare_gateway_keeps_its_time_zone(address, cluster, analyst):
+    def zone(**options):
+        _, answer = client.post("run", {"statements": ["SHOW timezone"], **options})
+        return answer.get("results")
+
+    client = Client(address)
+    cluster.kill("gateway-0")
+    try:
+        wait_until(lambda: client.post("sign-in", analyst)[0] == 200 and zone() == [[["UTC"]]])
+    finally:
+        cluster.up()
+    assert wait_until(lambda: zone(readsOwn=True)) == [[["UTC"]]]
