@@ -30,6 +30,10 @@ def test_a_guests_top_has_the_largest_though_their_totals_are_masked(page_of, cl
     page.open(table="tops", rows=["kind", "drug"], columns=["year"], top=5)
     page.expect(lambda: [row[0] for row in page.rows()[3:]], list("gfedc"))
     assert page.rows()[3][1] == "masked"
+    page.open(table="tops", rows=["kind", "drug"], columns=["year"], top=10)
+    page.expect(lambda: [row[0] for row in page.rows()[3:]], list("gfedcba"))
+    page.open(table="tops", rows=["drug"], columns=["year"], top=5)
+    page.expect(lambda: [row[0] for row in page.rows()[2:]], list("gfedc"))
 
 
 @pytest.mark.parametrize(
@@ -79,3 +83,34 @@ def test_a_month_has_no_change_under_another_year(page, cluster, analyst):
     add_table(cluster, analyst, "crossed", [["year integer", "month text"]], sizes)
     page.open(table="crossed", rows=["month"], columns=["year"], show="change")
     page.expect(lambda: [row[-1] for row in page.rows()[1:]], ["+2", "", ""])
+
+
+@pytest.mark.parametrize(
+    ("name", "days", "changes"),
+    [
+        ("seen", ["03-01", "03-08", "03-18"], ["", "", ""]),
+        ("came", ["03-05", "04-04", "05-19"], ["", "", ""]),
+        ("day", ["03-01", "03-08", "03-22"], ["", "", ""]),
+        ("began", ["03-01", "03-08", "03-22"], ["", "+2", ""]),
+        ("opened", ["02-01", "03-01", "05-01"], ["", "+2", ""]),
+        ("closed", ["02-28", "03-31", "04-30"], ["", "+2", "+4"]),
+    ],
+)
+def test_dates_stand_for_periods_only_if_all_fit(page, cluster, analyst, name, days, changes):
+    sizes = {(f"2021-{day}",): size for day, size in zip(days, [1, 3, 7], strict=True)}
+    add_table(cluster, analyst, f"on_{name}", [[f"{name} date"]], sizes)
+    page.open(table=f"on_{name}", rows=[name], show="change")
+    page.expect(lambda: [row[-1] for row in page.rows()[2:]], changes)
+
+
+def test_a_top_of_many_long_parents_fits_in_a_request(page_of, cluster):
+    guest = new_analyst(cluster)
+    cluster.run("policy add", "some", "--user", guest["user"], "--min-participants", 2)
+    kinds = [f"{n:04}" + "k" * 900 for n in range(5000)]
+    sizes = {("all", kind, drug, 2021): 2 for kind in kinds for drug in "ab"}
+    sizes |= {("all", kind, "b", 2020): 1 for kind in kinds}
+    levels = [["root text", "kind text", "drug text"], ["year integer"]]
+    add_table(cluster, guest, "long_tops", levels, sizes)
+    page = page_of(guest)
+    page.open(table="long_tops", rows=["root", "kind", "drug"], columns=["year"], top=1)
+    page.expect(lambda: [row[0] for row in page.rows()[3:]], [kinds[0], "b"])

@@ -53,12 +53,24 @@ function placeOf(level: Column, member: Member): Place {
   return readings.find(({ at }) => Number.isFinite(at)) ?? { at: Number.NaN, unit: "unknown" };
 }
 
-/** A date stands for the period in its level's name, or for one of the least step, or for a day. */
-function daysInPeriod({ name }: Column, step: number): number {
+/** Whether they are whole steps of weeks apart, or all have the same place in their months. */
+function areRegular(days: number[], step: number): boolean {
+  const dayOfMonth = (day: number): number => new Date(day * DAY_MS).getUTCDate();
+  const [first = 0] = days;
+  return (
+    (step % 7 === 0 && days.every((day) => (day - first) % step === 0)) ||
+    days.every((day) => dayOfMonth(day) === dayOfMonth(first)) ||
+    days.every((day) => dayOfMonth(day + 1) === 1)
+  );
+}
+
+/** A date stands for the period in its level's name, or for one that all `days` fit, or for a day. */
+function daysInPeriod({ name }: Column, days: number[], step: number): number {
   const lengths = Object.entries(LENGTHS);
+  const mayBePeriods = !/(^|_)day$/.test(name) && areRegular(days, step);
   const [, length] =
     lengths.find(([word]) => name.includes(word)) ??
-    lengths.find(([, [least, most]]) => least <= step && step <= most) ??
+    lengths.find(([, [least, most]]) => mayBePeriods && least <= step && step <= most) ??
     [];
   return length?.[1] ?? 1;
 }
@@ -73,7 +85,7 @@ export function adjacency(level: Column, members: Member[]): (a: Member, b: Memb
     (least, at, i) => Math.min(least, at - (places[i - 1] ?? -Infinity)),
     Infinity,
   );
-  const steps = { period: 1, day: daysInPeriod(level, step), unknown: step };
+  const steps = { period: 1, day: daysInPeriod(level, places, step), unknown: step };
   return (a, b) => {
     const [from, to] = [placeOf(level, a), placeOf(level, b)];
     // Months differ in length, and a member that has no place leaves no known gap.

@@ -183,21 +183,21 @@ GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT ${pivot.top.count}`,
 }
 
 /** A statement without the rows' parts gives the totals that those have masked. */
-async function fetchSizes(run: Run, table: Table, pivot: Pivot): Promise<void> {
+async function fetchSizes(run: Run, table: Table, pivot: Pivot, tiers: Tier[]): Promise<void> {
   const { rows, columns, measures, top } = pivot;
   if (!top) return;
   const measure = named(measures, top.by);
   const lacksTotal = ({ cells }: Node): boolean =>
     !cells.get(columns.root)?.[measures.indexOf(measure)];
-  const parents = withDescendants(rows.root).filter(
-    ({ children }) => children.size > top.count && [...children.values()].some(lacksTotal),
-  );
-  for (const [depth, paths] of Map.groupBy(
-    parents.map(({ path }) => path),
-    ({ length }) => length,
-  )) {
-    const fixed = rows.chain.slice(0, depth + 1);
-    const tier = { fixed, rolled: [], conditions: [isUnderAny(rows.chain, paths)] };
+  const depths = withDescendants(rows.root)
+    .filter(({ children }) => children.size > 1 && [...children.values()].some(lacksTotal))
+    .map(({ path }) => path.length + 1);
+  for (const depth of new Set(depths)) {
+    const fixed = rows.chain.slice(0, depth);
+    // The conditions that gave these rows are short, however many parents they have.
+    const conditions =
+      tiers.find((tier) => depth <= tier.fixed.length + tier.rolled.length)?.conditions ?? [];
+    const tier = { fixed, rolled: [], conditions };
     const [sizes = []] = await run([statement(table, { ...pivot, measures: [measure] }, [tier])]);
     for (const row of sizes) {
       const node = fixed.reduce<Node | undefined>(
@@ -244,7 +244,8 @@ export async function fetchPivot(run: Run, scope: Scope, question: Question): Pr
     top: question.top,
     lacksGroups: !!question.within?.steps.length || question.filters.some(isOfMeasure),
   };
-  const pairs = tiersOf(pivot.rows, await fetchLeaders(run, table, pivot)).flatMap((down) =>
+  const tiers = tiersOf(pivot.rows, await fetchLeaders(run, table, pivot));
+  const pairs = tiers.flatMap((down) =>
     tiersOf(pivot.columns).map((across): [Tier, Tier] => [down, across]),
   );
   const statements = pairs.map((pair) => statement(table, pivot, pair));
@@ -260,6 +261,6 @@ export async function fetchPivot(run: Run, scope: Scope, question: Question): Pr
     }
   }
   if (results[pairs.length]?.[0]?.[0] === null) maskTotals(pivot);
-  await fetchSizes(run, table, pivot);
+  await fetchSizes(run, table, pivot, tiers);
   return pivot;
 }
