@@ -18,10 +18,12 @@ Node::Node(const cluster::Config& config, const cluster::Member& self, net::Netw
       storage_(
           network, store_,
           {.name = self.name,
+           .id = self.id,
            .threads = static_cast<std::size_t>(threads),
            .memory_bytes = memory_bytes / 2,
            .caught_up = [this] { return witness_->caught_up(); },
            .is_leaving = [this](std::uint64_t version) { return witness_->IsLeaving(version); },
+           .published = [this] { return witness_->Published(); },
            .has_queries = [this] { return queries_.backlog() > 0; },
            .describe_cpu = [this](pb::NodeStatus& status) { trial_->Describe(status); },
            .on_clean = std::bind_front(&QueryService::ForgetErased, &queries_)}) {

@@ -119,13 +119,12 @@ bool Disk::Confirm() { return healthy() && Observe(CheckMarks()); }
 void Disk::Check(std::uint64_t for_marks) {
   const Watchdog::Task watched(&reading_.watchdog());
   const bool agrees = is_readable() && Observe(CheckMarks()) && AgreesWithFolder();
-  FileSystem::Space space{.free_bytes = free_bytes_};
   (void)Observe(Exclusively([&]() -> Status {
     const bool was_out_of_use = !is_readable();
     if (was_out_of_use) SC_TRY(Revive());
     if (!is_marked_) SC_TRY(Claim());
     if (was_out_of_use || !agrees) SC_TRY(Reconcile());
-    space = SC_TRY(file_system_.Measure(folder_));
+    const FileSystem::Space space = SC_TRY(file_system_.Measure(folder_));
     free_bytes_ = space.free_bytes;
     device_ = space.device;
     Occupants::All().Enter(root_, space);  // Disks may have changed places.
@@ -136,7 +135,10 @@ void Disk::Check(std::uint64_t for_marks) {
     writing_.Mend();
     return {};
   }));
-  if (!healthy()) return;
+  if (healthy()) std::ignore = RestoreReserve(for_marks);
+}
+
+Status Disk::RestoreReserve(std::uint64_t for_marks) {
   std::uint64_t state_bytes = 0;
   std::uint64_t list_bytes = 0;
   for (const FileName& name : Files()) {
@@ -144,7 +146,7 @@ void Disk::Check(std::uint64_t for_marks) {
     if (name.shard.kind == pb::SHARD_KIND_WITHDRAWN) list_bytes += name.bytes;
   }
   const Watchdog::Task restoring(&writing_.watchdog());
-  reserve_.Restore(state_bytes, list_bytes, for_marks, space);
+  return reserve_.Restore(state_bytes, list_bytes, for_marks);
 }
 
 void Disk::GiveUp() {
@@ -300,7 +302,7 @@ Status Disk::CheckRoom(std::uint64_t bytes) const {
 Status Disk::Write(const FileName& name, std::string_view bytes) {
   SC_TRY(purged_.BeginWrite(name));
   const absl::Cleanup ended = [&] { purged_.EndWrite(name); };
-  if (name.shard.kind != pb::SHARD_KIND_STATE && name.shard.kind != pb::SHARD_KIND_WITHDRAWN) {
+  if (!MayUseReserve(name.shard.kind)) {
     SC_TRY(Observe(CheckRoom(bytes.size())));
     return WriteOnce(name, bytes);
   }

@@ -53,6 +53,7 @@ class Disk {
   Status Write(const FileName& name, std::string_view bytes);
   // Writes and deletes a small file, only to time that, if the last write was slow.
   void RetryIfSlow();
+  Status RestoreReserve(std::uint64_t for_marks);
   void ReleaseReserve() { reserve_.Release(UINT64_MAX); }
   Status Retag(const Digest& digest, std::uint64_t change);
   // Deletes the file, durably. False if it has another name by now, as when it was retagged.

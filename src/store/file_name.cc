@@ -7,6 +7,8 @@
 #include <format>
 #include <vector>
 
+#include "base/file_digest.h"
+
 namespace shellcube::store {
 namespace {
 constexpr std::string_view kDamaged = ".damaged";
@@ -39,6 +41,14 @@ std::optional<FileName> FileName::Parse(std::string_view text) {
                       absl::SimpleAtoi(fields[5], &name.change);
   if (!parsed || name.Text() != text) return std::nullopt;
   return name;
+}
+
+pb::StoredFile FileName::Listed() const {
+  pb::StoredFile stored;
+  *stored.mutable_shard() = shard.Key();
+  *stored.mutable_file() = FileNamed(digest, bytes);
+  stored.set_change(change);
+  return stored;
 }
 
 std::string FileName::Text() const {

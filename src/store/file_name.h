@@ -8,9 +8,14 @@
 #include <string_view>
 
 #include "base/bytes.h"
-#include "proto/state.pb.h"
+#include "proto/node.pb.h"
 
 namespace shellcube::store {
+
+// The files that a removal of facts must store, even on full disks.
+constexpr bool MayUseReserve(std::uint32_t kind) {
+  return kind == pb::SHARD_KIND_STATE || kind == pb::SHARD_KIND_WITHDRAWN;
+}
 
 struct ShardName {
   std::uint32_t table = 0;
@@ -33,6 +38,7 @@ struct FileName {
   // Nothing, unless `text` is exactly what Text would give.
   static std::optional<FileName> Parse(std::string_view text);
   [[nodiscard]] std::string Text() const;
+  [[nodiscard]] pb::StoredFile Listed() const;
   bool operator==(const FileName&) const = default;
 };
 

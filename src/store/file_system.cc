@@ -117,6 +117,14 @@ class PosixFileSystem final : public FileSystem {
     return {};
   }
 
+  Status Append(const Path& file, std::string_view bytes) override {
+    const int descriptor = open(file.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC);
+    if (descriptor < 0) return Failure("open", file);
+    const absl::Cleanup closer = [descriptor] { close(descriptor); };
+    SC_TRY(WriteAll(descriptor, file, bytes, /*will_sync=*/false));
+    return fsync(descriptor) == 0 ? Status() : Failure("sync", file);
+  }
+
   Status Shorten(const Path& file, std::uint64_t bytes) override {
     const int descriptor = open(file.c_str(), O_WRONLY | O_CLOEXEC);
     if (descriptor < 0) return Failure("open", file);

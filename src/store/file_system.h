@@ -68,6 +68,8 @@ class FileSystem {
   // Creates a file and syncs its bytes. Like Rename and Remove, it survives a power loss only
   // after SyncFolder.
   virtual Status Write(const Path& file, std::string_view bytes) = 0;
+  // Adds to a file that exists, and syncs it.
+  virtual Status Append(const Path& file, std::string_view bytes) = 0;
   // Cuts a file to that length, and syncs it.
   virtual Status Shorten(const Path& file, std::uint64_t bytes) = 0;
   virtual Status Rename(const Path& from, const Path& to) = 0;

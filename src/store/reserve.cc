@@ -48,9 +48,10 @@ std::uint64_t Reserve::Held() const {
   return file == entries.end() ? 0 : file->bytes;
 }
 
-void Reserve::Restore(std::uint64_t state_bytes, std::uint64_t list_bytes, std::uint64_t for_marks,
-                      const FileSystem::Space& space) {
+Status Reserve::Restore(std::uint64_t state_bytes, std::uint64_t list_bytes,
+                        std::uint64_t for_marks) {
   const std::scoped_lock lock(mutex_);
+  const FileSystem::Space space = SC_TRY(file_system_.Measure(root_));
   wanted_ = std::max(
       {kLeastBytes,
        std::min(kForOneWithdrawal, std::bit_floor(space.total_bytes / kDiskPerWithdrawal)),
@@ -62,9 +63,13 @@ void Reserve::Restore(std::uint64_t state_bytes, std::uint64_t list_bytes, std::
   // One that can't be whole grows to half the room, unless that is of no use to a state.
   const std::uint64_t room = held + space.free_bytes;
   const std::uint64_t size = room >= wanted_ ? wanted_ : std::bit_floor(room / 2);
-  if (held < size && size >= state_bytes)
-    held = file_system_.Write(root_ / kName, Noise(size)) ? size : 0;
+  if (held < size && size >= state_bytes) {
+    // Writing it afresh would offer all its room to other programs.
+    const auto grow = held == 0 ? &FileSystem::Write : &FileSystem::Append;
+    held = (file_system_.*grow)(root_ / kName, Noise(size - held)) ? size : Held();
+  }
   shortfall_ = wanted_ - std::min(held, wanted_);
+  return {};
 }
 
 bool Reserve::Release(std::uint64_t bytes) {

@@ -19,8 +19,7 @@ class Reserve {
   // Makes the file, or grows it if there is room. It suits the largest state that the disk holds,
   // once drops have copied the disk's lists of the withdrawn into that. Half of the disk is left
   // for facts. See Store::ReserveForMarks for `for_marks`.
-  void Restore(std::uint64_t state_bytes, std::uint64_t list_bytes, std::uint64_t for_marks,
-               const FileSystem::Space& space);
+  Status Restore(std::uint64_t state_bytes, std::uint64_t list_bytes, std::uint64_t for_marks);
 
   // Frees that much, and keeps the rest from other programs unless it is less. False if none is
   // left.

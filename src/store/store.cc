@@ -373,6 +373,12 @@ Status Store::Retag(std::uint64_t change, const Digest& digest) {
   return disk->writing().Await([=] { return disk->Retag(digest, change); });
 }
 
+Status Store::Remove(std::size_t disk, const FileName& name) {
+  Disk* holder = impl_->disks[disk].get();
+  SC_TRY(holder->writing().Await([=] { return holder->Remove(name); }));
+  return {};
+}
+
 pb::Inventory Store::List(const pb::InventoryRequest& request) const {
   return impl_->Steadily([&] { return ListOnce(request); });
 }
@@ -381,12 +387,7 @@ pb::Inventory Store::ListOnce(const pb::InventoryRequest& request) const {
   pb::Inventory inventory;
   // Read first, so that a file lost during the listing also makes this incarnation an old one.
   inventory.set_incarnation(impl_->incarnation);
-  const auto add = [&](const FileName& name) {
-    pb::StoredFile& stored = *inventory.add_files();
-    *stored.mutable_shard() = name.shard.Key();
-    *stored.mutable_file() = FileNamed(name.digest, name.bytes);
-    stored.set_change(name.change);
-  };
+  const auto add = [&](const FileName& name) { *inventory.add_files() = name.Listed(); };
   for (const auto& disk : impl_->disks) {
     if (request.files().empty()) std::ranges::for_each(disk->Files(), add);
     for (const pb::File& file : request.files()) {
@@ -467,6 +468,15 @@ void Store::CheckDisk(std::size_t disk) {
 }
 
 bool Store::ConfirmDisk(std::size_t disk) { return impl_->disks[disk]->Confirm(); }
+
+void Store::ReserveBeside(const Digest& state, std::uint64_t for_marks) {
+  ReserveForMarks(for_marks);
+  std::ignore = impl_->OnHolder(state, [&](std::size_t number) {
+    Disk* disk = impl_->disks[number].get();
+    return disk->writing().Await([=] { return disk->RestoreReserve(for_marks); });
+  });
+}
+
 void Store::ReleaseReserve(std::size_t disk) { impl_->disks[disk]->ReleaseReserve(); }
 void Store::GiveUpDisk(std::size_t disk) { impl_->disks[disk]->GiveUp(); }
 

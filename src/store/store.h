@@ -104,6 +104,9 @@ class Store {
   // As Put, for a file that is already here and is verified to be intact. Otherwise it fails.
   Status Retag(std::uint64_t change, const Digest& digest);
 
+  // Deletes a file of FilesOn, unless it has been retagged since. Touches the disk.
+  Status Remove(std::size_t disk, const FileName& name);
+
   [[nodiscard]] pb::Inventory List(const pb::InventoryRequest& request = {}) const;
   pb::CleanResponse Clean(const pb::CleanRequest& request);
 
@@ -128,6 +131,8 @@ class Store {
 
   // From their next checks, the disks keep this much for the states of a long withdrawal.
   void ReserveForMarks(std::uint64_t bytes) { for_marks_ = bytes; }
+  // The same, but the disk that has this state does so before it returns.
+  void ReserveBeside(const Digest& state, std::uint64_t for_marks);
   // Frees the room that the disk keeps for commits, until its next check. Touches the disk.
   void ReleaseReserve(std::size_t disk);
 

@@ -40,7 +40,6 @@ def on_full_disks(folder):
         globals()[os.environ["SCENARIO"]](cluster, disks)
 
 
-@pytest.mark.quiet  # Clean-up must keep up. test_piled_up_states.py shows what happens otherwise.
 @pytest.mark.parametrize(
     "scenario", ["six_tables_lose_100000_participants", "another_program_takes_what_is_freed"]
 )

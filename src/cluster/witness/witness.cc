@@ -77,6 +77,13 @@ class Witness::Impl {
     return promises_.is_bound(version) || store::HasLeapt(version, Remembered().version());
   }
 
+  std::optional<pb::Root> Published() {
+    if (!caught_up()) return std::nullopt;
+    const std::lock_guard lock(mutex_);
+    const pb::WitnessReply own = memory_.Answer({});
+    return own.published() && !own.has_fork() ? std::optional(own.root()) : std::nullopt;
+  }
+
  private:
   struct Waiting {
     pb::WitnessRequest request;
@@ -361,5 +368,6 @@ Witness::~Witness() = default;
 
 bool Witness::caught_up() const { return impl_->caught_up(); }
 bool Witness::IsLeaving(std::uint64_t version) const { return impl_->IsLeaving(version); }
+std::optional<pb::Root> Witness::Published() const { return impl_->Published(); }
 
 }  // namespace shellcube::cluster

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "cluster/runtime/config.h"
@@ -28,6 +29,8 @@ class Witness {
   [[nodiscard]] bool caught_up() const;
   // Whether a takeover has given up that version's history, or is about to.
   [[nodiscard]] bool IsLeaving(std::uint64_t version) const;
+  // Its root, if it knows that to be published, and its history is in no doubt.
+  [[nodiscard]] std::optional<pb::Root> Published() const;
 
  private:
   class Impl;

@@ -6,7 +6,7 @@
 
 #include "base/random_id.h"
 #include "cluster/commit/records.h"
-#include "cluster/transfer/relayout.h"
+#include "node/storage/state_room.h"
 
 namespace shellcube::node {
 namespace {
@@ -18,18 +18,6 @@ constexpr std::uint64_t kScrubBytesPerTick = 4 << 20;  // For each disk: 180 GB 
 constexpr auto kShortestPass = 30s;
 // Disks that answer within this take turns on one thread, which keeps an idle node small.
 constexpr auto kTurn = 100ms;
-// One withdrawal of this many needs no free space: see docs/guide/erasing.md.
-constexpr std::uint64_t kIdsOnFullDisks = 100'000;
-// An id takes up to ten bytes in a table's list, and as many in each of two states.
-constexpr std::uint64_t kBytesPerId = 30;
-
-std::uint64_t RoomForMarks(const pb::State& state) {
-  std::uint64_t ids = 0;
-  for (const pb::Table& table : state.tables()) {
-    if (table.schema().has_entity()) ids += std::min(cluster::RowsOf(table), kIdsOnFullDisks);
-  }
-  return ids * kBytesPerId;
-}
 
 }  // namespace
 

@@ -43,6 +43,7 @@ StorageService::StorageService(net::Network& network, store::Store& store, Stora
       store_(store),
       options_(std::move(options)),
       relay_(network, options_.memory_bytes / 8),
+      states_(network, store, options_.id, options_.published, options_.memory_bytes / 4),
       staging_(store, options_.memory_bytes / 4),
       gate_(options_.threads, options_.memory_bytes / 2),
       throttle_(options_.threads),
@@ -89,12 +90,16 @@ pb::NodeStatus StorageService::Describe() const {
 
 void StorageService::ServeFiles() {
   reads_.Serve<pb::GetFileRequest>(network_, Readers(), [this](const auto& request, auto&) {
-    return store_.Read(DigestOf(request.file()));
+    const Result<Bytes> bytes = store_.Read(DigestOf(request.file()));
+    const std::optional<Bytes> moved = states_.Read(DigestOf(request.file()));
+    return moved ? *moved : bytes;
   });
   reads_.Serve<pb::GetPartRequest>(
       network_, {Role::kNode}, [this](const auto& request, auto&) { return ReadPart(request); });
   lists_.Serve<pb::InventoryRequest>(network_, Committers(), [this](const auto& request, auto&) {
-    return Result<pb::Inventory>(store_.List(request));
+    Result<pb::Inventory> inventory = store_.List(request);
+    states_.List(request, *inventory);
+    return inventory;
   });
   network_.Handle<pb::PutFileRequest>(Committers(), [this](auto request, auto call) {
     const bool is_state = request.shard().kind() == pb::SHARD_KIND_STATE;
@@ -113,6 +118,7 @@ void StorageService::ServeFiles() {
     }
     options_.on_clean(request.erasure_version());
     pb::CleanResponse response = store_.Clean(request);
+    states_.Clean(request);
     if (!staging_.Clean(request)) response.set_complete(false);
     return Result<pb::CleanResponse>(response);
   });
@@ -145,6 +151,8 @@ void StorageService::ServeBuilds() {
 Status StorageService::Put(const pb::PutFileRequest& request, const Bytes& bytes) {
   const Digest digest = DigestOf(request.file());
   if (DigestOf(bytes.view) != digest) return Fail(code::kCorrupt, "a file arrived damaged");
+  if (store::MayUseReserve(request.shard().kind()))
+    return states_.Put(request.change(), request.shard(), digest, bytes);
   return store_.Put(request.change(), request.shard(), digest, bytes);
 }
 

@@ -12,6 +12,7 @@
 #include "node/build/staging.h"
 #include "node/storage/copy_throttle.h"
 #include "node/storage/file_relay.h"
+#include "node/storage/state_room.h"
 #include "node/workers.h"
 #include "store/store.h"
 
@@ -19,11 +20,13 @@ namespace shellcube::node {
 
 struct StorageOptions {
   std::string name;
+  std::uint32_t id = 0;
   std::size_t threads = 1;         // The node's share of its machine's cores.
   std::uint64_t memory_bytes = 0;  // For staging and building.
   std::function<bool()> caught_up = [] { return true; };
   // See Witness::IsLeaving.
   std::function<bool(std::uint64_t)> is_leaving = [](std::uint64_t /*version*/) { return false; };
+  StateRoom::Published published = [] { return std::nullopt; };
   std::function<bool()> has_queries = [] { return false; };
   std::function<void(pb::NodeStatus&)> describe_cpu = [](pb::NodeStatus&) {};
   // Told, with each order to clean, the last version that removed facts for good.
@@ -60,6 +63,7 @@ class StorageService {
   store::Store& store_;
   const StorageOptions options_;
   FileRelay relay_;
+  StateRoom states_;
   Staging staging_;
   BuildGate gate_;
   CopyThrottle throttle_;

@@ -81,15 +81,24 @@ class ForgetfulFileSystem : public FileSystem {
     return {};
   }
 
+  Status Append(const Path& file, std::string_view bytes) override {
+    const auto lock = SC_TRY(Begin(file, /*needs_space=*/true));
+    const std::string before = SC_TRY(Contents(file));
+    Record({.to = file, .bytes = before + std::string(bytes)});
+    return {};
+  }
+
   Status Shorten(const Path& file, std::uint64_t bytes) override {
     const auto lock = SC_TRY(Begin(file));
-    Record({.to = file, .bytes = SC_TRY(Contents(file)).substr(0, bytes)});
+    const std::string before = SC_TRY(Contents(file));
+    Record({.to = file, .bytes = before.substr(0, bytes)});
     return {};
   }
 
   Status Rename(const Path& from, const Path& to) override {
     const auto lock = SC_TRY(Begin(from));
-    Record({.from = from, .to = to, .bytes = SC_TRY(Contents(from))});
+    std::string bytes = SC_TRY(Contents(from));
+    Record({.from = from, .to = to, .bytes = std::move(bytes)});
     return {};
   }
 

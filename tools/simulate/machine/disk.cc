@@ -147,6 +147,14 @@ Status Disk::Write(const Path& file, std::string_view bytes) {
   return {};
 }
 
+Status Disk::Append(const Path& file, std::string_view bytes) {
+  const auto contents = SC_TRY(Open(file));
+  if (bytes.size() > FreeBytes()) return Fail(code::kDiskFull, "the disk is full");
+  contents->bytes += bytes;
+  Sync(*contents);
+  return {};
+}
+
 Status Disk::Shorten(const Path& file, std::uint64_t bytes) {
   const auto contents = SC_TRY(Open(file));
   contents->bytes.resize(bytes);

@@ -40,6 +40,7 @@ class Disk final : public store::FileSystem {
   Result<std::vector<Entry>> List(const Path& folder) override;
   Result<Space> Measure(const Path& folder) override;
   Status Write(const Path& file, std::string_view bytes) override;
+  Status Append(const Path& file, std::string_view bytes) override;
   Status Shorten(const Path& file, std::uint64_t bytes) override;
   Status Rename(const Path& from, const Path& to) override;
   Status Remove(const Path& file) override;
