@@ -8,6 +8,8 @@
 
 **Fix.** Any statement that reads something shared first syncs the session's records, inside a function too. So does `COPY` of a table.
 
-**Cost.** One `fdatasync` for each such statement.
+A model testing that found a cohort's ids in `pg_stats`, and a `FETCH` whose own record wasn't synced. Both now sync first.
+
+**Cost.** One `fdatasync` for each such statement, and for each `FETCH` that a client sends.
 
 **Test.** `test_no_fact_leaves_before_its_audit_record_is_synced` in tests/cluster/test_written_files.py.

@@ -98,11 +98,19 @@ def test_new_names_are_synced(make_cluster, tmp_path):
 
 @needs(shutil.which("strace"), "strace")
 @pytest.mark.usefixtures("cohort")
-@pytest.mark.parametrize("source", ["visits", "team.cohort", "members()"])
-def test_no_fact_leaves_before_its_audit_record_is_synced(small, source):
+@pytest.mark.parametrize(
+    "sql",
+    [
+        *(f"SELECT count(*) FROM {source}" for source in ("visits", "team.cohort", "members()")),
+        "SELECT 2 + 0 * count(*) FROM pg_stats WHERE schemaname = 'team'",
+        "FETCH held",
+    ],
+)
+def test_no_fact_leaves_before_its_audit_record_is_synced(small, sql):
     with small.connect() as session, ThreadPoolExecutor() as pool:
+        session.execute("DECLARE held CURSOR WITH HOLD FOR SELECT count(*) FROM visits")
         with held_up(session.info.backend_pid, "fdatasync") as trace:
-            answer = pool.submit(session.execute, f"SELECT count(*) FROM {source}")
+            answer = pool.submit(session.execute, sql)
             wait_until(lambda: "/audit-" in trace() or answer.done())
             assert not answer.done()
         assert answer.result().fetchall() == [(2,)]

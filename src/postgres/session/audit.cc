@@ -186,6 +186,9 @@ void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
     const auto* copy = castNode(CopyStmt, plan->utilityStmt);
     if (copy->relation != nullptr && !copy->is_from) SyncAuditLog();
   }
+  // So does this, if the cursor's rows have been stored.
+  if (IsA(plan->utilityStmt, FetchStmt) && !castNode(FetchStmt, plan->utilityStmt)->ismove)
+    SyncAuditLog();
   next_utility(plan, source, read_only, context, parameters, environment, receiver, completion);
 }
 
