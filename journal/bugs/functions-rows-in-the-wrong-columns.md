@@ -8,8 +8,10 @@
 
 **Fix.** A function fails with 42P01 if its rows are those of a retired relation. It fails with 42703 if it gives a column where that was before a drop, and would now fill a later one. The missing names are supplied.
 
-**Not done.** A body that is text and isn't inlined, or whose results are all expressions, still shifts. It does on an ordinary table too, and nothing records which columns it was written for.
+**What that left.** A model testing it got the same exchange through an `OUT` parameter and an array, and the same shift through a view, a `UNION ALL` and a saved copy. The first check now looks into every result, array and composite type. The second knows a column by its name, where it can't by its origin.
+
+**Not done.** A body that is text and isn't inlined, or whose results are all expressions or have other names than the table's, still shifts. It does on an ordinary table too, and nothing records which columns it was written for.
 
 **Cost.** A function that moves a column to a later place on purpose can be refused, if the table has lost an earlier one. Naming the result with `AS` lifts that.
 
-**Test.** `test_a_function_does_not_exchange_the_columns_of_a_reordered_view` in tests/cluster/test_kept_views.py, and the last two of tests/cluster/test_widened_views.py.
+**Test.** `test_a_function_does_not_exchange_the_columns_of_a_reordered_view` and the next in tests/cluster/test_kept_views.py, and the last three of tests/cluster/test_widened_views.py.

@@ -10,6 +10,7 @@ from test_shared_tables import share
 
 from analysts import add_analyst, add_table
 from harness import wait_until
+from twin_tables import outcome
 
 ROWS = 150_000
 IDS = {"participant_id": "visits"}
@@ -146,6 +147,28 @@ def test_a_function_does_not_exchange_the_columns_of_a_reordered_view(cluster):
         pytest.raises(errors.UndefinedTable, match="returns the rows"),
     ):
         function_after_shares(ana, "turned", "170 AS cm, 60 AS kg", "60 AS kg, 170 AS cm")
+
+
+def test_nor_does_one_that_gives_those_rows_inside_its_results(cluster):
+    share = (
+        "CREATE VIEW given AS SELECT {}; SELECT shellcube.share('given', 'nested'); DROP VIEW given"
+    )
+    reads = ["(r).cm FROM one()", "(r).cm FROM many()", "(list())[1].cm", "(paired()).r.cm"]
+    with add_team(cluster, "nested")() as ana:
+        ana.execute(share.format("170 AS cm, 60 AS kg"))
+        ana.execute("""
+            CREATE FUNCTION one(OUT r nested.given, OUT n int) LANGUAGE plpgsql
+              AS 'BEGIN SELECT * INTO r FROM nested.given; END';
+            CREATE FUNCTION many() RETURNS TABLE (r nested.given, n int) LANGUAGE plpgsql
+              AS 'BEGIN FOR r IN TABLE nested.given LOOP RETURN NEXT; END LOOP; END';
+            CREATE FUNCTION list() RETURNS nested.given[] LANGUAGE plpgsql
+              AS 'BEGIN RETURN ARRAY(SELECT t FROM nested.given t); END';
+            CREATE TYPE pair AS (r nested.given, n int);
+            CREATE FUNCTION paired() RETURNS pair LANGUAGE plpgsql
+              AS 'DECLARE p pair; BEGIN p.r := (SELECT t FROM nested.given t); RETURN p; END'""")
+        assert [outcome(ana, f"SELECT {read}") for read in reads] == [[(170,)]] * 4
+        ana.execute(share.format("60 AS kg, 170 AS cm"))
+        assert [outcome(ana, f"SELECT {read}") for read in reads] == ["42P01"] * 4
 
 
 @pytest.mark.xfail(

@@ -398,6 +398,36 @@ def test_a_function_that_blanks_a_dropped_column_does_not_shift_the_rest(cluster
             assert outcome(session, f"SELECT y FROM {function}()") == "42703"
 
 
+@pytest.mark.parametrize(("dropped", "kept"), ["xy", "yx"])
+def test_nor_does_one_that_reads_a_view_a_copy_or_a_union(cluster, dropped, kept):
+    add_facts(cluster, table := f"lost_{dropped}")
+    blanked = f"SELECT id, d, 0, y FROM {table}"
+    bodies = [f"TABLE {table}_copy"]
+    bodies += [f"{blanked}_view", f"{blanked} UNION ALL {blanked}"] * (dropped == "x")
+    with cluster.connect() as session:
+
+        def outcomes(name, bodies):
+            for n, body in enumerate(bodies):
+                session.execute(f"""CREATE FUNCTION {table}_{name}{n}() RETURNS SETOF {table}
+                    STABLE BEGIN ATOMIC {body}; END""")
+            return lambda: [
+                outcome(session, f"SELECT count(*) > 0 FROM {table}_{name}{n}()")
+                for n in range(len(bodies))
+            ]
+
+        session.execute(f"CREATE VIEW {table}_view AS TABLE {table}")
+        session.execute(f"CREATE TABLE {table}_copy AS TABLE {table}")
+        earlier = outcomes("earlier", bodies)
+        assert earlier() == [[(True,)]] * len(bodies)
+        measures = f"{kept} integer", "z integer"
+        declare(
+            cluster, "alter", table, *measures, entity="id integer", options=["--drop", dropped]
+        )
+        assert earlier() == ["42703"] * len(bodies)
+        later = [f"SELECT id, d, {kept}, {z} FROM {table}_copy" for z in ("0", f"{dropped} AS z")]
+        assert outcomes("later", later)() == [[(True,)]] * 2
+
+
 def test_a_view_on_a_function_outlasts_columns_that_come_and_go(cluster):
     add_facts(cluster, "passing")
     with cluster.connect() as session:

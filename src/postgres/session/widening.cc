@@ -314,6 +314,29 @@ Oid RelationInType(Oid type) {
   return kind == RELKIND_FOREIGN_TABLE || kind == RELKIND_VIEW ? relation : InvalidOid;
 }
 
+// Its text would find the successor, whose columns may be in another order. An own table's rows may
+// hold retired ones rightly, since they are stored.
+void CheckGivesNoRetiredRows(Oid function, Oid type) {
+  if (type < FirstNormalObjectId) return;
+  check_stack_depth();
+  if (const Oid element = get_base_element_type(type))
+    return CheckGivesNoRetiredRows(function, element);
+  const Oid rows = typeOrDomainTypeRelid(type);
+  if (!OidIsValid(rows)) return;
+  CheckKeepsPlaces(rows);
+  if (IsSetAside(rows) || (TableIdOf(rows) && get_rel_namespace(rows) != PG_PUBLIC_NAMESPACE)) {
+    Raise(
+        ERRCODE_UNDEFINED_TABLE,
+        psprintf(
+            "function \"%s\" returns the rows of a table or view that has been dropped or replaced",
+            get_func_name(function)),
+        "Make the function again.");
+  }
+  if (get_rel_relkind(rows) != RELKIND_COMPOSITE_TYPE) return;
+  for (AttrNumber field = 1; AttributeOf(rows, field).attnum == field; ++field)
+    CheckGivesNoRetiredRows(function, AttributeOf(rows, field).atttypid);
+}
+
 // Such a function's rows are whole, however it has read them.
 void NoteAccess(ObjectAccessType access, Oid catalog, Oid object, int part, void* argument) {
   if (next_access != nullptr) next_access(access, catalog, object, part, argument);
@@ -390,25 +413,23 @@ void CheckKeepsPlaces(Oid relation) {
 }
 
 void CheckFillsItsRows(Oid function, const Query* body) {
-  const Oid rows = typeOrDomainTypeRelid(get_func_rettype(function));
-  if (!OidIsValid(rows)) return;
-  CheckKeepsPlaces(rows);
-  const bool is_facts = TableIdOf(rows).has_value();
-  // Its text would find the successor, whose columns may be in another order.
-  if (IsSetAside(rows) || (is_facts && get_rel_namespace(rows) != PG_PUBLIC_NAMESPACE)) {
-    Raise(
-        ERRCODE_UNDEFINED_TABLE,
-        psprintf(
-            "function \"%s\" returns the rows of a table or view that has been dropped or replaced",
-            get_func_name(function)),
-        "Make the function again.");
+  HeapTuple row = SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function));
+  if (row == nullptr) return;
+  Oid* types = nullptr;
+  char** names = nullptr;
+  char* modes = nullptr;
+  const int count = get_func_arg_info(row, &types, &names, &modes);
+  for (int i = 0; modes != nullptr && i < count; ++i) {
+    if (modes[i] != PROARGMODE_IN && modes[i] != PROARGMODE_VARIADIC)
+      CheckGivesNoRetiredRows(function, types[i]);
   }
-  if (!is_facts) return;
+  const Oid result = get_func_rettype(function);
+  CheckGivesNoRetiredRows(function, result);
+  const Oid rows = typeOrDomainTypeRelid(result);
+  if (!OidIsValid(rows) || !TableIdOf(rows)) return;
   if (body == nullptr) {
-    HeapTuple row = SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function));
     bool is_text = true;
-    const Datum tree =
-        row != nullptr ? SysCacheGetAttr(PROCOID, row, Anum_pg_proc_prosqlbody, &is_text) : 0;
+    const Datum tree = SysCacheGetAttr(PROCOID, row, Anum_pg_proc_prosqlbody, &is_text);
     if (!is_text) body = LastStatementOf(AsNode(stringToNode(TextDatumGetCString(tree))));
   } else if (list_length(body->rtable) == 1) {
     // PostgreSQL has wrapped it, to give NULL for each dropped column.
