@@ -52,13 +52,29 @@ def test_men_are_not_compared_with_women(page, cluster, analyst, rows, changes):
 
 @pytest.mark.parametrize(
     ("levels", "periods"),
-    [(["month", "arm"], ["2021-12", "2022-01"]), (["visit_year", "birth_year"], [2021, 2022])],
+    [
+        (["month", "arm"], ["2021-12", "2022-01"]),
+        (["visit_year", "birth_year"], [2021, 2022]),
+        (["survey_year", "drinks_per_week"], [2021, 2022]),
+        (["year", "diagnosis_year"], [2021, 2022]),
+    ],
 )
 def test_the_periods_are_those_of_the_events(page, cluster, analyst, levels, periods):
     sizes = dict(zip(itertools.product(periods, [1950, 1951]), [50, 10, 60, 15], strict=True))
     add_table(cluster, analyst, f"per_{levels[0]}", [[f"{one} text"] for one in levels], sizes)
     page.open(table=f"per_{levels[0]}", rows=levels, show="change")
     page.expect(lambda: [row[-1] for row in page.rows()[1:]], [""] * 4 + ["+15", "+10", "+5"])
+
+
+def test_the_days_of_a_week_across_are_not_the_periods(page, cluster, analyst):
+    sizes = dict(zip(itertools.product([2021, 2022], [1, 2]), [50, 10, 60, 15], strict=True))
+    add_table(cluster, analyst, "weekly", [["year integer"], ["day_of_week integer"]], sizes)
+    for show, changes in (
+        ("change", ["+15", "+10", "+5"]),
+        ("yearly", ["+25.0%", "+20.0%", "+50.0%"]),
+    ):
+        page.open(table="weekly", rows=["year"], columns=["day_of_week"], show=show)
+        page.expect(lambda: page.rows()[-1:], [["2022", *changes]])
 
 
 def test_no_spelling_hides_an_absent_period(page, cluster, analyst):

@@ -169,8 +169,9 @@ function readTable(name: string, rows: Row[]): Table {
   const levels = columns.filter(({ role }) => role === "level");
   for (const hierarchy of Map.groupBy(levels, ({ dimension }) => dimension).values()) {
     const hasDates = hierarchy.some(({ type }) => type === "date");
-    if (!hasDates && !hierarchy.some(({ name }) => /(year|quarter|month|week)$/.test(name)))
-      continue;
+    const isPeriod = ({ name }: Column): boolean =>
+      /(?<!per_)(year|quarter|month|week)$/.test(name);
+    if (!hasDates && !hierarchy.some(isPeriod)) continue;
     for (const level of hierarchy) level.calendar = hasDates ? "dates" : "years";
   }
   const entity = columns.find((column) => column.role === "entity");

@@ -3,7 +3,7 @@ import { type Column, type Measure, memberOrder } from "../data/catalog";
 import { formatNumber, labelOf, type Style, titleOf } from "../data/format";
 import type { Member, Path, View } from "../data/view";
 import { exactCell, numberCell, type Sheet } from "../data/workbook";
-import { adjacency } from "./periods";
+import { adjacency, calendarOf } from "./periods";
 import { type Node, type Pivot, type Tree, withDescendants } from "./query";
 
 export type Side = "rows" | "columns";
@@ -47,14 +47,6 @@ export function isSame(a: Path, b: Path): boolean {
 
 export function isOpen({ axis }: Tree, { path }: Node): boolean {
   return path.length < axis.levels.length !== axis.toggled.some((each) => isSame(each, path));
-}
-
-/** A level of the dimension that periods are in. A view may have others, such as the year of birth. */
-function calendarOf({ rows, columns }: Pivot): Column | undefined {
-  const all = [...rows.chain, ...columns.chain].filter(({ calendar }) => calendar);
-  const ofEvents = all.filter(({ name, dimension }) => !/birth|born/.test(name + dimension));
-  const levels = ofEvents.length ? ofEvents : all;
-  return levels.findLast(({ calendar }) => calendar === "dates") ?? levels.at(-1);
 }
 
 /** Of a timestamp as SQL writes it. One with no offset is taken as UTC, whose clocks never change. */

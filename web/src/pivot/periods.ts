@@ -1,6 +1,7 @@
-// Whether a period comes straight after another, or some between them have no facts.
+// Which levels are the periods, and whether one period comes straight after another.
 import type { Column } from "../data/catalog";
 import type { Member } from "../data/view";
+import { type Pivot, type Tree, withDescendants } from "./query";
 
 const DAY_MS = 86_400_000;
 // The least and most days in each period that a date may stand for.
@@ -12,6 +13,41 @@ const LENGTHS = {
   half: [181, 184],
   year: [365, 366],
 } as const;
+
+function hasYears({ chain, root }: Tree, level: Column): boolean {
+  return withDescendants(root).some(
+    ({ path }) =>
+      chain[path.length - 1]?.dimension === level.dimension &&
+      /^(FY ?)?\d{4}/i.test(path.at(-1) ?? ""),
+  );
+}
+
+/**
+ * A level of the dimension that periods are in. A view may have others, such as the year of birth
+ * or the day of the week. Among equals on one axis the outer wins, unless the inner divides it, as
+ * visit_month does visit_year.
+ */
+export function calendarOf({ rows, columns }: Pivot): Column | undefined {
+  const all = [columns, rows].flatMap((tree) =>
+    tree.chain
+      .filter(({ calendar }) => calendar)
+      .map((level) => {
+        const isOfBirth = /birth|born|(^|[ _])dob($|[ _])/.test(`${level.name} ${level.dimension}`);
+        const hasDates = level.calendar === "dates";
+        const isDated = hasDates || [rows, columns].some((each) => hasYears(each, level));
+        const rank = (isOfBirth ? 0 : 3) + Number(isDated) + Number(hasDates);
+        return { tree, level, rank };
+      }),
+  );
+  const best = Math.max(...all.map(({ rank }) => rank));
+  const equals = all.filter(({ rank }) => rank === best);
+  const [outer] = equals;
+  const eventOf = ({ name }: Column): string =>
+    name.replace(/(year|quarter|month|week|day|date)$/, "");
+  return equals.findLast(
+    ({ tree, level }) => tree === outer?.tree && eventOf(level) === eventOf(outer.level),
+  )?.level;
+}
 
 /** Counted from a Monday. A year's first week has its 4 January. */
 function isoWeek(year: number, week: number): number {
