@@ -88,6 +88,26 @@ function comesAfter(column: Column, a: string, b: string): boolean {
   return a !== b && memberOrder(column)(a, b) > 0;
 }
 
+function comparisons(column: Column, bounds: Record<string, string>): string[] {
+  return Object.entries(bounds)
+    .filter(([, bound]) => bound)
+    .map(([sign, bound]) => `${column.sql} ${sign} ${literal(column, bound)}`);
+}
+
+/**
+ * A cast to date would be refused to a guest. PostgreSQL reads a clock time that is repeated or
+ * skipped as the later instant, so a day begins at its midnight or after its eve, whichever is first.
+ */
+function isWithinDays(column: Column, from: string, to: string): string[] {
+  const endOf = (day: string) =>
+    day && column.type.includes("with time zone") ? `${day} 23:59:59.999999` : "";
+  const before = new Date(Date.parse(`${from}T00:00Z`) - 1);
+  const eve = before.getUTCFullYear() > 0 ? before.toISOString().slice(0, 10) : "";
+  const begun = comparisons(column, { ">=": from, ">": endOf(eve) });
+  const ended = comparisons(column, { "<": to && `${to} 24:00`, "<=": endOf(to) });
+  return from ? [anyOf(begun), ...ended] : ended;
+}
+
 function conditionSql(table: Table, condition: Condition): string[] {
   if (condition.kind === "except") {
     const levels = condition.levels.map((name) => named(table.columns, name));
@@ -106,11 +126,8 @@ function conditionSql(table: Table, condition: Condition): string[] {
     );
   }
   if (column.order.length) return isWithinOrder(column, from, to);
-  // A range of times includes all of its last day. A cast to date would be refused to a guest.
-  const end = isTimestamp(column) ? { "<": to && `${to} 24:00` } : { "<=": to };
-  return Object.entries({ ">=": from, ...end })
-    .filter(([, bound]) => bound)
-    .map(([sign, bound]) => `${column.sql} ${sign} ${literal(column, bound)}`);
+  if (isTimestamp(column)) return isWithinDays(column, from, to);
+  return comparisons(column, { ">=": from, "<=": to });
 }
 
 export function conditionsSql(table: Table, conditions: Condition[]): string[] {
