@@ -5,6 +5,7 @@ import pytest
 
 from analysts import add_analyst
 from harness import wait_until
+from small_table import TOTALS, fill, totals
 
 
 @pytest.mark.parametrize("mistake", ["wrok = 1", "shared_buffers = 256mb"])
@@ -41,3 +42,15 @@ def test_a_gateway_goes_back_from_settings_that_fail_only_at_a_start(make_cluste
         cluster.up()
         assert cluster.query("SELECT 1") == [(1,)]
         wait_until(lambda: "file site/postgresql.conf" in str(cluster.status()["problems"]))
+
+
+def test_a_sites_libraries_are_loaded_beside_the_extension(make_cluster):
+    cluster = fill(make_cluster(nodes=3, disks=1))
+    (site := cluster.folder / "site").mkdir()
+    for listed in "pg_stat_statements", "shellcube,pg_stat_statements", "":
+        (site / "postgresql.conf").write_text(f"shared_preload_libraries = '{listed}'")
+        cluster.restart("gateway-0")
+        assert cluster.query(TOTALS) == totals()
+        own = cluster.query("SELECT FROM pg_settings WHERE name = 'pg_stat_statements.max'")
+        assert bool(own) == bool(listed)
+        cluster.wait_until_healthy()

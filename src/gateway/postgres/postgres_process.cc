@@ -189,7 +189,13 @@ Status PostgresProcess::Start(bool open) {
   SC_TRY(account_.Give(data_));
   written_.clear();
   SC_TRY(Configure());
-  pid_ = SC_TRY(Run("postgres", {"-D", data_}, data_));
+  // A site's list adds to ours. Without the extension, shared tables would be read unaudited.
+  std::string libraries = "shellcube";
+  if (const auto listed = SettingAtStart("shared_preload_libraries");
+      listed && !listed->empty() && *listed != libraries) {
+    libraries += "," + *listed;
+  }
+  pid_ = SC_TRY(Run("postgres", {"-D", data_, "--shared_preload_libraries=" + libraries}, data_));
   spdlog::info("started PostgreSQL as process {}", pid_);
   return {};
 }
@@ -267,13 +273,24 @@ Result<bool> PostgresProcess::Configure() {
 }
 
 // Asked for one setting, it first reads them all as it would to start.
+Result<std::string> PostgresProcess::SettingAtStart(const std::string& name) const {
+  const fs::path output = self_.folder / "setting";
+  unlink(output.c_str());
+  const pid_t child = SC_TRY(Run("postgres", {"-C", name, "-D", data_}, data_, output));
+  int status = 0;
+  if (waitpid(child, &status, 0) != child) return FailFromErrno("check the settings in", data_);
+  if (status != 0) return Fail(code::kInvalid, "PostgreSQL refuses its settings");
+  const std::string text = SC_TRY(ReadFile(output));
+  const std::string_view lines = absl::StripSuffix(text, "\n");
+  return std::string(lines.substr(lines.rfind('\n') + 1));  // Any notices come first.
+}
+
 Result<bool> PostgresProcess::WouldRefuseToStart() const {
   if (of_site_.at("postgresql.conf").empty()) return false;
   if (of_site_.at("postgresql.conf") == unstartable_) return true;
-  const pid_t child = SC_TRY(Run("postgres", {"-C", "port", "-D", data_}, data_, "/dev/null"));
-  int status = 0;
-  if (waitpid(child, &status, 0) != child) return FailFromErrno("check the settings in", data_);
-  return status != 0;
+  const Result<std::string> port = SettingAtStart("port");
+  if (!port && !port.error().Is(code::kInvalid)) return std::unexpected(port.error());
+  return !port;
 }
 
 Status PostgresProcess::NoteRefusals(const Obstacles& refused) const {

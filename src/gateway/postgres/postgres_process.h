@@ -58,6 +58,8 @@ class PostgresProcess {
   Result<pid_t> Run(const std::string& program, std::vector<std::string> arguments,
                     const std::filesystem::path& folder,
                     const std::filesystem::path& log = {}) const;
+  // Fails with kInvalid if PostgreSQL would not start with the files as they are.
+  [[nodiscard]] Result<std::string> SettingAtStart(const std::string& name) const;
   [[nodiscard]] std::string Settings(const std::string& of_site) const;
 
   const cluster::Config config_;
