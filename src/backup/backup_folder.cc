@@ -42,6 +42,30 @@ std::unexpected<Error> Damaged(const std::filesystem::path& path) {
               "Use another copy of the backup, or another epoch.");
 }
 
+// Whether it has facts or shared rows that a later backup of the same epoch lacks. Purges, dropped
+// releases and changes to shared tables make no new epoch.
+bool HoldsRemoved(const pb::Backup& earlier, const pb::Backup& later) {
+  const auto is_dropped = [&](const pb::Release& release) {
+    const auto is_same = [&](const pb::Release& kept) { return kept.epoch() == release.epoch(); };
+    return release.epoch() < earlier.epoch() && std::ranges::none_of(later.releases(), is_same);
+  };
+  const auto has_lost_rows = [&](const pb::Shared& table) {
+    return !table.rows().empty() &&
+           !std::ranges::contains(later.shared(), table.rows(), &pb::Shared::rows);
+  };
+  const auto files_of_shared = [](const pb::Backup& backup) {
+    std::set<Digest> digests;
+    for (const pb::Shard& shard : backup.shared_rows()) {
+      for (const pb::File& file : shard.files()) digests.insert(DigestOf(file));
+    }
+    return digests;
+  };
+  return std::ranges::any_of(earlier.tables(), cluster::AwaitsPurge) ||
+         std::ranges::any_of(earlier.releases(), is_dropped) ||
+         std::ranges::any_of(earlier.shared(), has_lost_rows) ||
+         !std::ranges::includes(files_of_shared(later), files_of_shared(earlier));
+}
+
 std::string Header() { return std::format("{}{:02}", kKind, kFormat); }
 
 std::string EncodeManifest(const pb::Backup& backup) {
@@ -188,9 +212,9 @@ Status BackupFolder::Prune(std::string_view cluster, std::optional<std::size_t> 
                   "Keep that folder for it, and use a new one.");
     }
     // An earlier release's backup of a kept epoch is the way back, unless it holds removed facts.
-    const bool is_outdone =
-        manifest != std::ranges::find_last(manifests, manifest.epoch, &Manifest::epoch).front() &&
-        std::ranges::any_of(backup.tables(), cluster::AwaitsPurge);
+    const Manifest last =
+        std::ranges::find_last(manifests, manifest.epoch, &Manifest::epoch).front();
+    const bool is_outdone = manifest != last && HoldsRemoved(backup, SC_TRY(ReadManifest(last)));
     if (manifest.epoch < first_kept || (keep && is_outdone)) {
       unwanted.push_back(manifest);
     } else {

@@ -170,11 +170,12 @@ Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cl
                              const backup::BackupFolder& folder, backup::SoundFiles& sound,
                              Status& reached) {
   const std::time_t began = std::time(nullptr);
+  const auto reviewed = cluster::ReviewShared(cluster);
   const cluster::SnapshotPtr pinned = SC_TRY(cluster::PublishedWithAccess(cluster));
   const std::optional<pb::Backup> last =
       SC_TRY(ReadLast(folder, config, cluster.catalog(), pinned->state));
 
-  reached = CheckNoneIsSetAside(pinned->state);
+  reached = reviewed.and_then([&](const auto&) { return CheckNoneIsSetAside(pinned->state); });
   pb::Backup backup;
   backup.set_cluster(config.id);
   for (const cluster::Member& anchor : config.Anchors()) backup.add_anchors(anchor.Address());
