@@ -54,18 +54,22 @@ const pb::Table* TableToPurge(const pb::State& state, TableId id) {
   return table == state.tables().end() || !AwaitsPurge(*table) ? nullptr : &*table;
 }
 
+// Null if the round was in vain, as when a release's drop has changed the marks.
 Result<SnapshotPtr> CommitRound(Change& change, const pb::Table& base,
                                 absl::FunctionRef<void(pb::Table&)> edit) {
-  return change.Commit([&](pb::State& state) -> Result<Effect> {
+  bool is_in_vain = false;
+  const SnapshotPtr latest = SC_TRY(change.Commit([&](pb::State& state) -> Result<Effect> {
     pb::Table* table = FindTable(state, TableId{base.id()});
-    if (table == nullptr || !HaveSameMarks(*table, base)) return Effect::kNone;
+    is_in_vain = table == nullptr || !HaveSameMarks(*table, base);
+    if (is_in_vain) return Effect::kNone;
     edit(*table);
     if (table->erasing().is_dictionary_purged()) {
       state.set_erasure_version(state.version() + 1);
       if (!HasMarks(*table) && HasCubes(*table)) table->clear_erasing();
     }
     return Effect::kNewLayout;
-  });
+  }));
+  return is_in_vain ? nullptr : latest;
 }
 
 // Runs that loads have added meanwhile stay.
@@ -87,31 +91,32 @@ void RecordRewritten(std::span<const pb::Shard> inputs, std::span<const pb::Shar
 
 // Marked rows keep their labels, so it is safe at any time, but `is_last` only after the slices. A
 // dictionary that doesn't fit at once is purged over several tries.
-Status PurgeLabels(net::Network& network, Change& change, const pb::Table& table, bool is_last) {
+Result<SnapshotPtr> PurgeLabels(net::Network& network, Change& change, const pb::Table& table,
+                                bool is_last) {
   const Nodes& nodes = change.base()->state.nodes();
   const fragment::UsedValues used = SC_TRY(FindUsedValues(network, change.id(), nodes, table));
   Files files(network, nodes);
   const Purged purged =
       SC_TRY(PurgeDictionary(files, change.id(), SoleShard(table, pb::SHARD_KIND_DICTIONARY),
                              std::bind_front(&fragment::UsedValues::Has, &used)));
-  SC_TRY(CommitRound(change, table, [&](pb::Table& latest) {
+  SnapshotPtr done = SC_TRY(CommitRound(change, table, [&](pb::Table& latest) {
     ReplaceFiles(latest, {&purged.dictionary, 1});
     NotePurged(latest, {}, 0);  // Some marks may have had no slice.
     latest.mutable_erasing()->set_is_dictionary_purged(is_last && purged.outcome);
   }));
-  return purged.outcome;
+  SC_TRY(purged.outcome);
+  return done;
 }
 
-Status RestoreCubes(net::Network& network, Change& change, const pb::Table& table) {
+Result<SnapshotPtr> RestoreCubes(net::Network& network, Change& change, const pb::Table& table) {
   const Nodes& nodes = change.base()->state.nodes();
   const std::uint64_t marked_rows = SC_TRY(CountMarkedRows(network, change.id(), nodes, table));
   const std::vector<pb::Shard> cubes = SC_TRY(Rebuild(network, change.id(), nodes, table));
-  SC_TRY(CommitRound(change, table, [&](pb::Table& latest) {
+  return CommitRound(change, table, [&](pb::Table& latest) {
     ReplaceFiles(latest, cubes);
     latest.mutable_erasing()->set_marked_rows(marked_rows);
     latest.mutable_erasing()->clear_marked_without_cubes();
-  }));
-  return {};
+  });
 }
 
 }  // namespace
@@ -141,9 +146,14 @@ Result<bool> PurgeRounds::Run(Cluster& cluster, ChangeOptions options) {
     if (SC_TRY(WaitsForCuboids(cluster, base, options))) return false;
     return RewriteSlices(network, *change, *table);
   }
-  SC_TRY(step == Step::kDictionary ? PurgeLabels(network, *change, *table, is_next)
-                                   : RestoreCubes(network, *change, *table));
+  const SnapshotPtr done =
+      SC_TRY(step == Step::kDictionary ? PurgeLabels(network, *change, *table, is_next)
+                                       : RestoreCubes(network, *change, *table));
   last_round_ = Clock::now();
+  if (!done) {
+    if (is_due) labels_due_.insert(options.table);
+    return true;
+  }
   if (is_next) most_slices_ = kAnyNumber;
   const bool are_cubes_next = is_next && step == Step::kDictionary && !HasCubes(*table);
   if (are_runs_done && !are_cubes_next) owed_.erase(options.table);
@@ -216,6 +226,7 @@ Result<bool> PurgeRounds::RewriteSlices(net::Network& network, Change& change,
   }
   const SnapshotPtr done = SC_TRY(CommitRound(
       change, table, [&](pb::Table& latest) { RecordRewritten(chosen, *rewritten, latest); }));
+  if (!done) return true;
   // By the next round, another removal may have marked them again.
   if (const pb::Table* after = TableToPurge(done->state, TableId{table.id()})) SlicesDue(*after);
   spdlog::info("purged {} slices of {}; {} are left", chosen.size(), table.schema().name(),
