@@ -118,15 +118,18 @@ def test_a_cohort_counts_days_between_times(page, ask):
         page.expect(lambda: page.texts("li strong")[1:], wanted)
 
 
-def test_a_guest_filters_by_a_range_of_times(page_of, cluster, ask):
+@pytest.mark.parametrize("column", ["booked", "admitted"])
+def test_a_guest_filters_by_a_range_of_times(page_of, cluster, ask, column):
     account = new_analyst(cluster)
+    with cluster.connect(**account) as session:
+        session.execute("ALTER ROLE current_user SET timezone = 'Pacific/Auckland'")
     cluster.run("grant", "--user", account["user"], "--table", "admissions")
     cluster.run("policy add", "few", "--user", account["user"], "--min-participants", 10)
     page = page_of(account)
-    march = {"kind": "range", "column": "booked", "from": "2024-03-02", "to": "2024-03-31"}
-    page.open(table="admissions", rows=["ward"], measures=["Facts"], filters=[march])
-    *wards, small = ask("""SELECT ward, count(*)::text FROM plain
-        WHERE booked::date BETWEEN '2024-03-02' AND '2024-03-31' GROUP BY 1 ORDER BY 1""")
+    days = {"kind": "range", "column": column, "from": "2024-03-02", "to": "2024-04-20"}
+    page.open(table="admissions", rows=["ward"], measures=["Facts"], filters=[days])
+    *wards, small = ask(f"""SELECT ward, count(*)::text FROM plain
+        WHERE {column}::date BETWEEN '2024-03-02' AND '2024-04-20' GROUP BY 1 ORDER BY 1""")
     assert small == ["e", "1"]
     expect_body(page, [["Total", "masked"], *wards])
 
