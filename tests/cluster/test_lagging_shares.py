@@ -100,6 +100,23 @@ def test_every_way_to_read_waits_for_a_gateway_that_is_behind(team):
         assert len(copy.result()) == size - 1
 
 
+def test_statistics_wait_for_a_gateway_that_is_behind(team):
+    cluster, connect = team
+    sql = """SELECT count(*) FROM pg_stats
+             WHERE schemaname = 'team' AND 44 = ANY (histogram_bounds::text::int[])"""
+    with connect() as ana, cluster.connect() as admin, ThreadPoolExecutor() as pool:
+        wait_until(lambda: admin.execute("ANALYZE team.cohort") and ask(ana, sql) == (1,))
+        cluster.pause("gateway-0")
+        try:
+            cluster.run("withdraw", "--table", "visits", 44)
+            asked = pool.submit(ask, ana, sql)
+            wait([asked], timeout=1)  # It begins while the gateway is behind.
+        finally:
+            cluster.resume("gateway-0")
+        assert asked.result() in [(0,), None]
+        assert ask(ana, sql) == (0,)
+
+
 @pytest.fixture(scope="module")
 def after_a_pause(make_module_cluster):
     """What a gateway counts, if 10 rows were replaced by 3 while it was paused."""

@@ -9,6 +9,8 @@ extern "C" {
 #include <catalog/pg_description.h>
 #include <catalog/pg_foreign_server.h>
 #include <catalog/pg_language.h>
+#include <catalog/pg_statistic.h>
+#include <catalog/pg_statistic_ext_data.h>
 }
 
 namespace shellcube::postgres {
@@ -48,6 +50,32 @@ PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListI
 
 bool IsSharedTable(const RTEPermissionInfo* read) {
   return get_rel_relkind(read->relid) == RELKIND_RELATION && IsShared(read->relid);
+}
+
+struct SharedTable {
+  Oid relation;
+  const char* group;
+  const char* name;
+};
+
+// It locks none, so they may be gone by the time that their names are used.
+Vector<SharedTable> ReadableSharedTables() {
+  const Oid keeper = get_role_oid("shellcube keeper", true);
+  Vector<SharedTable> tables;
+  Relation classes = table_open(RelationRelationId, AccessShareLock);
+  SysScanDesc scan = systable_beginscan(classes, InvalidOid, false, nullptr, 0, nullptr);
+  while (HeapTuple row = systable_getnext(scan)) {
+    const auto& table = *reinterpret_cast<Form_pg_class>(GETSTRUCT(row));
+    bool is_missing = false;
+    if (table.relowner != keeper || table.relkind != RELKIND_RELATION ||
+        pg_class_aclcheck_ext(table.oid, GetUserId(), ACL_SELECT, &is_missing) != ACLCHECK_OK)
+      continue;
+    if (const char* group = get_namespace_name(table.relnamespace))
+      tables.emplace_back(table.oid, group, pstrdup(NameStr(table.relname)));
+  }
+  systable_endscan(scan);
+  table_close(classes, AccessShareLock);
+  return tables;
 }
 
 // The serial that a table's rows are of, by the server's version. Nothing if its fill has failed.
@@ -143,6 +171,17 @@ bool IsShared(Oid relation) {
   return owner == get_role_oid("shellcube keeper", true);
 }
 
+bool ReadsShared(const PlannedStmt& plan) {
+  return std::ranges::any_of(Each<RTEPermissionInfo>(plan.permInfos), IsShared,
+                             &RTEPermissionInfo::relid);
+}
+
+bool ReadsStatistics(const PlannedStmt& plan) {
+  return std::ranges::any_of(Each<RTEPermissionInfo>(plan.permInfos), [](const auto* read) {
+    return read->relid == StatisticRelationId || read->relid == StatisticExtDataRelationId;
+  });
+}
+
 // Only the gateway can reach the Unix socket.
 bool IsGatewaysOwn() {
   return MyProcPort != nullptr && MyProcPort->raddr.addr.ss_family == AF_UNIX;
@@ -162,7 +201,9 @@ bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew) {
   // The gateway's own session must never wait for the gateway. A worker has its leader's snapshot.
   if (MyProcPort == nullptr || IsGatewaysOwn()) return false;
   const bool is_renewed = may_renew && AlignForFunctions(query, epoch);
-  if (std::ranges::none_of(reads, IsShared, &RTEPermissionInfo::relid)) return is_renewed;
+  Vector<SharedTable> tables;
+  if (ReadsStatistics(*query.plannedstmt)) tables = ReadableSharedTables();
+  if (tables.empty() && !ReadsShared(*query.plannedstmt)) return is_renewed;
   epoch.PinVersion();
   const std::uint64_t wanted =
       may_renew
@@ -171,15 +212,17 @@ bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew) {
   // A view that has been replaced is then out of use, which the check of rights will find.
   AwaitSerial(Snapshot::Latest().access_serial);
   const char* seen = VersionSeenBy(query.snapshot);
-  bool is_behind = false;
   for (const auto* read : reads | std::views::filter(IsSharedTable)) {
-    const char* group = get_namespace_name(get_rel_namespace(read->relid));
-    const char* name = get_rel_name(read->relid);
+    tables.emplace_back(read->relid, get_namespace_name(get_rel_namespace(read->relid)),
+                        get_rel_name(read->relid));
+  }
+  bool is_behind = false;
+  for (const auto& [relation, group, name] : tables) {
     const std::optional<std::uint64_t> serial = SerialOf(group, name, seen);
     if (serial >= wanted) continue;
     if (AwaitSharedTable(group, name, wanted)) {
-      is_behind |= may_renew || serial < epoch.erasure_serial() ||
-                   !SeesLastFill(read->relid, query.snapshot);
+      is_behind |=
+          may_renew || serial < epoch.erasure_serial() || !SeesLastFill(relation, query.snapshot);
       continue;
     }
     Raise(

@@ -13,6 +13,10 @@ void InstallSharedTablesHook();
 // Whether it is a table or a view that has been shared with a group.
 bool IsShared(Oid relation);
 
+bool ReadsShared(const PlannedStmt& plan);
+// They have samples of shared tables' rows.
+bool ReadsStatistics(const PlannedStmt& plan);
+
 // Whether this is a session of the gateway's, which writes the shared tables.
 bool IsGatewaysOwn();
 
@@ -23,7 +27,8 @@ bool AwaitSharedTable(const char* group, const char* name, std::uint64_t serial)
 // each such table, and has seen the epoch's withdrawals and all that was shared before the
 // outermost statement began, or else raises. With `may_renew` it replaces a snapshot that has
 // missed any, and says so. It also does that if the plan calls a function, which may read under the
-// same snapshot and couldn't replace it. Requires: the query's executor has not started.
+// same snapshot and couldn't replace it. A plan that reads statistics is taken to read every shared
+// table that the user may. Requires: the query's executor has not started.
 bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew);
 
 }  // namespace shellcube::postgres

@@ -8,8 +8,6 @@
 #include "postgres/session/shared_tables.h"
 
 extern "C" {
-#include <catalog/pg_statistic.h>
-#include <catalog/pg_statistic_ext_data.h>
 #include <tcop/pquery.h>
 }
 
@@ -153,21 +151,13 @@ bool TakesRowsAsTheyCome(const QueryDesc& query, uint64 count) {
          destination == DestIntoRel || destination == DestTransientRel;
 }
 
-// Statistics have samples of shared rows.
-bool MayHoldSharedRows(Oid relation) {
-  return relation == StatisticRelationId || relation == StatisticExtDataRelationId ||
-         IsShared(relation);
-}
-
 // The client may hang up at any row, so the record can't wait for the end.
 void AuditOnce(Statement& statement) {
   if (statement.audited) return;
   const PlannedStmt& plan = *statement.query->plannedstmt;
   if (!statement.is_nested && !IsExpression(plan))
     AuditQuery(statement.query, nullptr, std::nullopt);
-  if (std::ranges::any_of(Each<RTEPermissionInfo>(plan.permInfos), MayHoldSharedRows,
-                          &RTEPermissionInfo::relid))
-    SyncAuditLog();
+  if (ReadsShared(plan) || ReadsStatistics(plan)) SyncAuditLog();
   statement.audited = true;
 }
 
