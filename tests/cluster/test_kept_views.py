@@ -129,6 +129,31 @@ def test_work_follows_a_view_whenever_it_begins_with_the_old_columns(cluster):
         assert count(ana, "baseline") == 11
 
 
+def test_views_of_whole_rows_come_back_unless_they_need_the_type(cluster):
+    share = (
+        "CREATE VIEW given AS SELECT {}; SELECT shellcube.share('given', 'rowed'); DROP VIEW given"
+    )
+    values = {
+        "to_jsonb(t)": [({"a": 3},)],
+        "t::text": [("(3)",)],
+        "count(t)": [(1,)],
+        "json_agg(t)": [([{"a": 3}],)],
+        "t IS NULL": [(False,)],
+        "t": "42P01",
+        "array_agg(t)": "42P01",
+    }
+    with add_team(cluster, "rowed")() as ana:
+        ana.execute(share.format("1 AS a"))
+        for n, value in enumerate(values):
+            ana.execute(f"CREATE VIEW rowed{n} AS SELECT {value} AS v FROM rowed.given t")
+        ana.execute(share.format("2 AS a, 2 AS b"))
+        ana.execute("CREATE VIEW of_both AS SELECT to_jsonb(t) FROM rowed.given t")
+        ana.execute(share.format("3 AS a"))
+        got = [outcome(ana, f"TABLE rowed{n}") for n in range(len(values))]
+        assert got == list(values.values())
+        assert outcome(ana, "TABLE of_both") == "42P01"
+
+
 def function_after_shares(session, group, first, *later):
     """It returns the rows of the view as that was first shared."""
     for number, columns in enumerate([first, *later]):

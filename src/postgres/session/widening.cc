@@ -215,6 +215,23 @@ Oid Refit(const Store& store, Oid object) {
   });
 }
 
+// The table or view whose rows a type's values hold, if a widening could change them.
+Oid RelationInType(Oid type) {
+  // PL/pgSQL remembers types that have been dropped.
+  if (type < FirstNormalObjectId || !get_typisdefined(type)) return InvalidOid;
+  const Oid element = get_base_element_type(type);
+  const Oid relation = get_typ_typrelid(getBaseType(OidIsValid(element) ? element : type));
+  const char kind = get_rel_relkind(relation);
+  return kind == RELKIND_FOREIGN_TABLE || kind == RELKIND_VIEW ? relation : InvalidOid;
+}
+
+Oid RowsMadeBy(Node* node) {
+  static constexpr std::array kMakers{T_Var,      T_Const,       T_Param,      T_RowExpr,
+                                      T_FuncExpr, T_CoerceViaIO, T_FieldSelect};
+  return std::ranges::contains(kMakers, nodeTag(node)) ? RelationInType(exprType(node))
+                                                       : InvalidOid;
+}
+
 // How many of their first columns are alike.
 int ColumnsInCommon(Oid one, Oid other) {
   for (AttrNumber column = 1;; ++column) {
@@ -226,8 +243,8 @@ int ColumnsInCommon(Oid one, Oid other) {
   }
 }
 
-// Raises if the tree was made when `from` had a column that `to` lacks, or takes its rows whole.
-void Redirect(Node* node, Oid from, Oid to) {
+// Raises if the tree was made when `from` had a column that `to` lacks.
+void Redirect(Node* node, Oid from, Oid to, bool& is_whole) {
   if (auto* entry = As<RangeTblEntry>(node)) {
     if (entry->relid != from) return;
     if (list_length(entry->eref->colnames) > ColumnsInCommon(from, to))
@@ -238,12 +255,18 @@ void Redirect(Node* node, Oid from, Oid to) {
   if (const auto* query = As<Query>(node)) {
     for (auto* read : Each<RTEPermissionInfo>(query->rteperminfos)) {
       if (read->relid != from) continue;
-      if (bms_is_member(-FirstLowInvalidHeapAttributeNumber, read->selectedCols))
-        Raise(ERRCODE_DATATYPE_MISMATCH, "the shared view has another row type");
+      is_whole |= bms_is_member(-FirstLowInvalidHeapAttributeNumber, read->selectedCols);
       read->relid = to;
     }
   }
-  ForEachChild(node, [&](Node* child) { Redirect(child, from, to); }, QTW_EXAMINE_RTES_BEFORE);
+  ForEachChild(
+      node, [&](Node* child) { Redirect(child, from, to, is_whole); }, QTW_EXAMINE_RTES_BEFORE);
+}
+
+// A row whose reader doesn't take just any type has been cast back.
+bool HasRowOf(Node* node, Oid view) {
+  return RowsMadeBy(node) == view ||
+         AnyChild(node, [&](Node* child) { return HasRowOf(child, view); });
 }
 
 void PassOn(Oid catalog, Oid reader, Oid from, Oid to) {
@@ -252,7 +275,10 @@ void PassOn(Oid catalog, Oid reader, Oid from, Oid to) {
     if (store.catalog != catalog) continue;
     Rewrite(store, reader, [&](Node* old, bool /*is_view*/) {
       Node* tree = Copy(old);
-      Redirect(tree, from, to);
+      bool is_whole = false;
+      Redirect(tree, from, to, is_whole);
+      if (is_whole && HasRowOf(tree = Retyped(tree, {.keeps_results = true}), from))
+        Raise(ERRCODE_DATATYPE_MISMATCH, "the shared view has another row type");
       has_moved |= !equal(tree, old);
       return tree;
     });
@@ -302,16 +328,6 @@ void RefitReaders(Oid first) {
       }
     }
   }
-}
-
-// The table or view whose rows a type's values hold, if a widening could change them.
-Oid RelationInType(Oid type) {
-  // PL/pgSQL remembers types that have been dropped.
-  if (type < FirstNormalObjectId || !get_typisdefined(type)) return InvalidOid;
-  const Oid element = get_base_element_type(type);
-  const Oid relation = get_typ_typrelid(getBaseType(OidIsValid(element) ? element : type));
-  const char kind = get_rel_relkind(relation);
-  return kind == RELKIND_FOREIGN_TABLE || kind == RELKIND_VIEW ? relation : InvalidOid;
 }
 
 // Its text would find the successor, whose columns may be in another order. An own table's rows may
@@ -383,10 +399,7 @@ void KeepLayoutOf(Oid type) {
 }
 
 void NoteRowValues(Node* node, PlannerGlobal& dependencies) {
-  static constexpr std::array kMakers{T_Var,      T_Const,       T_Param,      T_RowExpr,
-                                      T_FuncExpr, T_CoerceViaIO, T_FieldSelect};
-  const Oid relation =
-      std::ranges::contains(kMakers, nodeTag(node)) ? RelationInType(exprType(node)) : InvalidOid;
+  const Oid relation = RowsMadeBy(node);
   if (OidIsValid(relation) && !list_member_oid(dependencies.relationOids, relation)) {
     LockRowType(relation, AccessShareLock);
     dependencies.relationOids = lappend_oid(dependencies.relationOids, relation);

@@ -42,8 +42,8 @@ Vector<NewType> NewTypes(Datum columns, Datum types);
 void Widen(Oid relation, std::span<const NewType> columns);
 
 // Has analysts' views and functions read a shared view in place of a retired one. It leaves those
-// that were made for columns with which the new one doesn't begin, or that take whole rows as
-// values.
+// that were made for columns with which the new one doesn't begin, or that need the retired one's
+// row type.
 void PassReadersOn(Oid from, Oid to);
 
 // The attribute with all that follows from another type.
