@@ -8,7 +8,11 @@
 
 **Fix.** Those arguments are copied from the keys.
 
-**Not done.** One of the ten is still refused, though it answers: `(SELECT GROUPING(y::integer))`. In a subquery, PostgreSQL takes only a bare column there.
+**What that left.** One of the ten was still refused: `(SELECT GROUPING(y::integer))`. A subquery can name only a key that is a bare column. So the shared text now groups by the column as well, wherever it groups by the cast. That changes no group, and a value that doesn't fit still fails.
+
+**Rejected.** Parsing the text with the column's old type, which would have an analyst's transaction write the fact table's catalog rows.
+
+**Not done.** The same for a key that is cast back to a `numeric`'s precision. That cast may round, so the column could split a group.
 
 **Cost.** None.
 

@@ -146,6 +146,18 @@ def test_a_view_with_grouping_can_be_shared_again(cluster):
            FROM rolled GROUP BY ROLLUP (y)""",
         """SELECT grouping(y::integer) FROM rolled FULL JOIN (VALUES (1)) v (y) USING (y)
            GROUP BY ROLLUP (y::integer)""",
+        *(
+            f"""SELECT y::integer, (SELECT grouping(y::integer, d)), count(*) FROM rolled
+                GROUP BY {keys} HAVING (SELECT grouping(y::integer)) < 2"""
+            for keys in (
+                "ROLLUP (d, y::integer)",
+                "d, y::integer",
+                "GROUPING SETS ((y::integer, d), CUBE (y::integer), ())",
+            )
+        ),
+        """SELECT (SELECT (SELECT grouping(y))), count(*) OVER (ORDER BY y RANGE 1 PRECEDING)
+           FROM rolled GROUP BY ROLLUP (y)""",
+        "SELECT d, (SELECT y::integer + 1), sum(x) FROM rolled GROUP BY CUBE (d, y::integer)",
     ]
     add_facts(cluster, "rolled")
     cluster.run("group add", "rollers")

@@ -5,6 +5,7 @@
 #include "postgres/session/retyping.h"
 #include "postgres/session/shared_tables.h"
 #include "postgres/session/sharing.h"
+#include "postgres/session/view_text.h"
 #include "postgres/session/widening.h"
 #include "postgres/session/written_casts.h"
 #include "schema/sql_names.h"
@@ -227,8 +228,7 @@ const char* Outline(const Query& query) {
 }  // namespace
 
 void DescribeView(Relation view, pb::Shared& shared) {
-  const char* sql = TextDatumGetCString(
-      DirectFunctionCall1(pg_get_viewdef, ObjectIdGetDatum(RelationGetRelid(view))));
+  const char* sql = TextOfView(view);
   Query* own = get_view_query(view);
   Query* read = nullptr;
   const auto has_its_type = [&](const TargetEntry* target) {
