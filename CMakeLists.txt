@@ -1,6 +1,6 @@
 cmake_minimum_required(VERSION 3.28)
 project(shellcube LANGUAGES C CXX)
-set(SHELLCUBE_VERSION 0.4.1-dev)
+set(SHELLCUBE_VERSION 0.4.1)
 
 set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
