@@ -268,22 +268,44 @@ def test_recover_tells_a_load_from_rivals_that_no_root_lists(make_cluster, tmp_p
     assert "The last batch of visits is then 'won'" in plan
 
 
+@pytest.mark.parametrize("command", ["release create", "group add"])
+def test_recover_tells_a_command_from_rivals_that_no_root_lists(make_cluster, tmp_path, command):
+    cluster = make_cluster(start=False)
+    plan = plan_after_killed_loads(cluster, tmp_path, lambda: cluster.run(command, "won"))
+    assert "go on from epoch 1." in plan
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.RaisesExc(AssertionError, match="a killed load won"),
     reason="bugs/recover-chose-the-wrong-stored-state.md",
 )
-def test_recover_tells_a_release_from_rivals_that_no_root_lists(make_cluster, tmp_path):
+def test_recover_tells_a_load_from_rivals_that_came_during_its_commit(make_cluster, tmp_path):
     cluster = make_cluster(start=False)
-    plan = plan_after_killed_loads(cluster, tmp_path, lambda: cluster.run("release create", "won"))
+    plan = plan_after_killed_loads(
+        cluster, tmp_path, lambda: load(cluster, "visits", "won", 2), are_during=True
+    )
     assert "is then 'b'" not in plan, "a killed load won"
 
 
-def plan_after_killed_loads(cluster, tmp_path, winner):
+def plan_after_killed_loads(cluster, tmp_path, winner, are_during=False):
+    """They store their states before the winner starts, or else just after it has stored its own."""
+
+    def is_notice(request):
+        return any(key.endswith("/proposal") for key in puts_of(request))
+
     def kill_at_its_notice(request):
-        if losers and any(key.endswith("/proposal") for key in puts_of(request)):
+        if losers and is_notice(request):
             losers[-1].kill()
             losers[-1].wait()
+
+    def lose(tables):
+        tap.before_request = kill_at_its_notice
+        for table in tables:
+            losers.append(
+                cluster.spawn("load", "--table", table, "--batch", "b", facts(cluster, 1))
+            )
+            losers[-1].communicate()
 
     losers = []
     with tapped(cluster, tmp_path, ["node,gateway", "node", "node"]) as tap:
@@ -292,12 +314,10 @@ def plan_after_killed_loads(cluster, tmp_path, winner):
             cluster.create(SCHEMA.format(table))
         cluster.load("visits", "first", facts(cluster, 3))
         cluster.kill(*CONTROLLERS)  # So that nothing is cleaned up.
-        tap.before_request = kill_at_its_notice
-        for table in others:
-            losers.append(
-                cluster.spawn("load", "--table", table, "--batch", "b", facts(cluster, 1))
-            )
-            losers[-1].communicate()
+        if are_during:
+            tap.before_request = lambda request: is_notice(request) and lose(others[:1])
+        else:
+            lose(others)
         winner()
         cluster.run("down")
         for record in cluster.folder.glob("data/node-*/*/witness"):

@@ -22,6 +22,7 @@
 #include "cluster/commit/records.h"
 #include "cluster/placement/holders.h"
 #include "cluster/snapshots.h"
+#include "cluster/stamps.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/transfer/files.h"
 #include "cluster/waiting.h"
@@ -306,7 +307,10 @@ class Change::Impl {
     SC_TRY(CheckPublishable(cluster_.network(), RootOf(state, {}), kWitnessPatience));
     Advance(state, effect);
     if (state.epoch() != parent->state.epoch()) SetLineage(state, RandomId());
-    if (!options_.fence) state.add_commands(static_cast<std::uint32_t>(RandomId()));
+    if (!options_.fence) {
+      state.add_commands(static_cast<std::uint32_t>(RandomId()));
+      NextStamp(state);  // `recover` may have nothing else to tell it from an abandoned rival.
+    }
     if (!options_.moves_files) KeepHolders(parent->state, state);
     if (const Tenure now = TenureIn(stored->term); std::exchange(confirmed_tenure_, now) != now) {
       confirmed_until_ = {};

@@ -119,19 +119,11 @@ bool PassesOver(const pb::Root& root, const pb::Root& rival, std::span<const Sna
          !ListsState(root, rival.version(), rival.state());
 }
 
-std::uint64_t LastLoadIn(const pb::State& state) {
-  std::uint64_t stamp = 0;
-  for (const pb::Table& table : state.tables()) {
-    for (const pb::Batch& batch : table.batch_log()) stamp = std::max(stamp, batch.stamp());
-  }
-  return stamp;
-}
-
 // Nodes that were put back from a snapshot take a later root from whoever knows one, and then no
 // root names the state that they have. Changes that lost a race leave states of the same number.
-// The ancestors that `roots` list tell which won. Failing that, the one that holds more is taken,
-// or else the later, since a writer that loses to an earlier one tries again. Only one that `suits`
-// is taken.
+// The ancestors that `roots` list tell which won. Failing that, a command's is taken, and of those
+// the last to be made, since a writer that loses to an earlier one tries again. The epoch says
+// nothing of that. Only one that `suits` is taken.
 std::optional<Snapshot> LatestStored(net::Network& network, const std::vector<pb::Node>& nodes,
                                      std::span<const pb::Root> roots,
                                      const std::function<bool(const pb::State&)>& suits) {
@@ -173,7 +165,7 @@ std::optional<Snapshot> LatestStored(net::Network& network, const std::vector<pb
     // A takeover may have failed, and has no facts beyond the last version that it heard of.
     const bool is_doubtful = !is_listed && of_takeovers.contains(DigestOf(file));
     return std::tuple(may_have_won, state.version() - (is_doubtful ? kTakeoverLeap : 0), is_listed,
-                      state.epoch(), state.commands_size(), LastLoadIn(state),
+                      is_doubtful, state.commands_size(), state.last_stamp(), state.epoch(),
                       tags.at(DigestOf(file)));
   };
   return std::move(*std::ranges::max_element(candidates, {}, rank));
