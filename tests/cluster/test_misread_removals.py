@@ -198,6 +198,46 @@ def test_joined_ids_may_have_separators_of_their_own(pair):
         assert f"but '{ids[0]}' has" in said
 
 
+def test_no_wrapping_hides_an_id_that_has_facts(pair, file):
+    (visits,) = pair(["A1", "A2", "C 3", "D-4", "00705", "Zo\u00e9"])
+    words = "withdraw", "--table", visits.name
+    for given, meant in [
+        ('["A1","Z9"]', "A1"),
+        ('="A1"', "A1"),
+        ("Z9/A1", "A1"),
+        ("<td>a2</td>", "A2"),
+        ("A\u200e1", "A1"),
+        ("A\u00a01", "A1"),
+        ("\uff21\uff11", "A1"),
+        ("C\u00a03", "C 3"),
+        ("D\u20134", "D-4"),
+        ("D-4-Z-9", "D-4"),
+        ("705", "00705"),
+        ("00705.0", "00705"),
+        ("ZOE\u0301", "Zo\u00e9"),
+    ]:
+        assert f"but '{meant}' has" in visits.cluster.refusal(*words, "A2", given)
+    for text in '{"id": "A1"}\n{"id": "Z9"}\n', "{\\rtf1\\ansi\n\\f0 Z9\\par\nA1}\n":
+        assert "but 'A1' has" in visits.cluster.refusal(*words, "--file", file(text))
+    assert len(rows_of(visits)) == 6
+
+
+def test_ids_that_hide_nobody_are_barred_ahead_of_their_facts(pair, file):
+    (visits,) = pair(["A1", "1-23", "\u0416\u04301"])
+    words = "withdraw", "--table", visits.name
+    ahead = ["A11", "A1-2", "12-3", "\u042f\u043d1", "O'Neil, J"]
+    visits.cluster.run(*words, *ahead)
+    assert "--label" in visits.cluster.refusal(*words, "A1/b")
+    visits.cluster.run(*words, "--label", "A1/b", "A1/b")
+    visits.cluster.run(*words, "A1/b")
+    later = [*ahead, "A1/b", "B2"]
+    with visits.cluster.connect() as session:
+        entity = session.execute(f"TABLE {visits.name}").description[0].name
+    rows = file({entity: later, "city": ["a"] * len(later)})
+    visits.cluster.load(visits.name, "later", rows, "--skip-withdrawn")
+    assert len(rows_of(visits)) == 4
+
+
 def test_a_padded_list_that_was_used_before_still_withdraws(pair):
     visits, labs = pair(["Z9"], ["A1", "Z9"])
     for options in ["--only"], [], []:

@@ -126,7 +126,7 @@ Status Withdraw(const load::Session& session, const Options& options) {
   if (schema.entity().type() == pb::TYPE_TEXT) {
     const auto tables =
         targets | std::views::transform(&Target::id) | std::ranges::to<std::vector>();
-    ids = SC_TRY(load::SettlePadding(session, tables, ids));
+    ids = SC_TRY(load::SettlePadding(session, tables, ids, options.read.labels));
   }
   std::vector<std::int64_t> keys;
   for (const std::string& id : ids) keys.push_back(SC_TRY(load::KeyOf(schema.entity(), id)));

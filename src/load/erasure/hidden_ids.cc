@@ -1,0 +1,171 @@
+#include "load/erasure/hidden_ids.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <utf8proc.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <format>
+#include <memory>
+#include <optional>
+
+#include "base/bytes.h"
+#include "load/cells.h"
+#include "load/commit/stored.h"
+#include "schema/labels.h"
+
+namespace shellcube::load {
+namespace {
+
+const utf8proc_uint8_t* BytesOf(std::string_view text) {
+  return reinterpret_cast<const utf8proc_uint8_t*>(text.data());
+}
+
+// Without case, invisible characters, or variants such as a no-break space. Requires: UTF-8.
+std::string Folded(std::string_view id) {
+  if (std::ranges::all_of(id, absl::ascii_isascii)) return absl::AsciiStrToLower(id);
+  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> folded(
+      utf8proc_NFKC_Casefold(BytesOf(std::string(id))), std::free);
+  return folded ? reinterpret_cast<const char*>(folded.get()) : "";
+}
+
+// An id as a person sees it.
+struct Sight {
+  explicit Sight(std::string_view id) : text(Folded(id)) {
+    bool is_in_word = false;
+    for (std::string_view rest = text; !rest.empty();) {
+      utf8proc_int32_t point = 0;
+      const std::string_view character =
+          rest.substr(0, utf8proc_iterate(BytesOf(rest), std::ssize(rest), &point));
+      rest.remove_prefix(character.size());
+      // Letters, marks and numbers.
+      const utf8proc_category_t kind = utf8proc_category(point);
+      const bool is_of_word = kind >= UTF8PROC_CATEGORY_LU && kind <= UTF8PROC_CATEGORY_NO;
+      if (is_of_word && !is_in_word) {
+        words.emplace_back();
+        punctuation += 'w';
+      }
+      (is_of_word ? words.back() : punctuation) += character;
+      is_in_word = is_of_word;
+    }
+  }
+
+  // A spreadsheet drops a number's leading zeros.
+  [[nodiscard]] std::string_view Whole() const {
+    if (!std::ranges::all_of(text, absl::ascii_isdigit)) return text;
+    return std::string_view(text).substr(std::min(text.find_first_not_of('0'), text.size()));
+  }
+
+  [[nodiscard]] std::string Spelling() const { return absl::StrJoin(words, ""); }
+
+  std::string text;
+  std::vector<std::string> words;
+  std::string punctuation;  // The text, with a "w" for each word.
+};
+
+struct Hidden {
+  std::string_view stranger;
+  std::string stored;
+};
+
+Result<std::optional<Hidden>> FindHidden(const Session& session, std::span<const TableId> tables,
+                                         std::span<const std::string> strangers) {
+  const cluster::SnapshotPtr latest = SC_TRY(session.Reach());
+  cluster::Files files(session.cluster.network(), latest->state.nodes());
+  const auto for_each_stored = [&](const std::function<void(std::string_view)>& visit) -> Status {
+    for (const pb::Table* table : WithFrozenCopies(latest->state, tables))
+      SC_TRY(ForEachTextId(files, *table, visit));
+    return {};
+  };
+  // The strangers, by hashes, since a long one has many long parts.
+  using Index = absl::flat_hash_map<std::uint64_t, std::string_view>;
+  std::optional<Hidden> hidden;
+  const auto look_up = [&](const Index& index, std::string_view key, std::string_view stored) {
+    if (const auto found = index.find(Checksum(key)); !hidden && found != index.end())
+      hidden = {found->second, std::string(stored)};
+  };
+
+  Index by_text;
+  absl::flat_hash_map<std::string, std::vector<std::string_view>> by_spelling;
+  absl::flat_hash_map<std::string, std::vector<std::string_view>> foreign;  // By punctuation.
+  for (const std::string& id : strangers) {
+    if (!CheckLabel(id)) continue;  // KeyOf refuses it.
+    const Sight sight(id);
+    by_text.emplace(Checksum(sight.Whole()), id);
+    by_spelling[sight.Spelling()].push_back(id);
+    foreign[sight.punctuation].push_back(id);
+  }
+  std::size_t longest = 0;
+  SC_TRY(for_each_stored([&](std::string_view id) {
+    const Sight sight(id);
+    look_up(by_text, sight.Whole(), id);
+    if (const auto found = by_spelling.find(sight.Spelling()); found != by_spelling.end()) {
+      for (const std::string_view stranger : found->second) {
+        // 1-23 and 12-3 are two ids of one scheme.
+        if (!hidden && Sight(stranger).punctuation != sight.punctuation)
+          hidden = {stranger, std::string(id)};
+      }
+    }
+    foreign.erase(sight.punctuation);
+    longest = std::max(longest, sight.text.size());
+  }));
+  if (hidden || foreign.empty()) return hidden;
+
+  Index by_part;
+  for (const auto& [punctuation, ids] : foreign) {
+    for (const std::string_view id : ids) {
+      const std::vector<std::string> words = Sight(id).words;
+      for (auto first = words.begin(); first != words.end(); ++first) {
+        std::string part;
+        for (auto word = first; word != words.end() && (part += *word).size() <= longest; ++word)
+          by_part.emplace(Checksum(part), id);
+      }
+    }
+  }
+  SC_TRY(for_each_stored([&](std::string_view id) { look_up(by_part, Sight(id).Spelling(), id); }));
+  return hidden;
+}
+
+}  // namespace
+
+std::vector<const pb::Table*> WithFrozenCopies(const pb::State& state,
+                                               std::span<const TableId> tables) {
+  std::vector<const pb::Table*> reached;
+  for (const pb::Table& table : state.tables()) {
+    if (std::ranges::contains(tables, TableId{table.id()}) ||
+        std::ranges::contains(tables, TableId{table.origin()})) {
+      reached.push_back(&table);
+    }
+  }
+  return reached;
+}
+
+Status ForEachTextId(cluster::Files& files, const pb::Table& table,
+                     const std::function<void(std::string_view)>& visit) {
+  const auto search = [&](const pb::File&, const pb::DictionaryDelta& delta) {
+    for (const pb::ColumnDelta& column : delta.columns()) {
+      if (column.id() != table.schema().entity().id()) continue;
+      for (const std::string_view id : schema::SplitLabels(column.labels())) visit(id);
+    }
+    return Status();
+  };
+  return ForEachDelta(files, SoleShard(table, pb::SHARD_KIND_DICTIONARY), search);
+}
+
+Status CheckHideNobody(const Session& session, std::span<const TableId> tables,
+                       std::span<const std::string> strangers) {
+  if (strangers.empty()) return {};
+  const auto hidden = SC_TRY(session.Persist<std::optional<Hidden>>(
+      [&] { return FindHidden(session, tables, strangers); }));
+  if (!hidden) return {};
+  return Fail(code::kBadData,
+              std::format("the id {} has no facts, but {} has, and is in it if case, punctuation, "
+                          "leading zeros and invisible characters are ignored",
+                          Excerpt(hidden->stranger), Excerpt(hidden->stored)),
+              "Give each id as the table has it, as an argument or a line of plain text. If this "
+              "is another person's id, pass it to --label too. Nobody has been withdrawn.");
+}
+
+}  // namespace shellcube::load
