@@ -221,3 +221,28 @@ def test_a_withdrawal_reaches_the_past_of_tables_that_were_retyped_one_by_one(
     assert "--doubtful-withdrawals" in site.restore(check=False).stderr
     site.restore("--doubtful-withdrawals", "apply")
     assert site.cluster.query("SELECT pid FROM t") == [(2,)]
+
+
+def test_a_cohort_follows_a_retyped_table_after_its_old_type_returns(site):
+    site.entity = "donor bigint"
+    site.run("create", site.schema())
+    site.load("a", "donor,site", [(1, "x"), (2, "x"), (3, "x")])
+    site.run("group add", "of_donor")
+
+    def share(name, table):
+        with site.cluster.connect() as session:
+            session.execute(f"CREATE TEMP TABLE {name} AS SELECT generate_series(1, 3) AS donor")
+            session.execute(
+                f"SELECT shellcube.share('{name}', 'of_donor', ids => %s::jsonb)",
+                [f'{{"donor": "{table}"}}'],
+            )
+
+    share("early", "t")
+    site.run("drop", "--table", "t")
+    schema = site.schema().read_text()
+    site.cluster.create(schema.replace('"t"', '"u"').replace("bigint", "text"))
+    site.cluster.create(schema.replace('"t"', '"v"'))
+    share("late", "v")
+    site.run("withdraw", "--table", "u", 1)
+    assert site.cluster.query("TABLE of_donor.early ORDER BY 1") == [(2,), (3,)]
+    assert site.cluster.query("TABLE of_donor.late ORDER BY 1") == [(1,), (2,), (3,)]

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "cluster/rights/users.h"
 #include "cluster/snapshot.h"
 #include "schema/schema.h"
 
@@ -129,6 +130,22 @@ Result<pb::SharedIds> NamedAsEntities(const pb::Shared& shared,
   return ids;
 }
 
+// It came after every table with the recorded entity had gone, and none of its kind before that.
+bool IsSuccessor(const pb::Table& table, const pb::IdColumn& column, const pb::State& state) {
+  const pb::ColumnSchema& entity = table.schema().entity();
+  std::uint64_t ended = 0;
+  for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
+    if (IsSameEntity(dropped.entity(), column.entity()))
+      ended = std::max(ended, dropped.dropped_epoch());
+  }
+  const auto lived_beside = [&](const pb::Table& other) {
+    return IsSameEntity(other.schema().entity(), column.entity()) ||
+           (IsSameEntity(other.schema().entity(), entity) && other.first_epoch() <= ended);
+  };
+  return entity.name() == column.entity().name() && ended != 0 &&
+         std::ranges::none_of(LiveTables(state), lived_beside);
+}
+
 }  // namespace
 
 bool IsSameEntity(const pb::ColumnSchema& a, const pb::ColumnSchema& b) {
@@ -141,30 +158,34 @@ bool HasEntities(const pb::State& state) { return !EntitiesOf(state).empty(); }
 
 std::vector<pb::ColumnSchema> EntitiesOf(const pb::IdColumn& column, const pb::State& state) {
   std::vector entities{column.entity()};
-  // It came after every table with the recorded entity had gone, and none of its kind before that.
-  const auto is_successor = [&](const pb::Table& table) {
-    const pb::ColumnSchema& entity = table.schema().entity();
-    std::uint64_t ended = 0;
-    for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
-      if (IsSameEntity(dropped.entity(), column.entity()))
-        ended = std::max(ended, dropped.dropped_epoch());
-    }
-    const auto lived_beside = [&](const pb::Table& other) {
-      return IsSameEntity(other.schema().entity(), column.entity()) ||
-             (IsSameEntity(other.schema().entity(), entity) && other.first_epoch() <= ended);
-    };
-    return entity.name() == column.entity().name() && ended != 0 &&
-           std::ranges::none_of(LiveTables(state), lived_beside);
-  };
   for (const pb::Table& table : LiveTables(state)) {
     const pb::ColumnSchema& entity = table.schema().entity();
     if (!entity.name().empty() &&
-        (std::ranges::contains(column.tables(), table.schema().name()) || is_successor(table)) &&
+        (std::ranges::contains(column.tables(), table.schema().name()) ||
+         IsSuccessor(table, column, state)) &&
         std::ranges::none_of(entities, std::bind_front(IsSameEntity, entity))) {
       entities.push_back(entity);
     }
   }
   return entities;
+}
+
+void RecordSuccessors(const pb::ColumnSchema& new_entity, pb::State& state) {
+  bool has_recorded = false;
+  for (pb::Shared& shared : *state.mutable_access()->mutable_shared()) {
+    if (!shared.has_ids()) continue;
+    for (pb::IdColumn& column : *shared.mutable_ids()->mutable_columns()) {
+      if (!IsSameEntity(column.entity(), new_entity)) continue;
+      for (const pb::Table& table : LiveTables(state)) {
+        const std::string& name = table.schema().name();
+        if (std::ranges::contains(column.tables(), name) || !IsSuccessor(table, column, state))
+          continue;
+        column.add_tables(name);
+        has_recorded = true;
+      }
+    }
+  }
+  if (has_recorded) NoteEditOfAccess(state);
 }
 
 void WholeNumbers::Add(const pb::SharedRows& rows) {
