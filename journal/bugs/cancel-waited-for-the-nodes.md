@@ -10,4 +10,7 @@
 
 **Cost.** None. With the nodes down, `--user` cancels at once but still returns late, as `query list` does. A shorter wait could miss a gateway of a busy cluster.
 
+**Open.** That wait is five seconds, and the answer is right. The catalog's root needs no witness, but going by it would only move the wait to when the catalog is down.
+`test_a_list_does_not_wait_for_nodes_that_are_down` is expected to fail.
+
 **Test.** `test_a_cancel_does_not_wait_for_nodes_that_are_down` in tests/cluster/test_purge_progress.py.

@@ -4,6 +4,7 @@ import os
 import re
 import signal
 
+import pytest
 from test_interrupted_recovery import interrupt, promises
 from test_lost_disks import CONTROLLERS
 
@@ -80,6 +81,25 @@ def test_it_undoes_no_later_batch(make_cluster):
     load(cluster, "visits", "later", 1)
     recover_with(cluster, dead)
     assert people(cluster, "visits") == [1]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the batch was undone"),
+    reason="bugs/promised-recovery-undoes-a-later-batch.md",
+)
+def test_a_catalog_that_forgets_that_root_undoes_no_later_batch(make_cluster):
+    cluster, _, running, away = without_five_witnesses(make_cluster, 9)
+    interrupt(cluster, ["recover", "--accept-loss"], "root", running[:1], running[1:])
+    cluster.down()
+    cluster.run("reset-catalog")
+    servers = [f"catalog-{number}" for number in range(5)]
+    cluster.run("start", "--wait", 0, "--name", *servers, *away, *CONTROLLERS)
+    load(cluster, "visits", "later", 1)
+    cluster.run("start", "--wait", 0, "--name", *running, "gateway-0")
+    wait_until(lambda: (cluster.status()["epoch"] or 0) >= 10**6)
+    cluster.wait_until_healthy()
+    assert people(cluster, "visits") == [1], "the batch was undone"
 
 
 def test_a_root_on_one_dead_node_undoes_no_later_batch(make_cluster):

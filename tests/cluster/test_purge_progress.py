@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import time
 from contextlib import closing
 
 import psycopg
@@ -139,3 +140,17 @@ def test_a_cancel_does_not_wait_for_nodes_that_are_down(make_cluster):
         cancel = cluster.run("query cancel", f"gateway-0/{ann.info.backend_pid}")
     assert "of ann" in cancel.stdout
     assert not cancel.stderr  # It would warn that it had not been able to read the state.
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="it waited for the witnesses"),
+    reason="bugs/cancel-waited-for-the-nodes.md",
+)
+def test_a_list_does_not_wait_for_nodes_that_are_down(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1)
+    cluster.kill("node-0", "node-1", "node-2")
+    began = time.monotonic()
+    for command in ["query list"], ["query cancel", "--user", "ann"]:
+        cluster.run(*command)
+    assert time.monotonic() - began < 8, "it waited for the witnesses"  # Each waits 5 s.
