@@ -187,7 +187,7 @@ Status Confirm(const Config& config) {
     access.clear_unconfirmed();
     return Status();
   };
-  return ChangeAccess(config, /*subject=*/"", confirm, {});
+  return ChangeAccess(config, /*subject=*/"", confirm, {load::RecoveryTopic(cluster::Order::kAny)});
 }
 
 void List(const pb::Access& access, const pb::State& state) {

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/bytes.h"
-#include "cluster/commit/change.h"
+#include "cluster/commit/arrivals.h"
 
 namespace shellcube::load {
 
@@ -24,10 +24,10 @@ inline cluster::Topic BatchTopic(TableId table, std::string_view batch, cluster:
   return {std::format("batch/{}/{}", std::to_underlying(table), number), order};
 }
 
-// A `drop` adds to it, and a `restore` to the one with no name. The name may then mean another
-// table than when an earlier command began, so looking it up overrides both.
-inline cluster::Topic NameTopic(std::string_view table, cluster::Order order) {
-  return {std::format("name/{}", table), order};
-}
+using cluster::NameTopic;
+
+// A `recover` that leaves the rights unconfirmed adds to it. An earlier `user confirm` meant
+// others.
+inline cluster::Topic RecoveryTopic(cluster::Order order) { return {"recovery", order}; }
 
 }  // namespace shellcube::load

@@ -271,10 +271,12 @@ def test_a_command_that_stalls_at_its_first_connection_undoes_no_later_one(
     assert values(cluster, table) == [1]
 
 
-def test_a_share_that_waited_for_a_paused_gateway_undoes_no_later_one(make_cluster):
+@pytest.mark.parametrize("deed", ["share", "unshare", "group remove"])
+def test_a_share_that_waited_for_a_paused_gateway_undoes_no_later_one(make_cluster, deed):
     cluster = make_cluster(nodes=3, disks=1, gateways=2)
     cluster.run("group add", "team")
     share = "shellcube.share('public.list', 'team')"
+    unshare = "SELECT shellcube.unshare('list', 'team')"
     with (
         cluster.connect() as older,
         cluster.connect() as gate,
@@ -288,6 +290,8 @@ def test_a_share_that_waited_for_a_paused_gateway_undoes_no_later_one(make_clust
 
         pid = older.info.backend_pid
         older.execute(f"CREATE TABLE public.list AS SELECT 'old' AS word; SELECT {share}")
+        if deed != "share":
+            later.execute(unshare)
         later.execute("CREATE TABLE public.list AS SELECT 'new' AS word")
         gate.execute("SELECT pg_advisory_lock(1)")
         call = pool.submit(older.execute, f"SELECT shellcube.epoch(), pg_advisory_lock(1), {share}")
@@ -298,10 +302,20 @@ def test_a_share_that_waited_for_a_paused_gateway_undoes_no_later_one(make_clust
             wait_until(lambda: waits_for("Extension"))
             older.cancel()
             assert isinstance(call.exception(60), psycopg.errors.QueryCanceled)
-            later.execute(f"SELECT {share}")
+            if deed == "share":
+                later.execute(f"SELECT {share}")
+            elif deed == "unshare":
+                with pytest.raises(psycopg.Error, match="there is no"):
+                    later.execute(unshare)
+            else:
+                cluster.run(deed, "team")
+                cluster.run("group add", "team")
         finally:
             cluster.resume("gateway-0")
         older.execute("SELECT shellcube.epoch()")  # The gateway answers a session's calls in order.
         wait_until(lambda: not cluster.status()["changes"])
         cluster.run("group add", "last")  # It waits until the gateways are up to date.
-        assert later.execute("TABLE team.list").fetchall() == [("new",)]
+        if deed != "share":
+            assert later.execute("SELECT to_regclass('team.list')").fetchone() == (None,)
+        else:
+            assert later.execute("TABLE team.list").fetchall() == [("new",)]

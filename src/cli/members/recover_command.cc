@@ -10,8 +10,11 @@
 #include "cli/command.h"
 #include "cli/connection.h"
 #include "cli/releases.h"
+#include "cluster/commit/arrivals.h"
+#include "cluster/commit/records.h"
 #include "cluster/rights/spare_access.h"
 #include "cluster/witness/takeover.h"
+#include "load/topics.h"
 
 namespace shellcube::cli {
 namespace {
@@ -89,7 +92,18 @@ void PrintPlan(Cluster& cluster, const TakeoverPlan& plan) {
   PrintRights(cluster, state.access());
 }
 
+// A recovery needs no catalog, so it goes on if this fails.
+Status NoteRecovery(cluster::Catalog& catalog) {
+  const cluster::ChangeOptions options{.topics = {load::RecoveryTopic(cluster::Order::kAdds)},
+                                       .began = std::chrono::system_clock::now()};
+  while (true) {
+    const std::uint64_t revision = SC_TRY(cluster::ReadRoot(catalog)).revision;
+    if (SC_TRY(cluster::NoteArrival(catalog, options, cluster::Effect::kNone, revision))) return {};
+  }
+}
+
 Status CarryOut(Cluster& cluster, const TakeoverPlan& plan, std::span<const std::string> lost) {
+  if (!plan.is_confirmed) std::ignore = NoteRecovery(cluster.catalog());
   const pb::Root root = SC_TRY(cluster::TakeOver(cluster, plan, lost));
   std::println("The facts of epoch {} are now epoch {}.", plan.base.root.epoch(), root.epoch());
   return {};

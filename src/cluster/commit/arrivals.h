@@ -4,8 +4,10 @@
 #pragma once
 
 #include <cstdint>
+#include <format>
 #include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "cluster/commit/change.h"
@@ -14,6 +16,13 @@ namespace shellcube::cluster {
 
 // Of one change. etcd takes 128 guards in a transaction.
 inline constexpr std::size_t kMostTopics = 100;
+
+// Of a table, or the subject of a user or group. A `drop` or removal adds to it, and a `restore` to
+// the one with no name. The name may then mean another than when an earlier command began, so
+// looking up a table overrides both.
+inline Topic NameTopic(std::string_view name, Order order) {
+  return {std::format("name/{}", name), order};
+}
 
 // code::kOvertaken if the command has an effect, and must not follow one that began later.
 // Otherwise it is noted, and its commit must have the guards. Nothing, if the root or a note has

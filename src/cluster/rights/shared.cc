@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
+#include "cluster/commit/arrivals.h"
 #include "cluster/placement/placement.h"
 #include "cluster/rights/shared_ids.h"
 #include "cluster/rights/shared_room.h"
@@ -21,7 +22,7 @@ constexpr std::size_t kPartsAtOnce = 4;
 constexpr std::string_view kSetAside = " (set aside)";
 
 // Takes out any namesake, if the author may.
-Status MakeWay(pb::Access& access, const pb::Shared& shared, bool unshare) {
+Status MakeWay(pb::Access& access, const pb::Shared& shared) {
   const bool is_administrator = shared.author() == kAdministrator;
   const pb::Group* group = FindNamed(access.groups(), shared.group());
   if (group == nullptr ||
@@ -31,9 +32,6 @@ Status MakeWay(pb::Access& access, const pb::Shared& shared, bool unshare) {
   }
   auto& all = *access.mutable_shared();
   const auto old = std::ranges::find(all, SharedSubject(shared), SharedSubject);
-  if (old == all.end() && unshare) {
-    return Fail(code::kNotFound, std::format("there is no {}", SharedSubject(shared)));
-  }
   if (old != all.end()) {
     if (old->author() != shared.author() && !is_administrator &&
         std::ranges::contains(group->members(), old->author())) {
@@ -135,17 +133,19 @@ Result<std::uint64_t> Sharing::Commit(Cluster& cluster, const pb::SharingRequest
     return Fail(code::kInvalid, std::format("no shared name can end in \"{}\"", kSetAside),
                 "Rename it.");
   }
+  bool was_shared = false;
   const auto edit = [&, token = RandomId()](pb::Access& access, pb::State& state,
                                             std::uint64_t change) -> Status {
     pb::Shared shared = request.shared();
     shared.set_token(token);
     if (!shared.query().empty()) SC_TRY(NameTables(shared, state));
     const auto old = std::ranges::find(access.shared(), SharedSubject(shared), SharedSubject);
-    if (old != access.shared().end() && MayKeepWithdrawn(*old, state)) {
+    was_shared = old != access.shared().end();
+    if (was_shared && MayKeepWithdrawn(*old, state)) {
       NoteDeletion(state);
       access.set_withdrawal_serial(state.access().withdrawal_serial());  // It replaces the state's.
     }
-    SC_TRY(MakeWay(access, shared, request.unshare()));
+    SC_TRY(MakeWay(access, shared));
     if (request.unshare()) return {};
     if (shared.query().empty()) SC_TRY(Store(cluster.network(), change, state, shared));
     SC_TRY(CheckRoomInState(access, shared));
@@ -155,10 +155,16 @@ Result<std::uint64_t> Sharing::Commit(Cluster& cluster, const pb::SharingRequest
   // A call goes on here after its statement is cancelled, and the next may follow at once.
   // The request's token is the time of the call, which may have waited for a paused gateway.
   const ChangeOptions options{
-      .topics = {{.name = "shared/" + SharedSubject(request.shared()), .ties = Topic::Ties::kNone}},
+      .topics = {{.name = "shared/" + SharedSubject(request.shared()), .ties = Topic::Ties::kNone},
+                 NameTopic(GroupSubject(request.shared().group()), Order::kAny),
+                 NameTopic(UserSubject(request.shared().author()), Order::kAny)},
       .began = std::chrono::system_clock::time_point(
           std::chrono::milliseconds(request.shared().token()))};
-  return SC_TRY(EditAccessAndFiles(cluster, edit, options))->state.access().serial();
+  const SnapshotPtr edited = SC_TRY(EditAccessAndFiles(cluster, edit, options));
+  // Only now, since its note must first stop any cancelled share that is still on its way.
+  if (request.unshare() && !was_shared)
+    return Fail(code::kNotFound, std::format("there is no {}", SharedSubject(request.shared())));
+  return edited->state.access().serial();
 }
 
 Status Sharing::Store(net::Network& network, std::uint64_t change, pb::State& state,
