@@ -16,6 +16,6 @@ It is also refused if no stored id is punctuated as it is, and some of its words
 | Search for stored ids anywhere in it | `A11` holds `A1` |
 
 **Cost.** A command with an unknown id reads the dictionaries once more, or twice if that is oddly punctuated. Barring `A1-2` ahead of its facts needs `--label` if `A1` has facts and no stored id has a hyphen.
-Text that hides only people without facts is still barred as one id, with the note. So is text that an earlier release has already barred.
+Text that hides only people without facts is still barred as one id, with the note. Text that an earlier release has already barred gets only a warning, since it can't be told from a purged id, whose repeat must succeed.
 
 **Tests.** `test_no_wrapping_hides_an_id_that_has_facts` and `test_ids_that_hide_nobody_are_barred_ahead_of_their_facts`, in tests/cluster/test_misread_removals.py.

@@ -229,7 +229,7 @@ def test_ids_that_hide_nobody_are_barred_ahead_of_their_facts(pair, file):
     visits.cluster.run(*words, *ahead)
     assert "--label" in visits.cluster.refusal(*words, "A1/b")
     visits.cluster.run(*words, "--label", "A1/b", "A1/b")
-    visits.cluster.run(*words, "A1/b")
+    assert "but 'A1' has" in visits.cluster.run(*words, "A1/b").stderr
     later = [*ahead, "A1/b", "B2"]
     with visits.cluster.connect() as session:
         entity = session.execute(f"TABLE {visits.name}").description[0].name

@@ -10,6 +10,7 @@
 #include <format>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "base/bytes.h"
 #include "load/cells.h"
@@ -68,6 +69,7 @@ struct Sight {
 struct Hidden {
   std::string_view stranger;
   std::string stored;
+  std::size_t place = 0;  // Of the matching text among the strangers. The first is reported.
 };
 
 Result<std::optional<Hidden>> FindHidden(const Session& session, std::span<const TableId> tables,
@@ -80,11 +82,13 @@ Result<std::optional<Hidden>> FindHidden(const Session& session, std::span<const
     return {};
   };
   // The strangers, by hashes, since a long one has many long parts.
-  using Index = absl::flat_hash_map<std::uint64_t, std::string_view>;
+  using Index = absl::flat_hash_map<std::uint64_t, std::pair<std::string_view, std::size_t>>;
   std::optional<Hidden> hidden;
   const auto look_up = [&](const Index& index, std::string_view key, std::string_view stored) {
-    if (const auto found = index.find(Checksum(key)); !hidden && found != index.end())
-      hidden = {found->second, std::string(stored)};
+    const auto found = index.find(Checksum(key));
+    if (found == index.end()) return;
+    const auto& [stranger, place] = found->second;
+    if (!hidden || place < hidden->place) hidden = {stranger, std::string(stored), place};
   };
 
   Index by_text;
@@ -93,7 +97,7 @@ Result<std::optional<Hidden>> FindHidden(const Session& session, std::span<const
   for (const std::string& id : strangers) {
     if (!CheckLabel(id)) continue;  // KeyOf refuses it.
     const Sight sight(id);
-    by_text.emplace(Checksum(sight.Whole()), id);
+    by_text.try_emplace(Checksum(sight.Whole()), id, by_text.size());
     by_spelling[sight.Spelling()].push_back(id);
     foreign[sight.punctuation].push_back(id);
   }
@@ -120,7 +124,7 @@ Result<std::optional<Hidden>> FindHidden(const Session& session, std::span<const
       for (auto first = words.begin(); first != words.end(); ++first) {
         std::string part;
         for (auto word = first; word != words.end() && (part += *word).size() <= longest; ++word)
-          by_part.emplace(Checksum(part), id);
+          by_part.try_emplace(Checksum(part), id, by_part.size());
       }
     }
   }
@@ -154,18 +158,17 @@ Status ForEachTextId(cluster::Files& files, const pb::Table& table,
   return ForEachDelta(files, SoleShard(table, pb::SHARD_KIND_DICTIONARY), search);
 }
 
-Status CheckHideNobody(const Session& session, std::span<const TableId> tables,
-                       std::span<const std::string> strangers) {
-  if (strangers.empty()) return {};
+Result<std::optional<std::string>> FindHiddenId(const Session& session,
+                                                std::span<const TableId> tables,
+                                                std::span<const std::string> strangers) {
+  if (strangers.empty()) return std::nullopt;
   const auto hidden = SC_TRY(session.Persist<std::optional<Hidden>>(
       [&] { return FindHidden(session, tables, strangers); }));
-  if (!hidden) return {};
-  return Fail(code::kBadData,
-              std::format("the id {} has no facts, but {} has, and is in it if case, punctuation, "
-                          "leading zeros and invisible characters are ignored",
-                          Excerpt(hidden->stranger), Excerpt(hidden->stored)),
-              "Give each id as the table has it, as an argument or a line of plain text. If this "
-              "is another person's id, pass it to --label too. Nobody has been withdrawn.");
+  if (!hidden) return std::nullopt;
+  return std::format(
+      "the id {} has no facts, but {} has, and is in it if case, punctuation, leading zeros and "
+      "invisible characters are ignored",
+      Excerpt(hidden->stranger), Excerpt(hidden->stored));
 }
 
 }  // namespace shellcube::load

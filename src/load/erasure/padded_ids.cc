@@ -115,6 +115,7 @@ Result<std::vector<std::string>> SettlePadding(const Session& session,
   const Known known = SC_TRY(session.Persist<Known>([&] { return Look(session, tables, listed); }));
   std::vector<std::string> ids;
   std::vector<std::string> strangers;
+  std::vector<std::string> barred;  // A repeat must succeed, and these may have had facts.
   for (const std::string& id : listed) {
     const std::string bare = Bare(id);
     const std::vector<std::string>& twins = known.spellings.at(bare);
@@ -125,6 +126,8 @@ Result<std::vector<std::string>> SettlePadding(const Session& session,
           (known.HasLeft(id) || known.HasLeft(bare)))) {
       return Twins(id, alike, "case, quotes, separators or spaces");
     }
+    if (twins.empty() && !std::ranges::contains(literal, id))
+      (known.HasLeft(id) || known.HasLeft(bare) ? barred : strangers).push_back(bare);
     if (known.IsStored(id, bare) || known.HasLeft(id)) {
       ids.push_back(id);
       if (bare == id) continue;
@@ -136,14 +139,18 @@ Result<std::vector<std::string>> SettlePadding(const Session& session,
     } else if (known.has_padded_ids && !twins.empty()) {
       return Twins(id, twins.front());
     } else {
-      if (twins.empty() && !known.HasLeft(bare) && !std::ranges::contains(literal, id))
-        strangers.push_back(bare);
       ids.emplace_back(bare);
       // With no facts to go by, a later batch may have either.
       if (bare != id && twins.empty() && !known.HasLeft(bare)) ids.push_back(id);
     }
   }
-  SC_TRY(CheckHideNobody(session, tables, strangers));
+  if (const auto hidden = SC_TRY(FindHiddenId(session, tables, strangers))) {
+    return Fail(code::kBadData, *hidden,
+                "Give each id as the table has it, as an argument or a line of plain text. If this "
+                "is another person's id, pass it to --label too. Nobody has been withdrawn.");
+  }
+  if (const auto hidden = SC_TRY(FindHiddenId(session, tables, barred)))
+    session.tell(std::format("warning: {}. That one is not withdrawn by it.", *hidden));
   return ids;
 }
 
