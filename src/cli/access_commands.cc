@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <format>
+#include <ranges>
 
 #include "cli/began.h"
 #include "cli/connection.h"
@@ -17,13 +18,20 @@ namespace shellcube::cli {
 Status ChangeAccess(const cluster::Config& config, const std::string& subject,
                     const AccessEdit& edit, std::vector<cluster::Topic> topics, bool is_new) {
   const cluster::Topic name = load::NameTopic(subject, cluster::Order::kAny);
-  if (!std::ranges::contains(topics, name.name, &cluster::Topic::name)) topics.push_back(name);
-  const cluster::ChangeOptions options{.topics = std::move(topics), .began = kBegan};
+  if (!std::ranges::contains(topics, name.name, &cluster::Topic::name))
+    topics.insert(topics.begin(), name);
+  std::vector<cluster::ChangeOptions> parts;
+  for (const auto part : topics | std::views::chunk(cluster::kMostTopics)) {
+    parts.push_back(
+        {.purpose = "change of rights", .topics = {part.begin(), part.end()}, .began = kBegan});
+  }
   return WithCluster(config, [&](cluster::Cluster& cluster) -> Status {
     SC_TRY(cluster.Published());  // It says soon, and why, if the cluster doesn't answer.
     if (is_new) SC_TRY(CheckNamesAreFree(config, cluster, {subject}));
     std::vector<std::string> subjects;
-    const auto edit_and_list = [&](pb::Access& access, const pb::State& state) {
+    const auto edit_and_list = [&](pb::Access& access, const pb::State& state) -> Status {
+      for (const cluster::ChangeOptions& part : parts | std::views::drop(1))
+        SC_TRY(cluster::CheckArrival(cluster.catalog(), part));
       // A group's grants are given to each member's role.
       subjects = {subject};
       const auto add_members = [&] {
@@ -38,7 +46,7 @@ Status ChangeAccess(const cluster::Config& config, const std::string& subject,
       add_members();
       return edited;
     };
-    SC_TRY(cluster::EditAccess(cluster, edit_and_list, options));
+    SC_TRY(cluster::EditAccess(cluster, edit_and_list, parts.front()));
     return AwaitGateways(config, cluster, subjects);
   });
 }

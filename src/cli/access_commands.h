@@ -20,7 +20,8 @@ inline constexpr std::string_view kUnconfirmedRights =
     "withdrawals. Repeat any that are missing, and run 'shellcube user confirm'.";
 
 // Makes the edit, and returns once every live gateway shows it. `subject` is as in a pb::Subjects.
-// If it `is_new`, no object made in SQL may have its name.
+// If it `is_new`, no object made in SQL may have its name. Topics past kMostTopics don't guard the
+// commit, so those must be of Order::kAny, and noted only by commands that commit.
 Status ChangeAccess(const cluster::Config& config, const std::string& subject,
                     const AccessEdit& edit, std::vector<cluster::Topic> topics,
                     bool is_new = false);

@@ -100,7 +100,6 @@ std::vector<cluster::Topic> TopicsFor(GroupEdit edit, const Options& options) {
   std::set users(options.users.begin(), options.users.end());
   auto topics = TopicsOf(subject, "members", users, edit == Add || edit == Join);
   if (edit == Remove) topics.push_back(load::NameTopic(subject, cluster::Order::kAdds));
-  if (users.size() > kMostItems) users = {""};  // Every user's removal is noted there too.
   for (const std::string& user : users)
     topics.push_back(load::NameTopic(cluster::UserSubject(user), cluster::Order::kAny));
   return topics;

@@ -98,9 +98,9 @@ Status Remove(const Config& config, const UserOptions& options) {
     return {};
   };
   const std::string subject = cluster::UserSubject(options.name);
-  SC_TRY(ChangeAccess(config, subject, edit,
-                      {TopicOf(subject, "login"), load::NameTopic(subject, cluster::Order::kAdds),
-                       load::NameTopic(cluster::UserSubject(""), cluster::Order::kAdds)}));
+  SC_TRY(
+      ChangeAccess(config, subject, edit,
+                   {TopicOf(subject, "login"), load::NameTopic(subject, cluster::Order::kAdds)}));
   return WithCluster(config, [&](Cluster& cluster) {
     return OnEachGateway(config, [&](const cluster::Member& gateway) {
       ReportLeftovers(cluster.network(), gateway, removed);

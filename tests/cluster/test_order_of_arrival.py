@@ -319,3 +319,32 @@ def test_a_share_that_waited_for_a_paused_gateway_undoes_no_later_one(make_clust
             assert later.execute("SELECT to_regclass('team.list')").fetchone() == (None,)
         else:
             assert later.execute("TABLE team.list").fetchall() == [("new",)]
+
+
+@needs_strace
+def test_a_long_list_of_members_yields_only_to_the_removal_of_its_own(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1)
+    users = [f"user{number:03}" for number in range(100)]
+    for user in *users, "other":
+        cluster.run("user add", "--external", user)
+
+    def add_beside_removal(group, leaver):
+        adding = cluster.command("group add", group, *users)
+        command = "sh", "-c", 'read go; exec "$@"', "-", *adding
+        pipe = subprocess.PIPE
+        with subprocess.Popen(command, stdin=pipe, stderr=pipe, text=True) as older:
+            try:
+                with held_up(older.pid, "clone,clone3") as trace:
+                    print(file=older.stdin, flush=True)
+                    wait_until(lambda: "clone" in trace())
+                    time.sleep(0.05)  # A command's start is known to a clock tick.
+                    cluster.run("user remove", leaver)
+                    cluster.run("user add", "--external", leaver)
+                return older.communicate(timeout=60)[1]
+            finally:
+                older.kill()
+
+    assert "lost its turn" not in add_beside_removal("first", "other")
+    assert "lost its turn" in add_beside_removal("second", users[-1])
+    listed = cluster.run("group list").stdout
+    assert "first" in listed and "second" not in listed
