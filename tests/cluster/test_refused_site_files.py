@@ -31,16 +31,19 @@ def test_a_gateway_starts_with_what_postgres_last_accepted(make_cluster, mistake
     wait_until(lambda: str(cluster.status()["problems"]).count("file site/") == 2)
 
 
-def test_a_gateway_goes_back_from_settings_that_fail_only_at_a_start(make_cluster):
+@pytest.mark.parametrize(
+    "mistake", ["ssl_ciphers = 'HIHG'", "shared_preload_libraries = 'pg_stat_statements,'"]
+)
+def test_a_gateway_goes_back_from_settings_that_fail_only_at_a_start(make_cluster, mistake):
     cluster = make_cluster(nodes=3, disks=1)
     (site := cluster.folder / "site").mkdir()
-    (site / "postgresql.conf").write_text("ssl_ciphers = 'HIHG'")
+    (site / "postgresql.conf").write_text(mistake)
     accepted = cluster.paths("gateway-0")[0] / "site/postgresql.conf.accepted"
-    wait_until(lambda: accepted.exists() and "HIHG" in accepted.read_text())
+    wait_until(lambda: accepted.exists() and mistake in accepted.read_text())
     for _ in range(2):
         cluster.kill("gateway-0")
         cluster.up()
-        assert cluster.query("SELECT 1") == [(1,)]
+        assert cluster.query("SELECT shellcube.epoch()") == [(0,)]
         wait_until(lambda: "file site/postgresql.conf" in str(cluster.status()["problems"]))
 
 

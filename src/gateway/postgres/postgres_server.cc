@@ -127,7 +127,19 @@ class Supervisor {
     settings_checked_ = false;
     session_ = SC_TRY(OpenDatabase(daemon_.self().sql_port, password));
     password_ = password;
-    return {};
+    return RequireExtension();
+  }
+
+  // PostgreSQL loads no library at all if their list is misspelt, and goes on. That counts as a
+  // failed start, since shared tables would be read unaudited.
+  Status RequireExtension() {
+    const auto own = session_->Run("SELECT FROM pg_settings WHERE name = 'shellcube.socket'");
+    if (own && !own->empty()) return {};
+    session_.reset();
+    SC_TRY(own);
+    process_.Stop();
+    return Fail(code::kInvalid, "PostgreSQL has started without the extension",
+                "Mend shared_preload_libraries in site/postgresql.conf.");
   }
 
   // Until PostgreSQL is in step its port is closed, which clients take as a reason to try again or
@@ -141,7 +153,7 @@ class Supervisor {
       auto session = PostgresSession::Connect(daemon_.self().sql_port, cluster::kDatabase);
       if (session || !process_.Running() || Clock::now() > deadline) {
         session_ = SC_TRY(std::move(session));
-        return {};
+        return RequireExtension();
       }
       std::this_thread::sleep_for(milliseconds(10));
     }
