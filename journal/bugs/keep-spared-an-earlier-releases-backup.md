@@ -11,6 +11,7 @@ And `backup`, unlike `create`, `withdraw` and `restore`, didn't review the share
 **Fix.** The old manifest also goes if it has shared rows, or a release of an earlier epoch, that the new one lacks. `backup` reviews first. If it can't, it still backs up, and then warns, or fails with `--keep`.
 
 A wrong guess: that a dropped release shows as a missing frozen table. Until a purge, a release's facts are marked rows of the live table.
+A model testing the fix then lost the way back by dropping a release that had kept nothing. So a dropped release now counts only if the old manifest has marks or frozen tables.
 
 **Cost.** With `--keep`, a change to a shared table after the upgrade ends the way back, as the next load does.
 

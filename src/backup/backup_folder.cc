@@ -49,6 +49,9 @@ bool HoldsRemoved(const pb::Backup& earlier, const pb::Backup& later) {
     const auto is_same = [&](const pb::Release& kept) { return kept.epoch() == release.epoch(); };
     return release.epoch() < earlier.epoch() && std::ranges::none_of(later.releases(), is_same);
   };
+  const auto keeps_for_releases = [](const pb::Table& table) {
+    return table.origin() != 0 || cluster::HasMarks(table);
+  };
   const auto has_lost_rows = [&](const pb::Shared& table) {
     return !table.rows().empty() &&
            !std::ranges::contains(later.shared(), table.rows(), &pb::Shared::rows);
@@ -61,7 +64,8 @@ bool HoldsRemoved(const pb::Backup& earlier, const pb::Backup& later) {
     return digests;
   };
   return std::ranges::any_of(earlier.tables(), cluster::AwaitsPurge) ||
-         std::ranges::any_of(earlier.releases(), is_dropped) ||
+         (std::ranges::any_of(earlier.releases(), is_dropped) &&
+          std::ranges::any_of(earlier.tables(), keeps_for_releases)) ||
          std::ranges::any_of(earlier.shared(), has_lost_rows) ||
          !std::ranges::includes(files_of_shared(later), files_of_shared(earlier));
 }

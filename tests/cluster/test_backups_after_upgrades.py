@@ -74,3 +74,19 @@ def test_a_backup_does_not_pass_a_table_that_awaits_its_review(make_cluster, tmp
     # Without the controllers, which would review it within seconds.
     cluster.start(*CATALOG, *nodes(0, 1, 2), "gateway-0")
     assert "gifts is set aside" in cluster.refusal("backup", "--to", tmp_path, "--keep", 1)
+
+
+@needs_latest
+def test_the_earlier_backup_stays_if_a_dropped_release_kept_nothing(make_cluster, tmp_path):
+    cluster = make_cluster(start=False)
+    present = cluster.program
+    start(cluster, LATEST)
+    load_two_people(cluster)
+    cluster.run("release create", "r")
+    cluster.create(SCHEMA.replace('"t"', '"u"'))
+    epoch = cluster.load("u", "later", cluster.folder / "stays.csv")
+    cluster.run("backup", "--to", tmp_path)
+    run_by(cluster, present)
+    cluster.run("release drop", "r")
+    cluster.run("backup", "--to", tmp_path, "--keep", 1)
+    assert (tmp_path / "epochs" / str(epoch)).exists()
