@@ -35,7 +35,10 @@ class CsvColumns {
 
   [[nodiscard]] std::size_t rows() const { return rows_; }
 
-  // These three are for a column that hasn't been taken.
+  // These four are for a column that hasn't been taken.
+  [[nodiscard]] std::span<const Cells::Doubt> DoubtsOf(std::size_t column) const {
+    return columns_[column].doubts;
+  }
   [[nodiscard]] std::span<const std::string_view> EntriesOf(std::size_t column) const {
     return columns_[column].entries;
   }

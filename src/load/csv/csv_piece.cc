@@ -61,6 +61,7 @@ class CsvPiece : public Piece {
       return Fail(code::kBadData, std::format("{}: {}", Locate(stray->row), stray->what),
                   stray->remedy);
     }
+    SC_TRY(CheckNoValueHoldsRows());
     return columns_.rows();
   }
 
@@ -81,6 +82,20 @@ class CsvPiece : public Piece {
   [[nodiscard]] std::uint64_t bytes() const override { return block_.file_bytes; }
 
  private:
+  // Those rows would be lost even if nobody reads the value.
+  Status CheckNoValueHoldsRows() {
+    for (std::size_t column = 0; column < dialect_.columns.size(); ++column) {
+      for (const Cells::Doubt& doubt : columns_.DoubtsOf(column)) {
+        if (doubt.problem.what != kRowsOrValue.what) continue;
+        std::vector only{doubt};
+        Cells cells = columns_.Take(column);
+        cells.doubts = std::move(only);
+        return CheckDoubts(*this, dialect_.columns[column], cells);
+      }
+    }
+    return {};
+  }
+
   // Returns the start of a row that is left for the next piece.
   Result<std::string> FetchWholeRows() {
     text_ = SC_TRY(block_.text());

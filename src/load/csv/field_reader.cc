@@ -13,9 +13,6 @@
 namespace shellcube::load {
 namespace {
 
-constexpr Problem kRowsOrValue{
-    .what = "could be one value in quotes, or several rows that have quotes in them",
-    .remedy = "Pass --no-quotes if the file never quotes its values, or else --quotes."};
 constexpr Problem kEscapesOrNot{
     .what = "has backslashes that could be escapes",
     .remedy = "Pass --escapes if the file is in PostgreSQL's text format, or else --no-escapes."};

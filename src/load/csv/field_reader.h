@@ -9,6 +9,10 @@
 
 namespace shellcube::load {
 
+inline constexpr Problem kRowsOrValue{
+    .what = "could be one value in quotes, or several rows that have quotes in them",
+    .remedy = "Pass --no-quotes if the file never quotes its values, or else --quotes."};
+
 // Thread-safety: one thread at a time.
 class FieldReader {
  public:
