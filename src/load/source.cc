@@ -57,6 +57,10 @@ void ApplySchema(const pb::TableSchema& schema, const ReadOptions& options, Sour
         column.nulls = std::make_shared<NullCodes>(*known, column.type, options.nulls);
       continue;
     }
+    if (source.is_csv && !options.nulls.empty()) {
+      column.nulls = std::make_shared<NullCodes>(pb::ColumnSchema::default_instance(), column.type,
+                                                 options.nulls);
+    }
     column.is_skipped = std::ranges::contains(schema.skipped(), LooseName(column.name), LooseName);
     if (column.is_skipped || !options.skip_unknown || IsArtefact(column.name)) continue;
     column.is_skipped = true;

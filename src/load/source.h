@@ -101,7 +101,7 @@ struct SourceColumn {
   bool is_skipped = false;
   bool is_key = false;  // See ReadOptions::keys.
   std::optional<FolderClaim> claim;
-  std::shared_ptr<const NullCodes> nulls;  // If the table has the column, and there are any.
+  std::shared_ptr<const NullCodes> nulls;  // If there are any. Of CSV, even if it is skipped.
 };
 
 // An open Source holds no descriptor until its pieces are asked for.

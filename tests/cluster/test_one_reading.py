@@ -215,6 +215,25 @@ def test_late_text_or_a_columns_own_mark_ends_a_neighbours_doubt(read, file, las
     assert read("float8", "", file(f"{many}1\t3.251\t70,5\n2\t{last}\n"))[0] == "3.251"
 
 
+def test_a_bound_among_skipped_numbers_does_not_end_their_doubt(read, file):
+    path = file("id\tv\tw\n1\t3.251\t70,5\n2\t3.251\t<0,1\n")
+    assert "--decimal" in read("float8", "", path)
+    assert read("float8", "", path, "--decimal=comma") == ["3251", "3251"]
+
+
+def test_nor_does_a_code_among_skipped_dates(read, file):
+    many = "id\tv\tw\n" + "1000000000\t01/02/2026\t\n" * 100_000
+    path = file(f"{many}1\t01/02/2026\t-1.0\n2\t01/02/2026\t12/31/2026\n")
+    assert "--date-order" in read("timestamp", "formats.v = 'dmy'", path, "--null=-1")
+
+
+@pytest.mark.parametrize("earlier", [0, 200_000])
+def test_quotes_in_a_skipped_column_hide_no_rows(read, file, earlier):
+    path = file("id,v,w\n" + "1000000000,5,x\n" * earlier + '1,6,"\n2,7,y\n3,8,"\n')
+    assert "several rows" in read("integer", "", path)
+    assert read("integer", "", path, "--no-quotes")[:3] == ["6", "7", "8"]
+
+
 def test_no_participant_is_taken_for_a_code(read, file):
     path = file("p;id;v\n99999;1;2,5\n7;2;99,999\n")
     assert read("float8", f"{COMMA}entity = 'p bigint'", "--null=99,999", path) == ["2.5", None]

@@ -118,11 +118,19 @@ pb::FormatExamples Described(const Source& source, std::string_view column, cons
   return own;
 }
 
-// Nothing if the cells are not all dates, or not all numbers.
-std::optional<Examples> ShownByUntyped(const Cells& cells, bool is_date) {
+// Laboratories write <0,1 for a result past the limit of their method.
+std::string_view WithoutBound(std::string_view text) {
+  for (const std::string_view sign : {"<=", ">=", "<", ">", "\u2264", "\u2265"}) {
+    if (text.starts_with(sign)) return absl::StripLeadingAsciiWhitespace(text.substr(sign.size()));
+  }
+  return text;
+}
+
+// Nothing if the values are not all dates, or not all numbers.
+std::optional<Examples> ShownByUntyped(std::span<const std::string_view> values, bool is_date) {
   Examples shown;
-  for (const std::string_view entry : cells.entries) {
-    const std::string_view text = absl::StripAsciiWhitespace(entry);
+  for (const std::string_view value : values) {
+    const std::string_view text = WithoutBound(absl::StripAsciiWhitespace(value));
     if ((!is_date && IsBareInteger(text)) || MissingMarkOf(text) != MissingMark::kNone) continue;
     if (!(is_date ? MayBeDated(text) : MayBeNumber(text))) return std::nullopt;
     const auto [format, is_ambiguous] = FormatOf(text, is_date, {});
@@ -191,9 +199,13 @@ Status Formats::ReadSkipped(const Source& source, Piece& piece) {
   for (const auto& [position, read] : std::views::enumerate(source.columns)) {
     if (!read.is_skipped || read.is_from_folder || IsArtefact(read.name)) continue;
     const Cells cells = SC_TRY(piece.Read(position, false));
+    std::vector<std::string_view> nulls = cells.null_words;
+    std::vector<std::string_view> values;
+    for (const std::string_view entry : cells.entries)
+      (read.nulls && read.nulls->Has(entry) ? nulls : values).push_back(entry);
     for (const bool is_date : {false, true}) {
-      const std::optional<Examples> shown = ShownByUntyped(cells, is_date);
-      Examples codes = shown ? ShownByCodes(cells.null_words, is_date) : Examples();
+      const std::optional<Examples> shown = ShownByUntyped(values, is_date);
+      Examples codes = shown ? ShownByCodes(nulls, is_date) : Examples();
       codes.erase("point");
       const Reading some{
           .examples = Described(source, Excerpt(read.name), shown.value_or(Examples()), {}),
