@@ -9,6 +9,9 @@
 **Fix.** The listing of versions has an entry for each deleted key, so its pages move on. Its latest versions are added to the plain listing. A store that refuses the first such request is believed, as before, and a failure on any later page fails the command.
 It doesn't replace the plain listing, since many credentials and some stores lack it.
 
+**Open.** If such a store won't list versions, the objects stay hidden, and no client can find them. Its reply to any request that starts before the deleted keys is the same as if nothing followed them. A request that starts after them must guess where they end, and keys have 1,024 bytes.
+Refusing every store that won't list versions would refuse the usual read-only credentials. `test_nor_does_it_if_the_store_will_not_list_versions` is expected to fail.
+
 **Cost.** One more request for each listing, and one for each thousand versions.
 
-**Test.** `test_a_page_of_deleted_keys_hides_no_object` and the two after it, in `tests/cluster/test_s3_faults.py`. They use the store in memory, since the real one once answered a new bucket's first writes with status 500.
+**Test.** `test_a_page_of_deleted_keys_hides_no_object` and those after it, in `tests/cluster/test_s3_faults.py`. They use the store in memory, since the real one once answered a new bucket's first writes with status 500.

@@ -114,6 +114,22 @@ def test_a_page_of_deleted_keys_hides_no_object(table, store):
     assert "Delta" in load(t, store, "e/a.csv").stderr
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match=r"^assert \[1\] == \[1, 2\]"),
+    reason="bugs/deleted-keys-hide-objects.md",
+)
+def test_nor_does_it_if_the_store_will_not_list_versions(table, store):
+    def deny_versions(request):
+        denied = "versions" in request.query and error(403, "AccessDenied")
+        return denied or count_deleted_keys(request)
+
+    store.objects = {f"d/1{n}": None for n in range(8)} | {"d/0.csv": facts(1), "d/2.csv": facts(2)}
+    store.fault = deny_versions
+    load(t := table(), store, "d/")
+    assert ids_in(t) == [1, 2]
+
+
 def test_folders_that_are_walked_out_of_order_hide_no_object(table, store):
     def walk_by_folders(request):
         """As SeaweedFS does, which takes a/ before a.b/."""
