@@ -39,6 +39,8 @@ class Deed:
     columns: frozenset = frozenset()
     matches: Callable = lambda _: False
     missed: frozenset = frozenset()  # Facts of its table's batches that matched, and had gone.
+    batches: frozenset = frozenset()  # Those that its table had.
+    loaded: int = 0  # When the batch that it retracted was.
 
 
 @dataclass(frozen=True)
@@ -54,11 +56,24 @@ class Table:
     columns: dict  # Names, by their numbers, in the table's order.
     facts: set = field(default_factory=set)
     batches: dict = field(default_factory=dict)  # When each was loaded, or None if it is retracted.
+    last_load: int = 0  # Of any of those.
     releases: dict = field(default_factory=dict)  # The facts of each (name, time).
     dropped: dict = field(default_factory=dict)  # Columns' last names.
     undone: set = field(default_factory=set)  # The batches of corrections.
     made: set = field(default_factory=set)
     seen: set = field(default_factory=set)
+    renamed: set = field(default_factory=set)  # Its first columns count as such.
+    heard: dict = field(default_factory=dict)  # The names that its restore had heard of.
+
+    def naming(self, earlier):
+        """What columns were last called. Nothing shows that it had an added one under its first
+        name."""
+        own = {key: name for key, name in self.columns.items() if key in self.renamed}
+        older = (self.heard | earlier).items()
+        gone = own.keys() | self.dropped.keys()
+        return {
+            key: name for key, name in older if key not in gone and name not in own.values()
+        } | own
 
     def past(self):
         return Past(frozenset(self.made), frozenset(self.seen | self.made))
@@ -80,6 +95,7 @@ class Site:
         self.backups = {}
         self.pasts = set()
         self.undone = set()  # By its last restore.
+        self.last_table = None
 
     def run(self, *command, check=True):
         print(self.folder.name, *command, flush=True)
@@ -110,6 +126,7 @@ class History:
             site.clear()
         first.table = Table({next(self.clock): name for name in NAMES[:3]})
         self.first_names |= first.table.columns
+        first.table.renamed = set(first.table.columns)
         first.run("create", self.schema(first.table.columns))
         self.load(first)
         self.back_up(first)
@@ -142,14 +159,15 @@ class History:
         deed = Deed(kind, 0, subject, took, frozenset(columns), matches)
         if kind in ("where", "correct"):
             if not took:
-                return
+                return None
             had = {one for one, row in self.rows.items() if row["batch"] in site.table.batches}
             deed.missed = frozenset(one for one in had - took if matches(self.rows[one]))
-        deed.time = next(self.clock)
+        deed.time, deed.batches = next(self.clock), frozenset(site.table.batches)
         site.table.facts -= took
         site.deeds.add(deed)
         if kind in ("rename", "drop"):
             site.table.made.add(deed.time)
+        return deed
 
     def schema(self, columns):
         lines = ['table = "t"']
@@ -177,7 +195,7 @@ class History:
         command = "load", "--table", "t", "--batch", batch, "--skip-unknown", path, *options
         site.run(*command)
         site.table.facts |= rows.keys()
-        site.table.batches[batch] = next(self.clock)
+        site.table.batches[batch] = site.table.last_load = next(self.clock)
         return batch, columns, set(rows), command
 
     def load(self, site):
@@ -191,7 +209,7 @@ class History:
             if batch in table.batches or columns != table.columns:
                 continue
             site.run(*command, *(["--skip-withdrawn"] if self.entity_type else []))
-            table.batches[batch] = next(self.clock)
+            table.batches[batch] = table.last_load = next(self.clock)
             table.facts |= facts
             deeds = [deed for deed in site.deeds if deed.kind in ("where", "withdraw")]
             for deed in deeds:
@@ -232,8 +250,8 @@ class History:
     def retract_batch(self, site):
         if held := [name for name, time in site.table.batches.items() if time][1:]:
             batch = self.chance.choice(held)
-            site.table.batches[batch] = None
-            self.note(site, "batch", batch, matches=lambda row: row["batch"] == batch)
+            deed = self.note(site, "batch", batch, matches=lambda row: row["batch"] == batch)
+            deed.loaded, site.table.batches[batch] = site.table.batches[batch], None
             site.run("retract", "--table", "t", "--batch", batch)
 
     def retract_where(self, site):
@@ -270,6 +288,7 @@ class History:
         columns = site.table.columns
         key, name = self.chance.choice(list(columns)), self.free_name(site)
         option, columns[key] = f"{columns[key]}={name}", name
+        site.table.renamed.add(key)
         self.note(site, "rename", (key, name))
         site.run("alter", self.schema(columns), "--rename", option)
 
@@ -320,7 +339,7 @@ class History:
         if site.table:
             site.run("drop", "--table", "t")
             site.pasts.add(site.table.past())
-            site.table = None
+            site.table, site.last_table = None, site.table
         command = "restore", "--from", source.folder, "--epoch", epoch
         for choice in [], ["--corrected-facts", "omit"], ["--corrected-facts", "restore"]:
             done = site.run(*command, *choice, check=False)
@@ -328,7 +347,10 @@ class History:
                 break
             assert any(deed.kind == "correct" for deed in due), done.stderr
         if "--doubtful-retractions" in done.stderr:
-            assert {"correct", "where"} <= {deed.kind for deed in due}, done.stderr
+            if "clocks" in done.stderr:
+                assert any(self.predates_load(deed, saved.table) for deed in due), done.stderr
+            else:
+                assert {"correct", "where"} <= {deed.kind for deed in due}, done.stderr
             done = site.run(*command, *choice, "--doubtful-retractions", "apply", check=False)
         print(done.stdout, done.stderr if done.returncode else "")
         if done.returncode != 0:
@@ -343,7 +365,9 @@ class History:
         for number, backup in source.backups.items():
             if number >= epoch:
                 site.pasts |= backup.pasts
-        self.alter_again(site.table, deeds, due, site.pasts)
+        namings = [source.backups[max(source.backups)].table.naming({})]
+        namings.append(site.last_table.naming(namings[0]) if site.last_table else namings[0])
+        self.alter_again(site.table, deeds, due, site.pasts, namings)
         due = [deed for deed in due if deed.kind != "correct" or deed.subject not in undone]
         site.undone = site.table.undone = site.table.undone | undone
         site.releases |= saved.releases
@@ -381,34 +405,64 @@ class History:
         lacks_level = any(deed.columns - saved.columns.keys() for deed in due)
         return lacks_level and "can't be found without" in told
 
+    def predates_load(self, deed, table):
+        """Whether it retracted facts from another load of a batch, before the table's own."""
+        later = {name for name, time in table.batches.items() if time and time > deed.time}
+        return deed.kind in ("batch", "where") and later & deed.batches
+
     def repeat(self, deed, table):
-        loaded = {name for name, time in table.batches.items() if time and time < deed.time}
+        loaded = {name for name, time in table.batches.items() if time}
         table.facts -= {one for one in deed.took if self.rows[one]["batch"] in loaded}
         for facts in table.facts, *table.releases.values():
             facts -= self.withdrawn_by(deed)
         if deed.kind == "batch" and (deed.subject in loaded or deed.subject not in table.batches):
             table.facts -= {one for one in table.facts if deed.matches(self.rows[one])}
+            if deed.subject not in table.batches:
+                table.last_load = max(table.last_load, deed.loaded)
             table.batches[deed.subject] = None
         elif deed.kind == "release":
             table.releases.pop(deed.subject, None)
 
-    def alter_again(self, table, deeds, meant, pasts):
+    def alter_again(self, table, deeds, meant, pasts, namings):
         """A rename is repeated unless the backup has a later load, or changes of columns that each
-        history with the rename lacks, or another column has the name, or it has a later one."""
-        saved, last_load = table.past(), max(time or 0 for time in table.batches.values())
-        named = {}
-        for deed, its in zip(deeds, meant, strict=True):
-            if deed.kind == "drop" and its.subject in table.columns:
-                table.dropped[its.subject] = table.columns.pop(its.subject)
-                table.made.add(deed.time)
-            elif deed.kind == "rename" and deed.time > last_load:
-                key, name = its.subject
-                follows = any(deed.time in one.made and saved.made <= one.seen for one in pasts)
-                is_due = follows and key in table.columns and deed.time > named.get(key, 0)
-                if is_due and name not in table.columns.values():
-                    table.columns[key], named[key] = name, deed.time
-                    table.made.add(deed.time)
-            table.seen.add(deed.time)
+        history with the rename lacks, or another column has the name, or it has a later one. Nor is
+        it if the column would end on a name that it has given up on both sides."""
+        saved = table.past()
+        due = [
+            its
+            for deed, its in zip(deeds, meant, strict=True)
+            if deed.kind == "drop"
+            or (
+                deed.kind == "rename"
+                and deed.time > table.last_load
+                and any(deed.time in one.made and saved.made <= one.seen for one in pasts)
+            )
+        ]
+
+        def is_stale(key, name):
+            return columns.get(key) == name and all(one.get(key) != name for one in namings)
+
+        while True:
+            columns, dropped, named, made = dict(table.columns), {}, {}, []
+            for deed in due:
+                key, name = deed.subject if deed.kind == "rename" else (deed.subject, None)
+                if key not in columns:
+                    continue
+                if name is None:
+                    dropped[key] = columns.pop(key)
+                    made.append(deed)
+                elif deed.time > named.get(key, 0) and name not in columns.values():
+                    columns[key], named[key] = name, deed.time
+                    made.append(deed)
+            stale = [deed for deed in made if deed.kind == "rename" and is_stale(*deed.subject)]
+            if not stale:
+                break
+            due.remove(stale[-1])
+        table.columns, table.heard = columns, namings[-1]
+        table.dropped |= dropped
+        table.renamed |= named.keys()
+        table.made |= {deed.time for deed in made}
+        table.seen |= {deed.time for deed in deeds}
 
     def settle_doubts(self, site, repeated):
         """The manual leaves open whether a removal takes a fact that it missed only because that

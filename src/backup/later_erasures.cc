@@ -1,15 +1,16 @@
 #include "backup/later_erasures.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 #include <utility>
 
 #include "backup/lineage.h"
+#include "backup/unordered_loads.h"
 #include "load/erasure/erase.h"
 #include "load/erasure/identity.h"
 #include "load/erasure/records.h"
 #include "load/session.h"
-#include "schema/column_changes.h"
 
 namespace shellcube::backup {
 namespace {
@@ -89,6 +90,10 @@ void TakeRetracted(const Record& record, Settled settled, const pb::Table& saved
                 std::ranges::none_of(settled, has_it))) {
       std::uint64_t& stamp = removals.retracted[batch->number()];
       stamp = std::max(stamp, retracted.retracted_stamp());
+    } else if (load::IsReached(*batch, retracted,
+                               load::WhateverTheClocks(retracted.retracted_stamp())) &&
+               std::ranges::none_of(settled, has_it)) {
+      removals.perhaps_retracted.insert(batch->number());
     }
   }
 }
@@ -100,10 +105,10 @@ void TakeConditions(const std::shared_ptr<const Record>& record, Settled settled
       return std::ranges::contains(one->retractions(), retraction.id(), &pb::Retraction::id);
     };
     const auto is_it = [&](const Condition& one) { return one.retraction.id() == retraction.id(); };
+    Condition condition{.retraction = retraction, .record = record};
     if (!has_it(&saved) && std::ranges::none_of(settled, has_it) &&
-        std::ranges::none_of(removals.conditions, is_it) &&
-        !load::BatchesReached(saved, *record, retraction).empty()) {
-      removals.conditions.emplace_back(retraction, record);
+        std::ranges::none_of(removals.conditions, is_it) && !condition.BatchesIn(saved).empty()) {
+      removals.conditions.push_back(std::move(condition));
     }
   }
 }
@@ -129,37 +134,6 @@ void TakeCorrections(const Record& record, Settled settled, const pb::Table& sav
   }
 }
 
-// A drop holds in every history. A column keeps a name that a later load or rename has used.
-void TakeColumnChanges(const Record& record, const pb::Table& saved, bool is_sequel,
-                       Removals& removals) {
-  std::uint64_t last_load = 0;
-  for (const pb::Batch& batch : saved.batch_log()) {
-    if (batch.retracted_epoch() == 0) last_load = std::max(last_load, batch.stamp());
-  }
-  const auto has = [](const auto& changes, const pb::ColumnChange& change) {
-    return std::ranges::contains(changes, change.id(), &pb::ColumnChange::id);
-  };
-  const bool has_forked = std::ranges::any_of(saved.schema().changes(), [&](const auto& own) {
-    return !own.from().empty() && !has(record.column_changes(), own);
-  });
-  auto& taken = removals.column_changes;
-  for (pb::ColumnChange change : record.column_changes()) {
-    if (has(saved.schema().changes(), change)) continue;
-    change.set_column(load::ColumnMeant(saved, record, change, is_sequel));
-    const bool is_outdone = std::ranges::any_of(taken, [&](const pb::ColumnChange& other) {
-      return other.column() == change.column() && other.stamp() > change.stamp();
-    });
-    if (!change.to().empty() && (has_forked || is_outdone || change.stamp() < last_load))
-      change.clear_column();
-    const auto known = std::ranges::find(taken, change.id(), &pb::ColumnChange::id);
-    if (known == taken.end()) {
-      taken.push_back(std::move(change));
-    } else if (!schema::FindByIdentity(saved.schema(), known->column())) {
-      *known = std::move(change);
-    }
-  }
-}
-
 // One past the last record of that table, or 0.
 std::size_t EndOf(const Record& table, std::span<const std::shared_ptr<const Record>> records) {
   std::size_t end = records.size();
@@ -168,6 +142,12 @@ std::size_t EndOf(const Record& table, std::span<const std::shared_ptr<const Rec
 }
 
 }  // namespace
+
+std::vector<load::Reached> Condition::BatchesIn(const pb::Table& table) const {
+  pb::Retraction timed = retraction;
+  if (!spares_later_loads) timed.set_stamp(load::WhateverTheClocks(timed.stamp()));
+  return load::BatchesReached(table, *record, timed);
+}
 
 std::set<std::int64_t> Removals::Withdrawn() const {
   std::set<std::int64_t> keys = from_every_table;
@@ -233,6 +213,7 @@ void LaterErasures::AddDropped(std::span<const Record> dropped, bool is_sequel,
   }
   for (Table& table : tables_) {
     if (table.saved->origin() != 0) continue;
+    table.folders_naming = table.last_naming;
     Table widest = table;
     Apply(all, EndOf(table.then, all), nullptr, is_sequel, widest);
     Apply(related, EndOf(table.then, related), nullptr, is_sequel, table);
@@ -259,6 +240,18 @@ void LaterErasures::Resolve(Doubtful choice) {
   }
 }
 
+Result<std::vector<std::string>> LaterErasures::SettleForks(std::optional<Doubtful> retractions) {
+  std::vector<std::string> warnings;
+  for (Table& table : tables_) {
+    const std::array namings{table.folders_naming, table.last_naming};
+    std::ranges::move(PassOverStale(table.saved->schema(), namings, table.removals.column_changes),
+                      std::back_inserter(warnings));
+    std::ranges::move(SC_TRY(SettleUnorderedLoads(*table.saved, retractions, table.removals)),
+                      std::back_inserter(warnings));
+  }
+  return warnings;
+}
+
 std::vector<const Record*> LaterErasures::PeersOf(const Record& record,
                                                   std::span<const RecordPtr> records) const {
   std::vector<const Record*> peers;
@@ -282,7 +275,8 @@ void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, c
       const pb::Table& saved = *table.saved;
       const auto identified = std::make_shared<Record>(*record);
       load::IdentifyColumns(saved.schema(), *identified);
-      TakeColumnChanges(*identified, saved, is_sequel, table.removals);
+      TakeColumnChanges(*identified, saved, is_sequel, table.removals.column_changes);
+      UpdateNaming(*identified, saved, is_sequel, table.last_naming);
       TakeConditions(identified, table.settled, saved, table.removals);
       TakeCorrections(*record, table.settled, saved, table.removals);
       TakeRetracted(*record, table.settled, saved, table.removals);

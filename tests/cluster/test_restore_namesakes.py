@@ -96,7 +96,10 @@ def test_a_batch_that_was_loaded_after_its_retraction_is_restored(make_cluster, 
     standby.run("backup", "--to", tmp_path / "tuesday")
 
     drop(main, "visits")
-    main.run("restore", "--from", tmp_path / "tuesday")
+    failback = "restore", "--from", tmp_path / "tuesday"
+    assert "batch two of visits" in main.refusal(*failback)
+    failback += "--doubtful-retractions", "ignore"
+    assert "kept batch two" in main.run(*failback).stderr
     assert people(main, "visits") == [1, 2]
 
     # One that the standby had loaded before its retraction stays gone.
@@ -105,7 +108,7 @@ def test_a_batch_that_was_loaded_after_its_retraction_is_restored(make_cluster, 
     main.run("retract", "--table", "visits", "--batch", "three")
     standby.run("backup", "--to", tmp_path / "tuesday")
     drop(main, "visits")
-    assert "retracted batch three" in main.run("restore", "--from", tmp_path / "tuesday").stdout
+    assert "retracted batch three" in main.run(*failback).stdout
     assert people(main, "visits") == [1, 2]
 
 

@@ -367,6 +367,8 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
                                       options.CorrectedFacts()));
     }
   }
+  const std::vector<std::string> warnings =
+      SC_TRY(sequel.erasures.SettleForks(ChoiceIn(options.doubtful_retractions)));
   const std::vector<std::string> subjects = SubjectsOf(backup, sequel.latest, whose);
   if (is_repeat) {
     std::println(stderr, "note: the cluster has restored this backup already, so nothing changes");
@@ -388,6 +390,7 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
                                                     ChoiceIn(options.doubtful_retractions)))
       std::println("{}", line);
   }
+  for (const std::string& warning : warnings) std::println(stderr, "warning: {}", warning);
   if (!sequel.is_complete) WarnOfWhatCameBack(sequel.latest);
   std::vector<std::string> awaited = subjects;
   for (const pb::Shared& shared : restored->state.access().shared()) {
@@ -415,7 +418,7 @@ const Command kRestore(
                      "What to do with the facts that --replace-by has taken since the backup")
           ->check(CLI::IsMember({"omit", "restore"}));
       app.add_option("--doubtful-retractions", options->doubtful_retractions,
-                     "What to do with conditions that may match corrected facts which come back")
+                     "What to do with retractions that may not be meant for the restored facts")
           ->check(CLI::IsMember({"apply", "ignore"}));
       return WithSession(
           app, [options](const load::Session& session) { return Restore(session, *options); });
