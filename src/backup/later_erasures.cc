@@ -220,6 +220,7 @@ void LaterErasures::AddDropped(std::span<const Record> dropped, bool is_sequel,
     std::ranges::set_difference(
         widest.removals.Withdrawn(), table.removals.Withdrawn(),
         std::inserter(table.removals.doubtful, table.removals.doubtful.end()));
+    table.removals.was_retyped |= widest.removals.was_retyped;
   }
 }
 

@@ -85,6 +85,18 @@ def test_a_trial_takes_nobody_from_a_shared_cohort(make_cluster, tmp_path, optio
     assert people(target, "cardio.treated") == [1, 2, 3]
 
 
+def test_another_clusters_withdrawal_of_a_text_id_reaches_the_integer(make_cluster, tmp_path):
+    source, target = (make_cluster(nodes=3, disks=1) for _ in range(2))
+    load(source, "visits", "one", 1, 2)
+    source.run("backup", "--to", tmp_path)
+    target.create(SCHEMA.format("visits").replace("bigint", "text"))
+    target.run("withdraw", "--table", "visits", 1)
+    drop(target, "visits")
+    assert "--doubtful-withdrawals" in target.refusal("restore", "--from", tmp_path)
+    target.run("restore", "--from", tmp_path, "--doubtful-withdrawals", "apply")
+    assert people(target, "visits") == [2]
+
+
 def test_a_batch_that_was_loaded_after_its_retraction_is_restored(make_cluster, tmp_path):
     main, standby = (make_cluster(nodes=3, disks=1) for _ in range(2))
     load(main, "visits", "one", 1)
