@@ -398,3 +398,8 @@ A model that wrote none of the code made five records on 280d9363, of 5 to 33 no
 double commit, and its checker rejected nine falsified records. It didn't check `purged` on the disks, or restores of earlier epochs. Its four finds came from reading, since only one client changed rights and none cancelled a share.
 
 Another ran 250 clients on up to 100 nodes of 1931865a, with a night's load, a rebalance and two nodes lost. All 6,883 answers equalled DuckDB's. With a rack of 20 down, twelve `create`s took 0.6 to 6.3 s.
+The same script ran on 5c53c882 with the seed 59963397, a million facts and 250 clients who pause. The cluster grew from 360 to 400 nodes, and two were killed during the night's load. None of 1,398 answers was wrong or failed.
+
+A third model made five records on 5c53c882, of 5 to 7 nodes: 127,626 answers, 1,615 epochs and 227 faults, 23 of them power cuts. It stalled 236 commands or lost their replies, and added timestamps and the explorer.
+They had no wrong answer, older epoch or lost batch. After `purged`, 35 searches of the disks found nothing that was removed, though nine couldn't decode some runs. Thirty restores, 25 of them of earlier epochs, were compared fact by fact.
+Its checker rejected 20 falsified records, and also three real ones, through mistakes of its own harness. Its one find, [a forgotten old disk](bugs/purged-forgets-an-old-disk.md), came from reading.
