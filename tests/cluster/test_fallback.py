@@ -150,12 +150,27 @@ def test_a_cursor_falls_back_though_a_parameter_pruned_a_table(facts, weight, co
         assert outcome(session, f"FETCH {count} c") == [(1, 0)] * 3
 
 
-def test_a_cursor_loses_no_partition_that_is_detached_later(facts):
+DETACH = "ALTER TABLE parts DETACH PARTITION two"
+
+
+@pytest.mark.parametrize("call", ["true", "pg_temp.yes()"])
+@pytest.mark.parametrize(
+    "change",
+    [
+        DETACH,
+        f"{DETACH}; ALTER TABLE old ATTACH PARTITION two FOR VALUES IN (2)",
+        f"{DETACH}; ALTER TABLE parts ATTACH PARTITION two FOR VALUES IN (0, 2)",
+        "ALTER TABLE old ATTACH PARTITION lone FOR VALUES IN (1)",
+    ],
+)
+def test_a_cursor_follows_no_partition_that_is_moved_later(facts, call, change):
     with facts.connect(options="-c enable_hashagg=off") as session:
-        session.execute(f"""{PARTS}; BEGIN;
-            DECLARE c CURSOR FOR SELECT (SELECT sum(w) FROM parts), 0 * sum FROM ({FIRST}) s;
-            ALTER TABLE parts DETACH PARTITION two""")
-        assert outcome(session, "FETCH c") == "22012"
+        session.execute(f"""{PARTS}; CREATE TEMP TABLE old (w int) PARTITION BY LIST (w);
+            CREATE FUNCTION pg_temp.yes() RETURNS bool STABLE RETURN true; BEGIN;
+            DECLARE c CURSOR FOR SELECT (SELECT sum(w) FROM parts WHERE {call}),
+              (SELECT sum(w) FROM old), (TABLE lone), 0 * sum FROM ({FIRST}) s; {change}""")
+        has_spare = call != "true" and DETACH not in change
+        assert outcome(session, "FETCH c") == ([(3, None, 1, 0)] if has_spare else "22012")
 
 
 @pytest.mark.parametrize(

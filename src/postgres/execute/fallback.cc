@@ -115,8 +115,7 @@ PlannedStmt* PlanCursorAgain(const QueryDesc& query, const Cursor& cursor, const
   const bool takes_spare = cursor.spare && first.remedy == SecondPlan::kOfPostgres;
   PlannedStmt* plan =
       takes_spare ? cursor.spare.value_or(nullptr) : PlanAgain(query, first.remedy, options);
-  if (plan == nullptr || cursor.tables.HasLostAnyOf(*query.plannedstmt) ||
-      cursor.tables.HasLostAnyOf(*plan) ||
+  if (plan == nullptr || cursor.tables.HasLostAny() ||
       (!takes_spare && (!cursor.tables.Cover(*plan) || CallsLaterFunction(*plan, query.snapshot))))
     ReThrowError(first.error);
   return plan;

@@ -22,15 +22,32 @@ Dependencies DependenciesOf(Query& query) {
   return all;
 }
 
-// It takes no locks, since somebody may hold a partition that the plan has pruned.
-List* DescendantsOf(const List* tables) {
-  List* all = list_copy(tables);
-  for (int i = 0; i < list_length(all); ++i) {
-    const Oid table = list_nth_oid(all, i);
-    if (SearchSysCacheExists1(RELOID, ObjectIdGetDatum(table)))
-      all = list_concat(all, find_inheritance_children(table, NoLock));
+struct Hierarchy {
+  List* tables = NIL;
+  List* links = NIL;  // Each names a version of a row of pg_inherits, which any ATTACH makes anew.
+};
+
+// It locks no table, since somebody may hold a partition that the plan has pruned.
+Hierarchy HierarchyUnder(const List* tables) {
+  Hierarchy all{.tables = list_copy(tables)};
+  Relation links = table_open(InheritsRelationId, AccessShareLock);
+  for (int i = 0; i < list_length(all.tables); ++i) {
+    ScanKeyData key;
+    ScanKeyInit(&key, Anum_pg_inherits_inhparent, BTEqualStrategyNumber, F_OIDEQ,
+                ObjectIdGetDatum(list_nth_oid(all.tables, i)));
+    SysScanDesc scan = systable_beginscan(links, InheritsParentIndexId, true, nullptr, 1, &key);
+    while (HeapTuple row = systable_getnext(scan)) {
+      all.tables = list_append_unique_oid(
+          all.tables, reinterpret_cast<Form_pg_inherits>(GETSTRUCT(row))->inhrelid);
+      all.links =
+          lappend(all.links, makeString(psprintf("%u %u %u", HeapTupleHeaderGetRawXmin(row->t_data),
+                                                 ItemPointerGetBlockNumber(&row->t_self),
+                                                 ItemPointerGetOffsetNumber(&row->t_self))));
+    }
+    systable_endscan(scan);
   }
-  return list_copy_tail(all, list_length(tables));
+  table_close(links, AccessShareLock);
+  return all;
 }
 
 }  // namespace
@@ -66,22 +83,22 @@ bool UsesUsersDefinition(Query& query, const PlannedStmt& plan) {
   return has(DependenciesOf(query).others, PROCOID) || has(plan.invalItems, TYPEOID);
 }
 
-OpeningTables::OpeningTables(Query& query, const PlannedStmt& plan)
-    : named_(list_concat(DependenciesOf(query).tables, plan.relationOids)),
-      descendants_(DescendantsOf(named_)) {}
+OpeningTables::OpeningTables(Query& query, const PlannedStmt& plan) {
+  const Hierarchy all =
+      HierarchyUnder(list_concat_unique_oid(DependenciesOf(query).tables, plan.relationOids));
+  tables_ = all.tables;
+  links_ = all.links;
+}
 
-bool OpeningTables::HasLostAnyOf(const PlannedStmt& plan) const {
-  const List* lost = list_difference_oid(descendants_, DescendantsOf(named_));
-  return std::ranges::any_of(Each<RangeTblEntry>(plan.rtable), [&](const RangeTblEntry* entry) {
-    return list_member_oid(lost, entry->relid);
-  });
+bool OpeningTables::HasLostAny() const {
+  return list_difference(links_, HierarchyUnder(tables_).links) != NIL;
 }
 
 bool OpeningTables::Cover(const PlannedStmt& plan) const {
-  return std::ranges::all_of(Each<RangeTblEntry>(plan.rtable), [&](const RangeTblEntry* entry) {
-    return entry->rtekind != RTE_RELATION || list_member_oid(named_, entry->relid) ||
-           list_member_oid(descendants_, entry->relid);
-  });
+  return list_difference(HierarchyUnder(tables_).links, links_) == NIL &&
+         std::ranges::all_of(Each<RangeTblEntry>(plan.rtable), [&](const RangeTblEntry* entry) {
+           return entry->rtekind != RTE_RELATION || list_member_oid(tables_, entry->relid);
+         });
 }
 
 }  // namespace shellcube::postgres

@@ -19,13 +19,14 @@ class OpeningTables {
  public:
   OpeningTables(Query& query, const PlannedStmt& plan);
 
-  // Whether a partition or a child that the plan reads has since left its parent.
-  [[nodiscard]] bool HasLostAnyOf(const PlannedStmt& plan) const;
+  // Whether a partition or a child has since left its parent, even to come back.
+  [[nodiscard]] bool HasLostAny() const;
+  // Whether a plan that is made now has no other table, and none has gained a partition or a child.
   [[nodiscard]] bool Cover(const PlannedStmt& plan) const;
 
  private:
-  const List* named_;
-  const List* descendants_;
+  const List* tables_;
+  const List* links_;
 };
 
 }  // namespace shellcube::postgres
