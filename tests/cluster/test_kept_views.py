@@ -198,6 +198,22 @@ def test_nor_does_one_that_gives_those_rows_inside_its_results(cluster):
 
 @pytest.mark.xfail(
     strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^a weight is given as a height"),
+    reason="journal/bugs/functions-rows-in-the-wrong-columns.md",
+)
+def test_nor_does_one_that_holds_those_rows_in_a_variable(cluster):
+    share = "CREATE VIEW given AS SELECT {}; SELECT shellcube.share('given', 'holding'); DROP VIEW given"
+    with add_team(cluster, "holding")() as ana:
+        ana.execute(share.format("170 AS cm, 60 AS kg"))
+        ana.execute("""CREATE DOMAIN sized AS holding.given;
+            CREATE FUNCTION height() RETURNS int LANGUAGE plpgsql
+              AS 'DECLARE r sized; BEGIN SELECT * INTO r FROM holding.given; RETURN r.cm; END'""")
+        ana.execute(share.format("60 AS kg, 170 AS cm"))
+        assert outcome(ana, "SELECT height()") != [(60,)], "a weight is given as a height"
+
+
+@pytest.mark.xfail(
+    strict=True,
     raises=errors.UndefinedTable,
     reason="journal/bugs/gateway-dropped-analysts-views.md",
 )

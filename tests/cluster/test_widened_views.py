@@ -410,7 +410,14 @@ def test_a_function_that_blanks_a_dropped_column_does_not_shift_the_rest(cluster
             assert outcome(session, f"SELECT y FROM {function}()") == "42703"
 
 
-@pytest.mark.parametrize(("dropped", "kept"), ["xy", "yx"])
+GIVES_DROPPED = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^it still answers"),
+    reason="journal/bugs/functions-rows-in-the-wrong-columns.md",
+)
+
+
+@pytest.mark.parametrize(("dropped", "kept"), ["xy", pytest.param("y", "x", marks=GIVES_DROPPED)])
 def test_nor_does_one_that_reads_a_view_a_copy_or_a_union(cluster, dropped, kept):
     add_facts(cluster, table := f"lost_{dropped}")
     blanked = f"SELECT id, d, 0, y FROM {table}"
@@ -435,9 +442,10 @@ def test_nor_does_one_that_reads_a_view_a_copy_or_a_union(cluster, dropped, kept
         declare(
             cluster, "alter", table, *measures, entity="id integer", options=["--drop", dropped]
         )
-        assert earlier() == ["42703"] * len(bodies)
         later = [f"SELECT id, d, {kept}, {z} FROM {table}_copy" for z in ("0", f"{dropped} AS z")]
-        assert outcomes("later", later)() == [[(True,)]] * 2
+        session.execute(f"CREATE TABLE {table}_new AS SELECT 1 id, 'a' d, 2 {kept}, 3 reading")
+        assert outcomes("later", [*later, f"TABLE {table}_new"])() == [[(True,)]] * 3
+        assert earlier() == ["42703"] * len(bodies), "it still answers"
 
 
 def test_a_view_on_a_function_outlasts_columns_that_come_and_go(cluster):

@@ -816,19 +816,13 @@ void CheckNoColumnShifts(const Query& query, Oid table) {
     if (!AttributeOf(table, column).attisdropped) shown.push_back(column);
   }
   if (ExecCleanTargetListLength(query.targetList) != std::ssize(shown))
-    return;                 // PostgreSQL refuses.
-  bool is_in_step = false;  // Whether the last result has the name of the column in its place.
+    return;  // PostgreSQL refuses.
   for (const auto [target, fills] : std::views::zip(Each<TargetEntry>(query.targetList), shown)) {
     // One that comes through a view, a copy or a set operation is known only by its name.
     const AttrNumber named = get_attnum(table, target->resname != nullptr ? target->resname : "");
     const AttrNumber source = target->resorigtbl == table ? target->resorigcol : named;
-    // A copy of the table still has the dropped column, whose name is forgotten.
-    const bool is_dropped = is_in_step && source == InvalidAttrNumber &&
-                            target->resorigcol == target->resno &&
-                            AttributeOf(table, target->resno).attisdropped;
-    is_in_step = named == target->resno;
     // It was in its own place, until an earlier column was dropped.
-    const bool has_shifted = is_dropped || (target->resno <= source && source < fills);
+    const bool has_shifted = target->resno <= source && source < fills;
     if (GivesHiddenColumn(query, target->resno)) RaiseColumnIsDropped();
     const char* name = get_attname(table, fills, false);
     if (has_shifted && (target->resname == nullptr || strcmp(target->resname, name) != 0)) {
