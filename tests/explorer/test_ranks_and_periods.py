@@ -56,7 +56,7 @@ def test_men_are_not_compared_with_women(page, cluster, analyst, rows, changes):
         (["month", "arm"], ["2021-12", "2022-01"]),
         (["visit_year", "birth_year"], [2021, 2022]),
         (["survey_year", "drinks_per_week"], [2021, 2022]),
-        (["year", "diagnosis_year"], [2021, 2022]),
+        (["paper_year", "arm"], [2021, 2022]),
     ],
 )
 def test_the_periods_are_those_of_the_events(page, cluster, analyst, levels, periods):
@@ -75,6 +75,16 @@ def test_the_days_of_a_week_across_are_not_the_periods(page, cluster, analyst):
     ):
         page.open(table="weekly", rows=["year"], columns=["day_of_week"], show=show)
         page.expect(lambda: page.rows()[-1:], [["2022", *changes]])
+
+
+def test_months_have_changes_beside_years_of_another_dimension(page, cluster, analyst):
+    months = [(year, f"{year}-0{month}") for year in (2021, 2022) for month in (5, 6)]
+    sizes = dict(zip(months, [50, 10, 60, 15], strict=True))
+    add_table(cluster, analyst, "fiscal", [["fiscal_year integer"], ["month text"]], sizes)
+    page.open(table="fiscal", rows=["fiscal_year", "month"], show="change")
+    page.expect(lambda: [row[-1] for row in page.rows()[-2:]], ["", "-45"])
+    page.open(table="fiscal", rows=["fiscal_year"], columns=["month"], show="yearly")
+    page.expect(lambda: [row[-1] for row in page.rows()[-3:]], ["+50.0%", "", ""])
 
 
 def test_no_spelling_hides_an_absent_period(page, cluster, analyst):

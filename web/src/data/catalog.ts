@@ -170,7 +170,7 @@ function readTable(name: string, rows: Row[]): Table {
   for (const hierarchy of Map.groupBy(levels, ({ dimension }) => dimension).values()) {
     const hasDates = hierarchy.some(({ type }) => type === "date");
     const isPeriod = ({ name }: Column): boolean =>
-      /(?<!per_)(year|quarter|month|week)$/.test(name);
+      /(?<!(^|_)per_)(year|quarter|month|week)$/.test(name);
     if (!hasDates && !hierarchy.some(isPeriod)) continue;
     for (const level of hierarchy) level.calendar = hasDates ? "dates" : "years";
   }

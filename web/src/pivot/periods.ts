@@ -22,31 +22,20 @@ function hasYears({ chain, root }: Tree, level: Column): boolean {
   );
 }
 
-/**
- * A level of the dimension that periods are in. A view may have others, such as the year of birth
- * or the day of the week. Among equals on one axis the outer wins, unless the inner divides it, as
- * visit_month does visit_year.
- */
+export function isOfBirth({ name, dimension }: Column): boolean {
+  return /birth|born|(^|[ _])dob($|[ _])/.test(`${name} ${dimension}`);
+}
+
+/** A level of the dimension that periods are in. A view may have others, such as the year of birth. */
 export function calendarOf({ rows, columns }: Pivot): Column | undefined {
-  const all = [columns, rows].flatMap((tree) =>
-    tree.chain
-      .filter(({ calendar }) => calendar)
-      .map((level) => {
-        const isOfBirth = /birth|born|(^|[ _])dob($|[ _])/.test(`${level.name} ${level.dimension}`);
-        const hasDates = level.calendar === "dates";
-        const isDated = hasDates || [rows, columns].some((each) => hasYears(each, level));
-        const rank = (isOfBirth ? 0 : 3) + Number(isDated) + Number(hasDates);
-        return { tree, level, rank };
-      }),
-  );
-  const best = Math.max(...all.map(({ rank }) => rank));
-  const equals = all.filter(({ rank }) => rank === best);
-  const [outer] = equals;
-  const eventOf = ({ name }: Column): string =>
-    name.replace(/(year|quarter|month|week|day|date)$/, "");
-  return equals.findLast(
-    ({ tree, level }) => tree === outer?.tree && eventOf(level) === eventOf(outer.level),
-  )?.level;
+  const rankOf = (level: Column): number => {
+    const hasDates = level.calendar === "dates";
+    const isDated = hasDates || [rows, columns].some((tree) => hasYears(tree, level));
+    return (isOfBirth(level) ? 0 : 3) + Number(isDated) + Number(hasDates);
+  };
+  const all = [...rows.chain, ...columns.chain].filter(({ calendar }) => calendar);
+  const ranks = all.map(rankOf);
+  return all[ranks.lastIndexOf(Math.max(...ranks))];
 }
 
 /** Counted from a Monday. A year's first week has its 4 January. */
