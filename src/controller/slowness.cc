@@ -67,7 +67,8 @@ void Slowness::Judge(std::span<const Sample> round) {
     for (const pb::DiskStatus& disk : status.disks()) {
       const bool is_bad =
           disk.failure().empty() && !is_starved && disk.last_write_us() > write_limit;
-      slowness.disks_[disk.path()].Add(kDisk, is_bad, disk.writes());
+      // The figure also grows while a read is stalled, with no new write.
+      slowness.disks_[disk.path()].Add(kDisk, is_bad, disk.writes() + disk.last_write_us());
     }
     std::erase_if(slowness.disks_, [&](const auto& known) {
       return !std::ranges::contains(status.disks(), known.first, &pb::DiskStatus::path);

@@ -23,6 +23,8 @@ constexpr std::string_view kTemporary = ".partial";
 constexpr std::string_view kHangs = "it hangs";
 // Below what the controller calls slow.
 constexpr std::uint64_t kDoubtfulWriteUs = 250'000;
+// Longer than a busy disk's queue, or one that spins up, keeps a read waiting.
+constexpr std::chrono::seconds kDoubtfulStall{6};
 // Enough to show a disk that is short of bandwidth, and not only of operations.
 constexpr std::size_t kTrialBytes = 256 << 10;
 
@@ -162,6 +164,8 @@ void Disk::GiveUp() {
 
 void Disk::Watch() {
   if (reading_.watchdog().Look()) GiveUp();
+  const std::chrono::microseconds stall = reading_.watchdog().LongestStall();
+  stalled_read_us_ = stall >= kDoubtfulStall ? stall.count() : 0;
   if (writing_.watchdog().Look()) {
     spdlog::error("disk {} takes no more files, since a write hangs", root_.string());
     writing_.Cut();
@@ -554,7 +558,9 @@ pb::DiskStatus Disk::Describe() const {
   status.set_device(device_);
   status.set_writes(writes_);
   status.set_writing_us(writing_us_);
-  status.set_last_write_us(last_write_us_);
+  // The controller judges a disk by this figure. A build that waits for a read would finish no
+  // write.
+  status.set_last_write_us(std::max(last_write_us_.load(), stalled_read_us_.load()));
   status.set_purged_version(purged_.version());
   const std::scoped_lock lock(mutex_);
   for (const auto& [digest, name] : files_) status.set_bytes(status.bytes() + name.bytes);

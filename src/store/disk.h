@@ -48,6 +48,7 @@ class Disk {
   // Both are cut from GiveUp until a check succeeds, and the second also while a write hangs.
   Tether& reading() { return reading_; }
   Tether& writing() { return writing_; }
+  PurgeProof& purge_proof() { return purged_; }
 
   // A state or a list of the withdrawn may use the reserve. See PurgeProof for late files.
   Status Write(const FileName& name, std::string_view bytes);
@@ -122,6 +123,7 @@ class Disk {
   std::atomic<std::uint64_t> writes_ = 0;  // These three are as in pb::DiskStatus.
   std::atomic<std::uint64_t> writing_us_ = 0;
   std::atomic<std::uint64_t> last_write_us_ = 0;
+  std::atomic<std::uint64_t> stalled_read_us_ = 0;  // At the last Watch.
   PurgeProof purged_;
 
   std::mutex names_mutex_;  // Held while names in the folder change or are read. Taken first.

@@ -87,10 +87,13 @@ bool Watchdog::Look() {
   return has_hung;
 }
 
-bool Watchdog::HasHungTask() const {
+bool Watchdog::HasHungTask() const { return LongestStall() >= kLooksUntilHung * kBetweenLooks; }
+
+std::chrono::seconds Watchdog::LongestStall() const {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::any_of(
-      tasks_, [](const Task* task) { return task->stalled_looks_ >= kLooksUntilHung; });
+  int looks = 0;
+  for (const Task* task : tasks_) looks = std::max(looks, task->stalled_looks_);
+  return looks * kBetweenLooks;
 }
 
 }  // namespace shellcube::store

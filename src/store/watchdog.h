@@ -55,6 +55,8 @@ class Watchdog {
   [[nodiscard]] bool Look();
   // Whether one that has hung still does.
   [[nodiscard]] bool HasHungTask() const;
+  // The longest that any task has been seen stalled for, and still is.
+  [[nodiscard]] std::chrono::seconds LongestStall() const;
 
  private:
   mutable std::mutex mutex_;

@@ -57,7 +57,6 @@ def test_status_names_the_change_that_holds_up_a_purge(make_cluster, tmp_path):
 
 @needs_strace
 @pytest.mark.quiet
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="bugs/purge-waits-for-a-hung-read.md")
 def test_a_builder_whose_reads_hang_is_found_slow_before_its_disk_is_given_up(make_cluster):
     """That verdict is what takes a build from it, and so frees the table's lock."""
     cluster = fill(make_cluster(disks=1))
