@@ -12,6 +12,6 @@ One that is under way holds up the purge. One that arrives late is refused. A re
 **Options that lost.** Waiting for every write, or going by the latest order's horizon, would let a slow disk under steady loads put off a purge for ever.
 For the same reason the controller now takes the disks' word, even if an order has spared a later change's file.
 
-**Cost.** A purge waits for a slow write. A node keeps the last order's list of files, at about 20 bytes each. After a late refill or state, `purged` is wrong until the next heartbeat.
+**Cost.** A purge waits for a slow write. A node keeps the last order's list of files, at about 20 bytes each. Late refills and states were [mended afterwards](copy-arrived-after-the-purge.md).
 
 **Test.** `PurgeTest` in tests/unit/store/store_test.cc.

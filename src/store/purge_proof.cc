@@ -36,9 +36,17 @@ bool PurgeProof::EndOrder(const pb::CleanRequest& order,
 
 Status PurgeProof::BeginWrite(const FileName& name) {
   const std::scoped_lock lock(mutex_);
+  return Begin(name, IsTakeoverTag(name.change) || std::ranges::contains(under_way_, name));
+}
+
+Status PurgeProof::Expect(const FileName& name, std::uint64_t version) {
+  const std::scoped_lock lock(mutex_);
+  return Begin(name, version > ordered_version_);
+}
+
+Status PurgeProof::Begin(const FileName& name, bool may_be_needed) {
   if (IsSuspect(name)) {
-    // Refills belong to no change. A catalog that has gone back is mended by storing a state.
-    if (name.change != 0 && !IsTakeoverTag(name.change) && name.shard.kind != pb::SHARD_KIND_STATE)
+    if (!may_be_needed)
       return Fail(code::kUnavailable, "a file arrived after its change had ended");
     Void();
   }

@@ -29,9 +29,11 @@ class PurgeProof {
   // among `left`, which is called with this object's lock held.
   bool EndOrder(const pb::CleanRequest& order, absl::FunctionRef<std::vector<FileName>()> left);
 
-  // Refuses a suspect file, unless a repair or a recovery may need it, which voids the proof.
-  // After success, call EndWrite once the file is listed or gone.
+  // Refuses a suspect file, unless it is expected or a recovery's, which voids the proof.
+  // After success of either of these, call EndWrite once the file is listed or gone.
   Status BeginWrite(const FileName& name);
+  // See Store::Expecting.
+  Status Expect(const FileName& name, std::uint64_t version);
   void EndWrite(const FileName& name);
 
   // For a disk that is found to have other files. It takes no lock.
@@ -41,6 +43,7 @@ class PurgeProof {
 
  private:
   [[nodiscard]] bool IsSuspect(const FileName& name) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Status Begin(const FileName& name, bool may_be_needed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::atomic<std::uint64_t> version_ = 0;
   std::mutex mutex_;

@@ -368,6 +368,19 @@ Status Store::Put(std::uint64_t change, const pb::ShardKey& shard, const Digest&
   return {};
 }
 
+Status Store::Expecting(const FileName& name, std::uint64_t version,
+                        const std::function<Status()>& put) {
+  std::vector<PurgeProof*> told;
+  const absl::Cleanup ended = [&] {
+    for (PurgeProof* proof : told) proof->EndWrite(name);
+  };
+  for (const auto& disk : impl_->disks) {
+    SC_TRY(disk->purge_proof().Expect(name, version));
+    told.push_back(&disk->purge_proof());
+  }
+  return put();
+}
+
 Status Store::Retag(std::uint64_t change, const Digest& digest) {
   Disk* disk = impl_->disks[SC_TRY(impl_->OpenVerified(digest)).disk].get();
   return disk->writing().Await([=] { return disk->Retag(digest, change); });

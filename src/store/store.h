@@ -101,6 +101,11 @@ class Store {
   Status Put(std::uint64_t change, const pb::ShardKey& shard, const Digest& digest,
              const Bytes& bytes);
 
+  // Runs `put`, which obtains that file and stores it. Put alone refuses a file that a purge has
+  // passed. This takes it if `version`, the latest that it can be from, is later than the purge,
+  // and no disk then counts as purged until it has had another order.
+  Status Expecting(const FileName& name, std::uint64_t version, const std::function<Status()>& put);
+
   // As Put, for a file that is already here and is verified to be intact. Otherwise it fails.
   Status Retag(std::uint64_t change, const Digest& digest);
 

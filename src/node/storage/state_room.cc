@@ -42,17 +42,21 @@ StateRoom::StateRoom(net::Network& network, store::Store& store, std::uint32_t n
       published_(std::move(published)),
       most_bytes_(most_bytes) {}
 
-Status StateRoom::Put(std::uint64_t change, const pb::ShardKey& shard, const Digest& digest,
-                      const Bytes& bytes) {
-  if (Status stored = store_.Put(change, shard, digest, bytes); !stored) {
-    if (!stored.error().Is(code::kDiskFull) || !MoveSuperseded()) return stored;
-    SC_TRY(store_.Put(change, shard, digest, bytes));
-  }
-  if (shard.kind() != pb::SHARD_KIND_STATE) return {};
+Status StateRoom::Put(const store::FileName& name, const Bytes& bytes) {
+  if (name.shard.kind != pb::SHARD_KIND_STATE) return Write(name, bytes);
+  const Result<pb::State> state = cluster::DecodeState(bytes.view);
+  if (!state) return Write(name, bytes);  // Only its readers need know its format.
+  // Its tag may be low, since a catalog that has gone back gives ids again.
+  SC_TRY(store_.Expecting(name, state->version(), [&] { return Write(name, bytes); }));
   // Before the commit, since the disk may be full by its next check.
-  if (const Result<pb::State> state = cluster::DecodeState(bytes.view))
-    store_.ReserveBeside(digest, RoomForMarks(*state));
+  store_.ReserveBeside(name.digest, RoomForMarks(*state));
   return {};
+}
+
+Status StateRoom::Write(const store::FileName& name, const Bytes& bytes) {
+  const auto put = [&] { return store_.Put(name.change, name.shard.Key(), name.digest, bytes); };
+  const Status stored = put();
+  return !stored && stored.error().Is(code::kDiskFull) && MoveSuperseded() ? put() : stored;
 }
 
 Status StateRoom::MoveSuperseded() {

@@ -32,8 +32,7 @@ class StateRoom {
             std::uint64_t most_bytes);
 
   // Store::Put, for the files that may use the reserve. That then suits a state that was stored.
-  Status Put(std::uint64_t change, const pb::ShardKey& shard, const Digest& digest,
-             const Bytes& bytes);
+  Status Put(const store::FileName& name, const Bytes& bytes);
 
   // These are for the states in memory. Ask the store first, or one that moves may be missed.
   [[nodiscard]] std::optional<Bytes> Read(const Digest& digest) const;
@@ -47,6 +46,7 @@ class StateRoom {
     Bytes bytes;
   };
 
+  Status Write(const store::FileName& name, const Bytes& bytes);
   Status MoveSuperseded();
   Status Move(std::size_t disk, const store::FileName& name, std::uint64_t published);
   [[nodiscard]] bool HasItsFiles(const pb::State& state) const;

@@ -36,6 +36,13 @@ std::vector<Role> Readers() {
 std::vector<Role> Committers() { return Readers(); }
 std::vector<Role> Directors() { return {Role::kAdmin, Role::kController}; }
 
+store::FileName NameOf(const auto& request, std::uint64_t bytes) {
+  return {.shard = store::ShardName::Of(request.shard()),
+          .digest = DigestOf(request.file()),
+          .bytes = bytes,
+          .change = request.change()};
+}
+
 }  // namespace
 
 StorageService::StorageService(net::Network& network, store::Store& store, StorageOptions options)
@@ -152,23 +159,29 @@ Status StorageService::Put(const pb::PutFileRequest& request, const Bytes& bytes
   const Digest digest = DigestOf(request.file());
   if (DigestOf(bytes.view) != digest) return Fail(code::kCorrupt, "a file arrived damaged");
   if (store::MayUseReserve(request.shard().kind()))
-    return states_.Put(request.change(), request.shard(), digest, bytes);
+    return states_.Put(NameOf(request, bytes.view.size()), bytes);
   return store_.Put(request.change(), request.shard(), digest, bytes);
 }
 
 Status StorageService::Copy(const pb::CopyFileRequest& request) {
   const Digest digest = DigestOf(request.file());
   if (store_.Retag(request.change(), digest)) return {};
-  cluster::Files files(network_, request.sources());
-  const Bytes bytes = SC_TRY(files.GetGently(
-      request.file(), std::bind_front(&StorageService::RestAfterPart, this, request.is_rescue()),
-      request.is_rescue()));
-  return store_.Put(request.change(), request.shard(), digest, bytes);
+  const auto fetch = [&]() -> Status {
+    cluster::Files files(network_, request.sources());
+    const Bytes bytes = SC_TRY(files.GetGently(
+        request.file(), std::bind_front(&StorageService::RestAfterPart, this, request.is_rescue()),
+        request.is_rescue()));
+    return store_.Put(request.change(), request.shard(), digest, bytes);
+  };
+  if (request.change() != 0) return fetch();
+  // A refill may be of any version. One that begins after a purge finds no node with purged facts.
+  return store_.Expecting(NameOf(request, request.file().bytes()), UINT64_MAX, fetch);
 }
 
 Result<net::Reply<pb::FilePart>> StorageService::ReadPart(const pb::GetPartRequest& request) {
-  net::Reply<pb::FilePart> part{.attachment = SC_TRY(store_.ReadPart(
-                                    DigestOf(request.file()), request.offset(), request.bytes()))};
+  net::Reply<pb::FilePart> part;
+  part.attachment =
+      SC_TRY(store_.ReadPart(DigestOf(request.file()), request.offset(), request.bytes()));
   part.message.set_rest_us(RestAfterPart(request.is_rescue(), part.attachment.view.size()).count());
   return part;
 }

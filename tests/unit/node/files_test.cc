@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/file_digest.h"
+#include "cluster/commit/records.h"
 #include "node/storage_nodes.h"
 
 namespace shellcube::node {
@@ -29,6 +30,37 @@ TEST_F(FilesTest, AFileSurvivesPowerLossEverywhereAndThenTwoNodes) {
   EXPECT_TRUE(files_.Get(file).error().Is(code::kUnavailable));
   cluster_[1].Start();
   EXPECT_EQ(files_.Get(file).value().view, bytes_.view);
+}
+
+TEST_F(FilesTest, PurgedNodesRefuseWhatASenderHasHeldSinceBeforeThePurge) {
+  pb::CleanRequest order;
+  order.set_horizon(10);
+  order.set_purged_version(7);
+  for (int node = 0; node < cluster_.nodes.size(); ++node) cluster_[node].store().Clean(order);
+  const auto put_state = [&](std::uint64_t version) {
+    pb::State state;
+    state.set_version(version);
+    return files_.Put(5, cluster_.NewShard(pb::SHARD_KIND_STATE, 0),
+                      Bytes::Own(cluster::EncodeState(state)));
+  };
+  EXPECT_FALSE(files_.Put(0, shard_, bytes_));  // As when a controller relays a refill.
+  EXPECT_FALSE(put_state(7));
+  for (int node = 0; node < cluster_.nodes.size(); ++node) {
+    EXPECT_EQ(cluster_[node].store().List().files_size(), 0);
+    EXPECT_EQ(cluster_[node].status().disks(0).purged_version(), 7);
+  }
+  EXPECT_TRUE(put_state(8));  // As after the catalog has gone back.
+}
+
+TEST_F(FilesTest, ARefillIsTakenAfterAPurgeAndPutsThatInDoubt) {
+  const pb::File file = Put().value();
+  pb::CleanRequest order;
+  order.set_horizon(10);
+  order.set_purged_version(7);
+  cluster_[3].store().Clean(order);
+  EXPECT_TRUE(files_.Copy(0, shard_.key(), file, NodeId{3}));
+  const pb::NodeStatus status = cluster_[3].status();
+  for (const pb::DiskStatus& disk : status.disks()) EXPECT_EQ(disk.purged_version(), 0);
 }
 
 TEST_F(FilesTest, SubstitutesStandInForADeadAndAPausedHome) {

@@ -65,6 +65,13 @@ class PurgeTest : public StoreTest {
     order.set_purged_version(kErasure);
     return store_->Clean(order).complete();
   }
+  Status Refill(const std::string& text, const std::function<void()>& while_fetching = [] {}) {
+    const FileName name{ShardName::Of(Slice(1)), DigestOf(text), text.size()};
+    return store_->Expecting(name, UINT64_MAX, [&] {
+      while_fetching();
+      return Put(text, 1, 0);
+    });
+  }
   bool IsPurged() {
     const pb::NodeStatus status = store_->Describe();
     return std::ranges::all_of(status.disks(),
@@ -94,11 +101,21 @@ TEST_F(PurgeTest, RefusesALateFileOfAnEarlierChange) {
 
 TEST_F(PurgeTest, IsInDoubtAfterARefillThatNoOrderHasKept) {
   ASSERT_TRUE(Purge({"kept"}, 10));
-  ASSERT_TRUE(Put("kept", 1, 0));
+  ASSERT_TRUE(Refill("kept"));
   EXPECT_TRUE(IsPurged());
-  ASSERT_TRUE(Put("withdrawn", 1, 0));
+  ASSERT_TRUE(Refill("withdrawn"));
   EXPECT_FALSE(IsPurged());
   EXPECT_TRUE(Purge({"kept"}, 10));
+  EXPECT_TRUE(IsPurged());
+  EXPECT_FALSE(Has("withdrawn"));
+}
+
+TEST_F(PurgeTest, WaitsForARefillThatIsStillFetching) {
+  ASSERT_TRUE(Refill("withdrawn", [&] {
+    EXPECT_FALSE(Purge({}, 10));
+    EXPECT_FALSE(IsPurged());
+  }));
+  EXPECT_TRUE(Purge({}, 10));
   EXPECT_TRUE(IsPurged());
   EXPECT_FALSE(Has("withdrawn"));
 }
