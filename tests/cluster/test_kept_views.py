@@ -129,10 +129,13 @@ def test_work_follows_a_view_whenever_it_begins_with_the_old_columns(cluster):
         assert count(ana, "baseline") == 11
 
 
+def offer_view(session, group, columns):
+    session.execute(f"""
+        CREATE VIEW given AS SELECT {columns};
+        SELECT shellcube.share('given', '{group}'); DROP VIEW given""")
+
+
 def test_views_of_whole_rows_come_back_unless_they_need_the_type(cluster):
-    share = (
-        "CREATE VIEW given AS SELECT {}; SELECT shellcube.share('given', 'rowed'); DROP VIEW given"
-    )
     values = {
         "to_jsonb(t)": [({"a": 3},)],
         "t::text": [("(3)",)],
@@ -143,12 +146,12 @@ def test_views_of_whole_rows_come_back_unless_they_need_the_type(cluster):
         "array_agg(t)": "42P01",
     }
     with add_team(cluster, "rowed")() as ana:
-        ana.execute(share.format("1 AS a"))
+        offer_view(ana, "rowed", "1 AS a")
         for n, value in enumerate(values):
             ana.execute(f"CREATE VIEW rowed{n} AS SELECT {value} AS v FROM rowed.given t")
-        ana.execute(share.format("2 AS a, 2 AS b"))
+        offer_view(ana, "rowed", "2 AS a, 2 AS b")
         ana.execute("CREATE VIEW of_both AS SELECT to_jsonb(t) FROM rowed.given t")
-        ana.execute(share.format("3 AS a"))
+        offer_view(ana, "rowed", "3 AS a")
         got = [outcome(ana, f"TABLE rowed{n}") for n in range(len(values))]
         assert got == list(values.values())
         assert outcome(ana, "TABLE of_both") == "42P01"
@@ -157,9 +160,7 @@ def test_views_of_whole_rows_come_back_unless_they_need_the_type(cluster):
 def function_after_shares(session, group, first, *later):
     """It returns the rows of the view as that was first shared."""
     for number, columns in enumerate([first, *later]):
-        session.execute(f"""
-            CREATE VIEW given AS SELECT {columns};
-            SELECT shellcube.share('given', '{group}'); DROP VIEW given""")
+        offer_view(session, group, columns)
         if number == 0:
             session.execute(f"""CREATE FUNCTION given() RETURNS SETOF {group}.given
                 LANGUAGE sql AS 'TABLE {group}.given'""")
@@ -175,12 +176,9 @@ def test_a_function_does_not_exchange_the_columns_of_a_reordered_view(cluster):
 
 
 def test_nor_does_one_that_gives_those_rows_inside_its_results(cluster):
-    share = (
-        "CREATE VIEW given AS SELECT {}; SELECT shellcube.share('given', 'nested'); DROP VIEW given"
-    )
     reads = ["(r).cm FROM one()", "(r).cm FROM many()", "(list())[1].cm", "(paired()).r.cm"]
     with add_team(cluster, "nested")() as ana:
-        ana.execute(share.format("170 AS cm, 60 AS kg"))
+        offer_view(ana, "nested", "170 AS cm, 60 AS kg")
         ana.execute("""
             CREATE FUNCTION one(OUT r nested.given, OUT n int) LANGUAGE plpgsql
               AS 'BEGIN SELECT * INTO r FROM nested.given; END';
@@ -192,7 +190,7 @@ def test_nor_does_one_that_gives_those_rows_inside_its_results(cluster):
             CREATE FUNCTION paired() RETURNS pair LANGUAGE plpgsql
               AS 'DECLARE p pair; BEGIN p.r := (SELECT t FROM nested.given t); RETURN p; END'""")
         assert [outcome(ana, f"SELECT {read}") for read in reads] == [[(170,)]] * 4
-        ana.execute(share.format("60 AS kg, 170 AS cm"))
+        offer_view(ana, "nested", "60 AS kg, 170 AS cm")
         assert [outcome(ana, f"SELECT {read}") for read in reads] == ["42P01"] * 4
 
 
@@ -202,13 +200,12 @@ def test_nor_does_one_that_gives_those_rows_inside_its_results(cluster):
     reason="journal/bugs/functions-rows-in-the-wrong-columns.md",
 )
 def test_nor_does_one_that_holds_those_rows_in_a_variable(cluster):
-    share = "CREATE VIEW given AS SELECT {}; SELECT shellcube.share('given', 'holding'); DROP VIEW given"
     with add_team(cluster, "holding")() as ana:
-        ana.execute(share.format("170 AS cm, 60 AS kg"))
+        offer_view(ana, "holding", "170 AS cm, 60 AS kg")
         ana.execute("""CREATE DOMAIN sized AS holding.given;
             CREATE FUNCTION height() RETURNS int LANGUAGE plpgsql
               AS 'DECLARE r sized; BEGIN SELECT * INTO r FROM holding.given; RETURN r.cm; END'""")
-        ana.execute(share.format("60 AS kg, 170 AS cm"))
+        offer_view(ana, "holding", "60 AS kg, 170 AS cm")
         assert outcome(ana, "SELECT height()") != [(60,)], "a weight is given as a height"
 
 
