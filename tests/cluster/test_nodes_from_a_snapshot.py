@@ -289,7 +289,7 @@ def test_recover_tells_a_load_from_rivals_that_came_during_its_commit(make_clust
 
 
 def plan_after_killed_loads(cluster, tmp_path, winner, are_during=False):
-    """They store their states before the winner starts, or else just after it has stored its own."""
+    """They store their states before the winner starts, or just after it has stored its own."""
 
     def is_notice(request):
         return any(key.endswith("/proposal") for key in puts_of(request))
