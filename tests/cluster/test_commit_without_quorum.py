@@ -50,6 +50,10 @@ def test_an_election_in_the_catalog_stops_no_query(make_cluster):
     assert load_small(cluster, "second") == 2
 
 
+def count_elections(cluster):
+    return sum(cluster.log(name).count(f"{name} leads") for name in CONTROLLERS)
+
+
 def test_a_witness_without_a_working_disk_counts_in_no_write_quorum(make_cluster):
     cluster = fill(make_cluster(nodes=9, disks=1, options=SMALL))
     cluster.wait_until_healthy()
@@ -60,7 +64,9 @@ def test_a_witness_without_a_working_disk_counts_in_no_write_quorum(make_cluster
         cluster.kill(*CONTROLLERS)
         assert cluster.query(TOTALS) == totals()  # It finishes any such sync.
         cluster.kill(*down)
+        elections = count_elections(cluster)
         cluster.start(*CONTROLLERS)
+        wait_until(lambda: count_elections(cluster) > elections)
         dropping = cluster.spawn("drop", "--table", "visits")
         assert sick in next(line for line in dropping.stderr if "witnesses" in line)
         assert cluster.query(TOTALS) == totals()
