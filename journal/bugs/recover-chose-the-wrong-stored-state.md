@@ -26,6 +26,7 @@ Now every command takes a stamp just before it stores its state. Among rivals, a
 The order is also a guess if the two hosts' clocks differ by more than the time between them, or if both are behind the last stamp. `test_recover_tells_a_load_from_rivals_that_came_during_its_commit` is expected to fail.
 The tests delete the witnesses' records in place of 512 versions.
 
-**Cost.** Any command from a host whose clock is ahead now moves the stamps ahead, as its loads and removals did.
+**Cost.** In the open case, a load used to win by its epoch over a killed command that changed no facts, and now loses, as a model testing the fix showed. The fix stays, since the old bug needed only a kill, and this needs a race as well.
+Any command from a host whose clock is ahead now moves the stamps ahead, as its loads and removals did.
 
 **Tests.** In tests/cluster/test_nodes_from_a_snapshot.py: `test_recover_gives_up_no_table_that_has_all_its_files`, `test_recover_tells_a_load_from_rivals_that_no_root_lists`, `test_recover_tells_a_command_from_rivals_that_no_root_lists`, and the second cases of `test_recover_passes_over_a_state_that_a_controller_stored_again` and `test_recover_takes_no_loser_whose_rival_came_after_the_snapshot`.

@@ -9,6 +9,8 @@
 **Fix.** No list. Ids are folded by Unicode's NFKC_Casefold, which drops invisible characters, and cut into words of letters and digits. An unknown id is refused if it then equals a stored one, as `705` does `00705`, or is one with other punctuation. The first draft lacked that last rule, and let `A 1` through where some id had a space.
 It is also refused if no stored id is punctuated as it is, and some of its words in a row spell a stored id. `--label` says that it is meant as written.
 
+A model testing the fix got `705.0` past it for `00705`, and `A1 A2` where one stored id had a space. Zeros are now dropped from parts too, and an id whose words are all stored ids is always refused. `--label` also failed on a padded line.
+
 | Also considered | Why not |
 |---|---|
 | Withdraw the id that is found inside | It may be another person's, and a withdrawal can't be undone |

@@ -214,6 +214,8 @@ def test_no_wrapping_hides_an_id_that_has_facts(pair, file):
         ("D-4-Z-9", "D-4"),
         ("705", "00705"),
         ("00705.0", "00705"),
+        ("705.0", "00705"),
+        ("A1 A2", "A1"),
         ("ZOE\u0301", "Zo\u00e9"),
     ]:
         assert f"but '{meant}' has" in visits.cluster.refusal(*words, "A2", given)
@@ -228,7 +230,7 @@ def test_ids_that_hide_nobody_are_barred_ahead_of_their_facts(pair, file):
     ahead = ["A11", "A1-2", "12-3", "\u042f\u043d1", "O'Neil, J"]
     visits.cluster.run(*words, *ahead)
     assert "--label" in visits.cluster.refusal(*words, "A1/b")
-    visits.cluster.run(*words, "--label", "A1/b", "A1/b")
+    visits.cluster.run(*words, "--label", "A1/b", "--file", file("A1/b \n"))
     assert "but 'A1' has" in visits.cluster.run(*words, "A1/b").stderr
     later = [*ahead, "A1/b", "B2"]
     with visits.cluster.connect() as session:

@@ -146,6 +146,19 @@ bool IsSuccessor(const pb::Table& table, const pb::IdColumn& column, const pb::S
          std::ranges::none_of(LiveTables(state), lived_beside);
 }
 
+// The name of a recorded successor stands only for tables with the entity's name.
+bool IsNamedBy(const pb::Table& table, const pb::IdColumn& column, const pb::State& state) {
+  const std::string& name = table.schema().name();
+  if (!std::ranges::contains(column.tables(), name)) return false;
+  bool was_successor = false;
+  for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
+    if (dropped.table() != name) continue;
+    if (IsSameEntity(dropped.entity(), column.entity())) return true;
+    was_successor |= dropped.entity().name() == column.entity().name();
+  }
+  return !was_successor || table.schema().entity().name() == column.entity().name();
+}
+
 }  // namespace
 
 bool IsSameEntity(const pb::ColumnSchema& a, const pb::ColumnSchema& b) {
@@ -161,8 +174,7 @@ std::vector<pb::ColumnSchema> EntitiesOf(const pb::IdColumn& column, const pb::S
   for (const pb::Table& table : LiveTables(state)) {
     const pb::ColumnSchema& entity = table.schema().entity();
     if (!entity.name().empty() &&
-        (std::ranges::contains(column.tables(), table.schema().name()) ||
-         IsSuccessor(table, column, state)) &&
+        (IsNamedBy(table, column, state) || IsSuccessor(table, column, state)) &&
         std::ranges::none_of(entities, std::bind_front(IsSameEntity, entity))) {
       entities.push_back(entity);
     }

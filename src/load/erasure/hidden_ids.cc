@@ -32,6 +32,14 @@ std::string Folded(std::string_view id) {
   return folded ? reinterpret_cast<const char*>(folded.get()) : "";
 }
 
+// A spreadsheet drops a number's leading zeros.
+std::uint64_t HashOf(std::string_view text) {
+  if (std::ranges::all_of(text, absl::ascii_isdigit)) {
+    while (text.size() > 1 && text.front() == '0') text.remove_prefix(1);
+  }
+  return Checksum(text);
+}
+
 // An id as a person sees it.
 struct Sight {
   explicit Sight(std::string_view id) : text(Folded(id)) {
@@ -51,12 +59,6 @@ struct Sight {
       (is_of_word ? words.back() : punctuation) += character;
       is_in_word = is_of_word;
     }
-  }
-
-  // A spreadsheet drops a number's leading zeros.
-  [[nodiscard]] std::string_view Whole() const {
-    if (!std::ranges::all_of(text, absl::ascii_isdigit)) return text;
-    return std::string_view(text).substr(std::min(text.find_first_not_of('0'), text.size()));
   }
 
   [[nodiscard]] std::string Spelling() const { return absl::StrJoin(words, ""); }
@@ -85,7 +87,7 @@ Result<std::optional<Hidden>> FindHidden(const Session& session, std::span<const
   using Index = absl::flat_hash_map<std::uint64_t, std::pair<std::string_view, std::size_t>>;
   std::optional<Hidden> hidden;
   const auto look_up = [&](const Index& index, std::string_view key, std::string_view stored) {
-    const auto found = index.find(Checksum(key));
+    const auto found = index.find(HashOf(key));
     if (found == index.end()) return;
     const auto& [stranger, place] = found->second;
     if (!hidden || place < hidden->place) hidden = {stranger, std::string(stored), place};
@@ -94,17 +96,19 @@ Result<std::optional<Hidden>> FindHidden(const Session& session, std::span<const
   Index by_text;
   absl::flat_hash_map<std::string, std::vector<std::string_view>> by_spelling;
   absl::flat_hash_map<std::string, std::vector<std::string_view>> foreign;  // By punctuation.
+  absl::flat_hash_map<std::string, std::string> by_word;  // The stored id that is just that word.
   for (const std::string& id : strangers) {
     if (!CheckLabel(id)) continue;  // KeyOf refuses it.
     const Sight sight(id);
-    by_text.try_emplace(Checksum(sight.Whole()), id, by_text.size());
+    by_text.try_emplace(HashOf(sight.text), id, by_text.size());
     by_spelling[sight.Spelling()].push_back(id);
     foreign[sight.punctuation].push_back(id);
+    for (const std::string& word : sight.words) by_word[word];
   }
   std::size_t longest = 0;
   SC_TRY(for_each_stored([&](std::string_view id) {
     const Sight sight(id);
-    look_up(by_text, sight.Whole(), id);
+    look_up(by_text, sight.text, id);
     if (const auto found = by_spelling.find(sight.Spelling()); found != by_spelling.end()) {
       for (const std::string_view stranger : found->second) {
         // 1-23 and 12-3 are two ids of one scheme.
@@ -112,9 +116,18 @@ Result<std::optional<Hidden>> FindHidden(const Session& session, std::span<const
           hidden = {stranger, std::string(id)};
       }
     }
+    if (const auto found = by_word.find(sight.text); found != by_word.end()) found->second = id;
     foreign.erase(sight.punctuation);
     longest = std::max(longest, sight.text.size());
   }));
+  // One stray id with a separator in it doesn't make an id of a list.
+  const auto is_stored = [&](const std::string& word) { return !by_word.at(word).empty(); };
+  for (const std::string& id : strangers) {
+    if (hidden || !CheckLabel(id)) continue;
+    const std::vector<std::string> words = Sight(id).words;
+    if (words.size() > 1 && std::ranges::all_of(words, is_stored))
+      hidden = {id, by_word.at(words.front())};
+  }
   if (hidden || foreign.empty()) return hidden;
 
   Index by_part;
@@ -124,7 +137,7 @@ Result<std::optional<Hidden>> FindHidden(const Session& session, std::span<const
       for (auto first = words.begin(); first != words.end(); ++first) {
         std::string part;
         for (auto word = first; word != words.end() && (part += *word).size() <= longest; ++word)
-          by_part.try_emplace(Checksum(part), id, by_part.size());
+          by_part.try_emplace(HashOf(part), id, by_part.size());
       }
     }
   }

@@ -21,9 +21,10 @@ std::vector<const pb::Table*> WithFrozenCopies(const pb::State& state,
 Status ForEachTextId(cluster::Files& files, const pb::Table& table,
                      const std::function<void(std::string_view)>& visit);
 
-// Describes a stranger that looks the same as an id of the tables, or is one with other
-// punctuation. So it does one that is punctuated as none of their ids is, if some of its words in a
-// row spell one. Requires: the tables' entities are text, and they have none of the strangers.
+// Describes a stranger that looks the same as an id of the tables, is one with other punctuation,
+// or has only such ids for words. So it does one that is punctuated as none of their ids is, if
+// some of its words in a row spell one.
+// Requires: the tables' entities are text, and they have none of the strangers.
 Result<std::optional<std::string>> FindHiddenId(const Session& session,
                                                 std::span<const TableId> tables,
                                                 std::span<const std::string> strangers);

@@ -126,7 +126,7 @@ Result<std::vector<std::string>> SettlePadding(const Session& session,
           (known.HasLeft(id) || known.HasLeft(bare)))) {
       return Twins(id, alike, "case, quotes, separators or spaces");
     }
-    if (twins.empty() && !std::ranges::contains(literal, id))
+    if (twins.empty() && !std::ranges::contains(literal, bare, Bare))
       (known.HasLeft(id) || known.HasLeft(bare) ? barred : strangers).push_back(bare);
     if (known.IsStored(id, bare) || known.HasLeft(id)) {
       ids.push_back(id);
