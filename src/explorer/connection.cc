@@ -106,15 +106,26 @@ Status AppendRows(std::string& array, const PGresult* rows) {
   return {};
 }
 
-}  // namespace
-
-Result<std::vector<std::string>> GatewaysOf(const std::string& url) {
+std::map<std::string, std::string> SettingsIn(const std::string& text) {
   const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> parsed(
-      PQconninfoParse(url.c_str(), nullptr), PQconninfoFree);
+      PQconninfoParse(text.c_str(), nullptr), PQconninfoFree);
   std::map<std::string, std::string> given;
   for (const auto* option = parsed.get(); parsed && option->keyword != nullptr; ++option) {
     if (option->val != nullptr) given[option->keyword] = option->val;
   }
+  return given;
+}
+
+}  // namespace
+
+bool IsSameGateway(const std::string& one, const std::string& other) {
+  auto a = SettingsIn(one);
+  auto b = SettingsIn(other);
+  return a["host"] == b["host"] && a["port"] == b["port"];
+}
+
+Result<std::vector<std::string>> GatewaysOf(const std::string& url) {
+  std::map<std::string, std::string> given = SettingsIn(url);
   const std::vector<std::string> hosts = absl::StrSplit(given["host"], ',', absl::SkipEmpty());
   std::vector<std::string> ports = absl::StrSplit(given["port"], ',');
   if (ports.size() == 1) ports.assign(hosts.size(), given["port"]);

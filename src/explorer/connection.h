@@ -37,6 +37,9 @@ using IsAbandoned = std::function<bool()>;
 // verifies the gateway: by the URL's `sslrootcert`, or else by SCRAM's channel binding.
 Result<std::vector<std::string>> GatewaysOf(const std::string& url);
 
+// Two connection strings may differ only in how they verify it.
+bool IsSameGateway(const std::string& one, const std::string& other);
+
 // Whether another connection or gateway may do better.
 bool IsGatewayLost(const Error& error);
 

@@ -52,9 +52,10 @@ Result<std::string> Session::Run(const Batch& batch, const IsAbandoned& is_aband
   }
   Result<std::string> answer = Fail(code::kUnavailable, "no gateway was tried");
   if (idle) answer = RunOn(*std::move(idle), first, batch, is_abandoned);
-  for (std::size_t tried = 0; tried < (needs_first ? 1 : gateways_.size()); ++tried) {
+  for (std::size_t tried = 0; tried < gateways_.size(); ++tried) {
     if (answer || !IsGatewayLost(answer.error()) || is_abandoned()) break;
     const std::size_t gateway = (first + tried) % gateways_.size();
+    if (needs_first && !IsSameGateway(gateways_[gateway], gateways_[0])) continue;
     answer = Open(gateway).and_then([&](Connection&& opened) {
       return RunOn(std::move(opened), gateway, batch, is_abandoned);
     });
