@@ -12,7 +12,7 @@ All three recur once a standby is changed, or a cluster goes back. Five bugs had
 | Clocks alone | One that is set back reorders a single cluster's deeds |
 | **A hybrid clock** | Chosen. It is the time in nanoseconds, but always above all that the cluster has given out or restored. It serves as the id too |
 
-With a standby's clock ten minutes ahead, both clusters loaded one batch, the source retracted it, and restoring the standby's backup there brought it back. Every stored byte is as if the standby had loaded it ten minutes later, when it must stay. So [the operator is asked](bugs/fast-standby-revives-a-batch.md).
+With a standby's clock ten minutes ahead, both clusters loaded one batch, the source retracted it, and restoring the standby's backup there brought it back. Every stored byte is as if the standby had loaded it ten minutes later, when it must stay.
 
 A condition could list its batches. With a retraction each night, the state would then grow with the square of the nights. So it has a range of numbers, and the table's record has the log that gives those a meaning.
 A restored table no longer logs the conditions that were repeated on it. The cluster keeps the records, and those that a backup has were all weighed when its table was restored.

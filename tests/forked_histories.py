@@ -39,7 +39,6 @@ class Deed:
     columns: frozenset = frozenset()
     matches: Callable = lambda _: False
     missed: frozenset = frozenset()  # Facts of its table's batches that matched, and had gone.
-    batches: frozenset = frozenset()  # Those that its table had.
     loaded: int = 0  # When the batch that it retracted was.
 
 
@@ -162,7 +161,7 @@ class History:
                 return None
             had = {one for one, row in self.rows.items() if row["batch"] in site.table.batches}
             deed.missed = frozenset(one for one in had - took if matches(self.rows[one]))
-        deed.time, deed.batches = next(self.clock), frozenset(site.table.batches)
+        deed.time = next(self.clock)
         site.table.facts -= took
         site.deeds.add(deed)
         if kind in ("rename", "drop"):
@@ -347,10 +346,7 @@ class History:
                 break
             assert any(deed.kind == "correct" for deed in due), done.stderr
         if "--doubtful-retractions" in done.stderr:
-            if "clocks" in done.stderr:
-                assert any(self.predates_load(deed, saved.table) for deed in due), done.stderr
-            else:
-                assert {"correct", "where"} <= {deed.kind for deed in due}, done.stderr
+            assert {"correct", "where"} <= {deed.kind for deed in due}, done.stderr
             done = site.run(*command, *choice, "--doubtful-retractions", "apply", check=False)
         print(done.stdout, done.stderr if done.returncode else "")
         if done.returncode != 0:
@@ -405,13 +401,8 @@ class History:
         lacks_level = any(deed.columns - saved.columns.keys() for deed in due)
         return lacks_level and "can't be found without" in told
 
-    def predates_load(self, deed, table):
-        """Whether it retracted facts from another load of a batch, before the table's own."""
-        later = {name for name, time in table.batches.items() if time and time > deed.time}
-        return deed.kind in ("batch", "where") and later & deed.batches
-
     def repeat(self, deed, table):
-        loaded = {name for name, time in table.batches.items() if time}
+        loaded = {name for name, time in table.batches.items() if time and time < deed.time}
         table.facts -= {one for one in deed.took if self.rows[one]["batch"] in loaded}
         for facts in table.facts, *table.releases.values():
             facts -= self.withdrawn_by(deed)

@@ -1,16 +1,15 @@
-# A standby whose clock was ahead brought back a retracted batch
+# A standby whose clock is ahead can bring back a retracted batch
 
 **Found by** a model testing restores, by reading. Another then reproduced it.
 
-**How it showed.** Both clusters load one batch, and the source retracts it. If the standby's clock was ten minutes ahead, restoring its backup on the source brought the batch back. So it did facts that a condition or a correction had taken.
+**How it shows.** Both clusters load one batch, and the source retracts it. If the standby's clock was ten minutes ahead, restoring its backup on the source brings the batch back.
 
-**Cause.** A removal never reached a batch that was loaded after it. Where neither cluster has restored the other's change, [only their clocks order the two](../forked-histories.md).
+**Cause.** A removal never reaches a batch that was loaded after it. Where neither cluster has restored the other's change, [only their clocks order the two](../forked-histories.md).
 
-**Fix.** Every stored byte is as if the standby had loaded it ten minutes later, [when it must stay](restore-retracts-a-later-load.md). So no rule is right for both. But a backup has the records of every removal that its cluster knew of, which tells these cases from all others with no clock.
-`restore` names the batch, and asks for `--doubtful-retractions`, or `--corrected-facts` for a correction.
+**Open.** Every stored byte is as if the standby had loaded it ten minutes later, when it must stay. So no rule is right for both.
 
-A load that seems earlier than the removal loses the facts with no question, and the restore says so. That is the usual case, and it errs on the side of keeping them gone.
+**Tried, and undone.** A backup has the records of every removal that its cluster knew of, so such pairs can be found with no clock. The restore then asked for `--doubtful-retractions`, which mended this case for batches, conditions and corrections.
+But a model testing the change showed that clusters with right clocks have such pairs too, as when both repeat one retraction and the source then loads the batch again. The standby's every refresh was refused, after its tables had been dropped, since no stored record has a place for the answer.
+The option also answered its other question unasked. Keeping the facts gone with no question [loses a load](restore-retracts-a-later-load.md). A fix needs a stored answer, and an option of its own.
 
-**Cost.** If a batch was tried and retracted on a standby before its source loaded it, each refresh needs `--doubtful-retractions ignore`. No stored record has a place for the answer.
-
-**Test.** tests/cluster/test_standby_clock.py. The model of forked histories no longer orders loads and removals by their times.
+**Test.** The second case of tests/cluster/test_standby_clock.py is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** It reaches those with a lower [stamp](../forked-histories.md) than its own. 0.3.1 had compared the times of the two commits, where it is the time of the retraction that counts.
 
-**Cost.** Two clusters that know nothing of each other's change were ordered by their clocks, until [the restore came to ask](fast-standby-revives-a-batch.md).
+**Cost.** Two clusters that know nothing of each other's change are ordered by their clocks.
 
 **Test.** `test_a_batch_that_was_loaded_after_its_retraction_is_restored` in tests/cluster/test_restore_namesakes.py, which tries both orders.

@@ -15,6 +15,8 @@ In seed 13, both were wrong. The step that differed was the model's fault: it ga
 - Refusing. The renames may be in the folder's own records, and that epoch could then never be restored. The backup's names are no guess.
 - Going only by each history's last record. A cluster that goes back to before a column was added, and then forward, would lose its rename. A record doesn't say which added columns its table had, so those keep the name from the last record that changed them.
 
+The first fix let a stale rename outdo the earlier ones of its column, and so cancel a swap. A model testing it found that. They are now weighed again after each that is passed over.
+
 **Cost.** None.
 
 **Test.** tests/cluster/test_restore_renames.py. The model has both rules, and seed 13 passes.

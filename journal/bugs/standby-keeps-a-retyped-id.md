@@ -8,6 +8,8 @@
 
 **Fix.** The note is taken too.
 
-**Cost.** None.
+A model testing that fix found the same in a second restore, of a backup with a participant that the first had lacked. The hash then came from the table's own record. So any record of a table with the other type of id now sets the note.
+
+**Cost.** After a table was retyped, a restore that withdraws anybody reads the ids of its runs.
 
 **Test.** `test_another_clusters_withdrawal_of_a_text_id_reaches_the_integer`, in tests/cluster/test_restore_namesakes.py.

@@ -80,7 +80,7 @@ bool IsUndone(const Correction& correction, Corrected choice) {
 // The corrections whose facts come back among the condition's batches, though it never saw them.
 std::vector<const Correction*> UnseenBy(const Condition& condition, const pb::Table& saved,
                                         const Removals& removals, Corrected choice) {
-  const auto reached = condition.BatchesIn(saved);
+  const auto reached = load::BatchesReached(saved, *condition.record, condition.retraction);
   std::vector<const Correction*> unseen;
   for (const Correction& correction : removals.corrections) {
     const pb::Batch& batch = correction.batch;
@@ -112,8 +112,9 @@ Status RetractAgain(const Eraser& eraser, const Removals& removals, const Condit
   const auto unseen = UnseenBy(condition, table, removals, eraser.corrected);
   const Correction* untold = UntoldAmong(unseen);
   if (untold != nullptr && eraser.doubtful_conditions == Doubtful::kIgnore) return {};
-  auto marks = load::MarksOfRetraction(eraser.files, table, condition.retraction,
-                                       condition.BatchesIn(table));
+  auto marks =
+      load::MarksOfRetraction(eraser.files, table, condition.retraction,
+                              load::BatchesReached(table, *condition.record, condition.retraction));
   if (!marks && marks.error().Is(code::kNotFound))
     marks.error().remedy = "Nothing was restored. Choose another epoch, or use a new cluster.";
   std::vector<LaterKeys> spared;

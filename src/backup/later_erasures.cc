@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "backup/lineage.h"
-#include "backup/unordered_loads.h"
 #include "load/erasure/erase.h"
 #include "load/erasure/identity.h"
 #include "load/erasure/records.h"
@@ -61,7 +60,6 @@ void DoubtRetyped(const Record& record, const Record& then, std::span<const Reco
       continue;
     }
     removals.doubtful.insert(key);
-    removals.was_retyped = true;
   }
 }
 
@@ -90,10 +88,6 @@ void TakeRetracted(const Record& record, Settled settled, const pb::Table& saved
                 std::ranges::none_of(settled, has_it))) {
       std::uint64_t& stamp = removals.retracted[batch->number()];
       stamp = std::max(stamp, retracted.retracted_stamp());
-    } else if (load::IsReached(*batch, retracted,
-                               load::WhateverTheClocks(retracted.retracted_stamp())) &&
-               std::ranges::none_of(settled, has_it)) {
-      removals.perhaps_retracted.insert(batch->number());
     }
   }
 }
@@ -105,10 +99,10 @@ void TakeConditions(const std::shared_ptr<const Record>& record, Settled settled
       return std::ranges::contains(one->retractions(), retraction.id(), &pb::Retraction::id);
     };
     const auto is_it = [&](const Condition& one) { return one.retraction.id() == retraction.id(); };
-    Condition condition{.retraction = retraction, .record = record};
     if (!has_it(&saved) && std::ranges::none_of(settled, has_it) &&
-        std::ranges::none_of(removals.conditions, is_it) && !condition.BatchesIn(saved).empty()) {
-      removals.conditions.push_back(std::move(condition));
+        std::ranges::none_of(removals.conditions, is_it) &&
+        !load::BatchesReached(saved, *record, retraction).empty()) {
+      removals.conditions.emplace_back(retraction, record);
     }
   }
 }
@@ -142,12 +136,6 @@ std::size_t EndOf(const Record& table, std::span<const std::shared_ptr<const Rec
 }
 
 }  // namespace
-
-std::vector<load::Reached> Condition::BatchesIn(const pb::Table& table) const {
-  pb::Retraction timed = retraction;
-  if (!spares_later_loads) timed.set_stamp(load::WhateverTheClocks(timed.stamp()));
-  return load::BatchesReached(table, *record, timed);
-}
 
 std::set<std::int64_t> Removals::Withdrawn() const {
   std::set<std::int64_t> keys = from_every_table;
@@ -241,13 +229,11 @@ void LaterErasures::Resolve(Doubtful choice) {
   }
 }
 
-Result<std::vector<std::string>> LaterErasures::SettleForks(std::optional<Doubtful> retractions) {
+std::vector<std::string> LaterErasures::SettleNames() {
   std::vector<std::string> warnings;
   for (Table& table : tables_) {
     const std::array namings{table.folders_naming, table.last_naming};
     std::ranges::move(PassOverStale(table.saved->schema(), namings, table.removals.column_changes),
-                      std::back_inserter(warnings));
-    std::ranges::move(SC_TRY(SettleUnorderedLoads(*table.saved, retractions, table.removals)),
                       std::back_inserter(warnings));
   }
   return warnings;
@@ -292,7 +278,8 @@ void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, c
           return other->table() == table.then.table() &&
                  load::IsSameEntity(other->entity(), record->entity());
         });
-    table.removals.was_retyped |= is_retyped && has_namesake;
+    // An earlier restore may have left its keys in the table's own record.
+    table.removals.was_retyped |= is_retyped;
     const auto is_alike = [&](const RecordPtr& other) { return IsAlike(*other, *record); };
     if (std::cmp_less(index, end)) {
       std::erase_if(table.beside, [&](const RecordPtr& other) {

@@ -5,7 +5,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -15,7 +14,6 @@
 #include "backup/corrections.h"
 #include "backup/renames.h"
 #include "load/erasure/identity.h"
-#include "load/erasure/records.h"
 
 namespace shellcube::backup {
 
@@ -25,9 +23,6 @@ enum class Doubtful : std::uint8_t { kApply, kIgnore };
 struct Condition {
   pb::Retraction retraction;
   std::shared_ptr<const pb::ErasureRecord> record;
-  bool spares_later_loads = false;  // See SettleUnorderedLoads.
-
-  [[nodiscard]] std::vector<load::Reached> BatchesIn(const pb::Table& table) const;
 };
 
 // What must leave one table.
@@ -41,7 +36,6 @@ struct Removals {
   std::map<std::string, pb::Batch> unseen;           // Loaded later and retracted, by their names.
   // Those of them that corrected a batch which may be loaded again. Only their files have the keys.
   std::set<std::string> repeatable;
-  std::set<std::uint32_t> perhaps_retracted;  // See SettleUnorderedLoads.
   std::vector<Condition> conditions;
   std::vector<Correction> corrections;
   std::vector<pb::ColumnChange> column_changes;  // Each history's in their order.
@@ -69,9 +63,8 @@ class LaterErasures {
 
   // Leaves none doubtful.
   void Resolve(Doubtful choice);
-  // Applies PassOverStale and SettleUnorderedLoads, and gives their warnings. Requires: all
-  // has been taken in.
-  Result<std::vector<std::string>> SettleForks(std::optional<Doubtful> retractions);
+  // Applies PassOverStale, and gives its warnings. Requires: all has been taken in.
+  std::vector<std::string> SettleNames();
 
   // Requires: the earlier backup has a table at that index. A frozen copy has no removals, since
   // they reach it through its origin.

@@ -11,11 +11,22 @@
 namespace shellcube::backup {
 namespace {
 
-// The last of those that give columns their final names, if any is in none of the namings.
-pb::ColumnChange* LastStale(const pb::TableSchema& saved, std::span<const Naming> namings,
+// Makes the changes in `schema`. In the result, a rename that came after a later one of its column
+// has no column.
+std::vector<pb::ColumnChange> Repeat(std::vector<pb::ColumnChange> changes,
+                                     pb::TableSchema& schema) {
+  std::map<std::string, std::uint64_t> named;
+  for (pb::ColumnChange& change : changes) {
+    if (!change.to().empty() && change.stamp() < named[change.column()]) change.clear_column();
+    schema::RepeatChange(change, schema);
+    if (!schema.changes().rbegin()->from().empty()) named[change.column()] = change.stamp();
+  }
+  return changes;
+}
+
+// The last of those that gave the columns of `altered` their names, if any is in no naming.
+pb::ColumnChange* LastStale(const pb::TableSchema& altered, std::span<const Naming> namings,
                             std::vector<pb::ColumnChange>& changes) {
-  pb::TableSchema altered = saved;
-  for (const pb::ColumnChange& change : changes) schema::RepeatChange(change, altered);
   for (auto [change, logged] :
        std::views::zip(changes | std::views::reverse, altered.changes() | std::views::reverse)) {
     const auto column = schema::FindByIdentity(altered, logged.column());
@@ -30,7 +41,7 @@ pb::ColumnChange* LastStale(const pb::TableSchema& saved, std::span<const Naming
 
 }  // namespace
 
-// A drop holds in every history. A column keeps a name that a later load or rename has used.
+// A drop holds in every history. A column keeps a name that a later load has used.
 void TakeColumnChanges(const pb::ErasureRecord& record, const pb::Table& saved, bool is_sequel,
                        std::vector<pb::ColumnChange>& taken) {
   // A retracted load counts, or a rename that it has once overruled would return.
@@ -45,11 +56,7 @@ void TakeColumnChanges(const pb::ErasureRecord& record, const pb::Table& saved, 
   for (pb::ColumnChange change : record.column_changes()) {
     if (has(saved.schema().changes(), change)) continue;
     change.set_column(load::ColumnMeant(saved, record, change, is_sequel));
-    const bool is_outdone = std::ranges::any_of(taken, [&](const pb::ColumnChange& other) {
-      return other.column() == change.column() && other.stamp() > change.stamp();
-    });
-    if (!change.to().empty() && (has_forked || is_outdone || change.stamp() < last_load))
-      change.clear_column();
+    if (!change.to().empty() && (has_forked || change.stamp() < last_load)) change.clear_column();
     const auto known = std::ranges::find(taken, change.id(), &pb::ColumnChange::id);
     if (known == taken.end()) {
       taken.push_back(std::move(change));
@@ -81,13 +88,19 @@ std::vector<std::string> PassOverStale(const pb::TableSchema& saved,
                                        std::span<const Naming> namings,
                                        std::vector<pb::ColumnChange>& changes) {
   std::vector<std::string> warnings;
-  while (pb::ColumnChange* rename = LastStale(saved, namings, changes)) {
+  for (;;) {
+    pb::TableSchema altered = saved;
+    std::vector<pb::ColumnChange> repeated = Repeat(changes, altered);
+    pb::ColumnChange* rename = LastStale(altered, namings, changes);
+    if (rename == nullptr) {
+      changes = std::move(repeated);
+      return warnings;
+    }
     warnings.push_back(std::format(
         "column {} of {} is not renamed to {}, which it has given up again",
         schema::FindByIdentity(saved, rename->column())->name(), saved.name(), rename->to()));
     rename->clear_column();
   }
-  return warnings;
 }
 
 }  // namespace shellcube::backup

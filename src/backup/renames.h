@@ -25,7 +25,7 @@ void UpdateNaming(const pb::ErasureRecord& record, const pb::Table& saved, bool 
 
 // Repeating only some renames can end on a name that the column has given up in all of `namings`,
 // and that may now mean another. This leaves such renames with no column, and gives a warning for
-// each.
+// each. Of the rest, it also leaves so those that would undo a later one.
 std::vector<std::string> PassOverStale(const pb::TableSchema& saved,
                                        std::span<const Naming> namings,
                                        std::vector<pb::ColumnChange>& changes);

@@ -90,11 +90,18 @@ def test_another_clusters_withdrawal_of_a_text_id_reaches_the_integer(make_clust
     load(source, "visits", "one", 1, 2)
     source.run("backup", "--to", tmp_path)
     target.create(SCHEMA.format("visits").replace("bigint", "text"))
-    target.run("withdraw", "--table", "visits", 1)
+    target.run("withdraw", "--table", "visits", 1, 77)
     drop(target, "visits")
     assert "--doubtful-withdrawals" in target.refusal("restore", "--from", tmp_path)
     target.run("restore", "--from", tmp_path, "--doubtful-withdrawals", "apply")
     assert people(target, "visits") == [2]
+
+    # Only a later backup has the other's facts.
+    load(source, "visits", "two", 3, 77)
+    source.run("backup", "--to", tmp_path)
+    drop(target, "visits")
+    target.run("restore", "--from", tmp_path, "--doubtful-withdrawals", "apply")
+    assert people(target, "visits") == [2, 3]
 
 
 def test_a_batch_that_was_loaded_after_its_retraction_is_restored(make_cluster, tmp_path):
@@ -108,10 +115,7 @@ def test_a_batch_that_was_loaded_after_its_retraction_is_restored(make_cluster, 
     standby.run("backup", "--to", tmp_path / "tuesday")
 
     drop(main, "visits")
-    failback = "restore", "--from", tmp_path / "tuesday"
-    assert "batch two of visits" in main.refusal(*failback)
-    failback += "--doubtful-retractions", "ignore"
-    assert "kept batch two" in main.run(*failback).stderr
+    main.run("restore", "--from", tmp_path / "tuesday")
     assert people(main, "visits") == [1, 2]
 
     # One that the standby had loaded before its retraction stays gone.
@@ -120,7 +124,7 @@ def test_a_batch_that_was_loaded_after_its_retraction_is_restored(make_cluster, 
     main.run("retract", "--table", "visits", "--batch", "three")
     standby.run("backup", "--to", tmp_path / "tuesday")
     drop(main, "visits")
-    assert "retracted batch three" in main.run(*failback).stdout
+    assert "retracted batch three" in main.run("restore", "--from", tmp_path / "tuesday").stdout
     assert people(main, "visits") == [1, 2]
 
 

@@ -102,6 +102,19 @@ def test_a_rename_that_was_passed_over_takes_no_name_from_another_column(sites):
     assert source.fact() == {"sys": 120, "pressure": 80}
 
 
+def test_a_rename_that_was_passed_over_cancels_no_swap(sites):
+    source, standby = sites
+    first = source.back_up()
+    standby.rename(*SWAP)
+    source.rename("sys=low")
+    standby.load("two", "sys,dia")
+    standby.back_up()
+    source.restore(standby)
+    source.back_up()
+    source.restore(source, "--epoch", first)
+    assert source.fact() == {"dia": 120, "sys": 80}
+
+
 def test_a_swap_of_added_columns_outlasts_a_visit_to_before_them(sites):
     source, _ = sites
     first = source.back_up()

@@ -367,8 +367,7 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
                                       options.CorrectedFacts()));
     }
   }
-  const std::vector<std::string> warnings =
-      SC_TRY(sequel.erasures.SettleForks(ChoiceIn(options.doubtful_retractions)));
+  const std::vector<std::string> warnings = sequel.erasures.SettleNames();
   const std::vector<std::string> subjects = SubjectsOf(backup, sequel.latest, whose);
   if (is_repeat) {
     std::println(stderr, "note: the cluster has restored this backup already, so nothing changes");
@@ -418,7 +417,7 @@ const Command kRestore(
                      "What to do with the facts that --replace-by has taken since the backup")
           ->check(CLI::IsMember({"omit", "restore"}));
       app.add_option("--doubtful-retractions", options->doubtful_retractions,
-                     "What to do with retractions that may not be meant for the restored facts")
+                     "What to do with conditions that may match corrected facts which come back")
           ->check(CLI::IsMember({"apply", "ignore"}));
       return WithSession(
           app, [options](const load::Session& session) { return Restore(session, *options); });

@@ -19,10 +19,6 @@ bool IsSameBatch(const pb::Batch& a, const pb::Batch& b);
 // it is the same batch, unless it was loaded after the removal.
 bool IsReached(const pb::Batch& own, const pb::Batch& recorded, std::uint64_t stamp);
 
-// For IsReached, of a removal that `own` was loaded without knowing of. Up to 0.4.0, removals had
-// no stamps, and they came before any load that has one.
-inline std::uint64_t WhateverTheClocks(std::uint64_t stamp) { return stamp == 0 ? 0 : UINT64_MAX; }
-
 // A record with only the fields that say which table it is of.
 pb::ErasureRecord IdentityOf(const pb::Table& table);
 

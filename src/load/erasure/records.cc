@@ -418,7 +418,7 @@ std::vector<Reached> BatchesReached(const pb::Table& table, const pb::ErasureRec
 std::vector<Reached> BatchesReached(const pb::Table& table, const pb::ErasureRecord& record,
                                     const pb::Batch& correction) {
   return BatchesBetween(table, record, correction.spared_batches(), correction.number() - 1,
-                        WhateverTheClocks(correction.stamp()));
+                        correction.stamp());
 }
 
 Result<std::vector<pb::Mark>> MarksOfRetraction(cluster::Files& files, const pb::Table& table,

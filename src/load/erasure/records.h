@@ -41,8 +41,7 @@ struct Reached {
   const pb::ErasureRecord* record;
 };
 
-// In the order of the table's log. They point into the arguments. A correction also reaches loads
-// that seem later, so the caller must leave out one that the table was restored in knowledge of.
+// In the order of the table's log. They point into the arguments.
 std::vector<Reached> BatchesReached(const pb::Table& table, const pb::ErasureRecord& record,
                                     const pb::Retraction& retraction);
 std::vector<Reached> BatchesReached(const pb::Table& table, const pb::ErasureRecord& record,
