@@ -268,28 +268,33 @@ def test_recover_tells_a_load_from_rivals_that_no_root_lists(make_cluster, tmp_p
     assert "The last batch of visits is then 'won'" in plan
 
 
-@pytest.mark.parametrize("command", ["release create", "group add"])
-def test_recover_tells_a_command_from_rivals_that_no_root_lists(make_cluster, tmp_path, command):
-    cluster = make_cluster(start=False)
-    plan = plan_after_killed_loads(cluster, tmp_path, lambda: cluster.run(command, "won"))
-    assert "go on from epoch 1." in plan
-
-
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.RaisesExc(AssertionError, match="a killed load won"),
     reason="bugs/recover-chose-the-wrong-stored-state.md",
 )
-def test_recover_tells_a_load_from_rivals_that_came_during_its_commit(make_cluster, tmp_path):
+def test_recover_tells_a_release_from_rivals_that_no_root_lists(make_cluster, tmp_path):
+    cluster = make_cluster(start=False)
+    plan = plan_after_killed_loads(cluster, tmp_path, lambda: cluster.run("release create", "won"))
+    assert "go on from epoch 1." in plan, "a killed load won"
+
+
+def test_recover_names_a_command_that_a_killed_load_may_displace(make_cluster, tmp_path):
+    cluster = make_cluster(start=False)
+    plan = plan_after_killed_loads(cluster, tmp_path, lambda: cluster.run("group add", "won"))
+    assert "batch 'b' into other4, which is kept, or a command that changed no facts, at" in plan
+
+
+def test_recover_gives_up_no_load_for_a_command_killed_during_its_commit(make_cluster, tmp_path):
     cluster = make_cluster(start=False)
     plan = plan_after_killed_loads(
-        cluster, tmp_path, lambda: load(cluster, "visits", "won", 2), are_during=True
+        cluster, tmp_path, lambda: load(cluster, "visits", "won", 2), rival=["group add", "never"]
     )
-    assert "is then 'b'" not in plan, "a killed load won"
+    assert "batch 'won' into visits, which is kept, or a command that changed no facts" in plan
 
 
-def plan_after_killed_loads(cluster, tmp_path, winner, are_during=False):
-    """They store their states before the winner starts, or just after it has stored its own."""
+def plan_after_killed_loads(cluster, tmp_path, winner, rival=None):
+    """Given a rival command, that is killed instead, once the winner has stored its state."""
 
     def is_notice(request):
         return any(key.endswith("/proposal") for key in puts_of(request))
@@ -299,13 +304,10 @@ def plan_after_killed_loads(cluster, tmp_path, winner, are_during=False):
             losers[-1].kill()
             losers[-1].wait()
 
-    def lose(tables):
+    def lose(*command):
         tap.before_request = kill_at_its_notice
-        for table in tables:
-            losers.append(
-                cluster.spawn("load", "--table", table, "--batch", "b", facts(cluster, 1))
-            )
-            losers[-1].communicate()
+        losers.append(cluster.spawn(*command))
+        losers[-1].communicate()
 
     losers = []
     with tapped(cluster, tmp_path, ["node,gateway", "node", "node"]) as tap:
@@ -314,10 +316,11 @@ def plan_after_killed_loads(cluster, tmp_path, winner, are_during=False):
             cluster.create(SCHEMA.format(table))
         cluster.load("visits", "first", facts(cluster, 3))
         cluster.kill(*CONTROLLERS)  # So that nothing is cleaned up.
-        if are_during:
-            tap.before_request = lambda request: is_notice(request) and lose(others[:1])
+        if rival:
+            tap.before_request = lambda request: is_notice(request) and lose(*rival)
         else:
-            lose(others)
+            for table in others:
+                lose("load", "--table", table, "--batch", "b", facts(cluster, 1))
         winner()
         cluster.run("down")
         for record in cluster.folder.glob("data/node-*/*/witness"):

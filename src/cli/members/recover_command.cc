@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <chrono>
 #include <format>
 #include <memory>
 #include <print>
@@ -22,6 +23,33 @@ namespace {
 using cluster::Cluster;
 using cluster::Config;
 using cluster::TakeoverPlan;
+
+// The command that made `state`, as far as a rival's state shows it.
+std::string CommandOf(const pb::State& state, const pb::State& rival) {
+  for (const pb::Table& table : cluster::LiveTables(state)) {
+    const pb::Table* other = cluster::FindTable(rival, table.schema().name());
+    if (other != nullptr && table.batch_log_size() > other->batch_log_size()) {
+      return std::format("the load of batch '{}' into {}", table.batch_log().rbegin()->name(),
+                         table.schema().name());
+    }
+  }
+  const std::string kind =
+      state.epoch() < rival.epoch() ? "a command that changed no facts" : "a command";
+  if (state.last_stamp() == 0) return kind;
+  const std::chrono::sys_seconds time(std::chrono::seconds(state.last_stamp() / 1'000'000'000));
+  return std::format("{}, at about {:%FT%TZ}", kind, time);
+}
+
+void PrintRivals(const TakeoverPlan& plan) {
+  for (const pb::State& rival : plan.rivals) {
+    std::println("Nothing shows which of these committed: {}, which is kept, or {}.",
+                 CommandOf(plan.base.state, rival), CommandOf(rival, plan.base.state));
+  }
+  if (plan.rivals.empty()) return;
+  std::println(
+      "logs/changes.jsonl says which succeeded, where it ran. If that isn't the one that is kept, "
+      "undo this one afterwards, and repeat that.");
+}
 
 struct RecoverOptions {
   std::string keep;
@@ -81,6 +109,7 @@ void PrintPlan(Cluster& cluster, const TakeoverPlan& plan) {
   if (plan.last_epoch > state.epoch()) {
     std::println("Epoch {} is known to have existed, and is lost.", plan.last_epoch);
   }
+  PrintRivals(plan);
   if (!plan.silent_holders.empty()) {
     std::println("A later version's state may be on these nodes, which don't answer: {}.",
                  absl::StrJoin(plan.silent_holders, ", "));

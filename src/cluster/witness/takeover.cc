@@ -15,6 +15,7 @@
 #include "base/random_id.h"
 #include "cluster/commit/bootstrap.h"
 #include "cluster/commit/change.h"
+#include "cluster/commit/commit_rules.h"
 #include "cluster/commit/records.h"
 #include "cluster/placement/membership.h"
 #include "cluster/placement/pinned_files.h"
@@ -119,14 +120,19 @@ bool PassesOver(const pb::Root& root, const pb::Root& rival, std::span<const Sna
          !ListsState(root, rival.version(), rival.state());
 }
 
+struct Stored {
+  Snapshot snapshot;
+  std::vector<pb::State> rivals;  // See TakeoverPlan.
+};
+
 // Nodes that were put back from a snapshot take a later root from whoever knows one, and then no
 // root names the state that they have. Changes that lost a race leave states of the same number.
-// The ancestors that `roots` list tell which won. Failing that, a command's is taken, and of those
-// the last to be made, since a writer that loses to an earlier one tries again. The epoch says
-// nothing of that. Only one that `suits` is taken.
-std::optional<Snapshot> LatestStored(net::Network& network, const std::vector<pb::Node>& nodes,
-                                     std::span<const pb::Root> roots,
-                                     const std::function<bool(const pb::State&)>& suits) {
+// The ancestors that `roots` list tell which won. Failing that, the one that holds more is taken,
+// or else the later, since a writer that loses to an earlier one tries again. Only one that `suits`
+// is taken.
+std::optional<Stored> LatestStored(net::Network& network, const std::vector<pb::Node>& nodes,
+                                   std::span<const pb::Root> roots,
+                                   const std::function<bool(const pb::State&)>& suits) {
   const auto lists = AskAll<pb::Inventory>(network, nodes, kListTimeout,
                                            [](const pb::Node&) { return pb::InventoryRequest(); });
   std::map<Digest, pb::File> states;
@@ -152,7 +158,7 @@ std::optional<Snapshot> LatestStored(net::Network& network, const std::vector<pb
     candidates.push_back({RootOf(*state, file), *std::move(state)});
   }
   if (candidates.empty()) return std::nullopt;
-  const auto rank = [&](const Snapshot& candidate) {
+  const auto evidence = [&](const Snapshot& candidate) {
     const pb::State& state = candidate.state;
     const pb::File& file = candidate.root.state();
     const bool is_listed = std::ranges::any_of(
@@ -164,11 +170,20 @@ std::optional<Snapshot> LatestStored(net::Network& network, const std::vector<pb
                                             !MayBeAbandonedErasure(state, candidates));
     // A takeover may have failed, and has no facts beyond the last version that it heard of.
     const bool is_doubtful = !is_listed && of_takeovers.contains(DigestOf(file));
-    return std::tuple(may_have_won, state.version() - (is_doubtful ? kTakeoverLeap : 0), is_listed,
-                      is_doubtful, state.commands_size(), state.last_stamp(), state.epoch(),
-                      tags.at(DigestOf(file)));
+    return std::tuple(may_have_won, state.version() - (is_doubtful ? kTakeoverLeap : 0), is_listed);
   };
-  return std::move(*std::ranges::max_element(candidates, {}, rank));
+  const auto rank = [&](const Snapshot& candidate) {
+    const pb::State& state = candidate.state;
+    return std::tuple(evidence(candidate), state.epoch(), state.commands_size(), state.last_stamp(),
+                      tags.at(DigestOf(candidate.root.state())));
+  };
+  const Snapshot& best = *std::ranges::max_element(candidates, {}, rank);
+  Stored stored{.snapshot = best};
+  for (const Snapshot& other : candidates) {
+    if (evidence(other) == evidence(best) && !HasCommandsOf(best.state, other.state))
+      stored.rivals.push_back(other.state);
+  }
+  return stored;
 }
 
 void CallRoll(const Census& replies, TakeoverPlan& plan) {
@@ -290,16 +305,23 @@ Result<TakeoverPlan> ChooseBase(net::Network& network, const Poll& poll,
     const auto suits = [&](const pb::State& state) {
       return is_whole(state) && !(base && store::HasLeapt(base->root.version(), state.version()));
     };
+    const auto take = [&](Stored stored) {
+      base = std::move(stored.snapshot);
+      plan.rivals = std::move(stored.rivals);
+    };
     if (!base || !is_whole(base->state)) {
       auto whole = LatestStored(network, poll.answering, roots, suits);
-      if (whole && (!base || (whole->root.version() < base->root.version() &&
-                              !LacksIntactBatch(whole->state, base->state, found)))) {
-        base = std::move(whole);
+      if (whole && (!base || (whole->snapshot.root.version() < base->root.version() &&
+                              !LacksIntactBatch(whole->snapshot.state, base->state, found)))) {
+        take(*std::move(whole));
         plan.is_confirmed = false;
       }
     }
-    if (!base)
-      base = LatestStored(network, poll.answering, roots, [](const pb::State&) { return true; });
+    if (!base) {
+      auto any =
+          LatestStored(network, poll.answering, roots, [](const pb::State&) { return true; });
+      if (any) take(*std::move(any));
+    }
   }
   if (!base) {
     return Fail(code::kUnavailable, "no version is left whose state can be read",

@@ -35,6 +35,8 @@ struct TakeoverPlan {
   // Not in the base, so perhaps added in a lost version. They join as draining, for purges to
   // reach.
   std::vector<pb::Node> strangers;
+  // Other commands' states with the base's number. Nothing shows which of them all committed.
+  std::vector<pb::State> rivals;
   std::vector<std::string> silent;  // Of the base's witnesses.
   std::vector<std::string> unread;
   std::vector<std::string> empty;
