@@ -19,6 +19,6 @@ A committer that reads the pins and orders the deletion would have to wait as cl
 Keeping long marks in files of their own would change the state's format.
 
 **Cost.** A state's three holders decode it before they reply, and write up to 16 MiB more whenever the reserve doubles. On full disks, old states take up to an eighth of a node's memory. Past that, a commit waits for clean-up as before.
-A transaction can lose its pin, and fail, if its state was moved and all three holders restart before a leader has read it.
+A transaction can lose its pin, and fail, if its state was moved and all three holders restart before clean-up has [put it back](restarts-lost-a-moved-state.md).
 
 **Test.** tests/cluster/test_piled_up_states.py, and tests/cluster/test_spent_reserve.py, which no longer runs alone.

@@ -23,11 +23,16 @@ def load(cluster):
     return ids
 
 
-def withdraw_on_full_disks(cluster, disks, ids):
+def states_on(disks):
+    return {file.name.split("-")[3] for disk in disks for file in disk.glob("files-v1/0-0-0-*")}
+
+
+def withdraw_on_full_disks(cluster, disks, ids, meanwhile=lambda: None):
     (leavers := cluster.folder / "ids").write_text("".join(f"{i}\n" for i in ids[:LONG]))
     leave_room(disks, 0)
     cluster.run("withdraw", "--table", "t", "--file", leavers)
     for leaver in ids[LONG:]:
+        meanwhile()
         done = cluster.run("withdraw", "--table", "t", leaver, check=False)
         assert done.returncode == 0, f"one id: {done.stderr!r}"
     assert cluster.query("SELECT count(*) FROM t") == [(0,)]
@@ -39,6 +44,12 @@ def single_withdrawals_follow_a_long_one(cluster, disks):
     withdraw_on_full_disks(cluster, disks, ids)
 
 
+def another_program_takes_what_the_states_free(cluster, disks):
+    ids = load(cluster)
+    cluster.kill(*CONTROLLERS)
+    withdraw_on_full_disks(cluster, disks, ids, lambda: leave_room(disks, 0))
+
+
 def the_reserve_is_there_when_the_load_ends(cluster, disks):
     load(cluster)
     assert min((disk / "reserve").stat().st_size for disk in disks) >= 30 * LONG
@@ -47,11 +58,13 @@ def the_reserve_is_there_when_the_load_ends(cluster, disks):
 def an_open_transaction_keeps_its_facts(cluster, disks):
     ids = load(cluster)
     cluster.kill(*CONTROLLERS)  # The next leader must read the pinned state from the nodes.
+    before = states_on(disks)
     with cluster.connect() as session:
         session.execute("SET shellcube.result_cache = off; SET shellcube.use_cubes = off")
         session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
         assert session.execute("SELECT count(*) FROM t").fetchall() == [(len(ids),)]
         withdraw_on_full_disks(cluster, disks, ids)
+        assert not states_on(disks) & before
         for disk in disks:
             (disk / "other").unlink()
         cluster.start(*CONTROLLERS)
@@ -60,6 +73,7 @@ def an_open_transaction_keeps_its_facts(cluster, disks):
             return cluster.status()["purged"] or "a transaction" in cluster.run("status").stdout
 
         wait_until(is_cleaned, 240)
+        wait_until(lambda: all(states_on([disk]) & before for disk in disks))  # For restarts.
         assert session.execute("SELECT sum(n) FROM t").fetchall() == [(len(ids),)]
     wait_until(lambda: cluster.status()["purged"], 240)
 
@@ -75,6 +89,14 @@ def on_small_disks(folder):
         "single_withdrawals_follow_a_long_one",
         "the_reserve_is_there_when_the_load_ends",
         "an_open_transaction_keeps_its_facts",
+        pytest.param(
+            "another_program_takes_what_the_states_free",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.RaisesExc(AssertionError, match="one id: .*No space left"),
+                reason="journal/bugs/another-program-drains-the-reserve.md",
+            ),
+        ),
     ],
 )
 def test_commits_find_room(tmp_path, monkeypatch, capfd, scenario):

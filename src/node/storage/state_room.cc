@@ -7,6 +7,7 @@
 #include <string>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include "base/file_digest.h"
 #include "cluster/commit/records.h"
@@ -118,10 +119,20 @@ void StateRoom::List(const pb::InventoryRequest& request, pb::Inventory& invento
 }
 
 // None of these can commit, so no open change holds them back.
-void StateRoom::Clean(const pb::CleanRequest& order) {
-  const std::scoped_lock lock(mutex_);
-  std::erase_if(moved_, [&](const auto& one) {
-    return one.second.version <= order.version() && !Names(order.keep(), one.first);
+bool StateRoom::Clean(const pb::CleanRequest& order) {
+  std::vector<Moved> pinned;
+  {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(moved_, [&](const auto& one) {
+      if (!Names(order.keep(), one.first)) return one.second.version <= order.version();
+      pinned.push_back(one.second);
+      return false;
+    });
+  }
+  return std::ranges::all_of(pinned, [&](const Moved& state) {
+    const store::FileName& name = state.name;
+    return store_.DiskOf(name.digest) ||
+           store_.Put(name.change, name.shard.Key(), name.digest, state.bytes);
   });
 }
 

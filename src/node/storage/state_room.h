@@ -21,7 +21,7 @@ std::uint64_t RoomForMarks(const pb::State& state);
 // Each commit stores a whole state, so a few can use up any reserve. Once a later version is
 // published, a state's only use is to tell the controller which files a pin needs. A node can't see
 // pins, so it moves such states from its disks into memory, and serves them until clean-up.
-// Thread-safety: any thread. Only Put waits for a disk.
+// Thread-safety: any thread. Only Put and Clean wait for a disk.
 class StateRoom {
  public:
   // A version that is known to be published, in the history that the node follows.
@@ -37,7 +37,9 @@ class StateRoom {
   // These are for the states in memory. Ask the store first, or one that moves may be missed.
   [[nodiscard]] std::optional<Bytes> Read(const Digest& digest) const;
   void List(const pb::InventoryRequest& request, pb::Inventory& inventory) const;
-  void Clean(const pb::CleanRequest& order);
+  // Those that the order keeps are pinned, and go back on a disk, to outlast a restart. False if
+  // one doesn't fit, so that the order is repeated.
+  bool Clean(const pb::CleanRequest& order);
 
  private:
   struct Moved {

@@ -125,7 +125,7 @@ void StorageService::ServeFiles() {
     }
     options_.on_clean(request.erasure_version());
     pb::CleanResponse response = store_.Clean(request);
-    states_.Clean(request);
+    if (!states_.Clean(request)) response.set_complete(false);
     if (!staging_.Clean(request)) response.set_complete(false);
     return Result<pb::CleanResponse>(response);
   });
