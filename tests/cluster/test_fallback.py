@@ -169,8 +169,32 @@ def test_a_cursor_follows_no_partition_that_is_moved_later(facts, call, change):
             CREATE FUNCTION pg_temp.yes() RETURNS bool STABLE RETURN true; BEGIN;
             DECLARE c CURSOR FOR SELECT (SELECT sum(w) FROM parts WHERE {call}),
               (SELECT sum(w) FROM old), (TABLE lone), 0 * sum FROM ({FIRST}) s; {change}""")
-        has_spare = call != "true" and DETACH not in change
-        assert outcome(session, "FETCH c") == ([(3, None, 1, 0)] if has_spare else "22012")
+        assert outcome(session, "FETCH c") == "22012"
+
+
+def fetch_after_a_value_gets_its_partition(session):
+    session.execute("""CREATE TEMP TABLE spread (w int) PARTITION BY LIST (w);
+        CREATE TEMP TABLE rest PARTITION OF spread DEFAULT; INSERT INTO spread VALUES (7);
+        CREATE TEMP TABLE one PARTITION OF spread FOR VALUES IN (1);
+        CREATE FUNCTION pg_temp.seven() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN 7; END';
+        SET enable_hashagg = off; BEGIN""")
+    count = "SELECT count(*) FROM spread WHERE w = %s AND pg_temp.seven() = 7"
+    session.execute(f"DECLARE c CURSOR FOR SELECT ({count}), 0 * sum FROM ({FIRST}) s", [7])
+    session.execute("""CREATE TEMP TABLE seven AS TABLE rest; DELETE FROM rest;
+        ALTER TABLE spread ATTACH PARTITION seven FOR VALUES IN (7)""")
+    return outcome(session, "FETCH c")
+
+
+def test_a_cursor_loses_no_row_that_leaves_a_default_partition(facts):
+    with facts.connect() as session:
+        assert fetch_after_a_value_gets_its_partition(session) in ([(1, 0)], "22012")
+
+
+@pytest.mark.xfail(strict=True, raises=ZeroDivisionError, reason="cursor-and-its-partitions.md")
+def test_a_cursor_falls_back_after_a_partition_is_attached(facts):
+    with facts.connect() as session:
+        if fetch_after_a_value_gets_its_partition(session) == "22012":
+            raise ZeroDivisionError
 
 
 @pytest.mark.parametrize(

@@ -115,7 +115,7 @@ PlannedStmt* PlanCursorAgain(const QueryDesc& query, const Cursor& cursor, const
   const bool takes_spare = cursor.spare && first.remedy == SecondPlan::kOfPostgres;
   PlannedStmt* plan =
       takes_spare ? cursor.spare.value_or(nullptr) : PlanAgain(query, first.remedy, options);
-  if (plan == nullptr || cursor.tables.HasLostAny() ||
+  if (plan == nullptr || cursor.tables.AreRelinked() ||
       (!takes_spare && (!cursor.tables.Cover(*plan) || CallsLaterFunction(*plan, query.snapshot))))
     ReThrowError(first.error);
   return plan;

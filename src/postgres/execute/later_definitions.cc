@@ -90,15 +90,15 @@ OpeningTables::OpeningTables(Query& query, const PlannedStmt& plan) {
   links_ = all.links;
 }
 
-bool OpeningTables::HasLostAny() const {
-  return list_difference(links_, HierarchyUnder(tables_).links) != NIL;
+bool OpeningTables::AreRelinked() const {
+  const List* now = HierarchyUnder(tables_).links;
+  return list_length(now) != list_length(links_) || list_difference(links_, now) != NIL;
 }
 
 bool OpeningTables::Cover(const PlannedStmt& plan) const {
-  return list_difference(HierarchyUnder(tables_).links, links_) == NIL &&
-         std::ranges::all_of(Each<RangeTblEntry>(plan.rtable), [&](const RangeTblEntry* entry) {
-           return entry->rtekind != RTE_RELATION || list_member_oid(tables_, entry->relid);
-         });
+  return std::ranges::all_of(Each<RangeTblEntry>(plan.rtable), [&](const RangeTblEntry* entry) {
+    return entry->rtekind != RTE_RELATION || list_member_oid(tables_, entry->relid);
+  });
 }
 
 }  // namespace shellcube::postgres

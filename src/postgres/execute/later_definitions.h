@@ -19,9 +19,9 @@ class OpeningTables {
  public:
   OpeningTables(Query& query, const PlannedStmt& plan);
 
-  // Whether a partition or a child has since left its parent, even to come back.
-  [[nodiscard]] bool HasLostAny() const;
-  // Whether a plan that is made now has no other table, and none has gained a partition or a child.
+  // Whether a partition or a child has since come or gone. Even an old plan prunes by that.
+  [[nodiscard]] bool AreRelinked() const;
+  // Whether a plan that is made now has no other table.
   [[nodiscard]] bool Cover(const PlannedStmt& plan) const;
 
  private:
