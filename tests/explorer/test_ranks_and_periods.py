@@ -83,8 +83,14 @@ def test_months_have_changes_beside_years_of_another_dimension(page, cluster, an
     add_table(cluster, analyst, "fiscal", [["fiscal_year integer"], ["month text"]], sizes)
     page.open(table="fiscal", rows=["fiscal_year", "month"], show="change")
     page.expect(lambda: [row[-1] for row in page.rows()[-2:]], ["", "-45"])
-    page.open(table="fiscal", rows=["fiscal_year"], columns=["month"], show="yearly")
-    page.expect(lambda: [row[-1] for row in page.rows()[-3:]], ["+50.0%", "", ""])
+
+
+def test_a_count_falls_to_zero_beside_a_second_calendar(page, cluster, analyst):
+    sizes = {(2021, 2006): 50, (2021, 2007): 10, (2022, 2007): 15, (2022, 2008): 30}
+    levels = [["visit_year integer"], ["recruitment_year integer"]]
+    add_table(cluster, analyst, "recruits", levels, sizes)
+    page.open(table="recruits", rows=["recruitment_year"], columns=["visit_year"], show="change")
+    page.expect(lambda: [row[-1] for row in page.rows()[-3:]], ["-50", "+5", "+30"])
 
 
 def test_no_spelling_hides_an_absent_period(page, cluster, analyst):

@@ -3,7 +3,7 @@ import { type Column, type Measure, memberOrder } from "../data/catalog";
 import { formatNumber, labelOf, type Style, titleOf } from "../data/format";
 import type { Member, Path, View } from "../data/view";
 import { exactCell, numberCell, type Sheet } from "../data/workbook";
-import { adjacency, calendarOf, isOfBirth } from "./periods";
+import { adjacency, calendarOf } from "./periods";
 import { type Node, type Pivot, type Tree, withDescendants } from "./query";
 
 export type Side = "rows" | "columns";
@@ -236,13 +236,11 @@ export class Layout {
     if (isChange && masking && pivot.lacksGroups && !own !== !base) return masked;
     // With the calendar on both axes, a cell such as 2021-03 under 2022 is no period at all.
     const [across, node] = this.periods === "rows" ? [pivot.columns, column] : [pivot.rows, row];
-    const mayBeNoPeriod = across.chain
-      .slice(0, node.path.length)
-      .some((level) =>
-        level.dimension === this.calendar?.dimension
-          ? show !== "yearly"
-          : level.calendar && !isOfBirth(level),
-      );
+    const mayBeNoPeriod =
+      show !== "yearly" &&
+      across.chain
+        .slice(0, node.path.length)
+        .some(({ dimension }) => dimension === this.calendar?.dimension);
     const absent = isChange && measure.accumulates && !mayBeNoPeriod ? "0" : "NaN";
     const [now, then] = [own ?? absent, base ?? absent];
     const isPercent = show !== "change";

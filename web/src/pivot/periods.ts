@@ -22,7 +22,7 @@ function hasYears({ chain, root }: Tree, level: Column): boolean {
   );
 }
 
-export function isOfBirth({ name, dimension }: Column): boolean {
+function isOfBirth({ name, dimension }: Column): boolean {
   return /birth|born|(^|[ _])dob($|[ _])/.test(`${name} ${dimension}`);
 }
 
