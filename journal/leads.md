@@ -144,14 +144,17 @@ None has been followed to its end.
 
 | Part | Seen | By reading |
 |---|---|---|
-| Restores | Seed 13 of `forked_histories.py` differs in a column's name. Once, a standby that had swapped two names swapped them again at a refresh, after the source retracted its last batch: later_erasures.cc ignores retracted batches. `restore --timeout 3` fails at once with one node of three down | `restore` and the node commands check no order of arrival |
-| Order of commands | Parallel `share`s of one name get 40000. A `revoke` from a clock 0.4 s behind failed in 2 of 6 tries | The notes of arrival are lost with the catalog's data. `user confirm` has no topic. A command that fails notes nothing. Commands that begin within a second may go in either order, though the promise says "never" |
-| Withdrawals | With only a note, nobody is withdrawn by `["A1","A2"]`, `="A1"`, `A1/A2`, JSON lines, RTF, or an id with U+200E or a no-break space inside | `is_successor` in shared_ids.cc stops holding once a table with the old type of id is created |
-| Files | A `--null` code or one `<0,1` in a skipped column ends its doubt. A deleted `_temporary/` marker still refused a versioned folder | `ReadSkipped` ignores a late quoted value that holds rows |
-| Upkeep | Pinned files were short of copies 150 s after the last fault. `status` misses a disk that another program filled: counting under 1 MiB free as full broke a test, and was undone | Steady retractions may starve the purge of the last slices |
-| Cursors | After `DECLARE`, `DROP FUNCTION` gives XX000 in `FETCH ALL`, and a domain's new check gives 23514 | The second plan of an unnamed portal, or after an outgrown look-up, is still made late |
+| Restores | `restore --timeout 3` fails at once with one node of three down | `restore` and the node commands check no order of arrival. A restore of a table with the old type of id records no successors, as `create` does |
+| Backups | | If the controller ends the first turn of a dropped column's purge before a backup's first round, the backup may keep that column. `--keep 2` may not warn of a set-aside table that has since been unshared |
+| Order of commands | Parallel `share`s of one name get 40000, as did 1 of 12 equal `policy add`s. A `revoke` from a clock 0.4 s behind failed in 2 of 6 tries | The notes of arrival are lost with the catalog's data. A command that fails notes nothing, except `unshare` |
+| Withdrawals | Joined ids pass for one, with only a note, if a stored id is punctuated so and not all their words are stored ids | |
+| Files | A deleted `_temporary/` marker still refused a versioned folder. A short row inside a skipped column's quotes is still hidden | A 403 or 404 on a folder's first page of versions is taken for "not offered" |
+| Upkeep | Pinned files were short of copies 150 s after the last fault | Steady retractions may starve the purge of the last slices. An empty `peer-url` stops a catalog server while there is no quorum |
+| Gateways | A missing library in `session_preload_libraries` stops every login, and `status` doesn't name the file | At midnight, the audit log changes files without syncing the old one |
+| Cursors | `DROP TABLE` of a table that a parameter pruned gives XX000 in place of the first error. `TRUNCATE` of a table whose join was removed is refused | The second plan of an unnamed portal, or after an outgrown look-up, is still made late. It takes up a change to a domain that had checks |
 | Order | `array_agg` over a sorted subquery with an `EXISTS` of facts comes out reversed, as PostgreSQL picks another join. SQL leaves that open | |
-| Explorer | A guest's top at the first level has the right rows in the alphabet's order. Single days whose least gap is 7 are compared as weeks | A session that began on a spare gateway may change its time zone. `fetchSizes` may pass the limit on a request |
+| Shared views | | `GROUPING()` of a numeric's cast in a subquery may still be refused at `share` |
+| Explorer | St John's went back from 00:01 in 2010, and that minute counts in the day before. With years and their months in two dimensions on two axes, a cell that can have no facts reads -100%. Bands such as `1000-4999` pass for years | A dictionary's masks compare facts with a least number of people |
 | Scale | A self-join fails with 53200 on nodes of 192 MiB once one key has 1,150 rows. At a load average of 376, an exchanged window had no answer in 249 s | |
 
 ## Seen in random statements, and not traced

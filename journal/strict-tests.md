@@ -117,4 +117,15 @@ A full run at load averages of up to 390 failed four tests. Only the first of th
 | `AFeedWaitsForASlowBuilderThatIsTheLast` | By reading, the slow builder was given up after 200 ms, before the dead one's refusal was handled. A load then tries again | It runs with the quiet tests |
 | test_lost_answers.py | `status` had no epoch to report, and the test compared that | It asks until there is one |
 | The cancelled share | It failed if an earlier test had made a table with text ids | It says that the column has no ids |
-| test_spent_reserve.py | [An open bug](bugs/states-pile-up-on-full-disks.md): clean-up fell behind, and the sixth table's withdrawal failed | It runs with the quiet tests. That bug has its own expected failure |
+| test_spent_reserve.py | [An open bug](bugs/states-pile-up-on-full-disks.md): clean-up fell behind, and the sixth table's withdrawal failed | It was moved to the quiet tests, which was no fix. See below |
+
+## What CI refused
+
+Two tests then failed in CI, on a commit that had passed here.
+
+| Test | Cause | Mend |
+|---|---|---|
+| test_spent_reserve.py | CI kept no details. Here, the reserve grew 2 to 4 s after the loads, so a fast, idle machine filled the disks first. Moving the test to the quiet phase had made that likelier | [The system](bugs/states-pile-up-on-full-disks.md). The test is back in the busy phase |
+| test_commit_without_quorum.py | [A message that left out a witness](bugs/witness-without-a-disk-not-named.md) | The system. The test also stops the controllers during its kill. Its second reader had it wait for a leader afterwards |
+
+Other models read every later change to an existing test. All were as strict or stricter, except that forked_histories.py always gave one answer to a new question, which has since been undone.

@@ -4,20 +4,24 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 
 ## Open, in whole or in part
 
+- [A program that keeps filling the disks drains the reserve after a long withdrawal](another-program-drains-the-reserve.md)
+- [`query cancel` waited for nodes that were down](cancel-waited-for-the-nodes.md)
 - [A copy of a cluster deletes the original's backups](copy-deletes-the-originals-backups.md)
+- [A cursor that fell back misjudged its partitions](cursor-and-its-partitions.md)
 - [One dead disk keeps a cluster down at the first start after an upgrade](dead-disk-without-roster.md)
+- [Deleted keys hid objects from a listing](deleted-keys-hide-objects.md)
 - [A statement answered where PostgreSQL always raises an error](errors-of-unneeded-values.md)
 - [A statement can raise an error for a value that PostgreSQL would never compute](false-errors-without-fallback.md)
 - [A standby whose clock is ahead can bring back a retracted batch](fast-standby-revives-a-batch.md)
+- [A function's results landed in the wrong columns](functions-rows-in-the-wrong-columns.md)
 - [A gateway dropped analysts' own views](gateway-dropped-analysts-views.md)
 - [Open: a point that groups thousands, with nothing to show it](grouping-point-with-no-sign.md)
 - [A recovery whose voters all died undoes a later batch](promised-recovery-undoes-a-later-batch.md)
-- [One node's hung reads hold up a table's changes for a minute](purge-waits-for-a-hung-read.md)
+- [Open: a new controller forgets that a node had an old disk](purged-forgets-an-old-disk.md)
 - [`recover` chose wrongly among the stored states](recover-chose-the-wrong-stored-state.md)
 - [Small nodes can't answer under a policy of millions of scattered participants](scattered-consent-refused.md)
 - [Small nodes pass their memory, and keep statements waiting, while they build](small-nodes-pass-their-memory.md)
-- [On full disks, single withdrawals can fail after a long one](states-pile-up-on-full-disks.md)
-- [A widened view with `GROUPING()` could not be shared again](widened-grouping-could-not-be-shared.md)
+- [`status` misses a disk that another program has nearly filled](status-misses-a-filled-disk.md)
 
 ## Fixed
 
@@ -58,8 +62,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A cancel could take the transaction's epoch and its cursors with it](cancel-dropped-the-epoch.md)
 - [A statement that was cancelled while it pinned held up the purge for good](cancel-left-a-pin.md)
 - [`query cancel` and `status` missed a gateway](cancel-misses-a-gateway.md)
-- [`query cancel` waited for nodes that were down](cancel-waited-for-the-nodes.md)
 - [A cancel while a release was opened unpinned the transaction](cancelled-release-dropped-a-pin.md)
+- [A cancelled share landed after `unshare`, or in a later group](cancelled-share-outlives-unshare.md)
 - [A capped length of stay is refused past 2 million times](capped-length-of-stay-refused.md)
 - [A view lost its cast of a field or an array's element](cast-of-a-field-is-lost.md)
 - [Changes and clean-up stop once a prefix of the catalog passes 4 MiB](catalog-answers-past-4-mib.md)
@@ -79,6 +83,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Trino's clock times were taken for UTC](clock-times-taken-for-utc.md)
 - [A condition on a label and its row of a code map took all of a gateway's memory](code-map-condition-exhausts-the-gateway.md)
 - [`--null 99,999` refused participant 99999](code-refuses-a-participant.md)
+- [A cohort stopped following a retyped table](cohort-lost-its-retyped-table.md)
 - [A cohort's first rows of a sorted view were streamed](cohort-of-sorted-view-streams.md)
 - [A cohort that had lost its column became everyone](cohort-without-its-column-was-everyone.md)
 - [With column grants to many analysts, any change of users stopped them all for a minute](column-grants-stall-analysts.md)
@@ -92,6 +97,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Every fact had the same `ctid`](constant-ctid.md)
 - [A grouping key that folds to a constant, selected twice, differs from PostgreSQL](constant-key-selected-twice.md)
 - [A constant sort key dropped a subquery's order](constant-sort-key-dropped-a-sort.md)
+- [A refill or a state could reach a disk after `purged`](copy-arrived-after-the-purge.md)
 - [A copy that kept the catalog's addresses dropped the original's table](copy-with-the-originals-catalog.md)
 - [A converted copy with two endings loaded twice](copy-with-two-endings.md)
 - [A copy's `recover` changes the original](copys-recover-changes-the-original.md)
@@ -103,6 +109,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Building a cuboid got nodes killed for memory](cuboid-merge-past-memory.md)
 - [Dropping a level while cuboids were being built crashed every node](cuboids-chosen-before-a-drop.md)
 - [An open cursor gave no rows after its own table was truncated](cursor-lost-a-truncated-cohort.md)
+- [A cursor failed for a dropped function, or for a domain's later check](cursor-met-later-checks.md)
 - [A cursor went on under a colleague's row security for a group that the reader had left](cursor-outlives-row-security.md)
 - [A cursor over a function read the epoch of its first FETCH](cursor-over-function-read-a-later-epoch.md)
 - [A cursor that fell back took up later definitions](cursor-took-up-later-definitions.md)
@@ -111,7 +118,6 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Files were refused for what their schema declares](declarations-not-applied.md)
 - [A set-returning function with default arguments crashed the gateway](default-arguments-crash-gateway.md)
 - [A cursor that a SECURITY DEFINER function opened failed when its caller fetched](definers-cursor-refused.md)
-- [Deleted keys hid objects from a listing](deleted-keys-hide-objects.md)
 - [A deleted object failed its folder's load](deleted-object-stays-listed.md)
 - [With many tables, nodes ran out of descriptors together](descriptors-run-out.md)
 - [A participant's `stddev` of numerics was NULL if a value was NaN](deviation-of-nan.md)
@@ -148,6 +154,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [An earlier release started an upgraded cluster as new, if its catalog was empty](earlier-release-founds-upgraded-cluster.md)
 - [A uuid in mixed case that 0.3.0 withdrew stays in a shared `uuid` column](earlier-uuid-in-mixed-case.md)
 - [A uuid with odd hyphens that 0.3.0 withdrew stayed in a shared `uuid` column](earlier-uuid-with-odd-hyphens.md)
+- [A failed read of the state leaked a root](early-return-leaked-members.md)
 - [With ties, `a[1]` wasn't the first element of `a`](element-and-whole-array.md)
 - [An empty value counted as no option](empty-option-meant-none.md)
 - [An empty first page hid a folder in S3](empty-page-hid-a-folder.md)
@@ -158,6 +165,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A download had changes under the headings of values](explorer-changes-called-values.md)
 - [Editing a cohort from another table changed whom it starts with](explorer-cohort-forgets-its-table.md)
 - [The explorer's pages give away a masked cohort's size](explorer-compare-gives-a-size-away.md)
+- [The explorer's day began an hour late where midnight repeats](explorer-day-began-an-hour-late.md)
 - [A download rounded long numerics](explorer-download-rounds.md)
 - [In a cohort's step, one fact counted as both facts](explorer-fact-is-its-own-second.md)
 - [One statement took the explorer to 3 GB](explorer-holds-a-huge-answer.md)
@@ -215,7 +223,6 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A function that ran outside an executor read two epochs](function-read-two-epochs.md)
 - [After a drop and an addition, a function gave one column under another's name](function-shifts-columns-after-a-drop.md)
 - [An analyst's function was given labels that only the withdrawn had](function-was-given-withdrawn-labels.md)
-- [A function's results landed in the wrong columns](functions-rows-in-the-wrong-columns.md)
 - [A gateway's folder from another cluster skipped purges](gateway-of-another-cluster-skips-purges.md)
 - [Clean-up deleted an open transaction's files while its gateway had no record yet](gateway-without-a-pin-record.md)
 - [`purged` was true while gateways' files held a withdrawn participant's shared rows](gateways-kept-shared-rows.md)
@@ -253,6 +260,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Ids that were joined withdrew nobody](joined-ids-withdrew-nobody.md)
 - [One `backup --keep 2` can delete every earlier backup](keep-counted-its-own-backup.md)
 - [`backup --keep` left manifests that held the withdrawn](keep-left-manifests.md)
+- [`backup --keep 1` spared an earlier release's backup that held removed facts](keep-spared-an-earlier-releases-backup.md)
 - [After DROP ATTRIBUTE, a join to a saved cohort gave one group as three](kept-cohort-altered-type.md)
 - [A saved cohort kept dates that JSON_VALUE read under another DateStyle](kept-cohort-json-settings.md)
 - [A kept cohort served a session in another time zone](kept-cohort-of-another-time-zone.md)
@@ -291,6 +299,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Any load cost a table its first round of cuboids](load-lost-the-first-round.md)
 - [While a batch loaded, statements that fitted failed with 53200](load-refuses-statements.md)
 - [A loader takes several times the size of a file's labels](loader-outside-the-account.md)
+- [A long `group join` was refused by the removal of any user](long-join-yields-to-any-removal.md)
 - [`drop` failed on full disks once the list of the withdrawn was long](long-list-on-full-disks.md)
 - [A participant's list of some hundreds of codes fails with 08006](long-lists-drop-the-connection.md)
 - [A root that outgrew its block could not be written on full disks](long-root-on-full-disks.md)
@@ -364,12 +373,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A purge on nearly full disks never ended if a release had a frozen copy](purge-beside-frozen-copy.md)
 - [`status` blamed a client for a purge that none held up](purge-blamed-on-a-transaction.md)
 - [`purged` was true while an index or extended statistics on a shared table held withdrawn values](purge-missed-indexes-of-shares.md)
+- [One node's hung reads held up a table's changes for a minute](purge-waits-for-a-hung-read.md)
 - [`purged` is true while a gateway that was paused keeps a withdrawn id](purged-after-paused-gateway.md)
 - [`purged` was true while the controller had yet to read a version](purged-before-any-version.md)
 - [`purged` was true while a node that `recover` had forgotten kept the facts](purged-beside-a-forgotten-node.md)
 - [`purged` was true while a shared table that was set aside had the withdrawn](purged-beside-a-set-aside-table.md)
 - [`purged` while a slow write held the withdrawn](purged-during-a-slow-write.md)
 - [`withdraw --file` missed a quoted id that followed a space](quoted-id-after-a-space.md)
+- [Quotes in a skipped column hid rows](quotes-in-a-skipped-column-hide-rows.md)
 - [random() in a LEFT JOIN's ON was drawn for each row, not each pair](random-in-a-join-condition.md)
 - [One failed `access` at a gateway's start replaced its database](read-error-replaces-database.md)
 - [A reader's open transaction held up `group remove`](reader-holds-up-group-remove.md)
@@ -393,6 +404,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`rekey --at-once` replaced no key after an unfinished rekey](rekey-at-once-keeps-keys.md)
 - [`rekey` said that every live member refused the old certificates, while one accepted them](rekey-takes-silence-for-refusal.md)
 - [One `release drop` also dropped a later release of that name](release-drop-runs-twice.md)
+- [A release's drop made a backup skip the purge of labels](release-drop-spoilt-a-backups-purge.md)
 - [A release of an earlier epoch showed a later table as empty](release-has-a-later-table.md)
 - [On a standby, a release of an earlier epoch had other facts than that epoch had](release-of-a-standbys-epoch.md)
 - [A release didn't say that it had changed when its empty table was dropped](release-of-an-empty-table.md)
@@ -425,6 +437,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A file loaded twice if its partition's value was spelled otherwise](respelled-partition-loads-twice.md)
 - [With one of five nodes down, `restart` stopped the cluster until an operator acted](restart-outruns-witnesses.md)
 - [`restart` passed over a named member that was not running](restart-skips-named-member.md)
+- [After full disks, a rolling restart took an open transaction's facts](restarts-lost-a-moved-state.md)
 - [A restore repeated renames and drops on other columns](restore-alters-another-column.md)
 - [A restore deleted shared rows of someone who had left only another study](restore-deletes-another-studys-shared-rows.md)
 - [A restore that died after its tables never got its users back](restore-dies-before-its-users.md)
@@ -443,6 +456,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A restore retracted a batch that was loaded after the retraction](restore-retracts-a-later-load.md)
 - [A restore in place brought back a dropped release](restore-revives-a-release.md)
 - [A restore brought back a batch that had been loaded again and then retracted](restore-revives-a-reloaded-batch.md)
+- [A restore showed a column under a name that had last meant another](restore-revives-a-stale-rename.md)
 - [A restore brought back the facts that `--replace-by` had corrected](restore-revives-corrected-facts.md)
 - [A restore brought back a dropped consent table, and its policy showed those who had since refused](restore-revives-dropped-consent.md)
 - [A restore skipped a column's rename, or ended on the older of two](restore-skipped-a-rename.md)
@@ -504,8 +518,10 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [One "503 SlowDown" failed the load of a short object](short-read-not-retried.md)
 - [One node that answered but couldn't build made every load fail](sick-builder-fails-loads.md)
 - [With learned cuboids, one node that couldn't build failed every withdrawal](sick-builder-of-cuboids.md)
+- [A site's `shared_preload_libraries` unloaded the extension](site-libraries-replaced-the-extension.md)
 - [A site's rule could admit the administrator without the password](site-rule-admits-administrator.md)
 - [A site's settings stopped the gateway's own work, or changed shared values](site-settings-reached-the-gateway.md)
+- [One bound or code ended a skipped column's doubt](skipped-column-loses-its-doubt.md)
 - [The end of a slot was taken for an offset](slot-read-as-an-offset.md)
 - [A load sent its facts twice because builders were slow](slow-builders-made-every-part-feed-again.md)
 - [`status` called live members down](slow-member-called-down.md)
@@ -516,13 +532,17 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [After a power cut, a gateway didn't start if PostgreSQL's old process id was in use](stale-postmaster-pid.md)
 - [A view of a function missed a change of its columns](stale-view-of-a-function.md)
 - [A stalled `user add` brought back a removed user](stalled-command-undid-user-remove.md)
+- [A stalled `user confirm` confirmed a later recovery's rights](stalled-confirm-meets-a-recovery.md)
 - [A load whose store doesn't answer holds up its table's withdrawals](stalled-listing-holds-the-table.md)
+- [A restore said that it withdrew a retyped id, and kept the facts](standby-keeps-a-retyped-id.md)
 - [A refreshed standby kept the users that its source had removed](standby-keeps-removed-users.md)
 - [A refreshed standby deletes a table that its source has shared again](standby-lost-a-reshared-table.md)
 - [A refreshed standby keeps policies that its source no longer has](standby-piled-up-policies.md)
 - [All three copies of the state could be on one machine](state-on-one-machine.md)
 - [A statement moved to a newer layout halfway](statement-mixes-layouts.md)
 - [A statement read the column that used to have the name](statement-read-a-column-by-its-old-name.md)
+- [On full disks, single withdrawals could fail after a long one](states-pile-up-on-full-disks.md)
+- [A gateway that was behind showed a withdrawn id in `pg_stats`](statistics-showed-a-withdrawn-id.md)
 - [`status` counted facts that had been removed](status-counted-removed-facts.md)
 - [Stopping a process's network could wait for ever](stop-misses-a-new-connection.md)
 - [A request that was stopped while it was copied leaked for good](stopped-request-leaks-memory.md)
@@ -579,6 +599,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A few rows of very many large levels couldn't be read on small nodes](wide-levels-copied-whole.md)
 - [A widened numeric passed under its old precision, and `export` garbled it](wide-numeric-under-an-old-precision.md)
 - [`SELECT * ... LIMIT 5` of a wide table failed with 53200](wide-run-copied-whole.md)
+- [A widened view with `GROUPING()` could not be shared again](widened-grouping-could-not-be-shared.md)
 - [Widening a column changed a view's answer](widening-changed-a-views-answer.md)
 - [An `alter` that renamed and widened ended brief readers' sessions](widening-ended-short-readers.md)
 - [Widening a column failed an open cursor](widening-failed-a-cursor.md)
@@ -596,6 +617,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A withdrawal missed a shared id that lay within a range](withdrawal-misses-ids-in-ranges.md)
 - [A withdrawal from a large shared table stopped every analyst](withdrawal-stalled-every-analyst.md)
 - [A witness that was killed while it wrote its record later counted that as synced](witness-counts-an-unsynced-record.md)
+- [A commit that waited didn't name the witness whose disks had failed](witness-without-a-disk-not-named.md)
 - [Witnesses stay on the first machine or rack as a cluster grows](witnesses-stay-on-first-machine.md)
+- [Ids inside other text withdrew nobody](wrapped-ids-withdrew-nobody.md)
 - [A transaction that had filled a new table held up the purge, and was not named](writer-held-up-the-purge-unnamed.md)
 - [`query_to_xml` and a domain's check read two epochs in one statement of a `DO` block](xml-and-domains-read-two-epochs.md)
