@@ -14,3 +14,6 @@ In one run of each on five nodes, a withdrawal behind such a purge took 13 s, wh
 **Limit.** A hung `open` also holds up that disk's writes. Where only three nodes are up, and that is a node's one disk, no commit has three copies until it answers.
 
 **Test.** `test_a_builder_whose_reads_hang_is_found_slow_before_its_disk_is_given_up`, in `tests/cluster/test_waits_for_upkeep.py`. It shows the verdict, since a test of the withdrawal's own wait passed once without the fix on a crowded machine.
+
+**Still open.** On a crowded machine the verdict is unreliable. On 32 cores, the test passed all 6 runs at loads up to about 80, and failed 10 of 19 at about 100 or more. In one run on a single core the verdict lapsed and came back.
+The cause is not shown. The controller discounts the disk of a node that is short of CPU, which may be it.
