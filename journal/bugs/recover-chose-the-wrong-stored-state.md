@@ -16,7 +16,7 @@ That can still be wrong in a snapshot from the moment between those two tries. T
 
 Giving every command a stamp, and ranking by that before the epoch, mended it. But a model testing that killed a `group add` during a load's commit, and the acknowledged load was lost.
 The two cases leave the same states, in the same order, so no ranking is right in both. The epoch goes first again, since facts matter more, and the stamp settles ties.
-The plan now names every rival that it can't rule out, and says how to find which one succeeded. That also covers a load that is killed during another's commit, and still wins by its stamp.
+The plan now names every rival that it can't rule out, and says how to find which one succeeded. At first it left out a rival that removed facts, as a model testing it found. That also covers a load that is killed during another's commit, and still wins by its stamp.
 
 | Also considered | Why not |
 |---|---|
@@ -24,7 +24,7 @@ The plan now names every rival that it can't rule out, and says how to find whic
 | Let only the last writer to start its commit win | Parallel writers could then stop each other for ever |
 | A node keeps its own root when it leaps over 512 versions | That would be exact, but it changes the witness's record and its reply |
 
-`test_recover_tells_a_release_from_rivals_that_no_root_lists` is expected to fail. The tests delete the witnesses' records in place of 512 versions.
+`test_recover_tells_a_release_from_rivals_that_no_root_lists` and `test_recover_tells_a_load_from_one_killed_during_its_commit` are expected to fail. The tests delete the witnesses' records in place of 512 versions.
 
 **Cost.** Any command from a host whose clock is ahead now moves the stamps ahead, as its loads and removals did.
 

@@ -285,12 +285,35 @@ def test_recover_names_a_command_that_a_killed_load_may_displace(make_cluster, t
     assert "batch 'b' into other4, which is kept, or a command that changed no facts, at" in plan
 
 
+def test_recover_names_a_removal_that_a_killed_load_may_displace(make_cluster, tmp_path):
+    cluster = make_cluster(start=False)
+    retract = "retract", "--table", "visits", "--batch", "first"
+    plan = plan_after_killed_loads(cluster, tmp_path, lambda: cluster.run(*retract))
+    assert "batch 'b' into other4, which is kept, or a command, at" in plan
+
+
 def test_recover_gives_up_no_load_for_a_command_killed_during_its_commit(make_cluster, tmp_path):
     cluster = make_cluster(start=False)
     plan = plan_after_killed_loads(
         cluster, tmp_path, lambda: load(cluster, "visits", "won", 2), rival=["group add", "never"]
     )
     assert "batch 'won' into visits, which is kept, or a command that changed no facts" in plan
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="a killed load won"),
+    reason="bugs/recover-chose-the-wrong-stored-state.md",
+)
+def test_recover_tells_a_load_from_one_killed_during_its_commit(make_cluster, tmp_path):
+    cluster = make_cluster(start=False)
+    (rows := tmp_path / "rival.csv").write_text("id,d,n\n1,a,1\n")
+    rival = ["load", "--table", "other0", "--batch", "b", rows]
+    plan = plan_after_killed_loads(
+        cluster, tmp_path, lambda: load(cluster, "visits", "won", 2), rival
+    )
+    assert "Nothing shows which of these committed" in plan
+    assert "batch 'won' into visits, which is kept" in plan, "a killed load won"
 
 
 def plan_after_killed_loads(cluster, tmp_path, winner, rival=None):

@@ -247,6 +247,8 @@ def test_a_cohort_follows_a_retyped_table_after_its_old_type_returns(site):
     assert site.cluster.query("TABLE of_donor.early ORDER BY 1") == [(2,), (3,)]
     assert site.cluster.query("TABLE of_donor.late ORDER BY 1") == [(1,), (2,), (3,)]
     site.run("drop", "--table", "u")
+    site.cluster.create(schema.replace('"t"', '"u"'))
+    site.run("drop", "--table", "u")
     site.cluster.create(schema.replace('"t"', '"u"').replace("donor", "sample"))
     site.run("withdraw", "--table", "u", 2)
     assert site.cluster.query("TABLE of_donor.early ORDER BY 1") == [(2,), (3,)]

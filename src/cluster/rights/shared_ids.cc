@@ -146,17 +146,17 @@ bool IsSuccessor(const pb::Table& table, const pb::IdColumn& column, const pb::S
          std::ranges::none_of(LiveTables(state), lived_beside);
 }
 
-// The name of a recorded successor stands only for tables with the entity's name.
+// The name of a recorded successor stands only for tables with the entity's name. The first name is
+// always the author's.
 bool IsNamedBy(const pb::Table& table, const pb::IdColumn& column, const pb::State& state) {
   const std::string& name = table.schema().name();
   if (!std::ranges::contains(column.tables(), name)) return false;
-  bool was_successor = false;
-  for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
-    if (dropped.table() != name) continue;
-    if (IsSameEntity(dropped.entity(), column.entity())) return true;
-    was_successor |= dropped.entity().name() == column.entity().name();
-  }
-  return !was_successor || table.schema().entity().name() == column.entity().name();
+  const auto was_successor = [&](const pb::ErasureRecord& dropped) {
+    return dropped.table() == name && dropped.entity().name() == column.entity().name() &&
+           !IsSameEntity(dropped.entity(), column.entity());
+  };
+  return name == column.tables(0) || table.schema().entity().name() == column.entity().name() ||
+         std::ranges::none_of(state.dropped_tables(), was_successor);
 }
 
 }  // namespace

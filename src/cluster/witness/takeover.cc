@@ -180,7 +180,11 @@ std::optional<Stored> LatestStored(net::Network& network, const std::vector<pb::
   const Snapshot& best = *std::ranges::max_element(candidates, {}, rank);
   Stored stored{.snapshot = best};
   for (const Snapshot& other : candidates) {
-    if (evidence(other) == evidence(best) && !HasCommandsOf(best.state, other.state))
+    auto own = evidence(other);
+    // That an erasure was abandoned is only a guess.
+    if (MayBeAbandonedErasure(other.state, candidates))
+      std::get<0>(own) = std::get<0>(evidence(best));
+    if (own == evidence(best) && !HasCommandsOf(best.state, other.state))
       stored.rivals.push_back(other.state);
   }
   return stored;
