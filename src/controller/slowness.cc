@@ -9,6 +9,8 @@ namespace {
 
 // Machines differ by two or three times, and a busy one from an idle one by as much again.
 constexpr std::uint64_t kTimesMedian = 6;
+// A lack of CPU doesn't explain so long a wait for a disk.
+constexpr std::uint64_t kStalledUs = 6'000'000;
 
 // The lower of two, so that one slow node of two that answer is still found.
 std::uint64_t Median(std::vector<std::uint64_t> figures) {
@@ -65,8 +67,9 @@ void Slowness::Judge(std::span<const Sample> round) {
     slowness.link_.Add(kLink, !is_starved && std::cmp_greater(round_trip.count(), trip_limit),
                        ++slowness.heartbeats_);
     for (const pb::DiskStatus& disk : status.disks()) {
+      const bool is_excused = is_starved && disk.last_write_us() < kStalledUs;
       const bool is_bad =
-          disk.failure().empty() && !is_starved && disk.last_write_us() > write_limit;
+          disk.failure().empty() && !is_excused && disk.last_write_us() > write_limit;
       // The figure also grows while a read is stalled, with no new write.
       slowness.disks_[disk.path()].Add(kDisk, is_bad, disk.writes() + disk.last_write_us());
     }

@@ -176,7 +176,8 @@ def fetch_after_a_value_gets_its_partition(session):
     session.execute("""CREATE TEMP TABLE spread (w int) PARTITION BY LIST (w);
         CREATE TEMP TABLE rest PARTITION OF spread DEFAULT; INSERT INTO spread VALUES (7);
         CREATE TEMP TABLE one PARTITION OF spread FOR VALUES IN (1);
-        CREATE FUNCTION pg_temp.seven() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN 7; END';
+        CREATE FUNCTION pg_temp.seven() RETURNS int STABLE LANGUAGE plpgsql
+          AS 'BEGIN RETURN 7; END';
         SET enable_hashagg = off; BEGIN""")
     count = "SELECT count(*) FROM spread WHERE w = %s AND pg_temp.seven() = 7"
     session.execute(f"DECLARE c CURSOR FOR SELECT ({count}), 0 * sum FROM ({FIRST}) s", [7])
