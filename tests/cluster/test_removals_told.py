@@ -252,3 +252,36 @@ def test_a_cohort_follows_a_retyped_table_after_its_old_type_returns(site):
     site.cluster.create(schema.replace('"t"', '"u"').replace("donor", "sample"))
     site.run("withdraw", "--table", "u", 2)
     assert site.cluster.query("TABLE of_donor.early ORDER BY 1") == [(2,), (3,)]
+
+
+FORGETS_EMPTY_TABLES = pytest.mark.xfail(
+    strict=True, raises=LookupError, reason="bugs/cohort-lost-its-retyped-table.md"
+)
+
+
+@pytest.mark.parametrize("has_facts", [True, pytest.param(False, marks=FORGETS_EMPTY_TABLES)])
+def test_a_cohort_follows_its_second_table_through_two_new_entities(site, has_facts):
+    first, second, giver, group = (f"{name}_{has_facts:d}" for name in ("a", "b", "giver", "g"))
+
+    def create(table, name, kind):
+        site.entity = f"{name} {kind}"
+        site.cluster.create(site.schema().read_text().replace('"t"', f'"{table}"'))
+        if has_facts:
+            (facts := site.folder / "facts.csv").write_text(f"{name},site\n1,x\n")
+            site.cluster.load(table, "a", facts)
+
+    for table in first, second:
+        create(table, giver, "bigint")
+    site.run("group add", group)
+    with site.cluster.connect() as session:
+        session.execute(f"""CREATE TEMP TABLE cohort AS SELECT generate_series(1, 3) AS {giver};
+            SELECT shellcube.share('cohort', '{group}')""")
+    site.run("drop", "--table", first)
+    for name in giver, f"other_{giver}":
+        site.run("drop", "--table", second)
+        create(second, name, "text")
+    site.run("withdraw", "--table", second, 1)
+    left = site.cluster.query(f"TABLE {group}.cohort ORDER BY 1")
+    if (1,) in left:
+        raise LookupError("the withdrawn id is still there")
+    assert left == [(2,), (3,)]

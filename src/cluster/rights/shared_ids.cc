@@ -146,17 +146,16 @@ bool IsSuccessor(const pb::Table& table, const pb::IdColumn& column, const pb::S
          std::ranges::none_of(LiveTables(state), lived_beside);
 }
 
-// The name of a recorded successor stands only for tables with the entity's name. The first name is
-// always the author's.
+// The name of a recorded successor stands only for tables with the entity's name. A name is the
+// author's if it is the first, or began with the recorded type of id.
 bool IsNamedBy(const pb::Table& table, const pb::IdColumn& column, const pb::State& state) {
   const std::string& name = table.schema().name();
   if (!std::ranges::contains(column.tables(), name)) return false;
-  const auto was_successor = [&](const pb::ErasureRecord& dropped) {
-    return dropped.table() == name && dropped.entity().name() == column.entity().name() &&
-           !IsSameEntity(dropped.entity(), column.entity());
-  };
+  const auto first = std::ranges::find_if(state.dropped_tables(), [&](const auto& dropped) {
+    return dropped.table() == name && dropped.entity().name() == column.entity().name();
+  });
   return name == column.tables(0) || table.schema().entity().name() == column.entity().name() ||
-         std::ranges::none_of(state.dropped_tables(), was_successor);
+         first == state.dropped_tables().end() || IsSameEntity(first->entity(), column.entity());
 }
 
 }  // namespace
