@@ -149,12 +149,12 @@ None has been followed to its end.
 | Order of commands | Parallel `share`s of one name get 40000, as did 1 of 12 equal `policy add`s. A `revoke` from a clock 0.4 s behind failed in 2 of 6 tries | The notes of arrival are lost with the catalog's data. A command that fails notes nothing, except `unshare` |
 | Withdrawals | Joined ids pass for one, with only a note, if a stored id is punctuated so and not all their words are stored ids | |
 | Files | A deleted `_temporary/` marker still refused a versioned folder. A short row inside a skipped column's quotes is still hidden | A 403 or 404 on a folder's first page of versions is taken for "not offered" |
-| Upkeep | Pinned files were short of copies 150 s after the last fault | Steady retractions may starve the purge of the last slices. An empty `peer-url` stops a catalog server while there is no quorum |
-| Gateways | A missing library in `session_preload_libraries` stops every login, and `status` doesn't name the file | At midnight, the audit log changes files without syncing the old one |
+| Upkeep | Pinned files were short of copies 150 s after the last fault. With the reserve spent and no controller, `recover` fails until room is freed. With 15 s opens on one node, a purge hadn't ended after 130 s | Steady retractions may starve the purge of the last slices. An empty `peer-url` stops a catalog server while there is no quorum |
+| Gateways | A missing library in `session_preload_libraries` stops every login, and `status` doesn't name the file. A `FETCH` in PL/pgSQL from a held cursor answers before its own audit record is synced | At midnight, the audit log changes files without syncing the old one |
 | Cursors | `DROP TABLE` of a table that a parameter pruned gives XX000 in place of the first error. `TRUNCATE` of a table whose join was removed is refused | The second plan of an unnamed portal, or after an outgrown look-up, is still made late. It takes up a change to a domain that had checks |
 | Order | `array_agg` over a sorted subquery with an `EXISTS` of facts comes out reversed, as PostgreSQL picks another join. SQL leaves that open | |
 | Shared views | | `GROUPING()` of a numeric's cast in a subquery may still be refused at `share` |
-| Explorer | St John's went back from 00:01 in 2010, and that minute counts in the day before. With years and their months in two dimensions on two axes, a cell that can have no facts reads -100%. Bands such as `1000-4999` pass for years | A dictionary's masks compare facts with a least number of people |
+| Explorer | St John's went back from 00:01 in 2010, and that minute counts in the day before. Bands such as `1000-4999` pass for years | A dictionary's masks compare facts with a least number of people |
 | Scale | A self-join fails with 53200 on nodes of 192 MiB once one key has 1,150 rows. At a load average of 376, an exchanged window had no answer in 249 s | |
 
 ## Seen in random statements, and not traced

@@ -6,6 +6,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 
 - [A program that keeps filling the disks drains the reserve after a long withdrawal](another-program-drains-the-reserve.md)
 - [`query cancel` waited for nodes that were down](cancel-waited-for-the-nodes.md)
+- [A change was from another sex, or from years before](change-from-the-wrong-member.md)
+- [A cohort stopped following a retyped table](cohort-lost-its-retyped-table.md)
 - [A copy of a cluster deletes the original's backups](copy-deletes-the-originals-backups.md)
 - [A cursor that fell back misjudged its partitions](cursor-and-its-partitions.md)
 - [One dead disk keeps a cluster down at the first start after an upgrade](dead-disk-without-roster.md)
@@ -19,6 +21,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A recovery whose voters all died undoes a later batch](promised-recovery-undoes-a-later-batch.md)
 - [Open: a new controller forgets that a node had an old disk](purged-forgets-an-old-disk.md)
 - [`recover` chose wrongly among the stored states](recover-chose-the-wrong-stored-state.md)
+- [After full disks, a rolling restart took an open transaction's facts](restarts-lost-a-moved-state.md)
 - [Small nodes can't answer under a policy of millions of scattered participants](scattered-consent-refused.md)
 - [Small nodes pass their memory, and keep statements waiting, while they build](small-nodes-pass-their-memory.md)
 - [`status` misses a disk that another program has nearly filled](status-misses-a-filled-disk.md)
@@ -71,7 +74,6 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [etcd's NOSPACE alarm stopped all changes for good, while `status` was healthy](catalog-out-of-space.md)
 - [A catalog server died as it joined, and stayed down](catalog-server-died-as-it-joined.md)
 - [Catalog servers with no data stayed out while the others had no quorum](catalog-servers-stayed-out.md)
-- [A change was from another sex, or from years before](change-from-the-wrong-member.md)
 - [Nodes' new addresses strand a stopped cluster, and fail open transactions](changed-addresses.md)
 - [`status --check` passed while LDAP or a keytab kept analysts out](check-missed-ldap-and-keytab.md)
 - [`status --check` succeeded while analysts could not log in or read](check-only-inferred.md)
@@ -83,7 +85,6 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Trino's clock times were taken for UTC](clock-times-taken-for-utc.md)
 - [A condition on a label and its row of a code map took all of a gateway's memory](code-map-condition-exhausts-the-gateway.md)
 - [`--null 99,999` refused participant 99999](code-refuses-a-participant.md)
-- [A cohort stopped following a retyped table](cohort-lost-its-retyped-table.md)
 - [A cohort's first rows of a sorted view were streamed](cohort-of-sorted-view-streams.md)
 - [A cohort that had lost its column became everyone](cohort-without-its-column-was-everyone.md)
 - [With column grants to many analysts, any change of users stopped them all for a minute](column-grants-stall-analysts.md)
@@ -437,7 +438,6 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A file loaded twice if its partition's value was spelled otherwise](respelled-partition-loads-twice.md)
 - [With one of five nodes down, `restart` stopped the cluster until an operator acted](restart-outruns-witnesses.md)
 - [`restart` passed over a named member that was not running](restart-skips-named-member.md)
-- [After full disks, a rolling restart took an open transaction's facts](restarts-lost-a-moved-state.md)
 - [A restore repeated renames and drops on other columns](restore-alters-another-column.md)
 - [A restore deleted shared rows of someone who had left only another study](restore-deletes-another-studys-shared-rows.md)
 - [A restore that died after its tables never got its users back](restore-dies-before-its-users.md)

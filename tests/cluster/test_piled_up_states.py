@@ -78,6 +78,22 @@ def an_open_transaction_keeps_its_facts(cluster, disks):
     wait_until(lambda: cluster.status()["purged"], 240)
 
 
+def restarts_keep_an_open_transactions_state(cluster, disks):
+    """Without it, the next leader ignores the pin, and deletes the transaction's facts."""
+    ids = load(cluster)
+    cluster.kill(*CONTROLLERS)
+    before = states_on(disks)
+    with cluster.connect() as session:
+        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t")
+        withdraw_on_full_disks(cluster, disks, ids)
+        for disk in disks:
+            (disk / "other").unlink()
+        for node in range(len(disks)):
+            cluster.run("down", "--name", f"node-{node}")
+            cluster.start(f"node-{node}")
+        assert states_on(disks) & before, "the pinned state is gone"
+
+
 def on_small_disks(folder):
     with cluster_on_small_disks(folder, 80) as (cluster, disks):
         globals()[os.environ["SCENARIO"]](cluster, disks)
@@ -89,6 +105,14 @@ def on_small_disks(folder):
         "single_withdrawals_follow_a_long_one",
         "the_reserve_is_there_when_the_load_ends",
         "an_open_transaction_keeps_its_facts",
+        pytest.param(
+            "restarts_keep_an_open_transactions_state",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.RaisesExc(AssertionError, match="Error: the pinned state is gone"),
+                reason="journal/bugs/restarts-lost-a-moved-state.md",
+            ),
+        ),
         pytest.param(
             "another_program_takes_what_the_states_free",
             marks=pytest.mark.xfail(

@@ -46,6 +46,20 @@ TEST_F(SlownessTest, AStarvedNodeIsNotBlamedOnItsLinkAndIsTakenBack) {
   EXPECT_FALSE(first_.slowness.any());
 }
 
+TEST_F(SlownessTest, StarvationExcusesALateWriteButNoStall) {
+  const auto pass = [&](std::uint64_t wait_us) {
+    for (int round = 1; round <= 4; ++round) {
+      first_.status.set_cpu_trial_us(500'000 + round);
+      first_.status.mutable_disks(0)->set_last_write_us(wait_us + round);
+      Pass(1);
+    }
+  };
+  pass(2'000'000);
+  EXPECT_THAT(first_.slowness.disks(), testing::IsEmpty());
+  pass(7'000'000);
+  EXPECT_THAT(first_.slowness.disks(), testing::ElementsAre("/a"));
+}
+
 TEST_F(SlownessTest, WhatSlowsAllIsBlamedOnNone) {
   for (int round = 0; round < 40; ++round) {
     for (Node& node : nodes_) {
