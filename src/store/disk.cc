@@ -148,7 +148,7 @@ Status Disk::RestoreReserve(std::uint64_t for_marks) {
     if (name.shard.kind == pb::SHARD_KIND_WITHDRAWN) list_bytes += name.bytes;
   }
   const Watchdog::Task restoring(&writing_.watchdog());
-  return reserve_.Restore(state_bytes, list_bytes, for_marks);
+  return reserve_.Restore(state_bytes, list_bytes, for_marks, [this] { return CheckMarks(); });
 }
 
 void Disk::GiveUp() {

@@ -49,7 +49,7 @@ std::uint64_t Reserve::Held() const {
 }
 
 Status Reserve::Restore(std::uint64_t state_bytes, std::uint64_t list_bytes,
-                        std::uint64_t for_marks) {
+                        std::uint64_t for_marks, absl::FunctionRef<Status()> check_owner) {
   const std::scoped_lock lock(mutex_);
   const FileSystem::Space space = SC_TRY(file_system_.Measure(root_));
   wanted_ = std::max(
@@ -64,6 +64,7 @@ Status Reserve::Restore(std::uint64_t state_bytes, std::uint64_t list_bytes,
   const std::uint64_t room = held + space.free_bytes;
   const std::uint64_t size = room >= wanted_ ? wanted_ : std::bit_floor(room / 2);
   if (held < size && size >= state_bytes) {
+    SC_TRY(check_owner());
     // Writing it afresh would offer all its room to other programs.
     const auto grow = held == 0 ? &FileSystem::Write : &FileSystem::Append;
     held = (file_system_.*grow)(root_ / kName, Noise(size - held)) ? size : Held();

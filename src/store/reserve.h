@@ -1,6 +1,8 @@
 // A file that only takes up room, so that a full disk can still record a drop or a withdrawal.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
@@ -18,8 +20,10 @@ class Reserve {
 
   // Makes the file, or grows it if there is room. It suits the largest state that the disk holds,
   // once drops have copied the disk's lists of the withdrawn into that. Half of the disk is left
-  // for facts. See Store::ReserveForMarks for `for_marks`.
-  Status Restore(std::uint64_t state_bytes, std::uint64_t list_bytes, std::uint64_t for_marks);
+  // for facts. See Store::ReserveForMarks for `for_marks`. Another owner's disk may have taken
+  // this one's place, so `check_owner` comes between the reading and the writing.
+  Status Restore(std::uint64_t state_bytes, std::uint64_t list_bytes, std::uint64_t for_marks,
+                 absl::FunctionRef<Status()> check_owner);
 
   // Frees that much, and keeps the rest from other programs unless it is less. False if none is
   // left.
