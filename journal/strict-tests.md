@@ -129,3 +129,11 @@ Two tests then failed in CI, on a commit that had passed here.
 | test_commit_without_quorum.py | [A message that left out a witness](bugs/witness-without-a-disk-not-named.md) | The system. The test also stops the controllers during its kill. Its second reader had it wait for a leader afterwards |
 
 Other models read every later change to an existing test. All were as strict or stricter, except that forked_histories.py always gave one answer to a new question, which has since been undone.
+
+A full run beside other work, at load averages of about 140, then failed three tests, and a fourth that shares a cluster with one of them.
+
+| Test | Cause | Mend |
+|---|---|---|
+| test_swapped_disk.py | [A bug](bugs/reserve-written-on-a-swapped-disk.md) | The system |
+| `test_down_stops_everything_and_up_has_everything` | Not proved. Every node, controller and gateway had logged its stop, and process ids were going round in seconds, so probably one had been used again | It knows a process by its id and its start |
+| test_slow_copies.py | Not proved, and not seen again in 22 runs. The log has rounds of copies that ended at once, as they would if the traced node had been found slow, and others stood in. The test then waits in vain for some to stay short | It accepts that none is short, if `status` calls that node slow |

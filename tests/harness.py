@@ -88,6 +88,19 @@ def has_ended(pid):
     return threads_are_all(pid, "ZX")
 
 
+@contextlib.contextmanager
+def ending(pids):
+    """Waits afterwards for these to end. On a busy machine, their ids are used again in seconds."""
+
+    def start_of(pid):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[19]
+
+    starts = {pid: start_of(pid) for pid in pids}
+    yield
+    wait_until(lambda: all(has_ended(pid) or start_of(pid) != starts[pid] for pid in pids))
+
+
 def threads_are_all(pid, states):
     try:
         threads = [task / "stat" for task in Path(f"/proc/{pid}/task").iterdir()]

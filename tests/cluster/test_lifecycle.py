@@ -7,7 +7,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import Cluster, has_ended, wait_until
+from harness import Cluster, ending, has_ended, wait_until
 from small_table import TOTALS, fill, load_small, querying, totals
 
 
@@ -120,8 +120,8 @@ def test_down_stops_everything_and_up_has_everything(loaded):
     pids.append(postmaster_of(loaded, "gateway-0"))
     expected = loaded.query(TOTALS)
     loaded.pause("node-2")
-    loaded.down()
-    wait_until(lambda: all(map(has_ended, pids)))
+    with ending(pids):
+        loaded.down()
     assert "the cluster is stopped" in loaded.run("status").stdout
     assert "no gateway is serving" in loaded.refusal("sql", "-c", "SELECT 1")
     loaded.up()
