@@ -144,7 +144,7 @@ None has been followed to its end.
 
 | Part | Seen | By reading |
 |---|---|---|
-| Restores | `restore --timeout 3` fails at once with one node of three down | `restore` and the node commands check no order of arrival. A restore of a table with the old type of id records no successors, as `create` does |
+| Restores | `restore --timeout 3` fails at once with one node of three down | `restore` and the node commands check no order of arrival |
 | Backups | | If the controller ends the first turn of a dropped column's purge before a backup's first round, the backup may keep that column. `--keep 2` may not warn of a set-aside table that has since been unshared |
 | Order of commands | Parallel `share`s of one name get 40000, as did 1 of 12 equal `policy add`s. A `revoke` from a clock 0.4 s behind failed in 2 of 6 tries | The notes of arrival are lost with the catalog's data. A command that fails notes nothing, except `unshare` |
 | Withdrawals | Joined ids pass for one, with only a note, if a stored id is punctuated so and not all their words are stored ids | |

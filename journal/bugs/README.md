@@ -7,7 +7,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A program that keeps filling the disks drains the reserve after a long withdrawal](another-program-drains-the-reserve.md)
 - [`query cancel` waited for nodes that were down](cancel-waited-for-the-nodes.md)
 - [A change was from another sex, or from years before](change-from-the-wrong-member.md)
-- [A cohort stopped following a retyped table](cohort-lost-its-retyped-table.md)
+- [Open: a cohort stops following a retyped table](cohort-lost-its-retyped-table.md)
 - [A copy of a cluster deletes the original's backups](copy-deletes-the-originals-backups.md)
 - [A cursor that fell back misjudged its partitions](cursor-and-its-partitions.md)
 - [One dead disk keeps a cluster down at the first start after an upgrade](dead-disk-without-roster.md)
@@ -430,6 +430,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [The labels of a replaced batch count towards a level's limit](replaced-labels-still-count.md)
 - [A list that was uploaded again withdrew somebody else](replaced-list-cut-an-id.md)
 - [The reserve claims the whole of a very small disk](reserve-claims-the-whole-disk.md)
+- [A node wrote its reserve on another owner's disk](reserve-written-on-a-swapped-disk.md)
 - [After the first nodes had been replaced, `reset-catalog` stopped every load for good](reset-catalog-after-nodes-were-replaced.md)
 - [After `reset-catalog`, clean-up deleted a running backup's files](reset-catalog-drops-a-backups-pin.md)
 - [After `reset-catalog`, clean-up deletes an open transaction's files](reset-catalog-drops-pins.md)

@@ -223,6 +223,7 @@ def test_a_withdrawal_reaches_the_past_of_tables_that_were_retyped_one_by_one(
     assert site.cluster.query("SELECT pid FROM t") == [(2,)]
 
 
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="bugs/cohort-lost-its-retyped-table.md")
 def test_a_cohort_follows_a_retyped_table_after_its_old_type_returns(site):
     site.entity = "donor bigint"
     site.run("create", site.schema())
@@ -244,6 +245,8 @@ def test_a_cohort_follows_a_retyped_table_after_its_old_type_returns(site):
     site.cluster.create(schema.replace('"t"', '"v"'))
     share("late", "v")
     site.run("withdraw", "--table", "u", 1)
+    if (1,) in site.cluster.query("TABLE of_donor.early"):
+        raise LookupError("the withdrawn id is still there")
     assert site.cluster.query("TABLE of_donor.early ORDER BY 1") == [(2,), (3,)]
     assert site.cluster.query("TABLE of_donor.late ORDER BY 1") == [(1,), (2,), (3,)]
     site.run("drop", "--table", "u")
@@ -254,12 +257,7 @@ def test_a_cohort_follows_a_retyped_table_after_its_old_type_returns(site):
     assert site.cluster.query("TABLE of_donor.early ORDER BY 1") == [(2,), (3,)]
 
 
-FORGETS_EMPTY_TABLES = pytest.mark.xfail(
-    strict=True, raises=LookupError, reason="bugs/cohort-lost-its-retyped-table.md"
-)
-
-
-@pytest.mark.parametrize("has_facts", [True, pytest.param(False, marks=FORGETS_EMPTY_TABLES)])
+@pytest.mark.parametrize("has_facts", [True, False])
 def test_a_cohort_follows_its_second_table_through_two_new_entities(site, has_facts):
     first, second, giver, group = (f"{name}_{has_facts:d}" for name in ("a", "b", "giver", "g"))
 
@@ -281,7 +279,4 @@ def test_a_cohort_follows_its_second_table_through_two_new_entities(site, has_fa
         site.run("drop", "--table", second)
         create(second, name, "text")
     site.run("withdraw", "--table", second, 1)
-    left = site.cluster.query(f"TABLE {group}.cohort ORDER BY 1")
-    if (1,) in left:
-        raise LookupError("the withdrawn id is still there")
-    assert left == [(2,), (3,)]
+    assert site.cluster.query(f"TABLE {group}.cohort ORDER BY 1") == [(2,), (3,)]

@@ -8,7 +8,6 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
-#include "cluster/rights/users.h"
 #include "cluster/snapshot.h"
 #include "schema/schema.h"
 
@@ -130,34 +129,6 @@ Result<pb::SharedIds> NamedAsEntities(const pb::Shared& shared,
   return ids;
 }
 
-// It came after every table with the recorded entity had gone, and none of its kind before that.
-bool IsSuccessor(const pb::Table& table, const pb::IdColumn& column, const pb::State& state) {
-  const pb::ColumnSchema& entity = table.schema().entity();
-  std::uint64_t ended = 0;
-  for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
-    if (IsSameEntity(dropped.entity(), column.entity()))
-      ended = std::max(ended, dropped.dropped_epoch());
-  }
-  const auto lived_beside = [&](const pb::Table& other) {
-    return IsSameEntity(other.schema().entity(), column.entity()) ||
-           (IsSameEntity(other.schema().entity(), entity) && other.first_epoch() <= ended);
-  };
-  return entity.name() == column.entity().name() && ended != 0 &&
-         std::ranges::none_of(LiveTables(state), lived_beside);
-}
-
-// The name of a recorded successor stands only for tables with the entity's name. A name is the
-// author's if it is the first, or began with the recorded type of id.
-bool IsNamedBy(const pb::Table& table, const pb::IdColumn& column, const pb::State& state) {
-  const std::string& name = table.schema().name();
-  if (!std::ranges::contains(column.tables(), name)) return false;
-  const auto first = std::ranges::find_if(state.dropped_tables(), [&](const auto& dropped) {
-    return dropped.table() == name && dropped.entity().name() == column.entity().name();
-  });
-  return name == column.tables(0) || table.schema().entity().name() == column.entity().name() ||
-         first == state.dropped_tables().end() || IsSameEntity(first->entity(), column.entity());
-}
-
 }  // namespace
 
 bool IsSameEntity(const pb::ColumnSchema& a, const pb::ColumnSchema& b) {
@@ -170,33 +141,30 @@ bool HasEntities(const pb::State& state) { return !EntitiesOf(state).empty(); }
 
 std::vector<pb::ColumnSchema> EntitiesOf(const pb::IdColumn& column, const pb::State& state) {
   std::vector entities{column.entity()};
+  // It came after every table with the recorded entity had gone, and none of its kind before that.
+  const auto is_successor = [&](const pb::Table& table) {
+    const pb::ColumnSchema& entity = table.schema().entity();
+    std::uint64_t ended = 0;
+    for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
+      if (IsSameEntity(dropped.entity(), column.entity()))
+        ended = std::max(ended, dropped.dropped_epoch());
+    }
+    const auto lived_beside = [&](const pb::Table& other) {
+      return IsSameEntity(other.schema().entity(), column.entity()) ||
+             (IsSameEntity(other.schema().entity(), entity) && other.first_epoch() <= ended);
+    };
+    return entity.name() == column.entity().name() && ended != 0 &&
+           std::ranges::none_of(LiveTables(state), lived_beside);
+  };
   for (const pb::Table& table : LiveTables(state)) {
     const pb::ColumnSchema& entity = table.schema().entity();
     if (!entity.name().empty() &&
-        (IsNamedBy(table, column, state) || IsSuccessor(table, column, state)) &&
+        (std::ranges::contains(column.tables(), table.schema().name()) || is_successor(table)) &&
         std::ranges::none_of(entities, std::bind_front(IsSameEntity, entity))) {
       entities.push_back(entity);
     }
   }
   return entities;
-}
-
-void RecordSuccessors(const pb::ColumnSchema& new_entity, pb::State& state) {
-  bool has_recorded = false;
-  for (pb::Shared& shared : *state.mutable_access()->mutable_shared()) {
-    if (!shared.has_ids()) continue;
-    for (pb::IdColumn& column : *shared.mutable_ids()->mutable_columns()) {
-      if (!IsSameEntity(column.entity(), new_entity)) continue;
-      for (const pb::Table& table : LiveTables(state)) {
-        const std::string& name = table.schema().name();
-        if (std::ranges::contains(column.tables(), name) || !IsSuccessor(table, column, state))
-          continue;
-        column.add_tables(name);
-        has_recorded = true;
-      }
-    }
-  }
-  if (has_recorded) NoteEditOfAccess(state);
 }
 
 void WholeNumbers::Add(const pb::SharedRows& rows) {

@@ -18,10 +18,6 @@ bool HasEntities(const pb::State& state);
 // The one that was recorded, and any other with which one of its tables has been made again.
 std::vector<pb::ColumnSchema> EntitiesOf(const pb::IdColumn& column, const pb::State& state);
 
-// A new table with the recorded entity would hide which tables took the place of a column's own. So
-// before one is added, this names those among the column's tables.
-void RecordSuccessors(const pb::ColumnSchema& new_entity, pb::State& state);
-
 // Fails if a column is named as a present table's entity, and the recorded ids leave it out.
 Status CheckIdsAreComplete(const pb::Shared& shared, const pb::State& state);
 

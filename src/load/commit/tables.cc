@@ -8,7 +8,6 @@
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
 #include "cluster/rights/column_rights.h"
-#include "cluster/rights/shared_ids.h"
 #include "cluster/rights/shared_views.h"
 #include "cluster/rights/users.h"
 #include "cluster/transfer/deltas.h"
@@ -55,7 +54,6 @@ Status AddBarringWithdrawn(const Session& session, std::uint64_t change, pb::Sta
                            const pb::TableSchema& schema) {
   cluster::Files files(session.cluster.network(), state.nodes());
   const auto departed = SC_TRY(DepartedFrom(files, state, schema)).from_every_table;
-  cluster::RecordSuccessors(schema.entity(), state);
   pb::Table& table = cluster::AddTable(state, schema);
   table.set_uid(RandomId());
   table.set_first_epoch(state.epoch() + 1);
