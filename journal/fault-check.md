@@ -403,3 +403,20 @@ The same script ran on 5c53c882 with the seed 59963397, a million facts and 250 
 A third model made five records on 5c53c882, of 5 to 7 nodes: 127,626 answers, 1,615 epochs and 227 faults, 23 of them power cuts. It stalled 236 commands or lost their replies, and added timestamps and the explorer.
 They had no wrong answer, older epoch or lost batch. After `purged`, 35 searches of the disks found nothing that was removed, though nine couldn't decode some runs. Thirty restores, 25 of them of earlier epochs, were compared fact by fact.
 Its checker rejected 20 falsified records, and also three real ones, through mistakes of its own harness. Its one find, [a forgotten old disk](bugs/purged-forgets-an-old-disk.md), came from reading.
+
+### After the last fix
+
+Two more models, which wrote none of the code, repeated that record with new seeds. The source has not changed since 6d2b41f5.
+
+| Commit | Seed | Nodes | Answers | Epochs | Faults | Restores |
+|---|---|---|---|---|---|---|
+| 38d52dd0 | 73019 | 6 | 25,978 | 280 | 33 | 5, and [one refused](bugs/restore-refused-for-an-older-release.md) |
+| 38d52dd0 | 84226 | 12 | 24,269 | 330 | 51 | 6 |
+| 38d52dd0 | 59351 | 6 | 4,863 | 61 | 11 | 4 |
+| 6d2b41f5 | 90217 | 6 | 16,124 | 225 | 27 | 3 |
+| 6d2b41f5 | 90348 | 6 | 15,758 | 286 | 30 | 3 |
+
+None had a wrong answer, an older epoch or a lost batch, and the checker rejected 20 falsified copies of the third. The last two ran for four minutes each.
+They didn't judge speed, fairness, scale, a third lost node, upgrades, S3, hung disks, most formats of files, or rights after a restore.
+
+The night with 250 clients ran on 6d2b41f5 too, with 100 nodes, the seed 99601313 and two nodes lost. None of 1,045 answers was wrong or failed.

@@ -47,7 +47,7 @@ Rows 30, 37 and 38 were run on b11bb26, and most tries with counts on ab4d50c.
 | 35 | Heavy statements slow others past the bar | Open, with no test. Not tried |
 | 36 | A purge never ends on nearly full disks | Fixed beside a release: [purge-beside-frozen-copy](bugs/purge-beside-frozen-copy.md). It ended after each of about 34 faults too |
 | 37 | `alter` under open readers | No crash reproduced. 53 columns were added in 35 s under four sessions that read nine forms, mostly of whole rows, by cursors and plainly. 5,280 transactions had the right numbers of rows; values were not compared. 65 failed with 0A000, as a prepared statement's result had changed, and one `RETURN NEXT` with 42804 |
-| 38 | The loader is outside the memory account | Reproduced, and open: [loader-outside-the-account](bugs/loader-outside-the-account.md) |
+| 38 | The loader is outside the memory account | Reproduced, and mended: [loader-outside-the-account](bugs/loader-outside-the-account.md) |
 | 39 | A load part with broken links; clients of a gateway that lost power | The first is fixed: [moved-part-stalls-batch](bugs/moved-part-stalls-batch.md). Power losses of hosts gave no wrong answer |
 
 ## From testing

@@ -30,3 +30,7 @@ Each ran on fa148167, with load averages of up to 290 on 32 cores.
 All the scripts, with those for the bugs of 0.4.0, ran on 9bba9a46 at load averages of 100 to 190. Of the 207, only the same eleven were not right.
 
 All 267 ran again on 280d9363. 256 were right, with all 60 for the bugs of 0.4.0 among them. The rest were those eleven.
+
+They ran once more on 3a3541a3, beside a full run of the tests. 250 were right, and eleven were those same ones. The other six proved nothing on so busy a machine, and were right on 6d2b41f5 when it was quieter.
+
+A model also ran 0.4.0's tutorial and about 50 more commands of its manual under 0.4.0 and 5c53c882. The output differed only in one note of a busy table. It didn't run `init`, systemd, Prometheus, S3, `explore` or `--part`.

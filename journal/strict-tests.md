@@ -13,7 +13,7 @@ A reading of 0.4.0 against 0.3.1 found tests that had been loosened, or couldn't
 | Expected failures | One wasn't strict, and seven took any failure or any assertion | Each is strict and names its failure, or collection fails. The first such run showed [a crash](bugs/second-try-crashes-a-node.md), whose cause led to [a wrong count](bugs/second-try-counts-a-slice-twice.md) |
 | The judge of random statements | Where PostgreSQL's answer varied, it took any value | Each row and cell must be in one of PostgreSQL's runs, with a list's elements as a bag. It now refuses `GARBAGE` for a `string_agg`, and invented rows for a `LIMIT` |
 
-The judge still has the excuses for errors that 0.4.0 added, and its table still has 72 facts.
+The judge still has the excuses for errors that 0.4.0 added, though it has since gained [a large table](random-statements.md#041).
 
 A test of time-outs failed about one run in a hundred on a crowded machine, since a statement was answered just after the nodes had been paused. `SIGSTOP` stops a
 process only once one of its threads runs, so the harness now waits until all have stopped.
@@ -137,3 +137,6 @@ A full run beside other work, at load averages of about 140, then failed three t
 | test_swapped_disk.py | [A bug](bugs/reserve-written-on-a-swapped-disk.md) | The system |
 | `test_down_stops_everything_and_up_has_everything` | Not proved. Every node, controller and gateway had logged its stop, and process ids were going round in seconds, so probably one had been used again | It knows a process by its id and its start |
 | test_slow_copies.py | Not proved, and not seen again in 22 runs. The log has rounds of copies that ended at once, as they would if the traced node had been found slow, and others stood in. The test then waits in vain for some to stay short | It accepts that none is short, if `status` calls that node slow |
+
+Their second reader found the test of `down` as strict. It made the node slow first, and saw the count go straight to 0, so the old test of slow copies was wrong. The new one then passes without a stalled copy.
+It also noticed that an expected failure in test_removals_told.py came ahead of two checks, which now run first.

@@ -22,6 +22,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Open: a new controller forgets that a node had an old disk](purged-forgets-an-old-disk.md)
 - [`recover` chose wrongly among the stored states](recover-chose-the-wrong-stored-state.md)
 - [After full disks, a rolling restart took an open transaction's facts](restarts-lost-a-moved-state.md)
+- [Open: a restore is refused for a release that is older than a dropped column](restore-refused-for-an-older-release.md)
 - [Small nodes can't answer under a policy of millions of scattered participants](scattered-consent-refused.md)
 - [Small nodes pass their memory, and keep statements waiting, while they build](small-nodes-pass-their-memory.md)
 - [`status` misses a disk that another program has nearly filled](status-misses-a-filled-disk.md)
