@@ -70,6 +70,8 @@ def write_facts(path, *arguments, plainly=workload.write_facts):
 
 
 class MoreWriters(writers.Writers):
+    analyst_rate = 30
+
     def start(self):
         self._urls = {one["name"]: one["url"] for one in self._commands.status()["gateways"]}
         cluster = Cluster(self._commands.cluster)
@@ -140,7 +142,7 @@ class MoreWriters(writers.Writers):
         login = functools.partial(re.sub, "//.*@", "//ana:only-for-the-check@")
         urls = {name: login(url) for name, url in self._urls.items()}
         clients = Clients(log, urls, -self._seed, [])
-        asyncio.run(clients.run(24, 30, lambda: not self._stopping.is_set()))
+        asyncio.run(clients.run(24, self.analyst_rate, lambda: not self._stopping.is_set()))
         log.close()
 
     def _back_up(self):
@@ -184,7 +186,7 @@ def labels_on_disks(lab):
 
 def restore(folder, epoch):
     with Lab(BIN / "shellcube", folder / f"restored-{epoch}", isolated=False) as lab:
-        lab.run("restore", "--from", folder / "backup", "--epoch", epoch)
+        lab.run("restore", "--from", folder / "backup", "--epoch", epoch, "--as-it-was")
         with psycopg.connect(lab.status()["gateways"][0]["url"], autocommit=True) as session:
             answers = [session.execute(sql).fetchall() for sql in workload.QUESTIONS]
     spelt = [[list(map(oracle._spell, row)) for row in rows] for rows in answers]
@@ -226,8 +228,7 @@ def run(folder, options):
 
 
 class MoreOracle(oracle.Oracle):
-    def __init__(self, record, timeline, is_restored=False):
-        """A restore repeats every later withdrawal and retraction, but no correction."""
+    def __init__(self, record, timeline):
         super().__init__(record, timeline)
         execute = self._database.execute
         changes = sorted(timeline.made_by.items())
@@ -241,8 +242,6 @@ class MoreOracle(oracle.Oracle):
         for epoch, change in changes:
             if change.kind == "retract":
                 remove(epoch, change, f"site = '{change.subject}'")
-        for table in workload.TABLES if is_restored else []:
-            execute(f"UPDATE all_{table} SET retracted = 0 WHERE least(retracted, withdrawn) < 1e9")
         for epoch, change in changes:
             if change.kind == "load" and (keys := notes["keys"].get(change.subject)):
                 same = [
@@ -259,9 +258,9 @@ class MoreOracle(oracle.Oracle):
         return {label for (label,) in self._database.execute(" UNION ".join(selects)).fetchall()}
 
 
-def check_rights(record, timeline, judge):
+def check_rights(record, own, timeline, judge):
     """An outcome must fit some rights that may have held between its start and its end."""
-    own, floor, states = Record(record.folder / "analyst"), check._floors(record), notes["rights"]
+    floor, states = check._floors(record), notes["rights"]
     ends = [state["end"] for state in states[1:]] + [float("inf")]
 
     @functools.cache
@@ -309,12 +308,12 @@ def check_disks(timeline, judge):
         yield from (f"{when}, the search misses {label}" for label in live - set(found))
 
 
-def check_restores(record, timeline):
-    judge = MoreOracle(record, timeline, is_restored=True)
+def check_restores(timeline, judge):
+    """A restore repeats every later withdrawal."""
     print(f"backups of epochs {notes['backups']}; restored {[one[0] for one in notes['restored']]}")
     for epoch, answers in notes["restored"]:
         for sql, rows in zip(workload.QUESTIONS, answers, strict=True):
-            if rows != (expected := judge.answer(sql, epoch)):
+            if rows != (expected := judge.answer(sql, epoch, timeline.last)):
                 yield f"epoch {epoch}: {sql} gave {rows}, not {expected}"
     if not notes["restored"]:
         yield "nothing was restored"
@@ -325,11 +324,11 @@ def judge_record(folder):
     check.Oracle, check.THREADS = MoreOracle, len(os.sched_getaffinity(0))
     record = Record(folder)
     timeline = oracle.Timeline(record)
-    judge = MoreOracle(record, timeline)
+    judge, own = MoreOracle(record, timeline), Record(folder / "analyst")
     found = check.check(record) | {
-        "rights hold from their acknowledgement": check_rights(record, timeline, judge),
+        "rights hold from their acknowledgement": check_rights(record, own, timeline, judge),
         "purged facts are on no disk": list(check_disks(timeline, judge)),
-        "a backup can be restored": list(check_restores(record, timeline)),
+        "a backup can be restored": list(check_restores(timeline, judge)),
         "nothing crashes": Cluster(folder / "cluster").crashes(),
     }
     by_condition = sum(change.subject[0] == "s" for change in timeline.changes)
@@ -368,4 +367,5 @@ def main():
     return run(folder, options) if options.action == "run" else judge_record(folder)
 
 
-sys.exit(main())
+if __name__ == "__main__":
+    sys.exit(main())

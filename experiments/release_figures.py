@@ -1,10 +1,11 @@
 """Gets a release's figures within an hour, by running four benchmarks at once on 32 cores.
 
-usage: PYTHONPATH=tools release_figures.py WORK MEMORY_WORK SEED prepare | peers | BUILD/bin
+usage: PYTHONPATH=tools release_figures.py WORK MEMORY_WORK SEED STEP [RUN...]
 
-Run `prepare`, then `peers`, and then each build in turn. MEMORY_WORK is a folder in memory, which
-keeps the shuffled shape off the disk. ROWS in the environment makes small tables, for a rehearsal,
-and LANES=3 leaves out the run with learned cuboids.
+The steps are `prepare`, and then each build's bin folder in turn. A run is a density, a shape and
+one of `learned`, `plain`, `duckdb` and `clickhouse`, as in day-one/shuffled/learned. DuckDB runs
+once for each `prepare`. MEMORY_WORK is a folder in memory, which keeps the shuffled shape off the
+disk. ROWS in the environment makes small tables, for a rehearsal.
 """
 
 import json
@@ -26,13 +27,20 @@ from bench.peers import DuckDb, _load_chdb, duckdb_sql
 TOOLS = Path(__file__).resolve().parent.parent / "build/bin"
 WORK = {"ordered": Path(sys.argv[1]).resolve(), "shuffled": Path(sys.argv[2]).resolve()}
 SEED, STEP = int(sys.argv[3]), sys.argv[4]
+RUNS = [run.split("/") for run in sys.argv[5:]]
 NODES, STATEMENTS = 3, 600
 CLASSES = "dashboard,drill_down,cohort,across_visits,ad_hoc,wide_groups,wide_top,hierarchy_top"
 CLASSES += ",last_week"
 # On three cores, DuckDB would take a quarter of an hour to load the year's end.
 PRELOADED = WORK["ordered"] / "duckdb"
-
-Run = tuple[str, str, str, str]  # A name, the density, the shape and more options.
+OURS = f"--engines shellcube --bin {STEP} --warm-up 25 --duration 20 --sections unrepeated,cost"
+PEER = "--duration 60 --sections cost --classes none --engines"
+WAYS = {
+    "learned": f"{OURS} --classes none",
+    "plain": f"{OURS} --classes {CLASSES} --no-learning",
+    "duckdb": f"{PEER} duckdb",
+    "clickhouse": f"{PEER} clickhouse",
+}
 
 
 def facts_at(density: str) -> int:
@@ -44,11 +52,11 @@ def prepare(density: str, shape: str) -> None:
     rows, nights = DENSITIES[density].history_rows(facts_at(density)), DENSITIES[density].nights
     data = Dataset(TOOLS, WORK[shape], rows, SEED, shape, "hard", SEED, STATEMENTS, nights)
     asked = sessions_of(data.workload, data.workload["mixed"])
-    if shape == "ordered":
+    if [density, shape, "plain"] in RUNS:
         asked += data.sample(sections.COST_STATEMENTS, CLASSES.split(","))["sessions"]
     statements = data.workload["statements"]
     questions = {duckdb_sql(statements[n]) for session in asked for n in session["statements"]}
-    if (density, shape) != ("year-end", "ordered"):
+    if [density, shape, "duckdb"] not in RUNS:
         reference._expected(data.workload, data.files(), questions, None)
         return
     PRELOADED.mkdir(parents=True)
@@ -81,55 +89,35 @@ def describe(name: str, results: dict) -> str:
     if engine.get("optimize_s"):
         words += [f"optimize {engine['optimize_s']:.0f}"]
     words += [str(list(results["answers"].values()))]
-    for figure in "node_cpu_ms", "cpu_ns":
-        if figure in mix:
-            words += [figure, *(f"{c[figure]:.3g}{'!' * c['failed']}" for c in costs.values())]
+    words += [f"{name} {mix[name]:.3g}" for name in ("node_cpu_ms", "cpu_ms") if name in mix]
+    figure = "node_cpu_ms" if "node_cpu_ms" in mix else "cpu_ns"
+    words += ["once", *(f"{c[figure]:.3g}{'!' * c['failed']}" for c in costs.values())]
     return " ".join(words)
 
 
-def lane(number: int, runs: list[Run]) -> None:
+def lane(number: int, density: str, shape: str, way: str) -> None:
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, (2 * cores)[number * len(cores) // 4 :][:NODES])
     time.sleep(2 * number)
     sections.announce = lambda *_: None
-    for name, density, shape, more in runs:
-        out = WORK["ordered"] / name
-        sys.argv[1:] = (
-            f"--tools {TOOLS} --work {WORK[shape]} --out {out} --density {density} --shape {shape} "
-            f"--rows {facts_at(density)} --nodes {NODES} --seed {SEED} --statements {STATEMENTS} "
-            f"--sections cost --classes {CLASSES} {more}"
-        ).split()
-        if density == "year-end":
-            bench.DuckDb = Preloaded
-        with redirect_stdout(None):
-            bench.main()
-        print(describe(name, json.loads((out / density / "results.json").read_text())), flush=True)
-
-
-def lanes() -> list[list[Run]]:
-    if STEP == "peers":
-        peer = "--duration 60 --engines"
-        return [
-            [("duckdb-day", "day-one", "ordered", f"{peer} duckdb")],
-            [("duckdb-year", "year-end", "ordered", f"{peer} duckdb")],
-            [("clickhouse-day", "day-one", "ordered", f"{peer} clickhouse")],
-            [("clickhouse-year", "year-end", "ordered", f"{peer} clickhouse --classes none")],
-        ]
-    ours = f"--engines shellcube --bin {STEP} --warm-up 25"
-    plain = f"{ours} --keep --no-learning"
-    return [
-        [("day", "day-one", "ordered", plain)],
-        [("year", "year-end", "ordered", plain)],
-        [(f"shuffled-{name}", name, "shuffled", f"{plain} --classes none") for name in DENSITIES],
-        [("learned", "day-one", "ordered", f"{ours} --sections unrepeated")],
-    ]
+    bench.DuckDb = Preloaded
+    name = f"{density}-{shape}-{way}"
+    out = WORK["ordered"] / name
+    sys.argv[1:] = (
+        f"--tools {TOOLS} --work {WORK[shape]} --out {out} --density {density} --shape {shape} "
+        f"--rows {facts_at(density)} --nodes {NODES} --seed {SEED} --statements {STATEMENTS} "
+        f"{WAYS[way]}"
+    ).split()
+    with redirect_stdout(None):
+        bench.main()
+    print(describe(name, json.loads((out / density / "results.json").read_text())), flush=True)
 
 
 if __name__ == "__main__" and STEP == "prepare":
     with ThreadPoolExecutor() as pool:
-        for done in [pool.submit(prepare, name, shape) for name in DENSITIES for shape in WORK]:
+        for done in [pool.submit(prepare, *table) for table in {tuple(run[:2]) for run in RUNS}]:
             done.result()
     _load_chdb(WORK["ordered"] / "npm")
 elif __name__ == "__main__":
-    for arguments in enumerate(lanes()[: int(os.environ.get("LANES", 4))]):
-        Process(target=lane, args=arguments).start()
+    for number, run in enumerate(RUNS):
+        Process(target=lane, args=(number, *run)).start()

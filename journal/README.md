@@ -28,6 +28,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [rereads](rereads.md) | What if an evicted page comes back different? | Its guard: scans now read [checked copies](bugs/mapped-pages-trusted.md) |
 | [one-store](one-store.md) | How are runs and removal marks stored, and what does a node cache? | |
 | [disk-queues](disk-queues.md) | How does one thread keep twelve disks busy? | |
+| [doubted-ids](doubted-ids.md) | Which of an analyst's columns may a withdrawal delete by? | |
 | [cache-memory](cache-memory.md) | How large is the cache, and where does its memory come from? | |
 | [upkeep](upkeep.md) | How do starts, backups and splits cost what changed, and not the table? | |
 | [year-of-nights](year-of-nights.md) | What grows over 365 nights? | |
@@ -38,10 +39,19 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [judging-a-batch](judging-a-batch.md) | Who judges a batch's formats, and where do guesses go? | |
 | [batches-and-labels](batches-and-labels.md) | Who numbers labels, and what identifies a batch? | |
 | [large-dictionaries](large-dictionaries.md) | What if a dictionary outgrows a node? | |
-| [staging](staging.md) | How does each row reach its builder exactly once? | |
+| [staging](staging.md) | How does each row reach its builder exactly once? | That rows must go to two builders: [night-moves-less](night-moves-less.md) |
+| [night-moves-less](night-moves-less.md) | Where do a night's bytes go, and how are rows staged once? | |
 | [load-speed-on-the-nodes](load-speed-on-the-nodes.md) | Where did a load's time go? | |
 | [pacing](pacing.md) | How do loads and repairs keep out of queries' way? | The price of 4 ns, further down the entry. A niceness of 10 for builds, and that all repair waits for last copies: [its later section](pacing.md#hurrying-the-last-builders) |
 | [load-budget](load-budget.md) | Why did loads mostly sleep, and how are they paced? | That a byte costs at most 10 ns: [tail-at-400](tail-at-400.md) |
+| [where-the-time-goes](where-the-time-goes.md) | At full size, what are the machines doing, who is last, and how far is the limit? | |
+| [choked-stretches](choked-stretches.md) | Why did six nodes set the pace of 400? | |
+| [one-budget](one-budget.md) | How much may all background work take from statements, and how is that measured? | |
+| [saved-objects](saved-objects.md) | How do analysts' views, functions and small tables reach every gateway? | |
+| [local-objects](local-objects.md) | What becomes of an object that only one gateway has, when what it reads changes on another? | |
+| [team-schemas](team-schemas.md) | Who owns what a team's members make? | |
+| [derived-tables](derived-tables.md) | How does a table that an analyst makes from facts get onto the nodes? | |
+| [analysts-tables](analysts-tables.md) | Where should what an analyst saves live? The first design | Several of its choices: the entries above |
 
 ## SQL
 
@@ -55,7 +65,12 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [look-up-tables](look-up-tables.md) | Which side of a join of loaded tables is gathered, and by what estimates? | |
 | [across-participants](across-participants.md) | How are groups' first rows, correlated subqueries and long numerics computed with no new executor? | |
 | [long-numerics](long-numerics.md) | How do the nodes get PostgreSQL's digits for quotients, logarithms and powers? | |
+| [compound-values](compound-values.md) | How do long numerics, tuples, joined texts and lists stay on the nodes as keys and arguments? | |
 | [repartitioning](repartitioning.md) | How do joins and windows run on other keys than the participant? | |
+| [exchange-sizes](exchange-sizes.md) | Why did exchanges starve and fail after a night, and how are they sized? | |
+| [rank-cutoffs](rank-cutoffs.md) | How do ranks that a filter bounds avoid exchanging every row? | |
+| [sorted-joins](sorted-joins.md) | How do searches by a bound or by nearness, and recursions, run on the nodes? | |
+| [many-exchanges](many-exchanges.md) | How does a plan chain exchanges, and split a window with few partitions? | |
 | [timestamps](timestamps.md) | How do nodes compute with times in a session's zone? | |
 | [forms](forms.md) | What does each form cost beside a plain `GROUP BY`? | Its figures for tops: [top-n](top-n.md). Those for parts of participants: [cohort-steps](cohort-steps.md) |
 | [false-errors](false-errors.md) | What if the nodes meet a bad value that PostgreSQL would skip? | |
@@ -72,6 +87,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [row-sets](row-sets.md) | Planes, or lists of rows? | Row lists: [one-scan](one-scan.md) |
 | [one-scan](one-scan.md) | What does a scan of unpacked tiles gain, and where does it lose? | Its masks, and its rejection of an index and of shared lanes: [avx2-scans](avx2-scans.md) |
 | [avx2-scans](avx2-scans.md) | Why were scans dear with AVX2, and what did each change gain? | |
+| [cheaper-scans](cheaper-scans.md) | Where does a busy node's CPU go, and how much could still be saved? | |
 | [first-holders](first-holders.md) | Which copy of a slice should answer, when a node can cache only some? | |
 | [scan-kernels](scan-kernels.md) | Which kernels paid? | |
 | [moments](moments.md) | How can a variance be exact at the price of a sum? | |
@@ -84,7 +100,12 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [learned-cuboids](learned-cuboids.md) | What can cuboids that are chosen from the queries save, and what limits that? | |
 | [cuboid-builds](cuboid-builds.md) | How are cuboids built in bounded memory, with no writer waiting? | Its section "No waiting": [lagging-cuboids](lagging-cuboids.md) |
 | [people-in-cells](people-in-cells.md) | How do cells count participants exactly, and what does that save? | |
-| [lagging-cuboids](lagging-cuboids.md) | How do cuboids stay out of a load, and outlast removals? | |
+| [lagging-cuboids](lagging-cuboids.md) | How do cuboids stay out of a load, and outlast removals? | That they always catch up after the commit: [after-a-commit](after-a-commit.md) |
+| [after-a-commit](after-a-commit.md) | Why did statements cost so much more after a night's commit? | |
+| [stragglers-and-the-cache](stragglers-and-the-cache.md) | Who kept a night on 400 machines waiting, and what took its cache? | |
+| [optimize-at-400](optimize-at-400.md) | Why is `optimize` slow on 400 machines, and do popular forms or a larger budget pay? | That a larger budget doesn't: [merging-cells](merging-cells.md) |
+| [merging-cells](merging-cells.md) | How do cuboids' cells reach their builders without filling a disk, and how large is their budget? | |
+| [paths-as-keys](paths-as-keys.md) | How are a level and its ancestors grouped as one key? | |
 | [likely-forms](likely-forms.md) | Why do statements still scan, and which cuboids should be chosen? | |
 | [participant-sets](participant-sets.md) | Are sets of participants stored, or derived? | |
 | [query-path](query-path.md) | What does a query cost outside its scans? | That messages gain nothing by waiting for one another: [around-the-scan](around-the-scan.md) |
@@ -95,6 +116,8 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [stragglers](stragglers.md) | How is a paused node told from a busy one? | That the slowest reply so far tells lateness: [hard-mix-at-400](hard-mix-at-400.md#hedges-had-stopped-firing) |
 | [merge-tree](merge-tree.md) | How are slices named, and merged flat or through a tree? | That the number of nodes alone should choose: [tree-or-flat](tree-or-flat.md) |
 | [tree-or-flat](tree-or-flat.md) | Why did the tree lose at 400 nodes? | |
+| [even-waits](even-waits.md) | Why was p99 over twice the mean on a saturated cluster? | |
+| [large-requests](large-requests.md) | How does a large request reach 400 nodes? | |
 
 ## Faults, erasure and rights
 
@@ -108,7 +131,8 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [catalog-members](catalog-members.md) | How does an etcd member return with an old disk? | That 8 s of silence finds every member that has diverged, further down the entry |
 | [copies-of-a-cluster](copies-of-a-cluster.md) | How does a cluster tell its own members from a copy's? | |
 | [controller](controller.md) | How are moves, repairs and clean-up planned? | |
-| [repair](repair.md) | How is repair spread and paced, and what does a restarting rack copy? | |
+| [repair](repair.md) | How is repair spread and paced, and what does a restarting rack copy? | That a silent rack should wait ten minutes: [lost-racks](lost-racks.md) |
+| [lost-racks](lost-racks.md) | Why did a lost rack cost far more than its share, and stay unrepaired? | |
 | [slow-members](slow-members.md) | How is a slow node, disk or link found and avoided? | |
 | [failover](failover.md) | How do clients leave a gateway, and which racks are vital? | |
 | [recovery](recovery.md) | What becomes of users, keys and backups after a loss? | That matching tables by id finds every later withdrawal: [what-stays-erased](what-stays-erased.md) |
@@ -129,6 +153,15 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [beyond-a-withdrawal](beyond-a-withdrawal.md) | What does no withdrawal reach, and why? | |
 | [forked-histories](forked-histories.md) | How does a restore tell columns, batches and removals apart? | |
 | [permission-differences](permission-differences.md) | Where do permission checks differ from PostgreSQL's, and what can an analyst pass on? | |
+| [order-from-versions](order-from-versions.md) | Which of two commands is the later? | |
+| [exact-restores](exact-restores.md) | What should a restore of an earlier epoch give? | |
+| [second-site](second-site.md) | How does a second site take over? | |
+| [recover-chooses-nothing](recover-chooses-nothing.md) | Who decides between two histories? | |
+| [gateway-ddl](gateway-ddl.md) | How does a gateway change a column that views read? | |
+| [unknown-ids](unknown-ids.md) | When may `withdraw` exit 0? | Editing the text of shared views |
+| [gateway-guards](gateway-guards.md) | How do a gateway's limits hold when operators, disks and clients do the unexpected? | |
+| [comments-and-quotes](comments-and-quotes.md) | Which lines of a CSV file are rows? | |
+| [copies-of-old-batches](copies-of-old-batches.md) | How is a copy of an old compressed file known? | |
 
 ## Measuring and checking
 
@@ -137,6 +170,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [benchmark-tools](benchmark-tools.md) | How are facts and statements generated, and answers checked? | |
 | [weakened-promises](weakened-promises.md) | What became of each promise that 0.4.0 weakened? | |
 | [strict-tests](strict-tests.md) | Which tests had been loosened, or couldn't fail? | |
+| [tests-changed-for-0.5](tests-changed-for-0.5.md) | Are the tests that the redesigns changed as strict as before? | |
 | [hard-mix](hard-mix.md) | What did the first workload hide? | |
 | [peers](peers.md) | How were DuckDB and ClickHouse tuned? | |
 | [baseline](baseline.md) | How do commits compare with the first that did the whole job? | That AVX2 kept 96% and so memory was the limit: [that machine had no AVX-512](baseline.md#the-machine-had-no-avx-512) |
@@ -149,6 +183,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [tail-at-400](tail-at-400.md) | What do the slowest scans wait for on 400 machines? | |
 | [one-machine-limits](one-machine-limits.md) | What do 16 threads serve, and what grows with the nodes? | |
 | [fault-check](fault-check.md) | What did recorded clients see under faults? | Its runs found no lost batch, but directed restarts later did: [witnesses](witnesses.md#quorum-intersection) |
+| [check-of-0.5.0](check-of-0.5.0.md) | Does 0.5.0 keep its promises with racks lost, clocks skewed and a standby refreshed? | |
 | [table-life](table-life.md) | Does a table agree with a model through a random life? | |
 | [simulator](simulator.md) | How does the real code run from a seed, and what did that find? | |
 | [random-statements](random-statements.md) | What do random statements find, beside an ordinary table? | |

@@ -66,6 +66,18 @@ The classes ran in that first round only. With 250 clients, `ad_hoc` served 1,32
 had served 1,586 to 2,068 on another seed. No other class fell below its range of then. ClickHouse's
 `ad_hoc` was slow too, and we didn't separate the seed, the host and the code.
 
+## Against 0.5.0
+
+The baseline's own generator, workload, driver and `python -m bench --engines shellcube --sections mixed` drove both builds, in turns, on a Zen 3 with seed 417265938. Neither ran `optimize`.
+Every answer was checked. None was wrong, and no statement failed. An earlier run of the baseline, made beside a compiler to get DuckDB's answers, is left out: it served 723.
+
+| Commit | Queries a second | p99, ms | Load, s | One copy, MB |
+|---|---|---|---|---|
+| baseline | 1,037; 955; 950 | 680; 729; 725 | 6.4; 6.5; 7.4 | 915 |
+| 94649d73 | 1,661; 1,584; 1,388 | 227; 232; 269 | 4.0; 4.5; 4.3 | 733 |
+
+That is 1.66 times by medians, and 1.34 for the worst run against the baseline's best. ac27bf8 was already at 1.5, so this workload has gained little since.
+
 ## The machine had no AVX-512
 
 Holding the kernels to AVX2 kept 96% of the throughput, and we took that to mean that a full machine is

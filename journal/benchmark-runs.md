@@ -1,5 +1,71 @@
 # The benchmark's runs
 
+## For 0.5.0
+
+Three sittings of `experiments/release_figures.py`, each on a fresh machine of kind A (below) with a fresh seed. Each engine had three cores. The runs of a turn were at once, on separate cores, and the shuffled shape's files were in memory.
+The older build went first in each pair of turns. No run was discarded. A run loads a new cluster, warms up for 25 s on other statements, runs `optimize` unless it is *plain*, and then has 4 and 20 s of unrepeated statements.
+CPU time is over all 24. *Again* is the nodes' CPU when the first 600 are then run once more. Those 600 were checked against DuckDB's both times. None was wrong, and no statement failed. ClickHouse's answers were not checked.
+
+**All three aims are missed:** 0.96 to 0.98 of 0.4.1's CPU on day one for 0.8, 0.99 to 1.08 at the year's end for 0.7, and 22 to 25 times ClickHouse for 30. Only `hierarchy_top`, which is 1% of the mix, is clearly cheaper.
+The comparisons with 0.4.1 are of commits from the last two hours before the release's code, 94649d73, was complete. That commit's own day one, on another seed, is no dearer.
+
+### Day one: c4178141 and 0.4.1 (a7d83d4d), seed 738903340
+
+In the third pair of turns the cores waited 71 and 51 s for the host, and in the others under one.
+
+| Run | Build | A second | p99, ms | Nodes' CPU, ms | With the gateway's | Again | Load, s | `optimize`, s |
+|---|---|---|---|---|---|---|---|---|
+| Ordered | c4178141 | 197; 190; 134 | 2,056; 2,818; 3,359 | 12.1; 12.5; 17.3 | 15.2; 15.7; 22.2 | 10.8; 11.1; 13.1 | 27.1; 25.8; 38.5 | 28; 29; 40 |
+| | 0.4.1 | 187; 200; 132 | 2,277; 2,261; 3,359 | 12.8; 11.9; 17.8 | 15.9; 14.8; 22.6 | 11.4; 10.8; 15.0 | 30.5; 25.9; 26.3 | 37; 36; 56 |
+| Shuffled | c4178141 | 187; 188; 123 | 2,343; 2,294; 3,539 | 13.1; 12.9; 18.9 | 15.9; 15.8; 23.5 | 10.8; 10.6; 14.9 | 27.9; 27.3; 40.4 | 31; 33; 42 |
+| | 0.4.1 | 181; 190; 129 | 2,212; 1,999; 3,490 | 13.6; 13.0; 18.6 | 16.5; 15.7; 23.1 | 11.3; 11.0; 15.2 | 30.9; 27.5; 27.9 | 39; 38; 59 |
+| Ordered, plain | c4178141 | 171; 158; 109 | 2,130; 2,589; 3,850 | 14.0; 14.8; 21.3 | 17.4; 18.6; 26.9 | 13.5; 14.2; 18.4 | 27.3; 26.5; 39.1 | |
+| | 0.4.1 | 156; 167; 100 | 2,343; 2,163; 3,523 | 15.5; 14.4; 22.5 | 19.1; 17.7; 28.3 | 13.9; 12.8; 20.1 | 30.9; 26.7; 27.7 | |
+| Shuffled, plain | c4178141 | 174; 158; 111 | 1,933; 2,179; 3,391 | 14.4; 15.6; 21.4 | 17.4; 19.1; 26.6 | 12.8; 12.5; 17.8 | 27.9; 26.5; 41.3 | |
+| | 0.4.1 | 158; 167; 104 | 2,392; 2,040; 3,375 | 15.9; 14.9; 23.0 | 19.2; 17.9; 28.2 | 13.0; 12.7; 19.6 | 31.1; 28.9; 28.1 | |
+
+With learned cuboids, p99 was higher than 0.4.1's in four pairs of six. The host seems to have become busy between 0.4.1's third load and its statements, so the third loads don't compare.
+
+| Nodes' CPU, ms, plain | Ordered | 0.4.1 | Shuffled | 0.4.1 | 94649d73, ordered, third seed |
+|---|---|---|---|---|---|
+| `dashboard` | 9.4; 9.8; 13.2 | 10.3; 10.8; 14.2 | 11.3; 11.4; 16.5 | 11.4; 12.2; 17.0 | 11.1; 13.6; 11.4 |
+| `drill_down` | 6.7; 7.0; 8.9 | 8.0; 7.1; 10.3 | 9.8; 9.9; 12.6 | 11.1; 9.2; 12.9 | 8.4; 8.0; 7.7 |
+| `cohort` | 11.3; 11.4; 15.7 | 11.9; 11.8; 15.4 | 9.0; 9.1; 12.5 | 11.3; 9.8; 12.1 | 8.0; 7.9; 7.6 |
+| `across_visits` | 16.0; 17.2; 22.7 | 17.3; 17.0; 25.3 | 11.9; 11.9; 17.5 | 13.9; 11.8; 15.2 | 14.4; 15.1; 15.5 |
+| `ad_hoc` | 15.9; 17.4; 22.4 | 18.3; 17.4; 23.8 | 19.7; 19.9; 29.6 | 27.9; 21.1; 30.9 | 17.5; 17.8; 20.4 |
+| `wide_groups` | 54; 53; 82 | 73; 54; 80 | 52; 50; 68 | 53; 57; 69 | 53; 52; 60 |
+| `wide_top` | 137; 144; 186 | 136; 159; 190 | 143; 138; 189 | 158; 192; 186 | 116; 102; 100 |
+| `hierarchy_top` | 24; 30; 37 | 48; 48; 67 | 53; 55; 78 | 94; 65; 107 | 29; 27; 29 |
+| `last_week` | 2.3; 1.7; 2.7 | 2.6; 2.3; 3.1 | 1.7; 2.0; 2.8 | 2.3; 1.7; 2.6 | 2.4; 2.1; 2.2 |
+
+### The year's end: 39d121ea and 0.4.1, seed 893293711
+
+The peers ran beside the newer build's third turn, which may have slowed all three. The cores never waited over 5 s for the host.
+
+| Run | Build | A second | p99, ms | Nodes' CPU, ms | With the gateway's | Again | Load, s | `optimize`, s | Bytes a fact |
+|---|---|---|---|---|---|---|---|---|---|
+| Ordered | 39d121ea | 50.8; 65.0; 61.3 | 6,619; 5,833; 5,865 | 49.6; 39.4; 41.5 | 56.0; 44.3; 46.9 | 35.5; 34.7; 33.9 | 63.8; 68.3; 69.5 | 68; 67; 87 | 83; 83; 86 |
+| | 0.4.1 | 60.7; 68.2; 68.4 | 6,160; 4,948; 6,193 | 41.9; 38.6; 37.4 | 47.1; 43.4; 42.5 | 35.8; 34.7; 36.2 | 60.0; 62.2; 63.7 | 81; 106; 120 | 83; 86; 86 |
+| | ClickHouse | 2.32 | 169,419 | | | | 137 | | 297 |
+| | DuckDB | 2.03 | 181,259 | | | | 255, on 32 busy cores | | 342 |
+| Shuffled | 39d121ea | 49.5; 65.6; 61.4 | 7,832; 5,538; 5,603 | 51.2; 39.0; 41.7 | 57.8; 43.8; 47.1 | 35.6; 34.8; 36.3 | 66.1; 68.6; 68.2 | 72; 70; 65 | 85; 86; 86 |
+| | 0.4.1 | 55.3; 62.9; 60.0 | 6,881; 6,357; 6,455 | 46.1; 40.9; 42.3 | 51.4; 46.0; 47.9 | 34.3; 33.0; 34.8 | 61.9; 63.2; 65.5 | 79; 82; 82 | 85; 85; 85 |
+
+On the ordered shape the newer build was dearer in every pair, by 18, 2 and 11%, but level when the statements ran again. Its loads were slower in all six pairs. Neither was profiled.
+
+### Beside the peers: 94649d73, seed 417265938
+
+The peers ran beside the first turn. [The baseline](baseline.md#against-050) ran in this sitting too.
+
+| Day one, ordered | A second | p99, ms | Nodes' CPU, ms | With the gateway's | Load, s | `optimize`, s | Bytes a fact |
+|---|---|---|---|---|---|---|---|
+| Learned | 203.9; 197.3; 196.8 | 1,991; 1,942; 1,950 | 11.6; 12.0; 11.8 | 14.6; 15.1; 15.0 | 23.9; 25.3; 26.5 | 31; 29; 31 | 87 |
+| Plain | 174.8; 173.2; 173.5 | 1,966; 1,991; 2,130 | 13.8; 13.8; 13.9 | 17.0; 17.0; 17.2 | 24.6; 25.2; 26.6 | | 73 |
+| ClickHouse | 7.96 | 47,985 | | | 57.9 | | 304 |
+| DuckDB | 6.47 | 64,304 | | | 78, on 32 busy cores | | 350 |
+
+A peer's rate is for the 600 statements, from the first one sent to the last answer. 0.4.0's figures below had that measure too, and another seed, so the rise from its 114 is not this release's gain.
+
 ## For 0.4.0
 
 One sitting of `experiments/release_figures.py`, with commit 084d55e3, 0.3.1 (23d6951) and seed 794456839, on a fresh machine of kind A (below). Each engine had three cores, and Shellcube three one-thread nodes.

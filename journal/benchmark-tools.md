@@ -75,3 +75,67 @@ the two may rightly differ, such as ties in `mode`, are judged by PostgreSQL alo
 versions of the workload were compared with DuckDB's once too. That caught `min(...) FILTER`, which
 gives it 1970 where SQL gives NULL, so those statements have their own text.
 Its `quantileExact` still picks the neighbouring rank now and then, for the same work.
+
+## The sections
+
+| `--sections` | Measures |
+|---|---|
+| `unrepeated` | 250 clients who never pause or repeat a statement. The first `--statements` answers are checked |
+| `mixed` | the same clients, repeating those statements |
+| `cost` | CPU, while all clients run each of those once, and then four run 20 of each class. Shellcube repeats a class until it has used three seconds |
+| `alone`, `one_client` | each class, with 250 clients or one |
+| `sweep` | latency against load |
+| `cache`, `avx2`, `cold` | the mix with the result cache on, with only AVX2, or straight after a restart |
+| `nightly`, `growth` | the mix after 100 small batches, or on a tenth of the rows |
+| `tight` | the mix with only `--tight-gib` of memory. It occupies the rest, so use an idle machine with no swap |
+| `study` | the clients on cohort studies |
+
+Shellcube first runs other statements for `--warm-up` seconds, and then `shellcube optimize`, unless `--no-learning` is given.
+Each peer runs as many statements at once as it has cores.
+DuckDB's table is sorted by year, region and drug, and ClickHouse's by date. ClickHouse is queried uncompressed, which is quickest, but its size is with its default, LZ4.
+
+## The data
+
+The table has 380 columns: a participant, 8 measures, and 140 correlated dimensions of up to three levels and 50,000 leaves. Of those, 76 are mostly NULL, and 47 never change for a participant.
+One region and one compound each hold 35% of the rows, and other members follow Zipf's law. The history runs from 2016 to 2026, with 30 visits for each participant on average. Of a night's rows, 15% are up to a year late.
+
+That is the `ordered` shape, whose schema lists the most popular dimensions first. `--shape shuffled` has no such order, and other sizes, skews and shares of NULLs.
+
+## The classes
+
+Dimensions have Zipf popularity, and members are chosen in proportion to their rows. These are the classes of `hard`:
+
+| Class | Share | A session |
+|---|---|---|
+| `dashboard` | 36% | one of 40 pages: 4 to 8 tiles under a period and changing filters |
+| `drill_down` | 30% | descends one to three hierarchies |
+| `cohort` | 12% | participants with any of 20 to 800 codes |
+| `across_visits` | 8% | participants who meet up to three criteria: ever, often, before, never |
+| `ad_hoc` | 10% | up to seven filters and three keys, or expressions, statistics and windows |
+| `wide_groups` | 1.5% | 4 to 9 keys, and every group |
+| `wide_top` | 1.5% | the top 100 to 10,000 by count, over 6 to 8 keys |
+| `hierarchy_top` | 1% | the top 10 to 100 of 14,000 leaves or more |
+| `last_week` | | one or two keys over the last seven days |
+
+**`day`** is `hard` with one statement in a hundred from studies, in equal shares:
+
+| Class | A statement |
+|---|---|
+| `own_function` | aggregates an analyst's PL/pgSQL function of two measures |
+| `id_list` | lists 2,000 to 200,000 participants |
+| `saved_cohort` | saves a cohort with index dates, and asks about its later visits |
+| `person_averages` | subtracts two averages for each participant |
+| `matching` | matches two controls to each case, by sex and year of birth |
+| `stratified_sample` | takes the dearest tenth of each sex and year of birth, and breaks down all their visits |
+| `small_cells` | counts the small cells of a breakdown by day and three more levels, over the last 7 to 30 days |
+| `two_ranks` | ranks the last 3 to 7 days' visits within two unrelated partitions |
+
+`saved_cohort` and the next three start from about one fact in 10,000. **`mixed`** is kinder: its sessions repeat, and none has over three keys.
+
+## The lab
+
+`tail lab` runs the main job on one machine. Each of 24 nodes has a network namespace, a link of 1 Gbit/s and a core. Each gateway's link has 10 Mbit/s for each node, as 400 nodes would have behind 4 Gbit/s.
+Nodes share cores if there are too few, and slowing one then slows its neighbours. The lab can't show the fan-out of 400 nodes, a network's delay, or a lack of memory.
+
+On many hosts or in the lab, no machine needs the whole table: each host answers for its own participants, and the conductor merges that.
+So statements with many groups aren't checked. `results.json` has each member's metrics and threads' CPU time, every five seconds.

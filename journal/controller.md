@@ -96,3 +96,15 @@ clean-up that overlaps a move reports itself incomplete, and is sent again.
 
 The same run had its busiest nodes in unbroken stretches of the ring. A table has few cube fragments, and each
 was placed just clear of the one before. They now go evenly round it, so that queries have idle neighbours to turn to.
+
+## Limits of placement and repair in 0.5.0
+
+Nodes get equal parts of the data until one of them is half full. From then on, each set of three homes gets a part in proportion to its smallest node, so a small node doesn't fill before the rest.
+Nodes of one size are made neighbours if the ring could then hold a tenth more. One or two large nodes gain nothing.
+The parts stay equal if any nodes have a file system in common.
+
+A new node is filled before it takes over any queries, since it can then receive at full speed. Growth copies 1.0 to 1.3 times the new nodes' even part of the data, or 1.7 times if they are all on one machine and so can't be neighbours.
+
+- An older version gets no stand-in for a full home.
+- While two neighbours are lost, every query needs the third home of the shards that they both held, which is also the only source for their repair.
+- A shard with an awaited home is neither compacted nor split, and doesn't count as misplaced.

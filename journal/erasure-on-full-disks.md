@@ -53,3 +53,11 @@ withdrawal was never purged. There were four causes:
 | 3 nodes, 6 disks each, without it | 28 s | 180 s | 16 s |
 
 Those are times to `purged`, one run each. Every command returned in 0.2 s or less. Rounds still meet a full disk now and then, and are repeated.
+
+## The reserve in 0.5.0
+
+`reserve` only takes up room: at least 2 MiB, or 256 KiB to 1 MiB on a disk of under 64 MiB, and enough for several states and lists of the withdrawn. A node that holds the state also keeps 30 bytes for each of a table's first 100,000 facts, up to 32 MiB or a quarter of the disk, for a long withdrawal's marks. When the disk is full, the file is cut by as much as
+a state or a list needs. That lets an operator remove facts to free space. The file grows before the commit that calls for it.
+
+Each commit stores a whole state, so a few can use up the reserve. The node then moves the states before the published one from its disks into memory, where the controller can still read those that are pinned.
+They take up to an eighth of `memory_mib`, until clean-up, which puts the pinned ones back on a disk. Past that much, a commit waits 30 seconds for clean-up. A node that lacks some of its files moves none, since `recover` may need them.

@@ -420,3 +420,36 @@ None had a wrong answer, an older epoch or a lost batch, and the checker rejecte
 They didn't judge speed, fairness, scale, a third lost node, upgrades, S3, hung disks, most formats of files, or rights after a restore.
 
 The night with 250 clients ran on 6d2b41f5 too, with 100 nodes, the seed 99601313 and two nodes lost. None of 1,045 answers was wrong or failed.
+
+## Running the checks
+
+`run` has six nodes, or `--nodes N`, and three gateways, and adds, drains and removes nodes meanwhile. It injects up to
+seven faults at once, or stops a majority of a role, or splits the cluster. A seed fixes the choices,
+but not their timing. It also requires that:
+
+- while at most two nodes have suffered, no statement on an untouched gateway fails or waits 10 s;
+- while the loader and three catalog servers are untouched too, three batches commit within 90 s;
+- within 180 s of the last fault the cluster is healthy, compacted and purged.
+
+The faults include kills, pauses, flipped bits, wiped and old disks, and whole stops after which the stale processes start first. As root, it adds partitions and full disks (with `nftables` and `iproute2`), and slow or failing syncs (with `strace`).
+With `faketime`, it adds jumps of the clock. A fault whose tools are missing is left out, and `--faults KIND...` picks some.
+
+`test_history_checker.py` shows that the checker catches a planted lost batch, a slice counted twice
+and an older epoch. The checker trusts `status` about a purge. Its tables are too small to need an
+exchange, so `test_shares.py` has faults of its own.
+
+### On separate machines
+
+Each machine injects its own part of one seeded schedule. `--whole-machine` also fills its file system
+and steps its clock, so use it only on machines that do nothing else.
+
+```sh
+python -m history record RECORD --cluster DIR --hit-loaders        # on the client's machine
+python -m history disturb faults.jsonl --cluster DIR --host HOST \
+    --seed 1 --start UNIX_TIME --seconds 392 --whole-machine       # on every other
+python -m history check RECORD --faults */faults.jsonl
+```
+
+List power cuts and partitions in a file of the same form: a JSON object a line, with `kind`, `target`
+(processes' names), `start` and `end`. The check then requires queries and loads to go on wherever the
+listed faults allow, counting a process as hit until 10 s after its fault.

@@ -73,3 +73,12 @@ million rows again. None was read from PostgreSQL again.
 | **The locks that a transaction holds when it commits** | Chosen. Every way of writing takes one |
 
 PostgreSQL exports a backend's own lock table only in builds with assertions, so a writing transaction reads the shared one, once, as it commits.
+
+## When a saved cohort is read again
+
+Just before it commits, a transaction records itself as a writer of each table on which it holds a write lock. The version is the number of a table's writers, and
+is given only to a snapshot that sees them all. So every change counts, by any session, trigger or partition.
+
+Where a key might not identify the rows, they are read again for each statement. That applies to subqueries that aren't plainly immutable, to row security, to `SERIALIZABLE` transactions and old snapshots, and to very long lists of values. If the rows turn out the same, the nodes don't fetch them again.
+
+A gateway keeps up to 256 cohorts, in as many bytes as its `memory_mib`, until two hours pass without use. A node keeps their rows in an eighth of its memory, until 30 minutes do.

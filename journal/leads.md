@@ -119,7 +119,7 @@ None of these has a test.
 | Two blank catalog hosts that start first after a whole stop end, and need a second `start` | Seen once |
 | If another program takes each byte that is freed, the reserve runs out, and `withdraw` or `drop` fails | Seen, with no loss |
 | A silent node fills the others' disks for half a minute, from 85% | Seen, with no load running |
-| `--trim` does nothing to Parquet. Its strings `13/01/2026` and `01/13/2026` both load in one column | Seen |
+| `--trim` does nothing to Parquet. Its strings `13/01/2026` and `01/13/2026` both load in one column | Since fixed, with tests in `test_whole_batch.py` |
 | After `reset-catalog`, clean-up doesn't wait for a backup's or an export's own pins | By reading |
 | A frozen copy's round is thrown away if a withdrawal commits during it, so long rounds could starve | By reading |
 | A restore's rule for retractions in another cluster's history can bring back a retracted batch | By reading |
@@ -147,10 +147,10 @@ None has been followed to its end.
 | Restores | `restore --timeout 3` fails at once with one node of three down | `restore` and the node commands check no order of arrival |
 | Backups | | If the controller ends the first turn of a dropped column's purge before a backup's first round, the backup may keep that column. `--keep 2` may not warn of a set-aside table that has since been unshared |
 | Order of commands | Parallel `share`s of one name get 40000, as did 1 of 12 equal `policy add`s. A `revoke` from a clock 0.4 s behind failed in 2 of 6 tries | The notes of arrival are lost with the catalog's data. A command that fails notes nothing, except `unshare` |
-| Withdrawals | Joined ids pass for one, with only a note, if a stored id is punctuated so and not all their words are stored ids | |
-| Files | A deleted `_temporary/` marker still refused a versioned folder. A short row inside a skipped column's quotes is still hidden | A 403 or 404 on a folder's first page of versions is taken for "not offered" |
+| Withdrawals | Fixed: joined ids passed for one. [Any unknown id now fails](unknown-ids.md) | |
+| Files | Fixed: [a short row inside quotes](comments-and-quotes.md), and a deleted `_temporary/` marker, which was tried only on the store in memory | Fixed: [any 403 or 404 was taken for "not offered"](bugs/deleted-keys-hide-objects.md) |
 | Upkeep | Pinned files were short of copies 150 s after the last fault. With the reserve spent and no controller, `recover` fails until room is freed. With 15 s opens on one node, a purge hadn't ended after 130 s | Steady retractions may starve the purge of the last slices. An empty `peer-url` stops a catalog server while there is no quorum |
-| Gateways | A missing library in `session_preload_libraries` stops every login, and `status` doesn't name the file. A `FETCH` in PL/pgSQL from a held cursor answers before its own audit record is synced | At midnight, the audit log changes files without syncing the old one |
+| Gateways | A missing library in `session_preload_libraries` stops every login, and `status` doesn't name the file. [Mended from reading](gateway-guards.md#audit-files): a `FETCH` in PL/pgSQL from a held cursor answered before its record was synced | Likewise: the old audit file wasn't synced at midnight |
 | Cursors | `DROP TABLE` of a table that a parameter pruned gives XX000 in place of the first error. `TRUNCATE` of a table whose join was removed is refused | The second plan of an unnamed portal, or after an outgrown look-up, is still made late. It takes up a change to a domain that had checks |
 | Order | `array_agg` over a sorted subquery with an `EXISTS` of facts comes out reversed, as PostgreSQL picks another join. SQL leaves that open | |
 | Shared views | | `GROUPING()` of a numeric's cast in a subquery may still be refused at `share` |

@@ -79,3 +79,34 @@ within this machine's noise. Both stay, on the expectation that a second request
 counts and sums, and simply give up their extremes until the next choice. The result is merged in the same change, since
 a negative delta would itself hold the withdrawn facts. Every file says how many facts it counts, and a node refuses a cuboid whose files
 don't add up to the table, so a mistake in upkeep makes a scan and not a wrong answer. Groups are still built again.
+
+## The finer rules of 0.5.0
+
+| The query has | Cells give | One scan gives |
+|---|---|---|
+| `count(DISTINCT participant_id)` | that count, or its other aggregates | the rest |
+| a learned cuboid that has yet to catch up | the earlier batches | the newest |
+| a release, and no `min`, `max` or count of participants | the present totals | the later batches, which are subtracted |
+| a range of days, where a cuboid has only months | the whole months | the days at the edges |
+| a test that excludes few facts, such as `payer <> 'Self'`, and no `min` or `max` | the totals without that test | the excluded facts, which are subtracted |
+
+| Limit | Value |
+|---|---|
+| Estimated bytes of all learned cuboids | a fifth of the facts' |
+| Estimated CPU time to build them all | 16 µs a fact, rising to 32 for a table of 365 times its recent batches |
+| Of that, for cuboids of people, which each large load counts again | 5 µs a fact, and 3 s for each of the nodes' threads |
+| One cuboid | 7 dimensions; 4 million cells, and a tenth as many as the facts; 15 to 120 million cells of pieces for one core to merge; 3/64 of the smallest node's `memory_mib` |
+
+Nothing is built unless the disks have room for four times its bytes. Cuboids that no query uses are dropped.
+
+A round scans one version, and commits the cells in the latest epoch. If facts were removed meanwhile, it first subtracts them.
+Loads never wait for it. A removal waits only for that commit, but its purge waits for the whole round.
+
+Each node scans its own slices, and sends a *list* of each cuboid's cells (`src/cube/cell_list.h`) to its district's merger. That merges the lists as they come, so it holds at most about twice the cells' own bytes, and sends the result to the fragment's builder. If one of these nodes fails, the round begins again without it.
+
+A mini-cube of either kind is given up if it grows far beyond its estimate, or beyond a node's memory. It isn't tried again until the table has a new layout.
+
+A withdrawal or retraction subtracts its rows from both kinds of mini-cube, in its own epoch. Minima and maxima can't be subtracted, so learned cuboids lose theirs until they are next chosen.
+Dimension groups lose only those that the removed rows held, until the next layout. A query that needs a lost one scans. Where subtraction is impossible, as for an infinite value, the dimension groups are built again.
+
+Each file says how many facts it adds to a learned cuboid, and a node answers only if they add up to the expected number. Backups have both kinds of mini-cube, and the log's commonest forms.

@@ -41,7 +41,7 @@ PostgreSQL found it.
 
 ## Left
 
-Grouping by a long numeric, its `mode`, `percentile_disc` and `DISTINCT`, and a participant's sum of them still take a probe.
+Grouping by a long numeric, and a participant's sum of them, took a probe [until later](compound-values.md). Its `DISTINCT` still does.
 
 ## Remembering them
 

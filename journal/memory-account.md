@@ -115,3 +115,15 @@ Lowering the figure to what is resident isn't enough. Some 6 to 18 MiB stays res
 unallocated (we didn't trace it further), and the account doesn't count that on a node that was
 never near its limit. So when a node's review gives memory back, it lowers the figure, and drops it
 if less than a quarter of the limit is resident. It is measured again when the limit is next near.
+
+## Remedies for a request that is too large
+
+Libraries can't be unwound, so their allocations are never refused. They may use the account's last quarter, one thread at a time, and the task stops at its next checkpoint.
+
+If a request is too large, these remedies are tried in order:
+
+1. A scan that used several threads, each with its own tables, starts again on one.
+2. If it lists over 65,536 ranges of participants, as a policy may, the gateway asks for some of them at a time. That can't be done in a join that exchanges rows or reads a saved cohort, nor in an extract whose rows of one slice take several pieces.
+3. The nodes merge its groups in shuffle partitions.
+4. The gateway asks for a few of its grouping sets at a time.
+5. It asks for a few of one set's aggregates at a time.

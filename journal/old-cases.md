@@ -34,3 +34,13 @@ All 267 ran again on 280d9363. 256 were right, with all 60 for the bugs of 0.4.0
 They ran once more on 3a3541a3, beside a full run of the tests. 250 were right, and eleven were those same ones. The other six proved nothing on so busy a machine, and were right on 6d2b41f5 when it was quieter.
 
 A model also ran 0.4.0's tutorial and about 50 more commands of its manual under 0.4.0 and 5c53c882. The output differed only in one note of a busy table. It didn't run `init`, systemd, Prometheus, S3, `explore` or `--part`.
+
+## After the redesigns for 0.5
+
+These need another reading. The whole set has not been run again.
+
+| Script | Why | What tests the same now |
+|---|---|---|
+| A transaction that holds a table through an `alter` | Its session is now ended after a grace | `test_a_transaction_has_a_grace_and_later_readers_wait` |
+| Withdrawals of ids with no facts, or beside another entity's table | They need `--allow-unknown` or `--except` | test_whole_withdrawals.py |
+| Restores that expect a later retraction to be repeated | They meet the refusal that asks for `--as-it-was` | test_restore_removals.py |

@@ -223,3 +223,53 @@ The earlier runs' false and missed errors couldn't be replayed, since their seed
 49889053320 is still slow, but it can be cancelled: a `statement_timeout` of 3 s ended it after 3.005 s.
 
 Meanwhile a model that read the code found [three](bugs/median-guides-the-next-aggregate.md) [wrong](bugs/filtered-level-taken-for-a-level.md) [answers](bugs/recoded-column-taken-for-a-match.md) in 280d9363, and none of these statements showed any of them.
+
+## 0.5.0
+
+| Found by | Fault, since mended |
+|---|---|
+| Seeds 22182919751 and 22182943384 | **A wrong answer.** A participant's or exchanged group's long numeric was NULL in any further arithmetic, if it showed more decimals than its limbs hold. Those are zeros, as in `sum((a / 4) * (n / 5.0))`. The look-up of each limb's scale had no entry for them. No release has this |
+| Statements aimed at that kind | **Wrong digits,** as in 0.4.1. A participant's `stddev` was rounded to 100 decimals, though PostgreSQL's may have more |
+| Statements written by hand | [An endless recursion](sorted-joins.md#what-went-wrong) under `EXISTS` or an outer `LIMIT` never answered |
+
+The first showed twice in 50,000 statements. A throw-away grammar that computes a long numeric in one step and uses it in the next showed it over a dozen times in 500.
+So narrow grammars are worth writing for each new form of value. Others were aimed at what 72 facts can't reach, since a node sorts a join's rows only if each has over 12 candidates.
+On 1,500 to 300,000 skewed facts, with and without forced exchanges, they found nothing more. Their differences were all of equal values, of a double's rounding, or an unneeded `infinity - infinity`.
+
+| Aimed at | Statements |
+|---|---|
+| Bounds, nearest rows and totals over sorted joins | 3,900, of which 500 with a node down |
+| Windows split by ranges | 440 |
+| Nested arithmetic and maths | 7,000 |
+| Long numerics from an earlier step, after the mend | over 1,200 |
+| Texts, intervals, arrays and times from an earlier step | 1,500 |
+| Each participant's lists and paths | 1,200 |
+
+### Can the tests' seeds fail by chance?
+
+Which of equal values is shown, and which of two errors comes first, changes with the replies' order and from one fresh cluster to the next. That is how seed 50382 once failed `test_random_churn`.
+Of the tests' 4,200 seeds, about 530 fail, draw at random or have an answer that varies in PostgreSQL. Each of those ran 20 times on four clusters, with churn for that test's, and then on twelve more of 3 to 7 nodes.
+About 30 changed between the same outcome and an excused one. None differed, and the slowest took 14 s of its 300, under a load of 300. The large table's 400 seeds gave the same verdicts on four clusters.
+Composed statements leave no tie open, and are compared as bags.
+
+### The counts
+
+265,000 statements ran from fresh seeds, with every strategy and small pieces, under a load of 200 to 450. No member crashed. **Only 55,000 ran after the planner's last change, where the aim was 200,000.**
+That change, 770e0c8b, is eight lines, and 110,000 ran just before it. Later ones are to the tracing of ids.
+
+| Verdict | c4178141 | With the three mends | 0105d503 | 770e0c8b |
+|---|---|---|---|---|
+| Statements | 50,000 | 50,000 | 110,000 | 55,000 |
+| **A real fault, since mended** | 2 | 0 | 0 | 0 |
+| Another of equal values, or something computed from it: a scale, -0 or a case-blind letter | 0 | 1 | 3 | 2 |
+| `DISTINCT` averages of doubles, which PostgreSQL's rounding tells apart (17949850141) | 0 | 0 | 0 | 1 |
+| PostgreSQL leaves a key out of a sort, after the same column under another collation (36310907429) | 0 | 0 | 1 | 0 |
+| A false error, by reading from a part that PostgreSQL's plan never runs: [still open](bugs/false-errors-without-fallback.md) | 2 | 1 | 1 | 2 |
+| A refusal (49698953176) | 0 | 0 | 0 | 1 |
+| Timed out, at 20, 20, 15 and 15 s | 19 | 10 | 65 | 28 |
+
+The refusal is of `sum(least(read - began, interval '1 mon'))` in `Europe/Berlin`, where one time has a zone and the other has none. Its request passes 48 MiB, probably since each use of the conversion repeats the zone's table. 0.4.1 refuses it too, and it is left.
+
+The first column's time-outs were replayed with 100 s: 18 agreed, and 22182939567 timed out again. The others were not replayed. A trial of 4,500 more isn't counted, since its output wasn't kept. Four of those differed, perhaps by time-outs.
+
+On c4178141, 7,000 composed statements all agreed: 2,000 rare ones, 3,000 deep ones, and 2,000 with a node down. Neither generator found the fault that 770e0c8b mends.

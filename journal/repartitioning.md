@@ -35,7 +35,7 @@ Random statements found that a full join of two lists could lie above an exchang
 
 ## Left
 
-Two joins on unrelated keys still go to PostgreSQL. A window with no `PARTITION BY` runs on one node. An `ORDER BY` in a subquery that could decide ties is
+[A later entry](many-exchanges.md) chains exchanges, and splits windows. An `ORDER BY` in a subquery that could decide ties is
 refused by the lowering, as before: the plan says whether an order is needed, but no operator carries one.
 
 ## Passes

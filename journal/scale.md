@@ -120,7 +120,7 @@ second, with a p99 of 1.3 s. At 216 a second, p99 is 0.45 s. [Benchmarks](../doc
 Each figure is from one run, of commit 6b19ffd unless it names another. Quiet periods last 15 to 40 s, so
 a class's p99.9 is near its maximum. Times are in milliseconds. No query of the mixed workload failed.
 
-DuckDB [answered 117 of the statements](../docs/reference/benchmarks.md#checking-answers-at-full-size) over all the raw files, and 110 of
+DuckDB [answered 117 of the statements](../docs/reference/benchmarks.md#the-main-job-on-many-machines) over all the raw files, and 110 of
 them again after the load. All 20,398 answers to those at 400 nodes matched, through every fault below. Each of the other
 statements gave one answer throughout each epoch. The other sizes were checked in the same way, and had no wrong answer.
 
@@ -271,3 +271,110 @@ p99 stays 1.6 times the mean. They leave out the stragglers that a wider query m
 | 1.5 billion | 1,750 | 0.4 TB | 1,330 | 0.3 s |
 | 50 billion | 5,800 | 14 TB | 133 | 3 s |
 | 50 billion | 12,800, as 400 nodes of 32 | 14 TB | 290 | 1.4 s |
+
+## 0.4.0's figures
+
+Four hundred one-core machines serve the [`hard` mix](../docs/reference/benchmarks.md) over 1.5 billion facts to 250 clients who never
+pause at 176 queries a second, with a p99 of 4.9 s. While 150 million more load and a node is paused, **p99 is 9.2 s.**
+No statement failed, and no checked answer was wrong, but every aim for speed is missed.
+
+| | Aim | Measured | |
+|---|---|---|---|
+| Quiet | 450 a second | 176 | missed |
+| A night and a paused node: p99 | 1.5 s | 9.2 s | missed |
+| Its p99 in each ten seconds, and each class but wide tops | 3 s | 2.8 to 9.9 s; 8.4 to 10.7 s | missed |
+| Its acknowledgement, and its cost in throughput | 110 s; 15% | 144 s; 42% | missed |
+| The same p99 at [the year's end's density](#the-years-end) | 3 s | 11.1 s, on 50 machines | missed |
+| The minute after a rack loses power: p99 | 3 s | 4.7 s | missed |
+| 400,000 facts in 400 parts, beside the queries | 10 s | 33 s | missed |
+| Three copies again, after two neighbours are destroyed | 40 s | 56 s | missed |
+| A power cut of every machine, within 4 s of an acknowledgement | nothing is lost | nothing was | met |
+
+Release 0.3.0 had 202 a second, and a p99 of 4.0 s during a night that took 334 s. That was on other machines and other statements,
+so these runs can't say which release is faster. [The journal](tail-at-400.md) has the other runs.
+
+### The method
+
+| | |
+|---|---|
+| Nodes | each on its own virtual machine, with one core, 4 GiB and two disk folders, in ten racks |
+| Other machines | four gateways of four cores, five catalog servers of two, and one client |
+| Hardware | shared hosts, which took about 5% of a busy core. A slice's scan took from 0.17 to 1.4 ms, by machine. The network is tunnelled, uses the machines' cores, and has a round trip of 2 ms or more |
+| Facts | `shellcube-generate --rows 1500000000 --seed 67733850 --part I/400 --by-participant`. The seed was fresh, and each machine loads its own part |
+| Queries | `shellcube-drive --mix hard`: 250 clients in a closed loop, with the result cache off. No statement repeats within a run |
+| Cubes | 435 learned cuboids in 1.9 GB, after 5,000 statements. **`optimize` was stopped** after 435 s, with 186 left to build, and background learning was turned off |
+| Build | 0.4.0, at 084d55e3 |
+
+Each figure is from one run, and the faults came after the night, on more facts. The quiet period lasted 50 s. A night's figures run from the load's start until 30 s after its commit.
+One node's process was paused from 20 s into the load until 15 s after the commit.
+
+DuckDB answered 58 statements over the raw files. They were of every class, and were chosen for having few groups.
+Shellcube's answers matched just after the night, with the rack down, and after the power cut. So did 56 at the year's end's density.
+Another 5,265 answers were the same with cubes and without. No other answer was checked.
+
+Not measured on separate machines: nodes of several cores, and 1,000 nodes.
+
+### Latency by class
+
+The fixed rate was 70% of the quiet one, for 38 s with no load. Its statements are timed from when they were due.
+
+| ms | Quiet: p50 | p99 | A night and a pause: p50 | p99 | Max | Fixed rate: p50 | p99 |
+|---|---|---|---|---|---|---|---|
+| `dashboard` | 1,393 | 4,686 | 1,781 | 8,426 | 9,978 | 72 | 705 |
+| `drill_down` | 1,524 | 4,882 | 2,209 | 9,003 | 9,877 | 132 | 647 |
+| `cohort` | 1,532 | 5,014 | 2,306 | 9,161 | 9,828 | 147 | 692 |
+| `across_visits` | 1,548 | 4,948 | 2,311 | 9,366 | 9,873 | 167 | 680 |
+| `ad_hoc` | 1,548 | 4,981 | 2,323 | 9,392 | 9,737 | 198 | 778 |
+| `wide_groups` | 1,753 | 5,276 | 2,760 | 10,680 | 12,516 | 537 | 1,654 |
+| `wide_top` | 1,745 | 8,847 | 2,999 | 22,536 | 51,609 | 524 | 2,095 |
+| `hierarchy_top` | 1,606 | 6,414 | 2,230 | 8,989 | 11,475 | 291 | 1,040 |
+| All | 1,507 | 4,882 | 2,130 | 9,161 | 51,609 | 132 | 905 |
+
+### Other work
+
+| | Took | Queries a second | p99 |
+|---|---|---|---|
+| The first load, with late parts and one restaging | 262 s | | |
+| `optimize`, until its first cuboids served | 19 s | | |
+| A second night and pause, **with no wide tops**, while cuboids lagged | 105 s | 120 | 6.0 s |
+
+Every machine had at least 1.1 GiB available during `optimize`.
+
+### Cubes
+
+The same quiet statements ran at 192 a second for 20 s, and at 176 with `use_cubes = off`. Each took 1.8 core-seconds, against 2.2.
+Cells wholly answered 17% of statements. In the gateway, 96% of those took at most 100 ms, and 99% at most 300 ms.
+
+### The year's end
+
+Fifty such machines and one gateway had 437.5 million facts, which is as many for each core and GiB as 56 billion on 400 nodes of 16 cores and 64 GiB.
+They were a history and 365 nights, in five batches. `optimize` was stopped after 400 s, with 582 of 948 cuboids.
+
+Quiet, they served 78 a second with a p99 of 5.5 s. During night 366, which took 20 s, and with a node paused from 2 s in, they served 52.
+
+### What stands in the way
+
+| Limit | Evidence |
+|---|---|
+| Scans | At 1.8 core-seconds a statement, 250 clients wait over 1.1 s on average, whatever the order of service |
+| Statements that end in an exchange | They move up to 20 MB/s through each node, and the slowest nodes fall seconds behind. The quiet p99 was 1.9 s for 30 s with none, and 5.7 s for 20 s with two. The night met about eight |
+| A builder that stops answering during a load | With another node paused, all 400 parts had to send their facts again |
+| Lagging cuboids | The 30 s after the night's commit had about 97 queries a second |
+
+### The sizing
+
+Three copies take 216 bytes a fact. Leave as much again for loads and repair. 4 GiB for each core served both densities.
+Gateways spent 41 ms of CPU on a query, tunnels included.
+
+| Facts, billions | Cores | Queries a second, quiet | Mean wait of 250 clients | Disk | |
+|---|---|---|---|---|---|
+| 1.5 | 400 | 176 | 1.4 s | 0.3 TB | measured |
+| 1.5 | 1,200 | 530 | 0.5 s | 0.3 TB | projected |
+| 15, after 90 nights | 6,400 | 280 | 0.9 s | 3.2 TB | projected |
+| 28.5, after 180 | 6,400 | 150 | 1.7 s | 6.2 TB | projected |
+| 56, after 365 | 6,400 | 78 | 3.2 s | 12 TB | projected from 50 cores |
+| 56 | 25,600 | 310 | 0.8 s | 12 TB | projected |
+
+Projections take throughput to follow the cores for each fact, and leave out the stragglers that more nodes bring.
+During a night, p99 was 3.5 to 6.5 times the quiet mean wait. So a p99 of 3 s needs about 1,200 such cores on day one, and 24,000 to 45,000 at the year's end.
+Clients who pause need far fewer: see the fixed rate above.

@@ -88,3 +88,29 @@ We expected 20,000 pairs of tests to burden the backend, but it took 73 ms. The 
 
 The look-up starts at 64. It would win sooner on these selective pairs, but it decodes each row that passes the columns' own tests, and
 dense pairs weren't measured.
+
+## The finer rules of 0.5.0
+
+`logical/ties.cc` proves that a plan is local, and only then drops the equalities of participants:
+
+- A value that may come from several tables, such as `coalesce(a.id, b.id)` or a union's column, ties nothing until those tables are tied to each other.
+- A subquery that is tied to several outer tables counts only once they are tied to each other.
+- A window or an outer join across participants is computed once, so it must read nothing outside itself.
+
+Entity aggregates evaluate each expression on one scan. Of a self-join's sides, one is scanned and the others are only tested for a match.
+So every scan keeps its own identity while it is lowered, and `lower/reads.cc` says which scans and tables a value reads, through look-ups' keys and the bounds of correlated counts.
+A key is dropped only if it reads none of its operator's rows. If an aggregate or the request reads any scan but its own, steps take over.
+
+| A refused part | PostgreSQL then |
+|---|---|
+| A subquery in `FROM` | computes it and supplies its rows, unless they are raw facts |
+| A subquery in an expression | runs it once, if it is uncorrelated or an `EXISTS` with one correlation |
+| A condition or sort key of drill-through | evaluates it above the scan |
+| The whole | tries look-ups in place of flat joins, then gathering the grouped subqueries, then `partial_groups`, then streaming |
+
+`EXPLAIN` shows the last obstacle under `Not Pushed`. The subqueries inside a refused part are then pushed by themselves.
+
+A plan that gathers tables depends on their sizes and on whether their keys repeat, so a prepared one is made again for each run.
+
+In a statement that reads facts, PostgreSQL's own sums, averages, variances and regressions of doubles are replaced by exact ones, in
+`plan/exact_aggregates.cc`. Under `partial_groups`, each group's sum reaches them before it is rounded.

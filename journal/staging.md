@@ -119,3 +119,25 @@ requests, for a few seconds at the start.
 
 Relaying through other parts would have needed a port on every machine. Publishing the dictionary whenever it had grown would have come too late, since
 all the parts ask for their first pieces' labels together. Neither was built.
+
+## When a node fails, in 0.5.0
+
+A request may take as long as its work needs. Meanwhile the node is probed, and it is
+given up after 3 s of silence, or up to 20 s in a large cluster.
+
+| The node is | Then |
+|---|---|
+| Down or slow when the plan is made | It builds nothing, and a *substitute* takes its copies. Repair sends them home later |
+| Cut off from other nodes, or has only full disks | It builds nothing. The writer passes it its files before the commit, if it has room |
+| A holder that fails or lags | A substitute takes its copies |
+| A slice's builder that fails, turns slow or fills its disks | With `--part`, or among 32 nodes or more, a reserve takes over. Otherwise the loader reads its files again, with reserves |
+| The slice's first reserve too | If it is only slow, the load waits for it. If it fails, the second takes over, unless some part had no room to keep the slice's rows. Every part then reads its files again. Nothing is loaded twice |
+| A cube fragment's builder that fails | A second builder takes over. If both fail, or for learned cuboids, the runs are scanned again |
+| Building a compaction or a split when it fails | Another home takes over |
+
+A slice's two *reserve* builders are normally sent nothing, until the writer *recalls* that slice from the feeders. Two kinds of chunk go to the first reserve at once:
+
+- those beyond a 32nd of the feeder's memory, which it doesn't keep;
+- those whose builder is on the feeder's own machine, since the two would be lost together.
+
+If a recall needs a part that has died, the writer names it and waits. Once it is run again, all the parts feed again.

@@ -107,7 +107,7 @@ Three builds each loaded one night beside the queries, with a node paused from 2
 | From the load's start to 30 s after its commit | 148; 3.6 s | 147; 3.6 s | 152; 3.7 s |
 
 So the same p99 now holds 18% more facts, and the acknowledgement takes a third of the time. **Counting people before the commit lost** (questions 7 and 9). It added 145 s where 45 were planned, and throughput still halved at the commit.
-`all` would have added the totals' 50 s or more, so it wasn't run. That path is now `experiments/cubes/before_the_commit.patch`.
+`all` would have added the totals' 50 s or more, so it wasn't run. That path [came back later](after-a-commit.md).
 
 | Cause | Evidence | Change |
 |---|---|---|

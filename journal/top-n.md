@@ -1,6 +1,6 @@
 # Exact tops of very many groups
 
-This replaced the buckets of [narrowing.md](narrowing.md). `docs/internals/top.md` describes what was built.
+This replaced the buckets of [narrowing.md](narrowing.md). [The last section](#the-strategies-of-050-step-by-step) describes what was built.
 
 ## The problem
 
@@ -308,3 +308,44 @@ Wide groups take one scan. About two fifths of it are look-ups and updates at ra
 `wide_tops.cc` solved 70 tops of 120 million facts, with a sample of 20 slices, where a full table's has 32. None needed an exchange. Five sent 1.6 to 1.9 MB from each node, which was over half of all the bytes.
 Their last groups had 53 to 107 rows, and the sample put them at 1 to 27, partly because a node names no group that it sees once. By arithmetic, correcting for that would save three of them a third
 of their bytes, since a tally is already near its entropy. It wasn't built.
+
+## The strategies of 0.5.0, step by step
+
+### Pruning
+
+For a limit of L:
+
+1. **Sample.** A few slices are grouped, and their largest groups become *candidates*. If single participants' groups may reach the top of a small table, a few rows of every slice choose them instead.
+2. **Census.** One scan totals each candidate exactly. Every other row is only counted in a hash *bucket*.
+   There are enough buckets for an ordinary one to be far below the Lth group. A reply lists only the buckets above a floor, which bounds the rest.
+3. **Refine.** No group has more rows than its bucket. So if the Lth candidate beats every bucket, the candidates hold the answer.
+   Otherwise another scan groups the rows of the buckets that reach it.
+4. If too many buckets reach it, the census is repeated once with more buckets. After that, hashes take over.
+
+Candidates are matched by their exact keys, so the hash never decides an answer. For an order by anything but a count, each bucket keeps a total that bounds that aggregate.
+
+Nothing bounds an average or an ascending sum under a `HAVING` that many groups pass, nor an order by a percentile, a
+variance or an expression of aggregates. Every group is then computed, as it is where the groups' sums are all about equal.
+
+### Hashes
+
+Where even the largest groups have only a few facts, buckets rule nothing out. But no group has more rows than the hash of its keys:
+
+1. One scan lists the hash of each row that is no candidate's.
+2. The nodes exchange the hashes by value. Each partition reports its commonest, and the most rows that any other has.
+3. A second scan groups the rows of about L of those hashes, and the candidates. Only these groups get keys and aggregates.
+4. If fewer than L beat the other hashes, the rest of the answer ties with those, and is found among the first values.
+
+In a large table, much shorter hashes are tried first, since they cost less to exchange. If two groups have the same hash, both are computed, which costs time but never changes an answer.
+
+### First values
+
+Very many groups can tie, as at NULL in `ORDER BY sum(x) DESC`, or at a count of 1. The
+next keys in the order then settle which are first. A scan counts the rows for each value of the first such key, and only the first few values are
+grouped. If they have too few groups that tie, more
+values are taken, and in the end another strategy takes over.
+
+### Passes
+
+Each pass is an exchange of as many hash buckets of groups as fit. Only the best groups so far are kept between passes. So memory limits a statement's answer, and
+not its number of groups, unless its grouping sets have no key in common.

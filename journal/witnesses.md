@@ -264,3 +264,71 @@ includes the catalog's commit and a writer that dies after it.
 | An exit status other than 0 leaves the outcome open | The answer to a commit can be lost after the commit. Repeating the command settles it |
 | A transaction may fail once its gateway has lost the catalog for 20 s | A gateway that is cut off looks dead, and a dead one mustn't hold up a purge for ever. It fails, and is never wrong |
 | A purge doesn't reach removed nodes | Nothing can be deleted from a machine that doesn't answer |
+
+## The finer rules of 0.5.0
+
+A network partition can let a writer commit but not renew its lease. Its next try then takes a longer lease, and shows that it is alive by writing a heartbeat key every two seconds.
+
+A witness might acknowledge a root, lose its disk, and catch up from others that the same write has
+yet to reach. The writer would then count a copy that doesn't exist. So each answer carries a
+*stamp*, which changes when that witness first helps another to catch up. An acknowledgement counts
+only if its stamp is the one heard before the round began. None of this uses a clock.
+
+Other nodes catch up through a controller, which asks one read quorum for all who are waiting.
+
+### A node's record
+
+A node syncs each root on all its disks that are in use. A disk that was out of use has only an older root, which must not be taken for the latest. So before
+the node answers, it lists the disks that took the root in its *roster*, `run/NODE.roster`.
+
+| At a start, it finds | It counts as |
+|---|---|
+| A record on a disk of the roster | having the highest root that it read |
+| None there, and a disk that is out of use, can't be read, or has a record of an unknown format | silent. It can still catch up from the others |
+| None there, and every disk read | empty. With no roster, it has the highest root that it read |
+
+A damaged record counts as none. One that can't be read is never overwritten. A running node writes its record again if it vanishes.
+
+### Founding
+
+When the catalog has no root, the controller puts back the witnesses'. It founds a cluster only if every node in
+`cluster.toml` answers, has read all its disks, and has no record, roster or stored file.
+Every catalog server, or with a site's own etcd every controller, must also say that it lacks the files `founded` and `run/founded`, which it writes on seeing a root. A `founded` that holds another cluster's id doesn't count.
+
+### Clean-up
+
+To clean up, the controller reads the root and the staging records together. The *horizon* is the id of the oldest
+open change. It makes sure that the root is published, and reads the pins twice, four seconds apart. An etcd whose leader has stalled can revoke every lease, and a process then records its pins again within about a second. The controller then
+sends each node the files that those versions say it holds. The node deletes any other file whose tag
+is below the horizon. That is safe, because a later version's files either are in that root or have a later tag.
+
+Clean-up waits in these cases:
+
+- A gateway lists only versions earlier than that root, since it may have taken up others without reaching the catalog. A gateway with no list is given 20 seconds.
+- The catalog was replaced, or had an election, before the pins were read.
+- A pinned version's state can't be read, unless every holder says that it has no copy.
+- A node lacks a file that no live node has. That node is left alone, since its older files may be all that is left of those facts.
+
+A catalog that goes back in time gives out the same ids again. So an order to delete also names the node's count of writes from before the catalog was read.
+The node spares everything that it has stored or retagged since then, and after a
+restart it spares all. An order is thus safe however late it arrives. A query that outlives its pin may find a file gone, and then
+fails or starts again.
+
+A disk is not purged while it is still writing an unkept file of a change that ended before the purge began. It refuses such a file that arrives later.
+A refill counts as being written from before the node fetches it. A later refill, or a state of a later version than the purge, is taken, and the node is then not purged until the next order.
+
+### A catalog that goes back
+
+Catalog servers that restart from old or empty disks can form a quorum, and so the catalog can go back in time. That takes an election, so each root records the
+catalog's Raft term. In a new term, or in another etcd, clean-up and new changes wait until an empty version of that term has been published.
+A writer gives *notice* in the catalog, in a transaction of its own, just before the one that commits.
+
+| A catalog that goes back may | Guard |
+|---|---|
+| Lose a version that could yet be published, whose files clean-up doesn't know | No lost rival can displace that empty version |
+| Give a revision, and so a change's id, again | The first version of each term raises the base of ids past all earlier ones |
+| Revive a change whose lease had ended, and whose files were deleted | The notice is on no lease, and clean-up waits from then until the next version. A writer commits only if its notice applied in the term in which it checked its files |
+| Revive it while an order to delete them is on its way | After an election a writer retags its files, which that order then spares. A move starts again |
+| Do either in the same term, as a restored snapshot can | A writer that has not renewed its lease in time acts as after an election |
+
+If a writer dies after its notice, the controller publishes an empty version.

@@ -28,3 +28,4 @@ build 0.2.0 4d55e5e
 build 0.3.0 4623d59
 build 0.3.1 23d6951
 build 0.4.0 1ca5c903
+build 0.4.1 a7d83d4d

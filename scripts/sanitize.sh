@@ -1,7 +1,7 @@
 #!/bin/sh
 # Usage: sanitize.sh SANITIZER [PYTEST_ARGUMENT...]
 # Runs the unit tests, and by default the cluster's life cycle and SQL, in a build of their own.
-# PHASE=busy leaves out the tests that need a quiet machine, and PHASE=quiet runs only those.
+# PHASE=busy leaves out the unit tests, which need a quiet machine, and PHASE=quiet runs only those.
 set -eu
 
 sanitizer=$1
@@ -48,8 +48,10 @@ export RC_PARAMS="max_success=15 $RC_PARAMS"
 skipped=Simulation
 [ "$sanitizer" != thread ] || skipped="Simulation|Fuzz|Targets/|^query|^fragment"
 
+# Many run several nodes, which give each other up after three silent seconds, in any build.
 unit_tests() {
-  ctest --test-dir "$folder" --output-on-failure --parallel "$(nproc)" --timeout 900 "$@"
+  ctest --test-dir "$folder" --output-on-failure --parallel $((($(nproc) + 1) / 2)) --timeout 900 \
+    --no-tests=error "$@"
 }
 status=0
 finish() {
@@ -61,18 +63,13 @@ finish() {
   exit $status
 }
 
-case ${PHASE:-} in
-  busy) skipped="$skipped|$QUIET_UNITS" ;;
-  quiet)
-    unit_tests --no-tests=error --tests-regex "$QUIET_UNITS" || status=1
-    finish
-    ;;
-esac
-
-unit_tests --exclude-regex "$skipped" || status=1
-if [ "$sanitizer" = thread ]; then
-  # The query code's other unit tests have one thread.
-  unit_tests --no-tests=error --tests-regex '^query.*(Cells|ManyGroups|MergePartitions)' || status=1
+if [ "${PHASE:-}" != busy ]; then
+  unit_tests --exclude-regex "$skipped|$QUIET_UNITS" || status=1
+  if [ "$sanitizer" = thread ]; then
+    # The query code's other unit tests have one thread.
+    unit_tests --tests-regex '^query.*(Cells|ManyGroups|MergePartitions)' || status=1
+  fi
+  unit_tests --tests-regex "$QUIET_UNITS" || status=1
 fi
-pytest --numprocesses auto "$@" || status=1
+[ "${PHASE:-}" = quiet ] || pytest --numprocesses auto "$@" || status=1
 finish

@@ -6,7 +6,7 @@ SCHEMA = (
 
 
 def facts(cluster, *people):
-    path = cluster.folder / f"{'-'.join(map(str, people))}.csv"
+    path = cluster.folder / f"{'-'.join(map(str, people))[:100]}.csv"
     path.write_text("id,d,n\n" + "".join(f"{one},a,1\n" for one in people))
     return path
 

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from hypothesis import settings
 
+import points  # noqa: F401  It must set the environment before any cluster starts.
 from harness import Cluster
 from needs import require
 
@@ -54,8 +55,7 @@ def pytest_runtest_makereport():
         for cluster in LIVE_CLUSTERS:
             for log in sorted(cluster.folder.glob("logs/*.log")):
                 lines = log.read_text(errors="replace").splitlines()[-LOG_LINES_SHOWN:]
-                if not log.name.startswith("catalog"):
-                    report.sections.append((str(log), "\n".join(lines)))
+                report.sections.append((str(log), "\n".join(lines)))
     return report
 
 

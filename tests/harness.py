@@ -22,6 +22,7 @@ EARLIER = Path(os.environ.get("SHELLCUBE_EARLIER", ROOT / "build-earlier" / "0.2
 LAST = Path(os.environ.get("SHELLCUBE_LAST", ROOT / "build-earlier" / "0.3.0"))
 RELEASED = Path(os.environ.get("SHELLCUBE_RELEASED", ROOT / "build-earlier" / "0.3.1"))
 LATEST = Path(os.environ.get("SHELLCUBE_LATEST", ROOT / "build-earlier" / "0.4.0"))
+PREVIOUS = Path(os.environ.get("SHELLCUBE_PREVIOUS", ROOT / "build-earlier" / "0.4.1"))
 PORTS_PER_LOCK = 16
 SPARE_PORTS = range(61000, 65536)  # Above those that `up` and Linux hand out.
 ROLES = ("nodes", "gateways", "catalog", "controllers")
@@ -84,21 +85,16 @@ def site_certificate(folder):
     return folder / "server.crt", folder / "server.key"
 
 
-def has_ended(pid):
-    return threads_are_all(pid, "ZX")
-
-
-@contextlib.contextmanager
-def ending(pids):
-    """Waits afterwards for these to end. On a busy machine, their ids are used again in seconds."""
+def watch(*pids):
+    """Gives a function that says whether these have all ended. Call it while they run: on a busy
+    machine, their ids are used again in seconds."""
 
     def start_of(pid):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[19]
 
     starts = {pid: start_of(pid) for pid in pids}
-    yield
-    wait_until(lambda: all(has_ended(pid) or start_of(pid) != starts[pid] for pid in pids))
+    return lambda: all(threads_are_all(pid, "ZX") or start_of(pid) != starts[pid] for pid in pids)
 
 
 def threads_are_all(pid, states):
@@ -242,11 +238,11 @@ class Cluster:
         pids = [self.pid(name) for name in names]
         # A gateway's PostgreSQL takes a moment to follow it, and removes files as it goes.
         gateways = [self.pid(name) for name in names if name.startswith("gateway")]
-        children = [child for pid in gateways for child in children_of(pid)]
+        have_ended = watch(*pids, *(child for pid in gateways for child in children_of(pid)))
         for name, pid in zip(names, pids, strict=True):
             os.kill(pid, signal.SIGKILL)
             self.member(name)["pid"] = None
-        wait_until(lambda: all(map(has_ended, pids + children)))
+        wait_until(have_ended)
 
     def pause(self, *names):
         pause(*map(self.pid, names))

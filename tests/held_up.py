@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 from harness import wait_until
@@ -28,6 +29,31 @@ def held_up(pid, calls, paths=(), delay="600s"):
                 yield Path(trace.name).read_text
             finally:
                 tracer.kill()
+
+
+@contextlib.contextmanager
+def stalled_at_start(command, calls="clone,clone3", traced="clone"):
+    """By default it has yet to start a thread, so none of its time limits runs. Gives the process,
+    and a function that lets it go on and gives what it then says."""
+    pipe = subprocess.PIPE
+    command = "sh", "-c", 'read go; exec "$@"', "-", *command
+    with (
+        subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True) as process,
+        contextlib.ExitStack() as holding,
+    ):
+        try:
+            trace = holding.enter_context(held_up(process.pid, calls))
+            print(file=process.stdin, flush=True)
+            wait_until(lambda: traced in trace())
+            time.sleep(1.1)  # Commands that begin within a second may go in either order.
+
+            def finish():
+                holding.close()
+                return process.communicate(timeout=60)[1]
+
+            yield process, finish
+        finally:
+            process.kill()
 
 
 @contextlib.contextmanager

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from harness import EARLIER, LAST, LATEST, RELEASED
+from harness import EARLIER, LAST, LATEST, PREVIOUS, RELEASED
 
 REQUIRED = bool(os.environ.get("SHELLCUBE_SKIP_NOTHING"))
 
@@ -24,6 +24,7 @@ needs_earlier = needs(EARLIER.exists(), "release 0.2.0, from `make earlier`")
 needs_last = needs(LAST.exists(), "release 0.3.0, from `make earlier`")
 needs_released = needs(RELEASED.exists(), "release 0.3.1, from `make earlier`")
 needs_latest = needs(LATEST.exists(), "release 0.4.0, from `make earlier`")
+needs_previous = needs(PREVIOUS.exists(), "release 0.4.1, from `make earlier`")
 
 # Runs a test for each, with its PREFIX as `release`.
 each_release = pytest.mark.parametrize(
@@ -33,5 +34,6 @@ each_release = pytest.mark.parametrize(
         pytest.param(LAST, marks=needs_last, id="0.3.0"),
         pytest.param(RELEASED, marks=needs_released, id="0.3.1"),
         pytest.param(LATEST, marks=needs_latest, id="0.4.0"),
+        pytest.param(PREVIOUS, marks=needs_previous, id="0.4.1"),
     ],
 )

@@ -19,12 +19,12 @@ ROWS = 3000
 TOTALS = "SELECT count(*), count(DISTINCT participant_id), sum(cost) FROM visits"
 
 
-def load_small(cluster, batch="first"):
+def load_small(cluster, batch="first", *options):
     path = cluster.folder / f"{batch}.csv"
     lines = [f"{i // 3},r{i % 4},c{i % 12},{'FM'[i // 3 % 2]},1.25" for i in range(ROWS)]
     random.Random(batch).shuffle(lines)  # The same bytes would be refused as a repeat.
     path.write_text("\n".join(["participant_id,region,clinic,sex,cost", *lines]))
-    return cluster.load("visits", batch, path)
+    return cluster.load("visits", batch, path, *options)
 
 
 def fill(cluster):

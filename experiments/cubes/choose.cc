@@ -6,6 +6,7 @@
 // every size. Sizes are the chooser's estimates.
 #include <CLI/CLI.hpp>
 #include <chrono>
+#include <fstream>
 #include <print>
 #include <random>
 
@@ -48,7 +49,8 @@ fragment::Facts SampleOf(const pb::TableSchema& schema, const std::vector<std::s
   return fragment::Concatenate(schema, parts);
 }
 
-void Scale(pb::Table& table, double facts) {
+void Scale(pb::Table& table, double facts, double night) {
+  table.mutable_batch_log()->rbegin()->set_rows(static_cast<std::uint64_t>(night));
   const double factor = facts / static_cast<double>(cube::Router(table).facts());
   for (pb::Shard& shard : *table.mutable_shards()) {
     if (shard.key().kind() != pb::SHARD_KIND_SLICE) continue;
@@ -177,6 +179,25 @@ void Explain(const pb::Table& bare, const pb::Table& chosen, const pb::Shapes& t
   }
 }
 
+// For rounds.py.
+void List(const std::string& path, const pb::Table& bare, std::span<const cube::NewCuboid> cuboids,
+          const fragment::Facts& facts, std::size_t nodes) {
+  const cube::Demand demand(bare, pb::Shapes());
+  const std::uint64_t rows = cube::Router(bare).facts();
+  const cube::Sample sample(facts, rows);
+  const cube::CellModel model(sample);
+  std::ofstream out(path);
+  for (const auto& [cuboid, build_ns, merge_ns] : cuboids) {
+    const auto spectrum = model.SpectrumOf(demand.CombinationOf(cuboid.levels()).value());
+    const auto among = [&](std::size_t parts) {
+      return cube::CellModel::Cells(spectrum,
+                                    static_cast<double>(rows) / static_cast<double>(parts));
+    };
+    std::println(out, "{:d} {} {} {} {} {} {}", cuboid.has_people(), build_ns, merge_ns,
+                 cuboid.cells(), cuboid.bytes(), among(nodes), among(std::max(nodes / 32, 1UZ)));
+  }
+}
+
 int Main(int argc, char** argv) {
   std::string state;
   std::vector<std::string> train;
@@ -184,26 +205,36 @@ int Main(int argc, char** argv) {
   std::vector<std::string> runs;
   double facts = 1e7;
   std::size_t nodes = 5;
+  std::optional<std::size_t> threads;
+  std::optional<double> night;
+  bool must_pay = false;
   bool explains = false;
+  std::string list;
   CLI::App app;
+  app.add_option("--list", list, "A file for the chosen cuboids' costs");
   app.add_flag("--explain", explains, "Says why the other requests scan");
   app.add_option("--state", state)->required();
   app.add_option("--train", train)->required()->delimiter(',')->allow_extra_args(false);
   app.add_option("--test", test)->required()->delimiter(',')->allow_extra_args(false);
   app.add_option("--facts", facts);
   app.add_option("--nodes", nodes);
+  app.add_option("--threads", threads, "Of all the nodes");
+  app.add_option("--night", night, "The facts of the last batch");
+  app.add_flag("--background", must_pay, "Chooses as the controller does");
   app.add_option("RUN", runs)->required();
   CLI11_PARSE(app, argc, argv);
 
   pb::Table table = *cluster::DecodeState(ReadFile(state).value())->tables().rbegin();
   cluster::ForgetLearned(table);
-  Scale(table, facts);
+  Scale(table, facts, night.value_or(facts));
   const fragment::Facts sample = SampleOf(table.schema(), runs);
   const std::clock_t began = std::clock();
-  const cube::Choice choice =
-      cube::ChooseCuboids(table, ReadShapes(train), sample, {.nodes = nodes, .threads = nodes});
+  const cube::Choice choice = cube::ChooseCuboids(
+      table, ReadShapes(train), sample,
+      {.nodes = nodes, .threads = threads.value_or(nodes), .must_pay = must_pay});
   const double seconds = static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;
   const pb::Table bare = table;
+  if (!list.empty()) List(list, bare, choice.added, sample, nodes);
   table = With(bare, choice.added);
   std::vector<std::uint64_t> cells;
   double bytes = 0;

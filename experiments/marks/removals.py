@@ -95,7 +95,14 @@ def measure(cluster, folder, rows, seed):
     correct(cluster, folder, history, seed)
     remove(cluster, "a night", rows // 50, "retract", "--batch", "night-1")
     for some in (people[:1], people[1:201]):
-        remove(cluster, f"{len(some)} people", facts(cluster, some), "withdraw", *some)
+        remove(
+            cluster,
+            f"{len(some)} people",
+            facts(cluster, some),
+            "withdraw",
+            "--allow-unknown",
+            *some,
+        )
     years = "SELECT visit_year, count(*) FROM visits GROUP BY 1 ORDER BY 1"
     year, count = cluster.query(years)[0]
     remove(

@@ -129,7 +129,7 @@ class Model:
         people = range(first, first + self.chance.choice([1, self.wave_size // 2, self.wave_size]))
         path = self.cluster.folder / "people.csv"
         path.write_text("person\n" + "".join(f"{person}\n" for person in people))
-        self.run("withdraw", "--table", "visits", "--file", path)
+        self.run("withdraw", "--table", "visits", "--allow-unknown", "--file", path)
         self.withdrawn.update(people)
         for schema in ["main", *self.releases]:
             for table in TABLES:

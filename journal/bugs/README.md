@@ -1,9 +1,10 @@
 # The bugs
 
-Each entry says who found a bug, how it showed, its cause, the fix, what that cost, and its test.
+Each entry says who found a bug, how it showed, its cause, the fix, what that cost, and its test. [Another page](what-to-check.md) lists the statements that earlier releases could answer wrongly.
 
 ## Open, in whole or in part
 
+- [Open bugs in analysts' schemas](saved-objects.md)
 - [A program that keeps filling the disks drains the reserve after a long withdrawal](another-program-drains-the-reserve.md)
 - [`query cancel` waited for nodes that were down](cancel-waited-for-the-nodes.md)
 - [A change was from another sex, or from years before](change-from-the-wrong-member.md)
@@ -11,21 +12,26 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A copy of a cluster deletes the original's backups](copy-deletes-the-originals-backups.md)
 - [A cursor that fell back misjudged its partitions](cursor-and-its-partitions.md)
 - [One dead disk keeps a cluster down at the first start after an upgrade](dead-disk-without-roster.md)
-- [Deleted keys hid objects from a listing](deleted-keys-hide-objects.md)
 - [A statement answered where PostgreSQL always raises an error](errors-of-unneeded-values.md)
 - [A statement can raise an error for a value that PostgreSQL would never compute](false-errors-without-fallback.md)
 - [A standby whose clock is ahead can bring back a retracted batch](fast-standby-revives-a-batch.md)
 - [A function's results landed in the wrong columns](functions-rows-in-the-wrong-columns.md)
+- [A statement can see half of a transaction that writes both kinds of table](half-a-transaction.md)
+- [A press of Replace was lost during a save](press-during-a-save.md)
 - [A gateway dropped analysts' own views](gateway-dropped-analysts-views.md)
-- [Open: a point that groups thousands, with nothing to show it](grouping-point-with-no-sign.md)
 - [A recovery whose voters all died undoes a later batch](promised-recovery-undoes-a-later-batch.md)
 - [Open: a new controller forgets that a node had an old disk](purged-forgets-an-old-disk.md)
 - [`recover` chose wrongly among the stored states](recover-chose-the-wrong-stored-state.md)
 - [After full disks, a rolling restart took an open transaction's facts](restarts-lost-a-moved-state.md)
-- [Open: a restore is refused for a release that is older than a dropped column](restore-refused-for-an-older-release.md)
+- [A restore is refused for a release that is older than a dropped column](restore-refused-for-an-older-release.md)
 - [Small nodes can't answer under a policy of millions of scattered participants](scattered-consent-refused.md)
 - [Small nodes pass their memory, and keep statements waiting, while they build](small-nodes-pass-their-memory.md)
 - [`status` misses a disk that another program has nearly filled](status-misses-a-filled-disk.md)
+
+## Limits that the manual states
+
+- [Deleted keys hid objects from a listing](deleted-keys-hide-objects.md)
+- [A point that groups thousands, with nothing to show it](grouping-point-with-no-sign.md)
 
 ## Fixed
 
@@ -383,6 +389,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`purged` while a slow write held the withdrawn](purged-during-a-slow-write.md)
 - [`withdraw --file` missed a quoted id that followed a space](quoted-id-after-a-space.md)
 - [Quotes in a skipped column hid rows](quotes-in-a-skipped-column-hide-rows.md)
+- [Comments loaded as facts](comments-loaded-as-facts.md)
 - [random() in a LEFT JOIN's ON was drawn for each row, not each pair](random-in-a-join-condition.md)
 - [One failed `access` at a gateway's start replaced its database](read-error-replaces-database.md)
 - [A reader's open transaction held up `group remove`](reader-holds-up-group-remove.md)
@@ -400,6 +407,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`recover` went on from a state that was never committed](recover-takes-an-uncommitted-state.md)
 - [`recover` gave up at the state of its own first try](recover-trips-on-its-own-try.md)
 - [`recover` found nothing to recover in a state whose files were gone](recover-trusts-a-state-without-files.md)
+- [A standby's refresh brought back corrected facts for some seconds](refresh-revived-corrected-facts.md)
 - [An analyst with no right could block every query on a table](refused-ddl-blocks-readers.md)
 - [An id that only a refused part had was never purged](refused-part-outlives-withdrawal.md)
 - [A site's file that PostgreSQL had refused kept it from its next start](refused-site-file-stops-a-restart.md)

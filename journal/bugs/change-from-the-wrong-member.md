@@ -9,7 +9,7 @@
 **Fix.** Beside a calendar, other members are compared with themselves a period earlier. Weeks, halves, fiscal years and numbers such as 202206 have places in time. A date stands for a day, unless its level's name or the least step says otherwise. Months, quarters or weeks alone make a calendar too, and one of births yields to another. With the calendar on both axes, an empty cell isn't taken for a period with no facts.
 
 **What that broke.** A model testing it found `drinks_per_week` taken for the calendar under `visit_year`, since the last calendar won. A rate is now no calendar. One whose members have years goes ahead of one such as `day_of_week`. Letting the outer of two equals win was tried and undone, since months under a fiscal year lost their changes.
-Leaving empty cells blank beside any second calendar was also undone. It hid the -100% of cells such as 2021 by 2022-01, which can have no facts, but also a real fall to 0 in a year of recruitment. Nothing in the schema tells the two apart, so that -100% is **still open**, and `test_a_month_has_no_change_under_another_fiscal_year` is expected to fail.
+Leaving empty cells blank beside any second calendar was also undone. It hid the -100% of cells such as 2021 by 2022-01, which can have no facts, but also a real fall to 0 in a year of recruitment. Nothing in the schema tells the two apart, so the facts now do: where each period of one calendar has facts with only one of the other, an empty cell is blank. A tiny view can look so by chance, and then lacks a true -100%.
 
 **Cost.** None. Labels with no known spelling are still taken in their order.
 

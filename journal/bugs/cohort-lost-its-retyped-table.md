@@ -1,4 +1,4 @@
-# Open: a cohort stops following a retyped table
+# A cohort stopped following a retyped table
 
 **Found by** a model reading the code while it tested the explorer.
 
@@ -17,6 +17,13 @@
 
 Each lost rows that the plain rule keeps. Overlooking later tables instead would give the text table the cohorts of those tables too, since a share has no time, and so erase another study's rows.
 
-**Still open.** A field that marks successors would end it, but changes the state's format. Sharing the cohort again from the new table mends one case.
+**Fix.** Each column of ids stores the ids of the entities whose withdrawals reach it, apart from the names that its author chose. The commit of every `create`, `drop` and restore adds to that set, and nothing takes from it. A withdrawal compares ids only.
 
-**Test.** `test_a_cohort_follows_a_retyped_table_after_its_old_type_returns`, in tests/cluster/test_removals_told.py, is expected to fail. The test after it guards against the third guess.
+| An entity's id | Verdict |
+|---|---|
+| Random, with a register in the state | Tables whose entities have one name and type are the same people by definition, in any cluster. A restore would have to match two registers by name after all |
+| A hash of the name, and of whether it is text | Chosen. It is the same in a backup and in every cluster, and old tables need no migration |
+
+A cohort of 0.4.1 gets its set from the old rule, once. So one that had already lost its table by then must be shared again.
+
+**Test.** `test_a_cohort_follows_a_retyped_table_after_its_old_type_returns`, in tests/cluster/test_removals_told.py. The test after it guards against the third guess.

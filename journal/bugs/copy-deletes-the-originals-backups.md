@@ -14,9 +14,11 @@ A catalog with fewer has replaced another, and such a cluster is refused too. An
 That refused a cluster that had more elections under 0.2.0. Allowing one skipped version for each of the catalog's terms let the copy through again.
 But 0.2.0's versions have no ids, so the root's lineage shows how many there were, and at most half were skipped. A copy's catalog lacks them all, since 0.2.0 [couldn't start at new addresses](changed-addresses.md).
 The lineage reaches back 512 versions. Such a cluster still needs a new folder if it has had more since 0.2.0, and no backup by 0.4.0 or later.
-That stays open. All that is then stored is that the catalog lacks some versions, and a copy that got its catalog at that version lacks as many. Admitting both would let the copy delete backups, and the refusal loses nothing. A test that made 512 versions showed it, but took three to five minutes, and was left out.
+All that is then stored is that the catalog lacks some versions, and a copy that got its catalog at that version lacks as many. Admitting both would let the copy delete backups, and the refusal loses nothing. A test that made 512 versions showed it, but took three to five minutes, and was left out.
 
-**Cost.** A cluster whose whole catalog has moved since its last backup needs a new folder. So does one that has had `reset-catalog` or `recover`, if its last backup is from 0.3.1 or earlier. It can still restore from the old one.
+**Second fix.** Nothing stored tells the two apart, so the counting is gone. A folder with no addresses is refused until the operator gives `--adopt-folder`, once.
+
+**Cost.** A cluster whose whole catalog has moved since its last backup needs a new folder. It can still restore from the old one.
 
 **Test.** `test_a_copy_deletes_none_of_the_originals_backups` in tests/cluster/test_copied_cluster.py, and `test_a_copy_leaves_an_earlier_releases_backups_alone` in tests/cluster/test_stored.py.
 tests/cluster/test_copy_moved_earlier.py has the copy that was moved earlier.

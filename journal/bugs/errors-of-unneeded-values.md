@@ -16,5 +16,6 @@ a false guard such as `WHERE (SELECT min(n) FROM large) > 0`, and PL/pgSQL's `SE
 An unread `md5` also went from under 0.01 s to 3.5 to 5.4 s. In 4,000 random statements the judge excused 30 missed errors before it, and 30 after. So it was undone.
 
 **Open.** The rest of the kind. Every way in which a plan may skip a value would have to be modelled, or large tables get false errors in place of right answers.
+Seed 37183500714 is one: an unread average of `infinity - infinity`, in a stored `WITH` query.
 
 **Test.** `tests/cluster/test_finished_by_postgres.py`. `test_an_error_in_a_value_that_nothing_needs_is_raised` is expected to fail.

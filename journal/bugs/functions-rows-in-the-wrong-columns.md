@@ -10,12 +10,8 @@
 
 **What that left.** A model testing it got the same exchange through an `OUT` parameter and an array, and the same shift through a view, a `UNION ALL` and a saved copy. The first check now looks into every result, array and composite type. The second knows a column by its name, where it can't by its origin.
 
-**Not done.** A body that is text and isn't inlined, or whose results are all expressions or have other names than the table's, still shifts. It does on an ordinary table too, and nothing records which columns it was written for.
+**Since then.** [The gateway uses DDL](../gateway-ddl.md), so a parsed body stays with the columns that it was made on, and the check by names is gone. A body that is text fails if it takes, holds or returns the rows of a table that has lost a column, or of a retired view. A shared view with dependents can't be reordered at all. That ended the exchange in PL/pgSQL's parameters and variables.
 
-**Open: a copy's dropped column.** If the last column is dropped and another added, `TABLE copy` gives the old one's values as the new one's, as with an ordinary table. Refusing another table's column in a dropped one's place was tried. It missed unions, and refused right functions that were made later, so it was undone. One case of `test_nor_does_one_that_reads_a_view_a_copy_or_a_union` is expected to fail.
+**Not ours.** A function that returns a copy's rows as the fact table's can give a dropped column's values as a later one's. It does so on an ordinary table too, and the guide says so. The same goes for PL/pgSQL that assigns a shared view's rows to the row type of an analyst's own table.
 
-**Open: rows held inside a function.** PL/pgSQL assigns by place. So it still exchanges a reordered view's columns in an `IN` parameter, in a variable of a domain, array or composite type over the old rows, and in the rows of an own view of it. The check sees only a function's signature. Extending it to `IN` parameters would refuse right calls on stored rows, and would still miss variables, so that wasn't done. `test_nor_does_one_that_holds_those_rows_in_a_variable` is expected to fail.
-
-**Cost.** A function that moves a column to a later place on purpose can be refused, if the table has lost an earlier one. Naming the result with `AS` lifts that.
-
-**Test.** `test_a_function_does_not_exchange_the_columns_of_a_reordered_view` and the next in tests/cluster/test_kept_views.py, and the last three of tests/cluster/test_widened_views.py.
+**Test.** `test_no_function_exchanges_the_columns_of_a_reordered_view` and the next in tests/cluster/test_kept_views.py, and `test_a_functions_columns_never_shift` in tests/cluster/test_widened_views.py.

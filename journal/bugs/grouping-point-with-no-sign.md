@@ -1,4 +1,4 @@
-# Open: a point that groups thousands, with nothing to show it
+# A point that groups thousands, with nothing to show it
 
 **Found by** a model going through the defaults for reading files.
 
@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_point_among_tabs_is_doubted_with_no_other_sign`, in `tests/cluster/test_one_reading.py`. It is expected to fail.
+**Test.** It is a rule of the reference now. `test_a_point_with_no_other_sign_is_a_decimal_mark_unless_declared`, in `tests/cluster/test_one_reading.py`, checks it and both remedies.

@@ -16,4 +16,4 @@ The first build forgot a promise half a second after taking the root. An existin
 **Cost.** One more sync on each witness for a recovery, a new file, and three new requests. After an interruption, changes wait for five seconds, or until enough voters answer, or for a second `recover`.
 A machine that loses `run/` forgets its promise. That matters only if it was one of a bare quorum, and the only node with the root is down too.
 
-**Test.** tests/cluster/test_interrupted_recovery.py, and tests/unit/cluster/promises_test.cc for a paused command. No Spin model covers it.
+**Test.** tests/cluster/test_interrupted_recovery.py, and tests/unit/cluster/recovery_test.cc. The promises have since [been replaced](../recover-chooses-nothing.md). No Spin model covers it.

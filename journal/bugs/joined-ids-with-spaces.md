@@ -11,3 +11,5 @@
 **Cost.** Up to 127 cuts of an argument, if it has all seven separators.
 
 **Test.** `test_joined_ids_may_have_separators_of_their_own`, in `tests/cluster/test_misread_removals.py`.
+
+**Since replaced.** [Any unknown id now fails the command](../unknown-ids.md), and those guesses are gone. `test_no_joined_or_wrapped_id_passes_for_withdrawn` has their inputs.

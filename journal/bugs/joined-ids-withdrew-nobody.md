@@ -11,3 +11,5 @@
 **Cost.** Seven more searches in each stored id, for each withdrawal.
 
 **Test.** `test_ids_that_are_joined_withdraw_nobody`, in `tests/cluster/test_misread_removals.py`.
+
+**Since replaced.** [Any unknown id now fails the command](../unknown-ids.md), and those guesses are gone. `test_no_joined_or_wrapped_id_passes_for_withdrawn` has their inputs.

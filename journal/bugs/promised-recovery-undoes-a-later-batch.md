@@ -28,10 +28,9 @@ Either the batch comes first, and no node ever gets the root, or the root does, 
 | After a whole stop, the witnesses wait for all but two nodes | It needs no catalog, but three dead nodes of 400 would keep the rest from starting |
 | Call a later commit of the old history a fork | Only clocks tell it from a commit that the operator gave up |
 
-**Open.** A catalog that then loses its data forgets the root. If all those nodes are still down, no byte that can be read differs from a cluster that was never recovered, so a load is acknowledged.
-When they return, their root outranks it, just as it must outrank the commits that the operator gave up. `test_a_catalog_that_forgets_that_root_undoes_no_later_batch` is expected to fail.
+**Open in 0.4.1.** A catalog that then loses its data forgets the root. If all those nodes are still down, no byte that can be read differs from a cluster that was never recovered, so a load is acknowledged.
+When they return, their root outranks it, just as it must outrank the commits that the operator gave up.
 
-**Cost.** A recovery that is refused keeps every node, and not only the juries, from taking a root for five seconds. One that is interrupted may need a second run, even if only the controller has committed since.
-With fewer than three witnesses, `recover` needs the catalog, and the nodes need a controller to finish it.
+**Fix.** The promises are gone. A recovery [supersedes only what it has heard of](../recover-chooses-nothing.md), so any other commit is a fork, whenever it was made, and the operator chooses.
 
-**Test.** tests/cluster/test_promised_recovery.py. Its first form raced the nodes' own count. It now holds back one vote that every count needs.
+**Test.** `test_a_catalog_that_forgets_that_root_undoes_no_batch_unasked`, in tests/cluster/test_rival_histories.py.

@@ -12,7 +12,7 @@ In the third case nothing says whether the removal committed. If it did, the sna
 Loads that tie in so old a snapshot were told apart by chance, and a killed one displaced one that had been acknowledged. The later now wins, since a writer that loses to an earlier one tries again.
 That can still be wrong in a snapshot from the moment between those two tries. The plan names the last batch that it keeps.
 
-**Open,** found by a model testing that fix. In so old a snapshot, a killed load's state has a higher epoch than that of a later command which changed no facts, such as `release create`, and so still wins.
+**Open in 0.4.1,** found by a model testing that fix. In so old a snapshot, a killed load's state has a higher epoch than that of a later command which changed no facts, such as `release create`, and so still wins.
 
 Giving every command a stamp, and ranking by that before the epoch, mended it. But a model testing that killed a `group add` during a load's commit, and the acknowledged load was lost.
 The two cases leave the same states, in the same order, so no ranking is right in both. The epoch goes first again, since facts matter more, and the stamp settles ties.
@@ -24,8 +24,6 @@ The plan now names every rival that it can't rule out, and says how to find whic
 | Let only the last writer to start its commit win | Parallel writers could then stop each other for ever |
 | A node keeps its own root when it leaps over 512 versions | That would be exact, but it changes the witness's record and its reply |
 
-`test_recover_tells_a_release_from_rivals_that_no_root_lists` and `test_recover_tells_a_load_from_one_killed_during_its_commit` are expected to fail. The tests delete the witnesses' records in place of 512 versions.
+**Fix.** The ranking is gone. [`recover` lists the rivals](../recover-chooses-nothing.md), and the operator names one.
 
-**Cost.** Any command from a host whose clock is ahead now moves the stamps ahead, as its loads and removals did.
-
-**Tests.** In tests/cluster/test_nodes_from_a_snapshot.py: `test_recover_gives_up_no_table_that_has_all_its_files`, `test_recover_tells_a_load_from_rivals_that_no_root_lists`, `test_recover_names_a_command_that_a_killed_load_may_displace`, `test_recover_gives_up_no_load_for_a_command_killed_during_its_commit`, and the second cases of `test_recover_passes_over_a_state_that_a_controller_stored_again` and `test_recover_takes_no_loser_whose_rival_came_after_the_snapshot`.
+**Tests.** In tests/cluster/test_nodes_from_a_snapshot.py: `test_recover_does_not_choose_between_a_command_and_a_killed_rival`, which deletes the witnesses' records in place of 512 versions, `test_recover_gives_up_no_table_that_has_all_its_files`, and the second cases of `test_recover_passes_over_a_state_that_a_controller_stored_again` and `test_recover_takes_no_loser_whose_rival_came_after_the_snapshot`.

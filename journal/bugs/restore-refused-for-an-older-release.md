@@ -1,4 +1,4 @@
-# Open: a restore is refused for a release that is older than a dropped column
+# A restore is refused for a release that is older than a dropped column
 
 **Found by** a model testing the core under faults, in one of 16 restores.
 
@@ -7,6 +7,6 @@ A restore of the first epoch was refused, since the release needed that column. 
 
 **Cause.** By reading: a restore repeats a correction by marking every fact whose key a later backup lacks. That also takes what the other correction took, so the release keeps a fact that is marked by the dropped column.
 
-**Still open.** No fix was tried.
+**Fix.** A restore [repeats no correction](../exact-restores.md), so it makes no such mark.
 
-**Test.** tests/cluster/test_restore_beside_an_old_release.py is expected to fail.
+**Test.** tests/cluster/test_restore_beside_an_old_release.py.

@@ -13,4 +13,4 @@ The stored rows stay readable. Whole rows of the fact table can no longer be add
 
 **Not chosen.** Reading the column through a cast to its old type would have left that gateway failing on large values, and dividing sums otherwise than the rest.
 
-**Test.** `test_views_widen_with_their_columns` and `test_a_stored_row_on_a_dead_gateway_does_not_stop_its_readers` in `tests/cluster/test_changing_columns.py`.
+**Test.** `test_views_keep_their_types_when_columns_widen` and `test_a_stored_row_on_a_dead_gateway_does_not_stop_its_readers` in `tests/cluster/test_changing_columns.py`.

@@ -21,3 +21,5 @@ A model testing the fix got `705.0` past it for `00705`, and `A1 A2` where one s
 Text that hides only people without facts is still barred as one id, with the note. Text that an earlier release has already barred gets only a warning, since it can't be told from a purged id, whose repeat must succeed.
 
 **Tests.** `test_no_wrapping_hides_an_id_that_has_facts` and `test_ids_that_hide_nobody_are_barred_ahead_of_their_facts`, in tests/cluster/test_misread_removals.py.
+
+**Since replaced.** [Any unknown id now fails the command](../unknown-ids.md), and those guesses are gone. `test_no_joined_or_wrapped_id_passes_for_withdrawn` has their inputs.

@@ -12,6 +12,15 @@ groups:
         for: 1m
         annotations:
           summary: Loads and repairs wait for the catalog. Start its members.
+      - alert: ShellcubeGatewayCutOff
+        expr: shellcube_gateway_cut_off == 1
+        for: 15s
+        annotations:
+          summary: "{{ $labels.instance }} can't reach the nodes, and answers no query."
+      - alert: ShellcubeQueriesFailing
+        expr: increase(shellcube_query_failures_total{sqlstate="08006"}[5m]) > 0
+        annotations:
+          summary: "Queries on {{ $labels.instance }} fail for lack of nodes. See `shellcube status`."
       - alert: ShellcubeMissingReplicas
         expr: max(shellcube_under_replicated) > 0
         for: 15m
@@ -76,6 +85,11 @@ groups:
         for: 1h
         annotations:
           summary: No backup has succeeded for 30 hours.
+      - alert: ShellcubeUntoldBackup
+        expr: max(shellcube_backups_untold) > 0
+        for: 5m
+        annotations:
+          summary: A withdrawal has not reached a backup, or its standby. See shellcube status.
       - alert: ShellcubeSlowPurge
         expr: max(shellcube_purge_pending) == 1
         for: 6h

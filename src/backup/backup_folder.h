@@ -3,15 +3,18 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "backup/storage.h"
 #include "base/bytes.h"
 #include "base/error.h"
-#include "base/file.h"
+#include "cluster/objects/encryption.h"
 #include "proto/backup.pb.h"
 
 namespace shellcube::backup {
@@ -19,12 +22,15 @@ namespace shellcube::backup {
 // How many a backup or a restore moves at once. Each is held in memory.
 inline constexpr std::size_t kFilesAtOnce = 8;
 
+struct Location {
+  std::string path;                // Or an S3 URL.
+  std::filesystem::path key_file;  // Empty if nothing is encrypted.
+};
+
 // Every write is durable. Thread-safety: Read and Write from any threads at once,
 // and the rest from one at a time.
 class BackupFolder {
  public:
-  enum class Access : std::uint8_t { kRead, kWrite };
-
   // An epoch has several only if several releases have backed it up.
   struct Manifest {
     std::uint64_t epoch = 0;
@@ -33,8 +39,13 @@ class BackupFolder {
     auto operator<=>(const Manifest&) const = default;
   };
 
-  // A writer has the folder to itself, and makes it if need be. code::kConflict if it is in use.
-  static Result<BackupFolder> Open(std::filesystem::path path, Access access);
+  // Says whether a writer still has the folder to itself.
+  using Fence = std::function<Status()>;
+
+  // See OpenFolder. A bucket has no lock, so its writer must hold one elsewhere, and give `fence`.
+  static Result<BackupFolder> Open(const Location& location, Access access, Fence fence = {});
+
+  [[nodiscard]] const std::string& path() const { return path_; }
 
   // Oldest first.
   [[nodiscard]] Result<std::vector<Manifest>> Manifests() const;
@@ -46,6 +57,19 @@ class BackupFolder {
 
   // Records that the backup's files are the folder's own, for when no manifest names them.
   [[nodiscard]] Status Claim(const pb::Backup& backup) const;
+
+  // The notices that no later one has replaced: see withdrawal_notices.h. A backup deletes those
+  // that it has taken in, so read them before the list of manifests.
+  [[nodiscard]] Result<std::vector<pb::Backup>> ReadNotices() const;
+  [[nodiscard]] Status WriteNotice(const pb::Backup& notice) const;
+  // Those that `later` came of.
+  [[nodiscard]] Status RemoveNoticesBefore(const pb::Backup& later) const;
+
+  // What the files that it has are called, sound or not, and what that one would be.
+  [[nodiscard]] Result<std::set<std::string>> FileNames() const;
+  [[nodiscard]] std::string NameOf(const pb::File& file) const;
+  // See Storage::PassFor.
+  [[nodiscard]] std::optional<pb::ObjectPass> PassFor(const pb::File& file, bool writes) const;
 
   // Verified.
   [[nodiscard]] Result<Bytes> Read(const pb::File& file) const;
@@ -65,15 +89,22 @@ class BackupFolder {
   [[nodiscard]] Status Prune(std::string_view cluster, std::optional<std::size_t> keep) const;
 
  private:
-  BackupFolder(std::filesystem::path path, Descriptor lock)
-      : path_(std::move(path)), lock_(std::move(lock)) {}
+  BackupFolder() = default;
 
-  [[nodiscard]] std::filesystem::path PathOf(Manifest manifest) const;
-  [[nodiscard]] std::filesystem::path PathOf(const pb::File& file) const;
+  // These decrypt and encrypt.
+  [[nodiscard]] Result<std::string> Get(const std::string& name) const;
+  [[nodiscard]] Status Put(const std::string& name, std::string_view bytes) const;
+  [[nodiscard]] Status Remove(const std::string& name) const;
+
+  [[nodiscard]] std::string PathOf(const std::string& name) const;
   [[nodiscard]] Result<std::set<std::string>> Claimed() const;
+  void AddFileNames(const pb::Backup& backup, std::set<std::string>& names) const;
+  [[nodiscard]] Status PruneFiles(const std::set<std::string>& needed) const;
 
-  std::filesystem::path path_;
-  Descriptor lock_;
+  std::string path_;
+  std::optional<cluster::BackupKey> key_;
+  std::unique_ptr<Storage> storage_;
+  Fence fence_;
 };
 
 // Ascending, and each once. Requires: the manifests are in order.

@@ -7,7 +7,7 @@
 #include <span>
 
 #include "backup/backup_folder.h"
-#include "cluster/placement/pinned_reader.h"
+#include "cluster/cluster.h"
 
 namespace shellcube::backup {
 
@@ -21,9 +21,10 @@ struct Copied {
 };
 
 // Verifies the files, and fetches those that the folder lacks, or has damaged.
-// Requires: they are distinct, and have been claimed.
-Result<Copied> CopyFiles(cluster::PinnedReader& files, const BackupFolder& folder,
-                         std::span<const pb::File> wanted, SoundFiles& sound);
+// Requires: they are distinct files of `pinned`, and have been claimed.
+Result<Copied> CopyFiles(cluster::Cluster& cluster, const cluster::SnapshotPtr& pinned,
+                         const BackupFolder& folder, std::span<const pb::File> wanted,
+                         SoundFiles& sound);
 
 // Fails unless every file of the latest so many epochs is sound.
 Status VerifyEpochs(const BackupFolder& folder, std::size_t epochs, SoundFiles& sound);

@@ -1,15 +1,15 @@
 #include "backup/later_erasures.h"
 
 #include <algorithm>
-#include <array>
+#include <map>
 #include <ranges>
 #include <utility>
 
 #include "backup/lineage.h"
 #include "load/erasure/erase.h"
 #include "load/erasure/identity.h"
-#include "load/erasure/records.h"
 #include "load/session.h"
+#include "schema/column_changes.h"
 
 namespace shellcube::backup {
 namespace {
@@ -41,6 +41,7 @@ void TakeWithdrawn(const Record& record, bool with_confined, const Record& then,
     };
     if ((confined && !with_confined) || had(&then)) continue;
     if (!is_sure && std::ranges::any_of(before, had)) continue;
+    if (std::ranges::binary_search(record.unseen(), key)) removals.unseen.insert(key);
     if (is_sure || with_confined) {
       (confined ? removals.from_this_table : removals.from_every_table).insert(key);
     } else if (!load::HasWithdrawn(then, key, /*confined=*/true)) {
@@ -59,72 +60,24 @@ void DoubtRetyped(const Record& record, const Record& then, std::span<const Reco
         load::HasWithdrawn(then, key, /*confined=*/true)) {
       continue;
     }
+    if (std::ranges::binary_search(record.unseen(), key)) removals.unseen.insert(key);
     removals.doubtful.insert(key);
   }
 }
 
-// The saved table was restored in the knowledge of these, so they have nothing more to take from
-// it.
-using Settled = std::span<const Record* const>;
-
-void TakeRetracted(const Record& record, Settled settled, const pb::Table& saved,
-                   Removals& removals) {
-  for (const pb::Batch& retracted : record.retracted()) {
-    const pb::Batch* batch = load::FindBatch(saved, retracted.name());
-    const auto is_it = std::bind_front(load::IsSameCommit, std::cref(retracted));
-    const auto has_it = [&](const Record* one) {
-      return std::ranges::any_of(one->retracted(), is_it);
-    };
-    if (batch == nullptr) {
-      removals.unseen.emplace(retracted.name(), retracted);
-      const auto may_return = [&](const pb::Batch& one) {
-        return one.number() > retracted.spared_batches() && one.number() < retracted.number() &&
-               one.retracted_epoch() == 0 && load::FindBatch(saved, one.name()) == nullptr;
-      };
-      if (load::IsCorrection(retracted) && std::ranges::any_of(record.batches(), may_return))
-        removals.repeatable.insert(retracted.name());
-    } else if (load::IsReached(*batch, retracted, retracted.retracted_stamp()) &&
-               (is_it(*batch) || retracted.retracted_stamp() != 0 ||
-                std::ranges::none_of(settled, has_it))) {
-      std::uint64_t& stamp = removals.retracted[batch->number()];
-      stamp = std::max(stamp, retracted.retracted_stamp());
+void TakeDrops(const Record& record, const pb::TableSchema& saved, Removals& removals) {
+  for (const pb::ColumnChange& change : record.column_changes()) {
+    if (!change.has_dropped() ||
+        std::ranges::contains(saved.changes(), change.id(), &pb::ColumnChange::id)) {
+      continue;
     }
-  }
-}
-
-void TakeConditions(const std::shared_ptr<const Record>& record, Settled settled,
-                    const pb::Table& saved, Removals& removals) {
-  for (const pb::Retraction& retraction : record->retractions()) {
-    const auto has_it = [&](const auto* one) {
-      return std::ranges::contains(one->retractions(), retraction.id(), &pb::Retraction::id);
-    };
-    const auto is_it = [&](const Condition& one) { return one.retraction.id() == retraction.id(); };
-    if (!has_it(&saved) && std::ranges::none_of(settled, has_it) &&
-        std::ranges::none_of(removals.conditions, is_it) &&
-        !load::BatchesReached(saved, *record, retraction).empty()) {
-      removals.conditions.emplace_back(retraction, record);
-    }
-  }
-}
-
-void TakeCorrections(const Record& record, Settled settled, const pb::Table& saved,
-                     Removals& removals) {
-  for (const pb::Batch& batch : record.batches() | std::views::filter(load::IsCorrection)) {
-    const auto is_it = std::bind_front(load::IsSameCommit, std::cref(batch));
-    const auto has_it = [&](const Record* one) {
-      return std::ranges::any_of(one->batches(), is_it);
-    };
-    const pb::Batch* own = load::FindBatch(saved, batch.name());
-    if (own != nullptr && load::IsSameBatch(*own, batch) && load::IsCorrection(*own)) continue;
-    if (std::ranges::none_of(settled, has_it) &&
-        std::ranges::none_of(removals.corrections, is_it, &Correction::batch) &&
-        !load::BatchesReached(saved, record, batch).empty()) {
-      removals.corrections.push_back({.batch = batch});
-    }
-  }
-  for (Correction& correction : removals.corrections) {
-    correction.was_undone = std::ranges::any_of(
-        record.undone_corrections(), std::bind_front(load::IsSameCommit, correction.batch));
+    const std::string identity = schema::IdentityOf(change.dropped());
+    const auto column = schema::FindByIdentity(saved, identity);
+    if (!column || std::ranges::contains(removals.drops, identity, &pb::ColumnChange::column))
+      continue;
+    pb::ColumnChange& drop = removals.drops.emplace_back(change);
+    drop.set_column(identity);
+    drop.set_from(column->name());
   }
 }
 
@@ -157,10 +110,6 @@ Result<LaterErasures> LaterErasures::After(const BackupFolder& folder, const pb:
   for (const pb::Table& table : earlier.tables()) {
     Record then = SC_TRY(folder.RecordOf(table, /*with_earlier=*/true));
     erasures.tables_.push_back({.saved = &table, .then = std::move(then)});
-    Table& added = erasures.tables_.back();
-    for (const Record& dropped : earlier.dropped_tables()) {
-      if (load::IsSameTable(dropped, added.then)) added.settled.push_back(&dropped);
-    }
   }
   SC_TRY(erasures.Add(earlier));
   return erasures;
@@ -173,25 +122,23 @@ Status LaterErasures::Add(const pb::Backup& later) {
   }
   std::map<const pb::Table*, RecordPtr> live;
   for (const pb::Table& table : cluster::LiveTables(later)) {
-    records.push_back(live[&table] = std::make_shared<Record>(SC_TRY(folder_->RecordOf(table))));
+    Record record = later.is_notice() ? later.withdrawn(static_cast<int>(live.size()))
+                                      : SC_TRY(folder_->RecordOf(table));
+    records.push_back(live[&table] = std::make_shared<Record>(std::move(record)));
   }
   for (Table& table : tables_) {
-    if (table.saved->origin() != 0) continue;
+    if (!cluster::IsLive(*table.saved)) continue;
     if (const pb::Table* successor = Successor(*table.saved, later)) {
-      Apply(records, records.size(), live.at(successor), /*is_sequel=*/true, table);
-      if (table.removals.corrections.empty()) continue;
-      const auto copy = std::make_shared<const pb::Table>(*successor);
-      for (Correction& correction : table.removals.corrections)
-        SC_TRY(correction.See(*folder_, *table.saved, copy));
+      Apply(records, records.size(), live.at(successor), table);
     } else {
-      Apply(records, EndOf(table.then, records), nullptr, /*is_sequel=*/true, table);
+      Apply(records, EndOf(table.then, records), nullptr, table);
     }
   }
   for (const RecordPtr& record : records) load::AddRecord(records_, *record);
   return {};
 }
 
-void LaterErasures::AddDropped(std::span<const Record> dropped, bool is_sequel,
+void LaterErasures::AddDropped(std::span<const Record> dropped,
                                const std::function<bool(const Record&)>& is_foreign) {
   std::vector<RecordPtr> all;
   std::vector<RecordPtr> related;
@@ -200,14 +147,14 @@ void LaterErasures::AddDropped(std::span<const Record> dropped, bool is_sequel,
     if (!is_foreign(record)) related.push_back(all.back());
   }
   for (Table& table : tables_) {
-    if (table.saved->origin() != 0) continue;
-    table.folders_naming = table.last_naming;
+    if (!cluster::IsLive(*table.saved)) continue;
     Table widest = table;
-    Apply(all, EndOf(table.then, all), nullptr, is_sequel, widest);
-    Apply(related, EndOf(table.then, related), nullptr, is_sequel, table);
+    Apply(all, EndOf(table.then, all), nullptr, widest);
+    Apply(related, EndOf(table.then, related), nullptr, table);
     std::ranges::set_difference(
         widest.removals.Withdrawn(), table.removals.Withdrawn(),
         std::inserter(table.removals.doubtful, table.removals.doubtful.end()));
+    table.removals.unseen.merge(widest.removals.unseen);
     table.removals.was_retyped |= widest.removals.was_retyped;
   }
 }
@@ -229,16 +176,6 @@ void LaterErasures::Resolve(Doubtful choice) {
   }
 }
 
-std::vector<std::string> LaterErasures::SettleNames() {
-  std::vector<std::string> warnings;
-  for (Table& table : tables_) {
-    const std::array namings{table.folders_naming, table.last_naming};
-    std::ranges::move(PassOverStale(table.saved->schema(), namings, table.removals.column_changes),
-                      std::back_inserter(warnings));
-  }
-  return warnings;
-}
-
 std::vector<const Record*> LaterErasures::PeersOf(const Record& record,
                                                   std::span<const RecordPtr> records) const {
   std::vector<const Record*> peers;
@@ -256,17 +193,10 @@ std::vector<const Record*> LaterErasures::PeersOf(const Record& record,
 }
 
 void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, const RecordPtr& own,
-                          bool is_sequel, Table& table) const {
+                          Table& table) const {
   for (const auto& [index, record] : std::views::enumerate(records)) {
     if (record == own || load::IsSameTable(*record, table.then)) {
-      const pb::Table& saved = *table.saved;
-      const auto identified = std::make_shared<Record>(*record);
-      load::IdentifyColumns(saved.schema(), *identified);
-      TakeColumnChanges(*identified, saved, is_sequel, table.removals.column_changes);
-      UpdateNaming(*identified, saved, is_sequel, table.last_naming);
-      TakeConditions(identified, table.settled, saved, table.removals);
-      TakeCorrections(*record, table.settled, saved, table.removals);
-      TakeRetracted(*record, table.settled, saved, table.removals);
+      TakeDrops(*record, table.saved->schema(), table.removals);
       TakeWithdrawn(*record, true, table.then, {}, PeersOf(*record, records), table.removals);
       continue;
     }

@@ -28,6 +28,10 @@ bool Descends(const pb::State& state, const pb::Backup& backup) {
   return backup.has_lineage() && Passes(state.commands(), backup.lineage());
 }
 
+bool Descends(const pb::Backup& backup, const pb::Backup::Lineage& place) {
+  return Passes(backup.commands(), place);
+}
+
 bool Descends(const pb::Backup& backup, const pb::Restore& restore) {
   if (backup.cluster() != restore.cluster() || !backup.has_lineage()) return false;
   const bool is_same = backup.lineage().commands() == restore.commands() &&

@@ -12,6 +12,9 @@ void SetLineage(pb::Backup& backup, const pb::State& state);
 // has no lineage.
 bool Descends(const pb::State& state, const pb::Backup& backup);
 
+// Whether the backup, or the notice of withdrawals, is at that place of its history or came of it.
+bool Descends(const pb::Backup& backup, const pb::Backup::Lineage& place);
+
 // Whether the backup is the one whose rights that restore took, or came of it.
 bool Descends(const pb::Backup& backup, const pb::Restore& restore);
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/pace.h"
+
 namespace shellcube {
 namespace {
 
@@ -24,12 +26,14 @@ constexpr int kStatementsPerAllowance = 16;
 constexpr auto kDebtLasts = 5s;
 constexpr auto kRemembered = 60s;
 
-// What all heavy work together keeps of the cores while there is ordinary work. On a saturated
-// member that makes the others wait a third longer.
+// The budget lets heavy work have all the time that few statements leave. But while one of those is
+// running it takes at most this part of the cores, and so makes that a third longer.
 constexpr double kShareInCompany = 1.0 / 4;
 // A statement's stages on other members, which may be on this machine, follow its stage here.
 constexpr auto kCompanyLingers = 20ms;
 
+// Somebody waits for it, and meanwhile it holds memory. So it never gets less than this.
+constexpr double kLeastShare = 1.0 / 8;
 // Rests are repaid in full only up to this, so that nothing stands still for long.
 constexpr auto kLongestRest = 250ms;
 constexpr auto kRestSaved = 2ms;  // Makes up for waking late.
@@ -164,7 +168,7 @@ void CpuShares::AwaitTurn(const Owner& owner, bool has_turn, absl::FunctionRef<b
     const Clock::time_point now = Clock::now();
     Clock::time_point look_again = look_for_cancel;
     if (Waiter* next = HasCore(now) ? Next() : nullptr; next == &self) {
-      if (!HasCompany(now) || now >= rest_ends_) break;
+      if (now >= rest_ends_ || (!HasCompany(now) && BackgroundShare() >= 1)) break;
       look_again = std::min(look_again, rest_ends_);
     } else if (next != nullptr) {
       next->wake.notify_one();
@@ -197,9 +201,14 @@ void CpuShares::Charge(const Owner& owner, Clock::duration cpu) {
   const std::scoped_lock lock(turns_mutex_);
   served_[owner.user] += cpu;
   users_[owner.user].sessions[owner.session] += cpu;
-  if (!HasCompany(now)) return;
-  const auto owed = std::chrono::duration_cast<Clock::duration>(
-      cpu / (kShareInCompany * static_cast<double>(cores_)));
+  const double budget = BackgroundShare();
+  const double share = std::clamp(budget, kLeastShare, HasCompany(now) ? kShareInCompany : 1);
+  // Endless heavy work mustn't stop a night, so it is charged at most a quarter of the budget. What
+  // else it takes is measured, and shrinks that.
+  ChargeBackground(std::chrono::duration_cast<Clock::duration>(cpu * (budget / share / 4)));
+  if (share >= 1) return;
+  const auto owed =
+      std::chrono::duration_cast<Clock::duration>(cpu / (share * static_cast<double>(cores_)));
   rest_ends_ = std::min(std::max(rest_ends_, now - cpu - kRestSaved) + owed, now + kLongestRest);
 }
 

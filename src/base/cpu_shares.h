@@ -1,4 +1,4 @@
-// Tells heavy work from ordinary work, and shares among the heavy what the ordinary leaves: see
+// Tells heavy work from ordinary work, and shares the background budget among the heavy: see
 // docs/internals/fairness.md. journal/fair-shares.md has the measurements behind its constants.
 #pragma once
 

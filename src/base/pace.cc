@@ -7,10 +7,11 @@
 #include <atomic>
 #include <cerrno>
 #include <csignal>
+#include <cstdint>
 #include <mutex>
 #include <utility>
 
-#include "base/byte_cost.h"
+#include "base/budget_rule.h"
 #include "base/restless_mutex.h"
 
 namespace shellcube {
@@ -20,23 +21,33 @@ using std::chrono::nanoseconds;
 
 // The kernel then gives such a thread about a tenth of a core that a query wants too.
 constexpr int kBackgroundNiceness = 10;
-// Rests set a paced thread's share. This leaves it a third of a busy core, which it has when
-// hurried.
+// Rests set a paced thread's share. This only lets a query that wakes go first.
 constexpr int kPacedNiceness = 3;
-// A second or two. When queries wait for one busy node the others fall idle, and must not take that
-// as leave to send it more.
-constexpr int kSamplesRemembered = 48;
 constexpr nanoseconds kStint = std::chrono::milliseconds(5);
-// After a long system call, a thread doesn't repay all that it took.
-constexpr nanoseconds kLongestRest = std::chrono::milliseconds(500);
+// After a long system call or a large file, the budget isn't repaid all that it took.
+constexpr nanoseconds kLongestRest = std::chrono::seconds(1);
 // The budget of this long is kept when it goes unused, as while work waits for a disk or a reply.
-constexpr nanoseconds kMostSaved = std::chrono::milliseconds(250);
+constexpr nanoseconds kMostSaved = std::chrono::milliseconds(500);
+constexpr nanoseconds kPeriod = std::chrono::milliseconds(100);
+// A thread that ran no more for this long was paused with its process, or waited for a disk.
+constexpr nanoseconds kLongestRunning = std::chrono::milliseconds(100);
 
-constinit std::atomic<double> background_share = 1;
-constinit std::atomic<double> budget_cores = 1;
-constinit std::atomic<double> byte_ns = ByteCost::kAssumedNs;
-// When the budget will have repaid all that was charged, by CLOCK_MONOTONIC.
-constinit std::atomic<nanoseconds> repaid_at;
+// A signal handler uses all of these. Times are by CLOCK_MONOTONIC, as the steady clock's are.
+constinit std::atomic<std::int64_t> budget_cores = 1;
+constinit std::atomic<double> own_share = 1;
+constinit std::atomic<double> followed_share = 0;  // 0 unless it draws on another's budget.
+constinit std::atomic<nanoseconds> repaid_at;      // When all that was charged will be repaid.
+constinit std::atomic<nanoseconds> ahead_repaid_at;
+constinit std::atomic<nanoseconds> hurried_until;
+constinit std::atomic<std::int64_t> unreported_ns = 0;
+// Of this period.
+constinit std::atomic<nanoseconds> period_began;
+constinit std::atomic<std::int64_t> running_ns = 0;
+constinit std::atomic<std::int64_t> cpu_ns = 0;
+constinit std::atomic<std::int64_t> charged_ns = 0;
+constinit std::atomic<std::int64_t> wanted_ns = 0;
+constinit std::atomic_flag is_ruling;  // Guards `rule`.
+constinit BudgetRule rule;
 
 constinit thread_local nanoseconds charged_cpu{};  // The thread's clock at its last charge.
 constinit thread_local int thread_price = 0;
@@ -49,23 +60,47 @@ nanoseconds Read(clockid_t clock) {
   return std::chrono::seconds(now.tv_sec) + nanoseconds(now.tv_nsec);
 }
 
-// Time spent waiting for a core counts as rest, so where niceness works this adds little.
-// A signal handler may call it.
-void ChargeAndRest(nanoseconds work) {
-  const double share = background_share;
-  if (share >= 1) return;
-  work *= std::max(thread_price, 1);
-  const auto lasts = std::chrono::duration_cast<nanoseconds>(work / (share * budget_cores));
+// Whoever comes by ends a period, so an idle process needs no timer.
+void EndPeriodIfDue(nanoseconds now) {
+  if (now < period_began.load(std::memory_order_relaxed) + kPeriod || is_ruling.test_and_set())
+    return;
+  if (const nanoseconds began = period_began; now >= began + kPeriod) {
+    period_began = now;
+    const auto take = [](std::atomic<std::int64_t>& sum) {
+      return static_cast<double>(sum.exchange(0)) * 1e-9 / static_cast<double>(budget_cores);
+    };
+    rule.Add({.seconds = std::chrono::duration<double>(now - began).count(),
+              .running = take(running_ns),
+              .cpu = take(cpu_ns),
+              .charged = take(charged_ns),
+              .wanted = take(wanted_ns)});
+    own_share = rule.share();
+  }
+  is_ruling.clear();
+}
+
+// Puts `due` off by the time that `work` takes at that share, and gives the wait until then.
+nanoseconds Repay(std::atomic<nanoseconds>& due, nanoseconds work, double share) {
+  if (share >= 1) return {};
+  const auto lasts =
+      std::chrono::duration_cast<nanoseconds>(work / (share * static_cast<double>(budget_cores)));
   const nanoseconds now = Read(CLOCK_MONOTONIC);
-  nanoseconds before = repaid_at;
+  nanoseconds before = due;
   nanoseconds after{};
   do {
     after = std::min(std::max(before, now - kMostSaved) + lasts, now + kLongestRest);
-  } while (!repaid_at.compare_exchange_weak(before, after));
-  if (after <= now) return;
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(after);
-  const timespec until{.tv_sec = seconds.count(), .tv_nsec = (after - seconds).count()};
-  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
+  } while (!due.compare_exchange_weak(before, after));
+  return std::max(after, now) - now;
+}
+
+// Time spent waiting for a core counts as rest, so where niceness works this adds little.
+// A signal handler may call it.
+void ChargeAndRest(nanoseconds work) {
+  const nanoseconds rest = ChargeBackground(work * std::max(thread_price, 1));
+  if (rest <= nanoseconds(0)) return;
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(rest);
+  const timespec time{.tv_sec = seconds.count(), .tv_nsec = (rest - seconds).count()};
+  clock_nanosleep(CLOCK_MONOTONIC, 0, &time, nullptr);
 }
 
 void OnStintEnd(int /*number*/) {
@@ -90,43 +125,58 @@ void InstallHandler() {
 
 }  // namespace
 
-// Queues grow quickly as a node nears saturation, so only half of the idle time is on offer.
-double BackgroundShareBeside(double busy) {
-  return std::clamp(1 - (2 * busy), kLeastBackgroundShare, 1.0);
-}
-
-double BusyGauge::Add(bool has_queries) {
-  samples_ = std::min(samples_ + 1, kSamplesRemembered);
-  busy_ += ((has_queries ? 1 : 0) - busy_) / samples_;
-  return BackgroundShareBeside(busy_);
-}
-
 nanoseconds RestAfter(nanoseconds work, double share) {
   return std::chrono::duration_cast<nanoseconds>(work * ((1 / share) - 1));
 }
 
-void SetBackgroundShare(double share, std::size_t cores) {
-  budget_cores = static_cast<double>(cores);
-  background_share = share;
-  static std::mutex mutex;  // Guards `cost`.
-  static ByteCost cost;
-  const std::unique_lock lock(mutex, std::try_to_lock);  // Its holder may be resting.
-  if (!lock) return;
-  cost.Sample();
-  byte_ns = cost.ns();
+void SetBudgetCores(std::size_t cores) { budget_cores = static_cast<std::int64_t>(cores); }
+
+void NoteOrdinaryWork(nanoseconds running, nanoseconds cpu,
+                      std::chrono::steady_clock::time_point now) {
+  running_ns.fetch_add(std::min(running, cpu + kLongestRunning).count(), std::memory_order_relaxed);
+  cpu_ns.fetch_add(cpu.count(), std::memory_order_relaxed);
+  EndPeriodIfDue(now.time_since_epoch());
 }
 
-double BackgroundShare() { return background_share; }
+void NoteWantedTime(nanoseconds time) {
+  wanted_ns.fetch_add(time.count(), std::memory_order_relaxed);
+}
 
-nanoseconds WorkOfBothEnds(std::size_t bytes) {
-  return nanoseconds(static_cast<std::int64_t>(2 * byte_ns * static_cast<double>(bytes)));
+double BackgroundShare() {
+  const nanoseconds now = Read(CLOCK_MONOTONIC);
+  EndPeriodIfDue(now);
+  const double followed = followed_share;
+  const double share = followed > 0 ? followed : own_share.load();
+  return now < hurried_until.load() ? std::max(share, kHurriedShare) : share;
+}
+
+void HurryBackground(nanoseconds lasts) { hurried_until = Read(CLOCK_MONOTONIC) + lasts; }
+
+nanoseconds ChargeBackground(nanoseconds work) {
+  const double share = BackgroundShare();
+  charged_ns += work.count();
+  unreported_ns += work.count();
+  return Repay(repaid_at, work, share);
+}
+
+nanoseconds ChargeAhead(nanoseconds work) {
+  ChargeBackground(work);
+  return Repay(ahead_repaid_at, work, BackgroundShare());
 }
 
 void RestAfterMoving(std::size_t bytes) {
-  const nanoseconds work = WorkOfBothEnds(bytes);
+  const nanoseconds work = WorkOfMoving(bytes);
   // A stint at a time, so that other threads don't wait for the whole of a large file.
   for (nanoseconds paid{}; paid < work; paid += kStint)
     ChargeAndRest(std::min(work - paid, kStint));
+}
+
+nanoseconds TakeSpent() { return nanoseconds(unreported_ns.exchange(0) / budget_cores); }
+
+void FollowBudget(std::optional<Grant> grant) {
+  followed_share = grant ? grant->share : 0;
+  if (grant && grant->rest > nanoseconds(0))
+    repaid_at = std::max(repaid_at.load(), Read(CLOCK_MONOTONIC) + grant->rest);
 }
 
 PacedThread::PacedThread(int price) {

@@ -1,9 +1,9 @@
-// Holds background work to a share of its time while queries want the machine.
+// The one budget of all background work: loads, builds, copies and heavy statements.
 //
-// Niceness can't do that between processes: Linux first divides a core equally between sessions or
-// control groups, and only then looks at niceness inside each. Nor does it cover the kernel's own
-// work of moving bytes. So background work rests instead. All of it in one process draws on one
-// budget of CPU time.
+// Niceness can't protect statements between processes: Linux first divides a core equally between
+// sessions or control groups, and only then looks at niceness inside each. Nor does it cover the
+// kernel's own work of moving bytes. So background work is charged to a budget, and rests until
+// that is repaid. base/budget_rule.h sizes it. Thread-safety: any thread.
 #pragma once
 
 #include <chrono>
@@ -13,43 +13,51 @@
 
 namespace shellcube {
 
-// What background work keeps of a machine that queries saturate.
-inline constexpr double kLeastBackgroundShare = 1.0 / 7;
-
-// The share that leaves room for queries, when they keep a node busy for `busy` of the time.
-double BackgroundShareBeside(double busy);
-
-// Follows the share of the time that a node has queries, from evenly spaced samples.
-class BusyGauge {
- public:
-  // Returns the background share that now suits it.
-  double Add(bool has_queries);
-
- private:
-  int samples_ = 0;
-  double busy_ = 0;
-};
-
 // The rest that makes `work` a `share` of the whole.
 std::chrono::nanoseconds RestAfter(std::chrono::nanoseconds work, double share);
 
-// About the CPU time that one end spends on sending or storing bytes, the kernel's included.
+// The charge for one end. A byte takes about 1 ns on a real network, and 30 in a virtual machine's
+// tunnel. The budget follows the true cost.
 constexpr std::chrono::nanoseconds WorkOfMoving(std::size_t bytes) {
-  return std::chrono::nanoseconds(4) * bytes;
+  return std::chrono::nanoseconds(10) * bytes;
 }
 
-// Makes the process's budget `share` of `cores`. It starts at 1, where nothing rests. Call it often
-// while work goes on, since it also measures the cost of a byte. Thread-safety: any thread.
-void SetBackgroundShare(double share, std::size_t cores = 1);
+// The cores that the budget is a share of.
+void SetBudgetCores(std::size_t cores);
+// A thread was in an ordinary statement for `running`, until `now`, and got `cpu`.
+void NoteOrdinaryWork(std::chrono::nanoseconds running, std::chrono::nanoseconds cpu,
+                      std::chrono::steady_clock::time_point now);
+// Ordinary statements have had a use for so much more of the cores' time, whether or not they ran.
+void NoteWantedTime(std::chrono::nanoseconds time);
+
+// At 1, nothing rests.
 double BackgroundShare();
 
-// By the cost of a byte, as last measured. A sender pays for both, since in a load or an exchange
-// every machine receives as much as it sends.
-std::chrono::nanoseconds WorkOfBothEnds(std::size_t bytes);
+// For the last few machines that all the others wait for. Statements go round those, and the others
+// have stopped spending, so the cluster loses less than while all worked.
+inline constexpr double kHurriedShare = 0.2;
+inline constexpr std::chrono::seconds kHurryLasts{5};
+// The share is at least kHurriedShare for so long from now. It replaces the last call.
+void HurryBackground(std::chrono::nanoseconds lasts = kHurryLasts);
 
-// Charges the budget for both ends, and sleeps until that is repaid. Requires: the caller holds no
+// Gives how long its caller should now rest.
+std::chrono::nanoseconds ChargeBackground(std::chrono::nanoseconds work);
+// The same for work that goes first: others wait for its charges, and it waits only for its own.
+std::chrono::nanoseconds ChargeAhead(std::chrono::nanoseconds work);
+
+// Charges the budget for this end, and sleeps until that is repaid. Requires: the caller holds no
 // lock.
 void RestAfterMoving(std::size_t bytes);
+
+// For a process that draws on the budget of another on its machine. What it spends is in the time
+// of all its cores together.
+struct Grant {
+  double share = 1;
+  std::chrono::nanoseconds rest{};
+};
+std::chrono::nanoseconds TakeSpent();
+// With nothing, it has its own budget again.
+void FollowBudget(std::optional<Grant> grant);
 
 // While this lives, its thread is interrupted every few milliseconds of CPU time, charges them to
 // the budget, and sleeps until they are repaid. It also lowers the thread's priority, for good.

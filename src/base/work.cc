@@ -8,6 +8,7 @@
 #include "base/cpu_shares.h"
 #include "base/memory_account.h"
 #include "base/memory_shares.h"
+#include "base/pace.h"
 
 namespace shellcube {
 namespace {
@@ -142,7 +143,12 @@ void Work::Record() const {
   CpuShares::OfProcess().Record(owner_, Clock::duration(cpu_), allowance_, Clock::now() - began_);
 }
 
-void Work::EndStint(Clock::time_point now) { CountCpu(CpuOfStint(now)); }
+void Work::EndStint(Clock::time_point now) {
+  const Clock::duration running = now - stint.began;
+  const Clock::duration cpu = CpuOfStint(now);
+  if (stint.is_ordinary) NoteOrdinaryWork(running, cpu, now);
+  CountCpu(cpu);
+}
 
 void Work::AwaitTurn() {
   CpuShares& shares = CpuShares::OfProcess();

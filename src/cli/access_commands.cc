@@ -17,19 +17,29 @@ namespace shellcube::cli {
 
 Status ChangeAccess(const cluster::Config& config, const std::string& subject,
                     const AccessEdit& edit, std::vector<cluster::Topic> topics, bool is_new) {
+  const auto without_files = [&](net::Network&, pb::Access& access, pb::State& state,
+                                 std::uint64_t) { return edit(access, state); };
+  return ChangeAccessAndFiles(config, subject, without_files, std::move(topics), is_new);
+}
+
+Status ChangeAccessAndFiles(const cluster::Config& config, const std::string& subject,
+                            const EditWithFiles& edit, std::vector<cluster::Topic> topics,
+                            bool is_new) {
   const cluster::Topic name = load::NameTopic(subject, cluster::Order::kAny);
   if (!std::ranges::contains(topics, name.name, &cluster::Topic::name))
     topics.insert(topics.begin(), name);
+  const auto arrival = std::make_shared<cluster::Arrival>(kBeganMs);
   std::vector<cluster::ChangeOptions> parts;
   for (const auto part : topics | std::views::chunk(cluster::kMostTopics)) {
     parts.push_back(
-        {.purpose = "change of rights", .topics = {part.begin(), part.end()}, .began = kBegan});
+        {.purpose = "change of rights", .topics = {part.begin(), part.end()}, .arrival = arrival});
   }
   return WithCluster(config, [&](cluster::Cluster& cluster) -> Status {
     SC_TRY(cluster.Published());  // It says soon, and why, if the cluster doesn't answer.
     if (is_new) SC_TRY(CheckNamesAreFree(config, cluster, {subject}));
     std::vector<std::string> subjects;
-    const auto edit_and_list = [&](pb::Access& access, const pb::State& state) -> Status {
+    const auto edit_and_list = [&](pb::Access& access, pb::State& state,
+                                   std::uint64_t change) -> Status {
       for (const cluster::ChangeOptions& part : parts | std::views::drop(1))
         SC_TRY(cluster::CheckArrival(cluster.catalog(), part));
       // A group's grants are given to each member's role.
@@ -42,17 +52,17 @@ Status ChangeAccess(const cluster::Config& config, const std::string& subject,
         }
       };
       add_members();
-      Status edited = edit(access, state);
+      Status edited = edit(cluster.network(), access, state, change);
       add_members();
       return edited;
     };
-    SC_TRY(cluster::EditAccess(cluster, edit_and_list, parts.front()));
+    SC_TRY(cluster::EditAccessAndFiles(cluster, edit_and_list, parts.front()));
     return AwaitGateways(config, cluster, subjects);
   });
 }
 
 cluster::Topic TopicOf(const std::string& subject, const std::string& what) {
-  return {.name = std::format("rights/{}/{}", subject, what), .ties = cluster::Topic::Ties::kNone};
+  return {.name = std::format("rights/{}/{}", subject, what)};
 }
 
 std::vector<cluster::Topic> TopicsOf(const std::string& subject, const std::string& set,
@@ -131,6 +141,10 @@ std::string DescribeGrants(const google::protobuf::RepeatedPtrField<pb::Grant>& 
     }
   }
   return tables.empty() ? "nothing" : absl::StrJoin(tables, ", ");
+}
+
+std::string DescribeQuota(std::uint64_t bytes) {
+  return bytes != 0 ? std::format("; may save {} bytes", bytes) : "";
 }
 
 ClusterAction Listing(std::function<void(const pb::Access&, const pb::State&)> print) {

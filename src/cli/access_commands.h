@@ -26,6 +26,13 @@ Status ChangeAccess(const cluster::Config& config, const std::string& subject,
                     const AccessEdit& edit, std::vector<cluster::Topic> topics,
                     bool is_new = false);
 
+// The same for an edit that is as a cluster::AccessAndFilesEdit.
+using EditWithFiles =
+    std::function<Status(net::Network&, pb::Access&, pb::State&, std::uint64_t change)>;
+Status ChangeAccessAndFiles(const cluster::Config& config, const std::string& subject,
+                            const EditWithFiles& edit, std::vector<cluster::Topic> topics,
+                            bool is_new = false);
+
 // For something that each command replaces whole, such as a password.
 cluster::Topic TopicOf(const std::string& subject, const std::string& what);
 // For a command that gives or takes some items of a set, or with none listed, all.
@@ -61,6 +68,9 @@ struct Holder {
 // As "visits (sex, cost), labs", or "nothing".
 std::string DescribeGrants(const google::protobuf::RepeatedPtrField<pb::Grant>& grants,
                            const pb::State& state);
+
+// Ends a line of a list. Empty for the default.
+std::string DescribeQuota(std::uint64_t bytes);
 
 // A command that prints something of the records, and changes nothing.
 ClusterAction Listing(std::function<void(const pb::Access&, const pb::State&)> print);

@@ -54,19 +54,6 @@ Status OnEach(const std::vector<cluster::Member>& gateways,
                      [&](std::size_t index) { return work(gateways[index]); });
 }
 
-Status Propose(const cluster::Config& config, cluster::Cluster& cluster,
-               const std::vector<std::string>& subjects, const std::string& remedy) {
-  pb::RefreshGatewayRequest request;
-  request.mutable_awaited();
-  request.mutable_proposed()->mutable_names()->Assign(subjects.begin(), subjects.end());
-  return OnEachGateway(config, [&](const cluster::Member& gateway) -> Status {
-    const auto reply = AskGateway<pb::Done>(cluster.network(), gateway, request);
-    if (reply || !reply.error().Is(code::kDuplicate)) return {};
-    return Fail(code::kDuplicate, std::format("on {}, {}", gateway.name, reply.error().cause),
-                remedy);
-  });
-}
-
 }  // namespace
 
 Status OnEachGateway(const cluster::Config& config,
@@ -76,13 +63,15 @@ Status OnEachGateway(const cluster::Config& config,
 
 Status CheckNamesAreFree(const cluster::Config& config, cluster::Cluster& cluster,
                          const std::vector<std::string>& subjects) {
-  return Propose(config, cluster, subjects, "Drop or rename that object, or choose another name.");
-}
-
-Status CheckMayWiden(const cluster::Config& config, cluster::Cluster& cluster,
-                     const std::string& table) {
-  return Propose(config, cluster, {std::string(cluster::kRowTypeSubject) + table},
-                 "Nothing was changed. Drop that column, or give it a type such as jsonb.");
+  pb::RefreshGatewayRequest request;
+  request.mutable_awaited();
+  request.mutable_proposed()->mutable_names()->Assign(subjects.begin(), subjects.end());
+  return OnEachGateway(config, [&](const cluster::Member& gateway) -> Status {
+    const auto reply = AskGateway<pb::Done>(cluster.network(), gateway, request);
+    if (reply || !reply.error().Is(code::kDuplicate)) return {};
+    return Fail(code::kDuplicate, std::format("on {}, {}", gateway.name, reply.error().cause),
+                "Drop or rename that object, or choose another name.");
+  });
 }
 
 Status AwaitGateways(const cluster::Config& config, cluster::Cluster& cluster,

@@ -28,10 +28,6 @@ Status OnEachGateway(const cluster::Config& config,
 Status CheckNamesAreFree(const cluster::Config& config, cluster::Cluster& cluster,
                          const std::vector<std::string>& subjects);
 
-// Fails if one has a table that stores this table's rows as values, which can't change their form.
-Status CheckMayWiden(const cluster::Config& config, cluster::Cluster& cluster,
-                     const std::string& table);
-
 // Returns once every live gateway shows the subjects as they are committed. One that is down or
 // silent gets a warning, and lets no analyst read until it has caught up.
 Status AwaitGateways(const cluster::Config& config, cluster::Cluster& cluster,

@@ -3,6 +3,8 @@
 #include <sys/times.h>
 #include <unistd.h>
 
+#include "base/uptime.h"
+
 namespace shellcube::cli {
 namespace {
 
@@ -15,8 +17,7 @@ void NoteFirstTick() { first_tick = times(nullptr); }
 
 }  // namespace
 
-const std::chrono::system_clock::time_point kBegan =
-    std::chrono::system_clock::now() -
-    std::chrono::milliseconds((times(nullptr) - first_tick) * 1000 / sysconf(_SC_CLK_TCK));
+const std::int64_t kBeganMs =
+    UptimeMs() - ((times(nullptr) - first_tick) * 1000 / sysconf(_SC_CLK_TCK));
 
 }  // namespace shellcube::cli

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <chrono>
+#include <cstdint>
 
 namespace shellcube::cli {
 
-// When the command began, which is before anything that could hold it up.
-extern const std::chrono::system_clock::time_point kBegan;
+// The machine's uptime when the command began, which is before anything that could hold it up.
+extern const std::int64_t kBeganMs;
 
 }  // namespace shellcube::cli

@@ -14,6 +14,7 @@
 #include "base/file.h"
 #include "base/version.h"
 #include "cli/audit.h"
+#include "cli/member_gauges.h"
 #include "cli/releases.h"
 #include "cluster/runtime/process.h"
 #include "load/cells.h"
@@ -53,16 +54,18 @@ void LogPlainly() {
 }
 
 // The system would read s3://bucket as a folder named "s3:". Some tools leave only one slash.
-Status CheckIsNoUrl(const std::string& option, const std::string& path) {
+Status CheckIsNoUrl(const CLI::Option& given, const std::string& path) {
+  const std::string option = given.get_name();
   const std::size_t slash = path.find('/');
   if (slash == std::string::npos || !path.substr(0, slash).ends_with(':')) return {};
-  const bool is_input = option == "FILE" || option == "--file";
-  if (is_input && load::IsS3(path)) return {};
+  const bool takes_s3 =
+      option == "FILE" || option == "--file" || given.get_type_name() == kFolderOrUrl;
+  if (takes_s3 && load::IsS3(path)) return {};
   // The rest may have a password.
   return Fail(
       code::kInvalid,
       std::format("{} takes a path, and {}//... is a URL", option, path.substr(0, slash)),
-      is_input && path.starts_with("s3")
+      takes_s3 && path.starts_with("s3")
           ? "Write s3://BUCKET/KEY, and give the credentials and the endpoint in the AWS_ "
             "variables."
           : "Mount that store, or copy the files with its own tool. For a local folder of that "
@@ -71,8 +74,8 @@ Status CheckIsNoUrl(const std::string& option, const std::string& path) {
 
 // Paths are bytes, and psql takes statements in its client's encoding. All other text is UTF-8.
 Status CheckText(const CLI::App& app) {
-  constexpr std::string_view kOfAnyBytes[] = {"FILE",   "SCHEMA",  "hosts", "--file",
-                                              "--from", "--hosts", "--to"};
+  constexpr std::string_view kOfAnyBytes[] = {"FILE",   "SCHEMA",  "hosts",      "--file",
+                                              "--from", "--hosts", "--key-file", "--to"};
   constexpr std::string_view kStoredPaths[] = {"--cluster", "--data", "--etcd-authority", "--logs"};
   constexpr std::string_view kMayBeEmpty[] = {"--label", "--null"};
   for (const CLI::Option* option : app.get_options()) {
@@ -83,7 +86,7 @@ Status CheckText(const CLI::App& app) {
         return Fail(code::kInvalid, std::format("{} is given an empty value", option->get_name()),
                     "If it comes from a variable, check that the variable is set.");
       }
-      if (is_path) SC_TRY(CheckIsNoUrl(option->get_name(), text));
+      if (is_path) SC_TRY(CheckIsNoUrl(*option, text));
       if (is_bytes || load::IsUtf8(text)) continue;
       return Fail(code::kInvalid,
                   std::format("{} {} is not valid UTF-8", option->get_name(), load::Excerpt(text)),
@@ -93,11 +96,14 @@ Status CheckText(const CLI::App& app) {
   return {};
 }
 
-// Members that seem to be out of reach may run another release, which needs another remedy.
+// Members that seem to be out of reach may run another release or cluster.toml, with another
+// remedy.
 Status RunOnCluster(const cluster::Config& config, const ClusterAction& action) {
   Status outcome = action(config);
   if (outcome || !outcome.error().Is(code::kUnavailable)) return outcome;
-  const Status alike = ReportOtherRelease(MembersOfOtherRelease(config));
+  const Status alike = ReportOtherRelease(MembersOfOtherRelease(config)).and_then([&] {
+    return CheckMembersAnchors(config);
+  });
   if (alike) return outcome;
   return Fail(code::kUnavailable, outcome.error().cause + "; and " + alike.error().cause,
               alike.error().remedy);

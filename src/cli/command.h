@@ -46,6 +46,9 @@ class Command {
   std::function<Action(CLI::App&)> declare_;
 };
 
+// The type name of a --to or --from that takes s3:// too.
+inline constexpr const char* kFolderOrUrl = "FOLDER_OR_S3_URL";
+
 // Adds --cluster, which SHELLCUBE_CLUSTER can stand for.
 void AddClusterOption(CLI::App& app, std::filesystem::path& folder);
 

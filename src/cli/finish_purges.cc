@@ -62,7 +62,8 @@ Status FinishPurges(cluster::Cluster& cluster, std::vector<TableId> tables) {
           rounds.Run(cluster, {.purpose = "purge of " + table.schema().name(),
                                .table = TableId{table.id()},
                                .lock_patience = kLockPatience,
-                               .patience = kPatience});
+                               .patience = kPatience,
+                               .suits_standby = true});
       if (!round) outcome = std::unexpected(round.error());
       has_worked |= round.value_or(false);
     }

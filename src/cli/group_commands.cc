@@ -5,9 +5,12 @@
 #include <algorithm>
 #include <format>
 #include <print>
+#include <ranges>
 #include <set>
 
 #include "cli/access_commands.h"
+#include "cluster/rights/policies.h"
+#include "cluster/saved/sections.h"
 #include "load/topics.h"
 #include "net/certificates.h"
 
@@ -17,10 +20,12 @@ namespace {
 struct Options {
   std::string name;
   std::vector<std::string> users;
+  bool lifts_policies = false;
+  std::vector<std::string> notes;  // Of the last edit, to print once it is committed.
 };
-using GroupEdit = Status (*)(pb::Access&, const Options&);
+using GroupEdit = Status (*)(pb::Access&, const pb::State&, Options&);
 
-Status Join(pb::Access& access, const Options& options) {
+Status Join(pb::Access& access, const pb::State& /*state*/, Options& options) {
   pb::Group& group = *SC_TRY(FindGroup(access, options.name));
   for (const std::string& user : options.users) {
     SC_TRY(FindUser(access, user));
@@ -29,44 +34,64 @@ Status Join(pb::Access& access, const Options& options) {
   return {};
 }
 
-// Taking someone out of a group can then let them read more.
-void TellOfLiftedPolicies(const pb::Access& access, const pb::Group& left, const pb::User& user) {
-  const auto gives = [](const auto& holder) {
-    return std::ranges::any_of(holder.grants(), [](const pb::Grant& grant) {
-      return grant.all_columns() || !grant.columns().empty();
-    });
-  };
-  const auto still_gives = [&](const pb::Group& other) {
-    return &other != &left && gives(other) && std::ranges::contains(other.members(), user.name());
-  };
-  if (!std::ranges::contains(left.members(), user.name()) ||
-      (!gives(user) && std::ranges::none_of(access.groups(), still_gives))) {
-    return;
-  }
-  for (const pb::Policy& policy : left.policies()) {
-    spdlog::warn("{} keeps other grants, which policy {} of {} no longer narrows", user.name(),
-                 policy.name(), left.name());
-  }
+// Whether the policy hides anything that those grants give.
+bool Narrows(const pb::Policy& policy, const pb::User& user, const pb::State& state) {
+  return std::ranges::any_of(user.grants(), [&](const pb::Grant& grant) {
+    const auto table = std::ranges::find(state.tables(), grant.table(), &pb::Table::id);
+    return (grant.all_columns() || !grant.columns().empty()) && table != state.tables().end() &&
+           cluster::Restricts(policy, table->schema());
+  });
 }
 
-Status Leave(pb::Access& access, const Options& options) {
+bool HasOneLike(const pb::User& user, pb::Policy policy) {
+  return std::ranges::any_of(user.policies(), [&](const pb::Policy& own) {
+    policy.set_name(own.name());
+    return policy.SerializeAsString() == own.SerializeAsString();
+  });
+}
+
+// Leaving never lets anybody read more: a policy that narrows the grants that are left becomes the
+// user's own.
+Status TakeOut(pb::Access& access, const pb::State& state, Options& options,
+               const std::vector<std::string>& users) {
   pb::Group& group = *SC_TRY(FindGroup(access, options.name));
-  for (const std::string& user : options.users) {
-    TellOfLiftedPolicies(access, group, *SC_TRY(FindUser(access, user)));
-    google::protobuf::erase(*group.mutable_members(), user);
+  std::set<std::string> leavers;
+  for (const std::string& name : users) {
+    SC_TRY(FindUser(access, name));
+    if (google::protobuf::erase(*group.mutable_members(), name) != 0) leavers.insert(name);
+  }
+  if (options.lifts_policies) return {};
+  for (const pb::User& left : cluster::EffectiveUsers(access)) {
+    if (!leavers.contains(left.name())) continue;
+    pb::User& user = *SC_TRY(FindUser(access, left.name()));
+    for (const pb::Policy& policy : group.policies()) {
+      if (!Narrows(policy, left, state) || HasOneLike(left, policy)) continue;
+      std::string name = policy.name();
+      for (int n = 2; cluster::FindNamed(user.policies(), name) != nullptr; ++n)
+        name = std::format("{}_{}", policy.name(), n);
+      (*user.add_policies() = policy).set_name(name);
+      options.notes.push_back(std::format(
+          "{0} keeps other grants, and so stays under policy {1} of {2}. To lift it: shellcube "
+          "policy remove {3} --user {0}",
+          user.name(), policy.name(), group.name(), name));
+    }
   }
   return {};
 }
 
-Status Add(pb::Access& access, const Options& options) {
+Status Leave(pb::Access& access, const pb::State& state, Options& options) {
+  return TakeOut(access, state, options, options.users);
+}
+
+Status Add(pb::Access& access, const pb::State& state, Options& options) {
   SC_TRY(CheckNewName(access, options.name));
   pb::Group& group = *access.add_groups();
   group.set_name(options.name);
   group.set_token(net::RandomHex(8));
-  return Join(access, options);
+  return Join(access, state, options);
 }
 
-Status Remove(pb::Access& access, const Options& options) {
+Status Remove(pb::Access& access, const pb::State& state, Options& options) {
   const pb::Group& removed = *SC_TRY(FindGroup(access, options.name));
   const auto shared = std::ranges::find(access.shared(), options.name, &pb::Shared::group);
   if (shared != access.shared().end()) {
@@ -75,17 +100,34 @@ Status Remove(pb::Access& access, const Options& options) {
                 "'shellcube group list' shows all that is. Its author or the administrator can "
                 "take it back in SQL, with shellcube.unshare.");
   }
-  for (const pb::User& user : access.users()) TellOfLiftedPolicies(access, removed, user);
+  SC_TRY(TakeOut(access, state, options, {removed.members().begin(), removed.members().end()}));
   google::protobuf::erase_if(*access.mutable_groups(),
                              [&](const pb::Group& group) { return group.name() == options.name; });
   return {};
 }
 
+// Nobody could reach it afterwards.
+Status CheckHasNothing(net::Network& network, const pb::State& state, const pb::Group& group) {
+  std::vector<std::string> names;
+  const cluster::SectionPtr section = SC_TRY(cluster::Sections(network).Of(state, group.token()));
+  for (const pb::SavedObject& object : section->objects())
+    names.push_back(cluster::NameInKey(object.key()));
+  for (const pb::Table& table : state.tables()) {
+    if (table.derived().owner() == group.token()) names.push_back("table " + table.schema().name());
+  }
+  if (names.empty()) return {};
+  return Fail(
+      code::kInvalid,
+      std::format("{} still has {}", group.name(),
+                  absl::StrJoin(names | std::views::take(5), ", ")),
+      "A member or the administrator can drop its tables, views and further schemas in SQL.");
+}
+
 void List(const pb::Access& access, const pb::State& state) {
   for (const pb::Group& group : access.groups()) {
-    std::println("{} ({}): {}", group.name(),
+    std::println("{} ({}): {}{}", group.name(),
                  group.members().empty() ? "nobody" : absl::StrJoin(group.members(), ", "),
-                 DescribeGrants(group.grants(), state));
+                 DescribeGrants(group.grants(), state), DescribeQuota(group.quota_bytes()));
     for (const pb::Shared& shared : access.shared()) {
       if (shared.group() != group.name()) continue;
       std::println("  {} {}, shared by {}{}", shared.query().empty() ? "table" : "view",
@@ -110,16 +152,27 @@ ClusterAction Declare(CLI::App& app, GroupEdit edit) {
   app.add_option("name", options->name, "The group's name")->required();
   if (edit != Remove)
     app.add_option("users", options->users, "Analysts' names")->required(edit != Add);
+  if (edit == Leave || edit == Remove) {
+    app.add_flag("--lift-policies", options->lifts_policies,
+                 "Lets those who leave read their other grants without the group's policies");
+  }
   return [=](const cluster::Config& config) -> Status {
     if (edit == Add) SC_TRY(CheckNewName({}, options->name));
-    return ChangeAccess(
-        config, cluster::GroupSubject(options->name),
-        [&](pb::Access& access, const pb::State&) { return edit(access, *options); },
-        TopicsFor(edit, *options), edit == Add);
+    const auto afresh = [&](net::Network& network, pb::Access& access, pb::State& state,
+                            std::uint64_t) -> Status {
+      options->notes.clear();
+      if (edit == Remove)
+        SC_TRY(CheckHasNothing(network, state, *SC_TRY(FindGroup(access, options->name))));
+      return edit(access, state, *options);
+    };
+    SC_TRY(ChangeAccessAndFiles(config, cluster::GroupSubject(options->name), afresh,
+                                TopicsFor(edit, *options), edit == Add));
+    for (const std::string& note : options->notes) spdlog::warn("{}", note);
+    return {};
   };
 }
 
-const Command kAdd("group add", "Makes a group of analysts, with a schema for what they share",
+const Command kAdd("group add", "Makes a group of analysts, with a schema that they share",
                    [](CLI::App& app) { return Declare(app, Add); });
 const Command kJoin("group join", "Gives analysts a group's grants and policies",
                     [](CLI::App& app) { return Declare(app, Join); });

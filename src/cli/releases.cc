@@ -1,14 +1,12 @@
 #include "cli/releases.h"
 
-#include <absl/strings/str_join.h>
-
 #include <algorithm>
 #include <condition_variable>
 #include <format>
 #include <mutex>
-#include <ranges>
 
 #include "base/version.h"
+#include "cli/quantities.h"
 #include "net/protocol.h"
 #include "proto/node.pb.h"
 
@@ -20,7 +18,6 @@ using cluster::Member;
 
 // For a thousand handshakes on one thread. Only a member that is paused or cut off takes it all.
 constexpr std::chrono::seconds kPatience{2};
-constexpr std::size_t kNamesListed = 5;
 
 // With `unless_any_agrees`, it gives none as soon as one member is found to have this protocol.
 std::vector<std::string> FindOthers(const Config& config, const std::vector<Member>& members,
@@ -61,11 +58,9 @@ std::vector<std::string> MembersOfOtherRelease(const Config& config) {
 
 Status ReportOtherRelease(const std::vector<std::string>& names) {
   if (names.empty()) return {};
-  std::string list = absl::StrJoin(std::views::take(names, kNamesListed), ", ");
-  if (names.size() > kNamesListed) list += std::format(" and {} more", names.size() - kNamesListed);
   return Fail(code::kProtocol,
-              std::format("{} {} another release, which can't work with this command's, {}", list,
-                          names.size() == 1 ? "runs" : "run", Version()),
+              std::format("{} {} another release, which can't work with this command's, {}",
+                          FirstNames(names), names.size() == 1 ? "runs" : "run", Version()),
               std::string(net::kOtherProtocolRemedy));
 }
 

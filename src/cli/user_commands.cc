@@ -78,11 +78,11 @@ void ReportLeftovers(net::Network& network, const cluster::Member& gateway, cons
   pb::LeftoversRequest request;
   request.set_token(user.token());
   const auto reply = AskGateway<pb::Leftovers>(network, gateway, request);
-  if (!reply) return spdlog::warn("{} keeps whatever {} made there", gateway.name, user.name());
+  if (!reply) return spdlog::warn("{} keeps whatever {} made", gateway.name, user.name());
   const pb::Leftovers& left = reply->message;
   if (left.objects().empty()) return;
   std::println(
-      "{0} keeps what {1} made there: {2}\nTo drop it all, with other people's views on it, run "
+      "{0} keeps what {1} made: {2}\nTo drop it all, with other people's views on it, run "
       "there: DROP OWNED BY {3} CASCADE; DROP ROLE {3}",
       gateway.name, user.name(), absl::StrJoin(left.objects(), ", "), left.owner());
 }
@@ -107,6 +107,15 @@ Status Remove(const Config& config, const UserOptions& options) {
       return Status();
     });
   });
+}
+
+Status Suspend(const Config& config, const std::string& name, bool suspended) {
+  const AccessEdit edit = [&](pb::Access& access, const pb::State&) -> Status {
+    SC_TRY(FindUser(access, name))->set_suspended(suspended);
+    return {};
+  };
+  const std::string subject = cluster::UserSubject(name);
+  return ChangeAccess(config, subject, edit, {TopicOf(subject, "suspension")});
 }
 
 // A dimension's name stands for all its levels, unless a column has that name.
@@ -198,8 +207,9 @@ void List(const pb::Access& access, const pb::State& state) {
         groups +=
             std::format("; as one of {}: {}", group.name(), DescribeGrants(group.grants(), state));
     }
-    std::println("{}{}: {}{}", user.name(), user.verifier().empty() ? " (external)" : "",
-                 DescribeGrants(user.grants(), state), groups);
+    std::println("{}{}{}: {}{}{}", user.name(), user.verifier().empty() ? " (external)" : "",
+                 user.suspended() ? " (suspended)" : "", DescribeGrants(user.grants(), state),
+                 groups, DescribeQuota(user.quota_bytes()));
   }
 }
 
@@ -212,6 +222,31 @@ ClusterAction DeclarePassword(CLI::App& app, bool adding) {
   app.add_flag("--external", options->external, "No password: the site's LDAP or Kerberos decides")
       ->excludes(input);
   return [=](const Config& config) { return SetPassword(config, *options, adding); };
+}
+
+ClusterAction DeclareSuspension(CLI::App& app, bool suspended) {
+  auto name = std::make_shared<std::string>();
+  app.add_option("name", *name, "The user's name")->required();
+  return [=](const Config& config) { return Suspend(config, *name, suspended); };
+}
+
+ClusterAction DeclareQuota(CLI::App& app, std::string Holder::* kind) {
+  auto holder = std::make_shared<Holder>();
+  auto bytes = std::make_shared<std::uint64_t>();
+  app.add_option("name", (*holder).*kind, "Whose it is")->required();
+  app.add_option("size", *bytes, "Such as 20GiB")
+      ->required()
+      ->check(CLI::PositiveNumber)
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
+  const AccessEdit edit = [=](pb::Access& access, const pb::State&) {
+    return holder->Edit(access, [&](auto& one) {
+      one.set_quota_bytes(*bytes);
+      return Status();
+    });
+  };
+  return [=](const Config& config) {
+    return ChangeAccess(config, holder->subject(), edit, {TopicOf(holder->subject(), "quota")});
+  };
 }
 
 ClusterAction DeclareGrant(CLI::App& app, bool granting) {
@@ -228,6 +263,15 @@ const Command kAdd("user add", "Adds an analyst, who can read nothing yet",
                    [](CLI::App& app) { return DeclarePassword(app, true); });
 const Command kPassword("user password", "Replaces an analyst's password",
                         [](CLI::App& app) { return DeclarePassword(app, false); });
+const Command kSuspend("user suspend",
+                       "Ends an analyst's sessions and bars new ones, but keeps the rest",
+                       [](CLI::App& app) { return DeclareSuspension(app, true); });
+const Command kResume("user resume", "Lets a suspended analyst log in again",
+                      [](CLI::App& app) { return DeclareSuspension(app, false); });
+const Command kQuota("user quota", "Sets how much an analyst's schemas may hold",
+                     [](CLI::App& app) { return DeclareQuota(app, &Holder::user); });
+const Command kGroupQuota("group quota", "Sets how much a group's schemas may hold",
+                          [](CLI::App& app) { return DeclareQuota(app, &Holder::group); });
 const Command kGrant("grant", "Lets an analyst or a group read a table, or some of its columns",
                      [](CLI::App& app) { return DeclareGrant(app, true); });
 const Command kRevoke("revoke", "Takes back a table, or some of its columns",

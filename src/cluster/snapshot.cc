@@ -25,7 +25,7 @@ const pb::Node* FindNode(const pb::State& state, NodeId id) {
 
 const pb::Table* FindTable(const pb::State& state, std::string_view name) {
   return FindIf(state.tables(), [&](const pb::Table& table) {
-    return table.origin() == 0 && table.schema().name() == name;
+    return IsLive(table) && table.schema().name() == name;
   });
 }
 
@@ -73,7 +73,7 @@ std::string Describe(const pb::State& state, const pb::ShardKey& key) {
     case pb::SHARD_KIND_SOURCES:
       return "the list of loaded files of table " + name;
     case pb::SHARD_KIND_SHARED:
-      return "the rows of a shared table";
+      return "a shared table or an analyst's schema";
     default:
       return "the cluster's state";
   }

@@ -26,14 +26,16 @@ struct Snapshot {
 // An old pin delays the purge of withdrawn facts, so don't keep one that isn't in use.
 using SnapshotPtr = std::shared_ptr<const Snapshot>;
 
-// Leaves out the frozen copies of earlier releases: see cluster/erasure/thaw.h.
+// Whether it is a table of facts, and neither an analyst's (cluster/derived/tables.h) nor the
+// frozen copy of an earlier release (cluster/erasure/thaw.h).
+inline bool IsLive(const pb::Table& table) { return table.origin() == 0 && !table.has_derived(); }
+
 template <class StateOrBackup>
 auto LiveTables(const StateOrBackup& state) {
-  return state.tables() |
-         std::views::filter([](const pb::Table& table) { return table.origin() == 0; });
+  return state.tables() | std::views::filter(IsLive);
 }
 
-// Each gives null if there is none. A frozen copy is never found by its name.
+// Each gives null if there is none. Only a live table is found by its name.
 const pb::Node* FindNode(const pb::State& state, NodeId id);
 const pb::Table* FindTable(const pb::State& state, std::string_view name);
 pb::Table* FindTable(pb::State& state, TableId id);

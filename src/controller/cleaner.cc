@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/test_point.h"
 #include "cluster/commit/pulse.h"
 #include "cluster/placement/gateways.h"
 #include "cluster/placement/pinned_files.h"
@@ -43,6 +44,7 @@ class Cleaning {
         report_(report) {}
 
   Result<bool> operator()(const View& view, const std::stop_token& stop) {
+    HoldPoint("clean_up.before_round");
     // Before the catalog is read. If that goes back afterwards, ids below the horizon are given
     // again, and only this tells their files from those of changes that have ended.
     const Liveness before = survey_.liveness();
@@ -192,6 +194,7 @@ class Cleaning {
           pb::CleanRequest order = CleanOrder(kept, node.id(), horizon);
           order.set_erasure_version(state.erasure_version());
           order.set_version(stored.root.version());
+          order.set_root_incarnation(stored.root.incarnation());
           order.set_purged_version(purgeable);
           order.mutable_as_of()->set_incarnation(before[node.id()].status.incarnation());
           order.mutable_as_of()->set_writes(before[node.id()].status.writes());

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <vector>
 
+#include "cluster/commit/standby.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/erasure/purge.h"
 #include "cluster/erasure/thaw.h"
@@ -86,6 +87,7 @@ class TableRound {
   }
 
   Result<bool> Compact(const pb::Table& seen) {
+    if (cluster::IsStandby(view_.snapshot->state)) return false;
     if (view_.Holder(seen, pb::TABLE_LOCK_REWRITE) != nullptr) return false;
     const bool split = !PlanSplits(view_.snapshot->state, seen, liveness_).empty();
     const bool loading = view_.Holder(seen, pb::TABLE_LOCK_APPEND) != nullptr;

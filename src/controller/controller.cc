@@ -6,19 +6,20 @@
 #include <condition_variable>
 #include <mutex>
 #include <thread>
+#include <tuple>
 #include <utility>
 #include <vector>
 
 #include "base/random_id.h"
 #include "cluster/catalog/upkeep.h"
 #include "cluster/waiting.h"
-#include "cluster/witness/takeover.h"
 #include "cluster/witness/witness_client.h"
 #include "controller/access_keeper.h"
 #include "controller/duty.h"
 #include "controller/gauges.h"
 #include "controller/health.h"
 #include "controller/learner.h"
+#include "controller/purge_laggards.h"
 #include "controller/retired.h"
 
 namespace shellcube::controller {
@@ -85,12 +86,6 @@ class Controller::Impl {
                                              [this](const auto&, std::shared_ptr<net::Call> call) {
                                                confirmed_root_.Add(std::move(call));
                                              });
-    network.Handle<pb::TakeoverProposal>(
-        {Role::kNode}, [this](pb::TakeoverProposal agreed, std::shared_ptr<net::Call> call) {
-          const std::lock_guard lock(agreed_mutex_);
-          agreed_ = std::move(agreed);
-          entered_root_.Add(std::move(call));
-        });
     network.Handle<pb::HealthRequest>(
         {Role::kAdmin, Role::kGateway},
         [this](const pb::HealthRequest& request, std::shared_ptr<net::Call> call) {
@@ -103,9 +98,12 @@ class Controller::Impl {
            [this](const auto&) { return upkeep_.Run().transform([] { return false; }); });
     Repeat("asking the gateways", [this](const auto&) {
       const View view = office_.view();
-      const pb::State& state = view.snapshot->state;
-      if (!gateways_.Waits(state, view.purged_version).empty()) gateways_.Ask(state);
+      if (!gateways_.Waits(view).empty() || !view.laggards.empty())
+        gateways_.Ask(view.snapshot->state);
       return false;
+    });
+    Repeat("recording who lags behind the purge", [this](const auto&) {
+      return laggards_.Record(office_.view(), survey_.liveness()).transform([] { return false; });
     });
     Repeat("reading the outcomes of commands", [this](const std::stop_token& stop) {
       const Status read = ExportOutcomes(cluster_.catalog(), office_.view().snapshot->state);
@@ -214,6 +212,8 @@ class Controller::Impl {
     });
     const Liveness liveness = survey_.Inspect(*view.snapshot, *retired);
     asking.join();
+    // What an operator has been told outlives this controller. A failure is tried again soon.
+    std::ignore = laggards_.Record(view, liveness);
     pb::Health health = Report(view, liveness, *retired);
     if (!confirmed) {
       health.set_purged(false);  // A later version may have removed more.
@@ -230,29 +230,19 @@ class Controller::Impl {
                 .highest;
   }
 
-  Result<pb::Root> EnteredRoot() {
-    std::unique_lock lock(agreed_mutex_);
-    const pb::TakeoverProposal agreed = agreed_;
-    lock.unlock();
-    SC_TRY(cluster::EnterTakeover(cluster_.catalog(), agreed));
-    return agreed.takeover().root();
-  }
-
   const std::string name_;
   cluster::Cluster cluster_;
   Office office_;
   Survey survey_;
   GatewayPurges gateways_;
   PurgeReport purges_{gateways_};
+  PurgeLaggards laggards_{cluster_.catalog(), gateways_};
   cluster::CatalogUpkeep upkeep_;
   PinnedVersions pins_{cluster_};
   SharedAnswer<pb::Root> root_{[this] {
     return cluster::ReadRoot(cluster_.catalog()).transform([](auto stored) { return stored.root; });
   }};
   SharedAnswer<pb::Root> confirmed_root_{[this] { return ConfirmedRoot(); }};
-  std::mutex agreed_mutex_;
-  pb::TakeoverProposal agreed_;  // The last that a node has asked to be entered in the catalog.
-  SharedAnswer<pb::Root> entered_root_{[this] { return EnteredRoot(); }};
   SharedAnswer<pb::Health> health_{[this] { return Report(); }};
   SharedAnswer<pb::Health> fresh_health_{[this] { return FreshReport(); }};
   std::vector<std::jthread> threads_;

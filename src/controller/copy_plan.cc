@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <optional>
 #include <ranges>
 #include <tuple>
 
@@ -11,6 +10,7 @@
 #include "cluster/snapshot.h"
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/files.h"
+#include "controller/targets.h"
 
 namespace shellcube::controller {
 namespace {
@@ -19,101 +19,10 @@ using Nodes = std::vector<std::uint32_t>;
 
 // Each source slows its copies for its own queries, so a node without any needs several at once.
 constexpr std::uint32_t kLanesToFill = 3;
-// Each stand-in of a parcel makes another parcel, which every scan must route.
-constexpr int kMostStandInParcels = 128;
 
-bool Serves(std::uint32_t node, const pb::File& file, const Liveness& liveness) {
-  return std::ranges::contains(file.holders(), node) && liveness[node].MayServe(DigestOf(file));
-}
-
-bool ServesAll(std::uint32_t node, const pb::Shard& shard, const Liveness& liveness) {
-  return std::ranges::all_of(shard.files(),
-                             [&](const pb::File& file) { return Serves(node, file, liveness); });
-}
-
-bool SharesPlace(const pb::State& state, std::uint32_t id, const Nodes& others) {
-  const pb::Node* node = cluster::FindNode(state, NodeId{id});
-  return std::ranges::any_of(others, [&](std::uint32_t other_id) {
-    const pb::Node* other = cluster::FindNode(state, NodeId{other_id});
-    return node != nullptr && other != nullptr &&
-           ((!node->machine().empty() && node->machine() == other->machine()) ||
-            (!node->rack().empty() && node->rack() == other->rack()));
-  });
-}
-
-// Scatters a parcel's shards, so that each stand-in soon has its own and can pass it on. The more
-// nodes are away, the more receive anyway, and the less it scatters. The table plays no part, so a
-// family's slices stay together.
-std::uint64_t StandInHash(const pb::State& state, const pb::Shard& shard, std::uint32_t home) {
-  const int away = std::max(state.nodes_size() - state.ring_size(), 1);
-  const int ways = std::max(kMostStandInParcels / (cluster::kCopies * away), 1);
-  return Mix(Mix(Mix(shard.homes(0)) + home) + (Mix(shard.key().id()) % ways));
-}
-
-// The node that has most of the shard already, or else one in the far half of the ring, since the
-// homes' neighbours have the missing one's queries to answer.
-std::optional<std::uint32_t> StandIn(const pb::State& state, const pb::Shard& shard,
-                                     std::uint32_t home, const Nodes& taken,
-                                     const Liveness& liveness) {
-  Nodes others = taken;
-  std::ranges::remove_copy(shard.homes(), std::back_inserter(others), home);
-  const auto& ring = state.ring();
-  const std::uint64_t start = (std::ranges::find_first_of(ring, shard.homes()) - ring.begin()) +
-                              (ring.size() / 4) +
-                              (StandInHash(state, shard, home) % ((ring.size() / 2) + 1));
-  std::optional<std::uint32_t> best;
-  std::tuple<std::uint64_t, bool, bool> best_rank;
-  for (int step = 0; step < ring.size(); ++step) {
-    const std::uint32_t node = ring[static_cast<int>((start + step) % ring.size())];
-    if (node == home || std::ranges::contains(others, node) ||
-        !(liveness[node].TakesCopies() || ServesAll(node, shard, liveness))) {
-      continue;
-    }
-    std::tuple<std::uint64_t, bool, bool> rank(0, liveness[node].faltering <= Millis(), true);
-    auto& [bytes, is_steady, is_apart] = rank;
-    for (const pb::File& file : shard.files())
-      bytes += Serves(node, file, liveness) ? file.bytes() : 0;
-    if (best && rank <= best_rank) continue;
-    is_apart = !SharesPlace(state, node, others);
-    if (!best || rank > best_rank) std::tie(best, best_rank) = std::tuple(node, rank);
-  }
-  return best;
-}
-
-// The live nodes that should hold the whole shard. A home that is full or slow, or has left the
-// ring, has a stand-in. One that is only silent has none: it will soon either answer or leave. Nor
-// has one whose rack is restarting, unless the shard would be left with one copy.
-Nodes Targets(const pb::State& state, const pb::Shard& shard, const Liveness& liveness) {
-  Nodes targets;
-  const auto replace = [&](std::uint32_t home) {
-    if (const auto node = StandIn(state, shard, home, targets, liveness)) {
-      targets.push_back(*node);
-    } else if (liveness[home].CanStore()) {
-      targets.push_back(home);
-    }
-  };
-  std::size_t in_grace = 0;
-  for (const std::uint32_t home : shard.homes()) {
-    const Sighting& seen = liveness[home];
-    if (seen.TakesCopies() || (seen.alive && ServesAll(home, shard, liveness))) {
-      targets.push_back(home);
-    } else if (seen.alive ||
-               (seen.restarting <= Millis() && !std::ranges::contains(state.ring(), home))) {
-      replace(home);
-    } else if (seen.silent < kGrace) {
-      ++in_grace;
-    }
-  }
-  for (const std::uint32_t home : shard.homes()) {
-    if (targets.size() + in_grace < 2 && liveness[home].restarting > Millis()) replace(home);
-  }
-  return targets;
-}
-
-std::vector<Copy> CopiesFor(const pb::State& state, const pb::Shard& shard,
-                            const Liveness& liveness) {
+std::vector<Copy> CopiesFor(const pb::Shard& shard, Targets& targets, const Liveness& liveness) {
   std::vector<Copy> copies;
-  for (const std::uint32_t target : Targets(state, shard, liveness)) {
+  for (const std::uint32_t target : targets.Of(shard)) {
     for (const pb::File& file : shard.files()) {
       if (Serves(target, file, liveness)) continue;
       Copy copy{.shard = shard.key(), .file = file, .to = target};
@@ -154,8 +63,9 @@ struct Need {
 // The most urgent first.
 std::vector<Need> NeedsOf(const pb::State& state, const Liveness& liveness) {
   std::vector<Need> needs;
+  Targets targets(state, liveness);
   for (const pb::Shard& shard : cluster::ShardsOf(state)) {
-    std::vector<Copy> copies = CopiesFor(state, shard, liveness);
+    std::vector<Copy> copies = CopiesFor(shard, targets, liveness);
     if (copies.empty()) continue;
     const bool is_rescue = std::ranges::any_of(copies, IsLast);
     for (Copy& copy : copies) copy.is_rescue = is_rescue;
@@ -203,14 +113,17 @@ bool EndFilling(pb::State& state, const Liveness& liveness) {
   return ended > 0;
 }
 
-bool DropSpareHolders(const pb::State& state, pb::Shard& shard, const Liveness& liveness) {
+// A silent home keeps its files, so that nothing must move if it returns.
+bool DropSpareHolders(const pb::State& state, pb::Shard& shard, Targets& wanted,
+                      const Liveness& liveness) {
   if (std::ranges::all_of(
           shard.files(),
           [](const pb::File& file) { return file.holders_size() <= cluster::kCopies; }) ||
-      cluster::AwaitsHome(state, shard)) {
+      cluster::AwaitsHome(state, shard) ||
+      std::ranges::any_of(shard.homes(), [&](auto home) { return !liveness[home].alive; })) {
     return false;
   }
-  const Nodes targets = Targets(state, shard, liveness);
+  const Nodes targets = wanted.Of(shard);
   const auto takes_over = [&](std::uint32_t node) {
     return !std::ranges::contains(state.filling(), node) &&
            std::ranges::all_of(shard.files(), [&](const pb::File& file) {
@@ -270,18 +183,20 @@ std::vector<Copy> PlanRefills(const pb::State& state, const Liveness& liveness) 
 }
 
 bool IsRepairingForAwaited(const pb::State& state, const Liveness& liveness) {
+  Targets targets(state, liveness);
   return std::ranges::any_of(cluster::ShardsOf(state), [&](const pb::Shard& shard) {
     return cluster::AwaitsHome(state, shard) &&
-           std::ranges::any_of(CopiesFor(state, shard, liveness), &Copy::is_repair);
+           std::ranges::any_of(CopiesFor(shard, targets, liveness), &Copy::is_repair);
   });
 }
 
 bool IsRepairing(const pb::State& state, const Liveness& liveness) {
+  Targets targets(state, liveness);
   const auto is_hopeful = [&](const Copy& copy) {
     return copy.is_repair && liveness[copy.to].faltering <= Millis();
   };
   return std::ranges::any_of(cluster::ShardsOf(state), [&](const pb::Shard& shard) {
-    return std::ranges::any_of(CopiesFor(state, shard, liveness), is_hopeful);
+    return std::ranges::any_of(CopiesFor(shard, targets, liveness), is_hopeful);
   });
 }
 
@@ -340,8 +255,9 @@ bool RecordCopies(pb::State& state, std::span<const Copy> copied) {
 
 bool CompleteMoves(pb::State& state, const Liveness& liveness) {
   bool changed = EndFilling(state, liveness);
+  Targets targets(state, liveness);
   for (pb::Shard& shard : cluster::MutableShardsOf(state)) {
-    changed |= DropSpareHolders(state, shard, liveness);
+    changed |= DropSpareHolders(state, shard, targets, liveness);
   }
   return changed;
 }

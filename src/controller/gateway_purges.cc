@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <tuple>
+#include <utility>
 
 #include "base/parallel.h"
 #include "cluster/placement/gateways.h"
@@ -27,6 +28,7 @@ bool GatewayPurges::Ask(const pb::State& state, std::uint64_t erasure) {
     const std::scoped_lock lock(mutex_);
     if (reply) {
       heard_[gateway.name] = reply->message;
+      answers_[gateway.name] = reply->message.purged_version();
     } else if (const auto last = heard_.find(gateway.name); last != heard_.end()) {
       last->second.set_obstacle(kSilent);
     }
@@ -35,16 +37,26 @@ bool GatewayPurges::Ask(const pb::State& state, std::uint64_t erasure) {
   return have_all;
 }
 
-PurgeWaits GatewayPurges::Waits(const pb::State& state, std::uint64_t recorded) {
+PurgeWaits GatewayPurges::Waits(const View& view) {
+  const pb::State& state = view.snapshot->state;
   PurgeWaits waits;
   const std::scoped_lock lock(mutex_);
   for (const cluster::Member& gateway : cluster::GatewaysOf(config_, state)) {
     const auto last = heard_.find(gateway.name);
     const bool is_heard = last != heard_.end();
-    if ((is_heard ? last->second.purged_version() : recorded) >= state.erasure_version()) continue;
-    waits[gateway.name] = is_heard ? last->second.obstacle() : kSilent;
+    const std::string obstacle = is_heard ? last->second.obstacle() : kSilent;
+    if ((is_heard ? last->second.purged_version() : view.purged_version) <
+            state.erasure_version() ||
+        (obstacle == kSilent && view.laggards.contains(gateway.name))) {
+      waits[gateway.name] = obstacle;
+    }
   }
   return waits;
+}
+
+std::map<std::string, std::uint64_t> GatewayPurges::TakeAnswers() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(answers_, {});
 }
 
 }  // namespace shellcube::controller

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "cluster/runtime/config.h"
+#include "controller/office.h"
 #include "net/rpc.h"
 #include "proto/sessions.pb.h"
 #include "proto/state.pb.h"
@@ -30,15 +31,19 @@ class GatewayPurges {
   // every one answered that it has.
   bool Ask(const pb::State& state, std::uint64_t erasure = 0);
 
-  // Names each that lags behind the state's erasure, with any reason. One that hasn't been heard is
-  // taken to have come as far as `recorded`, as all once had.
-  PurgeWaits Waits(const pb::State& state, std::uint64_t recorded);
+  // Names each that lags behind the state's erasure, with any reason. For one that doesn't answer,
+  // the catalog's record counts too.
+  PurgeWaits Waits(const View& view);
+
+  // How far each has come that has answered since the last call.
+  std::map<std::string, std::uint64_t> TakeAnswers();
 
  private:
   const cluster::Config config_;
   net::Network& network_;
   std::mutex mutex_;
   std::map<std::string, pb::GatewayPurge> heard_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, std::uint64_t> answers_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace shellcube::controller

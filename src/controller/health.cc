@@ -5,10 +5,12 @@
 #include <set>
 
 #include "base/file_digest.h"
+#include "cluster/commit/standby.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/holders.h"
 #include "cluster/rights/shared.h"
+#include "cluster/saved/doubts.h"
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
 #include "controller/copy_plan.h"
@@ -136,9 +138,18 @@ pb::Health HealthOf(const cluster::Snapshot& snapshot, const Liveness& liveness)
   ReportSoleRacks(snapshot, liveness, health);
   for (const auto& report : cluster::ReportReleases(snapshot.state))
     *health.add_releases() = report;
-  for (const pb::Table& table : cluster::LiveTables(snapshot.state))
-    *health.add_tables() = ReportTable(table);
-  for (const Error& aside : cluster::SetAsideShares(snapshot.state.access())) {
+  const bool is_standby = cluster::IsStandby(snapshot.state);
+  if (is_standby) *health.mutable_standby() = cluster::LastRestore(snapshot.state).standby();
+  for (const pb::Table& table : cluster::LiveTables(snapshot.state)) {
+    pb::TableReport& report = *health.add_tables() = ReportTable(table);
+    if (is_standby) report.clear_awaits_layout();
+  }
+  std::vector<Error> unreached = cluster::SetAsideShares(snapshot.state.access());
+  for (const pb::SavedSchema& schema : snapshot.state.saved()) {
+    for (const std::string& column : schema.doubts())
+      unreached.push_back(cluster::DoubtError({&column, 1}));
+  }
+  for (const Error& aside : unreached) {
     pb::Failure& reported = *health.add_set_aside_shares();
     reported.set_cause(aside.cause);
     reported.set_remedy(aside.remedy);
@@ -156,6 +167,7 @@ pb::Health HealthOf(const cluster::Snapshot& snapshot, const Liveness& liveness)
     }
     for (const pb::Shard& shard : table.shards()) {
       ReportShard(snapshot.state, shard, liveness, health);
+      if (is_standby) continue;
       if (!FilesToMerge(table.schema(), shard, liveness).empty()) {
         health.set_shards_to_compact(health.shards_to_compact() + 1);
       }

@@ -8,6 +8,7 @@
 #include <format>
 #include <map>
 
+#include "cluster/commit/standby.h"
 #include "cluster/transfer/cuboid_rounds.h"
 #include "cluster/transfer/optimize.h"
 #include "cluster/transfer/relayout.h"
@@ -138,10 +139,12 @@ Duty Learner(cluster::Cluster& cluster, const cluster::Config& config,
   return [&cluster, needs_repair, folder = config.folder, last_look = Clock::now(),
           bases = std::map<std::uint32_t, Basis>()](
              const View& view, const std::stop_token& stop) mutable -> Result<bool> {
+    if (cluster::IsStandby(view.snapshot->state)) return false;
     if (Clock::now() - last_look < BetweenLooks() || needs_repair()) return false;
     last_look = Clock::now();
     const cluster::Config present = SC_TRY(cluster::Config::Load(folder));  // Gateways come and go.
     for (const pb::Table& table : view.snapshot->state.tables()) {
+      if (table.has_derived()) continue;
       if (const Status learned =
               Learn(cluster, present, view, table, bases[table.id()], needs_repair, stop);
           !learned) {

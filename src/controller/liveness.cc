@@ -81,7 +81,8 @@ void Liveness::OnHeartbeat(std::uint32_t node, const std::optional<pb::NodeStatu
   Reincarnate(sighting, status->incarnation());
   sighting.status = *status;
   sighting.round_trip = round_trip;
-  sighting.silent = sighting.restarting = {};
+  sighting.silent = {};
+  sighting.is_rack_silent = false;
   if (sighting.HasDisk()) sighting.spent_grace = {};
 }
 
@@ -112,11 +113,7 @@ void Liveness::OnTime(const pb::State& state, Millis elapsed) {
       sighting.until_audit = kAuditInterval;
     }
     if (!sighting.alive) sighting.silent += elapsed;
-    // A node that was lost before its rack is still repaired. The last to return get a grace.
-    const bool is_with_rack = !sighting.alive && silent_racks.contains(node.rack()) &&
-                              sighting.silent < kMassGrace &&
-                              (sighting.restarting > Millis() || !sighting.IsLost());
-    sighting.restarting = is_with_rack ? kGrace : std::max(sighting.restarting - elapsed, Millis());
+    sighting.is_rack_silent = !sighting.alive && silent_racks.contains(node.rack());
     if (!sighting.alive || !sighting.HasDisk()) sighting.spent_grace += charge;
   }
   absl::erase_if(nodes_, [&](const auto& entry) { return !members.contains(entry.first); });

@@ -18,10 +18,13 @@ namespace shellcube::controller {
 
 using Millis = std::chrono::milliseconds;
 
-// How long a node may be silent before it leaves the ring, and its shards are copied elsewhere.
+// How long a node may be silent before it leaves the ring, and last copies are copied.
 inline constexpr Millis kGrace = std::chrono::seconds(15);
-// The same, while many are silent. That is a restart or a cut cable, which copying won't mend.
-// It is also how long a large cluster awaits a lost node, before its shards get other homes.
+// Before a silent rack's shards get stand-ins. A restart or a short pause is over by then, and its
+// copies still have most of three minutes.
+inline constexpr Millis kRackGrace = std::chrono::seconds(30);
+// The first of those, while many are silent. That is a restart or a cut cable, which copying won't
+// mend. It is also how long a large cluster awaits a lost node, before its shards get other homes.
 inline constexpr Millis kMassGrace = std::chrono::minutes(10);
 
 struct Sighting {
@@ -29,9 +32,9 @@ struct Sighting {
   pb::NodeStatus status;
   Millis silent{};
   Millis spent_grace{};
-  Millis refusing{};    // For how much longer it is taken to be too full for more files.
-  Millis faltering{};   // For how much longer others are preferred, since a copy to it failed.
-  Millis restarting{};  // For how much longer its silence is put down to its rack's restart.
+  Millis refusing{};   // For how much longer it is taken to be too full for more files.
+  Millis faltering{};  // For how much longer others are preferred, since a copy to it failed.
+  bool is_rack_silent = false;  // It is silent with most of its rack, while most nodes answer.
 
   Millis until_audit{};
   std::chrono::microseconds round_trip{};  // Of the last heartbeat.
@@ -45,6 +48,8 @@ struct Sighting {
   // Whether each of its disks had, when it was last heard.
   [[nodiscard]] bool HasPurged(std::uint64_t erasure) const;
   [[nodiscard]] bool IsLost() const { return spent_grace >= kGrace; }
+  // A large rack stays in the ring for far longer, but others take over its copies and witnesses.
+  [[nodiscard]] bool IsLostWithRack() const { return is_rack_silent && silent >= kGrace; }
   [[nodiscard]] bool CanStore() const { return alive && HasDisk() && refusing <= Millis(); }
   [[nodiscard]] bool TakesCopies() const { return CanStore() && !slowness.any(); }
   // False only if it is known not to.

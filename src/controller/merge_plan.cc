@@ -6,6 +6,7 @@
 #include <map>
 #include <ranges>
 
+#include "cluster/derived/tables.h"
 #include "cluster/placement/families.h"
 #include "cluster/placement/placement.h"
 #include "cluster/snapshot.h"
@@ -139,6 +140,10 @@ std::uint32_t WantedSlices(const pb::State& state, const pb::Table& table) {
   if (!table.schema().has_entity() &&
       std::ranges::any_of(table.erasing().rows().marks(), &pb::Mark::has_keys)) {
     return 1;
+  }
+  if (table.has_derived()) {  // A split that has begun is finished.
+    return std::max(cluster::SlicesOfDerived(state, table, cluster::RowsOf(table)),
+                    cluster::MostSlicesOfFamily({}, table));
   }
   std::uint64_t rows = 0;
   for (const pb::Table* member : cluster::FamilyOf(state, table)) {

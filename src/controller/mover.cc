@@ -7,7 +7,7 @@
 #include <list>
 #include <map>
 #include <mutex>
-#include <set>
+#include <optional>
 #include <thread>
 #include <tuple>
 #include <vector>
@@ -29,21 +29,57 @@ using Clock = std::chrono::steady_clock;
 constexpr std::uint64_t kRepairBytesPerMs = 200'000;
 constexpr std::uint64_t kMoveBytesPerMs = 50'000;
 // No copy starts later, and what has been made is committed at most the grace after that. Until
-// then a rescued shard's last holder must scan it for every query.
-constexpr Millis kRoundTime = 4s;
-constexpr Millis kRoundGrace = 3s;
+// then a rescued shard's last holder must scan it for every query. Lanes stand idle in the grace.
+constexpr Millis kRoundTime = 6s;
+constexpr Millis kRoundGrace = 500ms;
 constexpr std::uint64_t kRoundBytesPerNode = kRepairBytesPerMs * kRoundTime.count();
 constexpr std::size_t kLanesAtOnce = 256;
 constexpr int kMostFailures = 3;  // For one receiver in one lane.
+
+// The nodes that are taking copies, with their rounds' deadlines. Thread-safety: any thread.
+class Receivers {
+ public:
+  using Place = std::multimap<std::uint32_t, Clock::time_point>::iterator;
+
+  // Waits for the node's copies of earlier rounds. Nothing if they outlast this one too.
+  std::optional<Place> Enter(std::uint32_t node, Clock::time_point deadline) {
+    std::unique_lock lock(mutex_);
+    if (!left_.wait_until(lock, deadline, [&] { return IsFreeLocked(node, deadline); }))
+      return std::nullopt;
+    return deadlines_.emplace(node, deadline);
+  }
+
+  [[nodiscard]] bool IsFree(std::uint32_t node, Clock::time_point deadline) {
+    const std::scoped_lock lock(mutex_);
+    return IsFreeLocked(node, deadline);
+  }
+
+  void Leave(Place place) {
+    const std::scoped_lock lock(mutex_);
+    deadlines_.erase(place);
+    left_.notify_all();
+  }
+
+ private:
+  [[nodiscard]] bool IsFreeLocked(std::uint32_t node, Clock::time_point deadline) const {
+    const auto first = deadlines_.lower_bound(node);
+    return first == deadlines_.end() || first->first != node || first->second == deadline;
+  }
+
+  std::mutex mutex_;
+  std::condition_variable left_;
+  std::multimap<std::uint32_t, Clock::time_point> deadlines_;
+};
 
 // Copies that run in the background, so that a slow one can outlast its round.
 class Round {
  public:
   // `change` is null for refills. The versions that name their files keep those from clean-up.
-  Round(net::Network& network, const pb::State& state, Survey& survey,
+  Round(net::Network& network, const pb::State& state, Survey& survey, Receivers& receivers,
         std::shared_ptr<cluster::Change> change, std::vector<Lane> lanes, std::stop_token stop)
       : files_(network, state.nodes()),
         survey_(survey),
+        receivers_(receivers),
         change_(change ? change->id() : 0),
         stop_(std::move(stop)),
         lanes_(std::move(lanes)),
@@ -64,10 +100,6 @@ class Round {
     return made_;
   }
 
-  [[nodiscard]] bool IsCopyingTo(std::uint32_t node) const {
-    const std::scoped_lock lock(mutex_);
-    return receivers_.contains(node);
-  }
   [[nodiscard]] bool is_over() const { return is_over_; }
 
  private:
@@ -83,13 +115,19 @@ class Round {
     return !is_late_;
   }
 
-  void RunLane(const Lane& lane) {
+  void RunLane(Lane lane) {
+    std::ranges::stable_partition(
+        lane, [this](const Copy& copy) { return receivers_.IsFree(copy.to, deadline_); });
     std::map<std::uint32_t, int> failures;
     for (const Copy& copy : lane) {
-      const auto began = Clock::now();
-      if (began > deadline_ || stop_.stop_requested()) break;
+      if (Clock::now() > deadline_ || stop_.stop_requested()) break;
       if (failures[copy.to] >= kMostFailures) continue;
-      if (const Status copied = Make(copy); !copied) {
+      const auto place = receivers_.Enter(copy.to, deadline_);
+      if (!place) break;
+      const auto began = Clock::now();
+      const Status copied = Make(copy);
+      receivers_.Leave(*place);
+      if (!copied) {
         spdlog::warn("a copy to node {} failed: {}", copy.to, copied.error().cause);
         const bool refused = copied.error().Is(code::kDiskFull) || copied.error().Is(code::kIo);
         survey_.OnFailedCopy(copy.to, refused);
@@ -104,13 +142,9 @@ class Round {
   Status Make(const Copy& copy) {
     static auto& copied_bytes =
         metrics::Counter("copied_bytes_total", "Bytes copied for repair and rebalancing");
-    std::unique_lock lock(mutex_);
-    const auto receiver = receivers_.insert(copy.to);
-    lock.unlock();
     Status copied = (files_.*(copy.is_rescue ? &cluster::Files::Rescue : &cluster::Files::Copy))(
         change_, copy.shard, copy.file, NodeId{copy.to});
-    lock.lock();
-    receivers_.erase(receiver);
+    const std::scoped_lock lock(mutex_);
     if (!copied || is_late_) return copied;
     copied_bytes.Increment(static_cast<double>(copy.file.bytes()));
     made_.push_back(copy);
@@ -120,14 +154,14 @@ class Round {
 
   cluster::Files files_;
   Survey& survey_;
+  Receivers& receivers_;
   const std::uint64_t change_;
   const std::stop_token stop_;
   const std::vector<Lane> lanes_;
   const Clock::time_point deadline_ = Clock::now() + kRoundTime;
 
-  mutable std::mutex mutex_;
+  std::mutex mutex_;
   std::condition_variable changed_;
-  std::multiset<std::uint32_t> receivers_;
   std::vector<Copy> made_;
   bool has_ended_ = false;
   bool is_late_ = false;
@@ -140,19 +174,18 @@ class Copier {
  public:
   Copier(net::Network& network, Survey& survey) : network_(network), survey_(survey) {}
 
-  // Returns the copies that were made. A node that is still taking a late one gets no other.
+  // Returns the copies that were made. A node that is still taking a late one goes on when that
+  // ends.
   std::vector<Copy> Run(std::vector<Copy> plan, const pb::State& state,
                         const std::shared_ptr<cluster::Change>& change,
                         const std::stop_token& stop) {
     rounds_.remove_if(std::mem_fn(&Round::is_over));
-    std::erase_if(plan, [this](const Copy& copy) {
-      return std::ranges::any_of(rounds_,
-                                 [&](const Round& old) { return old.IsCopyingTo(copy.to); });
-    });
     const auto run = [&](std::vector<Copy> copies) {
       std::vector<Lane> lanes = IntoLanes(std::move(copies), state, survey_.liveness());
       if (lanes.empty()) return std::vector<Copy>();
-      return rounds_.emplace_back(network_, state, survey_, change, std::move(lanes), stop).Await();
+      return rounds_
+          .emplace_back(network_, state, survey_, receivers_, change, std::move(lanes), stop)
+          .Await();
     };
     // Those that were held back go ahead if no other can be made.
     std::vector<Copy> held_back = HoldBackForRescues(plan);
@@ -163,6 +196,7 @@ class Copier {
  private:
   net::Network& network_;
   Survey& survey_;
+  Receivers receivers_;
   std::list<Round> rounds_;
 };
 

@@ -54,9 +54,9 @@ Status Office::Attend(bool reaches_enough) {
 }
 
 Status Office::ReadCatalog() {
-  const auto outcome =
-      cluster_.catalog().Apply({.read_prefixes = {cluster::kRootKey, cluster::kChangesPrefix,
-                                                  cluster::kLeaderKey, cluster::kPurgedKey}});
+  const auto outcome = cluster_.catalog().Apply(
+      {.read_prefixes = {cluster::kRootKey, cluster::kChangesPrefix, cluster::kLeaderKey,
+                         cluster::kPurgedKey, kLaggardsPrefix}});
   std::unique_lock lock(mutex_);
   view_.catalog_up = outcome.has_value();
   const bool led = std::exchange(view_.term, std::nullopt).has_value();
@@ -68,6 +68,9 @@ Status Office::ReadCatalog() {
   if (purged.empty() || !absl::SimpleAtoi(purged.front().value, &view_.purged_version)) {
     view_.purged_version = 0;
   }
+  view_.laggards.clear();
+  for (const cluster::Entry& laggard : outcome->reads[4])
+    view_.laggards.insert(laggard.key.substr(std::string_view(kLaggardsPrefix).size()));
   if (!leader.empty() && lease_ && leader.front().lease == lease_->id()) {
     view_.term = {cluster::kLeaderKey, Transaction::Guard::kCreated, leader.front().created};
     if (!led) spdlog::info("{} leads", name_);

@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -16,12 +17,16 @@
 
 namespace shellcube::controller {
 
+// Followed by a member's name. The key has no value. See purge_laggards.h.
+inline constexpr const char* kLaggardsPrefix = "cluster/laggards-v1/";
+
 struct View {
   // The latest that could be read. Until one can, it has the configuration's nodes and version 0.
   cluster::SnapshotPtr snapshot;
   bool catalog_up = false;
   std::vector<cluster::OpenChange> changes;
   std::uint64_t purged_version = 0;
+  std::set<std::string> laggards;  // The members that were last seen to be behind that.
   std::optional<cluster::Transaction::Guard> term;  // Holds for as long as this controller leads.
 
   // The first change that has that lock on the table or waits for it, or null.

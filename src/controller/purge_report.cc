@@ -69,11 +69,20 @@ PurgeWaits PurgeReport::WaitsOfDuties(const View& view) {
   return waits;
 }
 
-// The catalog records how far all had once come, which holds for those that are silent now.
+// The catalog records how far all had once come, and who has since been seen to lag. That holds for
+// those that are silent now.
 void PurgeReport::Write(const View& view, const Liveness& liveness, pb::Health& health) {
   const pb::State& state = view.snapshot->state;
-  PurgeWaits waits = gateways_.Waits(state, view.purged_version);
+  PurgeWaits waits = gateways_.Waits(view);
   PurgeWaits known = DisksOutOfUse(state, liveness);  // These are problems of their own.
+  for (const pb::Node& node : state.nodes()) {
+    if (!liveness[node.id()].alive && view.laggards.contains(node.name()))
+      known[node.name()] = "it was not yet cleaned when it last answered";
+  }
+  for (const pb::SavedSchema& schema : state.saved()) {
+    for (const std::string& column : schema.doubts())
+      known[column] = "nothing says whether it holds ids";
+  }
   for (const pb::Shared& shared : state.access().shared()) {
     if (!cluster::MayKeepWithdrawn(shared, state)) continue;
     if (shared.set_aside().empty()) {

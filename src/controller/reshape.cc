@@ -19,8 +19,8 @@
 namespace shellcube::controller {
 namespace {
 
-// Among fewer, a stand-in is as near as a new home, and would only add to the copying.
-constexpr int kLeastNodesToAwait = 32;
+// Among fewer, new homes spread the copying about as widely as stand-ins would.
+constexpr int kLeastNodesToAwait = 16;
 
 // Puts each node that is still a home back after the neighbours that it had.
 void Reseat(pb::State& state, const std::vector<std::uint32_t>& nodes) {
@@ -43,7 +43,8 @@ void Reseat(pb::State& state, const std::vector<std::uint32_t>& nodes) {
   }
 }
 
-bool ReshapeRing(pb::State& state, const Liveness& liveness) {
+// The nodes that belong in the ring.
+std::set<std::uint32_t> FitNodes(const pb::State& state, const Liveness& liveness) {
   const std::set<std::uint32_t> before(state.ring().begin(), state.ring().end());
   std::set<std::uint32_t> after;
   for (const pb::Node& node : state.nodes()) {
@@ -54,16 +55,7 @@ bool ReshapeRing(pb::State& state, const Liveness& liveness) {
   for (const std::uint32_t node : before) {
     if (after.size() < cluster::kCopies && liveness[node].alive) after.insert(node);
   }
-  if (after == before || after.size() < cluster::kCopies) return false;
-  for (const std::uint32_t node : after) {
-    if (!before.contains(node) && !std::ranges::contains(state.filling(), node)) {
-      state.add_filling(node);
-    }
-  }
-  const std::vector members(after.begin(), after.end());
-  Reseat(state, members);
-  cluster::ArrangeRing(state, members);
-  return true;
+  return after.size() < cluster::kCopies ? before : after;
 }
 
 // Even shares suit queries, so sizes count only from when some node is half full.
@@ -75,6 +67,7 @@ bool NoteSizes(pb::State& state, const Liveness& liveness) {
     const Sighting& seen = liveness[node.id()];
     do_sizes_count |= node.size_gib() != 0;
     if (!seen.alive || !seen.HasDisk() || seen.status.state() != pb::NodeStatus::UP) continue;
+    if (seen.status.staged_bytes() > 0) continue;  // They take room, and aren't among its files.
     const std::string host = node.address().substr(0, node.address().rfind(':'));
     std::uint64_t stored = 0;
     std::uint64_t free = 0;
@@ -127,20 +120,44 @@ bool HasHomeOutsideRing(const pb::State& state) {
 
 // A lost node stays a home while it is awaited, so that nothing must move if it returns. No wait
 // ends during a repair, since new homes would start the copying again.
-bool ReshapeHomes(pb::State& state, const Liveness& liveness, bool has_new_ring,
-                  bool is_repairing) {
-  const auto ring = state.ring();
+std::vector<std::uint32_t> AwaitedNodes(const pb::State& state, const Liveness& liveness) {
+  const bool is_repairing = HasHomeOutsideRing(state) && IsRepairingForAwaited(state, liveness);
   std::vector<std::uint32_t> awaited;
   for (const pb::Node& node : state.nodes()) {
     const Sighting& seen = liveness[node.id()];
     const bool has_time = is_repairing || seen.silent < kMassGrace;
     if (!seen.alive && has_time && !node.draining()) awaited.push_back(node.id());
   }
-  if (ring.size() >= kLeastNodesToAwait) Reseat(state, awaited);
-  const bool changed = (has_new_ring || std::ranges::none_of(state.tables(), IsSplitting) ||
-                        HasHomeOutsideRing(state)) &&
-                       cluster::AssignHomes(state);
-  *state.mutable_ring() = ring;
+  return awaited;
+}
+
+// The awaited have their seats meanwhile. Otherwise nodes on each side of a gap would be parted for
+// sharing a rack, and their shards would move.
+bool ReshapeRingAndHomes(pb::State& state, const Liveness& liveness) {
+  const std::set<std::uint32_t> before(state.ring().begin(), state.ring().end());
+  const std::set<std::uint32_t> fit = FitNodes(state, liveness);
+  const auto awaited = fit.size() >= kLeastNodesToAwait ? AwaitedNodes(state, liveness)
+                                                        : std::vector<std::uint32_t>();
+  for (const std::uint32_t node : fit) {
+    if (!before.contains(node) && !std::ranges::contains(state.filling(), node))
+      state.add_filling(node);
+  }
+  std::set<std::uint32_t> seated = fit;
+  Reseat(state, {fit.begin(), fit.end()});
+  Reseat(state, awaited);
+  for (const std::uint32_t node : awaited) {
+    if (std::ranges::contains(state.ring(), node)) seated.insert(node);
+  }
+  bool changed = fit != before;
+  const bool must_move = changed || HasHomeOutsideRing(state);
+  if (must_move) cluster::ArrangeRing(state, std::vector(seated.begin(), seated.end()));
+  changed |= NoteSizes(state, liveness);
+  if (must_move || std::ranges::none_of(state.tables(), IsSplitting))
+    changed |= cluster::AssignHomes(state);
+  auto& ring = *state.mutable_ring();
+  ring.erase(
+      std::remove_if(ring.begin(), ring.end(), [&](auto node) { return !fit.contains(node); }),
+      ring.end());
   return changed;
 }
 
@@ -149,7 +166,13 @@ bool ReshapeWitnesses(pb::State& state, const Liveness& liveness) {
     state.clear_outgoing_witnesses();
     return true;
   }
-  const std::vector<std::uint32_t> chosen = cluster::ChooseWitnesses(state);
+  pb::State present;
+  *present.mutable_nodes() = state.nodes();
+  *present.mutable_witnesses() = state.witnesses();
+  for (const std::uint32_t node : state.ring()) {
+    if (!liveness[node].IsLostWithRack()) present.add_ring(node);
+  }
+  const std::vector<std::uint32_t> chosen = cluster::ChooseWitnesses(present);
   const auto ready = [&](std::uint32_t node) {
     return liveness[node].CanStore() && liveness[node].status.state() == pb::NodeStatus::UP;
   };
@@ -171,11 +194,7 @@ bool ReshapeWitnesses(pb::State& state, const Liveness& liveness) {
 }  // namespace
 
 bool Reshape(pb::State& state, const Liveness& liveness) {
-  // Asked first, so that nodes which spent their whole wait in the ring get no stand-ins.
-  const bool is_repairing = HasHomeOutsideRing(state) && IsRepairingForAwaited(state, liveness);
-  const bool has_new_ring = ReshapeRing(state, liveness);
-  bool changed = NoteSizes(state, liveness) || has_new_ring;
-  changed |= ReshapeHomes(state, liveness, has_new_ring, is_repairing);
+  const bool changed = ReshapeRingAndHomes(state, liveness);
   return ReshapeWitnesses(state, liveness) || changed;
 }
 

@@ -66,19 +66,11 @@ class Chooser {
     const std::vector<Offer> built = taken_;
     choice.saved_before = Saved();
 
-    // Each pass learns which budget binds, and what the last cuboid that fits is worth.
-    constexpr int kPasses = 3;
-    for (int pass = 0; pass < kPasses; ++pass) {
-      if (pass > 0) Reprice();
-      taken_.clear();
-      Fill();
-      DropOvertaken(last_worth_);
-      least_worth_ = Fill();
-      DropOvertaken(last_worth_ / 2);
-      Recount();
-      if (least_worth_ == 0) break;
+    choice.saved_after = TakeBest();
+    if (options_.must_pay) {
+      most_new_ns_ = std::max(choice.saved_after - choice.saved_before, 0.0) * demand_.total_ns();
+      if (new_ns_ > most_new_ns_) choice.saved_after = TakeBest();
     }
-    choice.saved_after = Saved();
 
     Cost wasted;
     for (const Offer& old : built) {
@@ -102,6 +94,23 @@ class Chooser {
   }
 
  private:
+  // Gives the share of the scanning that they save.
+  double TakeBest() {
+    // Each pass learns which budget binds, and what the last cuboid that fits is worth.
+    constexpr int kPasses = 3;
+    for (int pass = 0; pass < kPasses; ++pass) {
+      if (pass > 0) Reprice();
+      taken_.clear();
+      Fill();
+      DropOvertaken(last_worth_);
+      least_worth_ = Fill();
+      DropOvertaken(last_worth_ / 2);
+      Recount();
+      if (least_worth_ == 0) break;
+    }
+    return Saved();
+  }
+
   // The layout's groups have every state, and their coarser cuboids.
   void CountGroups() {
     for (const auto [place, group] : std::views::enumerate(table_.layout().groups())) {
@@ -238,11 +247,10 @@ class Chooser {
     }
     offer.gain = std::max(offer.gain - (kHindsight * best_one), kLeastShareKept * offer.gain);
     const bool is_built = offer.candidate->built != nullptr;
-    const bool pays = !options_.must_pay || offer.gain >= offer.cost.build_ns;
     const bool fits_a_node =
         Footprint(std::llround(offer.cost.bytes), std::llround(offer.candidate->cells)) <=
         options_.memory.most_footprint();
-    if (!is_built && !(pays && fits_a_node)) offer.gain = 0;
+    if (!is_built && !fits_a_node) offer.gain = 0;
     offer.worth = offer.gain * (is_built ? kLoyalty : 1) / PriceOf(offer.cost);
   }
 
@@ -255,8 +263,13 @@ class Chooser {
     }
   }
 
+  static double NewNs(const Offer& offer) {
+    return offer.candidate->built == nullptr ? offer.cost.build_ns : 0;
+  }
+
   void Count(const Offer& offer) {
     spent_ = spent_ + offer.cost;
+    new_ns_ += NewNs(offer);
     ForEachServed(offer, [&](std::uint32_t need, double share) {
       left_[need] = std::min(left_[need], share);
     });
@@ -265,6 +278,7 @@ class Chooser {
   void Recount() {
     left_ = without_learned_;
     spent_ = {};
+    new_ns_ = 0;
     for (const Offer& offer : taken_) Count(offer);
   }
 
@@ -290,7 +304,7 @@ class Chooser {
     while (!queue.empty() && queue.top().first >= least / 2) {
       const Offer offer = OfferOf(*queue.top().second);
       queue.pop();
-      if (offer.worth <= 0) continue;
+      if (offer.worth <= 0 || new_ns_ + NewNs(offer) > most_new_ns_) continue;
       if (!queue.empty() && offer.worth < queue.top().first) {
         queue.emplace(offer.worth, offer.candidate);
       } else if (Fits(offer.cost)) {
@@ -376,6 +390,8 @@ class Chooser {
   double last_worth_ = 0;
   std::vector<Offer> taken_;
   Cost spent_;
+  double new_ns_ = 0;  // The part of that which is yet to be built.
+  double most_new_ns_ = std::numeric_limits<double>::infinity();
   std::vector<double> left_;  // For each need, the share of its scan that it still costs.
   std::vector<std::pair<const Demand::Need*, double>> gains_;
 };

@@ -17,7 +17,7 @@ namespace shellcube::cube {
 struct ChoiceOptions {
   std::size_t nodes = 1;    // That share a build.
   std::size_t threads = 1;  // Of them all.
-  // Takes only new cuboids that would already have saved the work of building them.
+  // Spends no more on new cuboids than all that are useful would have saved the log's requests.
   bool must_pay = false;
   BuildMemory memory;  // Of the node that has least.
 };

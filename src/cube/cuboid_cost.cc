@@ -1,6 +1,8 @@
 #include "cube/cuboid_cost.h"
 
 #include <algorithm>
+#include <cmath>
+#include <ranges>
 
 #include "cube/route.h"
 
@@ -13,10 +15,15 @@ constexpr double kLeastBytes = 64 << 10;
 // Cuboids lag until a night's facts have had this. At 1.5 billion facts, twice as much would save
 // one more hundredth of the scanning: see journal/people-in-cells.md.
 constexpr double kBuildNs = 16'000;
+// Upkeep follows the batches' size, and the saving the table's. So that grows, until it has doubled
+// for a table of so many times the largest of its last few batches.
+constexpr double kBatchesToDouble = 365;
+constexpr int kRecentBatches = 7;
 // Each night counts people over the whole table, and their cuboids don't answer meanwhile. The
-// second limit is for one thread, so that lasts no longer as the table grows.
+// second limit is for one thread, so that lasts no longer as the table grows. Beside statements it
+// gets a thirtieth of the time, and real machines take twice these estimates.
 constexpr double kPeopleNs = 5'000;
-constexpr double kPeopleNsOfAThread = 5e9;
+constexpr double kPeopleNsOfAThread = 3e9;
 
 // A scan for a cuboid, for each fact. It takes twice as long once the cells outgrow the caches.
 constexpr double kPassNs = 1.5;
@@ -31,9 +38,13 @@ constexpr double kCellNsPerByte = 25;
 constexpr double kFixedBytes = 200;
 
 // One core merges a cuboid's pieces from the nodes of a district, and one those of the districts.
-// Each should take only seconds. One core reads it too, in some tens of milliseconds.
-constexpr double kMostMergedCells = 30e6;
-constexpr double kDistrictNodes = 48;
+// Each step should be short beside a round's scans. See journal/merging-cells.md.
+constexpr double kMergedCellsForAFactOfANode = 4;
+constexpr double kFewMergedCells = 15e6;
+constexpr double kMostMergedCells = 120e6;
+constexpr double kDistrictNodes = 48;  // On average.
+constexpr double kLeastDistrictNodes = 32;
+// One core reads it too, in some tens of milliseconds.
 constexpr double kMostCells = 4e6;
 
 }  // namespace
@@ -48,6 +59,11 @@ Cost BudgetOf(const pb::Table& table, std::size_t threads) {
       facts += static_cast<double>(file.rows());
     }
   }
+  double recent = table.batch_log().empty() ? facts : 1;
+  for (const pb::Batch& batch :
+       table.batch_log() | std::views::reverse | std::views::take(kRecentBatches))
+    recent = std::max(recent, static_cast<double>(batch.rows()));
+  budget.build_ns *= 1 + std::clamp(((facts / recent) - 1) / kBatchesToDouble, 0.0, 1.0);
   budget.people_ns = std::min(kPeopleNs, kPeopleNsOfAThread * static_cast<double>(threads) / facts);
   return budget;
 }
@@ -61,11 +77,18 @@ CuboidCost::CuboidCost(const CellModel& model, const Combination& levels, double
   const CellModel::Spectrum spectrum = model.SpectrumOf(levels);
   cells_ = CellModel::Cells(spectrum, facts_);
   cells_on_a_node_ = CellModel::Cells(spectrum, facts_ / nodes_);
+  const double districts = std::max(std::floor(nodes_ / kLeastDistrictNodes), 1.0);
+  merged_cells_ = cells_on_a_node_ * std::min(nodes_, kDistrictNodes);
+  if (districts > 1) {
+    merged_cells_ =
+        std::max(merged_cells_, districts * CellModel::Cells(spectrum, facts_ / districts));
+  }
 }
 
 bool CuboidCost::IsFeasible() const {
-  return cells_on_a_node_ * std::min(nodes_, kDistrictNodes) <= kMostMergedCells &&
-         cells_ <= kMostCells && ReadShare(cells_, facts_) < 1;
+  const double most_merged =
+      std::clamp(kMergedCellsForAFactOfANode * facts_ / nodes_, kFewMergedCells, kMostMergedCells);
+  return merged_cells_ <= most_merged && cells_ <= kMostCells && ReadShare(cells_, facts_) < 1;
 }
 
 Cost CuboidCost::With(std::size_t states, double state_bytes) const {

@@ -22,7 +22,7 @@ struct Cost {
   }
 };
 
-// Its bytes grow with the table. `threads` are those of all the nodes.
+// It grows with the table. `threads` are those of all the nodes.
 Cost BudgetOf(const pb::Table& table, std::size_t threads);
 
 // Estimates for a cuboid with these levels, whatever its states.
@@ -47,6 +47,7 @@ class CuboidCost {
   double key_bytes_;
   double cells_ = 0;
   double cells_on_a_node_ = 0;
+  double merged_cells_ = 0;  // The most that one core takes in.
 };
 
 }  // namespace shellcube::cube

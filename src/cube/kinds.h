@@ -1,7 +1,7 @@
 // The two kinds of learned cuboid, as a table's state describes them. No I/O.
 //
-// A load gives them nothing. It only notes that they lag, and they catch up after its commit. All
-// those of one kind have the same batches, and no fragment has both kinds.
+// A load notes that they lag. They catch up after its commit, or on a busy cluster just before it.
+// All those of one kind have the same batches, and no fragment has both kinds.
 #pragma once
 
 #include <array>

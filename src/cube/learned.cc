@@ -5,7 +5,7 @@
 #include <map>
 #include <ranges>
 
-#include "cube/sorted_merge.h"
+#include "cube/list_merge.h"
 #include "cube/subtraction.h"
 #include "query/cuboid/building.h"
 #include "query/scanner.h"
@@ -15,12 +15,7 @@ namespace {
 
 using query::GroupTable;
 using query::StateKind;
-using Files = std::vector<std::shared_ptr<const CubeFile>>;
 
-// A query or a merge unpacks one part at a time. Each costs it some microseconds.
-constexpr std::size_t kPartCells = 1 << 16;
-// Merging more at once would only miss the caches more.
-constexpr std::size_t kMostCellsAtOnce = 1 << 19;
 // While a scan finishes, a cell is in its hash table, in its result, and in a merge of results.
 constexpr std::uint64_t kScanCopies = 3;
 
@@ -95,11 +90,9 @@ Result<Piece> ScanOnce(const pb::TableSchema& schema, const pb::LearnedCuboid& c
   const Slices before = slices;
   std::optional<GroupTable> table = SC_TRY(
       ScanCells(RequestFor(schema, cuboid.levels(), states), states, slices, options, cancelled));
-  CubeWriter writer;
   if (!table || table->rows > MostCells(cuboid)) {
     slices = {};
-    writer.StartLearned(cuboid, states, 0);
-    return std::move(writer).Finish();
+    return GivenUpList(cuboid.id());
   }
   for (auto i = std::ssize(states); removes && i-- > 0;) {
     if (Negate(states[i].kind, table->aggregates[i])) continue;
@@ -110,87 +103,79 @@ Result<Piece> ScanOnce(const pb::TableSchema& schema, const pb::LearnedCuboid& c
   for (const auto& slice : before.first(before.size() - slices.size())) {
     facts += static_cast<std::int64_t>(slice->rows());
   }
-  writer.StartLearned(cuboid, states, removes ? -facts : facts);
-  AddParts(cuboid, *table, writer);
-  return std::move(writer).Finish();
+  return ListCells(schema, cuboid, states, removes ? -facts : facts, *std::move(table));
+}
+
+// What a merge has been given of one cuboid.
+struct Inputs {
+  std::vector<Bytes> lists;
+  std::vector<std::shared_ptr<const CubeFile>> files;
+};
+
+// Adds a list for each of the cuboid's parts in the file.
+Status ListParts(const pb::TableSchema& schema, const pb::LearnedCuboid& cuboid,
+                 const CubeFile& file, std::vector<Bytes>& lists) {
+  const pb::StoredGroup& stored = *SC_TRY(file.Group(cuboid.id()));
+  if (stored.cuboids().empty()) lists.push_back(Bytes::Own(GivenUpList(cuboid.id()).bytes));
+  for (int part = 0; part < stored.cuboids_size(); ++part) {
+    const CuboidReader reader = SC_TRY(file.Read(cuboid.id(), cuboid.levels(), part));
+    std::vector<StateId> states = StatesOf(cuboid);
+    std::erase_if(states, [&](StateId id) { return !reader.Holds(id); });
+    if (states.empty() || states[0] != kRowCount)
+      return Fail(code::kCorrupt, "a cuboid has no count of rows");
+    GroupTable table{.rows = reader.cells()};
+    for (const std::uint32_t level : cuboid.levels())
+      table.keys.push_back(SC_TRY(reader.Key(level)));
+    for (const StateId id : states) table.aggregates.push_back(SC_TRY(reader.State(id)));
+    const std::int64_t facts = part == 0 ? stored.facts() : 0;
+    lists.push_back(Bytes::Own(ListCells(schema, cuboid, states, facts, std::move(table)).bytes));
+  }
+  return {};
 }
 
 // It is code::kLimit once the cuboid has too many cells, or the writer passes `most_footprint`.
-Status WriteMerged(const pb::LearnedCuboid& cuboid, std::span<const CuboidReader> parts,
-                   std::span<const StateId> states, const MergeOptions& options,
-                   std::uint64_t most_footprint, CubeWriter& writer) {
-  constexpr std::uint64_t kGroupingBytes = 48;
-  const std::size_t keys = cuboid.levels_size();
-  const std::size_t cells_at_once = std::min(
-      options.memory.unpacked_bytes() / (kGroupingBytes + (2 * UnpackedBytes(keys, states))),
-      kMostCellsAtOnce);
-  const auto kinds =
-      states | std::views::transform(&StateId::kind) | std::ranges::to<std::vector>();
+Status WriteMerged(const pb::LearnedCuboid& cuboid, const ListMerge& merge,
+                   const MergeOptions& options, std::uint64_t most_footprint, CubeWriter& writer) {
   const std::uint64_t cells_before = writer.cells();
-  std::vector<GroupTable> merged;  // Until they make a part.
-  std::size_t cells = 0;
-  const auto write = [&]() -> Status {
-    if (merged.size() != 1) merged.push_back(query::MergeTables(keys, kinds, merged));
-    AddParts(cuboid, merged.back(), writer);
-    merged.clear();
-    cells = 0;
+  bool has_part = false;
+  return merge.Run(options.memory, [&](const CodedCells& cells) -> Status {
+    GroupTable table = merge.TableOf(cells);
+    if (std::ssize(table.keys) != cuboid.levels_size())
+      return Fail(code::kCorrupt, "a list lacks its cuboid's levels");
+    if (options.is_last_step) {
+      const WorkVector<std::uint32_t> occupied = ClearEmptied(merge.header().states, table);
+      if (occupied.size() < table.rows) table = Gather(table, occupied);
+    }
+    // One with no cells still needs a part, to differ from one that is given up.
+    if (!std::exchange(has_part, true) || table.rows > 0) writer.AddCuboid(cuboid.levels(), table);
     if (writer.cells() - cells_before > MostCells(cuboid) ||
         Footprint(writer.bytes(), writer.cells()) > most_footprint) {
       return Fail(code::kLimit, "a cuboid is too large");
     }
     return {};
-  };
-  SC_TRY(MergeSorted(parts, cuboid.levels(), states, cells_at_once, [&](GroupTable table) {
-    if (options.is_last_step) {
-      const WorkVector<std::uint32_t> occupied = ClearEmptied(states, table);
-      if (occupied.size() < table.rows) table = Gather(table, occupied);
-    }
-    cells += merged.emplace_back(std::move(table)).rows;
-    return cells < std::min(kPartCells, cells_at_once / 2) ? Status() : write();
-  }));
-  // One with no cells still needs a part, to differ from one that is given up.
-  return cells > 0 || writer.cells() == cells_before ? write() : Status();
+  });
 }
 
-Status MergeCuboid(const pb::LearnedCuboid& cuboid, const Files& files, const MergeOptions& options,
-                   std::uint64_t most_footprint, CubeWriter& writer) {
-  std::vector<StateId> states = StatesOf(cuboid);
-  if (std::ranges::any_of(files, [&](const auto& file) { return file->HasGivenUp(cuboid.id()); })) {
-    writer.StartLearned(cuboid, states, 0);
+Status MergeCuboid(const pb::TableSchema& schema, const pb::LearnedCuboid& cuboid, Inputs inputs,
+                   const MergeOptions& options, std::uint64_t most_footprint, CubeWriter& writer) {
+  for (const auto& file : inputs.files) SC_TRY(ListParts(schema, cuboid, *file, inputs.lists));
+  std::vector<CellList> lists;
+  for (const Bytes& bytes : inputs.lists) lists.push_back(SC_TRY(CellList::Open(bytes)));
+  const ListMerge merge = SC_TRY(ListMerge::Of(lists, StatesOf(cuboid)));
+  const ListHeader& header = merge.header();
+  if (header.is_given_up) {
+    writer.StartLearned(cuboid, StatesOf(cuboid), 0);
     return {};
   }
-  std::vector<CuboidReader> parts;
-  std::int64_t facts = 0;
-  for (const auto& file : files) {
-    const pb::StoredGroup& stored = *SC_TRY(file->Group(cuboid.id()));
-    for (int part = 0; part < stored.cuboids_size(); ++part) {
-      parts.push_back(SC_TRY(file->Read(cuboid.id(), cuboid.levels(), part)));
-    }
-    std::erase_if(states, [&](StateId id) { return !parts.back().Holds(id); });
-    facts += stored.facts();
-  }
-  const std::vector<StateId> held = states;
-  std::erase_if(states, [&](StateId id) {
-    return IsSum(id.kind) && !std::ranges::contains(held, StateId{.column = id.column});
-  });
-  if (!std::ranges::contains(states, kRowCount)) return {};
-  if (options.whole_facts && std::cmp_not_equal(facts, *options.whole_facts)) return {};
-  writer.StartLearned(cuboid, states, facts);
-  Status written = WriteMerged(cuboid, parts, states, options, most_footprint, writer);
+  if (options.whole_facts && std::cmp_not_equal(header.facts, *options.whole_facts)) return {};
+  writer.StartLearned(cuboid, header.states, header.facts);
+  Status written = WriteMerged(cuboid, merge, options, most_footprint, writer);
   if (written || !written.error().Is(code::kLimit)) return written;
   writer.GiveUp();
   return {};
 }
 
 }  // namespace
-
-void AddParts(const pb::LearnedCuboid& cuboid, const GroupTable& table, CubeWriter& writer) {
-  if (table.rows <= 2 * kPartCells) return writer.AddCuboid(cuboid.levels(), table);
-  for (const auto rows : std::views::iota(0U, static_cast<std::uint32_t>(table.rows)) |
-                             std::views::chunk(kPartCells)) {
-    writer.AddCuboid(cuboid.levels(), Gather(table, rows | std::ranges::to<std::vector>()));
-  }
-}
 
 std::map<std::uint32_t, Growth> GrowthOfFragments(const pb::Table& table) {
   std::map<std::uint32_t, Growth> as_built;
@@ -238,18 +223,14 @@ Result<Piece> ScanPiece(const pb::TableSchema& schema, const pb::LearnedCuboid& 
   if (slices.empty()) return first;
 
   // Cells repeat from one scan to the next, so only a merge shows whether they are too many.
-  const std::uint64_t most_footprint = BuildMemory(options.reserved_bytes).most_footprint() / 2;
-  std::uint64_t cells = first.cells;
+  const std::uint64_t most_bytes = BuildMemory(options.reserved_bytes).most_footprint();
   std::uint64_t bytes = first.bytes.size();
-  std::vector pieces = {Bytes::Own(std::move(first.bytes))};
-  while (!slices.empty() && Footprint(bytes, cells) < most_footprint) {
+  std::vector lists = {Bytes::Own(std::move(first.bytes))};
+  while (!slices.empty() && bytes < most_bytes) {
     Piece next = SC_TRY(ScanOnce(schema, cuboid, slices, options, cancelled));
-    cells += next.cells;
-    bytes += pieces.emplace_back(Bytes::Own(std::move(next.bytes))).view.size();
+    bytes += lists.emplace_back(Bytes::Own(std::move(next.bytes))).view.size();
   }
-  pb::Layout layout;
-  *layout.add_learned() = cuboid;
-  return MergeLearned(pieces, layout, {.is_last_step = false, .memory = options.memory});
+  return MergeLists(lists, options.memory);
 }
 
 void ForgetExtremes(pb::LearnedCuboid& cuboid) {
@@ -257,12 +238,17 @@ void ForgetExtremes(pb::LearnedCuboid& cuboid) {
                              [](std::uint32_t code) { return IsExtreme(StateOf(code).kind); });
 }
 
-Result<Piece> MergeLearned(std::span<const Bytes> files, const pb::Layout& layout,
-                           const MergeOptions& options) {
-  std::map<std::uint32_t, Files> holders;
-  for (const Bytes& bytes : files) {
+Result<Piece> MergeLearned(const pb::TableSchema& schema, const pb::Layout& layout,
+                           std::span<const Bytes> inputs, const MergeOptions& options) {
+  std::map<std::uint32_t, Inputs> holders;
+  for (const Bytes& bytes : inputs) {
+    if (CellList::Begins(bytes.view)) {
+      holders[CellList::CuboidOf(bytes.view)].lists.push_back(bytes);
+      continue;
+    }
     const auto file = SC_TRY(CubeFile::Open(bytes));
-    for (const auto& group : file->directory().groups()) holders[group.group()].push_back(file);
+    for (const auto& group : file->directory().groups())
+      holders[group.group()].files.push_back(file);
   }
   CubeWriter writer;
   for (const pb::LearnedCuboid& cuboid : layout.learned()) {
@@ -271,7 +257,7 @@ Result<Piece> MergeLearned(std::span<const Bytes> files, const pb::Layout& layou
     // A small cuboid isn't given up because others have filled the file.
     const std::uint64_t most = options.memory.most_footprint();
     const std::uint64_t used = Footprint(writer.bytes(), writer.cells());
-    SC_TRY(MergeCuboid(cuboid, found->second, options,
+    SC_TRY(MergeCuboid(schema, cuboid, std::move(found->second), options,
                        std::max(most, used + (most / holders.size())), writer));
   }
   return std::move(writer).Finish();

@@ -28,9 +28,6 @@ struct Growth {
 std::map<std::uint32_t, Growth> GrowthOfFragments(const pb::Table& table);
 pb::LearnedCuboid Grown(pb::LearnedCuboid cuboid, Growth growth);
 
-// Writes the cells of the cuboid that `writer` has started.
-void AddParts(const pb::LearnedCuboid& cuboid, const query::GroupTable& table, CubeWriter& writer);
-
 using Slices = std::span<const std::shared_ptr<const query::Slice>>;
 
 struct ScanOptions {
@@ -45,7 +42,7 @@ struct ScanOptions {
 // It trusts no estimate, and allows for a cell for each fact.
 std::uint64_t ScanBytes(const pb::LearnedCuboid& cuboid, Slices slices, std::uint64_t share_bytes);
 
-// A piece with the cuboid's cells in the first slices, which it takes off `slices`. That is all of
+// A list of the cuboid's cells in the first slices, which it takes off `slices`. That is all of
 // them, unless the piece would be large. It reads only the cuboid's columns. It may give the cuboid
 // up. Requires: there is a slice, and each has rows.
 Result<Piece> ScanPiece(const pb::TableSchema& schema, const pb::LearnedCuboid& cuboid,
@@ -61,10 +58,11 @@ struct MergeOptions {
   BuildMemory memory;
 };
 
-// Keeps only the cuboids that `layout` has, each with the states that all its inputs have.
+// Makes a cube file from such files and from lists (cube/cell_list.h) that had the same schema. It
+// keeps only the cuboids that `layout` has, each with the states that all its inputs have.
 // One that passes a limit of cube/size_limits.h is given up, as is one that any of the files has
 // given up. Damaged input is code::kCorrupt.
-Result<Piece> MergeLearned(std::span<const Bytes> files, const pb::Layout& layout,
-                           const MergeOptions& options);
+Result<Piece> MergeLearned(const pb::TableSchema& schema, const pb::Layout& layout,
+                           std::span<const Bytes> inputs, const MergeOptions& options);
 
 }  // namespace shellcube::cube

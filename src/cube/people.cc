@@ -6,8 +6,10 @@
 #include <array>
 #include <ranges>
 
+#include "cube/cell_list.h"
 #include "cube/lanes.h"
-#include "cube/learned.h"
+#include "cube/size_limits.h"
+#include "query/scan/kernels.h"
 
 namespace shellcube::cube {
 namespace {
@@ -42,8 +44,9 @@ bool AddsUp(const pb::People& people, const pb::PeopleForm& form) {
 // radix. Whether a row begins an entry is as good as random, so nothing branches on that.
 class PeopleCounter::Pass {
  public:
-  Pass(const PeopleCounter& counter, const pb::LearnedCuboid& cuboid, std::uint64_t most_cells)
-      : cuboid_(cuboid) {
+  Pass(const PeopleCounter& counter, const pb::LearnedCuboid& cuboid, std::uint64_t most_cells,
+       FirstRows& last)
+      : cuboid_(cuboid), last_(last) {
     for (const std::uint32_t id : cuboid.levels()) {
       const std::vector<Value>& labels = *labels_.emplace_back(&counter.labels_.at(id));
       overflows_ |= __builtin_mul_overflow(cells_, labels.size(), &cells_);
@@ -80,7 +83,6 @@ class PeopleCounter::Pass {
     for (const auto [cell, count] : std::exchange(hashed_, {})) {
       if (count != 0) counts.emplace_back(cell, count);
     }
-    std::ranges::sort(counts);
     for (auto [cell, count] : std::views::enumerate(listed_)) {
       if (count != 0) counts.emplace_back(cell, std::exchange(count, 0));
     }
@@ -108,6 +110,7 @@ class PeopleCounter::Pass {
     unproven_.clear();
     unsorted_ = nullptr;
     combinations_ = 1;
+    std::vector<std::uint32_t> apart;
     for (const auto [id, labels] : std::views::zip(cuboid_.levels(), labels_)) {
       const Visits::Level* level = &visits.levels().at(id);
       WithCodes(*level, 0, [&](const auto* codes) { all_.emplace_back(codes, labels->size()); });
@@ -116,35 +119,49 @@ class PeopleCounter::Pass {
         if (!level->descends) unsorted_ = level;
       } else if (std::ranges::contains(people.apart(), id)) {
         combinations_ *= apart_.emplace_back(all_.back()).radix;
+        apart.push_back(id);
       } else if (std::ranges::find_first_of(level->follows, people.apart()) ==
                  level->follows.end()) {
         unproven_.emplace_back(id, level);
       }
     }
     if (combinations_ <= kMostListed) slots_.resize(std::max(slots_.size(), combinations_));
+    std::ranges::sort(apart);
+    first_rows_ = &last_.found[&visits];
+    if (first_rows_->apart != apart) *first_rows_ = {.apart = std::move(apart)};
+    next_word_ = 0;
   }
 
   // The usual case, in which an entry's first row will do, and numbers fit in 32 bits.
   std::span<const std::uint32_t> CellsOfFirstRows(std::span<const std::uint8_t> is_first) {
-    narrow_cells_.resize(std::max(narrow_cells_.size(), is_first.size()));
-    narrow_combinations_.resize(narrow_cells_.size());
-    JoinDigits(all_, begin_, std::span(narrow_cells_).first(is_first.size()));
-    JoinDigits(apart_, begin_, std::span(narrow_combinations_).first(is_first.size()));
-    const std::uint32_t* const combinations = narrow_combinations_.data();
-    std::uint32_t* const cells = narrow_cells_.data();
-    std::uint32_t* const slots = slots_.data();
-    std::uint32_t entity = last_stamp_;
     const std::size_t rows = is_first.size();
-    std::size_t entries = 0;
+    narrow_numbers_.resize(std::max(narrow_numbers_.size(), rows + fragment::kWriteAhead));
+    narrow_cells_.resize(narrow_numbers_.size());
+    std::vector<std::uint64_t>& bits = first_rows_->bits;
+    const std::size_t word = std::exchange(next_word_, next_word_ + fragment::WordsFor(rows));
+    if (word == bits.size()) {
+      bits.resize(next_word_);
+      MarkFirstRows(is_first, &bits[word]);
+    }
+    JoinDigits(all_, begin_, std::span(narrow_numbers_).first(rows));
+    return {narrow_cells_.data(),
+            fragment::Keep(narrow_numbers_.data(), rows, &bits[word], false, narrow_cells_.data())};
+  }
+
+  void MarkFirstRows(std::span<const std::uint8_t> is_first, std::uint64_t* bits) {
+    const std::size_t rows = is_first.size();
+    JoinDigits(apart_, begin_, std::span(narrow_numbers_).first(rows));
+    const std::uint32_t* __restrict combinations = narrow_numbers_.data();
+    std::uint32_t* __restrict slots = slots_.data();
+    std::uint32_t* __restrict ages = narrow_cells_.data();
+    std::uint32_t entity = last_stamp_;
 #pragma GCC unroll 4
     for (std::size_t row = 0; row < rows; ++row) {
       entity += is_first[row];
-      const std::uint32_t last = std::exchange(slots[combinations[row]], entity);
-      cells[entries] = cells[row];
-      entries += static_cast<std::size_t>(last < entity);
+      ages[row] = entity - std::exchange(slots[combinations[row]], entity);
     }
     last_stamp_ = entity;
-    return {cells, entries};
+    query::scan::MarkNumbers(narrow_cells_.data(), rows, 1, UINT32_MAX, bits);
   }
 
   // Returns how many there are.
@@ -233,6 +250,7 @@ class PeopleCounter::Pass {
   }
 
   const pb::LearnedCuboid& cuboid_;
+  FirstRows& last_;
   std::vector<const std::vector<Value>*> labels_;  // For each of the cuboid's levels.
   std::uint64_t cells_ = 1;                        // That there could be.
   bool overflows_ = false;
@@ -245,6 +263,8 @@ class PeopleCounter::Pass {
   std::vector<std::pair<std::uint32_t, const Visits::Level*>> unproven_;
   const Visits::Level* unsorted_ = nullptr;  // The latest level, unless the rows descend by it.
   std::size_t combinations_ = 1;
+  FirstRows::InVisits* first_rows_ = nullptr;
+  std::size_t next_word_ = 0;  // Of those.
 
   // For each combination, the stamp of the last entity or entry that had it. Stamps only grow, so
   // it is never cleared.
@@ -253,14 +273,15 @@ class PeopleCounter::Pass {
   absl::flat_hash_map<std::uint64_t, std::uint32_t> renumbered_;
 
   std::size_t begin_ = 0;  // Of the block.
-  std::vector<std::uint32_t> narrow_combinations_;
+  std::vector<std::uint32_t> narrow_numbers_;
   std::vector<std::uint32_t> narrow_cells_;
   std::vector<std::uint64_t> numbers_;  // Of each row's combination, and then of each entry's cell.
   std::vector<std::uint32_t> entry_of_;  // For each row, from 0.
   std::vector<std::uint64_t> chosen_;    // For each entry, its row.
 };
 
-PeopleCounter::PeopleCounter(std::vector<Visits> all) : visits_(std::move(all)) {
+PeopleCounter::PeopleCounter(const pb::TableSchema& schema, std::vector<Visits> all)
+    : schema_(schema), visits_(std::move(all)) {
   for (const Visits& visits : visits_) {
     rows_ += visits.rows();
     for (const auto& [id, level] : visits.levels()) {
@@ -284,15 +305,13 @@ std::uint64_t PeopleCounter::MostBytes(const pb::LearnedCuboid& cuboid) const {
 }
 
 Result<std::optional<std::uint32_t>> PeopleCounter::Count(
-    const pb::LearnedCuboid& cuboid, std::uint64_t reserved_bytes,
+    const pb::LearnedCuboid& cuboid, std::uint64_t reserved_bytes, FirstRows& last,
     absl::FunctionRef<Status(Piece)> send) const {
   const auto give_up = [&](std::optional<std::uint32_t> varying) {
-    CubeWriter writer;
-    writer.StartLearned(cuboid, kStates, 0);
-    return send(std::move(writer).Finish()).transform([&] { return varying; });
+    return send(GivenUpList(cuboid.id())).transform([&] { return varying; });
   };
   const std::uint64_t most_cells = reserved_bytes / BytesOfCell(cuboid);
-  Pass pass(*this, cuboid, most_cells);
+  Pass pass(*this, cuboid, most_cells, last);
   if (pass.overflows()) return give_up({});
   std::int64_t facts = 0;
   for (const Visits& visits : visits_) {
@@ -302,12 +321,9 @@ Result<std::optional<std::uint32_t>> PeopleCounter::Count(
       facts += visits.sign() == Sign::kAdd ? rows : -rows;
       const bool is_last = &visits == &visits_.back() && end == visits.rows();
       if (!is_last && pass.hashed_cells() <= most_cells) continue;
-      const query::GroupTable cells = pass.TakeCells();
-      if (cells.rows > MostCells(cuboid)) return give_up({});
-      CubeWriter writer;
-      writer.StartLearned(cuboid, kStates, std::exchange(facts, 0));
-      AddParts(cuboid, cells, writer);
-      SC_TRY(send(std::move(writer).Finish()));
+      Piece list = ListCells(schema_, cuboid, kStates, std::exchange(facts, 0), pass.TakeCells());
+      if (!list.given_up.empty()) return give_up({});
+      SC_TRY(send(std::move(list)));
     }
   }
   return std::nullopt;

@@ -118,12 +118,6 @@ std::map<std::string, std::string> SettingsIn(const std::string& text) {
 
 }  // namespace
 
-bool IsSameGateway(const std::string& one, const std::string& other) {
-  auto a = SettingsIn(one);
-  auto b = SettingsIn(other);
-  return a["host"] == b["host"] && a["port"] == b["port"];
-}
-
 Result<std::vector<std::string>> GatewaysOf(const std::string& url) {
   std::map<std::string, std::string> given = SettingsIn(url);
   const std::vector<std::string> hosts = absl::StrSplit(given["host"], ',', absl::SkipEmpty());

@@ -27,7 +27,6 @@ struct Batch {
   std::vector<std::string> statements;
   std::string release;  // Empty for the latest epoch.
   bool writes = false;
-  bool reads_own = false;  // Of the analyst's own tables and views.
 };
 
 // Says whether nobody is waiting for the answer any more.
@@ -36,9 +35,6 @@ using IsAbandoned = std::function<bool()>;
 // A libpq connection string for each host of the URL, without its user and password. Each
 // verifies the gateway: by the URL's `sslrootcert`, or else by SCRAM's channel binding.
 Result<std::vector<std::string>> GatewaysOf(const std::string& url);
-
-// Two connection strings may differ only in how they verify it.
-bool IsSameGateway(const std::string& one, const std::string& other);
 
 // Whether another connection or gateway may do better.
 bool IsGatewayLost(const Error& error);

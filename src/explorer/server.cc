@@ -171,8 +171,7 @@ class Api {
     const std::shared_ptr<Session> session = SC_TRY(sessions_.Find(TokenOf(request)));
     const Batch batch{.statements = body.at("statements"),
                       .release = body.value("release", ""),
-                      .writes = body.value("writes", false),
-                      .reads_own = body.value("readsOwn", false)};
+                      .writes = body.value("writes", false)};
     Result<std::string> answer = session->Run(batch, [&] { return HasHungUp(request); });
     if (!answer && answer.error().Is(kNotSignedIn)) sessions_.SignOut(TokenOf(request));
     return answer;

@@ -2,7 +2,7 @@
 //
 //   POST /api/sign-in   {"user": "ana", "password": "..."}   sets the session's cookie
 //   POST /api/sign-out  {}
-//   POST /api/run       {"statements": ["..."], "release": "", "writes": false, "readsOwn": false}
+//   POST /api/run       {"statements": ["..."], "release": "", "writes": false}
 //
 // A failure is {"sqlstate": "...", "cause": "...", "remedy": "..."}. The statements are not
 // inspected: they have the analyst's rights, as they would from any other client.

@@ -35,12 +35,11 @@ std::string DigestOf(std::string token) {
 }  // namespace
 
 Result<std::string> Session::Run(const Batch& batch, const IsAbandoned& is_abandoned) {
-  const bool needs_first = batch.writes || batch.reads_own;
   std::size_t first = 0;
   std::optional<Connection> idle;
   {
     const std::scoped_lock lock(mutex_);
-    if (gateway_ != 0 && (needs_first || Clock::now() - moved_ > kStayOnSpare)) {
+    if (gateway_ != 0 && Clock::now() - moved_ > kStayOnSpare) {
       gateway_ = 0;
       idle_.clear();
     }
@@ -55,13 +54,10 @@ Result<std::string> Session::Run(const Batch& batch, const IsAbandoned& is_aband
   for (std::size_t tried = 0; tried < gateways_.size(); ++tried) {
     if (answer || !IsGatewayLost(answer.error()) || is_abandoned()) break;
     const std::size_t gateway = (first + tried) % gateways_.size();
-    if (needs_first && !IsSameGateway(gateways_[gateway], gateways_[0])) continue;
     answer = Open(gateway).and_then([&](Connection&& opened) {
       return RunOn(std::move(opened), gateway, batch, is_abandoned);
     });
   }
-  if (needs_first && !answer && IsGatewayLost(answer.error()))
-    answer.error().cause.insert(0, "the gateway that keeps your cohorts is out of reach: ");
   return answer;
 }
 

@@ -21,6 +21,21 @@ struct ChosenLines {
   std::size_t size = 0;
 };
 
+// Each fetches a few lines at once, unless that is null. It is never read, so it may have been
+// freed. The second is for one from std::make_shared, whose counts lie just before it.
+inline void FetchBytes(const void* object, std::size_t bytes) {
+  const auto begin = reinterpret_cast<std::uintptr_t>(object);
+  for (std::uintptr_t line = begin - (begin % 64); begin != 0 && line < begin + bytes; line += 64) {
+    __builtin_prefetch(reinterpret_cast<const void*>(line));
+    asm("");  // The compiler would drop a loop that only prefetches.
+  }
+}
+inline void FetchShared(const void* object, std::size_t bytes) {
+  constexpr std::size_t kCountBytes = 16;
+  if (object == nullptr) return;
+  FetchBytes(static_cast<const char*>(object) - kCountBytes, kCountBytes + bytes);
+}
+
 // Fetches the first few.
 void FetchNow(const ChosenLines& lines);
 // Queues them for this thread, as far as there is room.

@@ -1,5 +1,7 @@
 #include "fragment/hierarchy_codes.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 #include <bit>
 #include <numeric>
@@ -15,25 +17,42 @@ struct Tier {
   std::uint32_t shift = 0;            // The bits that the next level adds.
 };
 
+// Puts the level's labels below each key's bits, NULL first. False if that would pass 64 `bits`.
+bool AppendToKeys(const Column& level, std::span<std::uint64_t> keys, int& bits) {
+  // A NULL holds 0, which at worst wastes some bits.
+  const auto [low, high] = std::ranges::minmax(level.values);
+  const std::uint64_t span = static_cast<std::uint64_t>(high) - low;
+  const int width = span < UINT64_MAX ? std::bit_width(span + 1) : 64;
+  if ((bits += width) > 64) return false;
+  for (std::size_t member = 0; member < keys.size(); ++member) {
+    const std::uint64_t label = static_cast<std::uint64_t>(level.values[member]) - low + 1;
+    keys[member] = (keys[member] << width) | (level.nulls[member] != 0 ? 0 : label);
+  }
+  return true;
+}
+
+// Nearly always a path and its member fit in one word, and words sort faster.
 std::vector<std::uint32_t> SortPaths(const std::vector<Column>& paths) {
-  struct Entry {
-    Value label;
-    std::uint32_t member;
-  };
-  std::vector<Entry> entries(paths[0].size());
-  for (std::uint32_t member = 0; member < entries.size(); ++member) entries[member].member = member;
-  const auto sort = [&](this const auto& self, std::span<Entry> some, std::size_t level) -> void {
-    if (some.size() < 2 || level == paths.size()) return;
-    for (Entry& entry : some) entry.label = paths[level][entry.member];
-    std::ranges::sort(some, {}, &Entry::label);
-    for (std::size_t begin = 0, end = 0; begin < some.size(); begin = end) {
-      while (end < some.size() && some[end].label == some[begin].label) ++end;
-      self(some.subspan(begin, end - begin), level + 1);
+  std::vector<std::uint32_t> order(paths[0].size());
+  std::ranges::iota(order, 0U);
+  if (order.size() < 2) return order;
+  const int member_bits = std::bit_width(order.size() - 1);
+  std::vector<std::uint64_t> keys(order.size());
+  int bits = member_bits;
+  if (std::ranges::all_of(paths,
+                          [&](const Column& one) { return AppendToKeys(one, keys, bits); })) {
+    for (const std::uint32_t member : order) keys[member] = (keys[member] << member_bits) | member;
+    hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
+    const std::uint64_t mask = (std::uint64_t{1} << member_bits) - 1;
+    std::ranges::transform(keys, order.begin(), [mask](std::uint64_t key) { return key & mask; });
+    return order;
+  }
+  std::ranges::sort(order, [&](std::uint32_t one, std::uint32_t other) {
+    for (const Column& level : paths) {
+      if (level[one] != level[other]) return level[one] < level[other];
     }
-  };
-  sort(entries, 0);
-  std::vector<std::uint32_t> order(entries.size());
-  std::ranges::transform(entries, order.begin(), &Entry::member);
+    return false;
+  });
   return order;
 }
 

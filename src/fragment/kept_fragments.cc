@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fragment/fetch_queue.h"
+
 namespace shellcube::fragment {
 
 struct KeptFragments::Keeper {
@@ -24,6 +26,10 @@ std::shared_ptr<const char* const> KeptFragments::arrays() const {
   return {std::move(list), first};
 }
 
+void KeptFragments::Foresee() const {
+  FetchShared(last_list_.load(std::memory_order_relaxed), sizeof(List::arrays));
+}
+
 void KeptFragments::Put(std::size_t fragment, const std::shared_ptr<const char>& array,
                         std::size_t bytes) {
   if (Set(fragment, array)) slots_[fragment].Put(std::make_shared<Keeper>(*this, fragment), bytes);
@@ -39,6 +45,7 @@ bool KeptFragments::Set(std::size_t fragment, const std::shared_ptr<const char>&
     list->arrays[fragment] = array.get();
     list->owners[fragment] = array;
     if (std::ranges::none_of(list->arrays, std::identity())) list = nullptr;
+    last_list_.store(list.get(), std::memory_order_relaxed);
     if (list_.compare_exchange_weak(before, std::move(list))) return true;
   }
 }

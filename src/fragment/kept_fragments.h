@@ -25,6 +25,8 @@ class KeptFragments {
 
   // The array of each fragment, or null where it has none. They stay while this is held.
   [[nodiscard]] std::shared_ptr<const char* const> arrays() const;
+  // Has what that touches fetched.
+  void Foresee() const;
 
   [[nodiscard]] cache::AnySlot& slot(std::size_t fragment) { return slots_[fragment]; }
   // As cache::Slot::Put.
@@ -42,6 +44,7 @@ class KeptFragments {
   bool Set(std::size_t fragment, const std::shared_ptr<const char>& array);
 
   std::atomic<std::shared_ptr<const List>> list_;
+  std::atomic<const List*> last_list_ = nullptr;  // It may have been freed.
   std::vector<cache::Slot<Keeper>> slots_;
 };
 

@@ -14,6 +14,12 @@ std::size_t MemberCount(const DimensionFacts& dimension) {
   return dimension.paths.empty() ? 0 : dimension.paths[0].size();
 }
 
+std::vector<const Column*> AddressesOf(std::span<const Column> columns) {
+  std::vector<const Column*> addresses;
+  for (const Column& column : columns) addresses.push_back(&column);
+  return addresses;
+}
+
 }  // namespace
 
 void TakeRows(const Column& column, std::span<const std::uint32_t> rows, Column& out) {
@@ -77,11 +83,11 @@ void DropUnusedMembers(DimensionFacts& dimension) {
 
 PathSet::PathSet(std::size_t levels) : width_(levels + 1) { SC_CHECK(levels <= kMaxLevels); }
 
-std::span<const std::uint32_t> PathSet::Add(std::span<const Column* const> levels,
-                                            std::size_t count) {
-  new_keys_.assign(count * width_, 0);
+void PathSet::MakeKeys(std::span<const Column* const> levels, std::size_t count,
+                       std::vector<std::uint64_t>& keys) const {
+  keys.assign(count * width_, 0);
   for (std::size_t level = 0; level < levels.size(); ++level) {
-    std::uint64_t* key = new_keys_.data();
+    std::uint64_t* key = keys.data();
     const std::size_t width = width_;
     const Column* column = levels[level];
     for (std::size_t path = 0; path < count; ++path, key += width) {
@@ -90,6 +96,15 @@ std::span<const std::uint32_t> PathSet::Add(std::span<const Column* const> level
       if (column != nullptr) key[level + 1] = column->values[path] & (is_null - 1);
     }
   }
+}
+
+std::span<const std::uint32_t> PathSet::Add(std::span<const Column> levels) {
+  return Add(AddressesOf(levels), levels.front().size());
+}
+
+std::span<const std::uint32_t> PathSet::Add(std::span<const Column* const> levels,
+                                            std::size_t count) {
+  MakeKeys(levels, count, new_keys_);
   Reserve(size_ + count);
   numbers_.resize(count);
   switch (width_) {
@@ -138,6 +153,18 @@ void PathSet::NumberAll() {
     if (difference == 0) break;
   }
   return slot;
+}
+
+std::vector<std::uint32_t> PathSet::Find(std::span<const Column> levels) const {
+  std::vector<std::uint32_t> numbers(levels.front().size());
+  if (size_ == 0) return numbers;
+  std::vector<std::uint64_t> keys;
+  MakeKeys(AddressesOf(levels), numbers.size(), keys);
+  for (std::size_t path = 0; path < numbers.size(); ++path) {
+    const std::uint32_t slot = slots_[SlotOf(&keys[path * width_], width_)];
+    numbers[path] = slot == 0 ? size_ : slot - 1;
+  }
+  return numbers;
 }
 
 // A sparse table keeps second probes, and so mispredicted branches, rare.

@@ -43,10 +43,17 @@ class PathSet {
   // The number of each of `count` paths, valid until the next call. `levels[l]` has their labels at
   // level l, or is null if those are all NULL.
   std::span<const std::uint32_t> Add(std::span<const Column* const> levels, std::size_t count);
+  std::span<const std::uint32_t> Add(std::span<const Column> levels);
 
+  // The number of each path, or size() if it has none. Thread-safety: any, while none Adds.
+  [[nodiscard]] std::vector<std::uint32_t> Find(std::span<const Column> levels) const;
+
+  [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] std::vector<Column> Paths() const;
 
  private:
+  void MakeKeys(std::span<const Column* const> levels, std::size_t count,
+                std::vector<std::uint64_t>& keys) const;
   template <std::size_t kWidth>
   void NumberAll();
   [[nodiscard]] std::size_t SlotOf(const std::uint64_t* key, std::size_t width) const;

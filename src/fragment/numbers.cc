@@ -34,10 +34,13 @@ void Compare(const std::uint32_t* a, std::size_t n, std::uint32_t value, Word* o
     }
     out[at / 64] = word;
   }
-  if (at < n) out[at / 64] = 0;
-  for (; at < n; ++at) {
-    if (a[at] != value) SetBit(out, at);
+  if (at == n) return;
+  Word word = 0;
+  for (std::size_t lane = 0; at + lane < n; lane += hn::Lanes(d)) {
+    const auto some = hn::LoadNOr(hn::Set(d, value), d, a + at + lane, n - at - lane);
+    word |= WordFromMask(d, hn::Ne(some, hn::Set(d, value))) << lane;
   }
+  out[at / 64] = word;
 }
 
 std::size_t ListFlags(std::uint8_t* flags, std::size_t n, std::uint32_t* out) {

@@ -164,6 +164,8 @@ void RowIndex::Mark(std::span<const std::uint32_t> codes, Word* bits) const {
 }
 
 RowIndexes::OfLevel& RowIndexes::Find(ColumnId id) {
+  if (const std::scoped_lock lock(mutex_); levels_.contains(id)) return levels_.at(id);
+  const Work::Outside shared;
   const std::scoped_lock lock(mutex_);
   return levels_[id];
 }
@@ -172,10 +174,10 @@ std::shared_ptr<const RowIndex> RowIndexes::Get(ColumnId id, const LevelView& le
                                                 std::span<const Fragment> fragments,
                                                 double saving_ns,
                                                 absl::FunctionRef<bool()> may_read) {
-  const Work::Outside shared;
   auto& [slot, unspent_ns] = Find(id);
   slot.Credit(cache::Worth(saving_ns));
   if (auto kept = slot.Get()) return kept;
+  const Work::Outside shared;
   const std::size_t level_bytes = level.width * RowsIn(fragments);
   const double price_ns = kMakingNsAByte * static_cast<double>(level_bytes);
   // An index is usually about twice as large as its level.

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <functional>
 #include <mutex>
 #include <ranges>
 
 #include "base/checked_copy.h"
+#include "fragment/fetch_queue.h"
+#include "fragment/paths.h"
 #include "fragment/row_index.h"
 #include "fragment/run_format.h"
 #include "fragment/simd.h"
@@ -26,6 +29,47 @@ Run::LabelBounds BoundsOf(const Column& labels) {
   return bounds;
 }
 
+// The label of each member's path. Gives nothing if the codebook has no room for some level.
+Result<std::optional<Column>> PathsOf(const RunFile& file, Codebook& codebook,
+                                      const pb::RunDimension& dimension, int depth) {
+  static_assert(LevelCodebook::kMostCodes <= 1 << kPathCodeBits);
+  Column paths;
+  paths.push_back(kEmptyPath);
+  WorkVector<std::uint32_t> parents(1);  // By prefix.
+  std::uint32_t parent_bits = 0;
+  for (int at = 0; at <= depth; ++at) {
+    const pb::RunLevel& level = dimension.levels(at);
+    Members members = SC_TRY(file.MembersOf(level));
+    WorkVector<std::uint32_t> codes(members.labels.size());
+    if (!codebook.Of(ColumnId{level.column()}).Add(members.labels, codes)) return std::nullopt;
+    const Column above = std::exchange(paths, {});
+    paths.resize(codes.size());
+    const std::uint32_t shift = level.bits() - std::exchange(parent_bits, level.bits());
+    for (const auto [prefix, member] : std::views::enumerate(members.of_prefix))
+      paths.values[member] = PathWith(above.values[parents[prefix >> shift]], at, codes[member]);
+    parents = std::move(members.of_prefix);
+  }
+  return paths;
+}
+
+double SavedNs(const cache::AnySlot& slot) {
+  return std::exp2(slot.worth().Rank(1) - cache::Worth(1).Rank(1));
+}
+
+// Each row of a column is taken to save what one of the model's has.
+void InheritWorth(KeptFragments& model, std::span<const Fragment> of_model, KeptFragments& kept,
+                  std::span<const Fragment> fragments) {
+  double saved_ns = 0;
+  double rows = 0;
+  for (const auto [number, fragment] : std::views::enumerate(of_model)) {
+    saved_ns += SavedNs(model.slot(number));
+    rows += fragment.rows;
+  }
+  if (saved_ns == 0) return;
+  for (const auto [number, fragment] : std::views::enumerate(fragments))
+    kept.slot(number).Credit(cache::Worth(saved_ns * fragment.rows / rows));
+}
+
 }  // namespace
 
 // All that a scan needs of a level but its rows, as one item of the cache.
@@ -39,6 +83,10 @@ struct Run::HeldLevel {
 struct Run::LevelSlots {
   cache::Slot<HeldLevel> held;
   KeptFragments kept;
+  // Of the last that was held, which may have been freed.
+  std::atomic<const HeldLevel*> last_held = nullptr;
+  std::atomic<const std::uint32_t*> last_zones = nullptr;
+  std::atomic<const std::uint32_t*> last_members = nullptr;
   double making_ns = 0;
   std::size_t bytes = 0;      // About.
   std::size_t own_bytes = 0;  // More, with codes of its own.
@@ -48,13 +96,15 @@ struct Run::LevelSlots {
   std::once_flag first_use;  // Most levels of a wide table are never read.
   int dimension = 0;
   int depth = 0;
+  bool is_path = false;
+  std::atomic<bool> is_refused = false;  // A path, for want of room in the codebook.
 
   [[nodiscard]] std::size_t Bytes() const { return bytes + (is_shared ? 0 : own_bytes); }
 };
 
 struct Run::PlainColumn {
   MeasureView view;  // Without `stored` and `arrays`.
-  KeptFragments kept;
+  mutable KeptFragments kept;
   StoredColumn column;
 
   // The run outlives it, so `stored` owns nothing.
@@ -104,7 +154,8 @@ Status Run::ReadFragments() {
 Status Run::ReadColumns() {
   std::size_t levels = 0;
   for (const pb::RunDimension& dimension : directory().dimensions()) {
-    levels += dimension.levels_size();
+    levels += dimension.levels_size() +
+              std::min<std::size_t>(dimension.levels_size(), kMostPathLevels) - 1;
     if (dimension.is_by_entity() && (!directory().has_entities() || of_entities_.rows > rows())) {
       return Damaged("a dimension has the wrong number of rows");
     }
@@ -116,13 +167,20 @@ Status Run::ReadColumns() {
       constexpr double kNsAMember = 8;  // To look its label up.
       const std::size_t members = level.labels().count();
       const std::size_t prefixes = 1UZ << level.bits();
-      slots->dimension = static_cast<int>(index);
-      slots->depth = static_cast<int>(depth);
-      slots->bytes = sizeof(HeldLevel) + 256 + (4 * members) + (2 * prefixes);
-      slots->own_bytes = (8 * members) + (members < LevelCodebook::kMostCodes ? 0 : 2 * prefixes);
-      slots->making_ns = (3 * CopyingNs(members)) +
-                         (kNsAMember * static_cast<double>((4 * members) + prefixes) / 4);
-      levels_.try_emplace(ColumnId{level.column()}, &*slots++);
+      const auto add = [&](ColumnId id, bool is_path) {
+        slots->dimension = static_cast<int>(index);
+        slots->depth = static_cast<int>(depth);
+        slots->is_path = is_path;
+        slots->bytes = sizeof(HeldLevel) + 256 + (4 * members) + (2 * prefixes);
+        slots->own_bytes = (8 * members) + (members < LevelCodebook::kMostCodes ? 0 : 2 * prefixes);
+        slots->making_ns = (3 * CopyingNs(members)) +
+                           (kNsAMember * static_cast<double>((4 * members) + prefixes) / 4);
+        if (is_path) slots->making_ns *= 2;
+        levels_.try_emplace(id, &*slots++);
+      };
+      add(ColumnId{level.column()}, false);
+      if (depth > 0 && std::cmp_less(depth, kMostPathLevels) && members < LevelCodebook::kMostCodes)
+        add(PathOf(ColumnId{level.column()}), true);
     }
   }
   for (const auto& [index, measure] : std::views::enumerate(directory().measures())) {
@@ -188,15 +246,40 @@ Result<RunEntities> Run::Entities() const {
   return entities;
 }
 
+void Run::Foresee(std::span<const ColumnId> columns) const {
+  constexpr std::size_t kMostColumns = 16;
+  columns = columns.first(std::min(columns.size(), kMostColumns));
+  for (const ColumnId column : columns) levels_.prefetch(column);
+  absl::InlinedVector<const LevelSlots*, kMostColumns> levels;
+  absl::InlinedVector<const PlainColumn*, kMostColumns + 1> plains;
+  if (directory().has_entities()) plains.push_back(&plain_.back());
+  for (const ColumnId column : columns) {
+    if (const auto level = levels_.find(column); level != levels_.end()) {
+      FetchBytes(levels.emplace_back(level->second), sizeof(LevelSlots));
+    } else if (const auto measure = measures_.find(column); measure != measures_.end()) {
+      plains.push_back(&plain_[measure->second]);
+    }
+  }
+  for (const PlainColumn* plain : plains)
+    FetchBytes(plain, sizeof(MeasureView) + sizeof(KeptFragments));
+  for (const LevelSlots* slots : levels) {
+    slots->kept.Foresee();
+    FetchShared(slots->last_held, sizeof(LevelView));
+    FetchBytes(slots->last_zones, 64);
+    FetchBytes(slots->last_members, 64);
+  }
+  for (const PlainColumn* plain : plains) plain->kept.Foresee();
+}
+
 Result<std::optional<LevelView>> Run::Level(ColumnId column) const {
   SC_CHECK(!is_old());
   const auto found = levels_.find(column);
-  if (found == levels_.end()) return std::nullopt;
+  if (found == levels_.end() || found->second->is_refused) return std::nullopt;
   LevelSlots& slots = *found->second;
   auto arrays = slots.kept.arrays();
-  __builtin_prefetch(arrays.get());
   auto held = SC_TRY(
       slots.held.GetOrMake(slots.Bytes(), slots.making_ns, [&] { return HoldLevel(slots); }));
+  if (!held) return std::nullopt;
   LevelView view = held->view;
   const StoredColumn* stored = &held->column;
   view.stored = {std::move(held), stored};
@@ -208,6 +291,16 @@ Result<std::shared_ptr<const Run::HeldLevel>> Run::HoldLevel(LevelSlots& slots) 
   const pb::RunDimension& dimension = directory().dimensions(slots.dimension);
   const pb::RunLevel& level = dimension.levels(slots.depth);
   Members members = SC_TRY(file_.MembersOf(level));
+  ColumnId id{level.column()};
+  if (slots.is_path) {
+    std::optional<Column> paths = SC_TRY(PathsOf(file_, *codebook_, dimension, slots.depth));
+    if (!paths) {
+      slots.is_refused = true;
+      return nullptr;
+    }
+    members.labels = *std::move(paths);
+    id = PathOf(id);
+  }
   const auto held = std::make_shared<HeldLevel>();
   LevelView& view = held->view;
 
@@ -224,7 +317,7 @@ Result<std::shared_ptr<const Run::HeldLevel>> Run::HoldLevel(LevelSlots& slots) 
   }
 
   held->members.resize(members.labels.size());
-  LevelCodebook& shared = codebook_->Of(ColumnId{level.column()});
+  LevelCodebook& shared = codebook_->Of(id);
   bool has_codes = false;
   {
     const Work::Outside outside;
@@ -253,6 +346,9 @@ Result<std::shared_ptr<const Run::HeldLevel>> Run::HoldLevel(LevelSlots& slots) 
   view.is_by_entity = dimension.is_by_entity();
   view.members = held->members;
   view.zones = held->zones;
+  slots.last_held = held.get();
+  slots.last_zones = held->zones.data();
+  slots.last_members = held->members.data();
   return held;
 }
 
@@ -356,9 +452,25 @@ Status Run::Warm(const Run* like) const {
                .Verify());
   }
   if (like == nullptr) return {};
-  for (const auto& [column, slots] : like->levels_) {
-    if (!slots->held.worth().is_forgotten()) SC_TRY(Level(column));
+  for (const auto& [column, model] : like->levels_) {
+    const auto own = levels_.find(column);
+    if (own == levels_.end() || !model->has_bounds || model->held.worth().is_forgotten()) continue;
+    LevelSlots& slots = *own->second;
+    slots.held.Credit(cache::Worth(SavedNs(model->held) * slots.making_ns / model->making_ns));
+    if (!SC_TRY(Level(column))) continue;
+    InheritWorth(model->kept, like->FragmentsOf(*like->DimensionOf(column)), slots.kept,
+                 FragmentsOf(*DimensionOf(column)));
   }
+  const auto inherit = [&](const PlainColumn& model, const PlainColumn& own) {
+    InheritWorth(model.kept, like->fragments_, own.kept, fragments_);
+  };
+  if (like->is_old()) return {};
+  for (const auto& [column, index] : like->measures_) {
+    if (const auto own = measures_.find(column); own != measures_.end())
+      inherit(like->plain_[index], plain_[own->second]);
+  }
+  if (directory().has_entities() && like->directory().has_entities())
+    inherit(like->plain_.back(), plain_.back());
   return {};
 }
 

@@ -71,6 +71,9 @@ class Run {
   // Each gives nothing if the run has no such column. None reads any row.
   [[nodiscard]] Result<std::optional<LevelView>> Level(ColumnId column) const;
   [[nodiscard]] std::optional<MeasureView> Measure(ColumnId column) const;
+  // Has what viewing these columns and the places will touch brought into the processor's cache.
+  // Each view takes five misses in a row, and this overlaps those of different columns.
+  void Foresee(std::span<const ColumnId> columns) const;
   // A byte for each row: its entity's place in its tile.
   [[nodiscard]] std::optional<ColumnView> Places() const;
 

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <bit>
-#include <cmath>
 #include <memory>
 #include <numeric>
 #include <ranges>
 
 #include "base/bytes.h"
+#include "fragment/decimals.h"
 #include "fragment/numbers.h"
 #include "fragment/packed.h"
 #include "fragment/run_format.h"
@@ -29,28 +29,6 @@ class Numbers {
   std::unique_ptr<T[]> buffer_;  // NOLINT(*-avoid-c-arrays)
   std::size_t count_;
 };
-
-// Doubles that were typed as short decimals take far fewer bits as integers. 0 stays 0.
-std::optional<std::uint32_t> ToDecimals(std::span<const std::int64_t> values,
-                                        std::span<std::int64_t> integers) {
-  const auto scaled = [](std::int64_t value, std::uint32_t decimals) -> Value {
-    const double whole = std::nearbyint(DecodeDouble(value) * kPowersOfTen[decimals]);
-    if (!(std::abs(whole) < 0x1p51)) return {};
-    const auto integer = static_cast<std::int64_t>(whole);
-    if (EncodeDouble(static_cast<double>(integer) / kPowersOfTen[decimals]) != value) return {};
-    return integer;
-  };
-  for (std::uint32_t decimals = 0; decimals < kPowersOfTen.size(); ++decimals) {
-    std::size_t done = 0;
-    for (; done < values.size(); ++done) {
-      const Value integer = values[done] == 0 ? 0 : scaled(values[done], decimals);
-      if (!integer) break;
-      integers[done] = *integer;
-    }
-    if (done == values.size()) return decimals;
-  }
-  return {};
-}
 
 // Sets what its numbers stand for, and their bits.
 void ChooseScale(std::span<const std::int64_t> values, const Column& column, pb::RunMeasure& out) {

@@ -9,6 +9,7 @@
 #include "base/array_heap.h"
 #include "base/checked_copy.h"
 #include "base/paging.h"
+#include "fragment/fetch_queue.h"
 #include "fragment/packed.h"
 #include "fragment/planes.h"
 #include "fragment/run_format.h"
@@ -43,10 +44,6 @@ std::shared_ptr<const char* const> OnlyArray(const std::shared_ptr<char>& array)
   const auto both =
       std::make_shared<std::pair<const char*, std::shared_ptr<char>>>(array.get(), array);
   return {both, &both->first};
-}
-
-void FetchLines(const char* begin, std::size_t bytes) {
-  for (std::size_t at = 0; at <= bytes; at += kLineBytes) __builtin_prefetch(begin + at, 0, 2);
 }
 
 // Calls `use` with a value of the unsigned type of that width.
@@ -163,7 +160,7 @@ std::size_t StoredColumn::CopyChecked(const Stream& stream, std::size_t fragment
   if (!stored.empty() && stored.size() <= out.size()) {
     std::memcpy(out.data(), stored.data(), stored.size());
     // The next block is probably as long, and arrives while this one is used.
-    FetchLines(stored.end(), stored.size());
+    FetchBytes(stored.end(), stored.size());
     const std::string_view copy(reinterpret_cast<char*>(out.data()),
                                 stored.size() - kChecksumBytes);
     if ((Checksum(copy) ^ LoadWord(&out[copy.size()])) == BlockKey(stream.salt, fragment, block)) {
@@ -303,7 +300,7 @@ void StoredColumn::Announce(std::size_t fragment) const {
   for (const Stream& stream : streams_) {
     const std::string_view stored = stream.Of(fragment);
     WillRead(stored);
-    FetchLines(stored.data(), stored.size() / BlocksOf(fragment));
+    FetchBytes(stored.data(), stored.size() / BlocksOf(fragment));
   }
 }
 

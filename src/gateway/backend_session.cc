@@ -9,6 +9,7 @@
 #include <array>
 #include <cerrno>
 #include <climits>
+#include <format>
 #include <mutex>
 #include <ranges>
 
@@ -111,13 +112,19 @@ void BackendSession::Receive() {
 
 void BackendSession::Handle(pb::BackendRequest& request) {
   if (request.has_release()) return Release(request.release().version());
+  if (request.has_end_of_transaction()) return drafting_.reset();
   if (request.has_damaged_image()) {
     for (const auto& [version, pin] : pins_) pin.view->NoteDamage(request.damaged_image());
     return;
   }
   const std::optional<std::uint64_t> pinned = std::exchange(just_pinned_, std::nullopt);
+  if (request.has_cancel()) saving_.Forget();
   if (request.has_cancel()) return pinned ? Release(*pinned) : void();
-  if (request.has_pin()) return HandlePin(request.pin().known_version());
+  if (request.has_pin() && request.pin().step() == 0 && request.pin().base() == 0)
+    return HandlePin(request.pin().known_version());
+  turn_ = Clock::now();
+  if (request.has_run() && !request.run().plan_only())
+    turn_ = seniority_.TurnOf(request.run().statement(), turn_);
   pb::BackendReply reply;
   Result<Bytes> attachment = Answer(request, reply);
   attachment ? Send(reply, std::move(*attachment)) : SendFailure(attachment.error());
@@ -153,13 +160,61 @@ void BackendSession::HandlePin(std::uint64_t known_version) {
   const bool replied = pending->replied;
   lock.unlock();
 
-  if (!view) return SendFailure(view.error());
+  if (!view) {
+    QueryLog::CountFailure(view.error().sqlstate);
+    return SendFailure(view.error());
+  }
   Pin& pin = pins_[(*view)->state().version()];
   if (!pin.view) pin.view = *view;  // Its readers may have an image that a later view replaces.
   pin.hold = std::move(pending->hold);
   ++pin.count;
   just_pinned_ = (*view)->state().version();
   if (!replied) Send(ReplyToPin(**view, known_version));
+}
+
+Status BackendSession::PinWithDrafts(const pb::PinRequest& request, pb::PinReply& reply) {
+  ViewPtr view;
+  if (request.base() != 0) {
+    view = SC_TRY(Pinned(request.base(), {}));
+    if (view->drafted_on()) view = view->drafted_on();
+  } else {
+    view = SC_TRY(coordinator_.Pin(*this));
+  }
+  std::uint64_t number = view->state().version();
+  if (request.step() != 0) {
+    if (!drafting_)
+      return Fail(code::kUnavailable, "the coordinator has lost the transaction's tables");
+    number = Checksum(std::format("{} {}", number, request.step())) | (std::uint64_t{1} << 63);
+    if (drafting_->number != number) {
+      drafting_->view =
+          SC_TRY(view->WithDrafts(SC_TRY(drafting_->drafts.Show(view->state(), request.step())),
+                                  drafting_->view.get(), coordinator_.views().images()));
+      drafting_->number = number;
+    }
+    view = drafting_->view;
+  }
+  Pin& pin = pins_[number];
+  if (!pin.view) pin.view = view;
+  pin.hold = std::make_unique<QueryLog::Hold>(coordinator_.log(), socket_, view->state());
+  ++pin.count;
+  just_pinned_ = number;
+  reply = pin.view->Describe(number != request.known_version());
+  reply.set_version(number);
+  return {};
+}
+
+Result<pb::DeriveReply> BackendSession::Derive(const pb::DeriveRequest& request) {
+  if (!drafting_) {
+    const Drafts::Options options{.cluster = coordinator_.cluster(),
+                                  .unsettled = coordinator_.unsettled(),
+                                  .folder = coordinator_.options().supply_folder,
+                                  .gateway = coordinator_.options().address,
+                                  .is_cancelled = [this] { return HasGivenUp(); }};
+    const ViewPtr view = SC_TRY(coordinator_.Pin(*this));
+    drafting_.reset(new Drafting{.drafts = Drafts(options),
+                                 .hold = {coordinator_.log(), socket_, view->state()}});
+  }
+  return Attempt([&] { return drafting_->drafts.Serve(request); });
 }
 
 Result<ViewPtr> BackendSession::Pinned(std::uint64_t version, const std::string& release) const {
@@ -180,6 +235,12 @@ Result<Bytes> BackendSession::Answer(pb::BackendRequest& request, pb::BackendRep
           }));
       return coordinator_.Run(view, std::move(*request.mutable_run()), *this, *reply.mutable_run());
     }
+    case pb::BackendRequest::kPin:
+      SC_TRY(PinWithDrafts(request.pin(), *reply.mutable_pin()));
+      return Bytes();
+    case pb::BackendRequest::kDerive:
+      *reply.mutable_derive() = SC_TRY(Derive(request.derive()));
+      return Bytes();
     case pb::BackendRequest::kNamedRelease: {
       const pb::NamedReleaseRequest& release = request.named_release();
       *reply.mutable_pin() = SC_TRY(Pinned(release.version(), release.name()))->Describe(true);
@@ -193,14 +254,35 @@ Result<Bytes> BackendSession::Answer(pb::BackendRequest& request, pb::BackendRep
       return Bytes();
     }
     case pb::BackendRequest::kSharing:
-      reply.mutable_pin()->set_access_serial(
-          SC_TRY(sharing_.Take(coordinator_.cluster(), request.sharing())));
+      reply.mutable_pin()->set_access_serial(SC_TRY(sharing_.Take(
+          coordinator_.cluster(), request.sharing(), [this] { return HasGivenUp(); },
+          std::bind_front(&SavedDesk::CheckNameIsFree, &coordinator_.saved()))));
+      return Bytes();
+    case pb::BackendRequest::kSave:
+      *reply.mutable_save() =
+          SC_TRY(saving_.Take(request.save(), [&](auto& change, const auto& mutation) {
+            return drafting_ ? drafting_->drafts.CommitWith(change, mutation)
+                             : change.Commit(mutation);
+          }));
+      return Bytes();
+    case pb::BackendRequest::kSavedProgress: {
+      const ViewPtr view = SC_TRY(Pinned(request.saved_progress().version(), {}));
+      *reply.mutable_save() =
+          SC_TRY(coordinator_.saved().Progress(view->state(), request.saved_progress()));
+      return Bytes();
+    }
+    case pb::BackendRequest::kAwaitSaved:
+      SC_TRY(coordinator_.saved().AwaitOthers(saving_.gateways(), request.await_saved(),
+                                              saving_.has_left_out_rows()));
+      saving_.NoteShown();
       return Bytes();
     case pb::BackendRequest::kDescribe: {
       const pb::DescribeRequest::Subject subject = request.describe().subject();
       const ViewPtr view = SC_TRY(Pinned(request.describe().version(), {}));
       if (subject == pb::DescribeRequest::BATCHES) {
         *reply.mutable_describe() = DescribeBatches(view->state());
+      } else if (subject == pb::DescribeRequest::DERIVED) {
+        *reply.mutable_describe() = DescribeDerived(view->state());
       } else if (subject == pb::DescribeRequest::RELEASES) {
         *reply.mutable_describe() = DescribeReleases(view->state());
       } else if (subject == pb::DescribeRequest::FACTS) {

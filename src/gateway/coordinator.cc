@@ -22,22 +22,32 @@ constexpr std::chrono::microseconds kLongestPinDelay = 5ms;
 // Every epoch empties the cache, so a large gateway's memory is of more use to its queries.
 constexpr std::uint64_t kMaxCacheBytes = std::uint64_t{1} << 30;
 
+// It stays while other tables change.
+std::uint64_t LayoutOf(const TableView& table) {
+  std::uint64_t sum = 0;
+  for (const cluster::PlacedParcel& parcel : table.slices.parcels) sum += parcel.digest.low;
+  return sum;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(cluster::Cluster& cluster, const Options& options)
     : cluster_(cluster),
+      saved_(cluster, options.address),
+      options_(options),
       views_(cluster, options.dictionary_folder, options.tree_from_nodes, kPatience),
       shapes_(cluster.network(), views_, options.shapes_file),
       supplies_(cluster.network(), views_,
                 {.folder = options.supply_folder,
                  .threads = options.threads,
                  .memory_bytes = options.memory_bytes}),
+      broadcast_(cluster.network(), cluster::SourceAt(options.address), /*most_kept_bytes=*/0),
       commons_{.threads = options.threads,
                .always_tree = options.always_tree,
                .address = options.address,
                .views = views_,
                .shapes = shapes_,
-               .dispatcher{cluster.network(), options.memory_bytes / 4 * 3}},
+               .dispatcher{cluster.network(), broadcast_, options.memory_bytes / 4 * 3}},
       cache_(std::min(kMaxCacheBytes, options.memory_bytes / 8)) {
   metrics::BeforeScrape([this] {
     const auto set = [](const char* name, const char* help, std::size_t value) {
@@ -57,6 +67,12 @@ void Coordinator::Pin(ViewKeeper::Callback done) {
   const auto delay = std::chrono::duration_cast<std::chrono::microseconds>(
       commons_.dispatcher.typical_latency() / kLatenciesPerPinDelay);
   views_.AcquireInCompany(std::min(delay, kLongestPinDelay), std::move(done));
+}
+
+Result<ViewPtr> Coordinator::Pin(Waiter& waiter) {
+  const auto slot = std::make_shared<Waiter::Slot<ViewPtr>>(waiter);
+  Pin([slot](Result<ViewPtr> view) { slot->Fill(std::move(view)); });
+  return waiter.Take(*slot);
 }
 
 Result<Bytes> Coordinator::Run(const ViewPtr& view, pb::RunRequest request, Waiter& waiter,
@@ -86,19 +102,19 @@ Result<Bytes> Coordinator::Run(const ViewPtr& view, pb::RunRequest request, Wait
   };
 
   Result<Bytes> answer;
-  if (request.use_result_cache() && !request.has_slices()) {
+  if (request.use_result_cache() && !request.has_slices() && !view->drafted_on()) {
     // Every layout of an epoch gives the same answer, unless that depends on the order of its rows.
     const pb::Cuboid& cuboid = request.cuboid();
     const bool follows_order =
         !cuboid.steps().empty() || cuboid.has_row_limit() || cuboid.has_sample();
-    request.set_version(follows_order ? view->state().version() : 0);
+    request.set_version(follows_order ? LayoutOf(*table) : 0);
     request.clear_backend_pid();
     request.clear_user();
     request.clear_statement();
     reply.set_path(pb::QUERY_PATH_RESULT_CACHE);
     answer = cache_.Get(view->present_epoch(),
-                        std::format("{:016x}{:016x}{}", view->state().lineage(), epoch,
-                                    request.SerializeAsString()),
+                        std::format("{:016x}{:016x}{}{}", view->state().lineage(), epoch,
+                                    view->StampsOf(table->ids()), request.SerializeAsString()),
                         waiter, compute);
   } else {
     answer = compute();
@@ -131,9 +147,7 @@ Result<pb::DescribeReply> Coordinator::Describe(pb::DescribeRequest::Subject sub
     log_.Describe(reply);
     return reply;
   }
-  const auto slot = std::make_shared<Waiter::Slot<ViewPtr>>(waiter);
-  Pin([slot](Result<ViewPtr> view) { slot->Fill(std::move(view)); });
-  const ViewPtr view = SC_TRY(waiter.Take(*slot));
+  const ViewPtr view = SC_TRY(Pin(waiter));
   if (subject == pb::DescribeRequest::NODES) DescribeNodes(view->state(), reply);
   if (subject == pb::DescribeRequest::CUBOIDS) DescribeCuboids(view->state(), reply);
   return reply;

@@ -5,11 +5,13 @@
 
 #include "base/random_id.h"
 #include "cluster/cluster.h"
+#include "gateway/derived/unsettled.h"
 #include "gateway/execution.h"
 #include "gateway/large_statements.h"
 #include "gateway/query_log.h"
 #include "gateway/result_cache.h"
 #include "gateway/row_policies.h"
+#include "gateway/saved_desk.h"
 #include "gateway/supplies.h"
 #include "gateway/view_keeper.h"
 #include "proto/gateway.pb.h"
@@ -35,6 +37,7 @@ class Coordinator {
 
   // Doesn't block. `done` is called once, on any thread, and must not block either.
   void Pin(ViewKeeper::Callback done);
+  Result<ViewPtr> Pin(Waiter& waiter);
 
   // Gives the encoded answer, and describes in `reply` how it was found.
   Result<Bytes> Run(const ViewPtr& view, pb::RunRequest request, Waiter& waiter,
@@ -43,10 +46,13 @@ class Coordinator {
   Result<std::uint64_t> CountFacts(const ViewPtr& view, std::uint32_t table, Waiter& waiter);
   Result<pb::DescribeReply> Describe(pb::DescribeRequest::Subject subject, Waiter& waiter);
 
+  [[nodiscard]] const Options& options() const { return options_; }
+  Unsettled& unsettled() { return unsettled_; }
   QueryLog& log() { return log_; }
   ViewKeeper& views() { return views_; }
   Supplies& supplies() { return supplies_; }
   RowPolicies& policies() { return policies_; }
+  SavedDesk& saved() { return saved_; }
   cluster::Cluster& cluster() { return cluster_; }
 
  private:
@@ -54,10 +60,14 @@ class Coordinator {
   void DescribeCuboids(const pb::State& state, pb::DescribeReply& reply);
 
   cluster::Cluster& cluster_;
+  SavedDesk saved_;
+  const Options options_;
+  Unsettled unsettled_;
   RowPolicies policies_;
   ViewKeeper views_;
   ShapeKeeper shapes_;
   Supplies supplies_;
+  cluster::Broadcast broadcast_;
   Execution::Commons commons_;
   LargeStatements large_;
   const std::uint64_t session_seed_ = RandomId();  // Other gateways have the same process ids.

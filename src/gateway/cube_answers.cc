@@ -47,9 +47,8 @@ Status Execution::OpenRanges(pb::Cuboid& cuboid) const {
 
 Result<query::Partial> Execution::AskCube(const cube::CubeRoute& route, const pb::Cuboid& cuboid) {
   const Source& fragment = table_->cubes.at(route.fragment);
-  cluster::Errand errand{.routes = fragment.flat,
-                         .cuboid = Bytes::Own(cuboid.SerializeAsString()),
-                         .patience = kCubePatience};
+  cluster::Errand errand{
+      .routes = fragment.flat, .cuboid = cluster::Payload::Of(cuboid), .patience = kCubePatience};
   errand.request.set_cube_group(route.group);
   errand.request.set_cube_facts(route.facts);
   Result<query::Partial> cells = Merge(cuboid, Gather(fragment, std::move(errand)));
@@ -111,6 +110,7 @@ Execution Execution::OfThePresent() {
   Execution present(commons_, present_, *present_->FindTable(table_->table->id()), waiter_, entry_,
                     reply_);
   present.most_merge_bytes_ = most_merge_bytes_;
+  present.head_start_ = head_start_;
   return present;
 }
 

@@ -14,6 +14,7 @@
 #include "cluster/transfer/files.h"
 #include "gateway/mapped_file.h"
 #include "schema/dictionary.h"
+#include "store/guarded_mapping.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -29,15 +30,21 @@ std::vector<Digest> SourcesOf(const pb::Shard& shard) {
   return sources;
 }
 
+const pb::Shard& DictionaryOf(const pb::Table& table) {
+  const pb::Shard* found = cluster::FindShard(table, pb::SHARD_KIND_DICTIONARY, 0);
+  return found != nullptr ? *found : pb::Shard::default_instance();
+}
+
 // Moves the bytes to a file with no name.
 Result<Bytes> Spill(const std::filesystem::path& folder, const Bytes& bytes) {
   const std::filesystem::path path = folder / std::format("delta-{:016x}", RandomId());
   const Result<MappedFile> file = MakeMappedFile(path, bytes.view.size());
+  if (file) std::ranges::copy(bytes.view, file->writable.begin());
+  Result<Bytes> mapped =
+      file.and_then([&](const auto&) { return store::MapForCheckedReads(path); });
   std::error_code ignored;
   remove(path, ignored);
-  if (!file) return std::unexpected(file.error());
-  std::ranges::copy(bytes.view, file->writable.begin());
-  return file->bytes;
+  return mapped;
 }
 
 }  // namespace
@@ -55,11 +62,7 @@ DictionaryImages::DictionaryImages(net::Network& network, const std::filesystem:
 
 Result<DictionaryImagePtr> DictionaryImages::Make(const pb::State& state, const pb::Table& table,
                                                   const DictionaryImagePtr& earlier) {
-  const pb::Shard* found = cluster::FindShard(table, pb::SHARD_KIND_DICTIONARY, 0);
-  const pb::Shard& shard = found != nullptr ? *found : pb::Shard::default_instance();
-  const std::vector<Digest> sources = SourcesOf(shard);
-  if (earlier && earlier->sources == sources && !earlier->guard.is_damaged()) return earlier;
-  if (foreseen_.image.valid() && foreseen_.sources == sources) {
+  if (foreseen_.image.valid() && foreseen_.sources == SourcesOf(DictionaryOf(table))) {
     static auto& foreseen = metrics::Counter(
         "dictionaries_foreseen_total", "New dictionaries that were fetched before their commit");
     if (auto image = foreseen_.image.get(); image && (*image)->guard.IsSound()) {
@@ -67,6 +70,15 @@ Result<DictionaryImagePtr> DictionaryImages::Make(const pb::State& state, const 
       return image;
     }
   }
+  return MakeAside(state, table, earlier);
+}
+
+Result<DictionaryImagePtr> DictionaryImages::MakeAside(const pb::State& state,
+                                                       const pb::Table& table,
+                                                       const DictionaryImagePtr& earlier) const {
+  const pb::Shard& shard = DictionaryOf(table);
+  if (earlier && earlier->sources == SourcesOf(shard) && !earlier->guard.is_damaged())
+    return earlier;
   return Build(state, shard, earlier);
 }
 
@@ -137,6 +149,7 @@ Result<DictionaryImagePtr> DictionaryImages::Build(const pb::State& state, const
                               written = file.bytes;
                               return file.writable;
                             }));
+  written = SC_TRY(store::MapForCheckedReads(image->path));
   image->guard.Watch(image->path, written.view);
   image->dictionary = SC_TRY(schema::Dictionary::Open(
       written, [&guard = image->guard](const Error&) { guard.NoteDamage(); }));

@@ -43,6 +43,10 @@ class DictionaryImages {
   Result<DictionaryImagePtr> Make(const pb::State& state, const pb::Table& table,
                                   const DictionaryImagePtr& earlier);
 
+  // The same, with no use of what was foreseen. Thread-safety: any but a network thread.
+  [[nodiscard]] Result<DictionaryImagePtr> MakeAside(const pb::State& state, const pb::Table& table,
+                                                     const DictionaryImagePtr& earlier) const;
+
   // Starts on an image that Make will probably be asked for, unless it is busy with another, or
   // `shard` doesn't just add to `earlier`.
   void Foresee(const pb::State& state, const pb::Shard& shard, DictionaryImagePtr earlier);

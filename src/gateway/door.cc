@@ -6,6 +6,7 @@
 #include <format>
 
 #include "base/file.h"
+#include "cluster/runtime/metrics.h"
 #include "cluster/waiting.h"
 #include "gateway/door_sign.h"
 #include "gateway/postgres/postgres_session.h"
@@ -54,8 +55,10 @@ Status Door::Health() const {
 
 void Door::Watch(const std::stop_token& stop, const ViewKeeper& views) {
   const bool has_peers = daemon_.config().WithRole(net::Role::kGateway).size() > 1;
+  auto& cut_off = metrics::Gauge("gateway_cut_off", "1 while it can't learn the epoch");
   while (cluster::Sleep(stop, kLookEvery)) {
     Status look = views.LastLook();
+    cut_off.Set(look ? 0 : 1);
     if (look.has_value() == Health().has_value()) continue;
     if (look) {
       spdlog::info("it can answer again");

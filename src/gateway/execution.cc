@@ -7,8 +7,10 @@
 #include "base/work.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/runtime/metrics.h"
+#include "gateway/seniority.h"
 #include "gateway/slice_ranges.h"
 #include "query/cuboid/ranges.h"
+#include "query/cuboid/screen.h"
 #include "query/merge/finish.h"
 #include "query/relation/estimates.h"
 #include "query/relation/exchange.h"
@@ -51,9 +53,9 @@ Result<Bytes> Execution::Run(pb::RunRequest request) {
   if (request.has_slices()) {
     *confinement_.mutable_slices() = request.slices();
     request.set_avoid_cubes(true);
-    if (request.plan_only()) ListStartsFor(request.cuboid());
   }
   query::Lowered lowered = SC_TRY(query::Lower(std::move(*request.mutable_cuboid())));
+  if (request.has_slices() && request.plan_only()) ListStartsFor(lowered.cuboid);
   if (!request.avoid_cubes()) SC_TRY(OpenRanges(lowered.cuboid));
   auto route = request.avoid_cubes() ? std::nullopt : table_->router->Plan(lowered.cuboid);
   if (route && route->lags()) route.reset();  // A scan is needed too, so a strategy must be chosen.
@@ -89,7 +91,8 @@ Result<Bytes> Execution::Run(pb::RunRequest request) {
     answer = Assemble(lowered, table, request);
   }
   Bytes encoded = Bytes::Own(query::Encode(SC_TRY(std::move(answer))));
-  if (!request.has_slices() && !has_steps) LogShape(lowered.cuboid, before);
+  if (!request.has_slices() && !has_steps && !table_->table->has_derived())
+    LogShape(lowered.cuboid, before);
   reply_.set_finish_us(reply_.finish_us() + entry_.Enter("replying"));
   return encoded;
 }
@@ -97,6 +100,8 @@ Result<Bytes> Execution::Run(pb::RunRequest request) {
 Result<query::Answer> Execution::Assemble(const query::Lowered& lowered,
                                           const query::TableEstimates& table,
                                           const pb::RunRequest& request) {
+  head_start_ =
+      HeadStart(MostReplyRows(lowered.cuboid, table), commons_.dispatcher.typical_latency());
   const auto scan_within = [&](std::uint64_t most_merge_bytes) {
     return [&, most_merge_bytes](const pb::Cuboid& cuboid) {
       most_merge_bytes_ = most_merge_bytes;
@@ -168,28 +173,31 @@ Result<query::Partial> Execution::ScanWhole(const pb::Cuboid& cuboid) {
   if (gathered && confinement_.has_slices() && !gathered->is_cut_short) {
     SC_TRY(CheckCovered(table_->slices, confinement_.slices(), gathered->work));
   }
+  if (gathered && cuboid.steps().empty() && (cuboid.has_sample() || query::IsCensus(cuboid))) {
+    const auto halvings = cuboid.sample().halvings() + cuboid.sample().row_halvings();
+    selected_rows_ = std::ldexp(gathered->work.rows_selected() + 1, static_cast<int>(halvings));
+  }
   return Merge(cuboid, std::move(gathered));
 }
 
-Result<cluster::Gathered> Execution::GatherShares(const pb::Cuboid& request,
-                                                  const query::ShareKeys& keys) {
+Result<cluster::Gathered> Execution::GatherShares(
+    ExchangeClass size, absl::FunctionRef<cluster::Errand(std::uint64_t exchange)> plan) {
   static auto& scans = metrics::Counter("query_scans_in_shares_total", "Scans merged in shares");
-  const Admission::Place place = SC_TRY(Admit(commons_.scans_in_shares));
+  const Admission::Place place =
+      SC_TRY(Admit(size == ExchangeClass::kOrdinary ? commons_.scans
+                   : size == ExchangeClass::kHeavy  ? commons_.heavy_exchanges
+                                                    : commons_.huge_exchanges));
   scans.Increment();
-  // Its statement is old by now, so it would go first on every node at once, for seconds.
-  Work::Current()->DeclareHeavy();
-  cluster::Errand errand = ErrandFor(request);
-  errand.enough_rows.reset();
-  errand.request.set_spread(true);
-  pb::Piece& piece = *errand.request.mutable_share()->mutable_piece();
-  piece.set_exchange(RandomId());
-  piece.mutable_keys()->Assign(keys.begin(), keys.end());
-
+  const std::uint64_t exchange = RandomId();
   Result<cluster::Gathered> gathered;
   for (int tries = 1;; ++tries) {
     const Source& slices = table_->slices;
-    errand.routes = std::make_shared<cluster::Routes>(
-        cluster::ShareRoutes(view_->state(), slices.parcels, slices.tree != nullptr));
+    cluster::Errand errand = plan(exchange);
+    errand.enough_rows.reset();
+    errand.request.set_spread(true);
+    // Its statement is old by now, so it would go first on every node at once, for seconds.
+    errand.request.set_is_heavy(size != ExchangeClass::kOrdinary);
+    errand.request.mutable_share()->mutable_piece()->set_exchange(exchange);
     const auto next_try = Clock::now() + (kPatience / kShareTries);
     gathered = Gather(slices, errand);
     if (!FailedWith(gathered, {code::kUnavailable}) || tries > kShareTries) break;
@@ -204,7 +212,20 @@ Result<cluster::Gathered> Execution::GatherShares(const pb::Cuboid& request,
 
 Result<std::vector<query::Answer>> Execution::ScanInShares(const pb::Cuboid& request,
                                                            const query::ShareKeys& keys) {
-  Result<cluster::Gathered> gathered = GatherShares(request, keys);
+  const std::vector<NodeId> slow = commons_.dispatcher.SlowNodes();
+  // Passes, and statements that have been short of memory, are heavy already.
+  const double rows =
+      Work::Current()->owner().is_heavy ? HUGE_VAL : RowsOfShares(request, selected_rows_);
+  Result<cluster::Gathered> gathered =
+      GatherShares(ClassOfExchange(rows, view_->state()), [&](std::uint64_t /*exchange*/) {
+        const Source& slices = table_->slices;
+        cluster::Errand errand = ErrandFor(request);
+        errand.request.mutable_share()->mutable_piece()->mutable_keys()->Assign(keys.begin(),
+                                                                                keys.end());
+        errand.routes = std::make_shared<cluster::Routes>(
+            cluster::ShareRoutes(view_->state(), slices.parcels, slices.tree != nullptr, slow));
+        return errand;
+      });
   SC_TRY(Account(gathered));
   std::vector<query::Answer> answers;
   for (const Bytes& share : gathered->partials) {
@@ -216,7 +237,8 @@ Result<std::vector<query::Answer>> Execution::ScanInShares(const pb::Cuboid& req
 cluster::Errand Execution::ErrandFor(const pb::Cuboid& cuboid) const {
   // Messages that follow each other are read as one.
   cluster::Errand errand{
-      .cuboid = Bytes::Own(cuboid.SerializeAsString() + confinement_.SerializeAsString()),
+      .cuboid = cluster::Payload::Of(cuboid.SerializeAsString() + confinement_.SerializeAsString(),
+                                     *pb::Cuboid::descriptor()),
       .patience = kFirstPatience};
   for (const auto& source : query::relation::SourcesOf(cuboid)) {
     if (source.supplied.empty()) continue;
@@ -291,6 +313,8 @@ Result<cluster::Gathered> Execution::GatherWidely(const pb::Cuboid& cuboid,
 }
 
 Result<cluster::Gathered> Execution::Gather(const Source& source, cluster::Errand errand) {
+  errand.relays = table_->slices.flat;
+  errand.request.set_age_us((Clock::now() - waiter_.turn() + head_start_) / 1us);
   // The errand may be remembered by the network for longer than its version should stay pinned.
   errand.on_unprepared = [weak = std::weak_ptr(view_)](NodeId node) {
     if (const ViewPtr view = weak.lock()) view->Remind(node);

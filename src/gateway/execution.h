@@ -3,12 +3,14 @@
 
 #include <atomic>
 #include <chrono>
+#include <cmath>
 #include <memory>
 #include <vector>
 
 #include "cluster/gather/dispatcher.h"
 #include "cube/route.h"
 #include "gateway/admission.h"
+#include "gateway/exchange_class.h"
 #include "gateway/fan_out.h"
 #include "gateway/long_lists.h"
 #include "gateway/query_log.h"
@@ -37,8 +39,9 @@ class Execution {
     FanOut fan_out{threads};
     SlowScans slow_scans;
     Admission scans{256, std::chrono::seconds(60)};
-    // Each may take much of every node, and for long.
-    Admission scans_in_shares{2, kLongPatience, "exchanges"};
+    // More heavy ones would only share the same part of the nodes' time.
+    Admission heavy_exchanges{4, kLongPatience, "exchanges"};
+    Admission huge_exchanges{2, kLongPatience, "exchanges"};
     std::atomic<std::size_t> merging = 0;
   };
 
@@ -78,10 +81,14 @@ class Execution {
   Result<std::vector<query::Answer>> ScanInShares(const pb::Cuboid& request,
                                                   const query::ShareKeys& keys);
 
-  Result<cluster::Gathered> GatherShares(const pb::Cuboid& request, const query::ShareKeys& keys);
+  // `plan` gives an errand for the table's present holders, whose pieces have that `exchange`.
+  Result<cluster::Gathered> GatherShares(
+      ExchangeClass size, absl::FunctionRef<cluster::Errand(std::uint64_t exchange)> plan);
 
   // exchanged_steps.cc
   Result<query::Partial> ScanExchanged(pb::Cuboid cuboid);
+  // Corrects the exchanges' `expected_rows` by a sample. It may fail with kMoreThanPlanned.
+  Status CountExchangedRows(pb::Cuboid& cuboid);
   // Of the slices that the cuboid's rows come in.
   void ListStartsFor(const pb::Cuboid& cuboid);
 
@@ -104,6 +111,9 @@ class Execution {
   pb::RunReply& reply_;
   pb::Cuboid confinement_;              // Has only the `slices` that every scan gets, if any.
   std::uint64_t most_merge_bytes_ = 0;  // As in ScanRequest.
+  cluster::Duration head_start_{};
+  double selected_rows_ =
+      HUGE_VAL;  // About how many the filter passes, once a scan has shown that.
 };
 
 }  // namespace shellcube::gateway

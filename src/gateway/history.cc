@@ -1,5 +1,6 @@
 #include "gateway/history.h"
 
+#include "cluster/derived/tables.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/snapshot.h"
 
@@ -17,6 +18,17 @@ pb::DescribeReply DescribeBatches(const pb::State& state) {
       row.set_committed_unix_ms(batch.committed_unix_s() * 1000);
       row.set_retracted(batch.retracted_epoch() != 0);
     }
+  }
+  return reply;
+}
+
+pb::DescribeReply DescribeDerived(const pb::State& state) {
+  pb::DescribeReply reply;
+  for (const pb::Table& table : cluster::DerivedTables(state)) {
+    pb::DescribeReply::DerivedTable& row = *reply.add_derived();
+    row.set_table(table.id());
+    *row.mutable_derived() = table.derived();
+    row.set_bytes(cluster::StoredBytes(table));
   }
   return reply;
 }

@@ -1,4 +1,4 @@
-// What the views of batches and releases show of one version.
+// What the views of batches, derived tables and releases show of one version.
 #pragma once
 
 #include "proto/gateway.pb.h"
@@ -6,6 +6,7 @@
 namespace shellcube::gateway {
 
 pb::DescribeReply DescribeBatches(const pb::State& state);
+pb::DescribeReply DescribeDerived(const pb::State& state);
 pb::DescribeReply DescribeReleases(const pb::State& state);
 
 }  // namespace shellcube::gateway

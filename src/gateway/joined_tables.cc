@@ -12,7 +12,8 @@ Result<const TableView*> PrepareSteps(const View& view, const TableView& own, pb
   bool reads_supplied = false;
   for (pb::Step& step : *cuboid.mutable_steps()) {
     // Such rows may be for a slice that has no facts.
-    reads_supplied |= !step.scan().supplied().empty() || step.values().has_entities();
+    reads_supplied |= !step.scan().supplied().empty() || step.values().has_entities() ||
+                      step.exchange().to_entities();
     if (!step.has_scan() || !step.scan().supplied().empty()) continue;
     pb::Step::Scan& scan = *step.mutable_scan();
     if (scan.table() == own.table->id()) scan.clear_table();

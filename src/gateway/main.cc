@@ -34,8 +34,9 @@ Result<Coordinator::Options> OptionsFor(const cluster::Daemon& daemon) {
 
 Status Serve(cluster::Daemon& daemon) {
   const Coordinator::Options options = SC_TRY(OptionsFor(daemon));
-  const auto network =
-      SC_TRY(net::Network::Create(daemon.credentials(), std::clamp(daemon.threads() / 2, 1, 4)));
+  // They take about a third of a flat scan's CPU time here.
+  const int network_threads = (daemon.threads() + 2) / 3;
+  const auto network = SC_TRY(net::Network::Create(daemon.credentials(), network_threads));
   network->LimitReceiving(options.memory_bytes / 4);
   cluster::Cluster cluster(daemon.config(), *network, daemon.self().name);
   Coordinator coordinator(cluster, options);
@@ -45,7 +46,8 @@ Status Serve(cluster::Daemon& daemon) {
   const auto backend_memory = SC_TRY(BackendMemory::Start());
   Door door(daemon, coordinator.views());
   const auto postgres =
-      SC_TRY(Postgres::Start(daemon, cluster, coordinator.log(), coordinator.views()));
+      SC_TRY(Postgres::Start(daemon, cluster, coordinator.log(), coordinator.views(),
+                             coordinator.saved().sections(), coordinator.unsettled()));
   coordinator.views().OnNewRights(postgres->Waker());
   SC_TRY(daemon.WaitForStop(
       [&] { return postgres->Health().and_then([&] { return door.Health(); }); }));

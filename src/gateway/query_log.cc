@@ -54,9 +54,7 @@ void QueryLog::Entry::Record(const pb::RunReply& reply, const Status& outcome) c
     if (work.hedges() > 0) hedges.Increment(work.hedges());
     if (work.retries() > 0) retries.Increment(work.retries());
   } else {
-    metrics::Counter("query_failures_total", "Queries that failed or were cancelled",
-                     {{"sqlstate", outcome.error().sqlstate}})
-        .Increment();
+    CountFailure(outcome.error().sqlstate);
   }
   if (took < kSlow) return;
   spdlog::warn(
@@ -91,6 +89,12 @@ std::map<std::uint32_t, QueryLog::Held> QueryLog::Holds(std::uint64_t erasure_ve
     oldest.try_emplace(peer.pid, hold->epoch_, hold->version_ < erasure_version);
   }
   return oldest;
+}
+
+void QueryLog::CountFailure(std::string_view sqlstate, int count) {
+  metrics::Counter("query_failures_total", "Queries that failed or were cancelled",
+                   {{"sqlstate", std::string(sqlstate)}})
+      .Increment(count);
 }
 
 void QueryLog::Describe(pb::DescribeReply& reply) const {

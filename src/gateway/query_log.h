@@ -20,6 +20,9 @@ class QueryLog {
  public:
   using Clock = std::chrono::steady_clock;
 
+  // Prometheus sees no increase in a series that begins at 1.
+  QueryLog() { CountFailure(code::kUnavailable, 0); }
+
   // A running query. Requires: `table` outlives it.
   class Entry {
    public:
@@ -67,6 +70,7 @@ class QueryLog {
     bool has_erased_facts = false;
   };
 
+  static void CountFailure(std::string_view sqlstate, int count = 1);
   void Describe(pb::DescribeReply& reply) const;
   // The oldest epoch that each backend has pinned, by its process id. `erasure_version` is the last
   // version that removed facts.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/work.h"
+#include "cluster/placement/families.h"
 #include "cluster/rights/column_rights.h"
 #include "cluster/rights/policies.h"
 #include "gateway/hidden_rows.h"
@@ -56,6 +57,17 @@ Status AddMembers(const pb::Policy& policy, const TableView& table, Expr& all) {
   return {};
 }
 
+// A backend reads a derived table only if that was made under the same policies. But a list of
+// participants may have lost some since.
+bool AppliesTo(const pb::Policy& policy, const pb::Table& table) {
+  if (!table.has_derived()) return cluster::HidesRowsOf(policy, table.schema());
+  return !policy.participants_in().empty() && table.schema().has_entity() &&
+         std::ranges::any_of(table.derived().sources(), [&](const pb::DerivedSource& source) {
+           return source.schema().entity().name() == table.derived().entity() &&
+                  cluster::HidesRowsOf(policy, source.schema());
+         });
+}
+
 // Those that `source` lists, as `table` numbers them.
 WorkVector<std::int64_t> Entities(const query::AnswerTable& listed, const TableView& source,
                                   const TableView& table) {
@@ -83,7 +95,7 @@ Result<RowPolicies::Condition> RowPolicies::Participants(const pb::Policy& polic
   };
   if (listing == nullptr || !listing->schema().has_entity() ||
       !table.table->schema().has_entity() || is_text(*listing) != is_text(*table.table) ||
-      listing->schema().entity().name() != table.table->schema().entity().name()) {
+      listing->schema().entity().name() != cluster::EntityOf(*table.table)) {
     return Unfit(policy);
   }
   const std::pair epoch(present.state().lineage(), present.state().epoch());
@@ -129,7 +141,7 @@ Status RowPolicies::Apply(const View& read, const View& present, pb::RunRequest&
     if (table == nullptr) return Fail(code::kNotFound, "the table does not exist");
     Expr all = query::Node(Expr::AND, false);
     for (const pb::Policy& policy : request.policies()) {
-      if (!cluster::HidesRowsOf(policy, table->table->schema())) continue;
+      if (!AppliesTo(policy, *table->table)) continue;
       if (policy.participants_in().empty()) {
         SC_TRY(AddMembers(policy, *table, all));
       } else {

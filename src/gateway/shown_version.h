@@ -11,9 +11,11 @@
 namespace shellcube::gateway {
 
 inline constexpr std::string_view kUnconfirmed = " unconfirmed";
+// Fact tables are yet to get the columns that they have as of that serial.
+inline constexpr std::string_view kAltering = " altering";
 
-// Starts the word of a large shared table that is yet to be filled. The serial that its rows are of
-// follows, or else kFillFailed.
+// Starts the word of a large shared table that is yet to be filled, or of a view that is yet to be
+// replaced. The serial that it is of follows, or else kFillFailed.
 inline std::string LagOf(std::string_view group, std::string_view table) {
   return " " + std::to_string(Checksum(std::string(group) + '"' + std::string(table))) + ":";
 }

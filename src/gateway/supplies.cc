@@ -36,6 +36,7 @@ Supplies::Supplies(net::Network& network, const ViewKeeper& views, const Options
     : network_(network),
       views_(views),
       options_(options),
+      window_(network),
       readers_(std::make_unique<asio::thread_pool>(std::min(options.threads, kMostReaders))) {
   network.Handle<pb::FetchSuppliedRequest>(
       {net::Role::kNode}, [this](const auto& request, const auto& call) {
@@ -120,7 +121,9 @@ void Supplies::Answer(const pb::FetchSuppliedRequest& request, net::Call& call) 
     lock.unlock();
     return call.Fail(page.error());
   }
-  call.Respond(page->reply, Bytes::Own(Pack(page->rows)));
+  Bytes packed = Bytes::Own(Pack(page->rows));
+  window_.Admit(packed.view.size());
+  call.Respond(page->reply, std::move(packed));
 }
 
 void Supplies::Sweep() {

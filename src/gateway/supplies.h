@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/reply_window.h"
 #include "gateway/supply_file.h"
 #include "gateway/view_keeper.h"
 
@@ -61,6 +62,7 @@ class Supplies {
   net::Network& network_;
   const ViewKeeper& views_;
   const Options options_;
+  ReplyWindow window_;
   std::mutex mutex_;
   absl::flat_hash_map<std::string, Kept> by_key_;
   absl::flat_hash_map<std::string, std::weak_ptr<const SupplyFile>> by_name_;

@@ -3,8 +3,10 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <format>
 #include <limits>
 
+#include "cluster/derived/tables.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/gather/joint_slices.h"
@@ -56,6 +58,17 @@ TableView MakeTableView(const pb::State& state, const pb::Table& stored,
   }
   view.slices = MakeSource(state, cluster::MakeParcels(state, slices), tree_from_nodes);
   return view;
+}
+
+pb::Derived ForBackends(const pb::State& state, pb::Derived derived) {
+  derived.clear_made();
+  derived.clear_last_write();
+  derived.mutable_definition()->clear_grants();
+  derived.mutable_definition()->clear_comments();
+  for (pb::DerivedSource& source : *derived.mutable_sources()) {
+    if (const pb::Table* facts = cluster::FindSource(state, source)) source.set_table(facts->id());
+  }
+  return derived;
 }
 
 }  // namespace
@@ -115,8 +128,7 @@ void View::NoteDamage(std::string_view path) const {
 }
 
 Status View::VouchForDictionaries(const TableView& table) const {
-  for (const std::uint32_t id :
-       table.joined.empty() ? std::vector{table.table->id()} : table.joined) {
+  for (const std::uint32_t id : table.ids()) {
     if (tables_.at(id).dictionary->guard.IsSound()) continue;
     return Fail(code::kCorrupt, "the gateway's copy of a table's labels is damaged",
                 "It is being made again. Repeat the transaction, and check the gateway's disk.");
@@ -153,13 +165,41 @@ ViewPtr View::WithHoldersFrom(const View& newer) const {
   return relocated_ = view;
 }
 
+Result<ViewPtr> View::WithDrafts(pb::State drafted, const View* earlier,
+                                 const DictionaryImages& images) const {
+  const auto snapshot = std::make_shared<cluster::Snapshot>(snapshot_->root, std::move(drafted));
+  const auto view = std::make_shared<View>(snapshot, network_, tree_from_nodes_);
+  view->drafted_on_ = shared_from_this();
+  for (auto& [id, table] : view->tables_) {
+    const TableView* before =
+        earlier != nullptr && table.table->has_derived() ? earlier->FindTable(id) : nullptr;
+    if (before == nullptr) before = FindTable(id);
+    table.dictionary = SC_TRY(
+        images.MakeAside(state(), *table.table, before != nullptr ? before->dictionary : nullptr));
+  }
+  view->Announce(this);
+  return view;
+}
+
+std::string View::StampsOf(std::span<const std::uint32_t> ids) const {
+  std::string stamps;
+  for (const std::uint32_t id : ids) {
+    if (const pb::Table& table = *tables_.at(id).table; table.has_derived())
+      stamps += std::format("{:016x}", table.derived().stamp());
+  }
+  return stamps;
+}
+
 Result<ViewPtr> View::OfRelease(const std::string& name) const {
   const std::scoped_lock lock(releasing_);
   if (const auto made = releases_.find(name); made != releases_.end()) return made->second;
   const auto released = std::make_shared<cluster::Snapshot>(
       snapshot_->root, SC_TRY(cluster::AsReleased(state(), name)));
   const auto view = std::make_shared<View>(released, network_, tree_from_nodes_);
+  view->drafted_on_ = drafted_on_;
   for (const pb::Table& table : state().tables()) {
+    if (table.has_derived())
+      view->tables_.at(table.id()).dictionary = tables_.at(table.id()).dictionary;
     if (!std::ranges::contains(table.releases(), name, &pb::ReleasedBatches::release)) continue;
     TableView& its = view->tables_.at(table.origin() != 0 ? table.origin() : table.id());
     its.dictionary = tables_.at(table.id()).dictionary;
@@ -199,17 +239,21 @@ const TableView& View::Join(const std::vector<std::uint32_t>& ids) const {
 pb::PinReply View::Describe(bool with_tables) const {
   pb::PinReply reply;
   reply.set_version(state().version());
+  reply.set_base(state().version());
   reply.set_epoch(state().epoch());
   reply.set_access_serial(state().access().serial());
   reply.set_erasure_serial(cluster::WithdrawalSerial(state().access()));
+  reply.set_saved_serial(state().saved_serial());
   if (!with_tables && !is_remade_) return reply;
-  for (const pb::Table& table : cluster::LiveTables(state())) {
+  for (const pb::Table& table : state().tables()) {
+    if (table.origin() != 0) continue;
     const TableView& view = tables_.at(table.id());
     pb::PinnedTable& pinned = *reply.add_tables();
     pinned.set_id(table.id());
     *pinned.mutable_schema() = table.schema();
     *pinned.mutable_layout() = view.layout;
     pinned.set_dictionary_path(view.dictionary->path.string());
+    if (table.has_derived()) *pinned.mutable_derived() = ForBackends(state(), table.derived());
     pinned.set_has_erased_rows(table.has_erasing());
     for (const auto& parcel : view.slices.parcels) pinned.set_rows(pinned.rows() + parcel.rows);
   }

@@ -49,6 +49,10 @@ struct TableView {
   std::uint32_t last_batch = 0;
   // Unless empty, it has only `table`, `slices` and this: see View::Join.
   std::vector<std::uint32_t> joined;
+
+  [[nodiscard]] std::vector<std::uint32_t> ids() const {
+    return joined.empty() ? std::vector{table->id()} : joined;
+  }
 };
 
 // It pins its version. Thread-safety: any thread.
@@ -87,6 +91,15 @@ class View : public std::enable_shared_from_this<View> {
   // The same version, with the further holders that its files have in `newer`. It pins nothing.
   [[nodiscard]] std::shared_ptr<const View> WithHoldersFrom(const View& newer) const;
 
+  // The same version as one transaction sees it: see Drafts::Show. No answer of it may be kept.
+  [[nodiscard]] Result<std::shared_ptr<const View>> WithDrafts(
+      pb::State drafted, const View* earlier, const DictionaryImages& images) const;
+  // Null unless it has drafts.
+  [[nodiscard]] const std::shared_ptr<const View>& drafted_on() const { return drafted_on_; }
+
+  // Derived tables change within an epoch, and this changes with those among `ids`.
+  [[nodiscard]] std::string StampsOf(std::span<const std::uint32_t> ids) const;
+
   // What this version has of a named release: see cluster::AsReleased. It pins nothing.
   [[nodiscard]] Result<std::shared_ptr<const View>> OfRelease(const std::string& name) const;
 
@@ -109,6 +122,7 @@ class View : public std::enable_shared_from_this<View> {
   absl::flat_hash_map<std::uint32_t, TableView> tables_;
   Holdings held_;
   bool is_remade_ = false;
+  std::shared_ptr<const View> drafted_on_;
 
   mutable std::mutex joining_;  // Taken before `mutex_`.
   mutable std::map<std::vector<std::uint32_t>, TableView> joins_;

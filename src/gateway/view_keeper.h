@@ -38,6 +38,8 @@ class ViewKeeper {
   // Of the views that anything still holds, with their dictionaries. 0 before the first is made.
   [[nodiscard]] std::uint64_t OldestVersion() const;
 
+  [[nodiscard]] const DictionaryImages& images() const { return images_; }
+
   // `tell` is called as each view with other rights is made, and must not block.
   void OnNewRights(std::function<void()> tell);
 

@@ -27,6 +27,9 @@ class Waiter {
   // Doesn't wait. Any thread may call it while the waiter's own isn't in Wait.
   virtual bool HasGivenUp() { return false; }
 
+  // The time as of which its request queues on the nodes.
+  [[nodiscard]] virtual Clock::time_point turn() const { return Clock::now(); }
+
   // Where to put a value that another thread will provide.
   template <class T>
   class Slot {

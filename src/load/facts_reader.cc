@@ -52,6 +52,7 @@ Status ReadFacts(const pb::TableSchema& schema, const Sources& sources, const Re
         const std::uint64_t bytes = piece->bytes();
         const std::size_t rows = converted.facts.rows;
         piece.reset();
+        if (rows > 0 && rules.observer) rules.observer(file, converted.facts);
         if (rows > 0) SC_TRY(sink(std::move(converted.facts)));
         progress.bytes += bytes;
         progress.rows += rows;

@@ -25,6 +25,8 @@ struct ReadRules {
   bool skip_withdrawn = false;                  // unless their rows are to be left out.
   bool keeps_marks = false;                     // Takes NA for a label, as a sample may.
   Survey* survey = nullptr;                     // If set, it is shown every value.
+  // If set, it is shown each piece's facts, from every core, with their file's position.
+  std::function<void(std::size_t, const fragment::Facts&)> observer;
 };
 
 // Any thread may read it while files are being read.

@@ -4,15 +4,17 @@
 #include <format>
 #include <thread>
 
-#include "cluster/runtime/query_watch.h"
+#include "cluster/runtime/borrowed_budget.h"
 #include "cluster/transfer/relay.h"
 #include "load/commit/follower.h"
+#include "load/commit/old_batches.h"
 #include "load/commit/part.h"
 #include "load/commit/replacement.h"
 #include "load/commit/stored.h"
 #include "load/commit/writer.h"
 #include "load/erasure/erase.h"
 #include "load/file_list.h"
+#include "net/address.h"
 
 namespace shellcube::load {
 namespace {
@@ -28,13 +30,17 @@ Status CheckBatchName(std::string_view name) {
 
 // Part 1 has none, since most of what it reads is for itself alone.
 cluster::Nodes RelaysOf(std::uint32_t part, const cluster::Config& config) {
+  if (part == 1) return {};
   cluster::Nodes nodes;
+  std::vector<std::size_t> here;  // A node of this machine passes files on with no link between.
   for (const cluster::Member& member : config.WithRole(net::Role::kNode)) {
+    if (net::IsOwnAddress(member.Address())) here.push_back(nodes.size());
     pb::Node& node = *nodes.Add();
     node.set_id(member.id);
     node.set_address(member.Address());
   }
-  return part == 1 || nodes.empty() ? cluster::Nodes() : cluster::RelaysFor(nodes, part - 2);
+  if (nodes.empty()) return {};
+  return cluster::RelaysFor(nodes, here.empty() ? part - 2 : here[(part - 2) % here.size()]);
 }
 
 // Calls `work` unless the batch is already in the table, and `arrive` before it looks at the files.
@@ -55,11 +61,15 @@ Result<Loaded> UnlessRepeat(const Session& session, LoadRequest request, LoadPro
   if (arrive && FindBatch(table, request.batch) == nullptr) SC_TRY(arrive(TableId{table.id()}));
   std::vector<std::filesystem::path> files =
       SC_TRY(ListFiles(request.paths, &table.schema(), progress.notes));
-  std::jthread watch =
-      cluster::WatchQueries(session.cluster.network(), SC_TRY(session.Reach())->state.nodes());
+  const auto are_few_left = std::make_shared<std::atomic<bool>>();
+  std::jthread watch = cluster::BorrowBudget(
+      session.cluster.network(), SC_TRY(session.Reach())->state.nodes(),
+      [&] { return *are_few_left && progress.stage == LoadProgress::Stage::kReading; });
   Part part(session, request, progress, TableId{table.id()}, request.read.keys,
             SC_TRY(HashedFiles::Hash(std::move(files))));
   part.pacing = watch.get_stop_source();
+  part.are_few_left = are_few_left;
+  part.has_old_batches = HasOldBatches(table, request);
   if (FindBatch(table, request.batch) != nullptr) {
     const auto batch =
         SC_TRY(session.Persist<std::optional<pb::Batch>>([&] { return part.FindCommitted(); }));

@@ -25,11 +25,6 @@ std::size_t ThreadsBeside(std::uint64_t held_bytes) {
   return std::clamp<std::size_t>(left / (2 * kMostFactsBytes), 1, CoreCount());
 }
 
-void ReleaseMemory() {
-  // Under a sanitizer, Arrow would trim a glibc heap that isn't in use.
-  if (ReturnFreedMemory()) arrow::default_memory_pool()->ReleaseUnused();
-}
-
 // Cutting a file is serial, and slow if it is compressed. A thread that finds one file being cut
 // goes on to the next, so that a folder of gzip files uses every core.
 class PiecePool {
@@ -102,6 +97,11 @@ class PiecePool {
 };
 
 }  // namespace
+
+void ReleaseMemory() {
+  // Under a sanitizer, Arrow would trim a glibc heap that isn't in use.
+  if (ReturnFreedMemory()) arrow::default_memory_pool()->ReleaseUnused();
+}
 
 Status ForEachPiece(const Sources& sources,
                     const std::function<Status(std::size_t, std::unique_ptr<Piece>)>& work,

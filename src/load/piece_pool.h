@@ -9,6 +9,10 @@
 
 namespace shellcube::load {
 
+// Gives freed memory back to the system. The allocators never do while the process only waits, and
+// a node on the same machine sizes its cache by what is left.
+void ReleaseMemory();
+
 // Calls `work` with each piece and its file's position, on threads of low priority. It must open
 // the piece. After a failure no more calls start, and the earliest piece's error is returned.
 // Fewer cores are used as `held_bytes` grows, which is what the caller keeps of the pieces.

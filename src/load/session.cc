@@ -30,7 +30,9 @@ Result<cluster::SnapshotPtr> Session::Reach() const {
   const auto start = Clock::now();
   Session brief = *this;
   brief.timeout = std::min(timeout, kFirstContact);
-  const auto latest = [&] { return cluster.Latest(); };
+  const auto latest = [&] {
+    return arrival->Reach(cluster).and_then([&] { return cluster.Latest(); });
+  };
   Result<cluster::SnapshotPtr> snapshot = brief.Persist<cluster::SnapshotPtr>(latest);
   if (snapshot || timeout == brief.timeout) return snapshot;
   if (!cluster.Published() && !cluster.Unconfirmed()) return snapshot;
@@ -60,7 +62,7 @@ cluster::ChangeOptions Session::Options(std::string purpose, TableId table,
   return {.purpose = std::move(purpose),
           .table = table,
           .lock = lock,
-          .began = began,
+          .arrival = arrival,
           .lock_patience = timeout,
           .patience = timeout,
           .on_wait = tell,
@@ -73,9 +75,8 @@ cluster::ChangeOptions Session::InTurn(std::string purpose, TableId table, pb::T
   options.place = std::make_shared<cluster::Place>();
   options.order = order;
   if (order != cluster::Order::kAny) {
-    options.topics.push_back({.name = std::format("table/{}", std::to_underlying(table)),
-                              .order = order,
-                              .ties = cluster::Topic::Ties::kAll});
+    options.topics.push_back(
+        {.name = std::format("table/{}", std::to_underlying(table)), .order = order});
   }
   return options;
 }
@@ -85,6 +86,7 @@ bool Session::Patience::Outwait(const Error& error) {
   if (!IsPassing(error) || *session_.timeouts != earlier_timeouts_ ||
       Clock::now() - *first_failure_ >= session_.timeout)
     return false;
+  session_.arrival->OnHeldUp();
   session_.tell(std::format("trying again, since {}", error.cause));
   std::this_thread::sleep_for(pause_);
   pause_ = std::min(2 * pause_, kLongestPause);

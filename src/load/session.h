@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "cluster/cluster.h"
-#include "cluster/commit/change.h"
+#include "cluster/commit/arrivals.h"
 
 namespace shellcube::load {
 
@@ -22,7 +22,7 @@ struct Session {
   // The longest wait for another writer, for a batch's other parts, or for the cluster to recover.
   std::chrono::seconds timeout;
   std::function<void(const std::string&)> tell;  // Told why the command is waiting.
-  std::chrono::system_clock::time_point began = std::chrono::system_clock::now();
+  std::shared_ptr<cluster::Arrival> arrival = std::make_shared<cluster::Arrival>();
   // How many of its changes' waits have lasted `timeout`.
   std::shared_ptr<std::atomic<int>> timeouts = std::make_shared<std::atomic<int>>();
 

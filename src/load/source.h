@@ -33,9 +33,10 @@ struct ReadOptions {
   std::size_t header_line = 0;      // From 1.
   std::string bare_column;          // If set, each CSV line is a value of it, and none is a header.
   std::optional<bool> has_quotes;
-  std::optional<bool> has_escapes;  // As in PostgreSQL's text format, which has no quotes.
-  bool missing_null = false;        // Whether a level or measure that a file lacks is NULL.
-  bool skip_unknown = false;        // Whether a column that the table lacks is passed over.
+  std::optional<bool> has_escapes;   // As in PostgreSQL's text format, which has no quotes.
+  std::optional<bool> has_comments;  // Whether a CSV line that begins with # is one.
+  bool missing_null = false;         // Whether a level or measure that a file lacks is NULL.
+  bool skip_unknown = false;         // Whether a column that the table lacks is passed over.
   std::size_t piece_rows = 1 << 17;
   // The ids of the columns whose values choose facts to remove. A file must really have them.
   std::vector<std::uint32_t> keys;

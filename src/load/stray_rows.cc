@@ -100,17 +100,17 @@ class Search {
   }
 
   // It describes the columns, so no value of it recurs. Requires: the rows begin the file.
-  [[nodiscard]] std::optional<StrayRow> SecondHeader() const {
-    if (rows_.count < 2 || named_.size() < 2 || HasLabel(0)) return std::nullopt;
-    const std::vector<std::size_t> filled = FilledIn(0);
+  [[nodiscard]] std::optional<StrayRow> SecondHeader(std::size_t row) const {
+    if (rows_.count < row + 2 || named_.size() < 2 || HasLabel(row)) return std::nullopt;
+    const std::vector<std::size_t> filled = FilledIn(row);
     const auto is_heading = [&](std::size_t column) {
-      const std::string word = LooseName(FoldName(rows_.At(0, column)));
+      const std::string word = LooseName(FoldName(rows_.At(row, column)));
       return word == LooseName(rows_.columns[column].name) ||
              std::ranges::contains(kTypeNames, word.substr(0, word.find('(')));
     };
     const auto recurs = [&](std::size_t column) {
       return RowsWith(column, [&](std::string_view value) {
-               return value == rows_.At(0, column);
+               return value == rows_.At(row, column);
              }).size() > 1;
     };
     const std::size_t headings = std::ranges::count_if(filled, is_heading);
@@ -123,9 +123,9 @@ class Search {
              (NamesAPerson(FoldName(rows_.At(0, id))) || std::ranges::any_of(filled, describes));
     };
     const bool is_odd = (headings >= 2 && 2 * headings >= filled.size()) ||
-                        std::ranges::any_of(rows_.id_columns, has_odd_id);
+                        (row == 0 && std::ranges::any_of(rows_.id_columns, has_odd_id));
     if (!is_odd || filled.empty() || std::ranges::any_of(filled, recurs)) return std::nullopt;
-    return Summary(0, filled.front(), "a second header");
+    return Summary(row, filled.front(), "a second header");
   }
 
   [[nodiscard]] std::optional<StrayRow> Total() const {
@@ -234,7 +234,8 @@ std::optional<StrayRow> FindStrayRow(const TextRows& rows, const ReadOptions& op
   std::optional<StrayRow> stray = search.Header();
   if (!stray) stray = search.RuledLine(begins_file);
   if (!stray) stray = search.Total();
-  if (!stray && begins_file) stray = search.SecondHeader();
+  for (std::size_t row = 0; row < kMostHeaderRows && !stray && begins_file; ++row)
+    stray = search.SecondHeader(row);
   if (!stray && ends_file) stray = search.Footer();
   return stray;
 }

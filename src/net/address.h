@@ -13,4 +13,7 @@ inline std::pair<std::string, std::string> SplitAddress(const std::string& addre
   return {address.substr(bracket, colon - (2 * bracket)), address.substr(colon + 1)};
 }
 
+// Whether the host of host:port is this machine. It may wait for a name to be resolved.
+bool IsOwnAddress(const std::string& address);
+
 }  // namespace shellcube::net

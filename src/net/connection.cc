@@ -18,9 +18,6 @@ using namespace std::chrono_literals;
 
 // Leaves room for a few lost packets, and for a server at which a thousand clients arrive at once.
 constexpr auto kHandshakeTimeout = 10s;
-// A merge tree's connections outlast a quiet night. Those from every node to every other belong to
-// one build or one loader, and end with it.
-constexpr auto kIdleTimeout = 24h;
 // This only frees sockets. Callers have shorter timeouts, and probes find a silent node long
 // before.
 constexpr int kSilentPeerSeconds = 20;
@@ -159,7 +156,10 @@ Status Connection::Decrypt(std::string_view ciphertext) {
   }
   role_ = tls_.peer_role();
   has_shaken_hands_ = role_.has_value();
-  if (server_ && role_) loop_->directory->OnReached(*server_, address_);
+  if (server_ && role_) {
+    loop_->directory->OnReached(*server_, address_);
+    WakeBy(Clock::now() + loop_->idle_timeout.load());
+  }
   if (std::exchange(flushing_, true)) return {};
   lock.unlock();
   Flush();
@@ -327,13 +327,14 @@ void Connection::WakeBy(Clock::time_point time) {
 
 void Connection::OnTimer() {
   const auto now = Clock::now();
-  auto next = role_ ? now + kIdleTimeout : created_ + kHandshakeTimeout;
+  const Clock::duration idle_timeout = loop_->idle_timeout;
+  auto next = role_ ? now + idle_timeout : created_ + kHandshakeTimeout;
   if (now >= next) return Close(Unreachable("the connection timed out"));
   if (role_ && !server_) return;
 
   Lock lock(mutex_);
   wake_at_ = Clock::time_point::max();  // Until it is set again, TryRequest takes nothing.
-  if (server_ && pending_.empty() && now >= last_request_ + kIdleTimeout) {
+  if (server_ && pending_.empty() && now >= last_request_ + idle_timeout) {
     lock.unlock();
     return Close(Unreachable("idle"));
   }

@@ -56,6 +56,8 @@ struct Loop {
 
   const std::shared_ptr<InboxRoom> inbox_room;  // The same for all of a network's loops.
   const std::shared_ptr<Directory> directory;   // Likewise.
+  // Of clients. By default, a merge tree's connections outlast a quiet night.
+  std::atomic<Clock::duration> idle_timeout{std::chrono::days(1)};
   asio::io_context io{1};
   asio::executor_work_guard<asio::io_context::executor_type> work = asio::make_work_guard(io);
   absl::flat_hash_set<std::shared_ptr<Connection>> connections;  // For its own thread.

@@ -12,7 +12,7 @@ namespace shellcube::net {
 
 // Names all that travels: frames, messages and attachments. Raise it in any release whose messages
 // the last one could misread, or could act on without a part that matters.
-inline constexpr std::string_view kProtocol = "shellcube/5";
+inline constexpr std::string_view kProtocol = "shellcube/6";
 
 inline constexpr std::string_view kOtherProtocolRemedy =
     "Stop every member, install one release on every host, and start them again.";

@@ -155,6 +155,10 @@ Status Network::Listen(const std::string& address, std::optional<std::uint32_t> 
 
 void Network::LimitReceiving(std::uint64_t bytes) { impl_->inbox_room->limit_bytes = bytes; }
 
+void Network::HangUpAfter(std::chrono::milliseconds idle) {
+  for (const auto& loop : impl_->loops) loop->idle_timeout = idle;
+}
+
 void Network::Suggest(std::uint32_t node, const std::string& address) {
   impl_->directory->Suggest(node, address);
 }

@@ -135,6 +135,11 @@ class Network {
   // request past it fails with code::kOverloaded, and a reply with code::kOutOfMemory.
   void LimitReceiving(std::uint64_t bytes);
 
+  // A connection that this process opens from now on is closed once it has had no request for that
+  // long, or up to twice as long. Both ends' kernels keep probing an idle one, which adds up where
+  // every machine has one to every other. Requires: it is positive.
+  void HangUpAfter(std::chrono::milliseconds idle);
+
   // Where else to look for a node that has yet to answer, once a caller's address for it has
   // failed.
   void Suggest(std::uint32_t node, const std::string& address);

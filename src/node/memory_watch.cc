@@ -53,13 +53,24 @@ bool IsShortOfMemory() { return IsPaging(); }
 
 std::uint32_t StandInPrice() { return stand_in_price; }
 
+std::uint64_t CacheLimitFor(const MemoryBytes& bytes) {
+  // Unless freed memory counted, evicting would make no room, and so lead to more evicting. It may
+  // be gaps that the cache can't fill, so the machine must have as much again.
+  const std::uint64_t reusable = std::min(bytes.freed, bytes.cacheable);
+  // A byte of the cache spares the disk as one of the page cache does, and the processor too.
+  return std::min(bytes.limit, bytes.cached + bytes.cacheable + reusable) / 2;
+}
+
 MemoryWatch::MemoryWatch(const Options& options) : options_(options) {}
 
 void MemoryWatch::Review(std::uint64_t stored_bytes, bool is_cold) {
   const std::uint64_t cacheable = CacheableBytes() / options_.nodes_on_machine;
   SetPaging(is_cold || stored_bytes > cacheable + cache::HeldBytes(cache::Kind::kColumns));
-  // A byte of the cache spares the disk as one of the page cache does, and the processor too.
-  cache::SetLimit(std::min(options_.limit_bytes, cache::HeldBytes() + cacheable) / 2);
+  const std::uint64_t held = HeldBytes();
+  cache::SetLimit(CacheLimitFor({.limit = options_.limit_bytes,
+                                 .cached = cache::HeldBytes(),
+                                 .cacheable = cacheable,
+                                 .freed = held - std::min(held, memory::Held())}));
   stand_in_price =
       IsPaging() ? kOnDiskPrice : (stored_bytes > cache::Limit() / 4 * 5 ? kUncachedPrice : 1);
 
@@ -69,7 +80,6 @@ void MemoryWatch::Review(std::uint64_t stored_bytes, bool is_cold) {
   cache::Age((now - std::exchange(reviewed_, now)) / (is_idle ? kIdleHalfLife : kBusyHalfLife));
   query::cells::Store::Review();
   // A busy process may need the memory again, but not as much as the files do.
-  const std::uint64_t held = HeldBytes();
   if (is_idle || held > options_.limit_bytes / 8 * 7 || IsPaging()) memory::Rest();
   const bool may_spare = !is_idle && held < options_.limit_bytes / 6 * 5;
   if (may_spare) memory::ForgetSomeWaste();

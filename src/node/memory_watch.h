@@ -16,6 +16,14 @@ bool IsShortOfMemory();
 // For ScanReply, as of the last Review. Nor does this depend on what is read.
 std::uint32_t StandInPrice();
 
+struct MemoryBytes {
+  std::uint64_t limit = 0;      // The node's, apart from the page cache.
+  std::uint64_t cached = 0;     // In its own cache.
+  std::uint64_t cacheable = 0;  // Its part of what programs have left of the machine's.
+  std::uint64_t freed = 0;      // Resident in this process, and not allocated.
+};
+std::uint64_t CacheLimitFor(const MemoryBytes& bytes);
+
 class MemoryWatch {
  public:
   struct Options {

@@ -14,19 +14,19 @@ Node::Node(const cluster::Config& config, const cluster::Member& self, net::Netw
     : network_(network),
       store_(self.disks, std::format("{}-of-{}", self.name, config.id), file_system,
              config.folder / "run"),
-      queries_(network, store_, threads, memory_bytes),
-      storage_(
-          network, store_,
-          {.name = self.name,
-           .id = self.id,
-           .threads = static_cast<std::size_t>(threads),
-           .memory_bytes = memory_bytes / 2,
-           .caught_up = [this] { return witness_->caught_up(); },
-           .is_leaving = [this](std::uint64_t version) { return witness_->IsLeaving(version); },
-           .published = [this] { return witness_->Published(); },
-           .has_queries = [this] { return queries_.backlog() > 0; },
-           .describe_cpu = [this](pb::NodeStatus& status) { trial_->Describe(status); },
-           .on_clean = std::bind_front(&QueryService::ForgetErased, &queries_)}) {
+      queries_(network, cluster::SourceAt(self.Address(), NodeId{self.id}), store_, threads,
+               memory_bytes),
+      storage_(network, store_,
+               {.name = self.name,
+                .id = self.id,
+                .threads = static_cast<std::size_t>(threads),
+                .memory_bytes = memory_bytes / 2,
+                .caught_up = [this] { return witness_->caught_up(); },
+                .may_clean =
+                    [this](std::uint64_t incarnation) { return witness_->MayClean(incarnation); },
+                .published = [this] { return witness_->Published(); },
+                .describe_cpu = [this](pb::NodeStatus& status) { trial_->Describe(status); },
+                .on_clean = std::bind_front(&QueryService::ForgetErased, &queries_)}) {
   trial_.emplace(storage_);
   const auto neighbours =
       std::ranges::count(config.WithRole(net::Role::kNode), self.host, &cluster::Member::host);

@@ -9,6 +9,7 @@
 #include "cluster/witness/witness.h"
 #include "node/cpu_trial.h"
 #include "node/query/query_service.h"
+#include "node/storage/backup_service.h"
 #include "node/storage/storage_service.h"
 
 namespace shellcube::node {
@@ -24,6 +25,9 @@ class Node {
   // Why it can't serve yet, or any more.
   [[nodiscard]] Status Health() const;
   [[nodiscard]] pb::NodeStatus Describe() const { return storage_.Describe(); }
+  [[nodiscard]] bool HasStateInMemory(const Digest& file) const {
+    return storage_.HasStateInMemory(file);
+  }
 
  private:
   net::Network& network_;
@@ -32,6 +36,7 @@ class Node {
   QueryService queries_;
   std::optional<CpuTrial> trial_;
   StorageService storage_;
+  BackupService backups_{network_, store_};
   std::jthread upkeep_;
 };
 

@@ -1,4 +1,6 @@
 // What PostgreSQL loads by name.
+#include "postgres/derived/commit.h"
+#include "postgres/derived/statements.h"
 #include "postgres/execute/direct_output.h"
 #include "postgres/execute/estimates.h"
 #include "postgres/execute/exact_doubles.h"
@@ -10,25 +12,30 @@
 #include "postgres/plan/planner_hook.h"
 #include "postgres/plan/scan_entry.h"
 #include "postgres/plan/small_counts.h"
+#include "postgres/saved/capture.h"
+#include "postgres/saved/id_columns.h"
+#include "postgres/saved/making.h"
+#include "postgres/saved/more_schemas.h"
 #include "postgres/session/audit.h"
 #include "postgres/session/changed_columns.h"
 #include "postgres/session/comments.h"
 #include "postgres/session/copy.h"
 #include "postgres/session/data_dictionary.h"
 #include "postgres/session/directory.h"
+#include "postgres/session/draft_log.h"
+#include "postgres/session/dropped_columns.h"
 #include "postgres/session/lifetime.h"
 #include "postgres/session/locks.h"
-#include "postgres/session/retyping.h"
+#include "postgres/session/logins.h"
 #include "postgres/session/rights_hooks.h"
 #include "postgres/session/shared_views.h"
 #include "postgres/session/sharing.h"
 #include "postgres/session/site_secrets.h"
+#include "postgres/session/stalled_client.h"
 #include "postgres/session/statement.h"
 #include "postgres/session/table_lists.h"
 #include "postgres/session/views.h"
-#include "postgres/session/widening.h"
 #include "postgres/session/wipe.h"
-#include "postgres/session/written_casts.h"
 #include "postgres/settings.h"
 #include "postgres/supply/table_versions.h"
 
@@ -44,8 +51,12 @@ void _PG_init() {
           "shellcube must be loaded when the server starts", "Add it to shared_preload_libraries.");
   }
   DefineSettings();
+  InstallSchemaHook();
   InstallMemoryHook();
+  InstallDerivedUtilityHook();
   InstallPlannerHook();
+  InstallDerivedPlanHooks();
+  InstallDraftLog();
   InstallScanPaths();
   InstallDirectOutput();
   InstallExport();
@@ -53,22 +64,29 @@ void _PG_init() {
   InstallStatementHooks();
   InstallEstimates();
   InstallChangedColumnsHooks();
-  InstallWrittenCastsHooks();
-  InstallWideningHooks();
   InstallTableListHook();
   InstallCommentsHook();
   InstallCopyHook();
   InstallLockHooks();
   InstallLifetimeHooks();
+  InstallLoginHooks();
+  InstallStalledClientHook();
   InstallRightsHooks();
   InstallPolicyHooks();
   InstallAuditHooks();
   InstallSiteSecretsHook();
   InstallTableVersions();
+  InstallIdColumnHooks();
+  InstallDerivedCommitAround(InstallCapture);
 }
 
 PG_FUNCTION_INFO_V1(shellcube_wrapper);
 Datum shellcube_wrapper(FunctionCallInfo /*call*/) { return PointerGetDatum(NewWrapper()); }
+
+PG_FUNCTION_INFO_V1(shellcube_derived_wrapper);
+Datum shellcube_derived_wrapper(FunctionCallInfo /*call*/) {
+  return PointerGetDatum(WithWrites(NewWrapper()));
+}
 
 PG_FUNCTION_INFO_V1(shellcube_scan);
 Datum shellcube_scan(FunctionCallInfo /*call*/) {
@@ -113,7 +131,7 @@ PG_FUNCTION_INFO_V1(shellcube_share);
 Datum shellcube_share(FunctionCallInfo fcinfo) {
   return Entered([&] {
     const auto ids = PG_NARGS() > 2 ? std::optional(PG_GETARG_DATUM(2)) : std::nullopt;
-    return TextDatum(Share(PG_GETARG_OID(0), NameStr(*PG_GETARG_NAME(1)), ids));
+    return TextDatum(Share(PG_GETARG_OID(0), NameStr(*PG_GETARG_NAME(1)), ids, SettleDoubt));
   });
 }
 
@@ -137,40 +155,42 @@ SC_FUNCTION(shellcube_unrounded, Unrounded)
 SC_FUNCTION(shellcube_times, UnroundedTimes)
 SC_FUNCTION(shellcube_is_apart, IsApart)
 SC_FUNCTION(shellcube_try_directory, TryDirectory)
+SC_FUNCTION(shellcube_hold_schema, HoldSchema)
+SC_FUNCTION(shellcube_unsaved, ListUnsaved)
+SC_FUNCTION(shellcube_take_over, TakeOver)
+SC_FUNCTION(shellcube_clear_saved, ClearSaved)
+SC_FUNCTION(shellcube_drop_formers, DropSavedFormers)
+SC_FUNCTION(shellcube_copy_rows, CopyLocalRows)
+SC_FUNCTION(shellcube_run_as, RunAs)
+SC_FUNCTION(shellcube_lock_rows, LockSavedRows)
+SC_FUNCTION(shellcube_clear_rows, ClearSavedRows)
+SC_FUNCTION(shellcube_change_rows, ChangeSavedRows)
+SC_FUNCTION(shellcube_clear_settings, ClearSavedSettings)
+SC_FUNCTION(shellcube_note_copy, NoteCopy)
+
+PG_FUNCTION_INFO_V1(shellcube_hash_of);
+Datum shellcube_hash_of(FunctionCallInfo fcinfo) {
+  return UInt32GetDatum(HashOfObject(PG_GETARG_OID(0)));
+}
 
 PG_FUNCTION_INFO_V1(shellcube_wipe_deleted);
 Datum shellcube_wipe_deleted(FunctionCallInfo fcinfo) {
   return Entered([&] { return TransactionIdGetDatum(WipeDeleted(PG_GETARG_TRANSACTIONID(0))); });
 }
 
-PG_FUNCTION_INFO_V1(shellcube_check_rows_not_stored);
-Datum shellcube_check_rows_not_stored(FunctionCallInfo fcinfo) {
-  Entered([&] { CheckRowsAreNotStored(PG_GETARG_OID(0)); });
-  PG_RETURN_VOID();
-}
-
-PG_FUNCTION_INFO_V1(shellcube_widen);
-Datum shellcube_widen(FunctionCallInfo fcinfo) {
-  Entered([&] { Widen(PG_GETARG_OID(0), NewTypes(PG_GETARG_DATUM(1), PG_GETARG_DATUM(2))); });
-  PG_RETURN_VOID();
+PG_FUNCTION_INFO_V1(shellcube_dropped_column);
+Datum shellcube_dropped_column(FunctionCallInfo fcinfo) {
+  RaiseColumnIsDropped(PG_ARGISNULL(1) ? "" : TextDatumGetCString(PG_GETARG_DATUM(1)));
 }
 
 PG_FUNCTION_INFO_V1(shellcube_with_field);
 Datum shellcube_with_field(FunctionCallInfo fcinfo) {
-  CheckHasField(get_fn_expr_argtype(fcinfo->flinfo, 0),
-                static_cast<AttrNumber>(PG_GETARG_INT64(1)));
-  return PG_GETARG_DATUM(0);
+  RaiseColumnIsDropped(psprintf("dropped " INT64_FORMAT, PG_GETARG_INT64(1)));
 }
 
 PG_FUNCTION_INFO_V1(shellcube_make_view);
 Datum shellcube_make_view(FunctionCallInfo fcinfo) {
   return Entered([&] { return TextDatum(MakeView(TextOf(PG_GETARG_DATUM(0)))); });
-}
-
-PG_FUNCTION_INFO_V1(shellcube_pass_readers_on);
-Datum shellcube_pass_readers_on(FunctionCallInfo fcinfo) {
-  Entered([&] { PassReadersOn(PG_GETARG_OID(0), PG_GETARG_OID(1)); });
-  PG_RETURN_VOID();
 }
 
 PG_FUNCTION_INFO_V1(shellcube_announce_changes);
@@ -193,6 +213,7 @@ SC_LISTING(shellcube_batches, ListBatches)
 SC_LISTING(shellcube_nodes, ListNodes)
 SC_LISTING(shellcube_queries, ListQueries)
 SC_LISTING(shellcube_cuboids, ListCuboids)
+SC_LISTING(shellcube_derived_tables, ListDerivedTables)
 SC_LISTING(shellcube_releases, ListReleases)
 SC_LISTING(shellcube_dictionary, ListDataDictionary)
 

@@ -1,8 +1,8 @@
 #include "postgres/harmless.h"
 
 #include "postgres/compile/operand.h"
+#include "postgres/plan/added_aggregates.h"
 #include "postgres/plan/inlining.h"
-#include "postgres/plan/medians.h"
 #include "postgres/plan/tables.h"
 #include "postgres/properties.h"
 
@@ -13,7 +13,7 @@ namespace {
 // its checks. The functions that turn a table into XML read it, and it may be a view.
 bool IsHarmful(Oid function, void* /*context*/) {
   const std::string_view name = FunctionName(function);
-  if (IsMedianFunction(function)) return false;
+  if (IsAddedAggregate(function)) return false;
   if (function >= FirstGenbkiObjectId) {
     return get_func_namespace(function) != get_namespace_oid("shellcube", false) ||
            (name != "epoch" && name != "masked");
@@ -97,10 +97,21 @@ bool MayTell(Node* node) {
   return !CannotFail(node);
 }
 
+// As is the subquery that stands for an earlier table.
+bool HasAllRows(const Query& query) {
+  return query.jointree->quals == nullptr && !query.hasAggs && query.groupingSets == NIL &&
+         query.havingQual == nullptr && query.distinctClause == NIL && query.sortClause == NIL &&
+         query.limitCount == nullptr && query.limitOffset == nullptr && query.cteList == NIL;
+}
+
 // One scan then tests its conditions, before any join or aggregate meets a row.
 bool IsOneScan(const Query& view) {
-  return list_length(view.rtable) == 1 && IsFactTable(*rt_fetch(1, view.rtable)) &&
-         !view.hasSubLinks && CannotFail(AsNode(get_tlist_exprs(view.targetList, true)));
+  if (list_length(view.rtable) != 1 || view.hasSubLinks ||
+      !CannotFail(AsNode(get_tlist_exprs(view.targetList, true))))
+    return false;
+  const RangeTblEntry& entry = *rt_fetch(1, view.rtable);
+  return IsFactTable(entry) || (entry.rtekind == RTE_SUBQUERY && !entry.security_barrier &&
+                                HasAllRows(*entry.subquery) && IsOneScan(*entry.subquery));
 }
 
 void CollectBarriers(const Query& query, List*& barriers) {

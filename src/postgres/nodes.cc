@@ -97,6 +97,13 @@ Node* Operator(const char* name, Node* left, Node* right) {
   return AsNode(call);
 }
 
+Node* OperatorCall(Oid op, Oid collation, Node* left, Node* right) {
+  Expr* call =
+      make_opclause(op, BOOLOID, false, AsExpr(left), AsExpr(right), InvalidOid, collation);
+  set_opfuncid(As<OpExpr>(call));
+  return AsNode(call);
+}
+
 Node* CastTo(Oid type, Node* expression) {
   return coerce_to_target_type(nullptr, expression, exprType(expression), type, -1,
                                COERCION_EXPLICIT, COERCE_EXPLICIT_CAST, -1);
@@ -131,6 +138,17 @@ Node* WithoutRelabel(Node* node) {
 
 Var* WithVarno(const Var& var, int varno) {
   return makeVar(varno, var.varattno, var.vartype, var.vartypmod, var.varcollid, 0);
+}
+
+const List* ArgumentsOf(Node* node, std::initializer_list<Oid> functions) {
+  node = WithoutRelabel(node);
+  const auto* call = As<FuncExpr>(node);
+  const auto* operation = As<OpExpr>(node);
+  if (call != nullptr && !call->funcvariadic && std::ranges::contains(functions, call->funcid))
+    return call->args;
+  return operation != nullptr && std::ranges::contains(functions, operation->opfuncid)
+             ? operation->args
+             : NIL;
 }
 
 const OpExpr* BinaryOperation(Node* node) {

@@ -169,6 +169,8 @@ Node* ConstantLike(Node* expression, SqlValue value);
 Node* BigintConstant(std::int64_t value);
 // Requires: pg_catalog has the operator for exactly these types.
 Node* Operator(const char* name, Node* left, Node* right);
+// Requires: the operator gives a boolean.
+Node* OperatorCall(Oid op, Oid collation, Node* left, Node* right);
 Node* CastTo(Oid type, Node* expression);
 Aggref* AggregateCall(Oid function, const List* arguments);
 Aggref* AnyValueOf(Node* argument);
@@ -176,6 +178,8 @@ Node* WithoutRelabel(Node* node);
 // The same column of another entry in the current query.
 Var* WithVarno(const Var& var, int varno);
 
+// Those of a call or operator that applies one of these functions, under any relabelling.
+const List* ArgumentsOf(Node* node, std::initializer_list<Oid> functions);
 // The node, if it applies an operator to two operands.
 const OpExpr* BinaryOperation(Node* node);
 // The same test with its operands swapped. Null if the operator has no commutator.

@@ -1,5 +1,7 @@
 #include "postgres/numerics.h"
 
+#include "postgres/nodes.h"
+
 namespace shellcube::postgres {
 
 Datum NumericOf(Int128 scaled, int scale) {
@@ -41,6 +43,16 @@ Value ScaledInteger(Datum number, int scale) {
   const std::int64_t scaled =
       numeric_int8_opt_error(DatumGetNumeric(Shifted(number, scale)), &failed);
   return failed ? Value() : scaled;
+}
+
+// The scale is a signed number of 11 bits.
+std::optional<NumericType> NumericTypeOf(Node* modifier) {
+  const auto* constant = As<Const>(modifier);
+  const int both = constant != nullptr && !constant->constisnull
+                       ? DatumGetInt32(constant->constvalue) - VARHDRSZ
+                       : -1;
+  if (both < 0) return std::nullopt;
+  return NumericType{.precision = both >> 16, .scale = (both & 0x3ff) - (both & 0x400)};
 }
 
 }  // namespace shellcube::postgres

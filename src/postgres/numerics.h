@@ -21,6 +21,13 @@ int Compare(Datum a, Datum b);
 // `number` times 10^scale, rounded, if that is finite and fits.
 Value ScaledInteger(Datum number, int scale);
 
+struct NumericType {
+  int precision;
+  int scale;
+};
+// From the modifier that a cast is given. Nothing unless that is a constant that has them.
+std::optional<NumericType> NumericTypeOf(Node* modifier);
+
 inline Datum Plus(Datum a, Datum b) { return DirectFunctionCall2(numeric_add, a, b); }
 inline Datum Minus(Datum a, Datum b) { return DirectFunctionCall2(numeric_sub, a, b); }
 inline Datum Product(Datum a, Datum b) { return DirectFunctionCall2(numeric_mul, a, b); }

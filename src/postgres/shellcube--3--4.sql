@@ -147,11 +147,3 @@ BEGIN
 EXCEPTION WHEN duplicate_function THEN
 END
 $$;
-
--- For the gateway: see postgres/session/widening.h.
-CREATE FUNCTION "shellcube private".widen(facts regclass, attribute smallint, type cstring)
-  RETURNS void AS 'MODULE_PATHNAME', 'shellcube_widen' LANGUAGE C STRICT;
-CREATE FUNCTION "shellcube private".check_rows_not_stored(facts regclass)
-  RETURNS void AS 'MODULE_PATHNAME', 'shellcube_check_rows_not_stored' LANGUAGE C STRICT;
-REVOKE ALL ON FUNCTION "shellcube private".widen, "shellcube private".check_rows_not_stored
-  FROM PUBLIC;

@@ -1,19 +1,14 @@
 \echo Use "ALTER EXTENSION shellcube UPDATE" to load this file. \quit
 
--- For the gateway: see widening.h, shared_views.h and changed_columns.h in postgres/session.
-DROP FUNCTION "shellcube private".widen;
-CREATE FUNCTION "shellcube private".widen(facts regclass, attributes smallint[], types text[])
-  RETURNS void AS 'MODULE_PATHNAME', 'shellcube_widen' LANGUAGE C STRICT;
+-- For the gateway: see shared_views.h and changed_columns.h in postgres/session.
 CREATE FUNCTION "shellcube private".make_view(shared bytea)
   RETURNS bytea AS 'MODULE_PATHNAME', 'shellcube_make_view' LANGUAGE C STRICT;
-CREATE FUNCTION "shellcube private".pass_readers_on(retired regclass, successor regclass)
-  RETURNS void AS 'MODULE_PATHNAME', 'shellcube_pass_readers_on' LANGUAGE C STRICT;
 CREATE FUNCTION "shellcube private".announce_changes()
   RETURNS void AS 'MODULE_PATHNAME', 'shellcube_announce_changes' LANGUAGE C;
-REVOKE ALL ON FUNCTION "shellcube private".widen, "shellcube private".make_view,
-  "shellcube private".pass_readers_on, "shellcube private".announce_changes FROM PUBLIC;
+REVOKE ALL ON FUNCTION "shellcube private".make_view, "shellcube private".announce_changes
+  FROM PUBLIC;
 
--- Gives the row, or fails if that column has been dropped: see postgres/session/retyping.h.
+-- Release 0.4.1 stored a call of it in each view or function that read a dropped field.
 CREATE FUNCTION with_field(whole_row anyelement, attribute bigint) RETURNS anyelement
   AS 'MODULE_PATHNAME', 'shellcube_with_field' LANGUAGE C STABLE STRICT;
 

@@ -2,6 +2,7 @@
 
 #include "postgres/numerics.h"
 #include "postgres/properties.h"
+#include "postgres/request.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -18,6 +19,9 @@ constexpr auto kByName = std::to_array<std::pair<std::string_view, Statistic>>({
     {"bool_and", kBoolAnd},
     {"every", kBoolAnd},
     {"bool_or", kBoolOr},
+    {"bit_and", kBitAnd},
+    {"bit_or", kBitOr},
+    {"bit_xor", kBitXor},
     {"variance", kVariance},
     {"var_samp", kVariance},
     {"var_pop", kPopulationVariance},
@@ -44,6 +48,9 @@ constexpr auto kByName = std::to_array<std::pair<std::string_view, Statistic>>({
 bool SuitsArguments(Statistic statistic, const Aggref& call) {
   if (statistic <= kBoolOr || statistic >= kCorrelation) return true;
   const Oid type = exprType(ArgumentOf(call));
+  if (IsOfBits(statistic))
+    return (type == INT2OID || type == INT4OID || type == INT8OID) &&
+           (statistic != kBitXor || call.aggdistinct == NIL);
   if (call.aggkind == AGGKIND_ORDERED_SET) {
     return IsDefaultOrder(*Nth<SortGroupClause>(call.aggorder, 0), type) &&
            (statistic != kPercentileCont || type == FLOAT8OID);
@@ -126,10 +133,36 @@ bool IsOrderedList(const Aggref& call) {
   return call.aggorder != NIL && call.aggdistinct == NIL && !StatisticOf(call);
 }
 
+bool IsOrderedPick(const Aggref& call) {
+  return call.aggfnoid == F_ANY_VALUE && call.aggsplit == AGGSPLIT_SIMPLE && IsOrderedList(call) &&
+         HasDefaultOrders(call);
+}
+
+bool SuitsGroups(const Aggref& call) {
+  return (StatisticOf(call) || IsOrderedPick(call)) && !DependsOnFacts(AsNode(call.aggdirectargs));
+}
+
+List* OrderOfRows(const Aggref& call) {
+  List* order = call.aggfilter != nullptr ? ListOf(call.aggfilter) : NIL;
+  for (auto* clause : Each<SortGroupClause>(call.aggorder)) {
+    order =
+        lappend(order, ListOf(get_sortgroupclause_expr(clause, call.args),
+                              makeBoolean(clause->reverse_sort), makeBoolean(clause->nulls_first)));
+  }
+  return order;
+}
+
+bool HasDefaultOrders(const Aggref& call) {
+  return std::ranges::all_of(
+      Each<SortGroupClause>(list_concat_copy(call.aggorder, call.aggdistinct)), [&](auto* clause) {
+        return IsDefaultOrder(*clause, exprType(get_sortgroupclause_expr(clause, call.args)));
+      });
+}
+
 bool IgnoresRepeats(const Aggref& call) {
   if (call.aggdistinct != NIL) return true;
   const std::optional<Statistic> statistic = StatisticOf(call);
-  if (statistic) return statistic >= kMin && statistic <= kBoolOr;
+  if (statistic) return statistic >= kMin && statistic <= kBitOr;
   const std::string_view name = FunctionName(call.aggfnoid);
   return call.aggfnoid < FirstGenbkiObjectId && (name == "bit_and" || name == "bit_or");
 }

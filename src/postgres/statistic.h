@@ -11,6 +11,9 @@ enum class Statistic : std::uint8_t {
   kMax,
   kBoolAnd,
   kBoolOr,
+  kBitAnd,
+  kBitOr,
+  kBitXor,  // But not with DISTINCT.
   kSum,
   kAverage,
   // The rest don't take DISTINCT.
@@ -36,6 +39,10 @@ enum class Statistic : std::uint8_t {
   kProducts,
 };
 
+inline bool IsOfBits(Statistic statistic) {
+  return statistic >= Statistic::kBitAnd && statistic <= Statistic::kBitXor;
+}
+
 // By the name of its aggregate function.
 std::optional<Statistic> StatisticNamed(std::string_view name);
 // Nothing if the cluster can't compute this call.
@@ -52,6 +59,12 @@ List* RiskySortKeys(const Aggref& call);
 bool IgnoresRepeats(const Aggref& call);
 // Whether it lists rows by an ORDER BY of its own, which may leave ties.
 bool IsOrderedList(const Aggref& call);
+// Whether it is any_value with such an order, which has no Statistic.
+bool IsOrderedPick(const Aggref& call);
+// Whether a request's own groups can take it.
+bool SuitsGroups(const Aggref& call);
+// It is equal for calls that put the same rows in the same order.
+List* OrderOfRows(const Aggref& call);
 
 inline Node* ArgumentOf(const Aggref& call, int index = 0) {
   return AsNode(Nth<TargetEntry>(call.args, index)->expr);
@@ -79,6 +92,7 @@ struct Filtered {
 // Recognises CASE with one WHEN, and coalesce(x, 0).
 std::optional<Filtered> AsFiltered(Node* argument);
 
+bool HasDefaultOrders(const Aggref& call);
 // Whether the clause sorts by the default order of `type`, or its reverse.
 bool IsDefaultOrder(const SortGroupClause& clause, Oid type);
 

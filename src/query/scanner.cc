@@ -58,7 +58,8 @@ ScanStats& ScanStats::operator+=(const ScanStats& more) {
 
 class Scanner::Impl {
  public:
-  // With `key_values`, it finds groups a partition at a time if so many fit their codes.
+  // With `key_values`, it finds groups a partition at a time if so many fit their codes, and reads
+  // no paths.
   Impl(std::shared_ptr<const ScanPlan> plan, std::size_t memory_limit_bytes,
        std::span<const std::size_t> key_values = {})
       : plan_(std::move(plan)),
@@ -72,6 +73,7 @@ class Scanner::Impl {
     if (plan_->census) census_.emplace(*plan_->census, *plan_->slots);
     if (plan_->slots && !census_) screened_.emplace(cuboid_.screen());
     if (cuboid_.sample().most_groups() != 0) sample_.emplace(cuboid_);
+    if (key_values.empty()) grouper_.AllowPaths();
     if (key_values.empty() || !plan_->many_groups) return;
     if (const auto widths = plan_->many_groups->WidthsFor(key_values)) {
       many_ = std::make_unique<scan::ManyGroups>(*plan_->many_groups, *widths, memory_limit_bytes);
@@ -100,11 +102,12 @@ class Scanner::Impl {
       if (sample_) return sample_->Bind(source);
       if (census_) return census_->Bind(source);
       if (many_) return many_->Bind(source);
-      grouper_.Bind(source);
+      lost_slice_ = !grouper_.Bind(source);
       aggregator_.Bind(source);
       statistics_.Bind(source);
     };
     const auto take = [this](Selection& selection) -> Result<bool> {
+      if (lost_slice_) return false;
       SC_TRY(screened_ ? Screen(selection) : Take(selection));
       if (memory_bytes() > memory_limit_bytes_) {
         return scan::OutOfMemory(memory_limit_bytes_);
@@ -216,12 +219,14 @@ class Scanner::Impl {
 Scanner::Scanner(std::shared_ptr<const ScanPlan> plan, std::size_t memory_limit_bytes)
     : plan_(std::move(plan)),
       memory_limit_bytes_(memory_limit_bytes),
+      prepared_(std::make_shared<scan::Prepared>()),
       impl_(std::make_unique<Impl>(plan_, memory_limit_bytes)) {
   if (plan_->main.cuboid.use_cells()) finder_ = std::make_unique<cells::Finder>();
   if (plan_->steps) {
     steps_ = std::make_unique<relation::Executor>(*plan_->steps, memory_limit_bytes);
     bundler_ = std::make_unique<relation::Bundler>(
-        *plan_->steps, std::ranges::any_of(plan_->main.cuboid.keys(), IsEntity));
+        *plan_->steps, std::ranges::any_of(plan_->main.cuboid.keys(), IsEntity),
+        memory_limit_bytes);
     if (bundler_->steps().empty()) bundler_.reset();
   }
   if (plan_->shortcut) {
@@ -273,7 +278,7 @@ Result<ScanStats> Scanner::ScanFacts(const Slice& slice, const std::atomic<bool>
   if (plan_->needs_entity && std::ranges::any_of(slice.parts(), has_no_entity)) {
     return Fail(code::kProtocol, "a cuboid asks for the entity of a table that has none");
   }
-  scan::Entities entities{.slice = slice, .has_parts = has_parts};
+  scan::Entities entities{.slice = slice, .has_parts = has_parts, .prepared = prepared_};
   SC_TRY(plan_->entity_passes.Run(entities, finder_.get(), cancelled, stats));
   const auto scan = [&] {
     return plan_->entity_top ? ScanBestEntities(*plan_->entity_top, entities, cancelled, stats)
@@ -304,7 +309,7 @@ Status Scanner::ScanRows(scan::Entities& entities, const std::atomic<bool>& canc
 
 void Scanner::Regroup() {
   const std::vector<std::size_t> values = impl_->KeyValues();
-  key_values_.resize(values.size());
+  key_values_.resize(std::max(values.size(), 1UZ));  // A first set may have no keys.
   std::ranges::transform(values, key_values_, key_values_.begin(), std::ranges::max);
   if (impl_->has_slices()) {
     kept_bytes_ += impl_->memory_bytes();

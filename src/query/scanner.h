@@ -20,6 +20,7 @@ namespace shellcube::query {
 namespace scan {
 struct Entities;
 class EntityTopPlan;
+class Prepared;
 }  // namespace scan
 namespace cells {
 class Finder;
@@ -94,6 +95,7 @@ class Scanner {
 
   std::shared_ptr<const ScanPlan> plan_;
   std::size_t memory_limit_bytes_;
+  std::shared_ptr<scan::Prepared> prepared_;
   std::unique_ptr<Impl> impl_;
   std::vector<std::size_t> key_values_;  // The most that each key had when `impl_` was outgrown.
   std::vector<Partial> kept_;            // The groups of earlier slices that `impl_` lacks.

@@ -117,16 +117,6 @@ void ApplyChange(pb::ColumnChange change, pb::TableSchema& schema) {
   *schema.add_changes() = std::move(change);
 }
 
-void RepeatChange(pb::ColumnChange change, pb::TableSchema& schema) {
-  const std::optional<ColumnRef> found = FindByIdentity(schema, change.column());
-  if (found && !FindColumn(schema, change.to())) {
-    change.set_from(found->name());
-    ApplyChange(std::move(change), schema);
-  } else {
-    schema.add_changes()->set_id(change.id());
-  }
-}
-
 void AddDropped(const pb::ColumnChange& change, pb::TableSchema& schema) {
   *(change.was_level() ? schema.add_dimensions()->add_levels() : schema.add_measures()) =
       change.dropped();

@@ -39,10 +39,6 @@ bool IsDropped(const pb::TableSchema& schema, std::uint32_t column);
 // level, and a named measure with any column that it reads. The result may not be valid.
 void ApplyChange(pb::ColumnChange change, pb::TableSchema& schema);
 
-// The same for a change from another history, whatever the column's name is here. It is logged as
-// passed over if the table lacks the column, or has given the new name to another.
-void RepeatChange(pb::ColumnChange change, pb::TableSchema& schema);
-
 // Adds the column that the change dropped. A level becomes a dimension of its own.
 void AddDropped(const pb::ColumnChange& change, pb::TableSchema& schema);
 

@@ -9,7 +9,7 @@
 #include <map>
 #include <ranges>
 
-#include "store/takeover_tag.h"
+#include "store/recovery_tag.h"
 
 namespace shellcube::store {
 namespace {
@@ -475,7 +475,7 @@ Result<std::vector<FileName>> Disk::ListFolder() {
 void Disk::Clean(const KeptFiles& keep, const pb::CleanRequest& order, std::uint64_t writes,
                  pb::CleanResponse& response) {
   purged_.BeginOrder(order, keep);
-  bool has_takeover = false;
+  bool has_recovery = false;
   std::vector<FileName> spared;
   const auto clean = [&]() -> Status {
     const std::uint64_t before = response.files();
@@ -485,9 +485,9 @@ void Disk::Clean(const KeptFiles& keep, const pb::CleanRequest& order, std::uint
       const bool may_commit =
           name.change >= order.horizon() && !IsOvertaken(name.change, order.version());
       // That state may be from before an erasure.
-      if (may_commit && IsTakeoverTag(name.change) && order.erasure_version() > 0) {
+      if (may_commit && IsRecoveryTag(name.change) && order.erasure_version() > 0) {
         response.set_needs_later_version(true);
-        has_takeover = true;
+        has_recovery = true;
       }
       if (!replaced && (keep->contains(name.digest) || may_commit)) continue;
       SC_TRY(Exclusively([&]() -> Status {
@@ -513,7 +513,7 @@ void Disk::Clean(const KeptFiles& keep, const pb::CleanRequest& order, std::uint
     return names;
   };
   const bool is_purged =
-      healthy() && Observe(clean()) && !has_takeover && purged_.EndOrder(order, left);
+      healthy() && Observe(clean()) && !has_recovery && purged_.EndOrder(order, left);
   if (!is_purged || !spared.empty()) response.set_complete(false);
 }
 

@@ -12,6 +12,8 @@
 #include <thread>
 #include <utility>
 
+#include "base/file.h"
+
 namespace shellcube::store {
 namespace {
 
@@ -162,6 +164,13 @@ std::shared_ptr<const Mapping> MapGuarded(int descriptor, bool lease) {
     if (fcntl(descriptor, F_SETLEASE, F_RDLCK) != 0) mapping->PollAgainst(status);
   }
   return mapping;
+}
+
+Result<Bytes> MapForCheckedReads(const std::filesystem::path& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const auto mapping = descriptor >= 0 ? MapGuarded(descriptor, /*lease=*/false) : nullptr;
+  if (mapping == nullptr) return FailFromErrno("map", path);
+  return Bytes{.view = mapping->view(), .owner = mapping};
 }
 
 }  // namespace shellcube::store

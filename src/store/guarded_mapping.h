@@ -8,8 +8,10 @@
 // and so turns false before a wrong byte can be used.
 #pragma once
 
+#include <filesystem>
 #include <memory>
 
+#include "base/bytes.h"
 #include "store/file_system.h"
 
 namespace shellcube::store {
@@ -17,5 +19,9 @@ namespace shellcube::store {
 // Takes over `descriptor`, which is closed with the mapping. On failure, returns null and leaves
 // the reason in errno. A lease needs a descriptor opened for reading only.
 std::shared_ptr<const Mapping> MapGuarded(int descriptor, bool lease);
+
+// For a reader that verifies whatever it copies out, and so notices the zeros by itself. The
+// mapping lasts as long as its owner, even if the file is deleted.
+Result<Bytes> MapForCheckedReads(const std::filesystem::path& path);
 
 }  // namespace shellcube::store

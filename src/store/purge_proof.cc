@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <utility>
 
-#include "store/takeover_tag.h"
+#include "store/recovery_tag.h"
 
 namespace shellcube::store {
 
 bool PurgeProof::IsSuspect(const FileName& name) const {
-  return ordered_version_ > 0 && (name.change < horizon_ || IsTakeoverTag(name.change)) &&
+  return ordered_version_ > 0 && (name.change < horizon_ || IsRecoveryTag(name.change)) &&
          !keep_->contains(name.digest);
 }
 
@@ -36,7 +36,7 @@ bool PurgeProof::EndOrder(const pb::CleanRequest& order,
 
 Status PurgeProof::BeginWrite(const FileName& name) {
   const std::scoped_lock lock(mutex_);
-  return Begin(name, IsTakeoverTag(name.change) || std::ranges::contains(under_way_, name));
+  return Begin(name, IsRecoveryTag(name.change) || std::ranges::contains(under_way_, name));
 }
 
 Status PurgeProof::Expect(const FileName& name, std::uint64_t version) {

@@ -8,14 +8,16 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "base/error.h"
 #include "store/watchdog.h"
 
 namespace shellcube::store {
 
-// Work on a disk runs on a thread of its own, and the caller waits until it ends or the tether is
-// cut. Thread-safety: any thread.
+// Work on a disk runs on another thread, and the caller waits until it ends or the tether is cut.
+// Such a thread stays a moment for more, since starting one takes longer than most reads.
+// Thread-safety: any thread.
 class Tether {
  public:
   Tether() = default;
@@ -41,12 +43,25 @@ class Tether {
   Watchdog& watchdog() { return watchdog_; }
 
  private:
+  struct Errand {
+    std::move_only_function<void()> work;
+    bool has_ended = false;
+  };
+  struct Idler {
+    int niceness = 0;  // Its first caller's. It can't be lowered again, so it serves only the like.
+    std::shared_ptr<Errand> errand;
+    std::condition_variable wake;
+  };
+
   // Whether it ended.
   bool Run(std::move_only_function<void()> work);
+  void Serve(int niceness, std::shared_ptr<Errand> first);
 
   mutable std::mutex mutex_;
   std::condition_variable changed_;
-  std::size_t running_ = 0;
+  std::size_t threads_ = 0;
+  std::vector<Idler*> idlers_;  // The latest last.
+  bool is_ending_ = false;
   bool is_cut_ = false;
   std::uint64_t cuts_ = 0;
   Watchdog watchdog_;

@@ -224,3 +224,74 @@ ON l.pid = a.pid;
 
 -- a rank across participants whose ties the id breaks, on the nodes
 SELECT max(place) FROM (SELECT dense_rank() OVER (ORDER BY cost > 4, pid) place FROM @visits) r;
+
+-- a washout that follows each participant, on the nodes
+WITH RECURSIVE r AS (
+  SELECT pid, min(day) AS day, 1 AS n FROM @visits GROUP BY 1
+  UNION ALL
+  SELECT pid, (SELECT min(v.day) FROM @visits v WHERE v.pid = r.pid AND v.day > r.day + 1), n + 1
+  FROM r WHERE day IS NOT NULL)
+SELECT n, count(day), max(day) FROM r GROUP BY 1;
+
+-- a recursion whose values need wider forms than its first rows', on the nodes
+WITH RECURSIVE f AS (SELECT *, row_number() OVER (PARTITION BY pid ORDER BY day) i FROM @visits),
+r AS (
+  SELECT pid, i, text 'none' AS code, 1.5 AS total FROM f WHERE i = 1
+  UNION ALL
+  SELECT f.pid, f.i, coalesce(f.code, r.code), total + f.cost * 0.25 FROM r JOIN f ON f.pid = r.pid AND f.i = r.i + 1)
+SELECT code, total::text, count(*) FROM r WHERE i > 1 OR total > 1 GROUP BY 1, 2;
+
+-- a recursion whose text keeps growing
+WITH RECURSIVE r AS (
+  SELECT pid, day, code FROM @visits
+  UNION ALL
+  SELECT r.pid, v.day, r.code || v.code FROM r JOIN @visits v ON v.pid = r.pid AND v.day > r.day)
+SELECT code, count(*) FROM r GROUP BY 1;
+
+-- a recursion that only its reader's LIMIT ends
+WITH RECURSIVE r AS (SELECT pid, 1 AS n FROM @visits UNION ALL SELECT pid, n FROM r)
+SELECT n FROM r LIMIT 40;
+
+-- a recursion that only a subquery's LIMIT ends
+WITH RECURSIVE r AS (SELECT pid, 1 AS n FROM @visits UNION ALL SELECT pid, n FROM r),
+kept AS MATERIALIZED (SELECT n FROM r)
+SELECT sum(n) FROM (SELECT n FROM kept LIMIT 40) s;
+
+-- a recursion that only a LIMIT around its statement ends
+SELECT n FROM (
+  WITH RECURSIVE r AS (SELECT pid, 1 AS n FROM @visits UNION ALL SELECT pid, n FROM r)
+  SELECT n FROM r) s LIMIT 40;
+
+-- a recursion that only an EXISTS ends
+WITH RECURSIVE r AS (SELECT pid, 1 AS n FROM @visits UNION ALL SELECT pid, n + 1 FROM r)
+SELECT EXISTS (SELECT FROM r WHERE n = 3);
+
+-- a recursion that is read whole under a LIMIT, on the nodes
+SELECT * FROM (
+  WITH RECURSIVE r AS (SELECT pid, 1 AS n FROM @visits UNION ALL SELECT pid, n + 1 FROM r WHERE n < 3)
+  SELECT n, count(*) FROM r GROUP BY 1) s LIMIT 40;
+
+-- a recursion with UNION, of ids alone
+WITH RECURSIVE r AS (SELECT pid FROM @visits UNION SELECT pid FROM r) SELECT pid FROM r;
+
+-- a recursion from a saved cohort, whose rows are supplied to their slices
+WITH RECURSIVE r AS (
+  SELECT pid, day FROM @cohort
+  UNION ALL
+  SELECT l.pid::@id, l.day FROM r, LATERAL (
+    SELECT * FROM @labs l WHERE l.pid = r.pid AND l.day > r.day ORDER BY l.day LIMIT 1) l)
+SELECT count(DISTINCT code) FROM r JOIN @visits USING (pid);
+
+-- two ranks whose sum is bounded, and a running count of the same order
+SELECT pid, cost, m, n, c FROM (
+  SELECT *, rank() OVER (PARTITION BY pid IS NULL ORDER BY cost DESC NULLS LAST) m,
+    dense_rank() OVER (PARTITION BY code ORDER BY cost DESC NULLS LAST, day) n,
+    count(*) OVER (PARTITION BY day ORDER BY cost DESC NULLS LAST) c FROM @visits) r
+WHERE m + n <= 6;
+
+-- a bounded rank, whose later rows another window counts first
+SELECT pid, cost, c FROM (
+  SELECT *, count(*) OVER (PARTITION BY code) c FROM (
+    SELECT *, rank() OVER (ORDER BY cost) m, rank() OVER (PARTITION BY day ORDER BY cost) n
+    FROM @visits) r) s
+WHERE m + n <= 6;

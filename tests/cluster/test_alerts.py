@@ -29,6 +29,7 @@ BOUNDS = {
     "DiskFilling": ("> 0.8", "> -1"),
     "LogDiskFilling": ("+ 1e8", "+ 1e18"),
     "SlowDisk": ("> 5", "> -1"),
+    "UntoldBackup": ("> 0", "> -1"),
     "SlowLoad": ("> 3600", "> 0"),
     "LateBatch": ("> 30 * 3600", "> -1"),
     "CertificateExpiring": ("< 30", "< 800"),
@@ -132,4 +133,12 @@ def test_every_alert_fires_and_every_panel_shows_something(watched, tmp_path):
     expect("ShellcubeMemberDown", "node-2 does not answer")
     expect("ShellcubeMissingReplicas")
     expect("ShellcubeCatalogDown")
+    cluster.kill("node-0", "node-1")
+    expect("ShellcubeGatewayCutOff", "gateway-0 can't reach")
+    failures = 'shellcube_query_failures_total{sqlstate="08006"}'
+    before = int(series(failures)[0]["value"][1])
+    with pytest.raises(psycopg.errors.ConnectionFailure):
+        cluster.query(TOTALS)
+    wait_until(lambda: int(series(failures)[0]["value"][1]) > before)
+    expect("ShellcubeQueriesFailing", "gateway-0")
     assert fired == set(re.findall(r"alert: Shellcube(\w+)", RULES))

@@ -94,8 +94,9 @@ def test_a_restore_keeps_users_and_later_withdrawals(make_cluster, tmp_path):
     assert source.run("backup", "--to", saved).stderr == ""
 
     source.run("user remove", "leaver")
-    for table in tables:
-        assert "backups still hold" in source.run("withdraw", "--table", table, 2, 9).stderr
+    for table, other in ("numbered", "named"), ("named", "numbered"):
+        done = source.run("withdraw", "--table", table, "--except", other, "--allow-unknown", 2, 9)
+        assert "backups still hold" in done.stderr
     assert "predates a withdrawal from named" in source.run("backup", "--to", saved).stderr
 
     target = make_cluster(nodes=3, disks=1)

@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 from backed_up import contents, drop, facts, load, people
-from harness import LAST, LATEST, RELEASED
+from harness import LAST, LATEST, PREVIOUS, RELEASED
 from needs import each_release, needs_last
 
 
@@ -44,7 +44,9 @@ def test_a_cluster_that_went_back_is_refused_at_any_epoch(make_cluster, tmp_path
     run_by(cluster, present)
     for night in (3, 4):
         load(cluster, "visits", f"night {night}", night)
-        assert "has gone back" in cluster.refusal("backup", "--to", saved, "--keep", 1)
+        command = "backup", "--to", saved, "--keep", 1
+        cluster.refusal(*command)
+        assert "has gone back" in cluster.refusal(*command, "--adopt-folder")
         assert before.items() <= contents(saved).items()
 
 
@@ -59,8 +61,8 @@ def test_the_way_back_from_an_upgrade_stays(make_cluster, tmp_path, release):
     cluster.run("user add", "ana")
     cluster.run("policy add", "p", "--user", "ana", "--table", "visits", "--where", "d=b")
     cluster.run("grant", "--user", "ana", "--table", "visits")
-    for _ in range(2):
-        cluster.run("backup", "--to", tmp_path, "--keep", 1)
+    for adoption in ["--adopt-folder"] * (release not in (LATEST, PREVIOUS)), []:
+        cluster.run("backup", "--to", tmp_path, "--keep", 1, *adoption)
         assert before.items() < contents(tmp_path).items()
     load(cluster, "visits", "two", 3)
     cluster.run("backup", "--to", tmp_path)
@@ -75,8 +77,8 @@ def test_the_way_back_from_an_upgrade_stays(make_cluster, tmp_path, release):
     back.run("restore", "--from", tmp_path, "--epoch", epoch, check=False)
     assert back.run("user list").stdout == ""
     (tmp_path / "epochs" / str(epoch + 1)).unlink()
-    if release in (RELEASED, LATEST):  # Those before overlook a second manifest of one epoch.
-        (tmp_path / "epochs" / f"{epoch}.v5").unlink()
+    if release in (RELEASED, LATEST, PREVIOUS):  # Earlier ones overlook a second manifest.
+        (tmp_path / "epochs" / f"{epoch}.v6").unlink()
     back.run("restore", "--from", tmp_path)
     assert people(back, "visits") == [1, 2]
 

@@ -12,11 +12,13 @@ from pathlib import Path
 import duckdb
 import pytest
 
-from bench import machine, parts
+from bench import machine
+from bench.answers import difference
 from bench.dataset import Dataset
 from bench.reference import check
 from bench.system import Observed
 from harness import BIN, ROOT, children_of, generate, wait_until
+from tail import answers
 
 ROWS = 20_000
 
@@ -170,14 +172,25 @@ def test_a_planted_wrong_answer_is_caught(driven):
     assert check(observed, data.workload, data.history())["wrong"] == 1
 
 
-def test_answers_can_be_checked_a_part_at_a_time(driven, tmp_path, monkeypatch):
-    data, _, run = driven
-    for part in 1, 2:
-        generate(tmp_path / str(part) / "facts", ROWS, "--part", f"{part}/2", "--by-participant")
-        monkeypatch.chdir(tmp_path / str(part))
-        duckdb.connect().execute(parts.script(data.sample(10), 40))
-    assert parts.check(data.workload, observe(run), tmp_path, 2) == (40, [])
+def test_answers_can_be_checked_a_part_at_a_time(driven, shared_cluster, tmp_path):
+    data, *_ = driven
+    chosen = [n for n, statement in enumerate(data.workload["statements"]) if statement["partial"]]
+    sample = data.workload | {"sessions": [{"statements": [n]} for n in chosen[:40]]}
 
-    generate(tmp_path / "2" / "facts", ROWS, "--part", "2/2", "--by-participant", "--seed", 2)
-    duckdb.connect().execute(parts.script(data.sample(10), 40))
-    assert len(parts.check(data.workload, observe(run), tmp_path, 2)[1]) > 30
+    def answer(*options):
+        generate(folder := tmp_path / str(len(list(tmp_path.iterdir()))), ROWS, *options)
+        return answers.answer_part(sample, {0: sorted(folder.glob("*.parquet"))})
+
+    def wrong(*parts):
+        merged = answers.merge(sample, parts, range(1))[1]
+        assert merged.keys() == whole.keys()
+        return sum(
+            bool(difference(ours[number], rows, sample["statements"][number]["ordered"]))
+            for (_, number), rows in merged.items()
+        )
+
+    whole = answers.merge(sample, [everything := answer()], range(1))[1]
+    ours = {n: shared_cluster.query(sample["statements"][n]["sql"]) for _, n in whole}
+    first, second = (answer("--part", f"{part}/2", "--by-participant") for part in (1, 2))
+    assert (len(whole) > 30, wrong(everything), wrong(first, second)) == (True, 0, 0)
+    assert wrong(first, answer("--part", "2/2", "--by-participant", "--seed", 2)) > 25

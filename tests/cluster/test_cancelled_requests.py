@@ -89,5 +89,5 @@ def test_a_statement_that_is_cancelled_as_it_is_given_its_pin_holds_up_no_purge(
         finally:
             os.kill(backend, signal.SIGCONT)
         running.result()
-        facts.run("withdraw", "--table", "visits", 1)
+        facts.run("withdraw", "--table", "visits", "--allow-unknown", 1)
         wait_until(lambda: facts.status()["purged"], timeout=120)

@@ -5,7 +5,6 @@ import subprocess
 from collections import Counter
 from datetime import UTC, datetime
 from decimal import Decimal
-from functools import partial
 
 import pyarrow as pa
 import pyarrow.csv
@@ -132,7 +131,7 @@ def cluster(make_module_cluster):
     return make_module_cluster(nodes=3, disks=1, gateways=2)
 
 
-def test_rights_views_and_transactions_follow_swapped_names(cluster):
+def test_rights_views_and_statements_follow_swapped_names(cluster):
     table = Table(cluster, "swapped")
     ana, bo = add_analyst(cluster, "ana"), add_analyst(cluster, "bo", "swapped")
     table.run("grant", "--user", "ana", "--columns", "region")
@@ -145,17 +144,12 @@ def test_rights_views_and_transactions_follow_swapped_names(cluster):
         limited.execute("CREATE VIEW ours AS SELECT region, sex FROM swapped")
         cluster.kill("gateway-1")
         limited.execute("SELECT shellcube.share('ours', 'team')")
-        assert counts(old, "swapped", "region") == {"r1": regions["r1"]}
-        reader.execute("SET shellcube.piece_values = 500; BEGIN")
+        old.execute("TABLE shellcube.tables")  # It pins an epoch, and holds no table.
         reader.execute("PREPARE named AS SELECT count(region) FROM swapped; EXECUTE named")
-        reader.execute("DECLARE rows CURSOR FOR SELECT region FROM swapped")
-        fetched = reader.execute("FETCH 10 rows").fetchall()
 
         table.swap("region", "note")
         table.drop("sex", 'sex = ["sex text"]')
         table.add("sex")
-        fetched += reader.execute("FETCH ALL rows").fetchall()
-        assert Counter(region for (region,) in fetched) == regions
         filled = sum(row["region"] is not None for row in table.rows)
         assert reader.execute("EXECUTE named").fetchall() == [(filled,)]
         assert counts(own, "swapped", "note") == counts(own, "mine", "region") == regions
@@ -229,7 +223,7 @@ def test_marks_outlast_the_column_that_they_read(cluster):
     assert cluster.query("SELECT changed FROM shellcube.releases WHERE release = 'late'")[0][0]
 
 
-def test_views_widen_with_their_columns(cluster):
+def test_views_keep_their_types_when_columns_widen(cluster):
     table = Table(cluster, "wide")
     connect = add_analyst(cluster, "di", "wide")
     large = table.rows[0] | {table.id: 2**40, "room": 2**41, "cost": 10**9, "days": 2**42}
@@ -244,21 +238,19 @@ def test_views_widen_with_their_columns(cluster):
             CREATE MATERIALIZED VIEW stored AS SELECT sum FROM total""")
         table.drop("note", 'note = ["note text"]')
         own.execute("CREATE TABLE whole AS SELECT wide FROM wide LIMIT 1")
-        assert "whole.wide" in cluster.refusal("alter", table.edited({"integer": "bigint"}))
-        table.check(own)
-        own.execute("DROP TABLE whole")
-        table.check(old, before := table.rows)
+        old.execute("TABLE shellcube.tables")  # It pins an epoch, and holds no table.
+        before = table.rows
         assert "widened days to bigint" in table.alter({"integer": "bigint", "(6,": "(14,"})
-        table.load("large", without([large], "note"))
-        table.check(old, before)
-        table.check(own)
-        assert (2**41, 2**42, 10**9) in own.execute("TABLE sums").fetchall()
         assert counts(own, "dates", "sex") == counts(own, "every", "sex")
         own.execute("REFRESH MATERIALIZED VIEW stored")
         assert own.execute("TABLE stored").fetchone() == (sum(row["days"] for row in table.rows),)
-        with pytest.raises(errors.NumericValueOutOfRange):  # No date takes a bigint.
-            own.execute("TABLE latest")
+        assert own.execute("SELECT count((wide).days) FROM whole").fetchone() == (1,)
+        table.load("large", without([large], "note"))
+        table.check(old, before)
+        table.check(own)
         for sql in (
+            "TABLE sums",
+            "TABLE latest",
             "TABLE dates",
             "SELECT max(day) FROM dates",
             "SELECT max(day) FROM dates JOIN wide USING (wide_id)",
@@ -283,7 +275,8 @@ def test_a_stored_row_on_a_dead_gateway_does_not_stop_its_readers(cluster):
     with cluster.connect(1) as session:
         table.check(session)
         assert session.execute("SELECT held::text, (held).days FROM holder").fetchall() == stored
-        assert max(row["days"] for (row,) in session.execute("TABLE as_json")) == 2**40
+        with pytest.raises(errors.NumericValueOutOfRange):
+            session.execute("TABLE as_json")
     cluster.wait_until_healthy()
 
 
@@ -328,11 +321,11 @@ def test_nested_columns_can_be_skipped(cluster):
     table.check_on(cluster, rows=table.rows + rows * 2)
 
 
-def test_a_restore_repeats_later_changes(make_cluster, tmp_path):
+def test_a_restore_repeats_only_later_drops(make_cluster, tmp_path):
     table = Table(cluster := make_cluster(nodes=3, disks=1), "saved")
     password = cluster.run("user add", "ana").stdout.strip()
     cluster.run("backup", "--to", tmp_path)
-    epoch = cluster.status()["epoch"]
+    epoch, then = cluster.status()["epoch"], without(without(table.rows, "room"), "clinic")
     table.swap("region", "note")
     table.run("retract", "--where", "region = 'r0' AND room = 2")
     table.rows = [row for row in table.rows if (row["region"], row["room"]) != ("r0", 2)]
@@ -345,13 +338,14 @@ def test_a_restore_repeats_later_changes(make_cluster, tmp_path):
     cluster.down()
 
     cluster = make_cluster(nodes=3, disks=1)
-    told = cluster.run("restore", "--from", tmp_path, "--epoch", epoch).stdout
+    told = cluster.run("restore", "--from", tmp_path, "--epoch", epoch, "--as-it-was").stdout
+    latest, table.rows = table.rows, then
     assert "dropped column clinic of saved" in told
     cluster.run("user confirm")
     table.check_on(cluster)
     with cluster.connect(user="ana", password=password) as session:
-        shown = sum(row["note"] == "r1" for row in table.rows)
-        assert counts(session, "saved", "note") == {"r1": shown}
+        shown = sum(row["region"] == "r1" for row in table.rows)
+        assert counts(session, "saved", "region") == {"r1": shown}
     await_purge(cluster)
     assert not traces(cluster, "secret-saved")
     table.check_on(cluster, options="-c shellcube.result_cache=off")
@@ -360,10 +354,10 @@ def test_a_restore_repeats_later_changes(make_cluster, tmp_path):
     table.drop("days", ', "days integer"')
     table.run("drop")
     cluster.run("restore", "--from", tmp_path)
-    table.check_on(cluster)
+    table.check_on(cluster, rows=without(latest, "days"))
 
 
-def test_a_restored_policy_follows_later_names(make_cluster, tmp_path):
+def test_a_restored_policy_keeps_its_level(make_cluster, tmp_path):
     table = Table(cluster := make_cluster(nodes=3, disks=1), "guarded")
     connect = add_analyst(cluster, "ana", "guarded")
     table.run("policy add", "p", "--user", "ana", "--where", "region=r1")
@@ -372,10 +366,10 @@ def test_a_restored_policy_follows_later_names(make_cluster, tmp_path):
     table.run("drop")
     cluster.run("restore", "--from", tmp_path, "--rights", "backup")
     with connect() as session:
-        assert counts(session, "guarded", "note").keys() == {"r1"}
+        assert counts(session, "guarded", "region").keys() == {"r1"}
 
 
-def test_a_restore_leaves_a_release_the_facts_that_a_later_condition_spared(make_cluster, tmp_path):
+def test_a_restore_drops_the_column_of_a_condition_that_it_undoes(make_cluster, tmp_path):
     table = Table(cluster := make_cluster(nodes=3, disks=1), "spared")
     released, later = without(table.rows, "note"), table.rows[:500]
     cluster.run("release create", "paper")
@@ -383,31 +377,27 @@ def test_a_restore_leaves_a_release_the_facts_that_a_later_condition_spared(make
     cluster.run("backup", "--to", tmp_path)
     epoch = cluster.status()["epoch"]
     table.run("retract", "--where", "note = 'r0'")
-    table.rows = [row for row in later if row["note"] != "r0"]
+    table.rows = later
     table.drop("note", 'note = ["note text"]')
     table.run("drop")
-    cluster.run("restore", "--from", tmp_path, "--epoch", epoch)
+    cluster.run("restore", "--from", tmp_path, "--epoch", epoch, "--as-it-was")
     await_purge(cluster)
     table.check_on(cluster)
     table.check_on(cluster, rows=released, options="-c shellcube.release=paper")
 
 
-@pytest.mark.parametrize("retracts_first", [True, False])
-def test_a_restore_drops_no_column_that_a_release_needs(make_cluster, tmp_path, retracts_first):
+def test_a_restore_drops_no_column_that_a_release_needs(make_cluster, tmp_path):
     table = Table(cluster := make_cluster(nodes=3, disks=1), "needed")
-    retract = partial(table.run, "retract", "--where", "note = 'r0'")
     cluster.run("backup", "--to", tmp_path)
     epoch = cluster.status()["epoch"]
     table.load("second", table.rows[:500])
-    unseen = [] if retracts_first else [row for row in table.rows[:500] if row["note"] == "r0"]
     cluster.run("release create", "paper")
-    if retracts_first:
-        retract()
+    table.run("retract", "--where", "note = 'r0'")
     cluster.run("backup", "--to", tmp_path)
     table.run("drop")
-    cluster.run("restore", "--from", tmp_path, "--epoch", epoch)  # The release lacks this table.
-    retract()
-    table.rows = [row for row in table.rows if row["note"] != "r0"] + unseen
+    # The release lacks this table.
+    cluster.run("restore", "--from", tmp_path, "--epoch", epoch, "--as-it-was")
+    table.rows = [row for row in table.rows if row["note"] != "r0"]
     table.drop("note", 'note = ["note text"]')
     table.run("drop")
     assert "kept for release paper" in cluster.refusal("restore", "--from", tmp_path)

@@ -54,7 +54,7 @@ def test_the_withdrawn_cannot_return_unnoticed(shared_cluster, tmp_path, entity,
     table = TypedTable(shared_cluster, entity)
     rows = [(spell(row[0]), *row[1:]) for row in SECOND]
     first, later = rows[0][0], rows[5][0]
-    table.run("withdraw", later)
+    table.run("withdraw", "--allow-unknown", later)
     path = write_csv(tmp_path / "a.csv", rows)
     message = table.refusal("load", "--batch", "a", path)
     assert "a.csv, row 6 (" in message
@@ -97,8 +97,8 @@ def test_a_new_table_can_take_over_the_withdrawn(make_cluster, tmp_path):
         TypedTable(cluster := make_cluster(nodes=3, disks=1), "text"),
         TypedTable(cluster, "text"),
     )
-    dropped.run("withdraw", "--only", "P-7")
-    other.run("withdraw", "--only", "P-14")
+    dropped.run("withdraw", "--allow-unknown", "--only", "P-7")
+    other.run("withdraw", "--allow-unknown", "--only", "P-14")
     dropped.run("drop")
     assert "would accept 2 ids" in alter(dropped, tmp_path, dropped.schema, "create").stderr
     assert cluster.run("create", "--bar-withdrawn", tmp_path / "new.toml").stderr == ""
@@ -115,7 +115,7 @@ def test_a_withdrawal_rewrites_only_what_holds_its_participants(table):
     wait_until(lambda: table.cluster.status()["shards_to_compact"] == 0)
     before = [stored(kind) for kind in (RUNS, CUBES, DICTIONARIES)]
     assert all(before)
-    table.run("withdraw", 8)
+    table.run("withdraw", "--allow-unknown", 8)
     assert all(
         stored(kind) <= old for kind, old in zip((RUNS, CUBES, DICTIONARIES), before, strict=True)
     )

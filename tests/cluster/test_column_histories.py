@@ -114,6 +114,7 @@ class History:
         self.columns[new] = self.columns.pop(old)
         self.declare("--rename", f"{old}={new}")
         self.session.execute(f"ALTER TABLE {self.twin} RENAME {old} TO {new}")
+        return old, new
 
     def add_or_drop(self):
         if len(self.columns) < self.random.choice([3, 4, 5]):
@@ -148,7 +149,9 @@ class History:
 
     def restore(self):
         self.cluster.run("backup", "--to", backup := self.folder / f"backup{self.step}")
-        self.rename()
+        old, new = self.rename()
+        self.columns[old] = self.columns.pop(new)  # The restore undoes it.
+        self.session.execute(f"ALTER TABLE {self.twin} RENAME {new} TO {old}")
         self.drop_table()
         rights = self.random.choice(["backup", "cluster"])
         self.cluster.run("restore", "--from", backup, "--rights", rights)
@@ -196,10 +199,11 @@ class History:
         change = self.random.choice([*small, self.create_again, self.restore, self.rebuild])
         by_name = [f"SELECT max({name}), count({name}) FROM {{}}" for name in NAMES]
         with self.cluster.connect() as reader:
-            reader.execute(f"BEGIN; DECLARE rows CURSOR FOR {sql}")
+            is_held = change in (self.create_again, self.rebuild)  # An `alter` would end it.
+            if is_held:
+                reader.execute(f"BEGIN; DECLARE rows CURSOR FOR {sql}; SAVEPOINT before")
             prepared = by_name[NAMES.index(self.pick(True))]
             ask(reader, prepared.format(self.table), prepare=True)
-            reader.execute("SAVEPOINT before")
             print(self.step, change.__name__, self.columns, sql)
             right = self.expected(made := self.made[-1], "TABLE {}")
             change()
@@ -207,10 +211,11 @@ class History:
             # PostgreSQL refuses to change the types of a prepared statement's results.
             if not (change == self.widen and again == "0A000"):
                 assert again == ask(self.session, prepared.format(self.twin))
-            reader.execute("ROLLBACK TO before")
-            if made.is_on_earlier_table or any(column.is_dropped for column in made.columns):
-                right = "42P01" if made.is_on_earlier_table else "42703"
-            assert ask(reader, "FETCH ALL rows") == right
+            if is_held:
+                reader.execute("ROLLBACK TO before")
+                assert ask(reader, "FETCH ALL rows") == (
+                    "42P01" if made.is_on_earlier_table else right
+                )
         with self.cluster.connect(1) as other:
             self.check(other)
 
@@ -228,11 +233,10 @@ def test_everything_keeps_its_columns(make_cluster, tmp_path, seed):
             history.check(other)
 
 
-def test_a_prepared_statement_in_an_open_transaction_goes_by_the_new_names(cluster):
+def test_a_prepared_statement_goes_by_the_new_names(cluster):
     add_facts(cluster, "prepared")
     with cluster.connect() as session:
         right = ask(session, "SELECT sum(y) FROM prepared")
-        session.execute("BEGIN")
         assert ask(session, "SELECT sum(x) FROM prepared", prepare=True) != right
         swap(cluster, "prepared")
         assert ask(session, "SELECT sum(x) FROM prepared", prepare=True) == right
@@ -308,7 +312,8 @@ def test_a_dropped_column_is_neither_read_nor_shared(cluster):
             CREATE FUNCTION whole() RETURNS SETOF shrunk STABLE LANGUAGE sql AS 'TABLE shrunk';
             CREATE VIEW results AS SELECT count(y) FROM whole();
             CREATE VIEW fields AS SELECT (one).y FROM (SELECT one FROM shrunk one) s;
-            CREATE FUNCTION field(one shrunk) RETURNS integer RETURN one.y""")
+            CREATE FUNCTION field(one shrunk) RETURNS integer RETURN one.y;
+            CREATE VIEW field_of_each AS SELECT field(shrunk) FROM shrunk""")
         alter(cluster, "shrunk", ["x integer"], "--drop", "y")
         for source in (
             "every",
@@ -316,12 +321,13 @@ def test_a_dropped_column_is_neither_read_nor_shared(cluster):
             "keys()",
             "merged",
             "listed",
-            "results",
             "fields",
-            "shrunk, field(shrunk)",
+            "field_of_each",
         ):
             assert ask(session, f"SELECT * FROM {source}") == "42703"
-        assert ask(session, "SELECT shellcube.share('every', 'team')") == "55000"
+        assert ask(session, "TABLE results") == "42P01"
+        assert ask(session, "SELECT * FROM shrunk, field(shrunk)") == "42883"
+        assert ask(session, "SELECT shellcube.share('every', 'team')") == "0A000"
 
 
 @needs_latest

@@ -14,7 +14,7 @@ from analysts import add_analyst
 from composed_sql import tables
 from composed_sql.search import Comparer, Failure, search
 from composed_sql.self_joins import self_joins
-from composed_sql.statements import PAIRS, deep_statement, small_statement
+from composed_sql.statements import PAIRS, deep_statement, rare_statement, small_statement
 from query_facts import metric
 
 CONNECTIONS = min(4, len(os.sched_getaffinity(0)))
@@ -65,6 +65,11 @@ def test_every_small_join_on_the_participant(filled):
 def test_deeper_statements(filled):
     statements = map(deep_statement, range(200))
     assert check(search(filled.url(), statements, CONNECTIONS, TIMEOUT_S)) > 0.5
+
+
+def test_recursions_and_joins_with_no_equality(filled):
+    statements = map(rare_statement, range(80))
+    assert check(search(filled.url(), statements, CONNECTIONS, TIMEOUT_S)) > 0.25
 
 
 def test_a_dozen_nodes_that_borrow_slices(make_cluster):

@@ -146,3 +146,36 @@ def test_a_copy_that_keeps_the_catalogs_addresses_recovers_nothing(make_cluster)
         assert "another copy of this cluster" in copy.refusal(*command)
     original.up()
     assert original.query("SELECT shellcube.epoch()") == [(1,)]
+
+
+def test_members_that_missed_a_move_of_the_catalog_are_named(make_cluster):
+    cluster = fill(make_cluster(nodes=3, disks=1))
+    settings = cluster.folder / "cluster.toml"
+    first = settings.read_text()
+    others = [one["name"] for role in ("gateways", "controllers") for one in cluster.status()[role]]
+
+    def move(number):
+        """Only in the file, since the other three servers are a quorum."""
+        cluster.status()
+        cluster.kill(f"catalog-{number}", *others)
+        current = settings.read_text()
+        settings.write_text(first)  # A loader's host may have missed the last move.
+        cluster.run("release create", f"before{number}")
+        settings.write_text(current)
+        entries = settings.read_text().split("[[member]]")
+        old = [entry for entry in entries if "'catalog'" in entry][number]
+        new = old.replace("127.0.0.1", own_address(40 + number))
+        settings.write_text(settings.read_text().replace(old, new))
+        cluster.run("start", "--name", *others, "--wait", 0)
+
+    named = "node-0, node-1, node-2 started with a cluster.toml that has other addresses"
+    move(4)
+    assert named in cluster.refusal("status", "--check")
+    wait_until(lambda: cluster.status()["leader"])  # It has told the catalog of the move.
+    move(3)
+    assert named in cluster.refusal("status", "--check")
+    assert named in cluster.refusal("recover")
+    cluster.restart(*NODES)
+    assert "started with a cluster.toml" not in str(cluster.status()["problems"])
+    load_small(cluster, "second")
+    assert cluster.query(TOTALS) == totals(2)

@@ -29,9 +29,11 @@ def test_it_deletes_none_of_them(make_cluster):
 
 
 @needs_earlier
-def test_a_cluster_that_was_only_restarted_keeps_its_folder(make_cluster, tmp_path):
+def test_a_cluster_that_was_only_restarted_adopts_its_folder_once(make_cluster, tmp_path):
     cluster = make_cluster(start=False)
     present = cluster.program
     run_by(cluster, EARLIER / "bin/shellcube").run("backup", "--to", tmp_path)
     load(run_by(cluster, cluster.program), "visits", "one", 1)
-    run_by(cluster, present).run("backup", "--to", tmp_path)
+    assert "--adopt-folder" in run_by(cluster, present).refusal("backup", "--to", tmp_path)
+    cluster.run("backup", "--to", tmp_path, "--adopt-folder")
+    cluster.run("backup", "--to", tmp_path)

@@ -223,17 +223,18 @@ def test_parts_agree_on_what_they_replace(shared):
     assert table.totals()[0] == 40
 
 
-def test_a_restore_repeats_a_later_retraction(make_cluster, tmp_path):
+def test_a_restore_undoes_a_later_retraction(make_cluster, tmp_path):
     table = Table(cluster := make_cluster(nodes=3, disks=1))
     table.fill("first")
     cluster.run("release create", "q1")
-    released, left = table.totals(), table.totals("(region < 'a' AND year < 2021) IS NOT TRUE")
+    released = table.totals()
     cluster.run("backup", "--to", tmp_path)
     table.run("retract", "--where", "region < 'a' AND year < 2021")
     table.fill("second")
     table.run("drop")
-    assert "where region < 'a'" in cluster.run("restore", "--from", tmp_path).stdout
-    assert (table.totals(), table.totals(release="q1")) == (left, released)
+    assert "where region < 'a'" in cluster.refusal("restore", "--from", tmp_path)
+    cluster.run("restore", "--from", tmp_path, "--as-it-was")
+    assert (table.totals(), table.totals(release="q1")) == (released, released)
     table.fill("third")
     left = table.totals()
     cluster.run("backup", "--to", tmp_path)

@@ -82,7 +82,7 @@ class Facts:
         people = range(self.withdrawn, self.withdrawn + 20)
         self.withdrawn = people.stop
         self.oracle.execute("DELETE FROM t WHERE id < ?", [people.stop])
-        return self.cluster.run("withdraw", "--table", "t", *people)
+        return self.cluster.run("withdraw", "--table", "t", "--allow-unknown", *people)
 
     def new_questions(self, count=32):
         """Asks each a few times, so that it earns a cuboid."""
@@ -316,7 +316,7 @@ def test_a_batch_that_multiplies_the_cells_of_groups_fills_no_memory_or_disk(sma
     assert peak_mib(small_nodes, "load", "--table", "t", "--batch", "varied", path) <= MEMORY_MIB
     cubes, runs = (small_nodes.folder.glob(f"data/*/*/files-v1/1-{kind}-*") for kind in (2, 1))
     assert sum(file.stat().st_size for file in cubes) < sum(file.stat().st_size for file in runs)
-    small_nodes.run("withdraw", "--table", "t", 7)
+    small_nodes.run("withdraw", "--table", "t", "--allow-unknown", 7)
     oracle.execute("DELETE FROM t WHERE id = 7")
     asked = [question([level], ["count(*)", "sum(m0)"]) for level in levels]
     with small_nodes.connect(options="-c shellcube.result_cache=off") as session:

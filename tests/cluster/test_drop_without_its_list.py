@@ -23,7 +23,7 @@ def withdraw(cluster, table, person):
     """Gives the copies of the file that lists them."""
     pattern = "data/node-*/*/files-v1/[1-9]*-4-0-*"
     before = set(cluster.folder.glob(pattern))
-    cluster.run("withdraw", "--table", table, "--only", person)
+    cluster.run("withdraw", "--table", table, "--allow-unknown", "--only", person)
     return set(cluster.folder.glob(pattern)) - before
 
 

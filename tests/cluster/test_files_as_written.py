@@ -79,8 +79,8 @@ def test_listed_ids_keep_the_spaces_and_quotes_that_were_loaded(table, file, hea
     listed = file(f'{header}P1  \nP3 \n"O""1"\n')
     for _ in range(2):
         assert left_after(t, "--file", listed) == ["P2  ", "P3"]
-    assert "'P2  '" in withdrawal_refusal(t, "--file", file(f"{header}P2\n"))
-    assert "'P2  '" in withdrawal_refusal(t, "P2")
+    assert "no table has 1 id: 'P2'" in withdrawal_refusal(t, "--file", file(f"{header}P2\n"))
+    assert "no table has 1 id: 'P2'" in withdrawal_refusal(t, "P2")
 
 
 @pytest.mark.parametrize("header", ["", "id\n", "Those who left\nid\n"])

@@ -1,58 +1,64 @@
-"""A node shows a disk from before a purge, and dies before that is cleaned."""
+"""A member shows a disk from before a purge, and dies before that is cleaned."""
 
-import contextlib
 import shutil
-import threading
+import subprocess
 
 import pytest
 from test_backups_after_upgrades import LEAVER, load_two_people
-from test_lost_disks import nodes
 
 from harness import wait_until
-from tapped_catalog import reads_of, tapped
+from points import point
+
+CONTROLLERS = "controller-0", "controller-1", "controller-2"
 
 
-class FalselyPurged(Exception):
-    pass
+def has_leaver(folder):
+    return any(LEAVER.encode() in file.read_bytes() for file in folder.glob("*/files-v1/*"))
 
 
-@pytest.mark.xfail(strict=True, raises=FalselyPurged, reason="bugs/purged-forgets-an-old-disk.md")
-def test_the_next_controller_knows_of_the_old_disk(make_cluster, tmp_path):
-    def hold_clean_up(request):
-        if [key.rstrip("/").split("/")[-1] for key in reads_of(request)] == held_read:
-            is_held.set()
-            is_free.wait()
+@pytest.mark.parametrize("role", ["node", "gateway"])
+def test_the_next_controller_knows_of_the_old_disk(make_cluster, tmp_path, role):
+    def is_purged():
+        """Or None, while no controller leads."""
+        status = cluster.status()
+        return status["purged"] if status["leader"] else None
 
-    def has_leaver(node):
-        files = cluster.paths(node)[0].parent.glob("*/files-v1/*")
-        return any(LEAVER.encode() in f.read_bytes() for f in files)
+    cluster = make_cluster(nodes=4, disks=1, gateways=2)
+    load_two_people(cluster)
+    data, member = cluster.folder / "data", "gateway-1"
+    if role == "node":
+        cluster.kill(*CONTROLLERS)  # So that no file goes while they are searched.
+        member = next(node.name for node in sorted(data.glob("node-*")) if has_leaver(node))
+        cluster.start(*CONTROLLERS)
+    folder = data / member
+    cluster.run("down", "--name", member)
+    subprocess.run(["cp", "-a", folder, tmp_path / "old"], check=True)
+    cluster.start(member)
+    cluster.run("withdraw", "--table", "t", LEAVER)
+    wait_until(is_purged, 180)
 
-    cluster, held_read = make_cluster(start=False), ["root", "changes", "pins"]
-    is_held, is_free = threading.Event(), threading.Event()
-    hosts = ["controller", "node,gateway", *["node"] * 4]
-    with tapped(cluster, tmp_path, hosts) as tap, contextlib.ExitStack() as stack:
-        stack.callback(is_free.set)
-        load_two_people(cluster)
-        cluster.kill("controller-0")  # So that no file goes while they are searched.
-        node = next(filter(has_leaver, nodes(*range(5))))
-        disks = cluster.paths(node)[0].parent
-        cluster.kill(node)
-        shutil.copytree(disks, tmp_path / "old")
-        cluster.start(node, "controller-0")
-        cluster.run("withdraw", "--table", "t", LEAVER)
-        wait_until(lambda: cluster.status()["purged"], 180)
+    with point("clean_up.before_round") as cleaning:
+        cleaning.reached()
+        cluster.run("down", "--name", member)
+        shutil.rmtree(folder)
+        (tmp_path / "old").rename(folder)
+        cluster.start(member)
+        wait_until(lambda: is_purged() is False)
+        cluster.kill(member, *CONTROLLERS)
 
-        tap.before_request = hold_clean_up
-        assert is_held.wait(60)
-        cluster.kill(node)
-        shutil.rmtree(disks)
-        shutil.copytree(tmp_path / "old", disks)
-        cluster.start(node)
-        wait_until(lambda: (status := cluster.status())["leader"] and not status["purged"])
-        cluster.kill(node)
-        is_free.set()
-        cluster.restart("controller-0")
-        assert has_leaver(node)
-        with contextlib.suppress(AssertionError):
-            wait_until(lambda: cluster.status()["purged"], 90)
-            raise FalselyPurged
+    cluster.start(*CONTROLLERS)
+    with point("clean_up.before_round", then=lambda held: held.go()) as cleaning:
+        for _ in range(3):  # So the new leader has done all that it can.
+            cleaning.reached()
+    wait_until(lambda: is_purged() is not None)
+    assert is_purged() is False
+    assert f"purging {member}" in cluster.run("status", check=False).stdout
+    assert role == "gateway" or has_leaver(folder)
+
+    cluster.start(member)
+    wait_until(is_purged, 180)
+    # It is forgotten once it is clean.
+    cluster.kill(member, *CONTROLLERS)
+    assert not has_leaver(folder)
+    cluster.start(*CONTROLLERS)
+    wait_until(is_purged)

@@ -98,7 +98,8 @@ def erase_on_full_disks(cluster, folder, disks):
     table.load("kept", write_parquet(folder / "kept", KEPT))
     epoch = table.load("retracted", write_parquet(folder / "retracted", RETRACTED))
     wait_until(lambda: cluster.status()["shards_to_compact"] == 0)
-    cluster.run("withdraw", "--table", table.name, -1)  # Its purge shows that clean-up has run.
+    # Its purge shows that clean-up has run.
+    cluster.run("withdraw", "--table", table.name, "--allow-unknown", -1)
     wait_until(lambda: cluster.status()["purged"])
     for disk in disks:
         resize(disk, 0.9)
@@ -121,7 +122,7 @@ def erase_on_full_disks(cluster, folder, disks):
 
     for disk in disks:
         fill(disk)
-    table.run("withdraw", 1)
+    table.run("withdraw", "--allow-unknown", 1)
     assert table.query("SELECT count(*) FROM {} WHERE person = 1") == [(0,)]
     table.run("drop")
     wait_until(lambda: cluster.status()["purged"])

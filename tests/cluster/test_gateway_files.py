@@ -8,6 +8,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from analysts import add_analyst
 from drawn_tables import declare, draw
 from harness import wait_until
 from query_facts import wait_for_clean_up
@@ -71,6 +72,31 @@ def test_a_damaged_dictionary_is_made_again(three, damage):
         recovers(earlier, sql, expected)
     with three.connect() as later:
         recovers(later, sql, expected)
+
+
+@pytest.mark.parametrize("reader", ["backend", "coordinator"])
+def test_a_dictionary_that_cant_be_read_ends_no_session(three, reader):
+    """A mapped page gives the same signal after a cut as after a disk's error."""
+    declare(three, reader, "id bigint", levels=["site text"])
+    draw(three, reader, 5000, f"i AS id, '{reader}-' || i AS site")
+    sql = f"SELECT count(*) FROM {reader} WHERE site = '{reader}-%d'"
+    if reader == "coordinator":  # It looks up the labels of policies.
+        connect = add_analyst(three, "narrowed", reader)
+        where = ["--table", reader, "--where", f"site={reader}-1,{reader}-4000"]
+        three.run("policy add", "two", "--user", "narrowed", *where)
+    else:
+        connect = three.connect
+    with connect() as session, three.connect() as other:
+        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        session.execute(sql % 1 if reader == "backend" else "SELECT shellcube.epoch()")
+        [image] = wait_until(lambda: len(found := holding(three, f"{reader}-2")) == 1 and found)
+        image.chmod(0o644)
+        os.truncate(image, 0)
+        with pytest.raises(psycopg.errors.DataCorrupted):
+            session.execute(sql % 4000 if reader == "backend" else f"SELECT count(*) FROM {reader}")
+        session.execute("ROLLBACK")
+        recovers(session, sql % 4000, [(1,)])
+        assert other.execute("SELECT 1").fetchall() == [(1,)]
 
 
 def test_no_label_of_a_large_dictionary_is_read_unchecked(three):

@@ -10,7 +10,7 @@ import pytest
 from psycopg import errors
 
 from analysts import add_analyst, add_table, audit_records
-from harness import children_of, has_ended, wait_until
+from harness import children_of, wait_until, watch
 from small_table import SCHEMA
 
 
@@ -117,12 +117,13 @@ def test_a_busy_backend_ends_with_its_postmaster(cluster):
         busy.pgconn.send_query(b"DO 'BEGIN LOOP END LOOP; END'")
         running = "SELECT FROM pg_stat_activity WHERE pid = %s AND state = 'active'"
         wait_until(lambda: cluster.query(running, [backend]))
+        has_ended = watch(backend)
         os.kill(postmaster, signal.SIGKILL)
         try:
-            wait_until(lambda: has_ended(backend), 30)
+            wait_until(has_ended, 30)
             wait_until(lambda: admits(cluster.connect))
         finally:
-            if not has_ended(backend):
+            if not has_ended():
                 os.kill(backend, signal.SIGKILL)
             cluster.up()
 
@@ -154,11 +155,12 @@ def stranger(cluster):
 def test_an_operator_can_end_all_of_a_users_sessions(cluster, stranger):
     with contextlib.closing(stranger()) as idle:
         idle.execute("SELECT pg_advisory_lock(1)")
+        has_ended = watch(idle.info.backend_pid)
         assert (
             "disconnected"
             in cluster.run("query cancel", "--user", "stranger", "--disconnect").stdout
         )
-        wait_until(lambda: has_ended(idle.info.backend_pid))
+        wait_until(has_ended)
 
 
 @pytest.mark.parametrize(
@@ -172,10 +174,10 @@ def test_an_operator_can_end_all_of_a_users_sessions(cluster, stranger):
 def test_a_session_that_fills_the_table_of_locks_is_ended(cluster, stranger, taking):
     with stranger() as modest, contextlib.closing(stranger()) as hoarder:
         modest.execute("SELECT count(pg_advisory_lock(-n)) FROM generate_series(1, 500) n")
-        backend = hoarder.info.backend_pid
+        has_ended = watch(hoarder.info.backend_pid)
         with contextlib.suppress(psycopg.OperationalError):
             hoarder.execute(taking)
-        wait_until(lambda: has_ended(backend), 30)
+        wait_until(has_ended, 30)
         assert cluster.query("SELECT count(*) FROM visits") == [(2,)]
         assert modest.execute("SELECT pg_advisory_unlock(-1)").fetchall() == [(True,)]
     assert "pg_lock_status" not in str(audit_records(cluster, "shellcube"))

@@ -43,7 +43,7 @@ def test_a_table_that_is_shared_with_other_columns_never_reads_as_empty(cluster)
             "ALTER TABLE cohort ADD arm integer; SELECT shellcube.share('cohort', 'arms')"
         )
         assert count(author, "arms.cohort WHERE arm IS NULL") == 300
-        cluster.run("withdraw", "--table", "trial", 1000, timeout=50)
+        cluster.run("withdraw", "--table", "trial", "--allow-unknown", 1000, timeout=50)
         assert {count(session, "arms.cohort") for session in (holder, admin)} <= {300, "42P01"}
         assert count(older, "arms.cohort") == "42P01"
     wait_until(lambda: not cluster.query("SELECT FROM pg_class WHERE relname LIKE 'dropped %'"))

@@ -1,26 +1,15 @@
 """`recover` is killed, and the witnesses that it meant to give up come back."""
 
-import contextlib
-import os
-import signal
-
 import pytest
-from test_lost_disks import CONTROLLERS
+from test_lost_disks import CONTROLLERS, epoch_served, launch, wait_for_problem
 
-from backed_up import load, people
-from harness import has_ended, wait_until
-from held_up import held_up, needs_strace
+from backed_up import facts, load, people
+from harness import wait_until
+from points import Held, point
 
 NODES = [f"node-{number}" for number in range(7)]
-pytestmark = needs_strace
-
-
-def record(cluster, node):
-    return cluster.paths(node)[0] / "witness"
-
-
-def promises(cluster, node):
-    return cluster.folder / "run" / f"{node}.promises"
+RECOVER = "recover", "--accept-loss"
+INTERRUPTED = "a recovery is under way, or was interrupted"
 
 
 def without_three(make_cluster):
@@ -37,55 +26,126 @@ def without_three(make_cluster):
     return cluster, nodes[:4], nodes[4:]
 
 
-def hold_up(stack, cluster, node, step):
-    """Keeps the node from taking a root, and at the step "promise" from promising too."""
-    pid, paths = cluster.pid(node), [record(cluster, node)]
-    if step == "promise":
-        paths += [f"{promises(cluster, node)}.{id}.tmp" for id in os.listdir(f"/proc/{pid}/task")]
-    stack.enter_context(held_up(pid, "openat", paths))
+def kill_at(cluster, step, command=RECOVER):
+    with point(step) as watched, cluster.spawn(*command) as recovery:
+        watched.reached(recovery.pid).kill()
 
 
-def interrupt(cluster, command, step, reached, others):
-    """The command and all those nodes die once `reached` have taken that step."""
-    before = {node: record(cluster, node).read_bytes() for node in reached}
-
-    def has_taken(node):
-        has_promised = step == "promise" and promises(cluster, node).exists()
-        return has_promised or record(cluster, node).read_bytes() != before[node]
-
-    with contextlib.ExitStack() as stack:
-        for node in others:
-            hold_up(stack, cluster, node, step)
-        with cluster.spawn(*command) as recovery:
-            wait_until(lambda: all(map(has_taken, reached)))
-            recovery.kill()
-        pids = [cluster.pid(node) for node in reached + others]
-        for pid in pids:
-            os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: all(map(has_ended, pids)))
+def reach_only(cluster, reached, command=RECOVER):
+    """The command ends once those nodes have its pending root. The others fail to sync it."""
+    pids = [cluster.pid(node) for node in reached]
+    with point("recover.node_takes", when=lambda pid: pid not in pids, then=Held.fail):
+        assert "may be unfinished" in cluster.refusal(*command)
 
 
-@pytest.mark.parametrize("step", ["promise", "root"])
-def test_one_node_that_it_reached_undoes_no_later_batch(make_cluster, step):
-    cluster, (first, *others), away = without_three(make_cluster)
-    interrupt(cluster, ["recover", "--accept-loss"], step, [first], others)
-    cluster.start(*others, *away, *CONTROLLERS)
-    epoch = load(cluster, "visits", "two", 2)
+def finish(cluster):
+    """Runs it again, once every node answers."""
+    wait_until(lambda: all(node["state"] != "down" for node in cluster.status()["nodes"]))
+    assert "earlier recovery was interrupted" in cluster.run(*RECOVER).stdout
     cluster.up()
     cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("step", ["stored", "checked", "entered", "published"])
+def test_it_has_no_effect_until_it_is_entered_and_all_of_it_afterwards(make_cluster, step):
+    cluster, up, _ = without_three(make_cluster)
+    kill_at(cluster, f"recover.{step}")
+    cluster.kill(*up)
+    cluster.up()
+    assert (load(cluster, "visits", "two", 2) > 10**6) == (step in ("entered", "published"))
+    cluster.wait_until_healthy()
+    assert people(cluster, "visits") == [1, 2]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_nodes_never_finish_it_by_themselves(make_cluster, restarts):
+    cluster, up, _ = without_three(make_cluster)
+    kill_at(cluster, "recover.pending")
+    if restarts:
+        cluster.kill(*up)
+    launch(cluster, *NODES, *CONTROLLERS)
+    assert "run it again" in wait_for_problem(cluster, INTERRUPTED, 1)
+    batch = "--table", "visits", "--batch", "two", facts(cluster, 2)
+    assert INTERRUPTED in cluster.refusal("load", "--timeout", 10, *batch)
+    assert epoch_served(cluster) is None
+    finish(cluster)
+    cluster.run("load", *batch)
+    assert people(cluster, "visits") == [1, 2]
+
+
+def test_one_node_that_it_reached_undoes_no_later_batch(make_cluster):
+    cluster, (first, *others), away = without_three(make_cluster)
+    reach_only(cluster, [first])
+    cluster.kill(first, *others, "gateway-0")  # Any of them may have heard of it from the first.
+    cluster.start(*others, *away, *CONTROLLERS, "gateway-0")
+    assert load(cluster, "visits", "two", 2) == 2
+    launch(cluster, first)
+    wait_for_problem(cluster, "shellcube recover", 2)
+    finish(cluster)
     load(cluster, "visits", "three", 3)
     assert people(cluster, "visits") == [1, 2, 3]
-    assert (epoch > 10**6) == (step == "root")
 
 
-def test_a_second_recovery_settles_one_whose_votes_are_out_of_reach(make_cluster):
+def test_a_second_recovery_settles_one_that_reached_half_of_the_nodes(make_cluster):
     cluster, up, away = without_three(make_cluster)
-    interrupt(cluster, ["node remove", "--lost-witnesses", *away], "promise", up[:2], up[2:])
-    cluster.start(*up[:3], *away)  # Two are for it, one is against, and one is silent.
-    assert "earlier recovery was interrupted" in cluster.run("recover", "--accept-loss").stdout
+    reach_only(cluster, up[:2], ["node remove", "--lost-witnesses", *away])
+    cluster.kill(up[3])
+    launch(cluster, *away)
+    wait_until(lambda: [node["state"] for node in cluster.status()["nodes"]].count("down") == 1)
+    assert "earlier recovery was interrupted" in cluster.run(*RECOVER).stdout
     load(cluster, "visits", "two", 2)
     cluster.up()
     cluster.wait_until_healthy()
+    assert people(cluster, "visits") == [1, 2]
+
+
+@pytest.mark.parametrize("order", ["pending", "published"])
+def test_lost_replies_to_either_order_lose_nothing(make_cluster, order):
+    """Each node syncs the root, and dies before it answers."""
+    cluster, *_ = without_three(make_cluster)
+    before = "recover.checked" if order == "pending" else "recover.entered"
+    with point(before) as watched, cluster.spawn(*RECOVER) as recovery:
+        held = watched.reached(recovery.pid)
+        with point("recover.node_answers", then=Held.kill):
+            held.go()
+            assert "may be unfinished" in recovery.communicate(timeout=60)[1]
+    launch(cluster, *NODES)
+    if order == "pending":
+        finish(cluster)
+    cluster.up()
+    assert load(cluster, "visits", "two", 2) > 10**6
+    assert people(cluster, "visits") == [1, 2]
+
+
+@pytest.mark.parametrize("step", ["stored", "checked"])
+def test_a_paused_one_undoes_no_batch_that_was_loaded_meanwhile(make_cluster, step):
+    cluster, _, away = without_three(make_cluster)
+    with point(f"recover.{step}") as watched, cluster.spawn(*RECOVER) as recovery:
+        held = watched.reached(recovery.pid)
+        cluster.start(*away)
+        load(cluster, "visits", "two", 2)
+        held.go()
+        assert "has committed since" in recovery.communicate(timeout=60)[1]
+    cluster.run(*RECOVER)
+    cluster.up()
+    assert people(cluster, "visits") == [1, 2]
+
+
+# The format 1, and one takeover with a root of version 1,000,005, as 0.4.1 wrote them.
+PROMISE = bytes.fromhex("0801 1206 0a04 10c5843d")
+
+
+@pytest.mark.parametrize("contents", [PROMISE, b"damaged"], ids=["sound", "damaged"])
+def test_a_promise_of_0_4_1_waits_for_the_operator(make_cluster, contents):
+    cluster = make_cluster(nodes=3, disks=1)
+    load(cluster, "visits", "one", 1)
+    cluster.kill("node-0")
+    (cluster.folder / "run" / "node-0.promises").write_bytes(contents)
+    launch(cluster, "node-0")
+    wait_for_problem(cluster, INTERRUPTED, 1)
+    finish(cluster)
+    cluster.restart("node-0")
+    load(cluster, "visits", "two", 2)
     assert people(cluster, "visits") == [1, 2]
 
 

@@ -77,7 +77,7 @@ def test_a_join_reads_every_table_at_one_epoch(facts):
             assert connection.execute(JOINS[0]).fetchall() == before
         facts.load("labs", "second", 500)
         facts.check(JOINS, caching)
-        facts.cluster.run("withdraw", "--table", "labs", "--only", *range(40))
+        facts.cluster.run("withdraw", "--table", "labs", "--allow-unknown", "--only", *range(40))
         facts.oracle.execute("DELETE FROM labs WHERE person < 40")
         facts.check(JOINS, caching)
         assert pinning.execute(JOINS[0]).fetchall() == before

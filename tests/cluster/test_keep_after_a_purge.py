@@ -40,5 +40,5 @@ def test_keep_2_keeps_the_backup_of_the_night_before(make_cluster, tmp_path, has
     backup.send_signal(signal.SIGCONT)
     assert backup.communicate() and backup.returncode == 0
 
-    target.run("restore", "--from", tmp_path, "--epoch", yesterday)
+    target.run("restore", "--from", tmp_path, "--epoch", yesterday, "--as-it-was")
     assert people(target, "labs") == [1]

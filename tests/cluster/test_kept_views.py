@@ -57,6 +57,8 @@ def test_work_outlasts_other_columns_and_an_unshare(cluster, kind):
 
         offer("n AS participant_id", 5)
         build_on(ana, f"{group}.chosen")
+        if kind == "VIEW":
+            ana.execute(f"SELECT shellcube.unshare('chosen', '{group}')")
         offer("true AS treated, n AS participant_id", 6)
         assert answers(ana) == ["42P01", "42P01", 5, 5]
         offer("n AS participant_id", 7)
@@ -77,109 +79,79 @@ def test_work_outlasts_other_columns_and_an_unshare(cluster, kind):
     wait_until(lambda: f"{group}_removed" not in str(cluster.query("SELECT rolname FROM pg_roles")))
 
 
-def test_work_comes_back_after_a_view_has_had_fewer_columns_or_more_decimals(cluster):
-    with add_team(cluster, "doses")() as ana:
-
-        def offer(columns):
-            ana.execute(f"""
-                CREATE VIEW given AS SELECT {columns};
-                SELECT shellcube.share('given', 'doses'); DROP VIEW given""")
-
-        offer(both := "1::numeric(8,2) AS dose, 2 AS days")
-        ana.execute("CREATE MATERIALIZED VIEW mine AS SELECT dose FROM doses.given")
-        for columns in "1::numeric(8,2) AS dose", "0.0049::numeric(8,4) AS dose, 2 AS days":
-            offer(columns)
-            with pytest.raises(errors.UndefinedTable):
-                ana.execute("REFRESH MATERIALIZED VIEW mine")
-            offer(both)
-            ana.execute("REFRESH MATERIALIZED VIEW mine")
-
-
-def test_work_comes_back_after_a_view_has_had_more_columns(cluster):
-    with add_team(cluster, "longer")() as ana:
-        for number, columns in enumerate(["1 AS dose", "1 AS dose, 2 AS days", "1 AS dose"]):
-            ana.execute(f"""
-                CREATE VIEW given AS SELECT {columns};
-                SELECT shellcube.share('given', 'longer'); DROP VIEW given""")
-            ana.execute(f"CREATE VIEW mine{number} AS SELECT dose FROM longer.given")
-        assert ana.execute("TABLE mine0").fetchall() == [(1,)]
-
-
-def test_work_follows_a_view_whenever_it_begins_with_the_old_columns(cluster):
-    with add_team(cluster, "growing")() as ana:
-
-        def offer(columns, rows):
-            ana.execute(f"""
-                CREATE VIEW given AS
-                  SELECT n AS participant_id {columns} FROM generate_series(1, {rows}) n;
-                SELECT shellcube.share('given', 'growing'); DROP VIEW given""")
-            let_it_clear_away(cluster)
-
-        offer("", 5)
-        build_on(ana, "growing.given")
-        offer(", 2 AS days", 6)
-        ana.execute(
-            "CREATE VIEW later AS SELECT days FROM growing.given JOIN mine USING (participant_id)"
-        )
-        for rows, columns in enumerate(["", ", 2 AS days", "", ", 'x' AS days", ", 3 AS days"], 7):
-            offer(columns, rows)
-            assert answers(ana) == [rows, rows, 5, 5]
-            assert count(ana, "later") == (rows if rows in (8, 11) else "42P01")
-        ana.execute("REFRESH MATERIALIZED VIEW baseline")
-        assert count(ana, "baseline") == 11
-
-
 def offer_view(session, group, columns):
     session.execute(f"""
         CREATE VIEW given AS SELECT {columns};
         SELECT shellcube.share('given', '{group}'); DROP VIEW given""")
 
 
-def test_views_of_whole_rows_come_back_unless_they_need_the_type(cluster):
-    values = {
-        "to_jsonb(t)": [({"a": 3},)],
-        "t::text": [("(3)",)],
-        "count(t)": [(1,)],
-        "json_agg(t)": [([{"a": 3}],)],
-        "t IS NULL": [(False,)],
-        "t": "42P01",
-        "array_agg(t)": "42P01",
-    }
-    with add_team(cluster, "rowed")() as ana:
-        offer_view(ana, "rowed", "1 AS a")
-        for n, value in enumerate(values):
-            ana.execute(f"CREATE VIEW rowed{n} AS SELECT {value} AS v FROM rowed.given t")
-        offer_view(ana, "rowed", "2 AS a, 2 AS b")
-        ana.execute("CREATE VIEW of_both AS SELECT to_jsonb(t) FROM rowed.given t")
-        offer_view(ana, "rowed", "3 AS a")
-        got = [outcome(ana, f"TABLE rowed{n}") for n in range(len(values))]
-        assert got == list(values.values())
-        assert outcome(ana, "TABLE of_both") == "42P01"
+def reorder(session, group):
+    with pytest.raises(errors.InvalidTableDefinition):
+        offer_view(session, group, "60 AS kg, 170 AS cm")
+    session.execute(f"SELECT shellcube.unshare('given', '{group}')")
+    offer_view(session, group, "60 AS kg, 170 AS cm")
 
 
-def function_after_shares(session, group, first, *later):
-    """It returns the rows of the view as that was first shared."""
-    for number, columns in enumerate([first, *later]):
-        offer_view(session, group, columns)
-        if number == 0:
-            session.execute(f"""CREATE FUNCTION given() RETURNS SETOF {group}.given
-                LANGUAGE sql AS 'TABLE {group}.given'""")
-    return session.execute("SELECT * FROM given()").fetchall()
+def test_a_view_with_dependents_only_gains_columns_at_its_end(cluster):
+    with add_team(cluster, "growing")() as ana:
+        offer_view(ana, "growing", "2 AS b, 1 AS a")
+        offer_view(ana, "growing", "1 AS a")
+        ana.execute("""
+            CREATE VIEW mine AS SELECT a FROM growing.given;
+            CREATE FUNCTION given() RETURNS SETOF growing.given
+              LANGUAGE sql AS 'TABLE growing.given'""")
+        offer_view(ana, "growing", "3 AS a, 2 AS b")
+        for columns in "4 AS a", "2 AS b, 4 AS a", "4 AS a, 2.5 AS b", "4 AS a, 2 AS c":
+            with pytest.raises(errors.InvalidTableDefinition, match="other objects depend"):
+                offer_view(ana, "growing", columns)
+        assert outcome(ana, "TABLE mine") == [(3,)]
+        assert outcome(ana, "SELECT * FROM given()") == [(3, 2)]
 
 
-def test_a_function_does_not_exchange_the_columns_of_a_reordered_view(cluster):
-    with (
-        add_team(cluster, "turned")() as ana,
-        pytest.raises(errors.UndefinedTable, match="returns the rows"),
-    ):
-        function_after_shares(ana, "turned", "170 AS cm, 60 AS kg", "60 AS kg, 170 AS cm")
+def test_work_comes_back_after_a_view_has_had_other_columns_or_more_decimals(cluster):
+    both = "1::numeric(8,2) AS dose, 2 AS days"
+    with add_team(cluster, "doses")() as ana:
+        offer_view(ana, "doses", both)
+        ana.execute("CREATE MATERIALIZED VIEW mine AS SELECT dose FROM doses.given")
+        for columns in "1::numeric(8,2) AS dose", "0.0049::numeric(8,4) AS dose, 2 AS days":
+            with pytest.raises(errors.InvalidTableDefinition):
+                offer_view(ana, "doses", columns)
+            ana.execute("SELECT shellcube.unshare('given', 'doses')")
+            offer_view(ana, "doses", columns)
+            assert outcome(ana, "REFRESH MATERIALIZED VIEW mine") == "42P01"
+            offer_view(ana, "doses", both)
+            ana.execute("REFRESH MATERIALIZED VIEW mine")
+            assert outcome(ana, "TABLE mine") == [(1,)]
 
 
-def test_nor_does_one_that_gives_those_rows_inside_its_results(cluster):
+def test_a_view_that_a_transaction_holds_is_replaced_for_everybody(cluster):
+    connect = add_team(cluster, "busy")
+    with connect() as ana, connect() as holder:
+        offer_view(ana, "busy", "1 AS a")
+        ana.execute(
+            "CREATE VIEW above AS TABLE busy.given; SELECT shellcube.share('above', 'busy')"
+        )
+        ana.execute("DROP VIEW above")
+        holder.execute("BEGIN; TABLE busy.above")
+        offer_view(ana, "busy", "2 AS a")
+        for session in ana, holder:
+            assert outcome(session, "TABLE busy.given") == [(2,)]
+            assert outcome(session, "TABLE busy.above") == [(2,)]
+        # An analyst's own view can follow only if it is replaced in place.
+        ana.execute("CREATE VIEW mine AS TABLE busy.given")
+        offer_view(ana, "busy", "3 AS a")
+        for view in "mine", "busy.given", "busy.above":
+            assert outcome(ana, f"TABLE {view}") == [(3,)]
+        assert outcome(holder, "SELECT 1") == "57P01"
+
+
+def test_no_function_exchanges_the_columns_of_a_reordered_view(cluster):
     reads = ["(r).cm FROM one()", "(r).cm FROM many()", "(list())[1].cm", "(paired()).r.cm"]
+    reads.append("cm FROM every()")
     with add_team(cluster, "nested")() as ana:
         offer_view(ana, "nested", "170 AS cm, 60 AS kg")
         ana.execute("""
+            CREATE FUNCTION every() RETURNS SETOF nested.given LANGUAGE sql AS 'TABLE nested.given';
             CREATE FUNCTION one(OUT r nested.given, OUT n int) LANGUAGE plpgsql
               AS 'BEGIN SELECT * INTO r FROM nested.given; END';
             CREATE FUNCTION many() RETURNS TABLE (r nested.given, n int) LANGUAGE plpgsql
@@ -189,34 +161,19 @@ def test_nor_does_one_that_gives_those_rows_inside_its_results(cluster):
             CREATE TYPE pair AS (r nested.given, n int);
             CREATE FUNCTION paired() RETURNS pair LANGUAGE plpgsql
               AS 'DECLARE p pair; BEGIN p.r := (SELECT t FROM nested.given t); RETURN p; END'""")
-        assert [outcome(ana, f"SELECT {read}") for read in reads] == [[(170,)]] * 4
-        offer_view(ana, "nested", "60 AS kg, 170 AS cm")
-        assert [outcome(ana, f"SELECT {read}") for read in reads] == ["42P01"] * 4
+        assert [outcome(ana, f"SELECT {read}") for read in reads] == [[(170,)]] * len(reads)
+        reorder(ana, "nested")
+        assert [outcome(ana, f"SELECT {read}") for read in reads] == ["42P01"] * len(reads)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="^a weight is given as a height"),
-    reason="journal/bugs/functions-rows-in-the-wrong-columns.md",
-)
 def test_nor_does_one_that_holds_those_rows_in_a_variable(cluster):
     with add_team(cluster, "holding")() as ana:
         offer_view(ana, "holding", "170 AS cm, 60 AS kg")
         ana.execute("""CREATE DOMAIN sized AS holding.given;
             CREATE FUNCTION height() RETURNS int LANGUAGE plpgsql
               AS 'DECLARE r sized; BEGIN SELECT * INTO r FROM holding.given; RETURN r.cm; END'""")
-        offer_view(ana, "holding", "60 AS kg, 170 AS cm")
-        assert outcome(ana, "SELECT height()") != [(60,)], "a weight is given as a height"
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=errors.UndefinedTable,
-    reason="journal/bugs/gateway-dropped-analysts-views.md",
-)
-def test_a_function_of_whole_rows_comes_back_after_a_view_has_had_more_columns(cluster):
-    with add_team(cluster, "wholes")() as ana:
-        assert function_after_shares(ana, "wholes", "1 AS a", "1 AS a, 2 AS b", "1 AS a") == [(1,)]
+        reorder(ana, "holding")
+        assert outcome(ana, "SELECT height()") == "42P01"
 
 
 def test_work_outlasts_a_fact_table_and_a_shared_view_of_it(cluster):
@@ -248,7 +205,7 @@ def stalled_withdrawal(cluster, table, participant):
               'BEGIN WHILE EXISTS (TABLE public.gate) LOOP PERFORM pg_sleep(0.05); END LOOP;
                RETURN NULL; END';
             CREATE OR REPLACE TRIGGER stall AFTER DELETE ON {table} EXECUTE FUNCTION stall()""")
-        command = cluster.spawn("withdraw", "--table", "visits", participant)
+        command = cluster.spawn("withdraw", "--table", "visits", "--allow-unknown", participant)
         try:
             asleep = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
             wait_until(lambda: admin.execute(asleep).fetchall())
@@ -288,7 +245,7 @@ def test_the_rows_of_a_table_that_stays_for_a_view_go(cluster):
         [(table,)] = admin.execute("SELECT 'kept.cohort'::regclass::oid")
         holder.execute("BEGIN; TABLE mine")
         ana.execute("SELECT shellcube.unshare('cohort', 'kept')")
-        cluster.run("withdraw", "--table", "visits", 250)
+        cluster.run("withdraw", "--table", "visits", "--allow-unknown", 250)
         wait_until(lambda: cluster.status()["purged"], timeout=120)
         deleted = (
             f"SELECT pg_stat_get_tuples_deleted({table}) = pg_stat_get_tuples_inserted({table})"
@@ -314,7 +271,9 @@ def test_work_outlasts_a_fill_that_fails(cluster):
     cluster.wait_until_healthy()
     with connect() as ana:
         wait_until(lambda: count(ana, "large.scores") == rows - 1)
-        assert answers(ana) == [rows - 1, rows - 1, rows, rows]
+        # Its reader must try again while the gateway is taking the withdrawal up.
+        assert wait_until(lambda: {count(ana, "baseline")} - {"40001"}) == {rows - 1}
+        assert answers(ana) == [rows - 1, rows - 1, rows - 1, rows]
 
 
 def test_a_table_that_cannot_be_filled_is_not_read(cluster):

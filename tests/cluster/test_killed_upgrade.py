@@ -13,7 +13,7 @@ from test_backup_folder import run_by
 from test_marks import Visits
 from test_stored import run_formats
 
-from harness import EARLIER, children_of, has_ended, wait_until
+from harness import EARLIER, children_of, wait_until, watch
 from needs import each_release
 
 ANALYST = {"user": "analyst", "password": "secret"}
@@ -45,10 +45,11 @@ def freeze(pid):
 
 def kill_everything(cluster, *commands):
     while pids := {pid for root in [*commands, *members_of(cluster)] for pid in freeze(root)}:
+        have_ended = watch(*pids)
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: all(map(has_ended, pids)))
+        wait_until(have_ended)
         commands = ()
 
 

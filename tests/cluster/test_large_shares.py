@@ -12,6 +12,7 @@ SCORES = rf"""SELECT n::bigint participant_id, date '2020-01-01' + n % 900 AS si
     CASE n % 1000 WHEN 1 THEN E'a\\t\\\\N\\n"' WHEN 2 THEN NULL ELSE md5(n::text) END AS note
   FROM generate_series(1, {ROWS}) n"""
 DIGEST = "SELECT count(*), count(note), sum(hashtext(t::text)) FROM {} t"
+TEMPORARY = "SET search_path = pg_temp, public"  # Or her own tables would have such files too.
 
 
 def parts(cluster):
@@ -26,8 +27,9 @@ def test_it_outlives_a_gateway_a_node_and_the_cluster_but_loses_the_withdrawn(
     add_table(cluster, "visits")
     connect = add_analyst(cluster, "ana", "visits")
     cluster.run("group add", "team", "ana")
-    cluster.run("withdraw", "--table", "visits", 5)
+    cluster.run("withdraw", "--table", "visits", "--allow-unknown", 5)
     with connect() as ana:
+        ana.execute(TEMPORARY)
         share(ana, "scores", SCORES, ids={"participant_id": "visits"})
 
         def expect(*gone):
@@ -64,4 +66,5 @@ def test_it_outlives_a_gateway_a_node_and_the_cluster_but_loses_the_withdrawn(
     wait_until(lambda: not parts(other), timeout=120)
 
     with connect() as ana, pytest.raises(errors.ProgramLimitExceeded, match="over 256 MiB"):
+        ana.execute(TEMPORARY)
         share(ana, "huge", "SELECT repeat('x', 1 << 22) FROM generate_series(1, 70)", ids={})

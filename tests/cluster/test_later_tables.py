@@ -32,9 +32,10 @@ def accepted(cluster, table, entity, *ids):
 def test_a_later_table_bars_those_who_left_everything(cluster, entity):
     first, second, third = (f"{entity.split()[0]}_{n}" for n in range(3))
     create(cluster, first, entity)
-    cluster.run("withdraw", "--table", first, 1)
-    cluster.run("withdraw", "--table", first, "--only", 2, 3)
-    assert "already withdrawn" in cluster.run("withdraw", "--table", first, 3).stdout
+    cluster.run("withdraw", "--table", first, "--allow-unknown", 1)
+    cluster.run("withdraw", "--table", first, "--allow-unknown", "--only", 2, 3)
+    widened = cluster.run("withdraw", "--table", first, "--allow-unknown", 3)
+    assert "already withdrawn" in widened.stdout
 
     assert "would accept 1 id" in create(cluster, second, entity)
     facts = file_of(cluster, entity, 1)
@@ -76,8 +77,8 @@ def test_a_withdrawal_reaches_a_table_that_is_made_while_it_waits(cluster):
 def test_a_table_made_again_with_the_other_type_of_id_bars_them_too(cluster, first, second):
     name = f"from_{first}"
     create(cluster, name, f"{name} {first}")
-    cluster.run("withdraw", "--table", name, 7)
-    cluster.run("withdraw", "--table", name, "--only", 8)
+    cluster.run("withdraw", "--table", name, "--allow-unknown", 7)
+    cluster.run("withdraw", "--table", name, "--allow-unknown", "--only", 8)
     cluster.run("drop", "--table", name)
     entity = f"{name} {second}"
     said = create(cluster, name, entity)
@@ -93,7 +94,7 @@ def test_a_table_made_again_with_the_other_type_of_id_bars_them_too(cluster, fir
 def test_those_who_left_only_a_table_of_the_other_type_are_warned_of(cluster, first, second, left):
     name = f"beside_{first}"
     create(cluster, f"{name}_first", f"{name} {first}")
-    cluster.run("withdraw", "--table", f"{name}_first", "--only", 6, 7)
+    cluster.run("withdraw", "--table", f"{name}_first", "--allow-unknown", "--only", 6, 7)
     entity = f"{name} {second}"
     assert "would accept 2 ids" in create(cluster, name, entity)
     cluster.load(name, "early", file_of(cluster, entity, 7, 8))
@@ -108,7 +109,7 @@ def test_another_name_type_and_padding_readmit_nobody(cluster, first, second, is
     name = f"moved_{first}_{is_dropped:d}"
     leaver, returner = ("000123", 123) if first == "text" else (123, "000123")
     create(cluster, name, f"{name} {first}")
-    cluster.run("withdraw", "--table", name, leaver)
+    cluster.run("withdraw", "--table", name, "--allow-unknown", leaver)
     if is_dropped:
         cluster.run("drop", "--table", name)
     create(cluster, f"{name}_new", f"{name} {second}")
@@ -125,7 +126,7 @@ def test_another_name_type_and_padding_readmit_nobody(cluster, first, second, is
 def test_a_table_made_again_as_it_was_bars_nobody_of_the_study_beside_it(cluster):
     create(cluster, "humans", "subject bigint")
     create(cluster, "mice", "subject text")
-    cluster.run("withdraw", "--table", "humans", 5)
+    cluster.run("withdraw", "--table", "humans", "--allow-unknown", 5)
     cluster.run("drop", "--table", "mice")
     assert "would accept 1 id" in create(cluster, "mice", "subject text")
     assert accepted(cluster, "mice", "subject", "0005") == [5]

@@ -9,6 +9,7 @@ import pytest
 
 from harness import BIN, wait_until
 from needs import RELEASED, needs_released
+from points import point
 
 SCHEMA = """
 table = "visits"
@@ -177,7 +178,7 @@ def test_batches_columns_and_layouts_keep_them(learned):
 
 def test_erasures_reach_them_and_optimize_brings_back_extremes(learned):
     before = ids(learned)
-    learned.run("withdraw", "--table", "visits", *range(0, 2000, 9))
+    learned.run("withdraw", "--table", "visits", "--allow-unknown", *range(0, 2000, 9))
     learned.run("retract", "--table", "visits", "--batch", "second")
     assert ids(learned) == before
     extremes = "SELECT count(*) FROM shellcube.cuboids WHERE aggregates LIKE '%min(%'"
@@ -252,10 +253,26 @@ def test_the_controller_learns_by_itself(make_cluster, monkeypatch):
     monkeypatch.setenv("SHELLCUBE_LEARN_EVERY_S", "1")
     cluster = filled(make_cluster(nodes=3, disks=1))
     seeds = iter(range(1000))
-    wait_until(lambda: check(cluster, next(seeds)) > 50, what="learned cuboids to be used")
+
+    def logged(text):
+        return sum(cluster.log(f"controller-{n}").count(text) for n in range(3))
 
     def choices():
-        return sum(cluster.log(f"controller-{n}").count("new cuboids of") for n in range(3))
+        return logged("new cuboids of")
+
+    # A round that committed during a load would waste what the load builds for the cuboids.
+    with point("cuboids.before_commit") as committing, point("load.before_build") as building:
+        wait_until(lambda: check(cluster, next(seeds)) or committing.all, what="a round")
+        committing.hold_no_more()
+        batch = write_batch(cluster, "meanwhile", 100)
+        loading = cluster.spawn("load", "--table", "visits", "--batch", "meanwhile", batch)
+        building.reached(loading.pid)
+        committing.reached().go()
+        wait_until(lambda: logged("new cuboids wait for"), what="the round to wait")
+        assert not ids(cluster)
+    log = loading.communicate(timeout=120)[1]
+    assert loading.returncode == 0, log
+    wait_until(lambda: check(cluster, next(seeds)) > 50, what="learned cuboids to be used")
 
     def is_content():
         before = choices()

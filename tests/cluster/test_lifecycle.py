@@ -7,7 +7,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import Cluster, ending, has_ended, wait_until
+from harness import Cluster, wait_until, watch
 from small_table import TOTALS, fill, load_small, querying, totals
 
 
@@ -64,10 +64,10 @@ def test_a_second_up_changes_nothing(loaded):
 
 
 def test_killing_a_gateway_kills_its_postgres_and_it_can_be_rebuilt(loaded):
-    postmaster = postmaster_of(loaded, "gateway-1")
+    has_ended = watch(postmaster_of(loaded, "gateway-1"))
     with loaded.connect(1) as connection:
         loaded.kill("gateway-1")
-        wait_until(lambda: has_ended(postmaster))
+        wait_until(has_ended)
         with pytest.raises(psycopg.OperationalError):
             connection.execute("SELECT 1")
     assert "1 gateway is down: gateway-1" in loaded.refusal("status", "--check")
@@ -120,8 +120,9 @@ def test_down_stops_everything_and_up_has_everything(loaded):
     pids.append(postmaster_of(loaded, "gateway-0"))
     expected = loaded.query(TOTALS)
     loaded.pause("node-2")
-    with ending(pids):
-        loaded.down()
+    have_ended = watch(*pids)
+    loaded.down()
+    wait_until(have_ended)
     assert "the cluster is stopped" in loaded.run("status").stdout
     assert "no gateway is serving" in loaded.refusal("sql", "-c", "SELECT 1")
     loaded.up()

@@ -76,7 +76,9 @@ def test_answers_equal_an_ordinary_tables_as_facts_change(shared_cluster, tmp_pa
             fail_on_any(queries, lambda query: fault_in(query, ours, ordinary))
 
     rows.withdraw("who", "who % 7 = 0", tmp_path / "withdrawn.txt")
-    shared_cluster.run("withdraw", "--table", "changing", "--file", tmp_path / "withdrawn.txt")
+    shared_cluster.run(
+        "withdraw", "--table", "changing", "--allow-unknown", "--file", tmp_path / "withdrawn.txt"
+    )
     compare("withdrawal")
 
     rows.retract(files[1].stem)

@@ -25,7 +25,7 @@ def make_table_with_long_list(cluster, table="t"):
     cluster.create(SCHEMA.replace('"t"', f'"{table}"'))
     (cluster.folder / "t.csv").write_text("pid,s,n\nstays,a,1\ngoes,a,1\n")
     cluster.load(table, "first", cluster.folder / "t.csv")
-    cluster.run("withdraw", "--table", table, "--file", write_ids(cluster, "N"))
+    cluster.run("withdraw", "--table", table, "--allow-unknown", "--file", write_ids(cluster, "N"))
 
 
 def reserve_of(disk):
@@ -99,7 +99,7 @@ def changes_of_rights(cluster, disks):
     numbers = itertools.count()
     while not any(map(is_used_up, disks)):
         cluster.run("group add", f"g{next(numbers)}")
-    with cluster.spawn("withdraw", "--table", "t", "goes") as withdrawal:
+    with cluster.spawn("withdraw", "--table", "t", "--allow-unknown", "goes") as withdrawal:
         cluster.start(*controllers)
         assert withdrawal.wait() == 0, withdrawal.stderr.read()
 
@@ -110,7 +110,16 @@ def long_withdrawal(cluster, disks):
     (cluster.folder / "t.csv").write_text("pid,s,n\n" + rows)
     cluster.load("t", "first", cluster.folder / "t.csv")
     fill_disks(cluster, disks, 1)
-    cluster.run("withdraw", "--table", "t", "--file", write_ids(cluster, "N"), "--timeout", 20)
+    cluster.run(
+        "withdraw",
+        "--table",
+        "t",
+        "--allow-unknown",
+        "--file",
+        write_ids(cluster, "N"),
+        "--timeout",
+        20,
+    )
     assert cluster.query("SELECT count(*) FROM t") == [(2,)]
     assert cluster.status()["tables"][0]["facts"] == 2
 

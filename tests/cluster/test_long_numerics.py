@@ -78,6 +78,19 @@ def test_rows_and_totals(facts, value):
         rows_alike(facts, f"SELECT {totals} FROM numbers GROUP BY id % 4000 ORDER BY id % 4000")
 
 
+@pytest.mark.parametrize(
+    "total", ["sum((a / 4) * (n / 5.0))", "max(round(b, 54))", "avg(a * 0 * 1e-60 + b)"]
+)
+def test_a_participants_total_whose_last_decimals_are_zeros_can_be_computed_with(facts, total):
+    totals = f"SELECT {total} AS t FROM numbers WHERE id < 500 GROUP BY id"
+    rows_alike(facts, f"SELECT sum(t / 3)::text, count(*) FILTER (WHERE t > 2) FROM ({totals}) s")
+
+
+def test_a_participants_deviation_may_have_over_a_hundred_decimals(facts):
+    spread = "SELECT stddev(round(b, 60) + k) AS t FROM numbers, generate_series(1, 5) k"
+    rows_alike(facts, f"SELECT sum(t)::text FROM ({spread} WHERE id < 9 GROUP BY id) s")
+
+
 @pytest.mark.parametrize("strategy", ["first_values", "prune", "hashes", "exchange", "passes"])
 def test_tops_by_any_strategy(facts, strategy):
     sql = "SELECT n, count(*), sum(ln(a))::text FROM numbers GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2"

@@ -28,6 +28,7 @@ GRANT, REVOKE = ((verb, *HOLDER, *TABLE) for verb in ("grant", "revoke"))
 JOIN, LEAVE = ((f"group {verb}", "{0}_group", "{0}_user") for verb in ("join", "leave"))
 NAME, UNNAME = ((f"release {verb}", "{0}") for verb in ("create", "drop"))
 USER, NO_USER = ((f"user {verb}", "{0}_user") for verb in ("add", "remove"))
+SUSPEND, RESUME = ((f"user {verb}", "{0}_user") for verb in ("suspend", "resume"))
 GROUP, NO_GROUP = ((f"group {verb}", "{0}_group") for verb in ("add", "remove"))
 SHARE, UNSHARE = (
     ("sql", "-c", f"SELECT shellcube.{verb}('{{0}}_list', '{{0}}_group')")
@@ -59,10 +60,17 @@ CASES = {
     "add a user": ([], USER, NO_USER),
     "remove a user": ([USER], NO_USER, USER),
     "password": ([USER], ("user password", "{0}_user"), ("user password", "{0}_user")),
+    "suspend": ([USER], SUSPEND, RESUME),
+    "resume": ([USER, SUSPEND], RESUME, SUSPEND),
+    "quota": ([USER], ("user quota", "{0}_user", "1GiB"), ("user quota", "{0}_user", "2GiB")),
     "grant": ([CREATE, USER], GRANT, REVOKE),
     "revoke": ([CREATE, USER, GRANT], REVOKE, GRANT),
     "add a policy": ([CREATE, USER, GRANT], POLICY, NO_POLICY),
     "remove a policy": ([CREATE, USER, GRANT, POLICY], NO_POLICY, POLICY),
+    "a group's quota": (
+        [GROUP],
+        *(("group quota", "{0}_group", size) for size in ("1GiB", "2GiB")),
+    ),
     "add a group": ([], GROUP, NO_GROUP),
     "remove a group": ([GROUP], NO_GROUP, GROUP),
     "join": ([USER, GROUP], JOIN, LEAVE),
@@ -73,7 +81,7 @@ CASES = {
     "drain": ([UNDRAIN], DRAIN, UNDRAIN),
 }
 # Each has the test that is named after it, below.
-SPECIAL = {"gateway remove", "node remove", "optimize", "restore", "user confirm"}
+SPECIAL = {"gateway remove", "node remove", "optimize", "promote", "restore", "user confirm"}
 # By the purpose of its change: those that prepare, the one that is paused, and the later ones.
 OVERTAKEN = {
     "retraction": ([CREATE, FIRST], ("retract", *TABLE, "--where", "d = 'a'"), [SECOND]),
@@ -189,6 +197,27 @@ def test_restore(shared, make_cluster, tmp_path):
     restore = "restore", "--from", tmp_path
     unanswered(cluster, tap, restore, lambda: cluster.run("drop", "--table", "restored"))
     assert cluster.status()["tables"] == []
+
+
+def test_promote(shared, make_cluster, tmp_path):
+    """It comes second, since a standby has no users of its own. A refresh is tested too."""
+    cluster, tap = shared
+    source = make_cluster(nodes=3, disks=1)
+    load(source, "followed", "one", 1, 2)
+    source.run("backup", "--to", tmp_path)
+    refresh = "restore", "--from", tmp_path, "--refresh"
+
+    def follow_anew():
+        cluster.run("drop", "--table", "followed")
+        cluster.run(*refresh)
+
+    unanswered(cluster, tap, refresh, lambda: cluster.run("promote"))
+    assert cluster.status()["standby"] is None
+    follow_anew()
+    unanswered(cluster, tap, ("promote",), follow_anew)
+    assert cluster.status()["standby"] is not None
+    cluster.run("promote")
+    cluster.run("drop", "--table", "followed")
 
 
 def spell_out(folder, *commands):

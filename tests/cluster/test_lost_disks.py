@@ -12,6 +12,7 @@ from test_controller import CATALOG, assert_right, copy_disks, wait_until_settle
 from test_query_path import BY_REGION, loaded
 
 from harness import wait_until
+from rivals import choose, rivals
 
 CONTROLLERS = [f"controller-{i}" for i in range(3)]
 EPOCH = "SELECT shellcube.epoch()"
@@ -250,6 +251,11 @@ def test_a_history_that_was_given_up_never_returns_or_shares_an_epoch(make_clust
     facts.load("instead", 2000)
 
     cluster.resume("gateway-0")
+    launch(cluster, "node-2")
+    assert epoch_served(cluster) is None
+    wait_for_problem(cluster, "has another history", epoch + 1)
+    wait_until(lambda: all(node["state"] != "down" for node in cluster.status()["nodes"]))
+    choose(cluster, "the load of batch 'instead'")
     cluster.up()
     cluster.wait_until_healthy()
     assert cluster.status()["lineage"] != lineage
@@ -293,7 +299,7 @@ def test_a_member_with_another_history_stops_all_answers(make_cluster, tmp_path,
     assert epoch_served(cluster, gateway=1) is None
     if holder == "node-4":
         assert "node-4 has another history" in problem
-        assert commits or "two histories" in cluster.refusal("recover", "--accept-loss")
+        assert rivals(cluster)
 
     cluster.run("recover", "--accept-loss", "--keep", "node-0")
     cluster.up()
@@ -329,7 +335,7 @@ def test_healthy_covers_the_files_of_an_open_transaction(cluster):
     with facts.connect() as pinning:
         pinning.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
         assert pinning.execute(BY_REGION).fetchall() == first
-        cluster.run("withdraw", "--table", "facts", *range(500))
+        cluster.run("withdraw", "--table", "facts", "--allow-unknown", *range(500))
         cluster.kill(*nodes(0, 1))
         cluster.wipe(*nodes(0, 1))
         cluster.start(*nodes(0, 1))

@@ -32,7 +32,7 @@ def test_nodes_stay_within_their_memory(make_cluster, tmp_path):
         load(first, first + 1)
     wait_until(lambda: cluster.status()["shards_to_compact"] == 0)
     before = deltas()
-    cluster.run("withdraw", "--table", "t", LABELS // 2)
+    cluster.run("withdraw", "--table", "t", "--allow-unknown", LABELS // 2)
     wait_until(lambda: cluster.status()["purged"], timeout=180)
     assert len(deltas() - before) == 1
 

@@ -11,7 +11,7 @@ from operator import itemgetter
 import pytest
 from test_lost_disks import CONTROLLERS
 
-from harness import wait_until
+from harness import BIN, wait_until
 
 SCHEMA = """
 table = "visits"
@@ -80,7 +80,9 @@ class Visits:
         people = self.chance.sample(sorted(set(PEOPLE) - self.withdrawn), count)
         self.withdrawn.update(people)
         lost = before - len(self.facts(self.batches))
-        assert f"removing {lost:,} row" in self.run("withdraw", *people)
+        # Earlier releases lack the option, and allow any id.
+        options = ["--allow-unknown"] if self.cluster.program.parent == BIN else []
+        assert f"removing {lost:,} row" in self.run("withdraw", *options, *people)
 
     def retract(self, name):
         lost = len(self.facts({name: self.batches.pop(name)}))

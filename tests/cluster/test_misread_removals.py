@@ -181,63 +181,46 @@ def pair(table, file):
     return make
 
 
-def test_ids_that_are_joined_withdraw_nobody(pair, file):
-    (visits,) = pair(["A1", "B2", "B2|x"])
+def test_no_joined_or_wrapped_id_passes_for_withdrawn(pair, file):
+    stored = ["A1", "A2", "B2|x", "C 3", "D-4", "00705", "Zo\u00e9", "943 476|5919"]
+    (visits,) = pair(stored)
     words = "withdraw", "--table", visits.name
-    for joined in ["A1,B2"], ["Z9 A1"], ["A1\nB2"], ["--file", file("B2\nA1 by phone\n")]:
-        assert "but 'A1' has" in visits.cluster.refusal(*words, *joined)
-    visits.cluster.run(*words, "B2|y", "Y8 Z9")
-    assert len(rows_of(visits)) == 3
-
-
-def test_joined_ids_may_have_separators_of_their_own(pair):
-    ids = ["943 476|5919", "943 476|5870"]
-    (visits,) = pair(ids)
-    for separator in ",", "; ", "\r\n":
-        said = visits.cluster.refusal("withdraw", "--table", visits.name, separator.join(ids))
-        assert f"but '{ids[0]}' has" in said
-
-
-def test_no_wrapping_hides_an_id_that_has_facts(pair, file):
-    (visits,) = pair(["A1", "A2", "C 3", "D-4", "00705", "Zo\u00e9"])
-    words = "withdraw", "--table", visits.name
-    for given, meant in [
-        ('["A1","Z9"]', "A1"),
-        ('="A1"', "A1"),
-        ("Z9/A1", "A1"),
-        ("<td>a2</td>", "A2"),
-        ("A\u200e1", "A1"),
-        ("A\u00a01", "A1"),
-        ("\uff21\uff11", "A1"),
-        ("C\u00a03", "C 3"),
-        ("D\u20134", "D-4"),
-        ("D-4-Z-9", "D-4"),
-        ("705", "00705"),
-        ("00705.0", "00705"),
-        ("705.0", "00705"),
-        ("A1 A2", "A1"),
-        ("ZOE\u0301", "Zo\u00e9"),
+    for given in [
+        *("A1,A2", "Z9 A1", "A1\nA2", "A1|Z9", "943 476|5919; 943 476|5870"),
+        *('["A1","Z9"]', '="A1"', "Z9/A1", "<td>a2</td>", "A\u200e1", "A\u00a01", "\uff21\uff11"),
+        *("C\u00a03", "D\u20134", "D-4-Z-9", "705", "00705.0", "705.0", "A1 A2", "ZOE\u0301"),
     ]:
-        assert f"but '{meant}' has" in visits.cluster.refusal(*words, "A2", given)
-    for text in '{"id": "A1"}\n{"id": "Z9"}\n', "{\\rtf1\\ansi\n\\f0 Z9\\par\nA1}\n":
-        assert "but 'A1' has" in visits.cluster.refusal(*words, "--file", file(text))
-    assert len(rows_of(visits)) == 6
+        assert "no table has 1 id" in visits.cluster.refusal(*words, given)
+    for text in (
+        '{"id": "A1"}\n{"id": "Z9"}\n',
+        "{\\rtf1\\ansi\n\\f0 Z9\\par\nA1}\n",
+        "A1 by phone\n",
+    ):
+        assert "no table has" in visits.cluster.refusal(*words, "--file", file(text))
+    assert len(rows_of(visits)) == len(stored)
 
 
-def test_ids_that_hide_nobody_are_barred_ahead_of_their_facts(pair, file):
+def test_ids_that_resemble_others_are_barred_ahead_and_take_nobody(pair, file):
     (visits,) = pair(["A1", "1-23", "\u0416\u04301"])
-    words = "withdraw", "--table", visits.name
-    ahead = ["A11", "A1-2", "12-3", "\u042f\u043d1", "O'Neil, J"]
-    visits.cluster.run(*words, *ahead)
-    assert "--label" in visits.cluster.refusal(*words, "A1/b")
-    visits.cluster.run(*words, "--label", "A1/b", "--file", file("A1/b \n"))
-    assert "but 'A1' has" in visits.cluster.run(*words, "A1/b").stderr
-    later = [*ahead, "A1/b", "B2"]
+    ahead = ["A11", "A1-2", "12-3", "\u042f\u043d1", "O'Neil, J", "A1/b"]
+    visits.cluster.run("withdraw", "--table", visits.name, "--allow-unknown", *ahead)
     with visits.cluster.connect() as session:
         entity = session.execute(f"TABLE {visits.name}").description[0].name
-    rows = file({entity: later, "city": ["a"] * len(later)})
+    rows = file({entity: [*ahead, "B2"], "city": ["a"] * (len(ahead) + 1)})
     visits.cluster.load(visits.name, "later", rows, "--skip-withdrawn")
-    assert len(rows_of(visits)) == 4
+    assert {id for id, _ in rows_of(visits)} == {"A1", "1-23", "\u0416\u04301", "B2"}
+
+
+def test_a_padded_id_is_barred_ahead_of_its_facts_in_both_spellings(pair, file):
+    (visits,) = pair(["A1"])
+    command = "withdraw", "--table", visits.name, "--file", file("B2 \n")
+    visits.cluster.run(*command, "--allow-unknown")
+    assert "no table has 1 id" in visits.cluster.refusal(*command)
+    with visits.cluster.connect() as session:
+        entity = session.execute(f"TABLE {visits.name}").description[0].name
+    rows = file({entity: ["B2", "B2 ", "C3"], "city": ["a"] * 3})
+    visits.cluster.load(visits.name, "later", rows, "--skip-withdrawn")
+    assert rows_of(visits) == [("A1", "a"), ("C3", "a")]
 
 
 def test_a_padded_list_that_was_used_before_still_withdraws(pair):
@@ -247,10 +230,10 @@ def test_a_padded_list_that_was_used_before_still_withdraws(pair):
     assert rows_of(labs) == [("Z9", "a")]
 
 
-def test_an_earlier_withdrawal_from_one_table_hides_no_twin_in_another(pair):
+def test_a_refused_withdrawal_from_one_table_hides_no_twin_in_another(pair):
     visits, _ = pair(["Z9"], ["A1 "])
-    visits.cluster.run("withdraw", "--table", visits.name, "--only", "A1")
-    assert "'A1 '" in visits.cluster.refusal("withdraw", "--table", visits.name, "A1")
+    for options in ["--only"], []:
+        assert "'A1'" in visits.cluster.refusal("withdraw", "--table", visits.name, *options, "A1")
 
 
 def test_a_purged_padded_id_never_comes_to_mean_its_twin(pair):

@@ -84,6 +84,6 @@ def test_a_purge_deletes_files_from_before_the_move(make_cluster, tmp_path, move
                 etcdctl("put", key, *([] if value else [""]), value=value)
         cluster.run("start", "--host", address)
         assert holders_of_secret(cluster)
-        cluster.run("withdraw", "--table", "visits", 7777)
+        cluster.run("withdraw", "--table", "visits", "--allow-unknown", 7777)
         wait_until(lambda: cluster.status()["purged"], timeout=120)
         assert holders_of_secret(cluster) == []

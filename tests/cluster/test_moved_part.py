@@ -8,6 +8,7 @@ import pytest
 
 from conftest import cluster_factory
 from own_network import run_scenario, run_script
+from points import point
 from small_table import fill
 
 CUT_OFF = 60999  # The group of the process whose links are broken.
@@ -16,10 +17,9 @@ CUT_OFF = 60999  # The group of the process whose links are broken.
 def load_with_a_moved_part(folder):
     with cluster_factory() as make:
         cluster = fill(make())
-        nodes = [cluster.member(f"node-{i}")["address"].rpartition(":")[2] for i in range(2)]
+        nodes = [cluster.member(f"node-{i}")["address"].rpartition(":")[2] for i in range(5)]
         rule = f"meta skgid {CUT_OFF} tcp dport {{{', '.join(nodes)}}} reject with tcp reset"
         chain = f"chain out {{ type filter hook output priority 0; {rule}; }}"
-        subprocess.run(["nft", f"table inet broken {{ {chain}; }}"], check=True)
 
         def run_part(part, **options):
             arguments = "--table", "visits", "--batch", "b", "--timeout", 30, "--part", f"{part}/3"
@@ -29,7 +29,10 @@ def load_with_a_moved_part(folder):
         for part in 1, 2, 3:
             rows = "".join(f"{i},r0,c0,F,{part}\n" for i in range(1000))
             (folder / f"{part}.csv").write_text(f"participant_id,region,clinic,sex,cost\n{rows}")
-        first, broken = run_part(1), run_part(2, group=CUT_OFF)
+        with point("load.before_feed") as feeding:
+            first, broken = run_part(1), run_part(2, group=CUT_OFF)
+            feeding.reached(broken.pid)
+            subprocess.run(["nft", f"table inet broken {{ {chain}; }}"], check=True)
         assert "trying again" in broken.stderr.readline()
         if os.environ["STOPPED"] == "before":
             broken.kill()

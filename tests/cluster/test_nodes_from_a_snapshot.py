@@ -1,10 +1,8 @@
 """Nodes' disks are put back from one snapshot, and the catalog is not."""
 
-import fcntl
-import os
+import contextlib
 import shutil
 import subprocess
-from pathlib import Path
 
 import pytest
 from test_lost_disks import CONTROLLERS
@@ -12,7 +10,9 @@ from test_lost_disks import CONTROLLERS
 from backed_up import SCHEMA, drop, facts, load, people
 from harness import wait_until
 from held_up import held_up, needs_strace
-from tapped_catalog import puts_of, tapped
+from needs import needs
+from points import point
+from rivals import choose, rivals, state_with
 
 NODES = [f"node-{number}" for number in range(3)]
 CATALOG = [f"catalog-{number}" for number in range(5)]
@@ -169,22 +169,14 @@ def test_recover_takes_no_state_that_was_never_committed(make_cluster, tmp_path)
     assert people(cluster, "visits") == [1, 2]
 
 
-def recover_beside(cluster, commit):
-    """A commit comes while the command waits to print its plan, so its first try leaves a state."""
-    output, full = os.pipe()
-    os.write(full, b"\n" * fcntl.fcntl(full, fcntl.F_GETPIPE_SZ))
-    command = ["stdbuf", "-oL", *cluster.command("recover", "--accept-loss")]
-    with subprocess.Popen(command, stdout=full, stderr=full) as recovery, open(output) as said:
-        os.close(full)
-        call = Path(f"/proc/{recovery.pid}/syscall")
-        wait_until(lambda: call.read_text().split()[1:2] == ["0x1"])
-        commit()
-        return said.read().strip()
-
-
-def recover_twice(cluster):
-    said = recover_beside(cluster, lambda: cluster.run("group add", "any", check=False))
-    return said + cluster.run("recover", "--accept-loss").stdout
+def recover_beside(cluster, commit, *options):
+    """A commit comes after the command has stored its state, so its first try leaves that."""
+    with contextlib.ExitStack() as stack:
+        command = "recover", "--accept-loss", *options
+        with point("recover.stored") as watched:
+            watched.reached((recovery := stack.enter_context(cluster.spawn(*command))).pid)
+            commit()
+        return "".join(recovery.communicate())
 
 
 def test_recover_goes_on_past_the_state_of_its_own_first_try(make_cluster, tmp_path):
@@ -214,6 +206,7 @@ def test_recover_passes_over_a_state_that_a_controller_stored_again(
     load(cluster, "visits", "one", 1, 2)
     save(cluster, tmp_path)
     load(cluster, "visits", "two", 3)
+    wait_until(lambda: cluster.status()["shards_to_compact"] == 0)  # A merge makes a version too.
     version = cluster.status()["version"]
     cluster.kill(*NODES)
     for node in NODES:
@@ -221,7 +214,13 @@ def test_recover_passes_over_a_state_that_a_controller_stored_again(
         shutil.copytree(tmp_path / node, cluster.folder / "data" / node)
     cluster.run("start", "--wait", 0, "--name", *NODES)
     wait_until(lambda: cluster.status()["version"] > version)
-    said = recover_twice(cluster) if has_failed else cluster.run("recover", "--accept-loss").stdout
+    listed = rivals(cluster)
+    assert "lost every copy" in listed[state_with(listed, "epoch 2,")]
+    whole = "--state", state_with(listed, "epoch 1,")
+    said = ""
+    if has_failed:
+        said = recover_beside(cluster, lambda: cluster.run("group add", "any", check=False), *whole)
+    said += cluster.run("recover", "--accept-loss", *whole, check=not has_failed).stdout
     assert "Epoch 2 is known" in said
     assert "The facts of epoch 1 are now" in said
     assert people(cluster, "visits") == [1, 2]
@@ -257,100 +256,79 @@ def test_recover_takes_no_loser_whose_rival_came_after_the_snapshot(
     for old in tmp_path.glob("node-*/*/witness"):
         record = cluster.folder / "data" / old.relative_to(tmp_path)
         wait_until(lambda old=old, record=record: old.read_bytes() != record.read_bytes())
-    assert "go on from epoch 1." in cluster.run("recover", "--accept-loss").stdout
+    if is_forgotten:
+        assert "go on from epoch 1." in choose(cluster, "It was published")
+    else:
+        assert "go on from epoch 1." in cluster.run("recover", "--accept-loss").stdout
     cluster.up()
     assert people(cluster, "visits") == [1]
 
 
-def test_recover_tells_a_load_from_rivals_that_no_root_lists(make_cluster, tmp_path):
-    cluster = make_cluster(start=False)
-    plan = plan_after_killed_loads(cluster, tmp_path, lambda: load(cluster, "visits", "won", 2))
-    assert "The last batch of visits is then 'won'" in plan
+COMMANDS = {
+    "load": (["load", "--table", "visits", "--batch", "won"], "load of batch 'won' into visits"),
+    "other load": (["load", "--table", "other", "--batch", "b"], "load of batch 'b' into other"),
+    "release": (["release create", "won"], "the release won"),
+    "group": (["group add", "won"], "the group won"),
+    "retract": (
+        ["retract", "--table", "visits", "--batch", "first"],
+        "retraction of batch 'first'",
+    ),
+}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="a killed load won"),
-    reason="bugs/recover-chose-the-wrong-stored-state.md",
+@needs(shutil.which("faketime"), "faketime")
+@pytest.mark.parametrize(
+    ("winner", "loser", "losers_clock", "is_during"),
+    [
+        ("load", "other load", "+1h", False),
+        ("load", "other load", "-1h", True),
+        ("load", "group", "+1h", True),
+        ("release", "other load", "-1h", False),
+        ("group", "other load", "+0", False),
+        ("retract", "other load", "+1h", False),
+    ],
 )
-def test_recover_tells_a_release_from_rivals_that_no_root_lists(make_cluster, tmp_path):
-    cluster = make_cluster(start=False)
-    plan = plan_after_killed_loads(cluster, tmp_path, lambda: cluster.run("release create", "won"))
-    assert "go on from epoch 1." in plan, "a killed load won"
+def test_recover_does_not_choose_between_a_command_and_a_killed_rival(
+    make_cluster, winner, loser, losers_clock, is_during
+):
+    """Both store a state of one version. The loser dies before the winner begins, or commits."""
+    cluster = make_cluster(nodes=3, disks=1)
+    cluster.create(SCHEMA.format("other"))
+    load(cluster, "visits", "first", 3)
+    cluster.kill(*CONTROLLERS)  # So that nothing is cleaned up.
 
+    def command(name):
+        return cluster.command(*COMMANDS[name][0], *[facts(cluster, 2)] * name.endswith("load"))
 
-def test_recover_names_a_command_that_a_killed_load_may_displace(make_cluster, tmp_path):
-    cluster = make_cluster(start=False)
-    plan = plan_after_killed_loads(cluster, tmp_path, lambda: cluster.run("group add", "won"))
-    assert "batch 'b' into other4, which is kept, or a command that changed no facts, at" in plan
+    def lose(watched):
+        skewed = "env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "faketime", "-m", "-f", losers_clock
+        with subprocess.Popen([*skewed, *command(loser)]):
+            watched.reached().kill()
 
+    with point("commit.before_catalog") as watched:
+        if not is_during:
+            lose(watched)
+        with subprocess.Popen(command(winner)) as won:
+            held = watched.reached(won.pid)
+            if is_during:
+                lose(watched)
+            held.go()
+    assert won.returncode == 0
+    cluster.down()
+    for record in cluster.folder.glob("data/node-*/*/witness"):  # As when 512 have followed.
+        record.unlink()
+    cluster.run("reset-catalog")
+    cluster.run("start", "--wait", 0, "--name", *NODES)
+    wait_until(lambda: all(node["state"] != "down" for node in cluster.status()["nodes"]))
 
-def test_recover_names_a_removal_that_a_killed_load_may_displace(make_cluster, tmp_path):
-    cluster = make_cluster(start=False)
-    retract = "retract", "--table", "visits", "--batch", "first"
-    plan = plan_after_killed_loads(cluster, tmp_path, lambda: cluster.run(*retract))
-    assert "batch 'b' into other4, which is kept, or a command, at" in plan
-
-
-def test_recover_gives_up_no_load_for_a_command_killed_during_its_commit(make_cluster, tmp_path):
-    cluster = make_cluster(start=False)
-    plan = plan_after_killed_loads(
-        cluster, tmp_path, lambda: load(cluster, "visits", "won", 2), rival=["group add", "never"]
-    )
-    assert "batch 'won' into visits, which is kept, or a command that changed no facts" in plan
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="a killed load won"),
-    reason="bugs/recover-chose-the-wrong-stored-state.md",
-)
-def test_recover_tells_a_load_from_one_killed_during_its_commit(make_cluster, tmp_path):
-    cluster = make_cluster(start=False)
-    (rows := tmp_path / "rival.csv").write_text("id,d,n\n1,a,1\n")
-    rival = ["load", "--table", "other0", "--batch", "b", rows]
-    plan = plan_after_killed_loads(
-        cluster, tmp_path, lambda: load(cluster, "visits", "won", 2), rival
-    )
-    assert "Nothing shows which of these committed" in plan
-    assert "batch 'won' into visits, which is kept" in plan, "a killed load won"
-
-
-def plan_after_killed_loads(cluster, tmp_path, winner, rival=None):
-    """Given a rival command, that is killed instead, once the winner has stored its state."""
-
-    def is_notice(request):
-        return any(key.endswith("/proposal") for key in puts_of(request))
-
-    def kill_at_its_notice(request):
-        if losers and is_notice(request):
-            losers[-1].kill()
-            losers[-1].wait()
-
-    def lose(*command):
-        tap.before_request = kill_at_its_notice
-        losers.append(cluster.spawn(*command))
-        losers[-1].communicate()
-
-    losers = []
-    with tapped(cluster, tmp_path, ["node,gateway", "node", "node"]) as tap:
-        others = [f"other{number}" for number in range(5)]
-        for table in "visits", *others:
-            cluster.create(SCHEMA.format(table))
-        cluster.load("visits", "first", facts(cluster, 3))
-        cluster.kill(*CONTROLLERS)  # So that nothing is cleaned up.
-        if rival:
-            tap.before_request = lambda request: is_notice(request) and lose(*rival)
-        else:
-            for table in others:
-                lose("load", "--table", table, "--batch", "b", facts(cluster, 1))
-        winner()
-        cluster.run("down")
-        for record in cluster.folder.glob("data/node-*/*/witness"):
-            record.unlink()
-        tap.is_cut = True
-        cluster.run("start", "--wait", 0, "--name", *NODES)
-        return wait_until(lambda: cluster.run("recover", check=False).stdout)
+    listed = rivals(cluster)
+    kept, given_up = (state_with(listed, COMMANDS[name][1]) for name in (winner, loser))
+    assert kept != given_up
+    assert all("Nothing shows whether" in listed[state] for state in (kept, given_up))
+    cluster.run("recover", "--accept-loss", "--state", kept)
+    cluster.up()
+    assert people(cluster, "other") == []
+    assert people(cluster, "visits") == {"load": [2, 3], "retract": []}.get(winner, [3])
 
 
 def test_recover_gives_up_no_table_that_has_all_its_files(make_cluster):

@@ -19,7 +19,7 @@ def test_clean_up_spares_old_runs_whose_successors_are_lost(make_cluster, tmp_pa
 
     snapshot = runs()
     assert snapshot
-    cluster.run("withdraw", "--table", "visits", *range(500))
+    cluster.run("withdraw", "--table", "visits", "--allow-unknown", *range(500))
     wait_until(lambda: cluster.status()["purged"])
     cluster.kill(*NODES)
     for restore in restores:

@@ -14,7 +14,7 @@ import pytest
 from test_controller import CATALOG, NODES, assert_right, copy_disks, wait_until_settled, witnesses
 from test_query_path import loaded
 
-from harness import has_ended, wait_until
+from harness import wait_until, watch
 
 CONTROLLERS = [f"controller-{i}" for i in range(3)]
 PUBLISHED = bytes([11 << 3, 1])  # That field of a Root, which 18 more bytes follow.
@@ -100,12 +100,13 @@ def test_a_catalog_member_that_the_others_left_behind_rejoins(cluster, tmp_path)
     starting = cluster.spawn("start", "--name", "catalog-4")
     pid = wait_until(lambda: cluster.status()["catalog"][4]["pid"])
     wait_until(lambda: Path(f"/proc/{pid}/comm").read_text() == "etcd\n")
+    has_ended = watch(pid)
     cluster.pause("catalog-4")
     cluster.start(*CATALOG[:4], *CONTROLLERS)
     facts.load("third", 1000)
     cluster.resume("catalog-4")
 
-    wait_until(lambda: has_ended(pid), what="the member to be ended")
+    wait_until(has_ended, what="the member to be ended")
     starting.communicate()
     assert "have gone on without" in cluster.log("catalog-4")
     cluster.wait_until_healthy()

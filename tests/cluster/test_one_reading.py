@@ -115,16 +115,11 @@ def test_a_point_that_may_group_thousands_is_doubted(read, file):
     assert read("float8", "", file(written("1.125", 850, delimiter="\t"))) == ["1.125", "850"]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="taken for fractions"),
-    reason="a point among tabs is a decimal mark unless something casts doubt on it",
-)
-def test_a_point_among_tabs_is_doubted_with_no_other_sign(read, file):
-    grouped = ["1.234", "12.345"]
-    assert read("float8", "", file(written(*grouped, delimiter="\t"))) != grouped, (
-        "taken for fractions"
-    )
+def test_a_point_with_no_other_sign_is_a_decimal_mark_unless_declared(read, file):
+    path = file(written("1.234", "12.345", delimiter="\t"))
+    assert read("float8", "", path) == ["1.234", "12.345"]
+    assert read("float8", "formats.v = 'comma'", path) == ["1234", "12345"]
+    assert read("float8", "", path, "--decimal=comma") == ["1234", "12345"]
 
 
 def test_a_spreadsheets_dash_for_zero_is_not_taken_for_null(read, file):
@@ -366,20 +361,19 @@ def test_a_converted_copy_in_a_folder_is_refused(table, file, tmp_path, copy):
     assert len(table().load(*files)) == 2
 
 
-def test_a_load_that_is_repeated_from_its_compressed_copy_loses_the_same_facts(
-    make_cluster, tmp_path
-):
+def test_a_restore_knows_a_retracted_batch_by_its_compressed_copy(make_cluster, tmp_path):
     old, new = (make_cluster(nodes=3, disks=1) for _ in range(2))
     epoch = backed_up.load(old, "visits", "a", 1)
     old.run("backup", "--to", tmp_path / "backup")
     (plain := tmp_path / "b.csv").write_text("id,d,n\n2,good,1\n3,bad,1\n")
     old.load("visits", "b", plain)
     old.run("retract", "--table", "visits", "--where", "d = 'bad'")
-    old.run("backup", "--to", tmp_path / "backup")
     new.run("restore", "--from", tmp_path / "backup", "--epoch", epoch)
     (packed := tmp_path / "b.csv.gz").write_bytes(gzip.compress(plain.read_bytes()))
     new.load("visits", "b", packed)
-    assert backed_up.people(new, "visits") == [1, 2]
+    new.run("backup", "--to", tmp_path / "new")
+    old.run("drop", "--table", "visits")
+    assert "where d = 'bad'" in old.refusal("restore", "--from", tmp_path / "new")
 
 
 def test_a_link_between_two_partitions_needs_its_whole_path(table, file, tmp_path):

@@ -74,7 +74,7 @@ def test_they_follow_the_table(make_cluster):
     check(cluster)
     load(cluster, "corrections", 2000, sex_of=lambda person: person % 2 if person % 7 else 0)
     check(cluster)
-    cluster.run("withdraw", "--table", "visits", *range(0, 3000, 9))
+    cluster.run("withdraw", "--table", "visits", "--allow-unknown", *range(0, 3000, 9))
     check(cluster)
     cluster.run("retract", "--table", "visits", "--batch", "second")
     check(cluster)

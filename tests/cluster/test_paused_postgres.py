@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from harness import children_of, has_ended, wait_until
+from harness import children_of, wait_until, watch
 
 
 @pytest.mark.parametrize("gateway_is_dead", [False, True])
@@ -15,18 +15,20 @@ def test_down_ends_a_paused_postgres(make_cluster, gateway_is_dead):
     record = cluster.paths("gateway-0")[0] / "postgres/postmaster.pid"
     postmaster = int(record.read_text().split()[0])
     os.kill(postmaster, signal.SIGSTOP)
-    processes = [postmaster, *children_of(postmaster)]
+    processes = {pid: watch(pid) for pid in (postmaster, *children_of(postmaster))}
     try:
         for pid in processes:
             os.kill(pid, signal.SIGSTOP)
         if gateway_is_dead:
-            os.kill(gateway := cluster.pid("gateway-0"), signal.SIGKILL)
-            wait_until(lambda: has_ended(gateway))
+            gateway_has_ended = watch(gateway := cluster.pid("gateway-0"))
+            os.kill(gateway, signal.SIGKILL)
+            wait_until(gateway_has_ended)
         cluster.down()
-        assert [pid for pid in processes if not has_ended(pid)] == []
+        assert [pid for pid, has_ended in processes.items() if not has_ended()] == []
     finally:
-        for pid in processes:
+        for pid, has_ended in processes.items():
             with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGCONT)
+                if not has_ended():
+                    os.kill(pid, signal.SIGCONT)
     cluster.up()
     assert cluster.query("SELECT 1") == [(1,)]

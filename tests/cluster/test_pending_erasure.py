@@ -11,8 +11,9 @@ from comparison.forms import FORMS, make_queries
 from comparison.judges import Session, fail_on_any, fault_in
 
 
-@pytest.mark.parametrize("has_cubes", [True, False])
-@pytest.mark.parametrize("entity", ["bigint", None])
+@pytest.mark.parametrize(
+    ("entity", "has_cubes"), [("bigint", True), ("bigint", False), (None, True)]
+)
 def test_answers_equal_an_ordinary_tables(make_cluster, tmp_path, entity, has_cubes):
     cluster, saved = make_cluster(nodes=3, disks=1), tmp_path / "backup"
     schema, files = awkward.write(tmp_path, "t", entity, extreme=False)
@@ -23,13 +24,15 @@ def test_answers_equal_an_ordinary_tables(make_cluster, tmp_path, entity, has_cu
     cluster.kill(*(controller["name"] for controller in cluster.status()["controllers"]))
     if entity:
         rows.withdraw("who", "who % 7 = 0", tmp_path / "withdrawn.txt")
-        cluster.run("withdraw", "--table", "t", "--file", tmp_path / "withdrawn.txt")
-    rows.retract(files[1].stem)
-    cluster.run("retract", "--table", "t", "--batch", files[1].stem)
+        cluster.run(
+            "withdraw", "--table", "t", "--allow-unknown", "--file", tmp_path / "withdrawn.txt"
+        )
     if not has_cubes:
         cluster.run("drop", "--table", "t")
         cluster.run("restore", "--from", saved)  # It marks them, and gives up the cubes.
         assert "they are purged" in cluster.refusal("optimize", "--table", "t")
+    rows.retract(files[1].stem)
+    cluster.run("retract", "--table", "t", "--batch", files[1].stem)
     [(facts,)] = cluster.query("SELECT count(*) FROM t")
     assert cluster.query("SELECT facts FROM shellcube.tables") == [(facts,)]
 

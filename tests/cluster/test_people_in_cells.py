@@ -12,6 +12,7 @@ from test_cuboid_builds import finish, held, reaches
 from test_learned_cuboids import without_controllers
 
 from harness import wait_until
+from points import Held, point
 
 SCHEMA = """
 table = "visits"
@@ -131,7 +132,7 @@ class Visits:
         people = range(self.withdrawn, self.withdrawn + 30)
         self.withdrawn = people.stop
         self.oracle.execute("DELETE FROM visits WHERE person < ?", [people.stop])
-        self.cluster.run("withdraw", "--table", "visits", *people)
+        self.cluster.run("withdraw", "--table", "visits", "--allow-unknown", *people)
 
     def _alter(self, schema, *words):
         path = self.cluster.folder.parent / "altered.toml"
@@ -202,6 +203,9 @@ class Visits:
         wait_until(lambda: self.cluster.status()["cuboids_behind"] == 0, what="the cuboids")
         wait_until(lambda: self.compare()[0] >= 10, what="cells to count people")
 
+    def compare_until_both_kinds_answer(self):
+        wait_until(lambda: min(self.compare()) >= 10, what="cells to count people and totals")
+
     def of_people(self):
         listed = self.cluster.query("SELECT levels, aggregates FROM shellcube.cuboids")
         return {(levels, shown) for levels, shown in listed if COUNT in shown}
@@ -223,6 +227,10 @@ def rounded(value):
 @pytest.fixture(autouse=True)
 def verbose_commands(monkeypatch):
     monkeypatch.setenv("SHELLCUBE_LOG_LEVEL", "info")
+
+
+def as_on_a_busy_cluster():
+    return point("load.lets_cuboids_lag", then=Held.fail)
 
 
 def learned(cluster, seed):
@@ -343,6 +351,35 @@ def test_removals_while_they_catch_up_are_taken_from_them(visits, load, removals
     visits.compare_once_caught_up()
 
 
+def test_on_a_busy_cluster_they_gain_each_batch_before_its_commit(visits):
+    with visits.without_controllers(), as_on_a_busy_cluster():
+        for load in visits.night, visits.correct, visits.replace_by:
+            load()
+            visits.compare_until_both_kinds_answer()
+
+
+@pytest.mark.parametrize("first", ["load", "round"])
+def test_they_gain_no_batch_twice_if_a_load_and_their_round_both_bring_it(visits, first):
+    def await_cuboids():
+        wait_until(lambda: visits.cluster.status()["cuboids_behind"] == 0, what="the cuboids")
+
+    await_cuboids()
+    with point("cuboids.before_commit") as committing, point("load.cuboids_built") as built:
+        visits.small_batch()
+        in_round = committing.reached()
+        committing.hold_no_more()
+        with as_on_a_busy_cluster():
+            load = visits.cluster.spawn("load", *visits.write(300))
+            in_load = built.reached(load.pid)
+        if first == "round":
+            in_round.go()
+            await_cuboids()
+        in_load.go()
+        finish(load)
+    await_cuboids()
+    visits.compare_until_both_kinds_answer()
+
+
 def test_a_round_is_scanned_again_if_a_cuboids_builder_dies(visits):
     def is_scanned_again_without(node):
         visits.night()
@@ -418,6 +455,12 @@ def test_cells_scans_and_duckdb_agree_through_any_history(make_cluster, seed):
         visits.night()
         cluster.restart(cluster.status()["leader"])
 
+    def if_busy(event):
+        """Loads then give the cuboids their batches."""
+        with as_on_a_busy_cluster() if busy.random() < 0.5 else contextlib.nullcontext():
+            event()
+
+    busy = random.Random(seed)
     events = [visits.night, visits.small_batch, visits.late_facts, visits.change_a_constant]
     events += [visits.withdraw, visits.retract, visits.correct]
     events += [visits.retract_where, visits.replace_by]
@@ -429,11 +472,11 @@ def test_cells_scans_and_duckdb_agree_through_any_history(make_cluster, seed):
     while events and reaches(optimize, "scanning version"):
         event = events.pop()
         with contextlib.nullcontext() if event is kill_builder else held(optimize):
-            event()
+            if_busy(event)
             visits.compare()
     finish(optimize)
     for event in events:
-        event()
+        if_busy(event)
         visits.compare()
         if visits.chance.random() < 0.6:
             visits.compare_once_caught_up()

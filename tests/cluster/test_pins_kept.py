@@ -24,7 +24,7 @@ def transaction(cluster):
 
 
 def rewrite_every_run(cluster):
-    cluster.run("withdraw", "--table", "visits", *range(500))
+    cluster.run("withdraw", "--table", "visits", "--allow-unknown", *range(500))
 
 
 def test_a_transaction_outlasts_all_its_holders_and_then_their_heirs(make_cluster):

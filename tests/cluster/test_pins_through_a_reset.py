@@ -14,7 +14,7 @@ def test_a_transaction_keeps_its_files(make_cluster):
         session.execute("SET shellcube.result_cache = off; SET shellcube.use_cubes = off")
         session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
         assert session.execute(TOTALS).fetchall() == totals()
-        cluster.run("withdraw", "--table", "visits", *range(500))
+        cluster.run("withdraw", "--table", "visits", "--allow-unknown", *range(500))
         time.sleep(28)  # Clean-up has known the latest version for longer than a pin lasts.
 
         # The pauses make the leader read the pins before the gateway records its own.

@@ -15,7 +15,7 @@ from small_table import TOTALS, fill, load_small, totals
 def read_a_version_and_replace_it(cluster, session):
     load_small(cluster, "second")
     assert session.execute(TOTALS).fetchall() == totals(2)
-    cluster.run("withdraw", "--table", "visits", *range(500))
+    cluster.run("withdraw", "--table", "visits", "--allow-unknown", *range(500))
 
 
 def begin_while_cut_off(folder):

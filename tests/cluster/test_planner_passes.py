@@ -22,6 +22,8 @@ CONTACTS = """SELECT count(DISTINCT b.pid) FROM visits a JOIN visits b USING (dx
 NEEDS = {
     "inline_functions": "SELECT count(*) FROM pg_temp.smokers()",
     "inline_with": "WITH v AS MATERIALIZED (SELECT * FROM visits) SELECT count(*) FROM v",
+    "recursion": """WITH RECURSIVE r AS (SELECT pid, age FROM visits UNION ALL
+                    SELECT pid, age + 1 FROM r WHERE age < 3) SELECT count(*) FROM r""",
     "share_limit": """SELECT * FROM (SELECT dx, day, count(*) n FROM visits GROUP BY 1, 2) g
                       ORDER BY n DESC, dx, day LIMIT 3""",
     "group_limits": "SELECT DISTINCT ON (dx) dx, day FROM visits ORDER BY dx, day",
@@ -34,8 +36,11 @@ NEEDS = {
     "gather_tables": CONTACTS,
     "filter_gathered": CONTACTS,
     "first_rows": FIRSTS,
+    "rank_cutoffs": """SELECT sum(b) FROM (SELECT rank() OVER (PARTITION BY sex ORDER BY cost) a,
+        sum(age) OVER (PARTITION BY dx ORDER BY cost) b FROM visits) r WHERE a < 9""",
     "tie_entities": COHORT,
     "repartition": "SELECT count(DISTINCT b.pid) FROM visits a JOIN visits b USING (day, age)",
+    "split_windows": "SELECT sum(n) FROM (SELECT sum(age) OVER (ORDER BY lab) n FROM visits) w",
     "idle_sorts": SORTED,
     "idle_repeats": PAIRS,
     "flat_joins": CODED,
@@ -66,8 +71,8 @@ def plan_and_answer(session, sql):
 
 @pytest.mark.parametrize("name", NEEDS)
 def test_a_pass_changes_the_plan_and_not_the_answer(session, name):
-    if name == "repartition":
-        session.execute("SET shellcube.repartition_rows = 0")
+    if name in ("rank_cutoffs", "repartition", "split_windows"):
+        session.execute("SET shellcube.repartition_rows = 100")
     plan, answer = plan_and_answer(session, NEEDS[name])
     session.execute(f"SET shellcube.disabled_passes = {name}")
     plan_without, answer_without = plan_and_answer(session, NEEDS[name])

@@ -344,17 +344,33 @@ def test_a_barrier_view_is_pushed_unless_the_statement_could_tell_of_its_hidden_
             session.execute("SELECT count(*) FROM northern WHERE 1 / minutes > 0")
 
 
-def test_leaving_a_group_tells_of_policies_that_narrowed_other_grants(cluster):
-    add_analyst(cluster, "granted", "visits")
-    add_analyst(cluster, "bare")
-    cluster.run("group add", "visitors", "granted", "bare")
-    cluster.run("policy add", "few", "--group", "visitors", "--min-participants", 5)
-    cluster.run("grant", "--group", "visitors", "--table", "visits")
-    said = cluster.run("group leave", "visitors", "granted", "bare").stderr
-    assert "granted keeps other grants, which policy few of visitors no longer narrows" in said
-    assert "bare" not in said
-    cluster.run("group join", "visitors", "granted", "bare")
-    assert cluster.run("group remove", "visitors").stderr == said
+@pytest.mark.parametrize("command", ["leave", "remove"])
+def test_leaving_a_group_widens_no_other_grant(cluster, command):
+    group, granted, bare = (f"{command}_{name}" for name in ("visitors", "granted", "bare"))
+    connect = add_analyst(cluster, granted, "visits")
+    add_analyst(cluster, bare)
+    cluster.run("group add", group, granted, bare)
+    for holder, regions in (("--group", group), "north"), (("--user", granted), "north,south"):
+        where = ["--table", "visits", "--where", f"region={regions}"]
+        cluster.run("policy add", "few", *holder, *where)
+    cluster.run("grant", "--group", group, "--table", "visits")
+    leave = [f"group {command}", group, *([granted, bare] if command == "leave" else [])]
+    said = cluster.run(*leave).stderr
+    assert f"shellcube policy remove few_2 --user {granted}" in said
+    assert bare not in said + cluster.run("policy list").stdout
+    regions = "SELECT DISTINCT region FROM visits ORDER BY 1"
+    with connect() as session:
+        assert rows(session, regions) == [("north",)]
+        cluster.run("policy remove", "few_2", "--user", granted)
+        assert rows(session, regions) == [("north",), ("south",)]
+
+
+def test_the_operator_can_have_a_leavers_policies_lifted(cluster):
+    add_analyst(cluster, "graduate", "visits")
+    cluster.run("group add", "students", "graduate")
+    cluster.run("policy add", "few", "--group", "students", "--min-participants", 5)
+    assert cluster.run("group leave", "students", "graduate", "--lift-policies").stderr == ""
+    assert "graduate" not in cluster.run("policy list").stdout
 
 
 def test_explain_counts_nothing_below_a_view_that_lends_its_rights(cluster):

@@ -52,7 +52,7 @@ def test_an_old_disk_is_purged_again(make_cluster, tmp_path, member):
     subprocess.run(["cp", "-a", folder, tmp_path / "old"], check=True)
     assert files_with_secret(tmp_path / "old")
     cluster.up()
-    cluster.run("withdraw", "--table", "visits", 7777)
+    cluster.run("withdraw", "--table", "visits", "--allow-unknown", 7777)
     wait_until(lambda: is_purged(cluster))
 
     cluster.run("down", "--name", member)
@@ -71,7 +71,7 @@ def test_a_purge_waits_for_a_gateways_archive_and_says_so(make_cluster):
     archiving = "wal_level = replica\narchive_mode = on\narchive_command = '{}'\n"
     settings.write_text(archiving.format(""))
     cluster.up()
-    cluster.run("withdraw", "--table", "visits", 1)
+    cluster.run("withdraw", "--table", "visits", "--allow-unknown", 1)
     wait_until(lambda: "gateway-0 (PostgreSQL keeps earlier files" in cluster.run("status").stdout)
     assert not is_purged(cluster)
     settings.write_text(archiving.format("sleep 0.5"))
@@ -123,7 +123,7 @@ def test_a_purge_waits_for_an_added_gateway_until_it_is_removed(make_cluster):
     cluster.start("gateway-1")
     assert cluster.query(TOTALS, gateway=1) == totals()
     cluster.run("down", "--name", "gateway-1")
-    cluster.run("withdraw", "--table", "visits", 1)
+    cluster.run("withdraw", "--table", "visits", "--allow-unknown", 1)
     wait_until(lambda: "purging gateway-0" not in cluster.run("status").stdout)
     assert "purging gateway-1 (it does not answer)" in cluster.run("status").stdout
     assert not is_purged(cluster)

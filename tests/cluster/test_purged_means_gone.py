@@ -138,7 +138,7 @@ def test_it_waits_for_a_shared_table_that_is_set_aside(cluster, tmp_path):
             SELECT shellcube.share('gifts', 'donors', ids => '{{}}')""")
     cluster.create(SCHEMA.format("samples").replace("pid", "donor"))
     ends = sum(cluster.log(f"controller-{n}").count("are purged") for n in range(3))
-    cluster.run("withdraw", "--table", "samples", LEAVER)
+    cluster.run("withdraw", "--table", "samples", "--allow-unknown", LEAVER)
     try:
         wait_until(
             lambda: (
@@ -194,7 +194,8 @@ def test_it_names_a_writer_that_it_waits_for_and_waits_for_no_later_one(cluster)
         await_purge(cluster)
 
         first.execute("BEGIN; CREATE TABLE first AS SELECT 1")
-        cluster.run("withdraw", "--table", "plain", 99)  # With no facts, its purge has one step.
+        # With no facts, its purge has one step.
+        cluster.run("withdraw", "--table", "plain", "--allow-unknown", 99)
         wait_until(lambda: cluster.status()["holding_up_purge"], 120)
         later.execute("BEGIN; CREATE TABLE later AS SELECT 1")
         first.execute("ROLLBACK")

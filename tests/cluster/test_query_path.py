@@ -42,6 +42,18 @@ def test_a_slow_scan_is_logged_with_its_last_node(facts):
     )
 
 
+def test_a_statements_later_scans_keep_its_place(facts):
+    def ages():
+        name = "node_query_age_seconds_total"
+        return sum(metric(facts.cluster, f"node-{node}", name) for node in range(5))
+
+    scan = "SELECT sum(cost) FROM facts WHERE cost > {}"
+    with facts.connect() as connection:
+        before = ages()
+        connection.execute(f"{scan.format(1)}; SELECT pg_sleep(2); {scan.format(2)}")
+    assert ages() - before >= 2
+
+
 def test_the_result_cache_serves_one_epoch(facts):
     def hits():
         return metric(facts.cluster, "gateway-0", 'query_seconds_count{path="result_cache"}')

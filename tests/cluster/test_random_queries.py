@@ -53,7 +53,7 @@ class Biobank:
     def withdrawal(self):
         listing = self.folder / "withdrawn.txt"
         self.judge.withdraw("participant_id", "participant_id % 7 = 0", listing)
-        self.cluster.run("withdraw", "--table", "visits", "--file", listing)
+        self.cluster.run("withdraw", "--table", "visits", "--allow-unknown", "--file", listing)
 
     def retraction(self):
         self.cluster.run("retract", "--table", "visits", "--batch", "night-3")

@@ -82,8 +82,12 @@ def test_so_do_those_on_a_table_with_fragments_and_cubes(make_cluster):
     )
     assert re.search("Fragments Skipped: [1-9]", str(plan))
     tally = Tally()
-    for trial in search(cluster, SEEDS[:40], options):
-        tally.add(trial)
+    # Few statements read a mini-cube, and every change to the grammar moves them.
+    for first in range(0, 400, 40):
+        for trial in search(cluster, SEEDS[first : first + 40], options):
+            tally.add(trial)
+        if tally.placements[FROM_CUBES]:
+            break
     assert not tally.differences, "\n".join(map(str, tally.differences))
     assert tally.verdicts[SAME_ANSWER.kind] > 20 and tally.placements[FROM_CUBES], str(tally)
 
@@ -160,9 +164,12 @@ def test_the_judge_excuses_only_what_postgres_leaves_open(judge, statement, pose
     assert judge.compare(statement, got, right).kind == kind
 
 
-def test_the_judge_excuses_a_spelling_only_if_a_part_shows_both(judge):
+@pytest.mark.parametrize(
+    "grouping", [labelled("g", " GROUP BY n"), " GROUP BY n", " GROUP BY DISTINCT n"]
+)
+def test_the_judge_excuses_a_spelling_only_if_a_part_shows_both(judge, grouping):
     values = "SELECT n FROM (VALUES (1, 1.0), (2, 1.00)) v (k, n)"
-    statement = phrase(f"SELECT n FROM ({values} ORDER BY k) s", labelled("g", " GROUP BY n"))
+    statement = phrase(f"SELECT n FROM ({values} ORDER BY k) s", grouping)
     right = judge.ordinary.run(statement.sql())
     kinds = [
         judge.compare(statement, judge.ordinary.run(f"SELECT {n} n"), right).kind

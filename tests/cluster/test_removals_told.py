@@ -24,12 +24,11 @@ def site(cluster, tmp_path):
 def test_an_id_that_was_pasted_badly_is_refused(site):
     site.entity = "code text"
     site.run("create", site.schema())
-    site.run("withdraw", "--table", "t", "A1,")
     site.load("a", "code,site", [("A1", "x"), ("B2", "x"), ("b2", "x")])
     for pasted in "A1,", "'A1'", "A1\u00a0", "\u200bA1", "\u201cA1\u201d;", "a1":
-        assert "but 'A1' has" in site.cluster.refusal("withdraw", "--table", "t", pasted, "B2")
+        assert "no table has 1 id" in site.cluster.refusal("withdraw", "--table", "t", pasted)
     for _ in range(2):
-        site.run("withdraw", "--table", "t", "b2", "C3,")
+        site.run("withdraw", "--table", "t", "b2")
         site.await_purge()
     assert site.cluster.query("SELECT code FROM t ORDER BY 1") == [("A1",), ("B2",)]
 
@@ -84,12 +83,12 @@ def test_status_counts_the_facts_of_a_restore_before_its_purge(site):
     site.retract("site = 's1'")
     site.load("fix", "pid,site,kg", [(102, "s2", 2)], "--replace-by", "site")
     site.back_up()
-    site.restore(*first)
+    site.restore(*first, "--as-it-was")
 
     def is_purged():
         status = site.cluster.status()
-        assert site.one("SELECT count(*) FROM t") == (73,)
-        assert all(table["facts"] == 73 for table in status.get("tables") or [])
+        assert site.one("SELECT count(*) FROM t") == (98,)
+        assert all(table["facts"] == 98 for table in status.get("tables") or [])
         return status.get("tables") and status["purged"]
 
     wait_until(is_purged, 120)
@@ -192,7 +191,7 @@ def test_a_withdrawal_reaches_the_past_of_a_table_with_another_name_and_type(sit
     site.back_up()
     site.run("drop", "--table", "t")
     site.cluster.create(site.schema().read_text().replace('"t"', '"u"').replace("bigint", "text"))
-    site.run("withdraw", "--table", "u", 1)
+    site.run("withdraw", "--table", "u", "--allow-unknown", 1)
     site.run("drop", "--table", "u")
     if place == "backup":
         assert "--doubtful-withdrawals" in site.restore(check=False).stderr
@@ -212,18 +211,17 @@ def test_a_withdrawal_reaches_the_past_of_tables_that_were_retyped_one_by_one(
     site.run("create", site.schema())
     site.load("a", "pid,site", [(1, "x"), (2, "x")])
     create_with_text_ids("first")
-    site.run("withdraw", "--table", "first", 2)  # It leaves t as it is.
+    site.run("withdraw", "--table", "first", "--allow-unknown", "--except", "t", 2)
     site.back_up()
     site.run("drop", "--table", "t")
     create_with_text_ids("second")
-    site.run("withdraw", "--table", "second", 1)
+    site.run("withdraw", "--table", "second", "--allow-unknown", 1)
     drop(site.cluster, "first", "second")
     assert "--doubtful-withdrawals" in site.restore(check=False).stderr
     site.restore("--doubtful-withdrawals", "apply")
     assert site.cluster.query("SELECT pid FROM t") == [(2,)]
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="bugs/cohort-lost-its-retyped-table.md")
 def test_a_cohort_follows_a_retyped_table_after_its_old_type_returns(site):
     site.entity = "donor bigint"
     site.run("create", site.schema())
@@ -246,16 +244,14 @@ def test_a_cohort_follows_a_retyped_table_after_its_old_type_returns(site):
     share("late", "v")
     site.run("withdraw", "--table", "u", 1)
     early = site.cluster.query("TABLE of_donor.early ORDER BY 1")
-    assert early[-2:] == [(2,), (3,)]
+    assert early == [(2,), (3,)]
     assert site.cluster.query("TABLE of_donor.late ORDER BY 1") == [(1,), (2,), (3,)]
     site.run("drop", "--table", "u")
     site.cluster.create(schema.replace('"t"', '"u"'))
     site.run("drop", "--table", "u")
     site.cluster.create(schema.replace('"t"', '"u"').replace("donor", "sample"))
-    site.run("withdraw", "--table", "u", 2)
+    site.run("withdraw", "--table", "u", "--allow-unknown", 2)
     assert site.cluster.query("TABLE of_donor.early ORDER BY 1") == early
-    if (1,) in early:
-        raise LookupError("the withdrawn id is still there")
 
 
 @pytest.mark.parametrize("has_facts", [True, False])

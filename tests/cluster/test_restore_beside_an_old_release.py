@@ -1,12 +1,8 @@
 """A release is older than a column, by which facts were corrected before it was dropped."""
 
-import pytest
 from test_restore_removals import Site
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PermissionError, reason="bugs/restore-refused-for-an-older-release.md"
-)
 def test_an_earlier_epoch_is_restored(make_cluster, tmp_path):
     source, target = (Site(make_cluster(nodes=3, disks=1), tmp_path) for _ in range(2))
     source.run("create", source.schema())
@@ -22,7 +18,7 @@ def test_an_earlier_epoch_is_restored(make_cluster, tmp_path):
     source.run("alter", source.schema(), "--drop", "z")
     source.await_purge()
     source.back_up()
-    done = target.restore(*epoch, check=False)
-    if "kept for release old" in done.stderr:
-        raise PermissionError(done.stderr)
-    assert target.one("SELECT count(*) FROM t") == (38,)
+    assert len(target.undo(*epoch)) == 2
+    assert target.one("SELECT count(*) FROM t") == (40,)
+    assert target.one("SELECT count(*) FROM t", "old") == (20,)
+    assert len(target.one("TABLE t")) == 2

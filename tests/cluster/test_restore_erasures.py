@@ -1,4 +1,4 @@
-"""Whatever left after a backup was made stays gone when that backup is restored."""
+"""Whoever was withdrawn after a backup was made stays gone when that backup is restored."""
 
 import shutil
 
@@ -42,10 +42,10 @@ class Site:
     def back_up(self):
         return int(self.run("backup", "--to", self.saved).stdout.split()[3].strip(":"))
 
-    def restore_first(self, target):
+    def restore_first(self, target, *options):
         """Gives the two tables' sums, which are the same before and after the purge."""
         for _ in range(2):
-            target.run("restore", "--from", self.saved, "--epoch", self.first)
+            target.run("restore", "--from", self.saved, "--epoch", self.first, *options)
         question = "SELECT (SELECT sum(n) FROM visits), (SELECT sum(n) FROM labs)"
         [sums] = target.query(question)
         wait_until(lambda: target.status()["purged"])
@@ -77,11 +77,11 @@ def test_across_a_restore_that_changed_the_ids(site, target):
     site.run("user remove", "leaver")
     site.back_up()
 
-    assert site.restore_first(target) == (301, 301)
+    told = target.refusal("restore", "--from", site.saved, "--epoch", site.first)
+    assert "batch two of visits was retracted" in told
+    assert site.restore_first(target, "--as-it-was") == (4301, 301)
     assert target.run("user list").stdout == "ana: nothing\nbo: visits (id, n)\n"
-    again = ["--table", "visits", "--batch", "two", site.folder / "facts.csv"]
-    assert "was retracted" in target.refusal("load", *again)
-    again[3] = "three"
+    again = ["--table", "visits", "--batch", "three", "--again", site.folder / "facts.csv"]
     assert "has been withdrawn" in target.refusal("load", *again)
 
 
@@ -95,7 +95,9 @@ def test_from_tables_that_no_later_backup_has(site, target):
     site.grant("leaver")
     site.back_up()
 
-    assert site.restore_first(target) == (21, 21)
+    told = target.refusal("restore", "--from", site.saved, "--epoch", site.first)
+    assert "batch two of visits was retracted" in told
+    assert site.restore_first(target, "--as-it-was") == (54021, 21)
     assert target.run("user list").stdout == "ana: nothing\nbo: nothing\nleaver: nothing\n"
 
 
@@ -110,7 +112,10 @@ def test_a_cluster_remembers_what_no_backup_records(site):
     site.run("retract", "--table", "visits", "--batch", "two")
     site.run("user remove", "leaver")
     site.drop("visits", "labs")
-    assert site.restore_first(site.cluster) == (21, 21)
+    assert "batch two of visits was retracted" in site.cluster.refusal(
+        "restore", "--from", site.saved
+    )
+    assert site.restore_first(site.cluster, "--as-it-was") == (54021, 21)
     assert site.run("user list").stdout == "ana: nothing\nbo: nothing\n"
 
 

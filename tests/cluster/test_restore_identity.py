@@ -1,13 +1,11 @@
 """A restore gives the backup's facts less what was later removed from those very tables."""
 
 import shutil
-import time
 
 import psycopg
 import pytest
 
 from backed_up import SCHEMA, drop, facts, load, people
-from harness import wait_until
 
 
 @pytest.fixture
@@ -37,16 +35,17 @@ def test_removals_reach_only_the_tables_that_they_were_for(new, tmp_path):
     assert (people(source, "visits"), people(source, "pilot")) == ([1, 3], [2, 3])
 
 
-def test_a_batch_that_came_and_went_since_stays_retracted(new, tmp_path):
+def test_a_batch_that_came_and_went_since_is_told_of(new, tmp_path):
     cluster = new()
     load(cluster, "visits", "one", 1)
     cluster.run("backup", "--to", tmp_path)
     load(cluster, "visits", "unconsented", 2)
     cluster.run("retract", "--table", "visits", "--batch", "unconsented")
     drop(cluster, "visits")
-    cluster.run("restore", "--from", tmp_path)
-    again = ["--table", "visits", "--batch", "unconsented", facts(cluster, 2)]
-    assert "was retracted" in cluster.refusal("load", *again)
+    assert (
+        "batch unconsented of visits was retracted"
+        in cluster.run("restore", "--from", tmp_path).stderr
+    )
     load(cluster, "visits", "three", 3)
     assert people(cluster, "visits") == [1, 3]
 
@@ -54,7 +53,7 @@ def test_a_batch_that_came_and_went_since_stays_retracted(new, tmp_path):
 def test_a_trial_under_the_same_names_takes_nothing(new, tmp_path):
     def try_out(cluster):
         load(cluster, "visits", "two", 2, 3)
-        cluster.run("withdraw", "--table", "visits", 1)
+        cluster.run("withdraw", "--table", "visits", "--allow-unknown", 1)
         cluster.run("retract", "--table", "visits", "--batch", "two")
         drop(cluster, "visits")
 
@@ -73,7 +72,7 @@ def test_a_trial_under_the_same_names_takes_nothing(new, tmp_path):
         assert people(cluster, "visits") == left
 
 
-def test_a_retraction_reaches_a_later_commit_of_its_batch(new, tmp_path):
+def test_a_retraction_is_not_undone_unasked_by_another_commit_of_its_batch(new, tmp_path):
     def restore(*choice):
         drop(cluster, "visits")
         cluster.run("restore", "--from", tmp_path, *choice)
@@ -85,14 +84,12 @@ def test_a_retraction_reaches_a_later_commit_of_its_batch(new, tmp_path):
 
     cluster = new()
     first, second = load_and_back_up("good", 1), load_and_back_up("bad", 2)
-    committed = int(time.time())
     restore("--epoch", first)
-    wait_until(lambda: int(time.time()) > committed)  # Commits are dated to the second.
     load_and_back_up("bad", 2)
     restore("--epoch", second)
     cluster.run("retract", "--table", "visits", "--batch", "bad")
-    restore()
-    assert people(cluster, "visits") == [1]
+    drop(cluster, "visits")
+    assert "batch bad of visits was retracted" in cluster.refusal("restore", "--from", tmp_path)
 
 
 def test_only_the_same_restore_counts_as_a_repeat(new, tmp_path):

@@ -44,7 +44,7 @@ def test_a_group_gets_nothing_by_the_name_of_a_backups_user(make_cluster, tmp_pa
         assert session.execute("SELECT count(*) FROM visits").fetchall() == [(2,)]
 
 
-def test_a_batch_that_was_loaded_again_and_retracted_stays_gone(make_cluster, tmp_path):
+def test_a_batch_that_was_loaded_again_and_retracted_is_listed(make_cluster, tmp_path):
     source, target = (make_cluster(nodes=3, disks=1) for _ in range(2))
     monday = load(source, "visits", "monday", 1)
     source.run("backup", "--to", tmp_path)
@@ -56,8 +56,8 @@ def test_a_batch_that_was_loaded_again_and_retracted_stays_gone(make_cluster, tm
     source.run("retract", "--table", "visits", "--batch", "tuesday")
     source.run("backup", "--to", tmp_path)
 
-    target.run("restore", "--from", tmp_path, "--epoch", tuesday)
-    assert people(target, "visits") == [1]
+    told = target.refusal("restore", "--from", tmp_path, "--epoch", tuesday)
+    assert "batch tuesday of visits was retracted" in told
 
 
 @pytest.mark.parametrize("options", [[], ["--only"]])
@@ -90,7 +90,7 @@ def test_another_clusters_withdrawal_of_a_text_id_reaches_the_integer(make_clust
     load(source, "visits", "one", 1, 2)
     source.run("backup", "--to", tmp_path)
     target.create(SCHEMA.format("visits").replace("bigint", "text"))
-    target.run("withdraw", "--table", "visits", 1, 77)
+    target.run("withdraw", "--table", "visits", "--allow-unknown", 1, 77)
     drop(target, "visits")
     assert "--doubtful-withdrawals" in target.refusal("restore", "--from", tmp_path)
     target.run("restore", "--from", tmp_path, "--doubtful-withdrawals", "apply")
@@ -115,17 +115,18 @@ def test_a_batch_that_was_loaded_after_its_retraction_is_restored(make_cluster, 
     standby.run("backup", "--to", tmp_path / "tuesday")
 
     drop(main, "visits")
-    main.run("restore", "--from", tmp_path / "tuesday")
+    restore = "restore", "--from", tmp_path / "tuesday"
+    assert "batch two of visits was retracted" in main.refusal(*restore)
+    main.run(*restore, "--as-it-was")
     assert people(main, "visits") == [1, 2]
 
-    # One that the standby had loaded before its retraction stays gone.
+    # One that the standby had loaded before its retraction is listed alike.
     for cluster in main, standby:
         load(cluster, "visits", "three", 3)
     main.run("retract", "--table", "visits", "--batch", "three")
     standby.run("backup", "--to", tmp_path / "tuesday")
     drop(main, "visits")
-    assert "retracted batch three" in main.run("restore", "--from", tmp_path / "tuesday").stdout
-    assert people(main, "visits") == [1, 2]
+    assert "batch three of visits was retracted" in main.refusal(*restore)
 
 
 def test_another_studys_restore_leaves_the_clusters_own_withdrawals(make_cluster, tmp_path):

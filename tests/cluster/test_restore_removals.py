@@ -1,15 +1,15 @@
-"""A restore repeats a removal on the facts and columns that it took, whatever has their names."""
+"""A restore gives an epoch less the withdrawn and dropped columns, and says what it undoes."""
 
 import json
 import shutil
 
+import psycopg
 import pytest
 
 from analysts import add_analyst
 from harness import LATEST, wait_until
-from needs import needs_latest
-
-OMIT, BRING_BACK = (("--corrected-facts", choice) for choice in ("omit", "restore"))
+from needs import each_release, needs_latest
+from points import point
 
 
 class Site:
@@ -36,11 +36,24 @@ class Site:
 
     def back_up(self):
         self.run("backup", "--to", self.folder / "backup")
-        return "--epoch", self.one("SELECT shellcube.epoch()")[0]
+        return "--epoch", self.cluster.query("SELECT shellcube.epoch()")[0][0]
 
     def restore(self, *options, check=True):
         self.run("drop", "--table", "t", check=False)
         return self.run("restore", "--from", self.folder / "backup", *options, check=check)
+
+    def undo(self, *options):
+        """Restores what is refused at first, and gives the list of what that undid."""
+        refused = self.restore(*options, check=False)
+        assert refused.returncode == 1 and "--as-it-was" in refused.stderr, refused.stderr
+        assert self.one("SELECT to_regclass('t')") == (None,)
+        told = self.restore(*options, "--as-it-was").stdout.splitlines()
+        undone = [line.removeprefix("undone: ") for line in told if line.startswith("undone: ")]
+        assert "; ".join(undone) in refused.stderr
+        return undone
+
+    def people(self):
+        return [pid for (pid,) in self.cluster.query("SELECT pid FROM t ORDER BY 1")]
 
     def one(self, sql, release=""):
         with self.cluster.connect(options="-c shellcube.result_cache=off") as session:
@@ -89,7 +102,8 @@ def try_out_on_the_standby(source, standby):
 def check_refreshes(source, standby):
     source.load("b", "pid,site,sys,dia,cost", [(2, "bad", 110, 70, 12)])
     source.back_up()
-    for _ in range(2):
+    assert standby.undo() == ["facts of t were retracted where site = 'bad'"]
+    for _ in range(2):  # The answer is kept.
         standby.restore()
         assert standby.one("SELECT sum(sys), sum(dia), sum(cost) FROM t") == (230, 150, 12)
 
@@ -117,8 +131,9 @@ def test_nor_do_those_that_an_earlier_release_recorded(make_cluster, tmp_path):
     # Only the cluster's own record tells this restore what to repeat.
     first = shutil.copytree(tmp_path / "backup", tmp_path / "first")
     max((first / "epochs").iterdir(), key=lambda path: int(path.name)).unlink()
-    source.run("restore", "--from", first)
-    assert source.cluster.query("SELECT pid, site, dia, sys FROM t") == [(1, "x", 80, 120)]
+    assert "where site = 'bad'" in source.cluster.refusal("restore", "--from", first)
+    source.run("restore", "--from", first, "--as-it-was")
+    assert source.one("SELECT sum(sys), sum(dia) FROM t") == (81, 122)
     assert len(source.one("TABLE t")) == 4
     source.restore()
     check_refreshes(*sites)
@@ -136,120 +151,6 @@ def test_a_drop_spares_a_column_that_another_history_declared_alike(sites):
     standby.run("alter", standby.schema(), "--drop", "dose")
     standby.restore()
     assert standby.one("SELECT sum(dose) FROM t") == (5,)
-
-
-def test_a_condition_spares_a_batch_that_it_never_saw(sites):
-    source, standby = sites
-    source.run("create", source.schema())
-    source.load("seen", "pid,site", [(1, "x"), (2, "y")])
-    source.back_up()
-    for _ in range(2):
-        standby.restore()
-    source.load("unseen", "pid,site", [(3, "x")])
-    source.back_up()
-    standby.retract("site = 'x'")
-    standby.restore()
-    assert standby.one("SELECT array_agg(pid ORDER BY pid) FROM t") == ([2, 3],)
-
-
-def test_a_condition_whose_level_is_gone_refuses_the_restore(sites):
-    source, standby = sites
-    source.run("create", source.schema(levels=["arm text"]))
-    source.load("a", "pid,site,arm", [(1, "x", "one"), (2, "x", "")])
-    source.back_up()
-    standby.restore()
-    standby.retract("arm IS NULL")
-    source.run("alter", source.schema(), "--drop", "arm")
-    source.back_up()
-    refused = standby.restore(check=False)
-    assert refused.returncode == 1 and "then named 'arm'" in refused.stderr
-
-
-def test_a_repeated_load_loses_what_conditions_took_from_it(sites):
-    source = sites[0]
-    source.run("create", source.schema())
-    source.load("a", "pid,site", [(1, "x"), (2, "y")])
-    first = source.back_up()
-    wider = "alter", source.schema(levels=["arm text"])
-    later = "b", "pid,site,arm", [(3, "x", "one"), (4, "y", "two"), (5, "y", "one")]
-    source.run(*wider)
-    source.load(*later)
-    source.retract("site = 'x'")
-    source.retract("arm = 'two'")
-    source.back_up()
-    for site in sites:
-        site.restore(*first)
-        assert "Add that level first" in site.load(*later, "--skip-unknown", check=False).stderr
-        site.run(*wider)
-        assert "where arm = 'two' are retracted" in site.load(*later).stderr
-        site.load("c", "pid,site,arm", [(6, "x", "two")])
-        for _ in range(2):
-            assert site.one("SELECT array_agg(pid ORDER BY pid) FROM t") == ([2, 5, 6],)
-            assert site.one("SELECT count(*) FROM t") == (3,)
-            site.await_purge()
-
-
-@pytest.mark.parametrize("entity", ["pid bigint", "pid text", ""])
-def test_corrected_facts_stay_gone(sites, entity):
-    source, target = sites
-    source.entity = entity
-    header = "pid,site,visit,dose"
-    source.run(
-        "create", source.schema("visit integer", "dose integer", *["pid bigint"] * (not entity))
-    )
-    source.load("a", header, [(n % 500, f"s{n % 7}", n, 1) for n in range(3000)])
-    source.run("release create", "paper")
-    first = source.back_up()
-    source.load(
-        "b", header, [(n % 500, "new", n, 0) for n in range(0, 3000, 3)], "--replace-by", "visit"
-    )
-    source.load("c", header, [(1, "s1", 1, 0)], "--replace-by", "site,visit")
-    source.run("retract", "--table", "t", "--batch", "c")
-    source.back_up()
-    left = [n for n in range(2, 3000) if n % 3]
-    assert "that batch b corrected" in target.restore(*first).stdout
-    for _ in range(2):
-        assert target.one("SELECT count(*), sum(visit) FROM t") == (len(left), sum(left))
-        assert target.one("SELECT sum(dose) FROM t", "paper") == (3000,)
-        target.await_purge()
-    target.restore(*first, *BRING_BACK)
-    assert target.one("SELECT sum(dose) FROM t") == (3000,)
-
-
-def test_corrected_facts_that_no_backup_names_come_back_only_by_choice(sites):
-    site = sites[0]
-    site.run("create", site.schema("dose integer"))
-    site.load("a", "pid,site,dose", [(1, "x", 5)])
-    site.back_up()
-    site.load("b", "pid,site,dose", [(2, "x", 5)])
-    site.load("of_b", "pid,site,dose", [(2, "x", 6)], "--replace-by", "site")
-    site.restore()
-    site.load("of_a", "pid,site,dose", [(1, "x", 6)], "--replace-by", "site")
-    refused = site.restore(check=False)
-    assert refused.returncode == 1 and "batch of_a has corrected" in refused.stderr
-    site.restore(*BRING_BACK)
-    assert site.one("SELECT sum(dose) FROM t") == (5,)
-
-
-@pytest.mark.parametrize("condition", ["arm IS NULL", "site = 'hull'"])
-def test_a_condition_spares_the_facts_that_had_been_corrected(sites, condition):
-    source, target = sites
-    source.run("create", source.schema("visit integer", "dose integer"))
-    source.load("a", "pid,site,visit,dose", [(n, "hull", 1, 5) for n in range(1000)])
-    first = source.back_up()
-    source.run("alter", source.schema("visit integer", "dose integer", levels=["arm text"]))
-    spoilt = [(n, "york", 1, 0, "x") for n in range(998)]
-    source.load("b", "pid,site,visit,dose,arm", spoilt, "--replace-by", "visit")
-    source.retract(condition)
-    source.back_up()
-    refused = target.restore(*first, check=False)
-    assert refused.returncode == 1 and "fill in the new column arm" in refused.stderr
-    target.restore(*first, *BRING_BACK)
-    for _ in range(2):
-        assert target.one("SELECT count(*), sum(dose), max(pid) FROM t") == (998, 4990, 997)
-        target.await_purge()
-    target.restore(*first, *OMIT)
-    assert target.one("SELECT count(*) FROM t") == (0,)
 
 
 def test_a_release_is_not_taken_for_a_dropped_one_of_its_name(sites):
@@ -324,19 +225,6 @@ def test_a_standbys_own_policy_follows_its_level(make_cluster, sites, tmp_path):
             assert session.execute("SELECT pid FROM t").fetchall() == [(1,)]
 
 
-def test_a_condition_that_was_accepted_can_be_repeated(sites):
-    source, target = sites
-    source.run("create", source.schema())
-    source.load("a", "pid,site", [(n, f"S{n:05}") for n in range(60_000)])
-    first = source.back_up()
-    for count in 6000, 12_000:
-        source.await_purge()
-        source.retract(f"site IN {tuple(f'S{4 * n:05}' for n in range(count))}")
-    source.back_up()
-    target.restore(*first)
-    assert target.one("SELECT count(*) FROM t") == (48_000,)
-
-
 @needs_latest
 def test_an_earlier_releases_backups_tell_of_its_removals(make_cluster, tmp_path):
     site = Site(make_cluster(start=False), tmp_path)
@@ -355,149 +243,8 @@ def test_an_earlier_releases_backups_tell_of_its_removals(make_cluster, tmp_path
     site.cluster.down()
     site.cluster.program = present
     site.cluster.up()
-    site.restore(*first)
-    assert site.cluster.query("SELECT pid FROM t") == [(2,)]
-
-
-def test_a_repeated_load_fills_no_other_column(sites):
-    source, target = sites
-    source.run("create", source.schema("sys integer", "dia integer", "cost integer"))
-    first = source.back_up()
-    batch = "a", "pid,site,sys,dia,cost", [(1, "x", 80, 120, 7)]
-    source.load(*batch)
-    change_columns(source)
-    source.back_up()
-    target.restore(*first)
-    refused = target.load(*batch, "--skip-unknown", check=False)
-    assert refused.returncode == 1 and "'sys' was another column" in refused.stderr
-
-
-@pytest.mark.parametrize(("place", "loads_again"), [(0, False), (1, True)])
-def test_changes_of_a_column_that_was_added_again_reach_the_first(sites, place, loads_again):
-    source, site = sites[0], sites[place]
-    source.run("create", source.schema())
-    source.load("a", "pid,site", [(1, "x")])
-    first = source.back_up()
-    batch = "b", "pid,site,nhs,kg", [(2, "x", 999, 70)]
-    source.run("alter", source.schema("nhs integer", "kg integer"))
-    source.load(*batch)
-    second = source.back_up()
-    site.restore(*first)
-    site.run("alter", site.schema("nhs integer", "kg integer"))
-    if loads_again:
-        site.load(*batch)
-    site.run("alter", site.schema("mass integer"), "--drop", "nhs", "--rename", "kg=mass")
-    for _ in range(2):
-        site.restore(*second)
-        assert site.one("SELECT * FROM t WHERE pid = 2") == (2, "x", 70)
-        assert site.one("SELECT sum(mass) FROM t") == (70,)
-
-
-def test_filling_in_a_column_that_was_then_dropped_needs_a_choice(sites):
-    site = sites[0]
-    site.run("create", site.schema())
-    site.load("a", "pid,site", [(1, "x")])
-    first = site.back_up()
-    site.run("alter", site.schema("arm integer"))
-    site.load("fill", "pid,site,arm", [(1, "x", 2)], "--replace-by", "site")
-    site.run("alter", site.schema(), "--drop", "arm")
-    site.back_up()
-    assert "fill in the new column arm" in site.restore(*first, check=False).stderr
-    site.restore(*first, *BRING_BACK)
-    assert site.cluster.query("TABLE t") == [(1, "x")]
-
-
-def test_a_replaced_correction_takes_its_facts_from_a_repeated_load(sites):
-    site, header = sites[0], "pid,site,kg"
-    site.run("create", site.schema("kg integer"))
-    site.load("a", header, [(1, "x", 1)])
-    first = site.back_up()
-    batch, better = ("b", header, [(2, "x", 700), (3, "x", 3)]), ("better", header, [(2, "x", 70)])
-    fix = "fix", header, [(2, "x", 7), (4, "x", 4)], "--replace-by", "site"
-    for load in batch, fix, (*better, "--replace", "fix"):
-        site.load(*load)
-    site.back_up()
-    site.restore(*first)
-    assert "another batch name" in site.load("fix", header, [(5, "x", 5)], check=False).stderr
-    assert "batch fix corrected it" in site.load(*batch).stderr
-    mended = site.load("fix", header, [(2, "x", 8), (5, "x", 5)], *fix[3:], check=False)
-    assert "another batch name" in mended.stderr
-    site.load(*fix)
-    assert "without --replace" in site.load(*better, "--replace", "fix", check=False).stderr
-    site.load(*better)
-    for _ in range(2):
-        assert site.one("SELECT count(*), sum(kg) FROM t") == (3, 74)
-        site.await_purge()
-
-
-def test_a_load_can_be_repeated_though_its_tested_level_took_anothers_name(sites):
-    site = sites[0]
-    site.run("create", site.schema(levels=["arm text"]))
-    first = site.back_up()
-    site.run("alter", site.schema(levels=["was text"]), "--rename", "arm=was")
-    wider = "alter", site.schema(levels=["was text", "arm text"])
-    batch = "b", "pid,site,was,arm", [(1, "x", "good", "bad"), (2, "x", "bad", "good")]
-    site.run(*wider)
-    site.load(*batch)
-    site.retract("arm = 'bad'")
-    site.restore(*first)
-    assert site.load(*batch, "--skip-unknown", check=False).returncode == 1
-    site.run(*wider)
-    site.load(*batch)
-    assert site.cluster.query("SELECT pid FROM t") == [(2,)]
-
-
-def test_a_load_can_be_repeated_though_its_tested_level_was_dropped(sites):
-    site = sites[0]
-    site.run("create", site.schema(levels=["arm text"]))
-    first = site.back_up()
-    batch = "b", "pid,site,arm", [(1, "x", "bad"), (2, "x", "good")], "--skip-unknown"
-    site.load(*batch)
-    site.retract("arm = 'bad'")
-    site.run("alter", site.schema(), "--drop", "arm")
-    site.restore(*first)
-    assert "Add that level first" in site.load(*batch, check=False).stderr
-    site.run("alter", site.schema(levels=["arm text"]))
-    assert "Drop it again" in site.load(*batch).stderr
-    assert site.cluster.query("SELECT pid FROM t") == [(2,)]
-
-
-def test_a_correction_that_was_undone_bars_no_later_restore(sites):
-    site = sites[0]
-    site.run("create", site.schema("kg integer"))
-    site.load("a", "pid,site,kg", [(1, "x", 1), (2, "x", 2)])
-    first = site.back_up()
-    fix = "fix", "pid,site,kg", [(1, "x", 10)], "--replace-by", "site"
-    site.load(*fix)
-    site.restore(*BRING_BACK)
-    for _ in range(2):
-        assert "brought back the facts of t that batch fix" in site.restore().stdout
-        assert site.one("SELECT sum(kg) FROM t") == (3,)
-    site.load(*fix)
-    assert "no later backup" in site.restore(check=False).stderr
-    site.restore(*BRING_BACK)
-    site.load(*fix)
-    site.back_up()
-    site.restore(*first)
-    assert site.one("SELECT sum(kg) FROM t") == (2,)
-
-
-def test_a_correction_that_spared_a_repeated_load_can_be_repeated(sites):
-    site, header = sites[0], "pid,site,kg"
-    site.run("create", site.schema("kg integer"))
-    site.load("a", header, [(1, "x", 1), (2, "x", 2)])
-    first = site.back_up()
-    site.load("b", header, [(3, "y", 4)])
-    second = site.back_up()
-    site.restore(*first)
-    site.load("b", header, [(3, "y", 4)])
-    site.load("of_a", header, [(1, "x", 10)], "--replace-by", "site")
-    site.back_up()
-    sites[1].restore(*second)
-    assert sites[1].one("SELECT sum(kg) FROM t") == (6,)
-    site.load("of_b", header, [(3, "y", 10)], "--replace-by", "site")
-    site.back_up()
-    assert "no later backup" in site.restore(*second, check=False).stderr
+    assert "batch b corrected facts of t" in site.undo(*first)
+    assert site.people() == [1, 2, 3]
 
 
 def begin_in_the_latest_release(make_cluster, folder):
@@ -533,7 +280,7 @@ def test_an_earlier_releases_condition_spares_later_loads(make_cluster, tmp_path
     site.load(*loads[0])
     upgrade()
     site.load(*loads[1])
-    site.restore()
+    site.restore()  # That release has repeated the condition, so nothing is undone.
     for load in loads:
         site.load(*load)
     assert site.one("SELECT array_agg(pid ORDER BY pid) FROM t") == ([2, 4, 5],)
@@ -555,47 +302,8 @@ def test_an_upgraded_standby_is_refreshed_after_a_tested_level_goes(make_cluster
         upgrade()
     source.run("alter", source.schema(), "--drop", "arm")
     source.back_up()
-    standby.restore()
+    standby.restore("--as-it-was")
     assert standby.cluster.query("TABLE t") == [(2, "x")]
-
-
-@pytest.mark.parametrize("condition", ["site = 'hull'", "arm IS NULL"])
-def test_a_condition_takes_corrected_facts_that_no_backup_names_only_by_choice(sites, condition):
-    site = sites[0]
-    site.run("create", site.schema("visit integer"))
-    site.load("spared", "pid,site,visit", [(3, "bad", 1)])
-    site.load("a", "pid,site,visit", [(1, "hull", 1), (2, "hull", 1)])
-    site.back_up()
-    site.run("alter", site.schema("visit integer", levels=["arm text"]))
-    site.load("b", "pid,site,visit,arm", [(1, "york", 1, "x")], "--replace-by", "visit")
-    site.retract("site = 'bad'")
-    site.retract(condition)
-    refused = site.restore(*BRING_BACK, check=False)
-    assert refused.returncode == 1 and f"where {condition}, and no backup says" in refused.stderr
-    told = site.restore(*BRING_BACK, "--doubtful-retractions", "ignore").stdout
-    assert f"where {condition}; repeat that retraction" in told
-    assert site.cluster.query("SELECT pid FROM t ORDER BY 1") == [(1,), (2,)]
-    site.restore("--doubtful-retractions", "apply")
-    assert site.cluster.query("TABLE t") == []
-
-
-def test_the_drop_of_a_stand_in_spares_a_later_column_of_its_name(sites):
-    site = sites[0]
-    site.run("create", site.schema(levels=["arm text"]))
-    first = site.back_up()
-    batch = "b", "pid,site,arm", [(1, "x", "bad"), (2, "x", "good")]
-    site.load(*batch)
-    site.retract("arm = 'bad'")
-    site.run("alter", site.schema(), "--drop", "arm")
-    site.run("alter", site.schema(levels=["arm text"]))
-    site.load("c", "pid,site,arm", [(3, "x", "new")])
-    site.back_up()
-    site.restore(*first)
-    site.run("alter", site.schema(levels=["arm text"]))
-    assert "Drop it again" in site.load(*batch).stderr
-    site.run("alter", site.schema(), "--drop", "arm")
-    site.restore()
-    assert site.cluster.query("TABLE t ORDER BY 1") == [(2, "x", None), (3, "x", "new")]
 
 
 @pytest.mark.parametrize(("kind", "loads_again"), [("integer", False), ("text", True)])
@@ -614,51 +322,148 @@ def test_a_drop_spares_another_column_that_once_had_its_name(sites, kind, loads_
         site.load(*batch)
     site.run("alter", site.schema(levels=["icd text", f"code {kind}"]))
     site.run("alter", site.schema(levels=["icd text"]), "--drop", "code")
-    site.restore(*second)
+    site.restore(*second, "--as-it-was")
     assert site.cluster.query("TABLE t") == [(1, "x", "E11")]
 
 
-@needs_latest
-def test_an_earlier_releases_load_fills_no_other_column(make_cluster, tmp_path):
-    site, upgrade = begin_in_the_latest_release(make_cluster, tmp_path)
-    site.run("create", site.schema("sys integer", "dia integer", "cost integer"))
-    first = site.back_up()
-    batch = "a", "pid,site,sys,dia,cost", [(1, "x", 80, 120, 7)]
-    site.load(*batch)
-    change_columns(site)
-    upgrade()
-    site.back_up()
-    site.restore(*first)
-    refused = site.load(*batch, "--skip-unknown", check=False)
-    assert refused.returncode == 1 and "'sys' was another column" in refused.stderr
+@pytest.mark.parametrize("kind", ["bigint", "text"])
+def test_only_withdrawals_and_drops_outlast_an_undo(sites, kind):
+    source, name = sites[0], f"undo_{kind}"
+    source.entity, header = f"{name} {kind}", f"{name},site,visit,dose,nhs"
+    source.run("create", source.schema("visit integer", "dose integer", "nhs integer"))
+    source.load("a", header, [(n % 500, f"s{n % 7}", n, 1, n) for n in range(3000)])
+    source.load("b", header, [(500, "s0", 0, 1, 0)])
+    source.run("release create", "paper")
+    first = source.back_up()
+    source.load("fix", header, [(n, "new", n, 0, 0) for n in range(99)], "--replace-by", "visit")
+    source.run("retract", "--table", "t", "--batch", "b")
+    source.retract("site = 's3'")
+    source.run("release drop", "paper")
+    source.run("withdraw", "--table", "t", 7)
+    changes = "--drop", "nhs", "--rename", "dose=mg"
+    source.run("alter", source.schema("visit integer", "mg integer"), *changes)
+    source.back_up()
+    for site in sites:
+        assert sorted(site.undo(*first)) == [
+            "batch b of t was retracted",
+            "batch fix corrected facts of t",
+            "facts of t were retracted where site = 's3'",
+        ]
+        for _ in range(2):
+            sql = f"SELECT count(*), sum(dose), count(*) FILTER (WHERE {name}::text = '7') FROM t"
+            assert site.one(sql) == (2995, 2995, 0)
+            assert len(site.one("TABLE t")) == 4
+            site.await_purge()
 
 
-@pytest.mark.parametrize("change", [("--drop", "zip"), ("--rename", "zip=old")])
-def test_a_repeated_load_fills_no_later_namesake_of_an_added_column(sites, change):
-    site, left = sites[0], ["old text"] * (change[0] == "--rename")
+def test_an_undo_is_asked_for_once_and_a_new_retraction_again(sites):
+    source, standby = sites
+    source.run("create", source.schema())
+    source.load("a", "pid,site", [(1, "x")])
+    first = source.back_up()
+    retract = "retract", "--table", "t", "--batch", "a"
+    source.run(*retract)
+    source.back_up()
+    standby.restore()
+    assert source.undo(*first) == ["batch a of t was retracted"]
+    source.back_up()
+    for site in sites:
+        site.restore()
+        assert site.people() == [1]
+    for site in sites:
+        site.run(*retract)
+        assert site.undo() == ["batch a of t was retracted"]
+
+
+def test_a_retraction_of_later_batches_is_told_of_and_remembered(sites):
+    source = sites[0]
+    source.run("create", source.schema())
+    source.load("a", "pid,site", [(1, "x")])
+    first = source.back_up()
+    source.load("b", "pid,site", [(2, "y"), (3, "z")])
+    second = source.back_up()
+    source.retract("site = 'y'")
+    source.load("fix", "pid,site", [(3, "z")], "--replace-by", "site")
+    assert "where site = 'y'. Repeat that if" in source.restore(*first).stderr
+    assert source.people() == [1]
+    assert len(source.undo(*second)) == 2
+    assert source.people() == [1, 2, 3]
+
+
+def test_the_drop_of_a_column_that_was_added_anew_is_not_undone_unasked(sites):
+    site = sites[0]
     site.run("create", site.schema())
     first = site.back_up()
-    site.run("alter", site.schema(levels=["zip text"]))
-    batch = "b", "pid,site,zip", [(1, "x", "LS1")]
-    site.load(*batch)
-    site.run("alter", site.schema(levels=left), *change)
-    site.run("alter", site.schema(levels=[*left, "zip text"]))
+    site.run("alter", site.schema("nhs integer"))
+    site.load("b", "pid,site,nhs", [(2, "x", 999)])
+    second = site.back_up()
     site.restore(*first)
-    site.run("alter", site.schema(levels=[*left, "zip text"]))
-    refused = site.load(*batch, "--missing-null", check=False)
-    assert refused.returncode == 1 and "'zip' was another column" in refused.stderr
+    site.run("alter", site.schema("nhs integer"))
+    site.run("alter", site.schema(), "--drop", "nhs")
+    assert site.undo(*second) == ["column nhs of t was added anew and dropped"]
 
 
-def test_a_repeated_load_fills_no_column_that_took_a_former_name(sites):
-    site = sites[0]
-    site.run("create", site.schema("sys integer", "dia integer"))
-    renames = "--rename", "sys=bp1", "--rename", "dia=bp2"
-    site.run("alter", site.schema("bp1 integer", "bp2 integer"), *renames)
+@pytest.mark.parametrize("rights", ["backup", "cluster"])
+def test_a_later_policy_tests_no_other_column_of_its_levels_name(make_cluster, tmp_path, rights):
+    site = Site(make_cluster(nodes=3, disks=1), tmp_path)
+    site.run("create", site.schema(levels=["region text"]))
+    site.load("a", "pid,site,region", [(1, "x", "north"), (2, "x", "south")])
     first = site.back_up()
-    batch = "a", "pid,site,sys,dia", [(1, "x", 80, 120)]
-    site.load(*batch)
-    renames = "--rename", "bp1=dia", "--rename", "bp2=sys"
-    site.run("alter", site.schema("dia integer", "sys integer"), *renames)
-    site.restore(*first)
-    refused = site.load(*batch, check=False)
-    assert refused.returncode == 1 and "was another column" in refused.stderr
+    site.run("alter", site.schema(levels=["born text"]), "--rename", "region=born")
+    site.run("alter", site.schema(levels=["born text", "region text"]))
+    site.load("b", "pid,site,born,region", [(3, "x", "south", "north")])
+    readers = {}
+    for user, level in ("ana", "region"), ("bo", "born"):
+        readers[user] = add_analyst(site.cluster, user)
+        site.run("policy add", "p", "--user", user, "--table", "t", "--where", f"{level}=north")
+    site.back_up()
+    site.restore(*first, "--rights", rights)
+    for user in readers:
+        site.run("grant", "--user", user, "--table", "t")
+    with readers["bo"]() as session:
+        assert session.execute("SELECT pid, region FROM t").fetchall() == [(1, "north")]
+    with readers["ana"]() as session, pytest.raises(psycopg.Error, match="level that is not there"):
+        session.execute("SELECT pid FROM t")
+
+
+@pytest.mark.parametrize("step", ["restore.stored", "restore.committed"])
+@pytest.mark.parametrize("fault", ["kill", "fail"])
+def test_an_interrupted_undo_is_all_or_nothing(sites, step, fault):
+    source, target = sites
+    source.entity = f"{(name := f'{fault}_{step[8:]}')} bigint"
+    source.run("create", source.schema())
+    source.load("a", f"{name},site", [(1, "x"), (2, "y"), (4, "y")])
+    first = source.back_up()
+    source.retract("site = 'x'")
+    source.run("withdraw", "--table", "t", 2)
+    source.back_up()
+    command = "restore", "--from", source.folder / "backup", *first
+    with point(step) as reaching, target.cluster.spawn(*command, "--as-it-was") as restore:
+        getattr(reaching.reached(restore.pid), fault)()
+        restore.communicate()
+    assert restore.returncode != 0
+    if step == "restore.stored":
+        assert "--as-it-was" in target.cluster.refusal(*command)
+    told = target.run(*command, "--as-it-was").stderr
+    assert ("restored this backup already" in told) == (step == "restore.committed")
+    assert target.one(f"SELECT count(*), sum({name}) FROM t") == (2, 5)
+
+
+@each_release
+def test_every_releases_backup_is_restored_as_it_was(make_cluster, tmp_path, release):
+    source = Site(make_cluster(start=False), tmp_path)
+    source.cluster.program = release / "bin/shellcube"
+    source.cluster.up("--nodes", 3, "--disks", 1)
+    source.run("create", source.schema())
+    source.load("a", "pid,site", [(1, "x"), (2, "x")])
+    source.load("b", "pid,site", [(3, "x")])
+    first = source.back_up()
+    source.run("withdraw", "--table", "t", 2)
+    source.run("retract", "--table", "t", "--batch", "b")
+    source.back_up()
+    source.cluster.down()
+    target = Site(make_cluster(nodes=3, disks=1), tmp_path)
+    target.restore()
+    assert target.people() == [1]
+    assert target.undo(*first) == ["batch b of t was retracted"]
+    assert target.people() == [1, 3]

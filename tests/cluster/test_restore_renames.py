@@ -1,4 +1,4 @@
-"""A restore never shows a column under a name that has last meant only another."""
+"""A restore gives each column the name that it had in that epoch."""
 
 import pytest
 
@@ -65,63 +65,18 @@ def sites(clusters, tmp_path):
     return source, standby
 
 
-def test_a_swap_that_a_load_overruled_does_not_return_with_its_retraction(sites):
-    source, standby = sites
-    standby.rename(*SWAP)
-    source.load("two", "sys,dia")
-    source.back_up()
-    standby.restore(source)
-    assert standby.fact() == AS_LOADED
-    source.cluster.run("retract", "--table", "t", "--batch", "two")
-    source.back_up()
-    assert "not renamed" not in standby.restore(source)
-    assert standby.fact() == AS_LOADED
-
-
-def test_nor_does_it_return_with_an_earlier_epoch(sites):
+def test_no_historys_later_renames_are_repeated(sites):
     source, standby = sites
     first = source.back_up()
-    standby.rename(*SWAP)
-    source.load("two", "sys,dia")
-    source.back_up()
-    standby.restore(source)
-    told = standby.restore(source, "--epoch", first)
-    assert "column sys of t is not renamed to dia" in told
-    assert standby.fact() == AS_LOADED
-
-
-def test_a_rename_that_was_passed_over_takes_no_name_from_another_column(sites):
-    source, standby = sites
-    first = source.back_up()
+    source.load("two", "sys,dia")  # A rename takes no epoch.
     source.rename("sys=pressure")
-    standby.rename("dia=pressure")
-    standby.back_up()
-    source.restore(standby)
-    assert source.fact() == {"sys": 120, "pressure": 80}
-    source.restore(source, "--epoch", first)
-    assert source.fact() == {"sys": 120, "pressure": 80}
-
-
-def test_a_rename_that_was_passed_over_cancels_no_swap(sites):
-    source, standby = sites
-    first = source.back_up()
+    source.back_up()
     standby.rename(*SWAP)
-    source.rename("sys=low")
-    standby.load("two", "sys,dia")
     standby.back_up()
-    source.restore(standby)
-    source.back_up()
-    source.restore(source, "--epoch", first)
-    assert source.fact() == {"dia": 120, "sys": 80}
-
-
-def test_a_swap_of_added_columns_outlasts_a_visit_to_before_them(sites):
-    source, _ = sites
-    first = source.back_up()
-    source.cluster.run("alter", source.schema([*AS_LOADED, "pulse", "rate"]))
-    source.load("two", "pulse,rate")
-    source.back_up()
-    source.rename("pulse=tmp", "rate=pulse", "tmp=rate")
-    source.restore(source, "--epoch", first)
-    source.restore(source)
-    assert source.cluster.query("SELECT rate, pulse FROM t WHERE d = 'two'") == [(120, 80)]
+    for site in sites:
+        site.restore(standby)
+        assert site.fact() == {"dia": 120, "sys": 80}
+        site.restore(source, "--epoch", first)
+        assert site.fact() == AS_LOADED
+        site.restore(source)
+        assert site.fact() == {"pressure": 120, "dia": 80}

@@ -33,7 +33,8 @@ def retract(cluster, disks):
     wait_until(lambda: cluster.status()["shards_to_compact"] == 0)
     cluster.run("release create", "q1")
     load(cluster, "later", 5_000)
-    cluster.run("withdraw", "--table", "visits", 4999)  # Its purge ends with a clean-up.
+    # Its purge ends with a clean-up.
+    cluster.run("withdraw", "--table", "visits", "--allow-unknown", 4999)
     wait_until(lambda: cluster.status()["purged"])
     room = cluster.status()["nodes"][0]["disks"][0]["bytes"] // 5
     leave_room(disks, room)
@@ -43,7 +44,7 @@ def retract(cluster, disks):
     cluster.run("backup", "--to", cluster.folder / "backup", "--keep", 1)
     wait_until(lambda: cluster.status()["purged"])
     load(cluster, "next", 30_000, people=4000)  # A third of the room that there was.
-    cluster.run("withdraw", "--table", "visits", *range(300))
+    cluster.run("withdraw", "--table", "visits", "--allow-unknown", *range(300))
     wait_until(lambda: cluster.status()["purged"], 300)
     assert (count(cluster), count(cluster, "q1")) == (4699 * 81 + 30_000 - 300 * 8, 4699 * 102)
     left = count(cluster)

@@ -145,7 +145,9 @@ def test_a_transaction_that_has_written_the_catalogs_cannot_hold_up_a_revoke(clu
         giver.close()
 
 
-def test_alter_waits_for_no_transaction_and_disturbs_none(cluster, tmp_path):
+def test_alter_ends_the_transactions_that_hold_its_table_and_fails_no_other_reader(
+    cluster, tmp_path
+):
     add_table(cluster, "growing")
     connect = add_analyst(cluster, "steady", "growing")
     sessions = open_every_way(connect, "growing")
@@ -153,7 +155,6 @@ def test_alter_waits_for_no_transaction_and_disturbs_none(cluster, tmp_path):
 
     def keep_reading(statement):
         with connect() as session:
-            session.execute("SET lock_timeout = 1")
             while not stop.is_set():
                 assert len(session.execute(statement, prepare=False).fetchall()) == 2
 
@@ -170,9 +171,13 @@ def test_alter_waits_for_no_transaction_and_disturbs_none(cluster, tmp_path):
             stop.set()
     for reader in readers:
         reader.result()
-    # `SELECT *` now names columns that a REPEATABLE READ transaction's epoch may lack.
-    older = [one for one in sessions if one[0] != "explain, REPEATABLE READ"]
-    assert ways_still_open(older) == [way for way, _, _ in older]
+    for way, session, reading in sessions:
+        if way.startswith("held cursor"):
+            assert session.execute(reading).fetchall()
+        else:
+            with pytest.raises(errors.AdminShutdown):
+                session.execute(reading)
+        session.close()
     with connect(1) as session:
         rows = session.execute("TABLE growing")
         added = [(column.name, column.type_display) for column in rows.description[5:]]
@@ -192,8 +197,8 @@ def test_a_removed_users_tables_and_the_views_on_them_stay(cluster):
         session.execute("CREATE VIEW mine AS TABLE ana.codes")
         session.execute("BEGIN; TABLE mine; TABLE ana.facts")
         said = cluster.run("user remove", "ana", timeout=30).stdout
-        assert "gateway-1 keeps what ana made there: table ana.codes, view ana.facts" in said
-        assert "gateway-0" not in said
+        for gateway in "gateway-0", "gateway-1":
+            assert f"{gateway} keeps what ana made: table ana.codes, view ana.facts" in said
         assert session.execute("TABLE mine").fetchall() == [(7,)]
         with pytest.raises(errors.InsufficientPrivilege):
             session.execute("TABLE ana.facts")
@@ -206,7 +211,9 @@ def test_a_removed_users_tables_and_the_views_on_them_stay(cluster):
             namesake.execute("CREATE TABLE codes (code int)")
         assert session.execute("TABLE mine").fetchall() == [(7,)]
         with cluster.connect(1) as administrator:
-            administrator.execute(said.partition("run there: ")[2])
+            administrator.execute(said.rpartition("run there: ")[2])
+        assert session.execute("SELECT to_regclass('mine')").fetchall() == [(None,)]
+    with bob(0) as session:
         assert session.execute("SELECT to_regclass('mine')").fetchall() == [(None,)]
 
 

@@ -59,8 +59,8 @@ def next_change(chance, user, rights):
             "visits",
         ]
     if kind == "member":
-        command = "group leave" if rights.member else "group join"
-        return replace(rights, member=not rights.member), [command, "team", user]
+        command = ["group leave", "--lift-policies"] if rights.member else ["group join"]
+        return replace(rights, member=not rights.member), [*command, "team", user]
     if rights.regions and chance.random() < 0.3:
         return replace(rights, regions=None), ["policy remove", "p", "--user", user]
     regions = chance.sample(sorted(REGIONS), 2)
@@ -115,15 +115,14 @@ def test_every_answer_is_that_of_the_rights_of_its_moment(make_cluster):
     connects = {user: add_analyst(cluster, user) for user in ("ana", "bo")}
     cluster.run("group add", "team", "host")
     cluster.run("grant", "--group", "team", "--table", "visits")
-    for gateway in 0, 1:
-        with host(gateway) as session:
-            session.execute(
-                """CREATE VIEW lent AS TABLE visits; CREATE VIEW shared_view AS TABLE visits;
-                   CREATE TABLE shared_table AS SELECT region FROM visits;
-                   GRANT USAGE ON SCHEMA host TO PUBLIC; GRANT SELECT ON lent TO team;
-                   SELECT shellcube.share('shared_view', 'team'),
-                     shellcube.share('shared_table', 'team')"""
-            )
+    with host() as session:
+        session.execute(
+            """CREATE VIEW lent AS TABLE visits; CREATE VIEW shared_view AS TABLE visits;
+               CREATE TABLE shared_table AS SELECT region FROM visits;
+               GRANT USAGE ON SCHEMA host TO PUBLIC; GRANT SELECT ON lent TO team;
+               SELECT shellcube.share('shared_view', 'team'),
+                 shellcube.share('shared_table', 'team')"""
+        )
     cluster.run("group leave", "team", "host")
     where = ["--table", "visits", "--where", "region=" + ",".join(OF_GROUP)]
     cluster.run("policy add", "theirs", "--group", "team", *where)

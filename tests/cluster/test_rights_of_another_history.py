@@ -1,7 +1,5 @@
 """Where rights may have changed in another history, the operator says which hold."""
 
-import subprocess
-
 import psycopg
 import pytest
 from test_recovered_schemas import lose
@@ -11,7 +9,8 @@ from test_rights_commit import lose_the_catalog
 from analysts import add_analyst
 from backed_up import SCHEMA, drop, load
 from harness import wait_until
-from held_up import held_up, needs_strace
+from held_up import needs_strace, stalled_at_start
+from points import command_of, point
 
 
 def rights(cluster):
@@ -176,21 +175,35 @@ def test_a_standby_with_edits_of_its_own_is_refreshed_only_by_choice(make_cluste
 
 
 @needs_strace
+def test_a_confirmation_that_stalls_at_its_start_confirms_no_later_recovery(make_cluster):
+    cluster = make_cluster(nodes=5, disks=1)
+    cluster.create(SCHEMA.format("visits"))
+    connect = add_analyst(cluster, "ann", "visits")
+    with stalled_at_start(cluster.command("user confirm")) as (_, finish):
+        lose(cluster, lambda: cluster.run("group add", "lost"))
+        cluster.run("recover", "--accept-loss")
+        cluster.up()
+        assert "lost its turn" in finish()
+    assert count(connect) == "refused"
+    cluster.run("user confirm")
+    assert count(connect) == 0
+
+
 def test_a_stalled_confirmation_confirms_no_later_recovery(make_cluster):
     cluster = make_cluster(nodes=5, disks=1)
     cluster.create(SCHEMA.format("visits"))
     connect = add_analyst(cluster, "ann", "visits")
-    command = "sh", "-c", 'read go; exec "$@"', "-", *cluster.command("user confirm")
-    pipe = subprocess.PIPE
-    with subprocess.Popen(command, stdin=pipe, stderr=pipe, text=True) as older:
+    with (
+        point("commit.before_queueing", when=lambda pid: "confirm" in command_of(pid)) as queueing,
+        cluster.spawn("user confirm") as older,
+    ):
         try:
-            # It has yet to start a thread, so none of its time limits runs.
-            with held_up(older.pid, "clone,clone3") as trace:
-                print(file=older.stdin, flush=True)
-                wait_until(lambda: "clone" in trace())
-                lose(cluster, lambda: cluster.run("group add", "lost"))
-                cluster.run("recover", "--accept-loss")
-                cluster.up()
+            held = queueing.reached(older.pid)
+            queueing.hold_no_more()
+            lose(cluster, lambda: cluster.run("group add", "lost"))
+            cluster.run("recover", "--accept-loss")
+            cluster.up()
+            held.go()
             assert "lost its turn" in older.communicate(timeout=60)[1]
         finally:
             older.kill()

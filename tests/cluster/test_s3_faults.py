@@ -67,6 +67,7 @@ def test_only_a_lack_of_rights_excuses_the_search_for_a_log(table, store):
 
     store.objects, t = {"d/a.csv": facts(1)}, table()
     assert "error" in fail_with(error(400, "Unwell")) and ids_in(t) == []
+    assert "error" in fail_with(error(403, "ExpiredToken")) and ids_in(t) == []
     assert "Could not look" in fail_with(error(403, "AccessDenied")) and ids_in(t) == [1]
 
 
@@ -114,20 +115,33 @@ def test_a_page_of_deleted_keys_hides_no_object(table, store):
     assert "Delta" in load(t, store, "e/a.csv").stderr
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match=r"^assert \[1\] == \[1, 2\]"),
-    reason="bugs/deleted-keys-hide-objects.md",
+@pytest.mark.parametrize(
+    ("status", "code"),
+    [(400, "ExpiredToken"), (403, "InvalidAccessKeyId"), (404, "NoSuchBucket"), (400, "Unwell")],
 )
-def test_nor_does_it_if_the_store_will_not_list_versions(table, store):
-    def deny_versions(request):
-        denied = "versions" in request.query and error(403, "AccessDenied")
-        return denied or count_deleted_keys(request)
+def test_a_failure_to_list_versions_is_no_lack_of_them(table, store, status, code):
+    def fail_versions(request):
+        return ("versions" in request.query and error(status, code)) or count_deleted_keys(request)
 
     store.objects = {f"d/1{n}": None for n in range(8)} | {"d/0.csv": facts(1), "d/2.csv": facts(2)}
-    store.fault = deny_versions
-    load(t := table(), store, "d/")
-    assert ids_in(t) == [1, 2]
+    store.fault = fail_versions
+    assert code in load(t := table(), store, "d/").stderr
+    assert ids_in(t) == []
+
+
+def test_a_deleted_marker_of_a_jobs_folder_refuses_nothing(table, store):
+    def keep_the_folder(request):
+        if "versions" in request.query:
+            return request.page_of_versions()
+        entries = (f"<Contents><Key>{key}</Key></Contents>" for key in store.objects)
+        is_listing = request.query.get("prefix") == "v/"
+        return (request.key == "v/_temporary/" and (200, "", {})) or (
+            is_listing and listing("".join(entries), None)
+        )
+
+    store.objects, store.fault = {"v/_temporary/": None, "v/a.csv": facts(1)}, keep_the_folder
+    load(t := table(), store, "v/")
+    assert ids_in(t) == [1]
 
 
 def test_folders_that_are_walked_out_of_order_hide_no_object(table, store):
@@ -165,7 +179,15 @@ def test_a_listing_of_versions_must_be_complete(table, store, reply):
     assert ids_in(t) == []
 
 
-@pytest.mark.parametrize("reply", [error(403, "AccessDenied"), error(501, "NotImplemented")])
+@pytest.mark.parametrize(
+    "reply",
+    [
+        error(403, "AccessDenied"),
+        error(501, "NotImplemented"),
+        error(400, "InvalidArgument"),
+        (405, "", {}),
+    ],
+)
 def test_a_store_need_not_list_versions(table, store, reply):
     store.objects = {"v/a.csv": facts(1)}
     store.fault = lambda request: "versions" in request.query and reply

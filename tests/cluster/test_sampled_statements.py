@@ -25,7 +25,7 @@ def test_no_log_has_a_verifier_or_a_withdrawn_row(make_cluster, name, value):
     with connect() as ana:
         ana.execute("CREATE TEMP TABLE one AS SELECT 1 AS participant_id, reverse('ERARQZ')")
         ana.execute("SELECT shellcube.share('one', 'team'); DROP TABLE one")
-    cluster.run("withdraw", "--table", "visits", 1)
+    cluster.run("withdraw", "--table", "visits", "--allow-unknown", 1)
     wait_until(lambda: cluster.status()["purged"], timeout=120)
     logged = [file for file in holders(cluster, "SCRAM-SHA-256$") if "logs" in file.parts]
     assert {"row": holders(cluster, "ZQRARE"), "verifier": logged} == {"row": [], "verifier": []}

@@ -190,7 +190,7 @@ def test_a_node_that_restarts_fetches_its_share_again(facts, session):
 def test_a_withdrawal_drops_what_the_nodes_and_the_gateway_keep(facts, session):
     facts.check([JOIN.format("cohort")])
     assert facts.on_nodes("node_supplied_bytes") > 0
-    facts.cluster.run("withdraw", "--table", "visits", *range(30))
+    facts.cluster.run("withdraw", "--table", "visits", "--allow-unknown", *range(30))
     facts.oracle.execute("DELETE FROM visits WHERE person < 30")
     wait_until(lambda: facts.cluster.status()["purged"])
     assert facts.on_nodes("node_supplied_bytes") == 0

@@ -71,6 +71,7 @@ def test_a_row_goes_with_any_of_its_people(cluster, ana):
     pairs = "SELECT n AS pid, n + 10 AS control FROM generate_series(11::bigint, 13) n"
     with pytest.raises(errors.FeatureNotSupported, match="control may hold"):
         share(ana, "unsaid", pairs)
+    ana.execute("DROP TABLE unsaid")
     share(ana, "pairs", pairs, ids={"pid": "visits", "control": "visits"})
     cluster.run("withdraw", "--table", "visits", 11, 22)
     assert column_of(ana, "team.pairs") == [13]
@@ -80,7 +81,7 @@ def test_a_list_without_ids_keeps_its_rows(cluster, ana):
     share(ana, "sexes", "SELECT '31' AS sex", ids={})
     share(ana, "days", "SELECT true AS wanted, current_date AS since")
     share(ana, "doses", "SELECT 31 AS dose", ids={})
-    cluster.run("withdraw", "--table", "visits", 31)
+    cluster.run("withdraw", "--table", "visits", "--allow-unknown", 31)
     assert (column_of(ana, "team.sexes"), column_of(ana, "team.doses")) == (["31"], [31])
 
 
@@ -136,7 +137,8 @@ VAGUE = {
 }
 
 
-def assert_set_aside(cluster, author, reader, names):
+def assert_set_aside(cluster, author, reader, names, rows=None):
+    """Without `rows`, each has those of its author's own table."""
     problems = "\n".join(cluster.status()["problems"])
     for name in names:
         assert f"shared team.{name} is set aside" in problems
@@ -145,7 +147,8 @@ def assert_set_aside(cluster, author, reader, names):
         aside = f'TABLE team."{name} (set aside)"'
         with pytest.raises(errors.InsufficientPrivilege):
             reader.execute(aside)
-        assert author.execute(aside).fetchall() == author.execute(f"TABLE {name}").fetchall()
+        expected = rows or author.execute(f"TABLE {name}").fetchall()
+        assert author.execute(aside).fetchall() == expected
 
 
 @pytest.mark.parametrize("command", ["create", "restore"])
@@ -192,9 +195,9 @@ def test_a_later_entity_sets_aside_its_namesake_and_no_view_is_lost(make_cluster
         share(author, "gifts", "SELECT n AS pid, 'D' || n AS donor FROM generate_series(7, 8) n")
         reader.execute("CREATE VIEW mine AS TABLE team.gifts")
         create(cluster, "samples", "donor text")
-        said = cluster.run("withdraw", "--table", "samples", "D7").stderr
-        assert "team.gifts is set aside" in said
-        assert_set_aside(cluster, author, reader, ["gifts"])
+        said = cluster.refusal("withdraw", "--table", "samples", "--allow-unknown", "D7")
+        assert "team.gifts is set aside" in said and "ids are in ana.gifts.donor" in said
+        assert_set_aside(cluster, author, reader, ["gifts"], [(7, "D7"), (8, "D8")])
         with pytest.raises(errors.InsufficientPrivilege):
             reader.execute("TABLE mine")
         author.execute("SELECT shellcube.share('gifts', 'team')")
@@ -223,9 +226,13 @@ def test_the_upgrade_sets_aside_what_does_not_qualify(make_cluster, tmp_path):
     cluster.program = present
     cluster.up()
     wait_until(lambda: cluster.query("SELECT to_regclass('team.uuids')") == [(None,)])
-    cluster.run("withdraw", "--table", "visits", "P8", mixed)
+    withdrawal = "withdraw", "--table", "visits", "--allow-unknown", "P8", mixed
+    doubted = re.search("ids are in (.*), and nothing says", cluster.refusal(*withdrawal))[1]
+    assert sorted(doubted.split(", ")) == ["ana.cohort.token", "ana.uuids.token"]
     with ana() as author, bo() as reader:
         assert_set_aside(cluster, author, reader, ["uuids", "renamed"])
+        author.execute("DROP TABLE cohort, uuids")
+        cluster.run(*withdrawal)
         assert column_of(reader, "team.cohort") == ["P9"]
         assert column_of(reader, "team.flags") == [True]
 

@@ -66,7 +66,7 @@ def test_nodes_stay_within_their_memory_while_they_load_and_answer(make_cluster)
         try:
             for batch in (1, 2):
                 load(cluster, batch)
-            cluster.run("withdraw", "--table", "t", *range(2000))
+            cluster.run("withdraw", "--table", "t", "--allow-unknown", *range(2000))
             for batch in itertools.takewhile(lambda _: not peak.done(), range(3, 12)):
                 load(cluster, batch)
         finally:

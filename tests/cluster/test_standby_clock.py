@@ -1,4 +1,4 @@
-"""Two clusters that haven't restored each other's changes order them by their clocks."""
+"""What a restore does depends on no clock."""
 
 import shutil
 import subprocess
@@ -10,21 +10,8 @@ from needs import needs
 
 
 @needs(shutil.which("faketime"), "faketime")
-@pytest.mark.parametrize(
-    "ahead",
-    [
-        "+0",
-        pytest.param(
-            "+600",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.RaisesExc(AssertionError, match=r"^assert \[1, 2\] == \[1\]"),
-                reason="bugs/fast-standby-revives-a-batch.md",
-            ),
-        ),
-    ],
-)
-def test_a_retracted_batch_does_not_return_from_a_standby(make_cluster, tmp_path, ahead):
+@pytest.mark.parametrize("ahead", ["+0", "+600", "-600"])
+def test_a_retracted_batch_does_not_return_from_a_standby_unasked(make_cluster, tmp_path, ahead):
     source, standby = (make_cluster(nodes=3, disks=1) for _ in range(2))
     load(source, "visits", "first", 1)
     source.run("backup", "--to", tmp_path / "source")
@@ -36,5 +23,8 @@ def test_a_retracted_batch_does_not_return_from_a_standby(make_cluster, tmp_path
     standby.run("backup", "--to", tmp_path / "standby")
     source.run("retract", "--table", "visits", "--batch", "wrong")
     drop(source, "visits")
-    source.run("restore", "--from", tmp_path / "standby")
-    assert people(source, "visits") == [1]
+    restore = "restore", "--from", tmp_path / "standby"
+    assert "batch wrong of visits was retracted" in source.refusal(*restore)
+    assert source.query("SELECT to_regclass('visits')") == [(None,)]
+    source.run(*restore, "--as-it-was")
+    assert people(source, "visits") == [1, 2]

@@ -12,6 +12,7 @@ import pytest
 from test_frozen_copies import wait_for_migration
 
 from backed_up import contents
+from derived import on_nodes
 from harness import ROOT, wait_until
 
 ARCHIVES = sorted((ROOT / "tests/stored").glob("*.tar.xz"))
@@ -32,6 +33,18 @@ DOSE_QUERIES = [
     "SELECT ward, count(*), sum(amount), max(given) FROM doses GROUP BY 1",
     "SELECT * FROM south.dosed",
 ]
+SAVED_QUERIES = [
+    "SELECT * FROM saver.totals",
+    "SELECT * FROM saver.kinds",
+    "SELECT * FROM saver.by_kind",
+    "SELECT * FROM wards_marts.stays",
+    "SELECT * FROM wards.chosen",
+]
+
+
+def has_saved(folder):
+    """Analysts' tables and an encrypted backup, since 0.5.0."""
+    return (folder / "encrypted").exists()
 
 
 def has_doses(folder):
@@ -44,9 +57,9 @@ def has_trial(folder):
     return (folder / "enrolled.csv").exists()
 
 
-def compare(cluster, oracle, queries):
+def compare(ask, oracle, queries):
     for sql in queries:
-        assert sorted(cluster.query(sql), key=repr) == sorted(oracle.sql(sql).fetchall(), key=repr)
+        assert sorted(ask(sql), key=repr) == sorted(oracle.sql(sql).fetchall(), key=repr)
 
 
 def check_trial(cluster, folder):
@@ -56,10 +69,11 @@ def check_trial(cluster, folder):
         [[str(folder / "enrolled.csv"), str(folder / "followed.csv")]],
     )
     oracle.execute("ALTER TABLE trial ALTER score TYPE decimal(18, 0)")
-    compare(cluster, oracle, TRIAL_QUERIES)
+    compare(cluster.query, oracle, TRIAL_QUERIES)
     assert "Path: cube" in str(cluster.query(f"EXPLAIN {TRIAL_QUERIES[1]}"))
     group = "; as one of south: nothing" if (folder / "has-release").exists() else ""
-    users = f"analyst: visits (sex), trial{group}\nvisitor (external): nothing\n"
+    saver = "saver: nothing; as one of wards: doses\n" * has_saved(folder)
+    users = f"analyst: visits (sex), trial{group}\n{saver}visitor (external): nothing\n"
     assert cluster.run("user list").stdout == users
 
 
@@ -73,7 +87,27 @@ def check_doses(cluster, folder):
           WHERE NOT (room = 'A' AND drug = 'drug 1');
         CREATE SCHEMA south;
         CREATE TABLE south.dosed AS SELECT patient FROM doses WHERE amount > 990""")
-    compare(cluster, oracle, DOSE_QUERIES)
+    compare(cluster.query, oracle, DOSE_QUERIES)
+    if has_saved(folder):
+        check_saved(cluster, oracle)
+
+
+def check_saved(cluster, oracle):
+    oracle.execute("""
+        CREATE SCHEMA saver;
+        CREATE SCHEMA wards;
+        CREATE SCHEMA wards_marts;
+        CREATE VIEW saver.totals AS SELECT patient, coalesce(drug, 'any') AS drug,
+          max(amount) AS most FROM doses GROUP BY patient, ROLLUP (doses.drug);
+        CREATE VIEW saver.kinds (id, drug, kind) AS
+          VALUES (1, 'drug 0', 'old'), (2, 'drug 1', 'löst'), (3, 'drug 2', 'new');
+        CREATE VIEW saver.by_kind AS
+          SELECT kind, max(most) // 100 FROM saver.totals JOIN saver.kinds USING (drug) GROUP BY 1;
+        CREATE VIEW wards_marts.stays AS SELECT DISTINCT patient, ward FROM doses;
+        CREATE VIEW wards.chosen AS SELECT DISTINCT patient FROM doses WHERE amount < 20""")
+    with cluster.connect(user="saver", password="stored") as saver:
+        compare(lambda sql: saver.execute(sql).fetchall(), oracle, SAVED_QUERIES)
+        assert on_nodes(saver) == {"totals", "stays"}
 
 
 def check_release_and_policy(cluster, folder, oracle):
@@ -96,7 +130,7 @@ def check_answers(cluster, folder, batches):
         " WHERE participant_id <> 1000003",
         [files],
     )
-    compare(cluster, oracle, QUERIES)
+    compare(cluster.query, oracle, QUERIES)
     if has_trial(folder):
         check_trial(cluster, folder)
     if has_doses(folder):
@@ -192,4 +226,26 @@ def test_a_stored_cluster_opens(archive, sole_use, make_cluster):
     if has_frozen_copy:
         wait_for_migration(restored)
         check_answers(restored, top, ["history", "night"])
-    cluster.run("backup", "--to", top / "backup", "--keep", 1)
+    adoption = ["--adopt-folder"] * archive.name.startswith(("0.1.", "0.2.", "0.3."))
+    cluster.run("backup", "--to", top / "backup", "--keep", 1, *adoption)
+
+
+def test_a_stored_encrypted_backup_opens_and_withdrawals_reach_its_saved_tables(make_cluster):
+    cluster = make_cluster()
+    top = cluster.folder.parent / "stored"
+    with tarfile.open(ROOT / "tests/stored/0.5.0.tar.xz") as files:
+        files.extractall(top, filter="data")
+    cluster.run("restore", "--from", top / "encrypted", "--key-file", top / "passphrase")
+    cluster.run("user confirm")
+    check_answers(cluster, top, ["history", "night"])
+
+    with cluster.connect(user="saver", password="stored") as saver:
+        tables = "saver.totals", "wards_marts.stays", "wards.chosen"
+
+        def patients():
+            return [set(saver.execute(f"SELECT patient FROM {table}")) for table in tables]
+
+        before = patients()
+        gone = max(set.intersection(*before))
+        cluster.run("withdraw", "--table", "doses", *gone)
+        assert patients() == [found - {gone} for found in before]

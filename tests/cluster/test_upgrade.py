@@ -70,7 +70,7 @@ def test_everything_survives_the_upgrade(release, make_cluster, tmp_path):
     cluster.load("visits", "night", *night)
     judge.add("night", night)
     check(cluster, judge, queries)
-    cluster.run("backup", "--to", tmp_path / "backup")
+    cluster.run("backup", "--to", tmp_path / "backup", "--adopt-folder")
     cluster.wait_until_healthy()
 
 
@@ -138,7 +138,7 @@ def test_an_upgrade_of_one_member_at_a_time_gives_no_wrong_answer(releases):
     new.run("wait", "--name", *upgraded, "gateway-1")
     assert_status_names(new, "gateway-0")
     assert new.query(TOTALS, gateway=1) == totals(2)
-    load_small(new, "third")
+    load_small(new, "third", "--again")
     assert_no_answer(old, gateway=0)
     old.refusal("user remove", "analyst")
     old.refusal("drop", "--table", "visits")
@@ -153,7 +153,7 @@ def test_the_earlier_release_refuses_what_the_new_one_has_changed(releases):
     old, new = releases
     old.down()
     new.up()
-    load_small(new, "second")
+    load_small(new, "second", "--again")
     new.down()
 
     old.refusal("start", "--wait", 10)

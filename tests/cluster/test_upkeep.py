@@ -55,9 +55,10 @@ def test_the_first_query_after_a_start_reads_little(large):
     for path in runs:
         with path.open() as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-    if cached_bytes(runs) > 0:
+    stayed_cached = cached_bytes(runs) > 0
+    large.start(*nodes)  # Later tests need them, even if this one is skipped.
+    if stayed_cached:
         pytest.skip("the file system keeps files in memory")
-    large.start(*nodes)
     with large.connect(options="-c shellcube.use_cubes=off") as session:
         assert session.execute("SELECT count(*) FROM visits WHERE site = 3").fetchone() == (42857,)
     # It reads one of the three copies.

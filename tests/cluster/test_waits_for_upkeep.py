@@ -18,12 +18,14 @@ def test_a_backup_waits_for_no_removal_that_came_after_it(make_cluster, tmp_path
     cluster.run("backup", "--to", folder)
     assert files_with_secret(folder)
     cluster.kill(*CONTROLLERS)
-    cluster.run("withdraw", "--table", "visits", 7777, *range(800, 1000))
+    cluster.run("withdraw", "--table", "visits", "--allow-unknown", 7777, *range(800, 1000))
     has_ended = threading.Event()
 
     def withdraw(first):
         if not has_ended.is_set():
-            cluster.run("withdraw", "--table", "visits", *range(first, first + 2))
+            cluster.run(
+                "withdraw", "--table", "visits", "--allow-unknown", *range(first, first + 2)
+            )
 
     with ThreadPoolExecutor(4) as pool:  # So that one always waits for the table's lock.
         removals = [pool.submit(withdraw, first) for first in range(0, 800, 2)]
@@ -44,14 +46,14 @@ def test_status_names_the_change_that_holds_up_a_purge(make_cluster, tmp_path):
     with cluster.spawn("load", "--table=other", "--batch=open", tmp_path / "a.csv", *part) as load:
         try:
             await_message(load, "waiting for part 2")
-            cluster.run("withdraw", "--table", "visits", 1)
+            cluster.run("withdraw", "--table", "visits", "--allow-unknown", 1)
             wait_until(lambda: "has not ended" in cluster.run("status").stdout)
         finally:
             load.kill()
     wait_until(lambda: cluster.status()["purged"], 180)
     with cluster.connect() as session:
         session.execute("BEGIN; DECLARE k CURSOR FOR SELECT * FROM visits; FETCH 1 FROM k")
-        cluster.run("withdraw", "--table", "visits", 2)
+        cluster.run("withdraw", "--table", "visits", "--allow-unknown", 2)
         wait_until(lambda: "a transaction or a command" in cluster.run("status").stdout)
 
 

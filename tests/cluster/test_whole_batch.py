@@ -134,7 +134,7 @@ def test_a_repeat_in_another_partition_is_refused(table, file):
 
 def test_trim_applies_to_parquet_and_to_folders(table, file):
     t = table("trimmed_id text", "site text", "v text")
-    t.cluster.run("withdraw", "--table", t.name, "P7")
+    t.cluster.run("withdraw", "--table", t.name, "--allow-unknown", "P7")
     path = file({"trimmed_id": ["P7  ", "P8  ", "P8"], "v": ["a", "UNK ", "UNK"]}, "site=x%20/a")
     rows = t.load(path, "--trim", "--skip-withdrawn", "--null", "UNK")
     assert rows == [("P8", "x", None)] * 2

@@ -22,12 +22,21 @@ COMPUTED_CODE = (
 )
 ALL_KEYS = "$a.pid, $a.code, $a.day, $a.cost"
 DIRECTION = "[| DESC| NULLS FIRST]"
-PARTITION = "[PARTITION BY $a.pid|PARTITION BY $a.pid|PARTITION BY [$a.pid, |]$a.code|]"
+PARTITION = (
+    "[PARTITION BY $a.pid|PARTITION BY [$a.pid, |]$a.code|PARTITION BY $a.[pid|day|cost % 2]|]"
+)
+# Rows that tie in it are the same in every column, so it doesn't matter which gets which number.
+NUMBERED = (
+    "([row_number()|sum($a.cost)|ntile([2|4|200])] OVER ([PARTITION BY $a.code |]"
+    f"ORDER BY $a.[day|cost]{DIRECTION}, {ALL_KEYS} ROWS UNBOUNDED PRECEDING))::int"
+)
 SOME_COLUMN = "$a.[code|day|cost]"
 JOIN = "[JOIN|JOIN|LEFT JOIN]"
 ANY_JOIN = "[|LEFT|RIGHT|FULL] JOIN"
 LIST = "@[clinics|clinics|mapping|people|episodes]"
+OF_CASE = "(rank() OVER (PARTITION BY [$a|$a|$b].pid ORDER BY $b.cost))::int"
 OPERATION = "[UNION|UNION|UNION ALL|INTERSECT|EXCEPT|INTERSECT ALL|EXCEPT ALL]"
+SOME_ID = "cost::int::@id"
 EITHER_ID = "[$a.pid|$b.pid|coalesce($a.pid, $b.pid)|coalesce($b.pid, $a.pid)]"
 OF_TWO = "[$a|$b].code", "[$a|$b].day", "[$a.cost|$b.cost|{number ab}]"
 OF_THREE = columns(*(f"[$a|$b|$c].{name}" for name in ("pid", "code", "day", "cost")))
@@ -83,7 +92,10 @@ ROWS = [
     f"SELECT {columns('$a.pid', 'min($a.code)', '[min|max]($a.day)', '{aggregate a}')} "
     "FROM {rows} $a GROUP BY 1[||, $a.code|, $a.cost > 4][|| HAVING {aggregate a} > 1]",
     f"SELECT {columns('max($a.pid)', '$a.code', 'min($a.day)', '{aggregate a}')} "
-    "FROM {rows} $a GROUP BY 2",
+    "FROM {rows} $a GROUP BY 2[||, $a.day|, $a.cost % 2]",
+    f"SELECT {columns('$a.pid', '$b.code', '$b.day', OF_CASE)} FROM "
+    f"(SELECT {columns('[$c.pid|max($c.pid)]', 'min($c.code)', 'min($c.day)', 'max($c.cost)')} "
+    f"FROM {{rows}} $c GROUP BY $c.pid) $a {ANY_JOIN} {{table}} $b ON $a.code = $b.code",
     # First rows, and windows.
     "SELECT DISTINCT ON (1) * FROM {rows} $a ORDER BY 1, [2|3|4]" + DIRECTION + ", 2, 3, 4",
     f"SELECT DISTINCT ON (1, 2) {columns(code=f'[$a.code|{NO_CODE}]', day=NO_DAY)} "
@@ -92,16 +104,41 @@ ROWS = [
     f"ORDER BY {SOME_COLUMN}{DIRECTION}) n FROM {{rows}} $a) $b WHERE n [= 1|= 1|<= 2]",
     f"SELECT pid, code, {NO_DAY} AS day, cost FROM (SELECT *, row_number() OVER (PARTITION BY "
     "pid[, code ORDER BY| ORDER BY day, code,] cost) n FROM {rows} $a) $b WHERE n = 1",
-    f"SELECT {columns(cost='{window a}')} FROM {{rows}} $a",
+    f"SELECT {columns(cost=f'[{{window a}}|{{window a}}|{NUMBERED}]')} FROM {{rows}} $a",
     f"SELECT * FROM {{rows}} $a ORDER BY [2|3|4]{DIRECTION}, 1, 2, 3, 4[| LIMIT 1| LIMIT 5]",
     # Set operations, and WITH.
     f"SELECT * FROM {{rows}} $a {OPERATION} SELECT * FROM {{rows}} $b",
-    "SELECT * FROM {rows} $a UNION ALL SELECT * FROM {rows} $b",
+    f"SELECT {ALL_KEYS} FROM [{{rows}}|{{rows}}|{LIST}] $a "
+    "[UNION ALL|UNION ALL|EXCEPT] SELECT * FROM {rows} $b",
     f"SELECT {columns('pid', NO_CODE, NO_DAY, '1')} FROM "
     f"(SELECT pid FROM {{rows}} $a {OPERATION} SELECT pid FROM {{rows}} $b) $c",
+    f"SELECT {columns(SOME_ID, 'code', NO_DAY, 'cost::int')} FROM "
+    f"(SELECT code, cost FROM {{rows}} $a {OPERATION} "
+    "SELECT code, cost[|::bigint|::float8| + 0.5] FROM {rows} $b) $c",
     f"SELECT {columns('pid', NO_CODE, NO_DAY, '1')} FROM (SELECT DISTINCT pid FROM {{rows}} $a) $a "
     "[FULL|FULL|LEFT|] JOIN (SELECT DISTINCT pid FROM {rows} $b) $b USING (pid)",
     f"WITH $c AS (SELECT * FROM {{rows}} $d) {PAIR} $c $a {JOIN} $c $b ON {{link b a}}",
+]
+
+BOUND = "[$b.cost - $a.cost BETWEEN 1 AND 2|abs($b.day - $a.day) < 1|$b.cost > $a.cost + 5]"
+NEAREST = "(SELECT cost FROM {table} $b[| WHERE {link b a}] ORDER BY abs(day - $a.day), 1 LIMIT 1)"
+COUNTED = f"(SELECT {{aggregate b}} FROM {{table}} $b WHERE {BOUND})"
+# Forms of rows that the nodes take only in some places. They are tried apart from the others.
+RARE = [
+    f"{PAIR} {{rows}} $a {JOIN} {{table}} $b ON {BOUND}",
+    f"SELECT {columns(cost=f'[{NEAREST}|{COUNTED}]')} FROM {{rows}} $a",
+    f"WITH RECURSIVE $c AS (SELECT *, 1 AS n FROM {{rows}} $d UNION ALL "
+    f"SELECT {columns('[$a|$b].pid::@id', *OF_TWO)}, n + 1 FROM $c $a JOIN {{table}} $b "
+    "ON [{link b a}|$b.pid = $a.pid AND $b.day > $a.day] WHERE n < [2|3]) "
+    "SELECT pid, code, day, [cost|n AS cost] FROM $c[|| WHERE n > 1]",
+    f"WITH RECURSIVE $c AS (SELECT {columns(code=f'[$a.code|{NO_CODE}]')}, [0.0|0.25] AS n "
+    f"FROM {{rows}} $a UNION ALL SELECT {columns(code=COMPUTED_CODE, cost='{number a}')}, "
+    "n + [1|1|1.25] FROM $c $a WHERE n < 2 AND {test a}) "
+    "SELECT pid, code, day, cost + length(n::text) AS cost FROM $c",
+    f"WITH RECURSIVE $c AS (SELECT * FROM {{rows}} $d UNION ALL SELECT "
+    f"{columns('[$a|$b].pid::@id', '[$a|$b].code', '$b.day', '$a.cost + $b.cost')} FROM "
+    "$c $a, LATERAL "
+    "(SELECT * FROM ({own a}) $d WHERE day > $a.day ORDER BY 3, 1, 2, 4 LIMIT 1) $b) TABLE $c",
 ]
 
 PLAIN_TESTS = [
@@ -134,6 +171,8 @@ FORMS = {
         "$x.pid = coalesce($o.pid, $p.pid)",
         "($x.pid = $o.pid OR $x.pid IS NULL AND $o.pid IS NULL)",
         "$x.code = $o.code[|| AND $x.cost > $p.cost]",
+        "[$x.day = $o.day[| AND $x.code = $p.code]|$x.code IS NOT DISTINCT FROM $o.code"
+        "|$x.pid = $o.cost::@id|$x.cost::@id = $o.pid|coalesce($x.cost, 1) = coalesce($o.cost, 1)]",
     ],
     "plain_test": PLAIN_TESTS,
     "test": [
@@ -169,7 +208,15 @@ FORMS = {
         for form in (
             f"([count(*)|sum($a.cost)|max($a.cost)] OVER ({PARTITION}[|| ORDER BY $a.day]))::int",
             f"([rank|dense_rank]() OVER ({PARTITION} ORDER BY {SOME_COLUMN}{DIRECTION}))::int",
+            f"([count($a.day)|sum($a.cost)|10 * avg($a.cost)|min($a.cost)|max($a.cost)] "
+            f"OVER ({PARTITION} ORDER BY "
+            f"{SOME_COLUMN}{DIRECTION}[| RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING]))::int",
+            f"(100 * [percent_rank|cume_dist]() OVER ({PARTITION} ORDER BY "
+            f"[{SOME_COLUMN}|$a.cost / -2.0::float8]{DIRECTION}))::int",
             f"[first_value|lag]($a.cost) OVER ({PARTITION} ORDER BY $a.day{DIRECTION}, {ALL_KEYS})",
+            f"[lag|lead]($a.cost[|, 1, 0|, 1, $a.cost]) OVER ({PARTITION} ORDER BY "
+            f"{SOME_COLUMN}{DIRECTION}, {ALL_KEYS})",
+            f"ascii([lag|lead]($a.code) OVER ({PARTITION} ORDER BY $a.cost, {ALL_KEYS}))",
         )
     ],
     "statement": [
@@ -182,6 +229,8 @@ FORMS = {
         "SELECT [code|day], cost, count(DISTINCT pid) FROM {rows} $a GROUP BY 1, 2",
         "SELECT $a.[pid|code], {aggregate a} FROM {rows} $a GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2",
         "SELECT code, count(DISTINCT (pid, [day|cost])) FROM {rows} $a GROUP BY 1",
+        "SELECT [code|day], count(DISTINCT (cost[|::float8], [day|code]))"
+        "[| FILTER (WHERE cost > 2)], {aggregate a} FROM {rows} $a GROUP BY 1",
         "SELECT DISTINCT [pid|pid, cost|code, day|pid, {number a}] FROM {rows} $a",
         "SELECT [*|pid, cost] FROM {rows} $a",
         "SELECT [pid|code], {number a} FROM {rows} $a ORDER BY [1, 2|2 DESC, 1] LIMIT 4",

@@ -27,6 +27,7 @@ class Trial(NamedTuple):
     wrong: dict[str, Counter | Failure]  # By the settings that gave each.
     runs: int = 0  # 0 if PostgreSQL refuses the statement, or it is too large.
     is_pushed: bool = False  # Whether the default plan has no obstacle.
+    exchanges: int = 0  # The most in one plan.
 
     def __str__(self):
         lines = [f"{self.sql};"]
@@ -104,7 +105,8 @@ class Comparer:
                 wrong[settings] = got
                 if isinstance(got, Failure) and got.sqlstate == TIMED_OUT:
                     break
-        return Trial(sql, right, wrong, len(ways), "Not Pushed" not in default)
+        exchanges = max(plan.count("Exchange") for plan in plans)
+        return Trial(sql, right, wrong, len(ways), "Not Pushed" not in default, exchanges)
 
 
 def _rows_handled(plan):

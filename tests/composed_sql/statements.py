@@ -4,7 +4,7 @@ import itertools
 import random
 import re
 
-from .forms import FORMS, LAST
+from .forms import FORMS, LAST, RARE
 from .tables import named
 
 PAIRS = list(itertools.product(FORMS["rows"], repeat=2))
@@ -70,3 +70,11 @@ def deep_statement(number):
     chooser = random.Random(f"chain {number}")
     chain = chooser.choices(FORMS["rows"], k=chooser.choice([1, 2, 3, 3, 4]))
     return Composer(f"deep {number}").statement(chain, int(len(chain) < 3))
+
+
+def rare_statement(number):
+    """A rare form inside another form, or around one."""
+    chooser = random.Random(f"place {number}")
+    chain = [f"({chooser.choice(RARE)})", chooser.choice(FORMS["rows"])]
+    chooser.shuffle(chain)
+    return Composer(f"rare {number}").statement(chain, 0)

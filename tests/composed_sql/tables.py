@@ -42,8 +42,8 @@ ANALYZE @cohort;
 
 
 def named(sql, id_type):
-    """In `sql`, @ goes before each table's name."""
-    return re.sub(r"@\b", f"{id_type}_", sql)
+    """In `sql`, @ goes before each table's name, and @id is the type of its ids."""
+    return re.sub(r"@\b", f"{id_type}_", re.sub(r"@id\b", id_type, sql))
 
 
 def rows_of_tables(seed):
@@ -95,7 +95,7 @@ def _load(cluster, name, pid, is_entity, rows):
     path = cluster.folder / f"{name}.csv"
     with path.open("w") as file:
         csv.writer(file).writerows([(pid.split()[0], "code", "day", "cost"), *rows])
-    cluster.load(name, "all", path)
+    cluster.load(name, "all", path, "--no-totals")
 
 
 def _create(session, name, id_type, rows):

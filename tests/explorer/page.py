@@ -85,9 +85,15 @@ class Page:
         return found[nth]
 
     def click(self, *names, nth=0):
+        def click_on(name):
+            control = self.find(name, nth=nth)
+            # The browser would take the click, and the page would ignore it.
+            assert control.get_dom_attribute("aria-disabled") != "true", f"{name!r} is disabled"
+            control.click()
+
         for name in names:
             self.settle()
-            eventually(lambda name=name: self.find(name, nth=nth).click())
+            eventually(lambda name=name: click_on(name))
 
     def choose(self, label, option):
         eventually(lambda: Select(self.find(label, "select")).select_by_visible_text(option))
@@ -138,13 +144,13 @@ class Page:
         self.click("Close")
         return sql
 
-    def download(self):
-        """The rows of the workbook's first sheet, which must have no formula."""
+    def download(self, number=1):
+        """The rows of one of the workbook's sheets, which must have no formula."""
         self.click("Download")
         (path,) = wait_until(lambda: [p for p in self.downloads.glob("*.xlsx") if p.stat().st_size])
         with zipfile.ZipFile(path) as book:
             strings = ElementTree.fromstring(book.read("xl/sharedStrings.xml"))
-            sheet = ElementTree.fromstring(book.read("xl/worksheets/sheet1.xml"))
+            sheet = ElementTree.fromstring(book.read(f"xl/worksheets/sheet{number}.xml"))
         path.unlink()
         assert not sheet.findall(".//{*}f")
 

@@ -111,8 +111,9 @@ def test_a_shared_cohort_filters_a_colleagues_pivot_and_sql(page_of, cluster):
 
     page = page_of(author)
     page.click("Cohorts")
-    for action, left in (("Delete…", 1), ("Stop sharing…", 0)):
-        page.click('On "statins"', action)
+    for action, left in (("Stop sharing…", 1), ("Delete…", 0)):
+        page.click('On "statins"', nth=left)
+        page.click(action)
         page.browser.switch_to.alert.accept()
         page.expect(lambda: len(page.texts("aside button")), left)
 

@@ -150,7 +150,7 @@ def test_a_member_is_not_found_once_its_people_have_withdrawn(cluster):
     with cluster.connect(**account) as guest:
         assert cluster.query(find) == [("island", 3)]
         assert guest.execute(find).fetchall() == [("island", None)]
-        cluster.run("withdraw", "--table", "visits", "--only", 0, 1, 2)
+        cluster.run("withdraw", "--table", "visits", "--allow-unknown", "--only", 0, 1, 2)
         assert cluster.query(find) == guest.execute(find).fetchall() == []
 
 

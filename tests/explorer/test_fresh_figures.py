@@ -46,7 +46,7 @@ def test_the_search_follows_what_changes_a_release(page_of, cluster, change):
     expect_hit(page, cluster)
     where = WARFARIN
     if change == "withdrawal":
-        cluster.run("withdraw", "--table", "visits", *range(100, 200))
+        cluster.run("withdraw", "--table", "visits", "--allow-unknown", *range(100, 200))
     else:
         cluster.run(
             "policy add", "p", "--user", account["user"], "--table", "visits", "--where", "sex=F"

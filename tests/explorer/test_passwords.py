@@ -104,7 +104,7 @@ def test_gateways_with_a_sites_certificate_are_verified_too(cluster, address, an
     cluster.run("sql", "-c", "SELECT 1")
     wait_until(lambda: signs_in("--url", cluster.url(1) + f"&sslrootcert={authority}"))
     assert (client := Client(address)).post("sign-in", analyst)[0] == 200
-    assert client.post("run", {"statements": ["SELECT 1"], "readsOwn": True})[0] == 200
+    assert client.post("run", {"statements": ["SELECT 1"]})[0] == 200
 
     # As LDAP does, this asks for the password itself.
     (site / "pg_hba.conf").write_text("hostssl all all all password")

@@ -85,14 +85,12 @@ def test_months_have_changes_beside_years_of_another_dimension(page, cluster, an
     page.expect(lambda: [row[-1] for row in page.rows()[-2:]], ["", "-45"])
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="change-from-the-wrong-member.md")
 def test_a_month_has_no_change_under_another_fiscal_year(page, cluster, analyst):
     sizes = {(2021, "2021-06"): 10, (2022, "2022-06"): 15}
     add_table(cluster, analyst, "nested", [["fiscal_year integer"], ["month text"]], sizes)
     page.open(table="nested", rows=["fiscal_year"], columns=["month"], show="yearly")
     page.shows("+50.0%")
-    if "-100.0%" in page.text():
-        raise ValueError("2021 has no 2022-06")
+    assert "-100.0%" not in page.text()
 
 
 def test_a_count_falls_to_zero_beside_a_second_calendar(page, cluster, analyst):

@@ -185,34 +185,19 @@ def test_an_edit_in_sql_is_replaced_only_after_a_question(page, cluster, analyst
     expect_saved(NORTHERN_STATIN)
 
 
-def test_a_cohort_is_saved_only_where_it_will_be_found(page, cluster, expect_saved):
+def test_a_cohort_is_saved_and_read_without_the_first_gateway(page, cluster, expect_saved):
+    wanted = lines(cluster, "sex", where=NORTHERN_STATIN)
     save(page, "treated", taking("statin"))
     cluster.kill("gateway-0")
     try:
         page.pick("Add a condition", "north")
         page.click("Replace")
-        page.shows("that keeps your cohorts is out of reach")
+        page.shows("Saved.")
+        page.click("treated", "Explore in the pivot")
+        expect_body(page, wanted)
     finally:
         cluster.up()
-    page.click("Replace")
-    page.shows("Saved.")
     expect_saved(NORTHERN_STATIN)
-
-
-def test_a_spare_gateways_namesake_is_not_read(page, cluster, analyst):
-    with cluster.connect(1, **analyst) as session:
-        session.execute("CREATE TABLE treated AS SELECT 1 AS participant_id")
-    save(page, "treated", taking("statin"))
-    page.click("treated", "Explore in the pivot")
-    expect_body(page, wanted := lines(cluster, "sex", where=STATIN))
-    cluster.kill("gateway-0")
-    try:
-        page.click("Swap axes")
-        page.shows("out of reach")
-    finally:
-        cluster.up()
-    page.click("Swap axes")
-    expect_body(page, wanted)
 
 
 def test_a_cohort_that_loses_its_column_is_not_everyone(page, cluster, analyst):

@@ -147,8 +147,8 @@ def test_a_lost_gateway_changes_no_time_zone(page, cluster):
 
 
 def test_a_session_that_began_on_a_spare_gateway_keeps_its_time_zone(address, cluster, analyst):
-    def zone(**options):
-        _, answer = client.post("run", {"statements": ["SHOW timezone"], **options})
+    def zone():
+        _, answer = client.post("run", {"statements": ["SHOW timezone"]})
         return answer.get("results")
 
     client = Client(address)
@@ -157,4 +157,8 @@ def test_a_session_that_began_on_a_spare_gateway_keeps_its_time_zone(address, cl
         wait_until(lambda: client.post("sign-in", analyst)[0] == 200 and zone() == [[["UTC"]]])
     finally:
         cluster.up()
-    assert wait_until(lambda: zone(readsOwn=True)) == [[["UTC"]]]
+    cluster.kill("gateway-1")
+    try:
+        assert wait_until(zone) == [[["UTC"]]]
+    finally:
+        cluster.up()

@@ -39,6 +39,7 @@ def check(folder, model, *macros):
         "clean_up",
         "disks",
         "old_catalog",
+        "recovery",
     ],
 )
 def test_the_protocol_keeps_its_promises(tmp_path, setup):
@@ -85,6 +86,11 @@ def test_the_protocol_keeps_its_promises(tmp_path, setup):
         "old_catalog WITHOUT_RETAGGING",
         "old_catalog WITHOUT_LEAP",
         "old_catalog WITHOUT_FRESH_BASE",
+        "recovery WITHOUT_ACCEPTED_HEAD",
+        "recovery WITHOUT_ORDER_CHECK",
+        "recovery WITHOUT_PENDING",
+        "recovery WITHOUT_SUPERSEDED",
+        "recovery WITHOUT_INCARNATION_CHECK",
     ],
 )
 def test_each_guard_is_needed(tmp_path, setup):

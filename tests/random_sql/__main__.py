@@ -42,11 +42,11 @@ def parse_arguments():
 
 
 @contextlib.contextmanager
-def local_cluster():
+def local_cluster(nodes=3):
     with tempfile.TemporaryDirectory(prefix="shellcube-random-") as folder:
         cluster = Cluster(Path(folder) / "cluster")
         try:
-            cluster.up("--nodes", 3, "--disks", 1, "--gateways", 1)
+            cluster.up("--nodes", nodes, "--disks", 1, "--gateways", 1)
             yield cluster
         finally:
             cluster.run("down", check=False)

@@ -229,6 +229,8 @@ class Expressions(ABC):
                 parts[-1:] = [parts[-1].removesuffix(")"), order, ")"]
         if self.uses("aggregate_clauses", 0.35):
             parts.append(self.optional(" FILTER (WHERE ", self.expression(scope, "bool"), ")"))
+        if rule.startswith("array_agg"):
+            parts = ["(", *parts, ")[1]"]
         return Node(kind, tuple(parts))
 
     def directed(self, key):

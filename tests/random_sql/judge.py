@@ -273,12 +273,17 @@ class Judge:
         # Two steps may be needed to get past both a grouping and what is computed from its groups.
         parts = list(dict.fromkeys(simpler(statement)))
         further = (smaller for part in parts for smaller in simpler(part))
-        for part in itertools.islice(
+        tried = itertools.islice(
             itertools.chain(parts, further), 30 if self.is_large else MOST_PARTS
+        )
+        # With several aggregates it takes more, so each row is also made a group of its own.
+        ungrouped = re.sub(r" GROUP BY (DISTINCT )?", r"\g<0>random(), ", sql)
+        for other in itertools.chain(
+            [ungrouped] * (not self.is_large), (part.sql() for part in tried)
         ):
             if not unseen:
                 break
-            for result in self.ordinary.run(part.sql()).results:
+            for result in self.ordinary.run(other).results:
                 for column in map(set, zip(*result.rows, strict=True)):
                     unseen = [cells for cells in unseen if not cells <= column]
         return not unseen

@@ -46,6 +46,10 @@ FEATURES = {
     "infinities": 0.12,
     "odd_floats": 0.15,
     "scales": 0.25,
+    "maths": 0.15,
+    "texts": 0.12,  # Put together from several columns, and hashed.
+    "arrays": 0.08,
+    "picks": 0.1,  # Each group's first row, and its bits.
     "volatile": 0.05,
     "errors": 0.15,
     "parameters": 0.06,
@@ -67,6 +71,10 @@ MEETINGS = [
     ["subqueries", "infinities"],
     ["stars", "subqueries", "with"],
     ["across", "scales"],
+    ["maths", "odd_floats", "scales"],
+    ["maths", "scales", "studies", "subqueries"],
+    ["texts", "studies", "windows"],
+    ["picks", "grouping_sets", "aggregate_clauses", "odd_floats"],
     ["times", "intervals"],
     ["times", "studies", "windows"],
     ["errors", "with"],
@@ -99,6 +107,8 @@ TYPES_OF_FEATURE = _by_type(
     scales="numeric",
     infinities="date; int",
     odd_floats="float",
+    maths="numeric; numeric; float",
+    texts="text",
     errors="int; numeric",
 )
 
@@ -209,6 +219,10 @@ EXPRESSIONS = {
             ({timestamp} AT TIME ZONE {zone}); date_bin('2 days', {instant}, '2020-01-01')""",
         interval="""({instant} - {instant}); ({instant} - {instant}); ({timestamp} - {timestamp})
             ({instant} - {timestamp})""",
+        text="""to_char({instant}, 'YYYY-MM-DD'); to_char({instant}, 'Dy HH24:00')
+            to_char({timestamp}, 'IYYY IW')
+            to_char({instant}, 'FMHH12:MI AM'); to_char({timestamp}, 'MI:SS')
+            to_char({instant}, 'DD TZ')""",
         date="({instant})::date; ({timestamp})::date",
         numeric="""extract({field} FROM {instant}); extract({field} FROM {timestamp})
             extract({lasting} FROM {interval})""",
@@ -259,6 +273,68 @@ EXPRESSIONS = {
             ({numeric} / 3 - {numeric} / 6 {order} {literal:numeric})""",
         text="({numeric})::text",
     ),
+    "maths": _by_type(
+        numeric="""({float})::numeric; ({float} / 3)::numeric; round(({float} / 7)::numeric, 1)
+            ({float} * 1e-9)::numeric; ({float} / 3)::numeric(18,4); ({numeric})::numeric
+            ({numeric})::numeric(38,10); ({bigint})::numeric(38,10); ({numeric} / 7)::numeric(6,2)
+            round({numeric} / 3, -1); trunc(({float})::numeric, -1); sign({numeric} / 3 - 1)
+            div({numeric} / 7, 0.3); mod({numeric} / 7, 0.25); ({numeric} / 3 * ({numeric} / 7))
+            log(2, abs(({float})::numeric) + 1); ({numeric} / 3 - {numeric} / 7)""",
+        float="""sign({float} - 2); round(cbrt({float}) * 64); round(sin({float}) * 64)
+            round(cos({float}) * 64); round(atan({float}) * 64); round(atan2({float}, {float}) * 8)
+            round(tanh({float}) * 64); round(asinh({float}) * 64); round(erf({float}) * 64)
+            round(degrees({float})); round(radians({float}) * 64); floor(sqrt(abs({float})))
+            floor(ln(abs({float}) + 1)); floor(exp(- abs({float})) * 64); floor({float} ^ 2)
+            round(({float} / 3)::real * 4096::float8); round(({numeric})::real::float8 * 64)
+            round((({int})::real / 7::real)::float8 * 4096)
+            round(({float})::numeric, 2)::int::float8""",
+        int="""({int} | {int}); ({int} # {int}); (~ {int}); (({int} << 27) >> 24)
+            (1 << ({int} & 15))
+            ({int} >> {int}); width_bucket({numeric} / 7, -1, 30.5, 7); (({int})::boolean)::int""",
+        any="greatest({T}, {T}, {T}); least({T}, {T}, {T}, {T}, {T})",
+        bigint="({bigint} & {bigint}); ({bigint} >> 20); (({bigint} << 30) >> 40)",
+        bool="""(({float} / 3)::numeric {compare} {numeric}); (({float})::real {order} {float})
+            ({numeric} / 4 {within} (0.25, 2.5, NULL)); (({float})::numeric {null})
+            (({float})::numeric {compare} ({float})::numeric)""",
+    ),
+    "texts": _by_type(
+        text="""({text} || '/' || {text}); ({text} || '-' || {int} || '-' || {date})
+            ({int} || '' || {int})
+            ({id} || '-' || {int}); ({int} || '-' || {id}); ({text} || {int})
+            ({text} || '1' || {text})
+            ({numeric} || ' ' || {text}); concat({text}, '-', {int})
+            concat({int}, '-', {text}, {bool})
+            concat({id}, ':', {date}); concat_ws(' ', {text}, {text}, {int})
+            concat_ws('', {text}, {int})
+            concat_ws('-', {id}, {int}, {date}); concat_ws('-', {int}, {text})
+            concat_ws('e', {text}, {text})
+            nullif({text}, 'A1'); replace({text}, 'c1', ''); ({date})::text; ({id})::text
+            md5({text}); md5({id} || {text}); md5(concat({int}, {text}, {bigint}))
+            md5(({id})::text)
+            md5(concat_ws('|', {text}, {int}, {id})); substr(md5({text} || {int}), 12, 9)
+            left(md5({int} || '.' || {id}), 1)""",
+        int="(hashtext({text} || {id}) % 100)",
+        bool="""(md5({text} || {int}) < '8'); ({text} LIKE '%1>%'); ({text} NOT LIKE '_%>_nder%')
+            ({text} || {int} {within} ('c10', 'c1', 'A1-3', 'A15', 'c105'))
+            (concat({int}, {text}) {order} '2')
+            (concat_ws('0', {text}, {int}) {within} ('c10', 'c105', '5', ''))
+            ({text} || '/' || {text} {order} 'Ünder/A1')
+            (({id})::text {within} ('-20', '01', '15', NULL))
+            ({text} LIKE '%>__'); ({text} LIKE '%e\\%s_')""",
+    ),
+    "arrays": _by_type(
+        int="""num_nulls({T}, {int}, {text}); num_nonnulls({T}, {float})
+            width_bucket({numeric} / 3, ARRAY[0, 2.5, 1, 10])
+            width_bucket({float}, ARRAY[0, 1, 'NaN'::float8])""",
+        text="array_to_string(ARRAY[{text}, {text}], '/'); format('%s/%s', {T}, {int})",
+        bool="""({T} {order} {quantifier} (ARRAY[{T}, {T}]))
+            ({literal:T} = ANY (ARRAY[{T}, {T}, {T}]))
+            (ARRAY[{T}, {T}] && ARRAY[{literal:T}, {literal:T}]); (ARRAY[{T}, {T}] @> ARRAY[{T}])
+            (ARRAY[{literal:T}, {literal:T}] <@ ARRAY[{T}, {T}]); (ARRAY[{T}] && ARRAY[{T}, {T}])
+            (ARRAY[{T}, {T}] <@ ARRAY[{literal:T}, {literal:T}])
+            (ARRAY[{int}, {int}] @> ARRAY[]::int[])
+            (({T}, {text}, {int}) {order} ({T}, {text}, {literal:int}))""",
+    ),
     "volatile": _by_type(
         noise="({int} % 9 + {noise})",
         bool="({noise} = {again}); ({noise} = {noise}); ({noise} <> {noise}); ({noise} < 99)",
@@ -295,7 +371,6 @@ AGGREGATES = {
             percentile_cont(0.25) WITHIN GROUP (ORDER BY {int} DESC)""",
     ),
     "any_shape": _by_type(
-        int="bit_or({int})",
         bigint="rank(3) WITHIN GROUP (ORDER BY {int})",
         text="string_agg({text}, ',')",
         interval="sum({interval})",
@@ -315,15 +390,35 @@ AGGREGATES = {
             avg(abs({numeric} - {int} / 3.0)); sum(abs({numeric} / 7 - {numeric} / 3))
             sum({numeric} - {numeric}); avg({numeric} * {numeric}); stddev({numeric} + {numeric})"""
     ),
+    "maths": _by_type(
+        numeric="""avg(({float} / 3)::numeric); sum({numeric} / 7); min({numeric} / 3)
+            mode() WITHIN GROUP (ORDER BY {numeric} / 4)
+            percentile_disc(0.4) WITHIN GROUP (ORDER BY ({float} / 3)::numeric DESC)
+            max(({float})::numeric); sum({numeric} / 3 * ({numeric} / 7) / 11)""",
+        bigint="count({numeric} / 3); count(DISTINCT {numeric} / 4)",
+    ),
+    "texts": _by_type(
+        bigint="count(DISTINCT {text}); count(DISTINCT ({text}, {T}))",
+        text="string_agg({text}, '>'); string_agg({text}, '>'); string_agg({text}, '')",
+    ),
+    "arrays": _by_type(
+        bigint="count(DISTINCT ({T}, {int}, {date})); count(DISTINCT ARRAY[{T}, {T}])"
+    ),
+    "picks": _by_type(
+        any="any_value({T}); first({T}); last({T}); array_agg({T}); array_agg({T})",
+        int="bit_or({int}); bit_and({int}); bit_xor({int}); array_agg({int})",
+        bigint="bit_or({bigint}); bit_and({bigint}); bit_xor({bigint})",
+    ),
     "times": _by_type(interval="sum({interval}); avg({interval})"),
     "volatile": _by_type(bigint="count(DISTINCT {noise})"),
 }
-ORDER_MATTERS = ("any_value", "string_agg")
+ORDER_MATTERS = ("any_value", "string_agg", "array_agg", "first", "last")
 PLAIN_AGGREGATES = ("count", "sum", "avg", "min", "max", "any_value", "bool_", "every")
 
 # Rounded, or arrays. They are shown, and nothing is computed from them.
 FINAL_AGGREGATES = _rules("""
     stddev({float}); var_pop({float}); corr({float}, {int}); covar_pop({float}, {float})
+    avg(({float} / 3)::real); stddev(({int})::real)
     regr_slope({float}, {int}); avg(sqrt(abs({float}))); sum(({numeric})::float8); sum({float} / 3)
     regr_sxx({float}, {int}); regr_syy({float}, {float}); regr_sxy({numeric}, {int})
     regr_avgx({float}, {numeric}); regr_avgy({float}, {int})

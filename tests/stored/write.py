@@ -1,4 +1,4 @@
-"""Adds VERSION.tar.xz: a stopped cluster, its backup and its input, which later versions must open.
+"""Adds VERSION.tar.xz: a stopped cluster, its backups and input, which later versions must open.
 
 Run it once for each release: PYTHONPATH=tests python tests/stored/write.py [SUFFIX]
 """
@@ -57,6 +57,19 @@ note = ["note text"]
 ALTERED_DOSES = (
     DOSES.replace("integer", "bigint").replace("room", "ward").replace('note = ["note text"]', "")
 )
+SAVING = [
+    "CREATE TABLE totals AS SELECT patient, drug, max(amount) AS most FROM doses GROUP BY 1, 2",
+    "INSERT INTO totals SELECT patient, 'any', max(amount) FROM doses GROUP BY 1",
+    "CREATE TABLE kinds (id serial PRIMARY KEY, drug text, kind text)",
+    "INSERT INTO kinds (drug, kind) VALUES ('drug 0', 'old'), ('drug 1', 'old'), ('drug 2', 'new')",
+    "UPDATE kinds SET kind = 'löst' WHERE id = 2",
+    "CREATE FUNCTION hundreds(n bigint) RETURNS bigint IMMUTABLE RETURN n / 100",
+    "CREATE VIEW by_kind AS"
+    " SELECT kind, hundreds(max(most)) FROM totals JOIN kinds USING (drug) GROUP BY 1",
+    "CREATE SCHEMA wards_marts",
+    "CREATE TABLE wards_marts.stays AS SELECT DISTINCT patient, ward FROM doses",
+    "CREATE TABLE wards.chosen USING heap AS SELECT DISTINCT patient FROM doses WHERE amount < 20",
+]
 
 
 def fact(rng):
@@ -92,7 +105,7 @@ def fill_visits(cluster, top):
         load(cluster, top, "visits", batch, [fact(rng) for _ in range(rows)])
     cluster.run("release create", "first")
     cluster.run("retract", "--table", "visits", "--batch", "bad")
-    cluster.run("withdraw", "--table", "visits", 1_000_003)
+    cluster.run("withdraw", "--table", "visits", "--allow-unknown", 1_000_003)
     cluster.run("user add", "analyst", "--password-stdin", input="stored")
     cluster.run("grant", "--user", "analyst", "--table", "visits", "--columns", "sex")
     cluster.run("group add", "south", "analyst")
@@ -120,7 +133,7 @@ def fill_trial(cluster, top):
     load(cluster, top, "trial", "enrolled", [trial_fact(rng, 3) for _ in range(9000)])
     (top / "wider.toml").write_text(WIDER_TRIAL)
     cluster.run("alter", top / "wider.toml")
-    cluster.run("withdraw", "--table", "trial", "S-7")
+    cluster.run("withdraw", "--table", "trial", "--allow-unknown", "S-7")
     wait_until(lambda: cluster.status()["purged"], timeout=300)
     # They would merge the last batch's runs and deltas with the earlier ones.
     cluster.run("down", "--name", *(member["name"] for member in cluster.status()["controllers"]))
@@ -172,6 +185,16 @@ def correct_doses(cluster, top):
         session.execute("SELECT shellcube.share('dosed', 'south')")
 
 
+def save_tables(cluster):
+    """An analyst's schema and a team's, with tables on the nodes and ordinary ones."""
+    cluster.run("user add", "saver", "--password-stdin", input="stored")
+    cluster.run("group add", "wards", "saver")
+    cluster.run("grant", "--group", "wards", "--table", "doses")
+    with cluster.connect(user="saver", password="stored") as session:
+        for statement in SAVING:
+            session.execute(statement)
+
+
 def without_keys(entry):
     entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
     parts = set(Path(entry.name).parts)
@@ -193,7 +216,10 @@ def main():
             fill_doses(cluster, top)
             fill_trial(cluster, top)
             correct_doses(cluster, top)
+            save_tables(cluster)
             cluster.run("backup", "--to", top / "backup")
+            (top / "passphrase").write_text("this only locks made-up facts, so it is no secret")
+            cluster.run("backup", "--to", top / "encrypted", "--key-file", top / "passphrase")
         finally:
             cluster.down()
         with tarfile.open(Path(__file__).with_name(f"{version}.tar.xz"), "x:xz") as archive:

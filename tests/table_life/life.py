@@ -189,7 +189,7 @@ class Life:
     def replace_batch(self):
         if self.model.batches:
             batch = self.chance.choice(self.model.batches)
-            self.lasting(lambda model: model.retract_batch(batch))
+            self.model.retract_batch(batch)
             self.run(*self.draw_batch(), "--replace", batch)
 
     def correct(self):
@@ -204,12 +204,12 @@ class Life:
         self.people = [person for person in self.people if person not in people]
         self.people += [f"<person{1000 + next(self.numbers)}>" for _ in people]
         self.lasting(lambda model: model.withdraw(people))
-        self.run("withdraw", "--table", "life", *people, needs_room=False)
+        self.run("withdraw", "--table", "life", "--allow-unknown", *people, needs_room=False)
 
     def retract_batch(self):
         if self.model.batches:
             batch = self.chance.choice(self.model.batches)
-            self.lasting(lambda model: model.retract_batch(batch))
+            self.model.retract_batch(batch)
             self.run("retract", "--table", "life", "--batch", batch, needs_room=False)
 
     def retract_where(self):
@@ -227,7 +227,7 @@ class Life:
         taken = {
             row[SERIAL] for row in self.model.rows if all(row.get(k) == like.get(k) for k in keys)
         }
-        self.lasting(lambda model: model.retract(lambda row: row[SERIAL] in taken))
+        self.model.retract(lambda row: row[SERIAL] in taken)
         self.run("retract", "--table", "life", "--where", " AND ".join(terms), needs_room=False)
 
     def release(self):
@@ -269,7 +269,7 @@ class Life:
     def rename(self):
         column, name = self.chance.choice(self.model.columns[2:]), self.free_name()
         option = f"{column.name}={name}"
-        self.lasting(lambda model: model.rename(column.key, name))
+        self.model.rename(column.key, name)
         self.alter("--rename", option)
 
     def widen(self):
@@ -314,15 +314,7 @@ class Life:
         self.before = Model([])
         self.cluster.run("drop", "--table", "life")
         self.model, self.granted = self.backups[epoch].copy(), set()
-        choices = (
-            "--epoch",
-            epoch,
-            "--corrected-facts",
-            "restore",
-            "--doubtful-retractions",
-            "apply",
-        )
-        self.run("restore", "--from", self.folder / "backup", *choices)
+        self.run("restore", "--from", self.folder / "backup", "--epoch", epoch, "--as-it-was")
         if self.policy and not self.model.column(self.policy):
             self.cluster.run("policy remove", "p", "--user", "ana")
             self.policy = None

@@ -66,7 +66,7 @@ class Shaped:
 
     def withdraw(self, people):
         ids = self.ids[people].tolist()
-        self.cluster.run("withdraw", "--table", "visits", *ids)
+        self.cluster.run("withdraw", "--table", "visits", "--allow-unknown", *ids)
         for schema, table in itertools.product(["main", *self.releases], TABLES):
             self.duck.execute(f"DELETE FROM {schema}.{table} WHERE person IN {ids}")
 

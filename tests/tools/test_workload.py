@@ -59,6 +59,14 @@ def test_hard_never_repeats_and_keeps_its_shares(shape):
     assert max(int(sql.split()[-1]) for sql in asked(source, "wide_top")) == 10_000
 
 
+def test_day_is_hard_with_one_statement_in_a_hundred_from_studies():
+    day, plain = (workload(f"--mix={mix}", "--statements=20000") for mix in ("day", "hard"))
+    studies = set(day["mixed"]) - set(plain["mixed"])
+    assert len(studies) == 8
+    assert len(asked(day, *studies)) / len(asked(day)) == pytest.approx(0.01, abs=0.001)
+    assert asked(day, *plain["mixed"])[:19600] == asked(plain)[:19600]
+
+
 def test_another_seed_has_the_same_pages_and_other_filters():
     def pages(source):
         return {

@@ -10,7 +10,7 @@ import tomllib
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
-from itertools import groupby
+from itertools import groupby, pairwise
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +18,14 @@ NIGHTS_IN_HISTORY = 10  # So many nights have as many rows as the first batch.
 # Each batch has five sixths of the nights that are left. Compaction then merges no two, and leaves
 # the tiers of runs that loading each night by itself would.
 TIER_RATIO = 6
+
+
+def batch_ends(nights: int) -> list[int]:
+    """The last night of each batch, with the history as night 0."""
+    ends = [0]
+    while ends[-1] < nights:
+        ends.append(nights - (nights - ends[-1]) // TIER_RATIO)
+    return ends
 
 
 @dataclass(frozen=True)
@@ -90,11 +98,9 @@ class Dataset:
     def batches(self) -> dict[str, list[Path]]:
         """The table's files, by batch, in the order of loading."""
         batches = {"history": self.history()}
-        left = self.each_night(self.nights, self.rows // NIGHTS_IN_HISTORY)
-        while left:
-            taken = len(left) - len(left) // TIER_RATIO
-            files, left = [file for night in left[:taken] for file in night], left[taken:]
-            batches[f"to-night-{self.nights - len(left)}"] = files
+        nights = self.each_night(self.nights, self.rows // NIGHTS_IN_HISTORY)
+        for first, last in pairwise(batch_ends(self.nights)):
+            batches[f"to-night-{last}"] = [file for night in nights[first:last] for file in night]
         return batches
 
     def files(self) -> list[Path]:

@@ -7,7 +7,7 @@ from pathlib import Path
 from bench import machine
 from bench.dataset import NIGHTS_IN_HISTORY
 
-NODE_BYTES = 4 << 30  # Of a machine with one core, whose node takes half and leaves half for files.
+NODE_BYTES = 4 << 30  # Of a machine with one core. Its node is given half, as in every release.
 GATEWAY_BYTES = 8 << 30  # With 250 sessions, their clients and the catalog.
 REPLICAS = 3
 PARQUET_BYTES_A_FACT = 200

@@ -158,7 +158,8 @@ def _tight(results: Results) -> Iterator[str]:
                 + ("" if trial["within_memory"] else ", PAST THE LIMIT")
             )
         if read := tight.get("disks_read_bytes"):
-            least, most = min(read) / sum(read), max(read) / sum(read)
+            total = sum(read) or 1  # Mini-cubes may have answered all of a short run.
+            least, most = min(read) / total, max(read) / total
             yield f"  each of its {len(read)} disks served {least:.1%} to {most:.1%}"
 
 

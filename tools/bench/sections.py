@@ -80,18 +80,20 @@ def _warm_up(cluster: Shellcube, settings: Settings) -> float | None:
     return cluster.optimize() if settings.nodes.learn else None
 
 
-def _spend(cluster: Shellcube, data: Dataset, drive: Callable[[], Figures]) -> dict[str, float]:
-    """The CPU that a statement takes: of the nodes, and of them and the gateway."""
-    pids = cluster.pids()
+def _spend(cluster: Shellcube, data: Dataset, drive: Callable[[], Figures]) -> Figures:
+    """Adds the CPU that a statement takes under "all": of the nodes, and of them and a gateway."""
+    pids, earlier = cluster.pids(), cluster.observed.total()
     before = machine.cpu_seconds(pids)
-    figures = drive()["all"]
+    figures = drive()
     after = machine.cpu_seconds(pids)
-    each_ms = {name: 1000 * (after[name] - before[name]) / figures["count"] for name in pids}
-    return figures | {
+    count = cluster.observed.total() - earlier  # With those of the warm-up.
+    each_ms = {name: 1000 * (after[name] - before[name]) / count for name in pids}
+    figures["all"] |= {
         "cpu_ms": sum(each_ms.values()),
         "cpu_ns": 1e6 * sum(each_ms.values()) / data.facts,
         "node_cpu_ms": sum(ms for name, ms in each_ms.items() if name.startswith("node")),
     }
+    return figures
 
 
 def _class_cost(cluster: Shellcube, data: Dataset, name: str) -> dict[str, float]:
@@ -100,7 +102,7 @@ def _class_cost(cluster: Shellcube, data: Dataset, name: str) -> dict[str, float
     def spend(passes: int) -> dict[str, float]:
         workload = sample | {"sessions": sample["sessions"] * passes}
         options = ["--once", "--clients", COST_CLIENTS, "--class", name]
-        return _spend(cluster, data, partial(cluster.drive, workload, *options))
+        return _spend(cluster, data, partial(cluster.drive, workload, *options))["all"]
 
     cost = spend(1)
     total_s = cost["cpu_ms"] * cost["count"] / 1000
@@ -111,7 +113,7 @@ def _costs(cluster: Shellcube, settings: Settings) -> Figures:
     """Under "all", every client takes part in running each statement of the mix once."""
     data = settings.data
     whole = partial(cluster.drive, data.workload, "--once", "--clients", settings.clients)
-    costs = {"all": _spend(cluster, data, whole)}
+    costs = {"all": _spend(cluster, data, whole)["all"]}
     return costs | {name: _class_cost(cluster, data, name) for name in settings.classes}
 
 
@@ -132,7 +134,7 @@ def _cost(cluster: Shellcube, settings: Settings, workload: dict[str, Any]) -> R
     once()
     timing = ["--warm-up=0", "--duration", settings.duration_s]
     with machine.peak_memory(cluster.pids()) as peaks:
-        cpu_ms = _spend(cluster, settings.data, once)["cpu_ms"]
+        cpu_ms = _spend(cluster, settings.data, once)["all"]["cpu_ms"]
         mixed = cluster.drive(workload, "--clients", settings.clients, *timing)
     alone = cluster.drive(workload, "--once", "--clients=1", "--class=mini_cube")
     return {
@@ -221,7 +223,8 @@ def measure_shellcube(settings: Settings, engine: str, observed: Observed) -> Re
         def unrepeated() -> Figures:
             sessions = sessions_of(data.workload, data.workload["mixed"])
             listed = sum(len(session["statements"]) for session in sessions)
-            return cluster.drive_endless(data, listed, *_timing(settings, 1))
+            drive = partial(cluster.drive_endless, data, listed, *_timing(settings, 1))
+            return _spend(cluster, data, drive)
 
         def mixed(*arguments: object) -> Figures:
             return _drive(cluster, settings, 1, *arguments)

@@ -54,6 +54,9 @@ class Observed:
     errors: Counter[tuple[int | None, str]] = field(default_factory=Counter)
     unchecked: int = 0
 
+    def total(self) -> int:
+        return self.times.total() + self.errors.total() + self.unchecked
+
     def add(self, folder: Path, listed: float = math.inf) -> None:
         """Takes in a folder that shellcube-drive wrote.
 
@@ -192,6 +195,7 @@ class Shellcube:
         # A period only a few statements long is measured from the first send to the last answer.
         period_ms = (summary["end_us"] - summary["start_us"]) / 1000
         brief = (summary["whole_run"]["all"].get("p50_ms") or 0) > period_ms / 5
+        brief |= not summary["classes"]["all"]["per_second"]
         return dict(summary["whole_run" if brief else "classes"])
 
 

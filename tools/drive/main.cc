@@ -58,7 +58,7 @@ int main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   auto* file = app.add_option("--workload", options.workload, "A file from shellcube-workload");
   auto* endless = app.add_option_group(
-      "Without a file", "--mix hard makes new statements for as long as the run lasts");
+      "Without a file", "--mix hard or day makes new statements for as long as the run lasts");
   AddRecipeOptions(*endless, options.recipe);
   app.add_option("--url", plan.urls, "Gateways' URLs, parted by spaces")
       ->envname("SHELLCUBE_URLS")

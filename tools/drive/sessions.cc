@@ -49,21 +49,27 @@ Result<Sessions> SessionsOf(const workload::Workload& workload, std::vector<std:
 
 Result<Sessions> EndlessSessions(const workload::Recipe& recipe, std::vector<std::string> classes) {
   using workload::HardMix;
-  if (recipe.mix != "hard") {
+  if (recipe.mix == "mixed") {
     return Fail(code::kInvalid, "there is no workload to run",
-                "Give --mix hard, or --workload with a file from shellcube-workload.");
+                "Give --mix hard or day, or --workload with a file from shellcube-workload.");
   }
-  if (classes.empty()) classes = HardMix::Classes(true);
+  if (classes.empty()) classes = HardMix::ClassesIn(recipe.mix);
   auto sample = std::make_shared<generate::Rows>(workload::SampleRows(recipe));
   HardMix mix = SC_TRY(HardMix::Of(*sample, recipe.Seed(), classes));
-  return Sessions{.next = [sample, mix = std::move(mix), given = std::uint64_t{0}]() mutable {
+  Sessions sessions;
+  for (const std::string& name : classes) {
+    for (const workload::Statement& step : HardMix::SetupOf(name))
+      sessions.setup.push_back(step.sql);
+  }
+  sessions.next = [sample, mix = std::move(mix), given = std::uint64_t{0}]() mutable {
     auto [query_class, statements] = mix.Next();
     std::deque<Query> session;
     for (workload::Statement& statement : statements) {
       session.emplace_back(query_class, given++, statement.ordered, std::move(statement.sql));
     }
     return session;
-  }};
+  };
+  return sessions;
 }
 
 }  // namespace shellcube::drive

@@ -36,6 +36,7 @@ def parse() -> argparse.Namespace:
         action.add_argument("--clients", type=int, default=250)
         action.add_argument("--rate", type=float, default=1000, help="statements a second, at most")
         action.add_argument("--load-pause", type=float, default=1, help="mean seconds, per loader")
+        action.add_argument("--saved-tables", type=int, default=0, help="that a team writes to")
     for action in (recording, disturbing):
         action.add_argument("--cluster", type=Path, required=True)
     recording.add_argument("--hit-loaders", action="store_true", help="kills and pauses them")
@@ -89,7 +90,9 @@ def main() -> int:
         print(report(made, violations))
         return 1 if violations else 0
 
-    traffic = Traffic(options.seed, options.clients, options.rate, options.load_pause)
+    traffic = Traffic(
+        options.seed, options.clients, options.rate, options.load_pause, options.saved_tables
+    )
     deadline = time.monotonic() + options.seconds
 
     def running() -> bool:

@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
+from history.check_saved import check_saved
 from history.lab import role_of
 from history.oracle import Oracle, Timeline
 from history.record import Record, Statement
@@ -26,6 +27,9 @@ def check(record: Record) -> dict[str, list[str]]:
         "answers equal the raw facts": _answers(record, timeline, oracle),
         "a release changes only by withdrawals": _releases(record, timeline, oracle),
         "no older epoch after a newer": _order(record, timeline),
+        "nothing saved is lost, stale or partial": check_saved(
+            record, timeline, oracle, _floors(record)
+        ),
         "queries continue": _availability(record),
         "loads go on, and the cluster recovers": _progress(record),
     }
@@ -158,6 +162,8 @@ def report(record: Record, violations: dict[str, list[str]]) -> str:
         f"changes: {_counts(changes)}; {repeated} attempts were not acknowledged",
         f"{sum(read.answer is not None for read in record.release_reads)} answers checked "
         f"from {len(record.releases)} releases",
+        f"{sum(read.rows is not None for read in record.saved_reads)} answers checked from saves: "
+        f"{_counts(Counter(save.outcome for save in record.saves))}",
         f"{errors.total()} statements failed",
         *(f"  {count} {error[:160]}" for error, count in errors.most_common(3 * SHOWN)),
         f"{len(record.faults)} faults: {_counts(Counter(f.kind for f in record.faults))}",

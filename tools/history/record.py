@@ -81,6 +81,31 @@ class Attempt:
 
 
 @dataclass
+class Save:
+    """An analyst's transaction, which adds the rows of `savers.rows_of(number)` to a table."""
+
+    table: str
+    gateway: str
+    number: int
+    replaces: bool
+    start: float
+    end: float = 0
+    epoch: int | None = None  # That it read.
+    outcome: str = "refused"  # Or "committed", or "unknown".
+    error: str | None = None
+
+
+@dataclass
+class SavedRead:
+    table: str
+    gateway: str
+    start: float
+    end: float = 0
+    rows: Rows | None = None  # Of `savers.summary_of`.
+    error: str | None = None
+
+
+@dataclass
 class Fault:
     kind: str
     target: str
@@ -115,7 +140,18 @@ class Ending:
 
 
 Event = (
-    Header | Answer | Statement | ReleaseRead | Release | Attempt | Fault | Window | Stall | Ending
+    Header
+    | Answer
+    | Statement
+    | ReleaseRead
+    | Release
+    | Attempt
+    | Save
+    | SavedRead
+    | Fault
+    | Window
+    | Stall
+    | Ending
 )
 KINDS: dict[str, Any] = {kind.__name__: kind for kind in Event.__args__}
 
@@ -164,6 +200,8 @@ class Record:
         self.release_reads: list[ReleaseRead] = events["ReleaseRead"]
         self.releases: list[Release] = events["Release"]
         self.attempts: list[Attempt] = events["Attempt"]
+        self.saves: list[Save] = events["Save"]
+        self.saved_reads: list[SavedRead] = events["SavedRead"]
         self.faults: list[Fault] = events["Fault"]
         self.windows: list[Window] = events["Window"]
         self.stalls: list[Stall] = events["Stall"]

@@ -9,6 +9,7 @@ from history import workload
 from history.clients import Clients
 from history.commands import Commands
 from history.record import FORMAT, Ending, Header, Log, Stall
+from history.savers import Savers
 from history.writers import Writers
 
 RECOVERY_PATIENCE_S = 180
@@ -20,6 +21,7 @@ class Traffic:
     clients: int
     rate: float
     load_pause_s: float
+    saved_tables: int = 0
 
 
 def record(log: Log, commands: Commands, traffic: Traffic, span: Callable[[Writers], None]) -> None:
@@ -35,6 +37,7 @@ def record(log: Log, commands: Commands, traffic: Traffic, span: Callable[[Write
     )
     writers = Writers(log, commands, traffic.seed, traffic.load_pause_s)
     clients = Clients(log, urls, traffic.seed, writers.releases)
+    savers = Savers(log, commands, urls, traffic.saved_tables, traffic.seed)
 
     def change_and_disturb() -> None:
         span(writers)
@@ -42,10 +45,14 @@ def record(log: Log, commands: Commands, traffic: Traffic, span: Callable[[Write
 
     async def ask() -> None:
         changing = asyncio.create_task(asyncio.to_thread(change_and_disturb))
-        await clients.run(traffic.clients, traffic.rate, lambda: not changing.done())
+        await asyncio.gather(
+            clients.run(traffic.clients, traffic.rate, lambda: not changing.done()),
+            savers.run(lambda: not changing.done()),
+        )
         await changing
         log.write(Ending(log.now()))
         await clients.ask_everything(RECOVERY_PATIENCE_S)
+        await savers.read_everything(RECOVERY_PATIENCE_S)
 
     try:
         writers.start()

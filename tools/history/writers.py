@@ -111,7 +111,7 @@ class Writers:
             else:
                 ids = [str(people.pop()) for _ in range(2)]
                 table = chance.choice(list(workload.TABLES))
-                self._persist("withdraw", table, " ".join(ids), "--only", *ids)
+                self._persist("withdraw", table, " ".join(ids), "--only", "--allow-unknown", *ids)
 
     def _optimize(self) -> None:
         """It changes no answer, so it is not recorded, and it may fail."""

@@ -206,7 +206,7 @@ Operators::Command Operators::Withdraw() {
       .run = [=, this](const Session& session) -> Result<Epoch> {
         const std::int64_t key =
             SC_TRY(load::KeyOf(table_.schema().entity(), std::to_string(person)));
-        return SC_TRY(load::Withdraw(session, TableId{table_.id()}, {&key, 1})).epoch;
+        return SC_TRY(load::Withdraw(session, TableId{table_.id()}, {.keys = {key}})).epoch;
       }};
 }
 

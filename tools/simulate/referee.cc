@@ -162,8 +162,14 @@ void Referee::OnDurable(std::uint32_t node, const std::string& path) {
   spdlog::debug("{} has {}", path, found == files.end() ? "gone" : "come");
   const Digest& file = name->digest;
   copies_[file].names[node].insert(path);
+  copies_[file].moved.erase(node);
   if (found != files.end()) return;
   if (latest().files.contains(file)) CheckCopies(latest(), file, "clean-up left the latest");
+  // On full disks a superseded state moves into memory, and is served from there.
+  if (const Machine& machine = world_.nodes[node];
+      machine.is_running() && machine.has_state_in_memory && machine.has_state_in_memory(file)) {
+    copies_[file].moved.insert(node);
+  }
   for (const Hold& hold : holds_) {
     if (hold.version.files.contains(file) && hold.is_owed()) {
       CheckCopies(hold.version, file, "clean-up left the pinned");
@@ -242,7 +248,8 @@ pb::State Referee::ReadState(const pb::Root& root) const {
 void Referee::CheckCopies(const Version& version, const Digest& file, std::string_view event) {
   const auto count = std::ranges::count_if(world_.nodes, [&](const Machine& node) {
     return Find(node.member.id, file) != nullptr ||
-           copies_[file].destroyed.contains(node.member.id);
+           copies_[file].destroyed.contains(node.member.id) ||
+           (&version != &latest() && copies_[file].moved.contains(node.member.id));
   });
   if (count >= cluster::kCopies) return;
   Stop(std::format("{} version {} with {} copies of {}", event, version.snapshot.root.version(),

@@ -70,6 +70,7 @@ class Referee {
   struct Copies {
     std::map<std::uint32_t, std::set<std::string>> names;  // That it has ever had on each node.
     std::set<std::uint32_t> destroyed;                     // By a fault.
+    std::set<std::uint32_t> moved;                         // Into memory.
   };
   struct Hold {
     const Version& version;

@@ -49,6 +49,7 @@ World::World(int node_count) : config{.folder = kSimulatedFolder, .id = "simulat
 
 void World::Start(Machine& machine) {
   machine.is_ready = [] { return false; };
+  machine.has_state_in_memory = nullptr;
   machine.process = &Process::Start(machine.host, [this, &machine] {
     const cluster::Member& self = machine.member;
     const auto network = net::Network::Create(config.CredentialsFor(self.role), 1).value();
@@ -64,6 +65,7 @@ void World::RunNode(Machine& machine, net::Network& network) {
   if (!own.Find(machine.member.name)) own.members.push_back(machine.member);
   node::Node node(own, machine.member, network, machine.disk, 1 + Below(2), kMemoryBytes);
   machine.is_ready = [&node] { return node.Health().has_value(); };
+  machine.has_state_in_memory = std::bind_front(&node::Node::HasStateInMemory, &node);
   Serve(network, machine.member);
 }
 

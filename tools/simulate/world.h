@@ -27,6 +27,7 @@ struct Machine {
   Process* process = nullptr;      // The last that was started.
   int stops = 0;                   // The faults that keep it from starting.
   std::function<bool()> is_ready;  // Of a running node: whether it has caught up.
+  std::function<bool(const Digest&)> has_state_in_memory;
 };
 
 class World {

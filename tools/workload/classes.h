@@ -49,6 +49,17 @@ Statements WideGroups(Analyst& analyst);
 Statements WideTop(Analyst& analyst);
 Statements HierarchyTop(Analyst& analyst);
 
+// The day mix adds these. Each connection needs the set-up for the first.
+Statements OwnFunction(Analyst& analyst);
+Statements OwnFunctionSetup();
+Statements IdList(Analyst& analyst);
+Statements SavedCohort(Analyst& analyst);
+Statements PersonAverages(Analyst& analyst);
+Statements Matching(Analyst& analyst);
+Statements SmallCells(Analyst& analyst);
+Statements StratifiedSample(Analyst& analyst);
+Statements TwoRanks(Analyst& analyst);
+
 // Beside the hard mix: tops in which no group stands out.
 Statements UniqueTop(Analyst& analyst);
 Statements AscendingTop(Analyst& analyst);

@@ -20,15 +20,32 @@ struct QueryClass {
   std::string_view name;
   Statements (*make)(Analyst&);  // Null for the dashboards, which keep their pages.
   double share = 0;              // Of the mix's statements.
+  bool is_study = false;
+  Statements (*setup)() = nullptr;
 };
 
+constexpr double kStudyShare = 1.0 / 99 / 8;  // Together, one statement in a hundred.
+
 constexpr std::array kClasses = {
-    QueryClass{"dashboard", nullptr, 0.36},   QueryClass{"drill_down", DeepDrillDown, 0.30},
-    QueryClass{"cohort", Cohort, 0.12},       QueryClass{"across_visits", CohortAcrossVisits, 0.08},
-    QueryClass{"ad_hoc", OpenQuestion, 0.10}, QueryClass{"wide_groups", WideGroups, 0.015},
-    QueryClass{"wide_top", WideTop, 0.015},   QueryClass{"hierarchy_top", HierarchyTop, 0.01},
-    QueryClass{"unique_top", UniqueTop},      QueryClass{"ascending_top", AscendingTop},
+    QueryClass{"dashboard", nullptr, 0.36},
+    QueryClass{"drill_down", DeepDrillDown, 0.30},
+    QueryClass{"cohort", Cohort, 0.12},
+    QueryClass{"across_visits", CohortAcrossVisits, 0.08},
+    QueryClass{"ad_hoc", OpenQuestion, 0.10},
+    QueryClass{"wide_groups", WideGroups, 0.015},
+    QueryClass{"wide_top", WideTop, 0.015},
+    QueryClass{"hierarchy_top", HierarchyTop, 0.01},
+    QueryClass{"unique_top", UniqueTop},
+    QueryClass{"ascending_top", AscendingTop},
     QueryClass{"last_week", LastWeek},
+    QueryClass{"own_function", OwnFunction, kStudyShare, true, OwnFunctionSetup},
+    QueryClass{"id_list", IdList, kStudyShare, true},
+    QueryClass{"saved_cohort", SavedCohort, kStudyShare, true},
+    QueryClass{"person_averages", PersonAverages, kStudyShare, true},
+    QueryClass{"matching", Matching, kStudyShare, true},
+    QueryClass{"small_cells", SmallCells, kStudyShare, true},
+    QueryClass{"stratified_sample", StratifiedSample, kStudyShare, true},
+    QueryClass{"two_ranks", TwoRanks, kStudyShare, true},
 };
 
 std::size_t BitOf(const Statement& statement) {
@@ -37,12 +54,26 @@ std::size_t BitOf(const Statement& statement) {
 
 }  // namespace
 
-std::vector<std::string> HardMix::Classes(bool in_mix) {
+std::vector<std::string> HardMix::ClassesIn(std::string_view mix) {
   std::vector<std::string> names;
   for (const QueryClass& query_class : kClasses) {
-    if ((query_class.share > 0) == in_mix) names.emplace_back(query_class.name);
+    if (query_class.share > 0 && (mix == "day" || !query_class.is_study))
+      names.emplace_back(query_class.name);
   }
   return names;
+}
+
+std::vector<std::string> HardMix::ClassesBeside() {
+  std::vector<std::string> names;
+  for (const QueryClass& query_class : kClasses) {
+    if (query_class.share == 0) names.emplace_back(query_class.name);
+  }
+  return names;
+}
+
+Statements HardMix::SetupOf(std::string_view query_class) {
+  const auto* found = std::ranges::find(kClasses, query_class, &QueryClass::name);
+  return found != kClasses.end() && found->setup != nullptr ? found->setup() : Statements();
 }
 
 Result<HardMix> HardMix::Of(const generate::Rows& sample, std::uint64_t seed,

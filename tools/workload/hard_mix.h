@@ -1,4 +1,5 @@
-// The hard mix: an endless series of sessions, in fixed memory.
+// The hard mix, and the day mix that adds studies to it: an endless series of sessions, in fixed
+// memory.
 #pragma once
 
 #include <functional>
@@ -17,8 +18,11 @@ namespace shellcube::workload {
 // Thread-safety: one owner at a time.
 class HardMix {
  public:
-  // The classes in the mix, or those beside it.
-  static std::vector<std::string> Classes(bool in_mix);
+  // Requires: `mix` is "hard" or "day".
+  static std::vector<std::string> ClassesIn(std::string_view mix);
+  static std::vector<std::string> ClassesBeside();
+  // What each connection must run before statements of the class.
+  static Statements SetupOf(std::string_view query_class);
 
   // The series of only these classes. `sample` must outlive it.
   static Result<HardMix> Of(const generate::Rows& sample, std::uint64_t seed,

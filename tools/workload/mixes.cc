@@ -88,7 +88,8 @@ Workload MakeMixed(const generate::Rows& sample, std::uint64_t seed, std::size_t
   return workload;
 }
 
-Workload MakeHard(const generate::Rows& sample, std::uint64_t seed, std::size_t statements) {
+Workload MakeHard(const generate::Rows& sample, std::uint64_t seed, std::size_t statements,
+                  std::string_view mix_name) {
   Workload workload{.in_turn = true};
   const auto add = [&](const std::vector<std::string>& classes, std::size_t count) {
     HardMix mix = HardMix::Of(sample, seed, classes).value();
@@ -99,9 +100,13 @@ Workload MakeHard(const generate::Rows& sample, std::uint64_t seed, std::size_t 
       workload.sessions.back().weight = 1 / static_cast<double>(count);
     }
   };
-  workload.mixed = HardMix::Classes(true);
+  workload.mixed = HardMix::ClassesIn(mix_name);
+  for (const std::string& name : workload.mixed) {
+    if (Statements setup = HardMix::SetupOf(name); !setup.empty())
+      workload.setup[name] = std::move(setup);
+  }
   add(workload.mixed, std::max<std::size_t>(statements, 1));
-  for (const std::string& name : HardMix::Classes(false)) add({name}, 1 + statements / 50);
+  for (const std::string& name : HardMix::ClassesBeside()) add({name}, 1 + statements / 50);
   return workload;
 }
 
@@ -112,7 +117,7 @@ void AddRecipeOptions(CLI::App& app, Recipe& recipe) {
   app.get_option("--rows")->check(CLI::PositiveNumber);
   app.add_option("--nights", recipe.nights, "Nights loaded since, each a tenth of --rows")
       ->check(CLI::Range(0, generate::kMaxNights));
-  app.add_option("--mix", recipe.mix)->check(CLI::IsMember({"hard", "mixed"}));
+  app.add_option("--mix", recipe.mix)->check(CLI::IsMember({"day", "hard", "mixed"}));
   app.add_option("--statement-seed", recipe.statement_seed,
                  "For other statements about the same table; --seed if absent");
 }
@@ -140,8 +145,8 @@ generate::Rows SampleRows(const Recipe& recipe) {
 }
 
 Workload MakeWorkload(const Recipe& recipe, std::size_t statements) {
-  const auto make = recipe.mix == "hard" ? MakeHard : MakeMixed;
-  return make(SampleRows(recipe), recipe.Seed(), statements);
+  if (recipe.mix == "mixed") return MakeMixed(SampleRows(recipe), recipe.Seed(), statements);
+  return MakeHard(SampleRows(recipe), recipe.Seed(), statements, recipe.mix);
 }
 
 }  // namespace shellcube::workload

@@ -13,7 +13,7 @@ namespace shellcube::workload {
 struct Recipe {
   generate::Batch history{.history_rows = 100'000};
   std::int32_t nights = 0;    // That follow the history, each with a tenth of its rows.
-  std::string mix = "mixed";  // Or "hard".
+  std::string mix = "mixed";  // Or "hard", or "day".
   std::optional<std::uint64_t> statement_seed;
 
   [[nodiscard]] std::uint64_t Seed() const { return statement_seed.value_or(history.seed); }

@@ -12,6 +12,7 @@ export function SignIn({ hasEnded }: { hasEnded: boolean }): ReactNode {
   return (
     <form
       className="fields sign-in"
+      aria-busy={signIn.isPending}
       onSubmit={(event) => {
         event.preventDefault();
         signIn.mutate(new FormData(event.currentTarget));

@@ -1,4 +1,4 @@
-// The command that copies one epoch to a folder.
+// The command that copies one epoch to a folder or a bucket.
 #include <ctime>
 #include <format>
 #include <map>
@@ -11,104 +11,31 @@
 #include "backup/copy_files.h"
 #include "backup/later_erasures.h"
 #include "backup/lineage.h"
+#include "backup/own_folder.h"
 #include "base/file_digest.h"
+#include "base/test_point.h"
+#include "cli/backup_places.h"
 #include "cli/command.h"
 #include "cli/connection.h"
 #include "cli/finish_purges.h"
 #include "cluster/catalog/outcomes.h"
 #include "cluster/cluster.h"
-#include "cluster/commit/records.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/rights/shared.h"
 #include "cluster/rights/users.h"
 #include "cluster/transfer/files.h"
 #include "cluster/transfer/shape_logs.h"
-#include "cluster/witness/lineage.h"
-#include "net/anchors.h"
 
 namespace shellcube::cli {
 namespace {
 
 struct BackupOptions {
-  std::filesystem::path folder;
+  backup::Location location;
   std::optional<std::size_t> keep;
   bool verify_all = false;
+  bool adopt_folder = false;
+  bool forget = false;
 };
-
-std::unexpected<Error> GoneBack(const pb::Backup& last, std::uint64_t epoch) {
-  return Fail(
-      code::kInvalid,
-      std::format("the folder has epoch {}, but the cluster has gone back to {}", last.epoch(),
-                  epoch < last.epoch() ? std::to_string(epoch) : "before that backup"),
-      "Keep that folder for what the cluster has lost, and use a new one.");
-}
-
-// How many versions an original's catalog may lack, since 0.2.0 skipped one at each election. A
-// copy's lacks more: the backup's commits, and all of 0.2.0's, which couldn't start a moved
-// cluster.
-std::uint64_t Leeway(const pb::Root& root, const pb::State& state, const pb::Backup& last) {
-  const std::uint64_t commits =
-      state.restores().empty() ? last.epoch() + std::ranges::distance(cluster::LiveTables(last))
-                               : 0;
-  if (root.lineage_size() == cluster::kLineageLength) return commits;
-  // 0.2.0's versions have no ids, and it skipped at most every second.
-  return std::max(commits, (root.version() - root.lineage_size()) / 2);
-}
-
-// Releases up to 0.3.1 recorded no address in a backup. But a copy can't use its original's
-// catalog, and a catalog that has replaced another has had fewer roots than there have been
-// versions.
-Status CheckWasNeverMoved(const cluster::Config& config, cluster::Catalog& catalog,
-                          const pb::State& state, const pb::Backup& last) {
-  const auto has_stayed = [&](const cluster::Member& member) {
-    const pb::Node* node = cluster::FindNode(state, NodeId{member.id});
-    return node != nullptr && !node->is_newly_addressed() && node->address() == member.Address();
-  };
-  const std::vector<cluster::Member> nodes = config.WithRole(net::Role::kNode);
-  const std::optional<cluster::Entry> root = SC_TRY(catalog.Get(cluster::kRootKey));
-  if (2 * std::ranges::count_if(nodes, has_stayed) > std::ssize(nodes) && root &&
-      root->writes + Leeway(SC_TRY(cluster::DecodeRoot(root->value)), state, last) >=
-          state.version()) {
-    return {};
-  }
-  return Fail(code::kInvalid,
-              "the folder may hold the backups of another copy of this cluster, since an earlier "
-              "release wrote them, and this one has had a new catalog or new addresses",
-              "Use a new folder.");
-}
-
-// Only its addresses tell a cluster from a copy of its disks.
-Status CheckIsNoCopy(const cluster::Config& config, cluster::Catalog& catalog,
-                     const pb::State& state, const pb::Backup& last) {
-  if (last.anchors().empty()) return CheckWasNeverMoved(config, catalog, state, last);
-  const std::vector<std::string> anchors(last.anchors().begin(), last.anchors().end());
-  if (net::AreOneCluster(anchors, config.CredentialsFor(net::Role::kAdmin).anchors)) return {};
-  return Fail(code::kInvalid,
-              "the folder holds the backups of another copy of this cluster, at " + last.anchors(0),
-              "Use a new folder.");
-}
-
-// A restore takes the folder's last backup for the last word on withdrawals and grants, so each
-// must come of the one before. Gives that one, if there is any.
-Result<std::optional<pb::Backup>> ReadLast(const backup::BackupFolder& folder,
-                                           const cluster::Config& config, cluster::Catalog& catalog,
-                                           const pb::State& state) {
-  const auto manifests = SC_TRY(folder.Manifests());
-  if (manifests.empty()) return std::nullopt;
-  Result<pb::Backup> last = folder.ReadManifest(manifests.back());
-  if (!last) {
-    return Fail(last.error().sqlstate,
-                "the folder's last backup may not be this cluster's, since " + last.error().cause,
-                "Use a new folder, or see \"A damaged folder\" in docs/guide/backup.md.");
-  }
-  if (last->cluster() != config.id) {
-    return Fail(code::kInvalid, "the folder holds another cluster's backups", "Use a new folder.");
-  }
-  SC_TRY(CheckIsNoCopy(config, catalog, state, *last));
-  if (last->epoch() > state.epoch() || (last->has_lineage() && !backup::Descends(state, *last))) {
-    return GoneBack(*last, state.epoch());
-  }
-  return *std::move(last);
-}
 
 // Takes the files' holders out of `backup`, and returns each distinct file with them.
 std::vector<pb::File> DetachFiles(pb::Backup& backup) {
@@ -141,15 +68,15 @@ Status WarnOfWithdrawn(const backup::BackupFolder& folder, const pb::Backup& lat
     for (const auto& [index, table] : std::views::enumerate(earlier.tables())) {
       if (table.origin() != 0) continue;
       const backup::Removals& later = erasures->of(static_cast<int>(index));
-      const bool holds_withdrawn =
-          !later.Withdrawn().empty() || !Unpurged(earlier.tables(), table).empty() ||
-          std::ranges::any_of(later.column_changes, &pb::ColumnChange::has_dropped);
+      const bool holds_withdrawn = !later.Withdrawn().empty() ||
+                                   !Unpurged(earlier.tables(), table).empty() ||
+                                   !later.drops.empty();
       if (!holds_withdrawn || !named.insert(table.schema().name()).second) continue;
       std::println(
           stderr,
           "warning: the backup of epoch {} predates a withdrawal from {}, a column's drop or a "
-          "purge. "
-          "A restore repeats it, but the folder holds the facts until --keep deletes that epoch.",
+          "purge. A restore repeats it, but the folder holds the facts until --keep deletes that "
+          "epoch.",
           manifest.epoch, table.schema().name());
     }
   }
@@ -167,13 +94,13 @@ Status CheckNoneIsSetAside(const pb::State& state) {
 
 // `reached` says whether withdrawals have reached all of its shared tables.
 Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cluster,
-                             const backup::BackupFolder& folder, backup::SoundFiles& sound,
-                             Status& reached) {
+                             const backup::BackupFolder& folder, bool adopts,
+                             backup::SoundFiles& sound, Status& reached) {
   const std::time_t began = std::time(nullptr);
   const auto reviewed = cluster::ReviewShared(cluster);
   const cluster::SnapshotPtr pinned = SC_TRY(cluster::PublishedWithAccess(cluster));
-  const std::optional<pb::Backup> last =
-      SC_TRY(ReadLast(folder, config, cluster.catalog(), pinned->state));
+  const std::optional<pb::Backup> last = SC_TRY(backup::ReadLast(folder, config, adopts));
+  if (last) SC_TRY(backup::CheckFollows(pinned->state, *last));
 
   reached = reviewed.and_then([&](const auto&) { return CheckNoneIsSetAside(pinned->state); });
   pb::Backup backup;
@@ -181,7 +108,7 @@ Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cl
   for (const cluster::Member& anchor : config.Anchors()) backup.add_anchors(anchor.Address());
   backup.set_taken_unix_s(began);
   backup.set_epoch(pinned->state.epoch());
-  backup.set_last_stamp(pinned->state.last_stamp());
+  backup.set_erasure_version(pinned->state.erasure_version());
   backup::SetLineage(backup, pinned->state);
   *backup.mutable_tables() = pinned->state.tables();
   *backup.mutable_releases() = pinned->state.releases();
@@ -192,43 +119,64 @@ Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cl
   *backup.mutable_groups() = access.groups();
   *backup.mutable_shared() = access.shared();
   *backup.mutable_shared_rows() = pinned->state.shared_rows();
+  *backup.mutable_saved() = pinned->state.saved();
   backup.set_rights_unconfirmed(access.unconfirmed());
   cluster::BackUpShapes(config, cluster.network(), backup);
   const std::vector<pb::File> wanted = DetachFiles(backup);
   SC_TRY(folder.Claim(backup));
-  cluster::PinnedReader files(cluster, pinned);
-  const backup::Copied copied = SC_TRY(backup::CopyFiles(files, folder, wanted, sound));
+  const backup::Copied copied = SC_TRY(backup::CopyFiles(cluster, pinned, folder, wanted, sound));
+  SC_TRY(FailPoint("backup.copied"));
+  SC_TRY(
+      backup::ReadLast(folder, config, adopts));  // Two clusters may have found one bucket empty.
   if (last && !last->has_lineage() && !SC_TRY(backup::Covers(folder, backup, *last))) {
-    return GoneBack(*last, backup.epoch());
+    return backup::GoneBack(*last, backup.epoch());
   }
   SC_TRY(folder.WriteManifest(backup));
+  SC_TRY(FailPoint("backup.written"));
   std::println(
       "backed up epoch {}: copied {} of {} files, {} bytes, and verified {} bytes of the rest",
       backup.epoch(), copied.files, wanted.size(), copied.bytes, copied.verified_bytes);
   return backup;
 }
 
+// From now on `withdraw` tells the folder. One that has ended meanwhile may not have known of it.
+Status FollowWithdrawals(const cluster::Config& config, cluster::Cluster& cluster,
+                         const backup::Location& location, const backup::BackupFolder& folder,
+                         const pb::Backup& backup) {
+  SC_TRY(RememberPlace(config, cluster.catalog(), location));
+  const bool has_erased =
+      SC_TRY(cluster.Published())->state.erasure_version() != backup.erasure_version();
+  return has_erased ? TellFolder(config, cluster, folder) : Status();
+}
+
 Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
               const BackupOptions& options) {
-  const auto folder =
-      SC_TRY(backup::BackupFolder::Open(options.folder, backup::BackupFolder::Access::kWrite));
+  const auto folder = SC_TRY(backup::OpenForBackup(options.location, cluster.catalog()));
   const auto earlier = SC_TRY(folder.Manifests());
   backup::SoundFiles sound;
   Status reached;
   // The facts are safe first, however long a purge takes.
-  pb::Backup backup = SC_TRY(CopyEpoch(config, cluster, folder, sound, reached));
+  pb::Backup backup =
+      SC_TRY(CopyEpoch(config, cluster, folder, options.adopt_folder, sound, reached));
+  if (const Status follows = FollowWithdrawals(config, cluster, options.location, folder, backup);
+      !follows) {
+    std::println(stderr, "warning: later withdrawals may not reach this backup, since {}",
+                 follows.error().cause);
+  }
   std::vector<TableId> unpurged;
-  for (const pb::Table& table : cluster::LiveTables(backup))
-    std::ranges::copy(Unpurged(backup.tables(), table), std::back_inserter(unpurged));
+  for (const pb::Table& table : backup.tables()) {
+    if (cluster::AwaitsPurge(table)) unpurged.push_back(TableId{table.id()});
+  }
   Status purged;
   if (!unpurged.empty() || cluster::HaveMarkedRows(backup.shared())) {
     std::println("it holds facts that are yet to be purged, so it is made again after that");
     purged = FinishPurges(cluster, unpurged);
     if (purged && cluster::HaveMarkedRows(backup.shared()))
-      purged = cluster::PurgeShared(cluster, {.purpose = "purge of shared tables"});
+      purged = cluster::PurgeShared(cluster,
+                                    {.purpose = "purge of shared tables", .suits_standby = true});
     if (purged) {
       const backup::BackupFolder::Manifest first = SC_TRY(folder.Manifests()).back();
-      backup = SC_TRY(CopyEpoch(config, cluster, folder, sound, reached));
+      backup = SC_TRY(CopyEpoch(config, cluster, folder, options.adopt_folder, sound, reached));
       // One command takes only one of the places that are kept.
       if (first.epoch != backup.epoch() &&
           !std::ranges::contains(earlier, first.epoch, &backup::BackupFolder::Manifest::epoch)) {
@@ -239,6 +187,7 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   const std::size_t keep = options.keep.value_or(SIZE_MAX);
   if (options.keep || options.verify_all) SC_TRY(backup::VerifyEpochs(folder, keep, sound));
   SC_TRY(folder.Prune(config.id, options.keep));
+  SC_TRY(folder.RemoveNoticesBefore(backup));
   SC_TRY(WarnOfWithdrawn(folder, backup));
   if (!options.keep && cluster::HaveMarkedRows(backup.shared()))
     std::println(stderr, "warning: the backup holds withdrawn rows of a shared table");
@@ -253,27 +202,37 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
               "Run it again once 'shellcube status' says purged.");
 }
 
-const Command kBackup("backup",
-                      "Copies the current epoch to a folder, apart from files already there",
-                      [](CLI::App& app) -> ClusterAction {
-                        auto options = std::make_shared<BackupOptions>();
-                        app.add_option("--to", options->folder, "The backup folder")->required();
-                        app.add_option("--keep", options->keep,
-                                       "Then deletes all but this many latest epochs")
-                            ->check(CLI::PositiveNumber);
-                        app.add_flag("--verify-all", options->verify_all,
-                                     "Verifies the folder's earlier epochs too, as --keep does");
-                        return [options](const cluster::Config& config) {
-                          const auto copy = [&](auto& cluster) {
-                            const auto began = std::chrono::steady_clock::now();
-                            Status done = Backup(config, cluster, *options);
-                            cluster::RecordOutcome(cluster.catalog(), cluster::kBackupOutcome,
-                                                   done.has_value(), began);
-                            return done;
-                          };
-                          return WithCluster(config, copy, backup::kFilesAtOnce / 2);
-                        };
-                      });
+const Command kBackup(
+    "backup", "Copies the current epoch to a folder or S3, apart from files already there",
+    [](CLI::App& app) -> ClusterAction {
+      auto options = std::make_shared<BackupOptions>();
+      app.add_option("--to", options->location.path, "The backup folder, or s3://BUCKET/PREFIX")
+          ->type_name(kFolderOrUrl)
+          ->required();
+      app.add_option("--key-file", options->location.key_file,
+                     "Encrypts everything with the key in this file")
+          ->type_name("FILE");
+      app.add_option("--keep", options->keep, "Then deletes all but this many latest epochs")
+          ->check(CLI::PositiveNumber);
+      app.add_flag("--verify-all", options->verify_all,
+                   "Verifies the folder's earlier epochs too, as --keep does");
+      app.add_flag(
+          "--adopt-folder", options->adopt_folder,
+          "Confirms that this cluster made the folder's backups, if 0.3.1 or earlier wrote them");
+      app.add_flag("--forget", options->forget,
+                   "Backs nothing up, but stops telling that place of withdrawals");
+      return [options](const cluster::Config& config) {
+        const auto copy = [&](auto& cluster) {
+          if (options->forget) return ForgetPlace(cluster.catalog(), options->location.path);
+          const auto began = std::chrono::steady_clock::now();
+          Status done = Backup(config, cluster, *options);
+          cluster::RecordOutcome(cluster.catalog(), cluster::kBackupOutcome, done.has_value(),
+                                 began);
+          return done;
+        };
+        return WithCluster(config, copy, backup::kFilesAtOnce / 2);
+      };
+    });
 
 }  // namespace
 }  // namespace shellcube::cli

@@ -1,4 +1,4 @@
-// The command that fills a new cluster from a backup.
+// The command that fills a cluster from a backup.
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
@@ -6,25 +6,28 @@
 #include <optional>
 #include <print>
 #include <ranges>
-#include <set>
 #include <span>
 
 #include "backup/backup_folder.h"
 #include "backup/erase_again.h"
-#include "base/parallel.h"
+#include "backup/withdrawal_notices.h"
+#include "base/test_point.h"
 #include "cli/await_gateways.h"
-#include "cli/backup/restore_rights.h"
+#include "cli/backup/refresh.h"
+#include "cli/backup/restore_tables.h"
 #include "cli/backup/sequel.h"
+#include "cli/backup_places.h"
 #include "cli/command.h"
 #include "cli/tables/table_session.h"
 #include "cluster/commit/change.h"
-#include "cluster/erasure/marking.h"
-#include "cluster/erasure/releases.h"
+#include "cluster/commit/commit_rules.h"
+#include "cluster/commit/standby.h"
+#include "cluster/erasure/marks.h"
 #include "cluster/placement/placement.h"
 #include "cluster/rights/shared.h"
+#include "cluster/saved/saved_rows.h"
 #include "cluster/transfer/files.h"
 #include "cluster/transfer/shape_logs.h"
-#include "load/erasure/records.h"
 #include "load/session.h"
 #include "load/topics.h"
 
@@ -37,31 +40,33 @@ std::optional<backup::Doubtful> ChoiceIn(std::string_view option) {
 }
 
 struct RestoreOptions {
-  std::filesystem::path folder;
+  backup::Location location;
   std::optional<std::uint64_t> epoch;
   // These are empty unless the operator has chosen.
+  std::string table;
   std::string rights;
   std::string doubtful;
-  std::string corrected;
-  std::string doubtful_retractions;
+  bool as_it_was = false;
+  bool refresh = false;
 
-  [[nodiscard]] backup::Corrected CorrectedFacts() const {
-    if (corrected.empty()) return backup::Corrected::kUnsaid;
-    return corrected == "omit" ? backup::Corrected::kStayGone : backup::Corrected::kComeBack;
+  [[nodiscard]] Scope scope() const {
+    if (refresh) return Scope::kRefresh;
+    return table.empty() ? Scope::kAll : Scope::kOneTable;
   }
-  // Requires: the state has the backup's tables.
-  [[nodiscard]] Result<RightsOf> WhoseRights(const pb::State& state, const pb::Backup& backup,
-                                             const Sequel& sequel) const {
-    if (rights.empty()) return LaterRights(state, backup, sequel);
-    return rights == "backup" ? RightsOf::kBackup : RightsOf::kCluster;
-  }
+};
+
+// The chosen backup, and what came after it.
+struct Source {
+  const backup::BackupFolder& folder;
+  const pb::Backup& backup;
+  const Sequel& sequel;
+  const RestoreOptions& options;
 };
 
 Result<backup::BackupFolder::Manifest> Choose(
     const std::vector<backup::BackupFolder::Manifest>& manifests, const RestoreOptions& options) {
   if (manifests.empty()) {
-    return Fail(code::kNotFound,
-                std::format("{} holds no finished backup", options.folder.string()));
+    return Fail(code::kNotFound, std::format("{} holds no finished backup", options.location.path));
   }
   const std::uint64_t epoch = options.epoch.value_or(manifests.back().epoch);
   const auto found =
@@ -73,240 +78,161 @@ Result<backup::BackupFolder::Manifest> Choose(
   return found.front();
 }
 
-std::unexpected<Error> NotEmpty() {
-  return Fail(code::kInvalid, "the cluster already has tables",
-              "Restore into a new cluster, or drop its tables first.");
+std::unexpected<Error> ChangedMeanwhile() {
+  return Fail(code::kConflict, "the cluster was changed meanwhile", "Run the same command again.");
 }
 
 // What the outcome depends on: the chosen backup, the folder's last, and the operator's choices.
-std::string SourceOf(const pb::Backup& backup, const Sequel& sequel,
-                     const RestoreOptions& options) {
+std::string NameOf(const Source& source) {
   const auto name = [](const pb::Backup& one) {
     return std::format("{}/{:x}", one.epoch(),
                        one.has_lineage() ? one.lineage().last_command() : one.taken_unix_s());
   };
-  std::string source = name(backup) + " " + name(sequel.latest);
-  for (const std::string& choice : {options.rights, options.doubtful, options.corrected}) {
-    if (!choice.empty()) source += " " + choice;
+  const RestoreOptions& options = source.options;
+  std::string all = name(source.backup) + " " + name(source.sequel.latest);
+  for (const pb::Backup& notice : source.sequel.notices) all += " " + name(notice);
+  for (const std::string& choice : {options.rights, options.doubtful}) {
+    if (!choice.empty()) all += " " + choice;
   }
-  if (!options.doubtful_retractions.empty()) source += " where:" + options.doubtful_retractions;
-  return source;
+  if (!options.table.empty()) all += " table " + options.table;
+  return options.refresh ? all + " refresh" : all;
 }
 
 // Whether an earlier try committed, and no fact has changed since.
-Result<bool> IsRestored(const pb::State& state, const pb::Backup& backup, std::string_view source) {
-  if (!state.restores().empty()) {
-    const pb::Restore& last = *state.restores().rbegin();
-    if (last.cluster() == backup.cluster() && last.source() == source) {
-      if (last.epoch() == state.epoch()) return true;
-      if (!state.tables().empty()) {
-        return Fail(code::kInvalid,
-                    "the cluster already has tables: it has restored this backup whole, and its "
-                    "facts have changed since",
-                    "Nothing is left to restore. To undo those changes, use a new cluster.");
-      }
-    }
+bool IsRestored(const pb::State& state, const Source& source) {
+  const pb::Restore& last = cluster::LastRestore(state);
+  return last.cluster() == source.backup.cluster() && last.source() == NameOf(source) &&
+         (source.options.refresh ? cluster::IsStandby(state) : last.epoch() == state.epoch());
+}
+
+Status CheckHasRoom(const pb::State& state, const Source& source) {
+  if (const std::string& table = source.options.table; !table.empty()) {
+    if (cluster::FindTable(state, table) == nullptr) return {};
+    return Fail(code::kDuplicate, std::format("the cluster already has a table '{}'", table),
+                "Drop it first.");
   }
-  if (!state.tables().empty()) return NotEmpty();
+  if (cluster::LiveTables(state).empty()) return {};
+  const pb::Restore& last = cluster::LastRestore(state);
+  if (last.cluster() == source.backup.cluster() && last.source() == NameOf(source)) {
+    return Fail(code::kInvalid,
+                "the cluster already has tables: it has restored this backup whole, and its "
+                "facts have changed since",
+                "Nothing is left to restore. To undo those changes, use a new cluster.");
+  }
+  return Fail(
+      code::kInvalid, "the cluster already has tables",
+      "Restore into a new cluster, or drop its tables first. Or see --table and --refresh.");
+}
+
+// Whether it replaces an earlier restore's tables and rights. It fails if it may do neither that
+// nor add its own.
+Result<bool> Follows(const pb::State& state, const Source& source) {
+  if (source.options.refresh) return CheckMayRefresh(state, source.sequel);
+  SC_TRY(CheckHasRoom(state, source));
   return false;
 }
 
-// The tables get new ids, since the cluster may have had others.
-TableId NewId(const pb::State& base, const pb::Backup& backup, std::uint32_t saved) {
-  const auto& tables = backup.tables();
-  const auto index = std::ranges::find(tables, saved, &pb::Table::id) - tables.begin();
-  return TableId{base.last_table_id() + 1 + static_cast<std::uint32_t>(index)};
+// Requires: the state has the backup's tables.
+Result<RightsOf> WhoseRights(const pb::State& state, const Source& source, bool follows) {
+  const RestoreOptions& options = source.options;
+  if (options.rights == "backup") return follows ? RightsOf::kSource : RightsOf::kBackup;
+  RightsOf whose = RightsOf::kCluster;
+  if (options.rights.empty() && options.table.empty())
+    whose = follows ? RightsOf::kSource : SC_TRY(LaterRights(state, source.backup, source.sequel));
+  if (whose != RightsOf::kCluster || !options.refresh) return whose;
+  return Fail(code::kInvalid, "a standby can't keep users and groups of its own",
+              "Nothing was restored. Add '--rights backup' to replace them by the backup's.");
 }
 
-// Slices stay as they are: if the cluster is larger, the controller splits them afterwards.
-pb::State WithTables(const pb::State& base, const pb::Backup& backup) {
-  pb::State state = base;
-  state.set_epoch(std::max(base.epoch(), backup.epoch()));
-  for (const pb::Table& saved : backup.tables()) {
-    pb::Table& table = *state.add_tables() = saved;
-    table.set_id(std::to_underlying(NewId(base, backup, saved.id())));
-    if (saved.origin() != 0) {
-      table.set_origin(std::to_underlying(NewId(base, backup, saved.origin())));
-    }
-    state.set_last_table_id(table.id());
-    for (pb::Shard& shard : *table.mutable_shards()) shard.mutable_key()->set_table(table.id());
-  }
+// The cluster's records of who has left. Those of its present tables come last.
+Result<pb::State> RecordsOf(const load::Session& session, pb::State state, const Sequel& sequel,
+                            Scope scope, bool follows) {
+  if (follows) ForgetOutdone(sequel, state);
+  if (scope != Scope::kOneTable) return state;
+  cluster::Files files(session.cluster.network(), state.nodes());
+  state.mutable_dropped_tables()->MergeFrom(
+      SC_TRY(backup::NoticeOf(session.config.id, files, state)).withdrawn());
   return state;
 }
 
-// A release may have been dropped to be rid of a batch, so it stays dropped. The cluster's others
-// stay, without the tables that it has dropped.
-Status AddReleases(const pb::State& base, const pb::Backup& backup, const Sequel& sequel,
-                   pb::State& state) {
-  const auto has = [](const auto& releases, const pb::Release& release) {
-    return std::ranges::any_of(releases,
-                               std::bind_front(cluster::IsSameRelease, std::cref(release)));
-  };
-  *state.mutable_releases() = backup.releases();
-  for (const pb::Release& release : backup.releases()) {
-    // Up to 0.3.0, a cluster kept no record of the releases that it dropped.
-    const bool was_dropped = !has(base.releases(), release) &&
-                             (sequel.is_own_past || has(base.dropped_releases(), release));
-    if (was_dropped || !has(sequel.latest.releases(), release)) {
-      cluster::DropRelease(state, release.name());
-    }
-  }
-  for (const pb::Release& own : base.releases()) {
-    if (has(backup.releases(), own) || has(sequel.latest.dropped_releases(), own)) continue;
-    if (cluster::FindRelease(state, own.name())) {
-      return Fail(code::kDuplicate,
-                  std::format("the cluster has another release named {}", own.name()),
-                  "Drop it first, or restore into a new cluster.");
-    }
-    *state.add_releases() = own;
-  }
-  for (const pb::Release& dropped : sequel.latest.dropped_releases()) {
-    if (!has(state.dropped_releases(), dropped)) *state.add_dropped_releases() = dropped;
-  }
-  return {};
+Status CheckUndoIsMeant(const Sequel& sequel, const pb::Backup& backup,
+                        const RestoreOptions& options) {
+  if (options.as_it_was || sequel.retractions.undone.empty()) return {};
+  return Fail(code::kInvalid,
+              std::format("restoring epoch {} would undo what was done since: {}", backup.epoch(),
+                          absl::StrJoin(sequel.retractions.undone, "; ")),
+              "Nothing was restored. Add --as-it-was to have those facts back, and then repeat "
+              "what should stand, or choose a later epoch.");
 }
 
-// So that a trial's withdrawals take nobody from what is shared of the restored tables.
-void MarkUnrelated(const pb::Backup& backup, const Sequel& sequel, pb::State& state) {
-  for (const int index : sequel.unrelated) {
-    pb::ErasureRecord& dropped = *state.mutable_dropped_tables(index);
-    for (const pb::Table& table : cluster::LiveTables(backup)) {
-      const pb::ErasureRecord identity = load::IdentityOf(table);
-      if (!dropped.withdrawn().empty() &&
-          cluster::IsSameEntity(dropped.entity(), identity.entity()) &&
-          std::ranges::none_of(dropped.unrelated(), std::bind_front(load::IsSameTable, identity))) {
-        *dropped.add_unrelated() = identity;
-      }
-    }
-  }
+// Whether a refresh may take away anything that must then be purged.
+bool MayErase(const pb::Restore& last, const pb::Backup& backup, const Prepared& prepared) {
+  return prepared.has_erased || !last.standby().has_erasure_version() ||
+         !backup.has_erasure_version() ||
+         last.standby().erasure_version() != backup.erasure_version() ||
+         std::ranges::any_of(backup.tables(), cluster::AwaitsPurge);
 }
 
-// So that `create`, shared tables and later restores know who left the tables that are not back,
-// and so that loads and restores know what has left the others since the backup.
-void AddRecords(const pb::Backup& backup, const Sequel& sequel, pb::State& state) {
-  for (pb::ErasureRecord record : sequel.erasures.records()) {
-    const auto is_back = [&](const pb::Table& table) {
-      pb::ErasureRecord saved = load::IdentityOf(table);
-      if (!load::IsSameTable(record, saved)) return false;
-      load::RecordRemovals(table, saved);
-      // The table takes these in.
-      *saved.mutable_withdrawn() = record.withdrawn();
-      return load::HasRemovals(saved, record);
-    };
-    const auto is_known = [&](const auto& own) { return load::Supersedes(own, record); };
-    if (record.dropped_epoch() == 0) {
-      if (record.withdrawn().empty() && record.retracted().empty() && record.batches().empty() &&
-          record.column_changes().empty()) {
-        continue;
-      }
-      if (std::ranges::any_of(cluster::LiveTables(backup), is_back)) continue;
-      record.set_dropped_epoch(state.epoch() + 1);
-    }
-    if (std::ranges::none_of(state.dropped_tables(), is_known)) {
-      load::AddRecord(*state.mutable_dropped_tables(), record);
-    }
+// Gives the state the users and all that goes with them, less the withdrawn.
+Result<std::vector<std::string>> TakeRights(net::Network& network, std::uint64_t change,
+                                            const Source& source, RightsOf whose, pb::State& state,
+                                            pb::Restore& record, backup::Stored& stored) {
+  // Also from those that are about to be replaced, so that their copies are purged.
+  SC_TRY(cluster::ReviewShared(network, change, state));
+  if (std::ranges::any_of(state.access().shared(), [&](const pb::Shared& shared) {
+        return cluster::MayKeepWithdrawn(shared, state);
+      })) {
+    cluster::NoteDeletion(state);
   }
-}
-
-// Those that no node holds yet.
-Status StoreFiles(const backup::BackupFolder& folder, cluster::Files& files, std::uint64_t change,
-                  pb::State& state) {
-  std::vector<std::pair<const pb::Shard*, pb::File*>> all;
-  for (pb::Shard& shard : cluster::MutableShardsOf(state)) {
-    for (pb::File& file : *shard.mutable_files()) {
-      if (file.holders().empty()) all.emplace_back(&shard, &file);
-    }
-  }
-  return ParallelFor(all.size(), backup::kFilesAtOnce, [&](std::size_t index) -> Status {
-    const auto [shard, file] = all[index];
-    const pb::File stored = SC_TRY(files.Put(change, *shard, SC_TRY(folder.Read(*file))));
-    *file->mutable_holders() = stored.holders();
-    file->set_seal(stored.seal());
-    return {};
-  });
-}
-
-// The state that the cluster will have, but for its users and its epoch.
-struct Prepared {
-  pb::State state;
-  bool has_erased = false;
-};
-
-// What has since been erased is marked before the commit, so that no query ever sees it.
-Result<Prepared> Prepare(net::Network& network, const cluster::Change& change,
-                         const backup::BackupFolder& folder, const pb::Backup& backup,
-                         const Sequel& sequel, const RestoreOptions& options) {
-  const pb::State& base = change.base()->state;
-  Prepared prepared{.state = WithTables(base, backup)};
-  pb::State& state = prepared.state;
-  state.set_last_stamp(std::max(base.last_stamp(), sequel.latest.last_stamp()));
-  SC_TRY(AddReleases(base, backup, sequel, state));
-  MarkUnrelated(backup, sequel, state);
-  AddRecords(backup, sequel, state);
+  pb::State before;
+  *before.mutable_shared_rows() = state.shared_rows();
+  std::vector<std::string> notes =
+      RestoreRights(whose, source.backup, source.sequel, state, record);
+  if (whose == RightsOf::kSource) KeepPlaces(before, state);
   cluster::AssignHomes(state);
-  cluster::Files files(network, base.nodes());
-  SC_TRY(StoreFiles(folder, files, change.id(), state));
-  const backup::Eraser eraser{.folder = folder,
-                              .files = files,
-                              .change = change.id(),
-                              .corrected = options.CorrectedFacts(),
-                              .doubtful_conditions = ChoiceIn(options.doubtful_retractions)};
-  for (const auto& [index, saved] : std::views::enumerate(backup.tables())) {
-    if (saved.origin() != 0) continue;
-    const TableId id = NewId(base, backup, saved.id());
-    prepared.has_erased |=
-        SC_TRY(eraser.EraseAgain(sequel.erasures.of(static_cast<int>(index)), id, state));
-    cluster::RecountFacts(network, change.id(), base.nodes(), *cluster::FindTable(state, id));
-  }
-  return prepared;
+  cluster::Files files(network, state.nodes());
+  SC_TRY(backup::StoreFiles(source.folder, files, change, state, stored));
+  SC_TRY(cluster::ReviewShared(network, change, state));
+  SC_TRY(cluster::DeleteFromSaved(
+      network, change, state,
+      cluster::Withdrawn(network, state, cluster::Withdrawn::For::kEarlierShare)));
+  for (const Error& aside : cluster::SetAsideShares(state.access()))
+    notes.push_back("warning: " + aside.Text());
+  return notes;
 }
 
 // Tables, users and the record that it was done are one commit, so nothing is ever left owing.
-Status Commit(net::Network& network, cluster::Change& change, const backup::BackupFolder& folder,
-              const pb::Backup& backup, const Sequel& sequel, const Prepared& prepared,
-              const RestoreOptions& options) {
-  const pb::State& base = change.base()->state;
-  const pb::State& restored = prepared.state;
+Status Commit(net::Network& network, cluster::Change& change, const Source& source, RightsOf whose,
+              Prepared& prepared) {
+  const pb::Backup& backup = source.backup;
+  const Scope scope = source.options.scope();
+  const backup::Stored of_tables = prepared.stored;
   std::vector<std::string> notes;
   SC_TRY(change.Commit([&](pb::State& state) -> Result<cluster::Effect> {
-    if (state.last_table_id() != base.last_table_id()) return NotEmpty();
-    if (!std::ranges::equal(state.releases(), base.releases(), cluster::IsSameRelease) ||
-        state.restores_size() != base.restores_size() || !state.access().settled()) {
-      return Fail(code::kConflict, "the cluster was changed meanwhile",
-                  "Run the same command again.");
+    const bool follows = SC_TRY(Follows(state, source));
+    const pb::Restore last = cluster::LastRestore(state);
+    if (!Install(prepared, change.base()->state, scope, state) ||
+        SC_TRY(WhoseRights(state, source, follows)) != whose) {
+      return ChangedMeanwhile();
     }
-    *state.mutable_tables() = restored.tables();
-    *state.mutable_releases() = restored.releases();
-    *state.mutable_dropped_tables() = restored.dropped_tables();
-    *state.mutable_dropped_releases() = restored.dropped_releases();
-    state.set_last_table_id(restored.last_table_id());
-    state.set_last_stamp(std::max(state.last_stamp(), restored.last_stamp()));
-    cluster::AssignHomes(state);
     pb::Restore record;
-    const RightsOf whose = SC_TRY(options.WhoseRights(state, backup, sequel));
-    // Also from those that are about to be replaced, so that their copies are purged.
-    SC_TRY(cluster::ReviewShared(network, change.id(), state));
-    if (std::ranges::any_of(state.access().shared(), [&](const pb::Shared& shared) {
-          return cluster::MayKeepWithdrawn(shared, state);
-        })) {
-      cluster::NoteDeletion(state);
-    }
-    notes = RestoreRights(whose, backup, sequel, state, record);
-    cluster::AssignHomes(state);
-    cluster::Files files(network, state.nodes());
-    SC_TRY(StoreFiles(folder, files, change.id(), state));
-    SC_TRY(cluster::ReviewShared(network, change.id(), state));
-    for (const Error& aside : cluster::SetAsideShares(state.access()))
-      notes.push_back("warning: " + aside.Text());
+    prepared.stored = of_tables;
+    notes = SC_TRY(TakeRights(network, change.id(), source, whose, state, record, prepared.stored));
+    if (follows && MayErase(last, backup, prepared)) cluster::NoteDeletion(state);
     // Committing adds one. The same facts get the backup's own epoch, unless the cluster is past
     // it.
     const std::uint64_t wanted = backup.epoch() + (prepared.has_erased ? 1 : 0);
+    const bool has_same_facts =
+        wanted == 0 || (follows && last.has_standby() && !prepared.has_erased &&
+                        last.standby().backup_epoch() == backup.epoch());
     if (wanted > state.epoch()) state.set_epoch(wanted - 1);
     record.set_cluster(backup.cluster());
-    record.set_source(SourceOf(backup, sequel, options));
-    record.set_epoch(state.epoch() + (wanted == 0 ? 0 : 1));
+    record.set_source(NameOf(source));
+    record.set_epoch(state.epoch() + (has_same_facts ? 0 : 1));
+    RecordForRefresh(state, source.sequel, source.options.refresh, record);
+    if (follows) state.mutable_restores()->RemoveLast();
     *state.add_restores() = std::move(record);
-    return wanted == 0 ? cluster::Effect::kNewLayout : cluster::Effect::kNewEpoch;
+    return has_same_facts ? cluster::Effect::kNewLayout : cluster::Effect::kNewEpoch;
   }));
   for (const std::string& note : notes) std::println(stderr, "{}", note);
   return {};
@@ -328,73 +254,92 @@ std::vector<std::string> SubjectsOf(const pb::Backup& backup, const pb::Backup& 
   return subjects;
 }
 
-void WarnOfWhatCameBack(const pb::Backup& latest) {
-  const std::chrono::sys_seconds taken(std::chrono::seconds(latest.taken_unix_s()));
+void Report(const Source& source) {
+  const Sequel& sequel = source.sequel;
+  for (const auto& [index, saved] : std::views::enumerate(source.backup.tables())) {
+    const backup::Removals& removals = sequel.erasures.of(static_cast<int>(index));
+    for (const std::string& line : backup::Describe(saved, removals)) std::println("{}", line);
+  }
+  for (const std::string& line : sequel.retractions.undone) std::println("undone: {}", line);
+  for (const std::string& line : sequel.retractions.of_later_batches)
+    std::println(stderr, "note: after this epoch, {}. Repeat that if you repeat its loads.", line);
+  if (sequel.is_complete || source.options.refresh) return;
+  const pb::Backup& latest = sequel.latest;
   std::println(stderr,
-               "warning: whoever was withdrawn after epoch {}{} is back, as is whatever was "
-               "retracted, revoked or removed since. Repeat those commands, which "
-               "logs/changes.jsonl lists where they ran.",
-               latest.epoch(),
-               latest.taken_unix_s() == 0 ? "" : std::format(" (backed up {:%F %R} UTC)", taken));
+               "warning: whoever was withdrawn after epoch {}{} is back, unless `withdraw` could "
+               "tell the folder, as is whatever was retracted, revoked or removed since. Repeat "
+               "those commands, which logs/changes.jsonl lists where they ran.",
+               latest.epoch(), WhenTaken(latest.taken_unix_s()));
+}
+
+// Gives the subjects that the gateways must then show.
+Result<std::vector<std::string>> RestoreOnce(const load::Session& session,
+                                             const backup::BackupFolder& folder,
+                                             const pb::Backup& backup, Sequel& sequel,
+                                             const RestoreOptions& options) {
+  const Source source{.folder = folder, .backup = backup, .sequel = sequel, .options = options};
+  cluster::Cluster& cluster = session.cluster;
+  const auto change = SC_TRY(cluster::Change::Begin(
+      cluster, {.purpose = std::format("restore of epoch {}", backup.epoch()),
+                .topics = {load::NameTopic("", cluster::Order::kAdds)},
+                .arrival = session.arrival,
+                .suits_standby = options.refresh}));
+  const pb::State& base = change->base()->state;
+  const Scope scope = options.scope();
+  if (IsRestored(base, source)) {
+    std::println(stderr, "note: the cluster has restored this backup already, so nothing changes");
+    return SubjectsOf(backup, sequel.latest,
+                      scope == Scope::kOneTable ? RightsOf::kCluster : RightsOf::kBackup);
+  }
+  // The commit asks again. These refuse before any file is sent.
+  const bool follows = SC_TRY(Follows(base, source));
+  SC_TRY(AddCluster(session.config.id, SC_TRY(RecordsOf(session, base, sequel, scope, follows)),
+                    backup, ChoiceIn(options.doubtful), sequel));
+  const RightsOf whose =
+      SC_TRY(WhoseRights(WithTables(base, backup, scope).state, source, follows));
+  SC_TRY(CheckUndoIsMeant(sequel, backup, options));
+  std::vector<std::string> subjects = SubjectsOf(backup, sequel.latest, whose);
+  SC_TRY(CheckNamesAreFree(session.config, cluster, subjects));
+
+  Prepared prepared =
+      SC_TRY(Prepare(cluster.network(), *change, folder, backup, sequel, scope, whose));
+  SC_TRY(FailPoint("restore.stored"));
+  SC_TRY(Commit(cluster.network(), *change, source, whose, prepared));
+  SC_TRY(FailPoint("restore.committed"));
+  if (options.refresh) {
+    std::println("fetched {}, {} bytes", Counted(prepared.stored.files, "file"),
+                 prepared.stored.bytes);
+  }
+  cluster::RestoreShapes(session.config, cluster.network(), backup,
+                         [&](std::uint32_t saved) { return prepared.ids[saved]; });
+  return subjects;
 }
 
 Status Restore(const load::Session& session, const RestoreOptions& options) {
-  const auto folder =
-      SC_TRY(backup::BackupFolder::Open(options.folder, backup::BackupFolder::Access::kRead));
+  const auto folder = SC_TRY(backup::BackupFolder::Open(
+      options.location, options.refresh ? backup::Access::kBeside : backup::Access::kRead));
+  std::vector<pb::Backup> notices = SC_TRY(folder.ReadNotices());
   const auto manifests = SC_TRY(folder.Manifests());
   const backup::BackupFolder::Manifest chosen = SC_TRY(Choose(manifests, options));
-  const pb::Backup backup = SC_TRY(folder.ReadManifest(chosen));
+  pb::Backup backup = SC_TRY(folder.ReadManifest(chosen));
+  if (!options.table.empty()) SC_TRY(Narrow(backup, options.table));
   const std::span later(std::ranges::upper_bound(manifests, chosen), manifests.end());
-  Sequel sequel = SC_TRY(ReadSequel(folder, backup, later));
+  Sequel sequel = SC_TRY(ReadSequel(folder, backup, later, std::move(notices)));
 
   cluster::Cluster& cluster = session.cluster;
   SC_TRY(session.Reach());
   SC_TRY(
       session.Persist<cluster::SnapshotPtr>([&] { return cluster::PublishedWithAccess(cluster); }));
-  auto change = SC_TRY(cluster::Change::Begin(
-      cluster, {.purpose = std::format("restore of epoch {}", backup.epoch()),
-                .topics = {load::NameTopic("", cluster::Order::kAdds)},
-                .began = session.began}));
-  const pb::State& base = change->base()->state;
-  const bool is_repeat = SC_TRY(IsRestored(base, backup, SourceOf(backup, sequel, options)));
-  RightsOf whose = RightsOf::kBackup;
-  if (!is_repeat) {
-    SC_TRY(AddCluster(session.config.id, base, backup, ChoiceIn(options.doubtful), sequel));
-    // The commit asks again. This refuses before any file is sent.
-    whose = SC_TRY(options.WhoseRights(WithTables(base, backup), backup, sequel));
-    for (const auto& [index, saved] : std::views::enumerate(backup.tables())) {
-      SC_TRY(backup::CheckCorrections(saved, sequel.erasures.of(static_cast<int>(index)),
-                                      options.CorrectedFacts()));
-    }
-  }
-  const std::vector<std::string> warnings = sequel.erasures.SettleNames();
-  const std::vector<std::string> subjects = SubjectsOf(backup, sequel.latest, whose);
-  if (is_repeat) {
-    std::println(stderr, "note: the cluster has restored this backup already, so nothing changes");
-  } else {
-    SC_TRY(CheckNamesAreFree(session.config, cluster, subjects));
-    const Prepared prepared =
-        SC_TRY(Prepare(cluster.network(), *change, folder, backup, sequel, options));
-    SC_TRY(Commit(cluster.network(), *change, folder, backup, sequel, prepared, options));
-    cluster::RestoreShapes(session.config, cluster.network(), backup,
-                           [&](std::uint32_t saved) { return NewId(base, backup, saved); });
-  }
-  change.reset();
+  std::vector<std::string> awaited = SC_TRY(RestoreOnce(session, folder, backup, sequel, options));
   // It publishes an earlier try, and saves the spare copy of the users.
   const cluster::SnapshotPtr restored =
       SC_TRY(cluster::EditAccess(cluster, [](pb::Access&, const pb::State&) { return Status(); }));
-  for (const auto& [index, saved] : std::views::enumerate(backup.tables())) {
-    const backup::Removals& removals = sequel.erasures.of(static_cast<int>(index));
-    for (const std::string& line : backup::Describe(saved, removals, options.CorrectedFacts(),
-                                                    ChoiceIn(options.doubtful_retractions)))
-      std::println("{}", line);
-  }
-  for (const std::string& warning : warnings) std::println(stderr, "warning: {}", warning);
-  if (!sequel.is_complete) WarnOfWhatCameBack(sequel.latest);
-  std::vector<std::string> awaited = subjects;
+  if (options.refresh) TellBackups(session.config, cluster);  // A standby may have its own.
+  Report({.folder = folder, .backup = backup, .sequel = sequel, .options = options});
   for (const pb::Shared& shared : restored->state.access().shared()) {
     if (shared.shard() != 0) awaited.push_back(cluster::SharedSubject(shared));
   }
+  awaited.emplace_back(cluster::kRestoredSubject);
   SC_TRY(AwaitGateways(session.config, cluster, awaited));
   std::println("restored epoch {} of the backup; the cluster is at epoch {}", backup.epoch(),
                restored->state.epoch());
@@ -402,23 +347,32 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
 }
 
 const Command kRestore(
-    "restore", "Fills a new cluster, of any size, from a backup",
-    [](CLI::App& app) -> ClusterAction {
+    "restore", "Fills a cluster, of any size, from a backup", [](CLI::App& app) -> ClusterAction {
       auto options = std::make_shared<RestoreOptions>();
-      app.add_option("--from", options->folder, "The backup folder")->required();
-      app.add_option("--epoch", options->epoch, "The epoch to restore, if not the latest");
-      app.add_option("--rights", options->rights,
-                     "Whose users, groups, grants, policies and shared tables are kept")
-          ->check(CLI::IsMember({"backup", "cluster"}));
+      app.add_option("--from", options->location.path, "The backup folder, or s3://BUCKET/PREFIX")
+          ->type_name(kFolderOrUrl)
+          ->required();
+      app.add_option("--key-file", options->location.key_file,
+                     "The key that the backup was encrypted with")
+          ->type_name("FILE");
+      CLI::Option* epoch =
+          app.add_option("--epoch", options->epoch, "The epoch to restore, if not the latest");
+      CLI::Option* rights =
+          app.add_option("--rights", options->rights,
+                         "Whose users, groups, grants, policies and shared tables are kept")
+              ->check(CLI::IsMember({"backup", "cluster"}));
+      CLI::Option* table =
+          app.add_option("--table", options->table, "Restores only this table, beside the others")
+              ->type_name("NAME")
+              ->excludes(rights);
+      app.add_flag("--refresh", options->refresh,
+                   "Makes the cluster a standby, or brings one up to date while it answers")
+          ->excludes(epoch, table);
       app.add_option("--doubtful-withdrawals", options->doubtful,
                      "What to do with withdrawals that may not be meant for these tables")
           ->check(CLI::IsMember({"apply", "ignore"}));
-      app.add_option("--corrected-facts", options->corrected,
-                     "What to do with the facts that --replace-by has taken since the backup")
-          ->check(CLI::IsMember({"omit", "restore"}));
-      app.add_option("--doubtful-retractions", options->doubtful_retractions,
-                     "What to do with conditions that may match corrected facts which come back")
-          ->check(CLI::IsMember({"apply", "ignore"}));
+      app.add_flag("--as-it-was", options->as_it_was,
+                   "Restores the epoch though later retractions or corrections have changed it");
       return WithSession(
           app, [options](const load::Session& session) { return Restore(session, *options); });
     });

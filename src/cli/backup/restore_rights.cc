@@ -7,9 +7,11 @@
 #include "backup/lineage.h"
 #include "base/bytes.h"
 #include "cli/access_commands.h"
+#include "cluster/commit/standby.h"
 #include "cluster/rights/column_rights.h"
 #include "cluster/rights/shared_views.h"
 #include "cluster/rights/users.h"
+#include "cluster/saved/sections.h"
 #include "load/erasure/records.h"
 #include "schema/column_changes.h"
 #include "schema/schema.h"
@@ -84,12 +86,8 @@ std::uint64_t DigestOfRights(const pb::Access& access) {
 
 bool IsEmpty(const pb::Access& access) { return access.users().empty() && access.groups().empty(); }
 
-// Whether the rights are as the last restore left them, and `latest` came of the backup it read.
 bool FollowsSource(const pb::State& state, const pb::Backup& latest) {
-  if (state.restores().empty()) return false;
-  const pb::Restore& last = *state.restores().rbegin();
-  return last.has_rights_digest() && last.rights_digest() == DigestOfRights(state.access()) &&
-         backup::Descends(latest, last);
+  return HasRestoredRights(state) && backup::Descends(latest, cluster::LastRestore(state));
 }
 
 // For a table that had been dropped, and so may list people who have since refused. The policies
@@ -113,7 +111,39 @@ std::vector<std::string> DetachPolicies(pb::Access& access, const std::string& t
   return notes;
 }
 
+// A schema that analysts have written to here stays as it is, since its work is nowhere else.
+void RestoreSharedAndSaved(const pb::Backup& latest, pb::State& state,
+                           std::vector<std::string>& notes) {
+  const auto id_of = [](const pb::Shard& shard) { return shard.key().id(); };
+  const auto own_shards = std::exchange(*state.mutable_shared_rows(), latest.shared_rows());
+  const auto own_schemas = std::exchange(*state.mutable_saved(), latest.saved());
+  for (pb::SavedSchema& schema : *state.mutable_saved()) schema.set_is_restored(true);
+  for (pb::SavedSchema own : own_schemas) {
+    const pb::SavedSchema* rival = cluster::FindSaved(state, own.token());
+    if (rival != nullptr && own.is_restored()) continue;
+    if (rival != nullptr) {
+      notes.push_back(std::format(
+          "note: the schema {} has been changed in this cluster, and stays as it is", own.name()));
+      erase_if(*state.mutable_shared_rows(),
+               [&](const pb::Shard& shard) { return id_of(shard) == rival->shard(); });
+      erase_if(*state.mutable_saved(), [&](const auto& one) { return one.token() == own.token(); });
+    }
+    pb::Shard shard = *std::ranges::find(own_shards, own.shard(), id_of);
+    while (std::ranges::contains(state.shared_rows(), own.shard(), id_of))
+      own.set_shard(own.shard() + 1);
+    shard.mutable_key()->set_id(own.shard());
+    *state.add_shared_rows() = std::move(shard);
+    *state.add_saved() = std::move(own);
+  }
+  cluster::NoteEditOfSaved(state);
+}
+
 }  // namespace
+
+bool HasRestoredRights(const pb::State& state) {
+  const pb::Restore& last = cluster::LastRestore(state);
+  return last.has_rights_digest() && last.rights_digest() == DigestOfRights(state.access());
+}
 
 Result<RightsOf> LaterRights(const pb::State& state, const pb::Backup& restored,
                              const Sequel& sequel) {
@@ -151,8 +181,10 @@ std::vector<std::string> RestoreRights(RightsOf whose, const pb::Backup& restore
     }
   } else {
     *state.mutable_access() = RightsOfBackup(state, restored, latest);
-    *state.mutable_shared_rows() = latest.shared_rows();
-    if (!sequel.is_complete && !latest.users().empty())
+    if (whose == RightsOf::kSource)
+      erase_if(*state.mutable_saved(), [](const auto& schema) { return schema.is_restored(); });
+    RestoreSharedAndSaved(latest, state, notes);
+    if (whose == RightsOf::kBackup && !sequel.is_complete && !latest.users().empty())
       state.mutable_access()->set_unconfirmed(true);
     for (const pb::Table& saved : cluster::LiveTables(restored)) {
       if (backup::Successor(saved, latest) != nullptr) continue;
@@ -165,7 +197,7 @@ std::vector<std::string> RestoreRights(RightsOf whose, const pb::Backup& restore
     std::ranges::move(DetachPolicies(*state.mutable_access(), table), std::back_inserter(notes));
   if (state.access().unconfirmed()) notes.push_back(std::format("warning: {}", kUnconfirmedRights));
   cluster::NoteEditOfAccess(state);
-  if (whose == RightsOf::kBackup && latest.has_lineage()) {
+  if (whose != RightsOf::kCluster && latest.has_lineage()) {
     record.set_rights_digest(DigestOfRights(state.access()));
     record.set_commands(latest.lineage().commands());
     record.set_last_command(latest.lineage().last_command());

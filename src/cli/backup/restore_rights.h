@@ -10,7 +10,14 @@
 
 namespace shellcube::cli {
 
-enum class RightsOf : std::uint8_t { kBackup, kCluster };
+enum class RightsOf : std::uint8_t {
+  kBackup,
+  kCluster,
+  kSource,  // The backup's, in place of an earlier backup's, as confirmed as those were.
+};
+
+// Whether they are a backup's, as the last restore left them.
+bool HasRestoredRights(const pb::State& state);
 
 // Whose rights have every edit that the other's have. It fails if that can't be proved of either.
 // Requires: the state has the tables of `restored`.

@@ -46,11 +46,14 @@ bool WasMadeAgain(const pb::State& state, const pb::Table& table) {
 }  // namespace
 
 Result<Sequel> ReadSequel(const backup::BackupFolder& folder, const pb::Backup& chosen,
-                          std::span<const backup::BackupFolder::Manifest> later) {
+                          std::span<const backup::BackupFolder::Manifest> later,
+                          std::vector<pb::Backup> notices) {
   auto erasures = SC_TRY(backup::LaterErasures::After(folder, chosen));
   Sequel sequel{.latest = chosen, .erasures = std::move(erasures)};
   const auto take = [&](backup::BackupFolder::Manifest manifest) -> Status {
     sequel.latest = SC_TRY(folder.ReadManifest(manifest));
+    if (sequel.latest.cluster() != chosen.cluster())
+      return Fail(code::kInvalid, "that is another cluster's backup");
     return sequel.erasures.Add(sequel.latest);
   };
   for (const backup::BackupFolder::Manifest manifest : later) {
@@ -64,6 +67,12 @@ Result<Sequel> ReadSequel(const backup::BackupFolder& folder, const pb::Backup& 
           "docs/guide/backup.md.");
     }
   }
+  std::erase_if(notices, [&](const pb::Backup& notice) {
+    return notice.cluster() != chosen.cluster() ||
+           backup::Descends(sequel.latest, notice.lineage());
+  });
+  for (const pb::Backup& notice : notices) SC_TRY(sequel.erasures.Add(notice));
+  sequel.notices = std::move(notices);
   for (const pb::Table& table : cluster::LiveTables(chosen)) {
     if (backup::Successor(table, sequel.latest) == nullptr)
       sequel.outdated.insert(table.schema().name());
@@ -102,7 +111,7 @@ Status AddCluster(std::string_view id, const pb::State& state, const pb::Backup&
   };
   std::vector<pb::ErasureRecord> records;
   std::ranges::remove_copy_if(state.dropped_tables(), std::back_inserter(records), is_unrelated);
-  sequel.erasures.AddDropped(records, sequel.is_own_past, is_foreign);
+  sequel.erasures.AddDropped(records, is_foreign);
   if (!choice) SC_TRY(CheckNoneIsDoubtful(sequel.erasures, chosen));
   sequel.erasures.Resolve(choice.value_or(backup::Doubtful::kApply));
 
@@ -112,6 +121,10 @@ Status AddCluster(std::string_view id, const pb::State& state, const pb::Backup&
     if (ignores_foreign ? is_foreign(dropped) : is_unrelated(dropped))
       sequel.unrelated.push_back(static_cast<int>(index));
   }
+
+  load::ErasureRecords later = sequel.erasures.records();
+  if (sequel.is_own_past) later.MergeFrom(state.dropped_tables());
+  sequel.retractions = backup::FindLaterRetractions(chosen, later, state.dropped_tables());
   return {};
 }
 

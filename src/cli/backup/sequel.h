@@ -9,12 +9,15 @@
 #include <vector>
 
 #include "backup/later_erasures.h"
+#include "backup/later_retractions.h"
 
 namespace shellcube::cli {
 
 struct Sequel {
   pb::Backup latest;
   backup::LaterErasures erasures;
+  std::vector<pb::Backup> notices;  // Of withdrawals that `latest` lacks.
+  backup::LaterRetractions retractions;
   // The backup's tables that were given up: another of the name may have said something else.
   std::set<std::string> outdated;
 
@@ -31,7 +34,8 @@ struct Sequel {
 
 // Requires: `folder` and `chosen` outlive the result.
 Result<Sequel> ReadSequel(const backup::BackupFolder& folder, const pb::Backup& chosen,
-                          std::span<const backup::BackupFolder::Manifest> later);
+                          std::span<const backup::BackupFolder::Manifest> later,
+                          std::vector<pb::Backup> notices);
 
 // Takes in the records of the cluster that is restored into. Without a `choice`, it fails if they
 // or the folder have withdrawals that may or may not be meant for the backup's tables.

@@ -11,6 +11,7 @@
 #include "cli/quantities.h"
 #include "cli/releases.h"
 #include "cluster/placement/placement.h"
+#include "cluster/saved/sections.h"
 #include "cluster/witness/quorum.h"
 
 namespace shellcube::cli {
@@ -36,12 +37,10 @@ std::string StateOfNode(const pb::NodeHealth& node) {
 void Report(std::vector<Error>& problems, const std::vector<std::string>& names,
             std::string_view noun, std::string_view what, std::string_view remedy) {
   if (names.empty()) return;
-  const std::size_t shown = std::min(names.size(), kNamesShown);
-  std::string list = absl::StrJoin(std::span(names).first(shown), ", ");
-  if (shown < names.size()) list += std::format(" and {} more", names.size() - shown);
-  problems.push_back({.cause = std::format("{} {} {}: {}", Counted(names.size(), noun),
-                                           names.size() == 1 ? "is" : "are", what, list),
-                      .remedy = std::string(remedy)});
+  problems.push_back(
+      {.cause = std::format("{} {} {}: {}", Counted(names.size(), noun),
+                            names.size() == 1 ? "is" : "are", what, FirstNames(names)),
+       .remedy = std::string(remedy)});
 }
 
 std::size_t WantedWitnesses(const pb::Health& health) {
@@ -191,6 +190,7 @@ std::vector<Error> Problems(const Findings& findings) {
     return {alike.error()};
   }
   std::vector<Error> problems = findings.failed_trials;
+  if (!findings.anchors) problems.push_back(findings.anchors.error());
   ReportOutages(findings, problems);
   std::ranges::move(LogDiskProblems(findings.gateways), std::back_inserter(problems));
   const std::vector<NodeView> nodes = Nodes(findings);
@@ -220,7 +220,20 @@ std::vector<Error> Problems(const Findings& findings) {
     }
     Report(problems, unready, noun, "not ready", "If that lasts, read each one's log on its host.");
   }
-  for (const auto& [gateway, subjects] : findings.gateways.out_of_step) {
+  for (auto [gateway, subjects] : findings.gateways.out_of_step) {
+    const auto take = [&](std::string_view kind) {
+      std::vector<std::string> names;
+      std::erase_if(subjects, [&](const std::string& subject) {
+        if (subject.starts_with(kind)) names.push_back(subject.substr(kind.size()));
+        return subject.starts_with(kind);
+      });
+      return names;
+    };
+    Report(problems, take(cluster::kStuckSubject), "schema", "taking up no changes on " + gateway,
+           "That holds up purges. The gateway's log says what is in the way.");
+    Report(problems, take(cluster::kUnsavedSubject), "schema",
+           std::format("partly on {} alone, and so in no backup", gateway),
+           "Raise the quota, or drop what is too large. The gateway's log says what.");
     Report(problems, subjects, "name", "out of step on " + gateway,
            "Correct the file, or drop or rename the namesake that was made there in SQL. The "
            "gateway's log says which.");

@@ -5,7 +5,6 @@
 #include <array>
 #include <cstdlib>
 #include <future>
-#include <mutex>
 #include <nlohmann/json.hpp>
 #include <print>
 #include <set>
@@ -14,14 +13,15 @@
 #include "base/parallel.h"
 #include "cli/command.h"
 #include "cli/connection.h"
+#include "cli/member_gauges.h"
 #include "cli/members/members.h"
 #include "cli/releases.h"
 #include "cli/status/status_report.h"
 #include "cli/status/trials.h"
+#include "cluster/catalog/outcomes.h"
 #include "cluster/cluster.h"
-#include "cluster/runtime/health_endpoint.h"
 #include "cluster/runtime/process.h"
-#include "cluster/witness/promises.h"
+#include "cluster/witness/bystanders.h"
 #include "cluster/witness/witness_client.h"
 #include "net/certificates.h"
 
@@ -35,9 +35,8 @@ using cluster::Member;
 constexpr std::size_t kCheckingThreads = 128;
 // Enough for new connections to each, and all that a stopped cluster adds to the command.
 constexpr std::chrono::seconds kWitnessPatience{1};
-constexpr std::chrono::seconds kMetricsTimeout{2};
-// Every node that a recovery reached has promised, so some will do.
-constexpr std::size_t kNodesAskedForPromises = 32;
+// Any one that an unfinished recovery reached can tell of it, so some will do.
+constexpr std::size_t kNodesAskedForForks = 32;
 
 struct StatusOptions {
   bool json = false;
@@ -45,18 +44,17 @@ struct StatusOptions {
   bool check = false;
 };
 
-// One stays open only while some of its voters are down, or can't catch up.
+// The nodes that one has reached count as catching up, and none of them may be a witness.
 Status CheckNoOpenRecovery(net::Network& network, const pb::Health& health) {
   const auto is_up = [](const pb::NodeHealth& one) { return one.state() == pb::NodeHealth::UP; };
   if (std::ranges::all_of(health.nodes(), is_up)) return {};
   std::vector<pb::Node> asked;
   for (const auto state : {pb::NodeHealth::CATCHING_UP, pb::NodeHealth::UP}) {
     for (const pb::NodeHealth& one : health.nodes()) {
-      if (one.state() == state && asked.size() < kNodesAskedForPromises)
-        asked.push_back(one.node());
+      if (one.state() == state && asked.size() < kNodesAskedForForks) asked.push_back(one.node());
     }
   }
-  return cluster::CheckNoPromises(network, asked);
+  return cluster::CheckNoFork(network, asked);
 }
 
 // Without a controller, it asks the witnesses itself, for `epoch`. A site's own etcd has no members
@@ -79,7 +77,7 @@ Result<pb::Health> AskController(const Config& config, Status& epoch, Status& wr
     if (config.WithRole(net::Role::kCatalog).empty()) {
       writing = TryWriting(cluster.catalog());
     }
-    if (writing) writing = CheckNoOpenRecovery(cluster.network(), health);
+    if (writing && health.doubt().empty()) writing = CheckNoOpenRecovery(cluster.network(), health);
     if (!health.doubt().empty()) {
       epoch = Fail(code::kUnavailable, health.doubt(), health.doubt_remedy());
     }
@@ -121,21 +119,18 @@ Status CheckAll(const Members& members, Findings& findings) {
   });
 }
 
-// By name, of those that answer.
-std::map<std::string, std::chrono::days> AskCertificateDays(const Config& config) {
-  std::mutex mutex;
-  std::map<std::string, std::chrono::days> found;
-  std::ignore =
-      ParallelFor(config.members.size(), kCheckingThreads, [&](std::size_t index) -> Status {
-        const Member& member = config.members[index];
-        if (member.role == net::Role::kCatalog) return {};
-        const auto days =
-            cluster::CertificateDaysOf(member, kMetricsTimeout, cluster::OwnCredentials(config));
-        const std::scoped_lock lock(mutex);
-        if (days) found[member.name] = *days;
-        return {};
-      });
-  return found;
+// Only while it is quick: a silent server of the catalog would hold up the report.
+void FindUntoldBackups(Findings& findings) {
+  if (!findings.health || !findings.health->catalog_up() ||
+      InState(findings, net::Role::kCatalog, "up").size() <
+          findings.config.WithRole(net::Role::kCatalog).size()) {
+    return;
+  }
+  std::ignore = WithCluster(findings.config, [&](cluster::Cluster& cluster) -> Status {
+    for (const cluster::Entry& entry : SC_TRY(cluster.catalog().List(cluster::kUntoldPrefix)))
+      findings.untold_backups.push_back(entry.value);
+    return {};
+  });
 }
 
 Result<Findings> Inspect(const Config& config) {
@@ -147,7 +142,8 @@ Result<Findings> Inspect(const Config& config) {
   auto account = std::async(std::launch::async, AskController, config, std::ref(findings.epoch),
                             std::ref(findings.writing));
   auto of_other_release = std::async(std::launch::async, MembersOfOtherRelease, config);
-  auto certificates = std::async(std::launch::async, AskCertificateDays, config);
+  auto certificates = std::async(std::launch::async, AskGauge, config, "certificate_days_left");
+  auto anchors = std::async(std::launch::async, CheckMembersAnchors, config);
   Members others = config.members;
   std::erase_if(others, [](const Member& member) { return member.role == net::Role::kNode; });
   SC_TRY(CheckAll(others, findings));
@@ -156,8 +152,11 @@ Result<Findings> Inspect(const Config& config) {
                     std::back_inserter(running));
   findings.gateways = AskGateways(config, running);
   findings.health = account.get();
+  FindUntoldBackups(findings);
   findings.of_other_release = of_other_release.get();
-  findings.members_certificate_days = certificates.get();
+  findings.anchors = anchors.get();
+  for (const auto& [name, days] : certificates.get())
+    findings.members_certificate_days[name] = std::chrono::days(static_cast<int>(days));
 
   // The controller has just asked the nodes that it knows.
   std::set<std::string> known;

@@ -153,6 +153,9 @@ Json HealthJson(const Result<pb::Health>& account) {
       {"cuboids_behind", health.cuboids_behind()},
       {"layouts_due", std::ranges::count_if(health.tables(), &pb::TableReport::awaits_layout)},
       {"purged", health.purged()},
+      {"standby", health.has_standby() ? Json{{"backup_epoch", health.standby().backup_epoch()},
+                                              {"backup_unix_s", health.standby().taken_unix_s()}}
+                                       : Json()},
       {"tables", TablesJson(health)},
       {"releases", ReleasesJson(health)}};
   if (health.version() == 0) {
@@ -214,6 +217,10 @@ std::string StatusText(const Findings& findings, bool all_nodes) {
   const std::vector<NodeView> nodes = Nodes(findings);
   if (findings.health) {
     line("Epoch", findings.epoch ? std::to_string(findings.health->epoch()) : "not confirmed");
+    if (const pb::Standby& standby = findings.health->standby(); findings.health->has_standby()) {
+      line("Standby", std::format("at its source's epoch {}{}", standby.backup_epoch(),
+                                  WhenTaken(standby.taken_unix_s())));
+    }
     line("Stored", Storage(nodes));
     line("Work", Activity(*findings.health));
     for (const auto& report : findings.health->releases()) line("Release", ReleaseText(report));
@@ -230,6 +237,8 @@ std::string StatusText(const Findings& findings, bool all_nodes) {
   if (findings.config.WithRole(Role::kGateway).size() > 1)
     line("Any of them", UrlOfAll(findings, false));
   for (const VitalRack& rack : VitalRacksIn(findings)) line("At risk", rack.Text());
+  for (const std::string& place : findings.untold_backups)
+    line("At risk", std::format("the backup in {} lacks a withdrawal, until you back up", place));
   return text + (all_nodes || nodes.size() <= kNodesShown ? NodeTable(nodes)
                                                           : "\nAdd --nodes to list the nodes.\n");
 }
@@ -240,6 +249,7 @@ std::string StatusJson(const Findings& findings) {
   for (const Error& problem : problems) json["problems"].push_back(problem.Text());
   json.update(HealthJson(findings.health));
   json["url"] = UrlOfAll(findings, true);
+  json["untold_backups"] = findings.untold_backups;
   json["vital_racks"] = Json::array();
   for (const VitalRack& rack : VitalRacksIn(findings)) {
     json["vital_racks"].push_back({{"name", rack.name}, {"stops", rack.stops}, {"has", rack.has}});

@@ -129,8 +129,8 @@ Status TryReading(const Config& config, const Member& gateway, cluster::Cluster&
 
 // The copy of the state is cleaned up as that of any commit that lost a race.
 Status TryChanging(cluster::Cluster& cluster) {
-  const auto change =
-      SC_TRY(cluster::Change::Begin(cluster, {.purpose = "check", .patience = kPatience}));
+  const auto change = SC_TRY(cluster::Change::Begin(
+      cluster, {.purpose = "check", .patience = kPatience, .suits_standby = true}));
   const cluster::SnapshotPtr latest =
       SC_TRY(change->Commit([](pb::State&) { return cluster::Effect::kNone; }));
   pb::State next = latest->state;

@@ -1,17 +1,19 @@
 // withdraw and retract.
-#include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_join.h>
 
 #include <print>
 #include <ranges>
 
+#include "base/test_point.h"
 #include "cli/await_gateways.h"
+#include "cli/backup_places.h"
 #include "cli/tables/load_options.h"
 #include "cli/tables/table_session.h"
 #include "cluster/rights/shared.h"
 #include "cluster/rights/users.h"
 #include "load/erasure/erase.h"
-#include "load/erasure/padded_ids.h"
+#include "load/erasure/known_ids.h"
+#include "load/erasure/other_entities.h"
 #include "load/id_list.h"
 
 namespace shellcube::cli {
@@ -20,6 +22,8 @@ namespace {
 struct Options {
   std::string table;
   bool only = false;
+  bool allows_unknown = false;
+  std::vector<std::string> excepted;  // Tables.
   load::Retractee retractee;
   bool dry_run = false;
   std::vector<std::string> ids;
@@ -66,6 +70,7 @@ Result<std::vector<std::string>> IdsIn(const Options& options, const pb::TableSc
 struct Target {
   TableId id{};
   std::string name;
+  std::optional<std::size_t> keys;  // How many were known when it had its turn.
 };
 
 // Adds the tables about the same people that `targets` lacks.
@@ -75,7 +80,7 @@ Status AddSiblings(const load::Session& session, const pb::ColumnSchema& entity,
   for (const pb::Table& other : cluster::LiveTables(latest->state)) {
     if (load::IsSameEntity(entity, other.schema().entity()) &&
         !std::ranges::contains(targets, TableId{other.id()}, &Target::id)) {
-      targets.push_back({TableId{other.id()}, other.schema().name()});
+      targets.push_back({.id = TableId{other.id()}, .name = other.schema().name()});
     }
   }
   return {};
@@ -93,14 +98,27 @@ void TellOfOthers(const pb::State& state, const pb::Table& named, bool only) {
 }
 
 // The withdrawal's own commits have deleted the rows.
-Status AwaitShared(const load::Session& session, const pb::TableSchema& table, bool only) {
+Status AwaitShared(const load::Session& session, const pb::Access& before,
+                   const pb::TableSchema& table, bool only) {
   const cluster::SnapshotPtr latest = SC_TRY(cluster::PublishedWithAccess(session.cluster));
   for (const Error& aside : cluster::SetAsideShares(latest->state.access()))
     std::println(stderr, "warning: {}", aside.Text());
   std::vector<std::string> subjects;
+  const auto& now = latest->state.access().shared();
+  for (const pb::Shared& view : before.shared()) {
+    if (view.typed_ids().empty()) continue;
+    const std::string subject = cluster::SharedSubject(view);
+    const auto kept = std::ranges::find(now, subject, cluster::SharedSubject);
+    if (kept == now.end() || kept->query() != view.query()) subjects.push_back(subject);
+    if (kept != now.end()) continue;
+    std::println(stderr,
+                 "note: {} was taken back, since its text names somebody who has left. {} can "
+                 "share it again without that id.",
+                 subject, view.author());
+  }
   for (const pb::Shared& shared : latest->state.access().shared()) {
     for (const pb::IdColumn& column : shared.ids().columns()) {
-      if (!load::IsSameEntity(column.entity(), table.entity())) continue;
+      if (!cluster::RefersTo(column, cluster::IdOf(table.entity()))) continue;
       subjects.push_back(cluster::SharedSubject(shared));
       if (only && column.tables_size() > 1 &&
           std::ranges::contains(column.tables(), table.name())) {
@@ -112,6 +130,59 @@ Status AwaitShared(const load::Session& session, const pb::TableSchema& table, b
   return subjects.empty() ? Status() : AwaitGateways(session.config, session.cluster, subjects);
 }
 
+// One epoch for each table. Another follows if a later table was the first to have some id.
+Status WithdrawFromEach(const load::Session& session, const pb::Table& named, bool only,
+                        load::KnownIds& ids) {
+  std::vector<Target> targets = {{.id = TableId{named.id()}, .name = named.schema().name()}};
+  const auto leaving = only ? load::Leaving::kThisTable : load::Leaving::kEveryTable;
+  bool is_news = false;
+  std::size_t keys = 0;
+  while (true) {
+    const auto target = std::ranges::find_if(targets, [&](auto& one) { return one.keys != keys; });
+    if (target == targets.end()) break;
+    const auto choose = [&](const pb::State& state, std::uint64_t change) -> Result<load::Leavers> {
+      SC_TRY(ids.Search(session.cluster.network(), change, state, target->id));
+      load::Leavers chosen{.keys = ids.Keys(), .leaving = leaving, .unseen = ids.Unseen()};
+      keys = chosen.keys.size();
+      return chosen;
+    };
+    const auto erased =
+        SC_TRY(load::WithdrawChosen(session, target->id, choose).transform_error([&](Error error) {
+          error.cause = std::format("cannot withdraw from {}: {}", target->name, error.cause);
+          return error;
+        }));
+    target->keys = keys;
+    HoldPoint("withdraw.after_table");
+    const std::string from = target == targets.begin() ? "" : " from " + target->name;
+    if (keys != 0) {
+      Report(erased, "withdrew " + Counted(erased.entities, "id") + from,
+             "all were already withdrawn" + from);
+    }
+    is_news |= !erased.is_repeat;
+    // A table that is created before the last of these commits may not have barred them.
+    if (!only) SC_TRY(AddSiblings(session, named.schema().entity(), targets));
+  }
+  if (is_news) TellOfPurge();
+  return {};
+}
+
+Status CheckAllWereKnown(const load::KnownIds& ids, bool allows_unknown) {
+  const std::vector<std::string> unknown = ids.Unknown();
+  if (unknown.empty()) return {};
+  if (allows_unknown) {
+    std::println(stderr, "note: {} of the ids have no facts, such as {}", unknown.size(),
+                 load::Excerpt(unknown.front()));
+    return {};
+  }
+  return Fail(
+      code::kNotFound,
+      std::format(
+          "no table has {}: {}. {}", Counted(unknown.size(), "id"), load::SomeOf(unknown),
+          ids.Keys().empty() ? "Nobody has been withdrawn" : "Only the others have been withdrawn"),
+      "Write each as the tables have it, or pass --allow-unknown to bar people who have "
+      "no facts yet, or only in backups.");
+}
+
 Status Withdraw(const load::Session& session, const Options& options) {
   const pb::Table table = SC_TRY(session.FindTable(options.table));
   const pb::TableSchema& schema = table.schema();
@@ -119,44 +190,35 @@ Status Withdraw(const load::Session& session, const Options& options) {
     return Fail(code::kUnsupported, std::format("table '{}' has no entity", schema.name()),
                 "Remove facts from it with `shellcube retract`.");
   }
-  std::vector<std::string> ids = SC_TRY(IdsIn(options, schema));
-  std::vector<Target> targets = {{TableId{table.id()}, schema.name()}};
-  if (!options.only) SC_TRY(AddSiblings(session, schema.entity(), targets));
-  TellOfOthers(SC_TRY(session.Reach())->state, table, options.only);
-  if (schema.entity().type() == pb::TYPE_TEXT) {
-    const auto tables =
-        targets | std::views::transform(&Target::id) | std::ranges::to<std::vector>();
-    ids = SC_TRY(load::SettlePadding(session, tables, ids, options.read.labels));
+  std::vector<TableId> excepted;
+  for (const std::string& name : options.excepted) {
+    const pb::Table other = SC_TRY(session.FindTable(name));
+    if (load::IsSameEntity(other.schema().entity(), schema.entity())) {
+      return Fail(
+          code::kInvalid, std::format("table '{}' is about the same people", name),
+          "To withdraw from only some of their tables, run the command for each with --only.");
+    }
+    excepted.push_back(TableId{other.id()});
   }
-  std::vector<std::int64_t> keys;
-  for (const std::string& id : ids) keys.push_back(SC_TRY(load::KeyOf(schema.entity(), id)));
-
-  absl::flat_hash_map<std::int64_t, std::size_t> tables_without;
-  bool is_news = false;
-  const auto leaving = options.only ? load::Leaving::kThisTable : load::Leaving::kEveryTable;
-  for (std::size_t index = 0; index < targets.size(); ++index) {
-    const Target target = targets[index];
-    const auto erased =
-        SC_TRY(load::Withdraw(session, target.id, keys, leaving).transform_error([&](Error error) {
-          error.cause = std::format("cannot withdraw from {}: {}", target.name, error.cause);
-          return error;
-        }));
-    const std::string from = index == 0 ? "" : " from " + target.name;
-    Report(erased, "withdrew " + Counted(erased.entities, "id") + from,
-           "all were already withdrawn" + from);
-    is_news |= !erased.is_repeat;
-    for (const std::int64_t key : erased.strangers) ++tables_without[key];
-    // A table that is created before the last of these commits may not have barred them.
-    if (!options.only) SC_TRY(AddSiblings(session, schema.entity(), targets));
+  auto ids = SC_TRY(
+      load::KnownIds::Of(schema.entity(), SC_TRY(IdsIn(options, schema)), options.allows_unknown));
+  const cluster::SnapshotPtr before = SC_TRY(session.Reach());
+  const load::OtherEntities others(session, schema.entity(), ids.spellings(), excepted);
+  if (!options.only) SC_TRY(others.CheckOtherIds());
+  TellOfOthers(before->state, table, options.only);
+  SC_TRY(WithdrawFromEach(session, table, options.only, ids));
+  TellBackups(session.config, session.cluster);
+  SC_TRY(AwaitShared(session, before->state.access(), schema, options.only));
+  if (!options.only) SC_TRY(others.CheckSameIds());
+  SC_TRY(CheckAllWereKnown(ids, options.allows_unknown));
+  SC_TRY(others.CheckDoubtedColumns(ids.Keys()));
+  if (const std::vector doubted = SC_TRY(others.DoubtedColumns()); !doubted.empty()) {
+    std::println(stderr,
+                 "note: no search would find ids that a function has recoded, so have the owners "
+                 "label these columns, which may hold ids: {}",
+                 absl::StrJoin(doubted, ", "));
   }
-  const auto is_unknown = [&](std::int64_t key) { return tables_without[key] == targets.size(); };
-  if (const auto unknown = std::ranges::find_if(keys, is_unknown); unknown != keys.end()) {
-    std::println(stderr, "note: {} of the ids have no facts, such as {}",
-                 std::ranges::count_if(keys, is_unknown),
-                 load::Excerpt(ids[unknown - keys.begin()]));
-  }
-  if (is_news) TellOfPurge();
-  return AwaitShared(session, schema, options.only);
+  return {};
 }
 
 Status Retract(const load::Session& session, const Options& options) {
@@ -192,6 +254,12 @@ const Command kWithdraw(
       AddTableOption(app, options->table);
       app.add_flag("--only", options->only,
                    "Leave their facts in other tables with the same entity");
+      app.add_flag("--allow-unknown", options->allows_unknown,
+                   "Also bar ids that no table has, which otherwise fail the command");
+      app.add_option("--except", options->excepted,
+                     "A table with another entity, whose ids are other people's; repeatable")
+          ->type_name("TABLE")
+          ->allow_extra_args(false);
       app.add_option("ID", options->ids, "Values of the table's entity");
       app.add_option(
           "--file", options->files,

@@ -50,6 +50,8 @@ void AddReadOptions(CLI::App& app, load::ReadOptions& options) {
       ->check(CLI::PositiveNumber);
   app.add_flag("--quotes,!--no-quotes", options.has_quotes,
                "Whether double quotes enclose CSV values, or are plain characters");
+  app.add_flag("--comments,!--no-comments", options.has_comments,
+               "Whether CSV lines that begin with # are comments, or facts");
   app.add_flag("--escapes,!--no-escapes", options.has_escapes,
                "Whether backslashes are escapes, as in PostgreSQL's text format");
 }

@@ -53,10 +53,11 @@ Status ConsiderWithdrawn(const load::Session& session, const pb::TableSchema& sc
         dropped.table(), schema.name());
   }
   const TableId table{SC_TRY(session.FindTable(schema.name())).id()};
-  const std::vector<std::int64_t> keys = SC_TRY(load::WithdrawnElsewhere(session, table));
+  const load::Leavers leavers = SC_TRY(load::WithdrawnElsewhere(session, table));
+  const std::vector<std::int64_t>& keys = leavers.keys;
   if (keys.empty()) return {};
   if (bar) {
-    SC_TRY(load::Withdraw(session, table, keys, load::Leaving::kThisTable));
+    SC_TRY(load::Withdraw(session, table, leavers));
     std::println("withdrew {}, as other tables have", Counted(keys.size(), "id"));
   } else {
     std::println(stderr,
@@ -94,14 +95,6 @@ ClusterAction DeclareCreate(CLI::App& app) {
 
 Status Alter(const load::Session& session, const pb::TableSchema& schema,
              const std::vector<pb::ColumnChange>& changes) {
-  const pb::Table table = SC_TRY(session.FindTable(schema.name()));
-  const schema::Alteration planned = SC_TRY(schema::Alter(table.schema(), schema, changes));
-  const auto changes_size = [&](const schema::ColumnRef& column) {
-    const auto old = schema::FindColumn(table.schema(), column.id());
-    return old && old->type() != column.type();
-  };
-  if (std::ranges::any_of(schema::Columns(planned.schema), changes_size))
-    SC_TRY(CheckMayWiden(session.config, session.cluster, schema.name()));
   const schema::Alteration done = SC_TRY(load::AlterTable(session, schema, changes));
   SC_TRY(AwaitGateways(session.config, session.cluster, {cluster::TableSubject(schema.name())}));
   std::println("table {} gained {}", schema.name(),

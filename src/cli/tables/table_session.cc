@@ -40,7 +40,7 @@ ClusterAction WithSession(CLI::App& app, std::function<Status(const load::Sessio
                    .cluster = cluster,
                    .timeout = std::chrono::seconds(*timeout_s),
                    .tell = Tell,
-                   .began = kBegan});
+                   .arrival = std::make_shared<cluster::Arrival>(kBeganMs)});
     };
     return WithCluster(config, in_session, threads);
   };

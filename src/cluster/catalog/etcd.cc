@@ -246,7 +246,16 @@ Result<LeaseId> Etcd::Grant(std::chrono::seconds lifetime) {
 
 Result<bool> Etcd::Renew(LeaseId lease) {
   const json reply = SC_TRY(Call("lease/keepalive", {{"ID", Spell(lease)}}));
-  return Number<std::int64_t>(reply, "TTL") > 0;
+  if (Number<std::int64_t>(reply, "TTL") > 0) return true;
+  // A leader that has yet to apply the grant says that too (etcd's issue 13675). A member lists its
+  // own leases, and once it has served a read it has applied every earlier grant.
+  SC_TRY(Call("kv/range", {{"key", absl::Base64Escape(key_prefix_ + '/')}, {"count_only", true}}));
+  const json listed = SC_TRY(Call("lease/leases", json::object()));
+  for (const json& other : Field(listed, "leases")) {
+    if (LeaseId{Number<std::int64_t>(other, "ID")} == lease)
+      return Fail(code::kUnavailable, "the catalog's leader is behind");
+  }
+  return false;
 }
 
 Status Etcd::Revoke(LeaseId lease) {

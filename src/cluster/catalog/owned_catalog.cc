@@ -20,6 +20,8 @@ constexpr std::string_view kSeparator = ", ";
 OwnedCatalog::OwnedCatalog(const Config& config, const net::Credentials& credentials)
     : etcd_(config.CatalogUrls(), config.ForCatalog(credentials), KeyPrefixOf(config)),
       is_sites_(config.WithRole(net::Role::kCatalog).empty()),
+      is_controllers_(credentials.certificate ==
+                      config.CredentialsFor(net::Role::kController).certificate),
       anchors_(config.CredentialsFor(net::Role::kAdmin).anchors) {}
 
 bool OwnedCatalog::IsOurs(const Entry& owner) const {
@@ -46,7 +48,9 @@ Result<std::uint64_t> OwnedCatalog::Claim() {
                     "'shellcube reset-catalog'.",
                     is_sites_ ? "an etcd" : "catalog addresses"));
   }
-  if (owner->value != own.value) {  // Members may be replaced one after another.
+  // Members may be replaced one after another. A command, or a process that has long been running,
+  // may have an earlier file, and would take a step back.
+  if (owner->value != own.value && is_controllers_ && claimed_at_ == 0) {
     SC_TRY(
         etcd_.Apply({.guards = {{.key = kOwnerKey, .revision = owner->modified}}, .puts = {own}}));
   }

@@ -33,6 +33,7 @@ class OwnedCatalog final : public Catalog {
 
   Etcd etcd_;
   const bool is_sites_;
+  const bool is_controllers_;
   std::vector<std::string> anchors_;
   std::atomic<std::uint64_t> claimed_at_ = 0;
 };

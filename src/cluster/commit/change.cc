@@ -14,15 +14,16 @@
 #include "base/file_digest.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
+#include "base/test_point.h"
 #include "cluster/commit/arrivals.h"
 #include "cluster/commit/commit_rules.h"
 #include "cluster/commit/lease.h"
 #include "cluster/commit/place.h"
 #include "cluster/commit/pulse.h"
 #include "cluster/commit/records.h"
+#include "cluster/commit/standby.h"
 #include "cluster/placement/holders.h"
 #include "cluster/snapshots.h"
-#include "cluster/stamps.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/transfer/files.h"
 #include "cluster/waiting.h"
@@ -87,13 +88,8 @@ class Change::Impl {
                                   << doublings);
     change_.record.set_has_pulse(doublings > 0);
     change_.revision = 0;
-    if (options_.place && !options_.place->notes_ahead) {
-      options_.place->notes_ahead =
-          SC_TRY(Patiently([&] { return NotesAhead(cluster_.catalog(), options_.topics); }));
-    }
     while (!is_staged_) is_staged_ = SC_TRY(Patiently([&] { return TryStage(); }));
-    if (place() != nullptr)
-      *place() = {.number = PlaceOf(change_), .notes_ahead = place()->notes_ahead};
+    if (place() != nullptr) *place() = {.number = PlaceOf(change_)};
     return {};
   }
 
@@ -133,11 +129,15 @@ class Change::Impl {
     options.lock = lock;
     Impl holder(cluster_, std::move(options));
     SC_TRY(holder.Begin());
-    fences_.push_back({KeyUnder(kChangesPrefix, holder.change_.lease), Transaction::Guard::kCreated,
-                       holder.change_.revision});
+    Require(holder);
     Result<SnapshotPtr> committed = Commit(mutation);
     fences_.pop_back();
     return committed;
+  }
+
+  void Require(const Impl& other) {
+    fences_.push_back({KeyUnder(kChangesPrefix, other.change_.lease), Transaction::Guard::kCreated,
+                       other.change_.revision});
   }
 
   [[nodiscard]] std::uint64_t id() const { return change_.id(); }
@@ -167,7 +167,10 @@ class Change::Impl {
 
   template <class Attempt>
   std::invoke_result_t<Attempt> Patiently(const Attempt& attempt) {
-    auto result = Persist(options_.patience, attempt, options_.on_wait);
+    auto result = Persist(options_.patience, attempt, [this](const std::string& reason) {
+      if (options_.arrival) options_.arrival->OnHeldUp();
+      if (options_.on_wait) options_.on_wait(reason);
+    });
     if (!result && result.error().Is(code::kUnavailable) && options_.on_timeout)
       options_.on_timeout();
     return result;
@@ -195,6 +198,8 @@ class Change::Impl {
 
   // A revision makes an id of its own only in the term in which a published root chose its base.
   Result<bool> TryStage() {
+    if (options_.arrival) SC_TRY(options_.arrival->Reach(cluster_));
+    HoldPoint("commit.before_queueing");
     const Outcome read = SC_TRY(cluster_.catalog().Apply({.read_prefixes = {kRootKey}}));
     const StoredRoot stored = SC_TRY(RootIn(read));
     if (stored.root.version() == 0) return NoFirstVersion();
@@ -224,6 +229,9 @@ class Change::Impl {
         {.guards = {{key, Transaction::Guard::kCreated, 0}},
          .puts = {{key, change_.record.SerializeAsString(), change_.lease}}});
     if (staged) {
+      if (options_.arrival)
+        options_.arrival->OnQueued(
+            {.version = stored.root.version(), .revision = staged->revision});
       if (staged->term != stored.term || place() == nullptr) return staged->term == stored.term;
       const Result<OpenChange> own = FindOwn(SC_TRY(ReadChanges()));
       if (own) change_ = *own;
@@ -285,7 +293,18 @@ class Change::Impl {
 
   Status ReadBase() {
     base_ = SC_TRY(Patiently([&] { return cluster_.Latest(); }));
-    return {};
+    return CheckStandby(base_->state);
+  }
+
+  // A refresh replaces tables without their locks, so it ends whatever was being made of them.
+  [[nodiscard]] Status CheckStandby(const pb::State& state) const {
+    if (IsStandby(state) && !options_.fence && !options_.suits_standby) return RefusedByStandby();
+    const pb::Restore& last = LastRestore(state);
+    if (options_.table == TableId{} || !last.has_standby() ||
+        last.source() == LastRestore(base_->state).source()) {
+      return {};
+    }
+    return Fail(code::kConflict, "the standby was refreshed meanwhile");
   }
 
   // The controller acknowledges nothing, and announces every version anyway.
@@ -295,6 +314,7 @@ class Change::Impl {
     const std::optional<StoredRoot> stored = SC_TRY(ReadPublishedRoot());
     if (!stored) return LostRace();
     const SnapshotPtr parent = SC_TRY(cluster_.Open(stored->root));
+    SC_TRY(CheckStandby(parent->state));
     pb::State state = parent->state;
     const Effect effect = SC_TRY(mutation(state));
     if (effect != Effect::kNone) SC_TRY(CheckNotOvertaken(parent->state, options_));
@@ -307,10 +327,8 @@ class Change::Impl {
     SC_TRY(CheckPublishable(cluster_.network(), RootOf(state, {}), kWitnessPatience));
     Advance(state, effect);
     if (state.epoch() != parent->state.epoch()) SetLineage(state, RandomId());
-    if (!options_.fence) {
-      state.add_commands(static_cast<std::uint32_t>(RandomId()));
-      NextStamp(state);  // `recover` may have nothing else to tell it from an abandoned rival.
-    }
+    // `recover` may have nothing else to tell it from an abandoned rival.
+    if (!options_.fence) state.add_commands(static_cast<std::uint32_t>(RandomId()));
     if (!options_.moves_files) KeepHolders(parent->state, state);
     if (const Tenure now = TenureIn(stored->term); std::exchange(confirmed_tenure_, now) != now) {
       confirmed_until_ = {};
@@ -339,7 +357,8 @@ class Change::Impl {
   // Commits race, and upkeep makes one after another, so a slower writer would lose every time.
   // Commands go before repair, and that before the rest. False means that this one must wait.
   bool TakeTurn(OpenChange own, std::span<const OpenChange> changes, const StoredRoot& stored) {
-    const std::uint32_t rank = !options_.fence ? 2 : options_.moves_files ? 1 : 0;
+    const bool is_command = !options_.fence && !options_.is_minor;
+    const std::uint32_t rank = is_command ? 2 : options_.moves_files || options_.is_minor ? 1 : 0;
     if (rank > 0 && turn_.has_lost && !turn_.has_claimed) {
       own.record.set_claimed_rank(rank);
       const std::string key = KeyUnder(kChangesPrefix, own.lease);
@@ -413,6 +432,7 @@ class Change::Impl {
     pb::Root root =
         SC_TRY(StoreState(cluster_.network(), id(), state, cluster_.witnesses().Responsive()));
     Descend(parent, RandomId(), root);
+    NoteInRoot(parent.root, options_, root);
     Transaction commit = CommitOf(root, parent.revision, change_);
     std::ranges::copy(fences_, std::back_inserter(commit.guards));
     std::ranges::copy(notes_, std::back_inserter(commit.guards));
@@ -472,11 +492,15 @@ class Change::Impl {
   // Sends the commit, and publishes it. Null means that it never will be. The catalog's answer
   // can't settle that: it may have refused only a second copy, and it may lose what it took.
   Result<SnapshotPtr> Settle(Proposal proposal) {
+    HoldPoint("commit.before_catalog");
     const Result<Outcome> sent = cluster_.catalog().Apply(proposal.transaction);
     SnapshotPtr own;
     if (sent && sent->applied) {
       own = cluster_.snapshots().Adopt(std::exchange(proposal.snapshot, {}));
-      if (Publish(own->root)) return own;
+      if (FailPoint("commit.publish") && Publish(own->root)) {
+        HoldPoint("commit.published");
+        return own;
+      }
     }
     const auto found = Patiently([&] { return LookFor(own ? *own : proposal.snapshot); });
     if (!found) return Unknown(found.error());
@@ -554,6 +578,7 @@ std::uint64_t Change::id() const { return impl_->id(); }
 LeaseId Change::lease() const { return impl_->lease().id(); }
 const SnapshotPtr& Change::base() const { return impl_->base(); }
 void Change::SetShared(bool shared) { impl_->lease().SetShared(shared); }
+void Change::Require(const Change& other) { impl_->Require(*other.impl_); }
 Result<SnapshotPtr> Change::Commit(const Mutation& mutation) { return impl_->Commit(mutation); }
 Result<SnapshotPtr> Change::CommitLocked(pb::TableLock lock, const Mutation& mutation) {
   return impl_->CommitLocked(lock, mutation);

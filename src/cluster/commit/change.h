@@ -24,6 +24,7 @@ inline constexpr std::string_view kOvertaken = "40000";
 
 namespace shellcube::cluster {
 
+class Arrival;
 struct Place;
 
 // Which later commands of its table may commit before a command that has lost its place.
@@ -35,12 +36,8 @@ enum class Order : std::uint8_t {
 
 // Something that a command changes, or finds as it wants it. See arrivals.h.
 struct Topic {
-  // Which commands that began within a second of each other may commit in either order.
-  enum class Ties : std::uint8_t { kNone, kOfOneOrder, kAll };
-
   std::string name;  // Such as "table/3".
   Order order = Order::kOverrides;
-  Ties ties = Ties::kOfOneOrder;
 };
 
 struct ChangeOptions {
@@ -52,7 +49,7 @@ struct ChangeOptions {
   std::shared_ptr<Place> place;
   Order order = Order::kAny;
   std::vector<Topic> topics;
-  std::chrono::system_clock::time_point began;  // Its command, if it has topics.
+  std::shared_ptr<Arrival> arrival;  // Its command's. It must have one if it has topics.
   // How long the change outlives the last process that holds it. Its lease is doubled for each of
   // this process's last changes that reached the catalog but could not renew one: see pulse.h.
   std::chrono::seconds lifetime{10};
@@ -66,6 +63,10 @@ struct ChangeOptions {
   // Otherwise, files that the parent has keep their holders. Nothing checks the new holders, so
   // such a change ends at any election in the catalog.
   bool moves_files = false;
+  // Analysts may commit without a pause, so theirs give way to any command that has lost a race.
+  bool is_minor = false;
+  // A standby refuses any other change, unless it has a fence. See standby.h.
+  bool suits_standby = false;
 };
 
 enum class Effect : std::uint8_t {
@@ -103,6 +104,9 @@ class Change {
 
   // A shared change outlives this object, by `lifetime` unless another process holds it.
   void SetShared(bool shared);
+
+  // It can then commit only while `other` lasts, and so under that one's lock too.
+  void Require(const Change& other);
 
   // Checks that each file that `mutation` adds is still on three nodes, and mends any that isn't.
   // Then stores the state, commits it, and publishes it. Success is the acknowledgement.

@@ -3,8 +3,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
-#include <vector>
 
 #include "cluster/commit/change.h"
 #include "cluster/commit/lease.h"
@@ -18,7 +16,6 @@ struct Place {
   // Of the last try's staging record, which holds back later commands until the next has one.
   std::unique_ptr<Lease> lease;
   std::unique_ptr<Pulse> pulse;
-  std::optional<std::vector<std::int64_t>> notes_ahead;  // See NotesAhead in arrivals.h.
 };
 
 // A place goes with its lease, and a later command may then commit first. This fails for good if

@@ -6,6 +6,7 @@
 #include <format>
 
 #include "base/bytes.h"
+#include "cluster/commit/arrivals.h"
 #include "cluster/placement/nearness.h"
 #include "cluster/transfer/peers.h"
 #include "cluster/witness/quorum.h"
@@ -16,10 +17,10 @@ namespace {
 // A record is its kind, its format's number, a checksum of the message, and the message.
 constexpr std::string_view kRootKind = "SCROOT";
 constexpr std::string_view kStateKind = "SCSTAT";
-constexpr std::string_view kFormat = "05";
+constexpr std::string_view kFormat = "06";
 // They only lack fields. But their readers would skip those, such as a pending erasure, so they are
 // never written: an earlier release can't open what this one has changed.
-constexpr std::array<std::string_view, 4> kEarlierFormats = {"01", "02", "03", "04"};
+constexpr std::array<std::string_view, 5> kEarlierFormats = {"01", "02", "03", "04", "05"};
 constexpr std::size_t kHeaderBytes = 16;
 
 // Short, since any node that answers will do.
@@ -103,7 +104,12 @@ std::string KeyUnder(std::string_view prefix, LeaseId lease) {
 }
 
 std::string EncodeRoot(const pb::Root& root) { return Encode(kRootKind, root); }
-Result<pb::Root> DecodeRoot(std::string_view bytes) { return Decode<pb::Root>(kRootKind, bytes); }
+Result<pb::Root> DecodeRoot(std::string_view bytes) {
+  pb::Root root = SC_TRY(Decode<pb::Root>(kRootKind, bytes));
+  if (bytes.substr(kRootKind.size()) < "06")
+    root.clear_arrivals();  // 0.2.0 had another field there.
+  return root;
+}
 std::string EncodeState(const pb::State& state) { return Encode(kStateKind, state); }
 Result<pb::State> DecodeState(std::string_view bytes) {
   return Decode<pb::State>(kStateKind, bytes);
@@ -195,6 +201,7 @@ Transaction RestoreRoot(pb::Root root, std::uint64_t revision) {
   root.clear_catalog_term();
   Transaction restore = ReplaceRoot(root, revision);
   restore.deleted_prefixes = {kChangesPrefix};
+  RestoreNotes(root, restore);
   return restore;
 }
 

@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/random_id.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
 #include "cluster/rights/shared_views.h"
-#include "cluster/stamps.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/cuboid_upkeep.h"
 #include "cluster/transfer/relayout.h"
@@ -60,14 +60,10 @@ Status MergeLearnedAgain(net::Network& network, std::uint64_t change, const Node
   return {};
 }
 
-void StampWhatIsNew(const pb::TableSchema& old, std::uint64_t stamp, pb::TableSchema& schema) {
+void StampNewColumns(const pb::TableSchema& old, pb::TableSchema& schema) {
   for (const schema::ColumnRef& column : schema::Columns(schema)) {
     if (!schema::FindColumn(old, column.id()))
-      const_cast<pb::ColumnSchema*>(column.column)->set_stamp(stamp);
-  }
-  for (pb::ColumnChange& change :
-       *schema.mutable_changes() | std::views::drop(old.changes_size())) {
-    if (change.stamp() == 0) change.set_stamp(stamp);
+      const_cast<pb::ColumnSchema*>(column.column)->set_stamp(RandomId());
   }
 }
 
@@ -82,7 +78,7 @@ bool RenamesOrWidens(const pb::TableSchema& old, const pb::TableSchema& schema) 
 }  // namespace
 
 bool SetSchema(pb::State& state, TableId id, pb::TableSchema schema, Epoch epoch) {
-  StampWhatIsNew(FindTable(state, id)->schema(), NextStamp(state), schema);
+  StampNewColumns(FindTable(state, id)->schema(), schema);
   bool has_dropped = false;
   for (pb::Table& table : *state.mutable_tables()) {
     if (TableId{table.id()} != id && TableId{table.origin()} != id) continue;

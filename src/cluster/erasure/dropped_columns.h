@@ -10,7 +10,7 @@
 
 namespace shellcube::cluster {
 
-// Stamps its new columns and changes, and says whether it drops a column. If so, the commit must be
+// Stamps its new columns, and says whether it drops a column. If so, the commit must be
 // an erasure, at `epoch`, and the table's learned cuboids must be forgotten or purged in it. No
 // I/O. Requires: the state has the table, from whose schema this one comes.
 bool SetSchema(pb::State& state, TableId id, pb::TableSchema schema, Epoch epoch);

@@ -121,6 +121,13 @@ Result<Marking> FindFacts(net::Network& network, const Change& change, const pb:
   return has_labels || (HasMarks(table) && !has_tests) ? marking : Marking();
 }
 
+Result<std::vector<std::int64_t>> FindStoredValues(net::Network& network, std::uint64_t change,
+                                                   const Nodes& nodes, const pb::Table& table,
+                                                   const pb::RowDrop& rows, ColumnId column) {
+  if (IsEmpty(rows) || !table.has_layout()) return std::vector<std::int64_t>();
+  return FindValues(network, change, nodes, table, SlicesHolding(table, rows), rows, column);
+}
+
 Result<Marking> FindReplacedFacts(net::Network& network, const Change& change,
                                   const pb::Table& table, std::span<const pb::Shard> batch_runs,
                                   std::span<const std::uint32_t> columns) {

@@ -32,6 +32,11 @@ struct Marking {
 Result<Marking> FindFacts(net::Network& network, const Change& change, const pb::Table& table,
                           const pb::RowDrop& rows);
 
+// Each value that the column has among `rows`, even if those are no facts but stay for a release.
+Result<std::vector<std::int64_t>> FindStoredValues(net::Network& network, std::uint64_t change,
+                                                   const Nodes& nodes, const pb::Table& table,
+                                                   const pb::RowDrop& rows, ColumnId column);
+
 // Finds the earlier facts that equal a row of the table's last batch in those columns, and stores
 // their keys. `batch_runs` are that batch's.
 Result<Marking> FindReplacedFacts(net::Network& network, const Change& change,

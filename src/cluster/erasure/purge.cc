@@ -7,6 +7,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/test_point.h"
 #include "cluster/commit/records.h"
 #include "cluster/erasure/marking.h"
 #include "cluster/erasure/marks.h"
@@ -111,7 +112,8 @@ Result<SnapshotPtr> PurgeLabels(net::Network& network, Change& change, const pb:
 Result<SnapshotPtr> RestoreCubes(net::Network& network, Change& change, const pb::Table& table) {
   const Nodes& nodes = change.base()->state.nodes();
   const std::uint64_t marked_rows = SC_TRY(CountMarkedRows(network, change.id(), nodes, table));
-  const std::vector<pb::Shard> cubes = SC_TRY(Rebuild(network, change.id(), nodes, table));
+  std::vector<pb::Shard> cubes;
+  if (!table.has_derived()) cubes = SC_TRY(Rebuild(network, change.id(), nodes, table));
   return CommitRound(change, table, [&](pb::Table& latest) {
     ReplaceFiles(latest, cubes);
     latest.mutable_erasing()->set_marked_rows(marked_rows);
@@ -139,6 +141,7 @@ Result<bool> PurgeRounds::Run(Cluster& cluster, ChangeOptions options) {
   const pb::State& base = change->base()->state;
   table = TableToPurge(base, options.table);
   if (table == nullptr) return false;
+  HoldPoint("purge.began");
   const bool is_next = NextStep(*table) == step;
   if (!is_next && step != Step::kDictionary) return false;
   if (step == Step::kSlices) {

@@ -13,10 +13,10 @@
 #include <utility>
 
 #include "base/file_digest.h"
+#include "base/random_id.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/placement/placement.h"
 #include "cluster/snapshot.h"
-#include "cluster/stamps.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -182,9 +182,9 @@ Result<bool> NameRelease(pb::State& state, const std::string& name, Epoch named,
   release.set_name(name);
   release.set_epoch(epoch);
   release.set_named_unix_s(now_unix_s);
-  release.set_stamp(NextStamp(state));
+  release.set_stamp(RandomId());
   for (pb::Table& table : *state.mutable_tables()) {
-    if (table.origin() != 0) continue;
+    if (!IsLive(table)) continue;
     pb::ReleasedBatches part;
     part.set_release(name);
     for (const pb::Batch& batch : table.batch_log()) {
@@ -276,9 +276,11 @@ Result<pb::State> AsReleased(const pb::State& state, std::string_view name) {
   const pb::Release& release = *SC_TRY(FindRelease(state, name));
   pb::State released = state;
   released.set_epoch(release.epoch());
-  erase_if(*released.mutable_tables(),
-           [&](const pb::Table& table) { return PartOf(table, name) == nullptr; });
+  erase_if(*released.mutable_tables(), [&](const pb::Table& table) {
+    return !table.has_derived() && PartOf(table, name) == nullptr;
+  });
   for (pb::Table& table : *released.mutable_tables()) {
+    if (table.has_derived()) continue;  // As any table of an analyst's, it is read as it is now.
     ShowAsReleased(release, table);
     if (table.origin() == 0) continue;
     *table.mutable_schema() = OriginOf(state, table).schema();

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <format>
+#include <ranges>
 #include <set>
 
 #include "base/memory_shares.h"
@@ -36,7 +38,7 @@ constexpr std::uint64_t kAlikeReplyBytes = 16 << 20;
 constexpr std::uint64_t kLeastAlikeReplies = 5;  // That a merger has room for even if they differ.
 
 // Messages wait for company only where they would wait in a queue anyway, and nodes are many. A
-// twelfth of the latency each way lets each of 250 clients' gateways put two or three in a packet.
+// twelfth of that wait each way lets each of 250 clients' gateways put two or three in a packet.
 constexpr std::size_t kLeastRunsToLinger = 16;
 constexpr std::size_t kLeastNodesToLinger = 12;
 constexpr int kLatenciesPerLinger = 12;
@@ -88,6 +90,8 @@ void AddWork(pb::WorkStats& total, const pb::WorkStats& part) {
   total.set_cells_read(total.cells_read() + part.cells_read());
   total.set_rows_selected(total.rows_selected() + part.rows_selected());
   total.set_bytes_read(total.bytes_read() + part.bytes_read());
+  total.set_rows_exchanged(total.rows_exchanged() + part.rows_exchanged());
+  total.set_bytes_exchanged(total.bytes_exchanged() + part.bytes_exchanged());
   total.set_scan_us(total.scan_us() + part.scan_us());
   total.set_queue_us(std::max(total.queue_us(), part.queue_us()));
   total.set_nodes_asked(total.nodes_asked() + part.nodes_asked());
@@ -115,7 +119,8 @@ Bytes EncodeForReply(const query::Partial& partial, pb::ScanReply& reply) {
   return Bytes::Own(query::Encode(partial));
 }
 
-// `errand` is constant. The dispatcher's mutex guards the rest.
+// `errand` and what follows it are constant once it has started. The dispatcher's mutex guards the
+// rest.
 struct Dispatcher::Run {
   Run(Errand asked, NodeTracker& tracker, std::uint64_t seed)
       : errand(std::move(asked)),
@@ -138,6 +143,10 @@ struct Dispatcher::Run {
 
   const Errand errand;
   const Time started = Now();
+  Payload common;                   // The routes', if that is long.
+  std::optional<ChunkTrees> trees;  // If anything is.
+
+  std::vector<Bytes> offered;  // Until it has ended.
   Gather gather;
   std::function<void(Result<Gathered>)> done;  // Empty once called.
   Gathered gathered;
@@ -195,7 +204,10 @@ pb::ScanRequest Dispatcher::Run::RequestFor(const Gather::Send& send, std::size_
   request.set_most_reply_bytes(
       std::max({most * send.parts.size() / routes.holders.size(), most / sent_at_once,
                 std::min(kAlikeReplyBytes, most / kLeastAlikeReplies)}));
-  request.MergeFrom(routes.common);
+  request.set_has_recipe(errand.cuboid.is_recipe());
+  request.set_common_recipe(common.wire().view);
+  if (trees) *request.mutable_sources() = trees->SourcesFor(send.node);
+  if (!common.is_recipe()) request.MergeFrom(routes.common);
   for (const std::uint32_t part : send.parts) request.MergeFrom(routes.requests[part]);
   if (routes.kind != Gather::Kind::kParcels) {
     for (const NodeId node : silent) request.add_silent_nodes(std::to_underlying(node));
@@ -203,8 +215,10 @@ pb::ScanRequest Dispatcher::Run::RequestFor(const Gather::Send& send, std::size_
   return request;
 }
 
-Dispatcher::Dispatcher(net::Network& network, std::uint64_t memory_budget_bytes)
+Dispatcher::Dispatcher(net::Network& network, Broadcast& broadcast,
+                       std::uint64_t memory_budget_bytes)
     : network_(network),
+      broadcast_(broadcast),
       memory_budget_bytes_(memory_budget_bytes),
       most_merge_bytes_(memory_budget_bytes / kCopiesWhileMerging / 2),
       tracker_(RandomId()),
@@ -215,13 +229,24 @@ std::function<void()> Dispatcher::Start(Errand errand, std::function<void(Result
     errand.request.set_user(work->owner().user);
     errand.request.set_session(work->owner().session);
     errand.request.set_statement(work->owner().statement);
-    errand.request.set_is_heavy(work->owner().is_heavy);
-    errand.request.set_age_us((Now() - work->began()) / 1us);
+    errand.request.set_is_heavy(errand.request.is_heavy() || work->owner().is_heavy);
+    errand.request.set_age_us(
+        std::max<std::uint64_t>(errand.request.age_us(), (Now() - work->began()) / 1us));
   }
   const Work::Outside sharing;
+  Payload common;
+  if (errand.routes->common.ByteSizeLong() > kMostInlineBytes)
+    common = Payload::Of(errand.routes->common);
+  std::vector<Bytes> offered = broadcast_.Offer({&errand.cuboid, &common});
   Lock lock(mutex_);
   HearRumours(*errand.routes, errand.request.silent_nodes());
   errand.request.clear_silent_nodes();
+  for (const pb::NodeNews& news : errand.request.news()) {
+    if (std::isnormal(news.pace()) && news.pace() > 0)
+      tracker_.OnNews({NodeId{news.node()}, static_cast<double>(news.backlog()), news.pace()},
+                      Now());
+  }
+  errand.request.clear_news();
   absl::erase_if(last_stuck_,
                  [](const auto& stuck) { return stuck.second + kAvoidStuckMerger < Now(); });
   if (errand.request.has_share() && !last_stuck_.empty())
@@ -230,11 +255,16 @@ std::function<void()> Dispatcher::Start(Errand errand, std::function<void(Result
       std::min(errand.request.most_merge_bytes(), most_merge_bytes_));
   if (runs_.size() >= kLeastRunsToLinger && !errand.is_branch && !errand.request.spread() &&
       errand.routes->addresses.size() >= kLeastNodesToLinger) {
+    const Duration wait = tracker_.typical_latency() - (errand.request.age_us() * 1us);
     errand.request.set_linger_us(
-        std::min(tracker_.typical_latency() / kLatenciesPerLinger, kLongestLinger) / 1us);
+        std::clamp(wait / kLatenciesPerLinger, Duration(), kLongestLinger) / 1us);
   }
   const auto run = std::make_shared<Run>(std::move(errand), tracker_, Mix(++seed_));
   run->done = std::move(done);
+  run->common = std::move(common);
+  run->offered = std::move(offered);
+  if (!run->offered.empty())
+    run->trees = TreesOf(run->errand.relays ? *run->errand.relays : *run->errand.routes);
   if (!std::exchange(ticking_, true)) network_.After(kTick, [this] { Tick(); });
   Advance(run, std::move(lock));
   return [this, weak = std::weak_ptr(run)] {
@@ -255,6 +285,7 @@ void Dispatcher::Advance(const RunPtr& run, Lock lock) {
   if (outcome) {
     run->gather.Stop();
     run->gathered = {};
+    run->offered.clear();
     done.swap(run->done);
     runs_.erase(run);
   }
@@ -276,10 +307,17 @@ void Dispatcher::Advance(const RunPtr& run, Lock lock) {
   }
   const std::vector<NodeId> silent =
       actions.sends.empty() ? std::vector<NodeId>() : RumoursLocked(*run->errand.routes);
+  std::vector<pb::ScanRequest> news;
+  if (run->errand.routes->kind == Gather::Kind::kBranches) {
+    for (const Gather::Send& send : actions.sends)
+      news.push_back(NewsOf(run->errand.routes->requests[send.parts.front()].branch(), now));
+  }
   lock.unlock();
 
-  for (const Gather::Send& send : actions.sends) {
-    Send(run, send, run->RequestFor(send, actions.sends.size(), silent, now));
+  for (const auto [index, send] : std::views::enumerate(actions.sends)) {
+    pb::ScanRequest request = run->RequestFor(send, actions.sends.size(), silent, now);
+    if (!news.empty()) request.MergeFrom(news[index]);
+    Send(run, send, request);
   }
   for (const auto& cancel : cancels) cancel();
   if (outcome) done(*std::move(outcome));
@@ -291,7 +329,7 @@ void Dispatcher::Send(const RunPtr& run, const Gather::Send& send, const pb::Sca
   const bool is_leaf = run->errand.routes->kind == Gather::Kind::kParcels;
   auto cancel = network_.Send<pb::ScanReply>(
       net::NodeAt(address == addresses.end() ? "" : address->second, std::to_underlying(send.node)),
-      request, run->errand.cuboid, kScanTimeout,
+      request, run->errand.cuboid.wire(), kScanTimeout,
       [this, run, attempt = send.attempt, node = send.node](auto reply) {
         OnReply(run, attempt, node, std::move(reply));
       },
@@ -372,12 +410,32 @@ void Dispatcher::HearRumours(const Routes& routes,
   }
 }
 
+pb::ScanRequest Dispatcher::NewsOf(const pb::Branch& branch, Time now) const {
+  pb::ScanRequest request;
+  for (const pb::Node& node : branch.nodes()) {
+    const auto known = tracker_.NewsOf(NodeId{node.id()}, now);
+    if (!known) continue;
+    pb::NodeNews& news = *request.add_news();
+    news.set_node(node.id());
+    news.set_backlog(static_cast<std::uint32_t>(known->backlog));
+    news.set_pace(static_cast<float>(known->pace));
+  }
+  return request;
+}
+
 std::shared_ptr<const Routes> Dispatcher::WithStuckMergersLast(Routes routes) const {
   for (Holders& mergers : routes.holders) {
     std::ranges::stable_partition(mergers,
                                   [&](NodeId node) { return !last_stuck_.contains(node); });
   }
   return std::make_shared<const Routes>(std::move(routes));
+}
+
+// All that may be asked, and not just those that are, so that each node keeps the same neighbours.
+ChunkTrees Dispatcher::TreesOf(const Routes& routes) const {
+  std::vector<ChunkTrees::Relay> relays(routes.addresses.begin(), routes.addresses.end());
+  std::erase_if(relays, [&](const auto& relay) { return tracker_.IsSilent(relay.first); });
+  return {std::move(relays), broadcast_.self()};
 }
 
 void Dispatcher::Tick() {
@@ -425,6 +483,11 @@ void Dispatcher::NoteSilentNodes() {
 std::vector<NodeId> Dispatcher::SilentNodes() const {
   const std::scoped_lock lock(mutex_);
   return tracker_.SilentNodes();
+}
+
+std::vector<NodeId> Dispatcher::SlowNodes() const {
+  const std::scoped_lock lock(mutex_);
+  return tracker_.SlowNodes(Now());
 }
 
 std::vector<NodeId> Dispatcher::Rumours(const Routes& routes) const {

@@ -10,6 +10,8 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/broadcast/broadcast.h"
+#include "cluster/broadcast/trees.h"
 #include "cluster/gather/routes.h"
 #include "net/rpc.h"
 #include "query/merge/partial.h"
@@ -22,7 +24,10 @@ inline constexpr std::string_view kTooLargeToMerge = "53201";
 struct Errand {
   std::shared_ptr<const Routes> routes;
   pb::ScanRequest request;  // What all the requests have in common.
-  Bytes cuboid;
+  Payload cuboid;
+  // The nodes that pass on a long request, if more than the routes'. With the same ones for each of
+  // a statement's errands, the same two fetch it from here.
+  std::shared_ptr<const Routes> relays;
   Duration patience{};
   bool is_branch = false;  // If other errands have the memory, another merger should take it.
   std::optional<std::uint64_t> enough_rows;  // Ends the errand early, for ungrouped rows.
@@ -53,15 +58,17 @@ class Dispatcher {
  public:
   // An errand fails with code::kOutOfMemory when merging what it has gathered would take more than
   // the budget, and with kCrowded when the process has no room for it now. Its `most_merge_bytes`
-  // is held to half of the budget. Requires: `network` stops before this goes.
-  Dispatcher(net::Network& network, std::uint64_t memory_budget_bytes);
+  // is held to half of the budget. Requires: `network` stops before this goes, and `broadcast`
+  // outlives it.
+  Dispatcher(net::Network& network, Broadcast& broadcast, std::uint64_t memory_budget_bytes);
 
   // Calls `done` once, on any thread, and it must not block. code::kUnavailable means that a part
   // was unreachable for longer than the patience. The returned function cancels. If the
-  // thread is inside a Work, the requests are its owner's, and queue as of when that began.
+  // thread is inside a Work, the requests are its owner's, and are at least as old as it.
   std::function<void()> Start(Errand errand, std::function<void(Result<Gathered>)> done);
 
   [[nodiscard]] std::vector<NodeId> SilentNodes() const;
+  [[nodiscard]] std::vector<NodeId> SlowNodes() const;  // As in NodeTracker.
   // Those of the routes' nodes that others should be told are silent.
   [[nodiscard]] std::vector<NodeId> Rumours(const Routes& routes) const;
   [[nodiscard]] std::size_t ParcelsInFlight(NodeId node) const;
@@ -84,12 +91,15 @@ class Dispatcher {
                Result<net::Reply<pb::ScanReply>> reply);
   void Accept(Run& run, std::uint32_t attempt, NodeId node, net::Reply<pb::ScanReply> reply) const;
   void HearRumours(const Routes& routes, const google::protobuf::RepeatedField<std::uint32_t>& ids);
+  [[nodiscard]] pb::ScanRequest NewsOf(const pb::Branch& branch, Time now) const;
   [[nodiscard]] std::shared_ptr<const Routes> WithStuckMergersLast(Routes routes) const;
+  [[nodiscard]] ChunkTrees TreesOf(const Routes& routes) const;
   void Tick();
   void NoteSilentNodes();
   [[nodiscard]] std::vector<NodeId> RumoursLocked(const Routes& routes) const;
 
   net::Network& network_;
+  Broadcast& broadcast_;
   const std::uint64_t memory_budget_bytes_;
   const std::uint64_t most_merge_bytes_;  // Of decoded replies, whose merge takes half the budget.
   std::atomic<std::size_t> long_errands_ = 0;  // As of the last tick.

@@ -21,6 +21,8 @@ constexpr std::size_t kPartsForAStraggler = 4;
 // took. Sooner gained no more, and made more requests. See journal/stragglers.md.
 constexpr double kLeftBehind = 1.5;
 constexpr double kLate = 3;  // Likewise for a hedge, which repeats work.
+// So many times later still, a request may be stuck, and any holder is worth asking.
+constexpr int kFarTooLate = 4;
 // Where scanning is at most one part in so many of the latency, such a request has seldom begun.
 constexpr int kLatencyPerScanning = 8;
 // Where lateness says little: a branch's replacement asks the same nodes, and a node that is short
@@ -111,7 +113,12 @@ void Gather::OnFailure(std::uint32_t attempt, bool unreachable, Time now) {
   ++retries_;
   may_have_lost_ = true;
   unreachable ? tracker_.OnUnreachable(failed.node, now) : tracker_.Penalize(failed.node, now);
-  for (const std::uint32_t part : failed.parts) parts_[part].failed.push_back(failed.node);
+  for (const std::uint32_t index : failed.parts) {
+    Part& part = parts_[index];
+    part.failed.push_back(failed.node);
+    if (!std::ranges::contains(part.ever_failed, failed.node))
+      part.ever_failed.push_back(failed.node);
+  }
 }
 
 void Gather::Stop() {
@@ -124,7 +131,7 @@ void Gather::Stop() {
 void Gather::Close(std::uint32_t attempt) {
   Attempt& closed = attempts_[attempt];
   closed.open = false;
-  tracker_.OnEnded(closed.node, closed.parts.size(), closed.sent);
+  tracker_.OnEnded(closed.node, closed.parts.size(), closed.sent, options_.kind == Kind::kPieces);
   for (const std::uint32_t part : closed.parts) {
     auto& open = parts_[part].attempts;
     open.erase(std::ranges::find(open, attempt));
@@ -168,6 +175,11 @@ void Gather::ReplaceLost(Time now) {
 void Gather::Wait(std::uint32_t index, Time now) {
   Part& part = parts_[index];
   if (!part.stranded_since) part.stranded_since = now;
+  // A holder that is heard now and then, as behind a crowded link, will answer in the end.
+  for (const NodeId node : holders_[index]) {
+    if (!std::ranges::contains(part.ever_failed, node))
+      part.stranded_since = std::max(part.stranded_since, tracker_.LastHeard(node));
+  }
   if (now - *part.stranded_since >= options_.patience) stuck_ = index;
   ForgiveLater(part, now);
 }
@@ -217,6 +229,11 @@ void Gather::HedgeLate(Time now) {
     due_ = std::min(due_, attempt.sent + late);
     if (now - attempt.sent < late) return;  // The rest were sent no sooner.
     if (tracker_.IsSilent(attempt.node)) continue;
+    // Where all of a parcel's holders are behind, every request to them is late. Hedges would then
+    // double the work of the very nodes that all statements wait for.
+    const auto has_room = [&](const Offer& offer) {
+      return !tracker_.IsCrowded(offer.node, now) || now - attempt.sent > kFarTooLate * late;
+    };
     std::vector<std::uint32_t> uncovered;
     bool replaceable = true;  // A hedge wastes the request unless others take all its parts.
     for (const std::uint32_t index : attempt.parts) {
@@ -224,7 +241,7 @@ void Gather::HedgeLate(Time now) {
       if (part.attempts.back() != i) continue;
       uncovered.push_back(index);
       if (OffersFor(index, now).empty()) ForgiveLater(part, now);
-      replaceable &= now >= part.next_round && !OffersFor(index, now).empty();
+      replaceable &= now >= part.next_round && std::ranges::any_of(OffersFor(index, now), has_room);
     }
     if (uncovered.empty() || !replaceable || !tracker_.TryHedge(now)) continue;
     ++hedges_;
@@ -319,7 +336,8 @@ void Gather::Ask(std::vector<std::uint32_t> parts, Time now) {
   }
   if (first == 0) first_attempts_ = attempts_.size();
   for (std::uint32_t i = first; i < attempts_.size(); ++i) {
-    tracker_.OnSent(attempts_[i].node, attempts_[i].parts.size(), now);
+    tracker_.OnSent(attempts_[i].node, attempts_[i].parts.size(), now,
+                    options_.kind == Kind::kPieces);
     if (options_.kind == Kind::kBranches)
       tracker_.OnMerging(attempts_[i].node, kBranchMessages, now);
     if (tracker_.IsSilent(attempts_[i].node)) {  // No change will tell when that has lasted long.

@@ -85,6 +85,7 @@ class Gather {
     bool done = false;
     absl::InlinedVector<std::uint32_t, 2> attempts;  // The open ones.
     Holders failed;                                  // In this round.
+    Holders ever_failed;
     int rounds = 0;
     Time next_round;
     std::optional<Time> stranded_since;

@@ -17,7 +17,13 @@ using namespace std::chrono_literals;
 // can add to a query under full load, before its probe has even been sent.
 constexpr Duration kLeastQuiet = 10ms;
 constexpr Duration kMostQuiet = 300ms;
-constexpr int kMostQuietDoublings = 5;  // Enough to get from the one to the other.
+// One that has answered probes since its last reply gets up to half of the typical latency.
+constexpr Duration kMostQuietOfBusy = 1s;
+constexpr int kMostQuietDoublings = 5;  // Enough to get from the least to the most.
+// In an exchange every node waits for dozens, for seconds. Those are probed at this gap in all. A
+// dead one is soon among the last few that owe an answer, and then has most of the probes.
+constexpr Duration kBetweenProbesOfLong = 100ms;
+constexpr Duration kMostQuietOfLong = 10s;
 // A probe may take its usual time and so many deviations, which is more than TCP's four since a
 // false alarm repeats whole scans. The floor is a few of the kernel's time slices, which a busy
 // node's network thread may have to wait for. The ceiling keeps a pause within a 3 s answer.
@@ -26,6 +32,11 @@ constexpr double kLeastProbePatienceSeconds = 0.025;
 constexpr double kMostProbePatienceSeconds = 1;
 // Delays come in bursts of seconds, as when many connections open at once.
 constexpr double kAlarmMemorySeconds = 5;
+// While a process doubts its own link, a probe has time for TCP to send it again three times.
+// Asking other holders meanwhile would use that same link, and double every node's work.
+constexpr double kDoubtingPatienceSeconds = 2;
+constexpr std::size_t kLeastLateForDoubt = 3;  // Any two may really be down.
+constexpr Duration kLatelyHeard = 3s;
 // Ten probes a second cost nothing, and a node that returns is used again within a query's time.
 constexpr Duration kProbeAgainAfter = 100ms;
 // A false alarm is mostly over by then, and so isn't passed along the merge tree.
@@ -48,6 +59,13 @@ constexpr double kMostPenalty = 30;
 // In parcels. It keeps a queue of one from seeming infinitely worse than none, and gives an idle
 // node's slowness something to multiply.
 constexpr double kIdlePrice = 3;
+// Times the usual queue. From 2 to 4 did as well: see journal/choked-stretches.md.
+constexpr double kCrowded = 3;
+
+// Among fewer, a pace is measured against only a few other replies, and one stall can double it.
+constexpr std::size_t kLeastNodesToSpare = 16;
+// Older news may be no better than what its hearer has.
+constexpr Duration kNewsLasts = 1s;
 
 // Choosing mergers. See journal/tree-or-flat.md.
 
@@ -74,8 +92,17 @@ double Noise(std::uint64_t seed, NodeId node) {
   return 1 + (static_cast<double>(Mix(seed + std::to_underlying(node)) % 1024) / 10240);
 }
 
-void NodeTracker::OnSent(NodeId node, std::size_t parcels, Time now) {
+double NodeTracker::Node::Pace(Time now) const {
+  return std::max(1.0, std::exp(log_pace * Fade(now - paced, kPaceMemorySeconds)) / kPaceNoise);
+}
+
+double NodeTracker::Node::Penalty(Time now) const {
+  return penalty * Fade(now - penalized, kPenaltyMemorySeconds);
+}
+
+void NodeTracker::OnSent(NodeId node, std::size_t parcels, Time now, bool is_long) {
   Node& known = nodes_[node];
+  known.long_open += is_long ? 1 : 0;
   known.in_flight += parcels;
   known.open.push_back(now);
   if (!known.unanswered_since) known.unanswered_since = now;
@@ -83,8 +110,9 @@ void NodeTracker::OnSent(NodeId node, std::size_t parcels, Time now) {
   moves_ = std::min(kMoveBurst, moves_ + kMoveShare);
 }
 
-void NodeTracker::OnEnded(NodeId node, std::size_t parcels, Time sent) {
+void NodeTracker::OnEnded(NodeId node, std::size_t parcels, Time sent, bool is_long) {
   Node& known = nodes_[node];
+  known.long_open -= is_long ? 1 : 0;
   known.in_flight -= parcels;
   known.open.erase(std::ranges::find(known.open, sent));
 }
@@ -97,9 +125,7 @@ void NodeTracker::OnAnswer(NodeId node, std::size_t backlog, Duration latency, T
   Node& known = nodes_[node];
   Hear(known, now);
   known.idle_probes = 0;
-  known.others = static_cast<double>(backlog - std::min(backlog, known.in_flight));
-  known.reported = now;
-  Blend(others_, known.others, 1.0 / 32);
+  OnBacklog(known, static_cast<double>(backlog), now);
   Blend(latency_s_, Seconds(latency), 1 / std::min(++answers_, 64.0));
 }
 
@@ -122,8 +148,7 @@ void NodeTracker::OnMerging(NodeId node, Duration cost, Time now) {
 
 void NodeTracker::Penalize(NodeId node, Time now) {
   Node& known = nodes_[node];
-  const double earlier = known.penalty * Fade(now - known.penalized, kPenaltyMemorySeconds);
-  known.penalty = std::min(kMostPenalty, (1.25 * earlier) + 0.25);
+  known.penalty = std::min(kMostPenalty, (1.25 * known.Penalty(now)) + 0.25);
   known.penalized = now;
 }
 
@@ -138,16 +163,36 @@ void NodeTracker::OnRumour(NodeId node, Time now) {
   if (!heard || now - *heard > kFirstHandFor) OnUnreachable(node, now);
 }
 
+std::optional<NodeTracker::News> NodeTracker::NewsOf(NodeId node, Time now) const {
+  const auto found = nodes_.find(node);
+  if (found == nodes_.end() || found->second.paced + kNewsLasts < now) return std::nullopt;
+  const Node& known = found->second;
+  return News{.node = node,
+              .backlog = known.others + static_cast<double>(known.in_flight),
+              .pace = std::exp(known.log_pace)};
+}
+
+void NodeTracker::OnNews(const News& news, Time now) {
+  Node& known = nodes_[news.node];
+  OnBacklog(known, news.backlog, now);
+  known.log_pace = std::log(news.pace);
+  known.paced = now;
+}
+
 std::vector<NodeId> NodeTracker::Tick(Time now) {
-  const double patience = ProbePatienceSeconds(now);
+  const double patience = DoubtsOwnLink(now) ? kDoubtingPatienceSeconds : ProbePatienceSeconds(now);
+  const auto owing_long = std::ranges::count_if(nodes_, [](const auto& named) {
+    return named.second.has_only_long() && !named.second.silent;
+  });
+  const Duration quiet_of_long = std::min(owing_long * kBetweenProbesOfLong, kMostQuietOfLong);
   std::vector<NodeId> probes;
   for (auto& [id, node] : nodes_) {
     if (node.probed) {
       const Time since = std::max(*node.probed, node.heard.value_or(*node.probed));
       if (Seconds(now - since) > patience) SetSilent(node, true, now);
-    } else if (node.silent
-                   ? now >= node.next_probe
-                   : node.unanswered_since && now - *node.unanswered_since > QuietAllowed(node)) {
+    } else if (node.silent ? now >= node.next_probe
+                           : node.unanswered_since &&
+                                 now - *node.unanswered_since > QuietAllowed(node, quiet_of_long)) {
       node.probed = now;
       probed_.insert(id);
       probes.push_back(id);
@@ -188,6 +233,11 @@ bool NodeTracker::IsSilent(NodeId node) const {
   return known != nodes_.end() && known->second.silent;
 }
 
+std::optional<Time> NodeTracker::LastHeard(NodeId node) const {
+  const auto known = nodes_.find(node);
+  return known == nodes_.end() ? std::nullopt : known->second.heard;
+}
+
 std::vector<NodeId> NodeTracker::SilentNodes() const {
   std::vector<NodeId> silent;
   for (const auto& [id, node] : nodes_) {
@@ -205,14 +255,27 @@ std::size_t NodeTracker::ParcelsInFlight(NodeId node) const {
   return known == nodes_.end() ? 0 : known->second.in_flight;
 }
 
+bool NodeTracker::IsCrowded(NodeId node, Time now) const {
+  const auto found = nodes_.find(node);
+  return found != nodes_.end() &&
+         Queue(found->second, now) > kCrowded * (kIdlePrice + usual_backlog_);
+}
+
+// In parcels of the usual pace. As a report ages, the node is more and more likely to be like the
+// others.
+double NodeTracker::Queue(const Node& node, Time now) const {
+  const double others =
+      std::lerp(others_, node.others, Fade(now - node.reported, kBacklogMemorySeconds));
+  return (static_cast<double>(node.in_flight) + others) * node.Pace(now);
+}
+
 double NodeTracker::Price(NodeId node, Time now) const {
   const auto found = nodes_.find(node);
   if (found == nodes_.end()) return kIdlePrice + others_;
   const Node& known = found->second;
-  // As a report ages, the node is more and more likely to be like the others.
-  const double others =
-      std::lerp(others_, known.others, Fade(now - known.reported, kBacklogMemorySeconds));
-  return (kIdlePrice + static_cast<double>(known.in_flight) + others) * Slowness(node, now);
+  // A slow node's queue has few parcels, so one costly scan can double its wait. It is therefore
+  // kept shorter in time too, and not just in parcels. See journal/even-waits.md.
+  return (kIdlePrice + Queue(known, now)) * known.Pace(now) * (1 + known.Penalty(now));
 }
 
 double NodeTracker::MergerPrice(NodeId node, Time now) const {
@@ -223,18 +286,19 @@ double NodeTracker::MergerPrice(NodeId node, Time now) const {
   const Node& known = found->second;
   const double share =
       known.merging_s * Fade(now - known.merged, kMergingMemorySeconds) / kMergingMemorySeconds;
-  return favour * Slowness(node, now) * std::max(1.0, share / kFullMergingShare);
+  return favour * known.Pace(now) * (1 + known.Penalty(now)) *
+         std::max(1.0, share / kFullMergingShare);
 }
 
 bool NodeTracker::FavoursMergers() const { return typical_latency() < kFavourLasts / 8; }
 
-double NodeTracker::Slowness(NodeId node, Time now) const {
-  const auto found = nodes_.find(node);
-  if (found == nodes_.end()) return 1;
-  const Node& known = found->second;
-  const double penalty = known.penalty * Fade(now - known.penalized, kPenaltyMemorySeconds);
-  const double pace = std::exp(known.log_pace * Fade(now - known.paced, kPaceMemorySeconds));
-  return (1 + penalty) * std::max(1.0, pace / kPaceNoise);
+std::vector<NodeId> NodeTracker::SlowNodes(Time now) const {
+  std::vector<NodeId> slow;
+  if (nodes_.size() < kLeastNodesToSpare) return slow;
+  for (const auto& [id, node] : nodes_) {
+    if (node.Pace(now) > 1 + stand_in_price_) slow.push_back(id);
+  }
+  return slow;
 }
 
 Duration NodeTracker::typical_latency() const {
@@ -257,9 +321,18 @@ bool NodeTracker::TryMove() {
 
 // After a burst of queries the typical latency is far too short, and every node of a branch probes
 // every other. Unless they slow down, the probes take the cores that the answers need.
-Duration NodeTracker::QuietAllowed(const Node& node) const {
-  const Duration usual = std::max(2 * typical_latency(), kLeastQuiet);
-  return std::min(usual * (1 << node.idle_probes), kMostQuiet);
+Duration NodeTracker::QuietAllowed(const Node& node, Duration if_only_long) const {
+  const Duration first = std::clamp(2 * typical_latency(), kLeastQuiet, kMostQuiet);
+  const Duration most = std::clamp(typical_latency() / 2, kMostQuiet, kMostQuietOfBusy);
+  const Duration quiet = std::min(first * (1 << node.idle_probes), most);
+  return node.has_only_long() ? std::max(quiet, if_only_long) : quiet;
+}
+
+void NodeTracker::OnBacklog(Node& node, double backlog, Time now) {
+  node.others = std::max(backlog - static_cast<double>(node.in_flight), 0.0);
+  node.reported = now;
+  Blend(others_, node.others, 1.0 / 32);
+  Blend(usual_backlog_, backlog, 1.0 / 256);
 }
 
 void NodeTracker::Hear(Node& node, Time now) {
@@ -272,6 +345,22 @@ void NodeTracker::SetSilent(Node& node, bool silent, Time now) {
   if (std::exchange(node.silent, silent) == silent) return;
   node.silent_since = now;
   ++changes_;
+}
+
+// A lost rack is a minority, and the others go on answering.
+bool NodeTracker::DoubtsOwnLink(Time now) const {
+  if (probed_.size() < kLeastLateForDoubt) return false;
+  std::size_t late = 0;
+  std::size_t answering = 0;
+  for (const auto& [id, node] : nodes_) {
+    if (node.silent) continue;
+    if (node.probed && node.heard < node.probed) {
+      ++late;
+    } else if (node.heard > now - kLatelyHeard) {
+      ++answering;
+    }
+  }
+  return late >= kLeastLateForDoubt && late > answering;
 }
 
 double NodeTracker::ProbePatienceSeconds(Time now) const {

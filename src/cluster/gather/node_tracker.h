@@ -21,7 +21,8 @@ using Time = std::chrono::steady_clock::time_point;
 double Noise(std::uint64_t seed, NodeId node);
 
 // A busy node answers a probe at once, since probes skip its queue. A paused, dead or cut-off one
-// doesn't, and is silent until it is next heard from.
+// doesn't, and is silent until it is next heard from. If most are late at once, the fault is more
+// likely this process's own link, and they are given longer.
 class NodeTracker {
  public:
   // Hedges of slow requests are at most this share of all requests, plus a few each second.
@@ -32,12 +33,20 @@ class NodeTracker {
   static constexpr double kMoveShare = 0.15;
   static constexpr double kMoveBurst = 1000;
 
+  // What one tracker can tell another of a node.
+  struct News {
+    NodeId node{};
+    double backlog = 0;
+    double pace = 1;
+  };
+
   // Trackers with different seeds favour different mergers.
   explicit NodeTracker(std::uint64_t seed = 0) : seed_(seed) {}
 
-  void OnSent(NodeId node, std::size_t parcels, Time now);
+  // A request `is_long` if it is expected to take seconds, as an exchange's do.
+  void OnSent(NodeId node, std::size_t parcels, Time now, bool is_long = false);
   // Once for each OnSent, however the request ended.
-  void OnEnded(NodeId node, std::size_t parcels, Time sent);
+  void OnEnded(NodeId node, std::size_t parcels, Time sent, bool is_long = false);
   // After OnEnded. `backlog` counts the parcels that the node has yet to scan.
   void OnAnswer(NodeId node, std::size_t backlog, Duration latency, Time now);
   // With each answer. Requires: it is at least 1.
@@ -51,6 +60,10 @@ class NodeTracker {
   void OnUnreachable(NodeId node, Time now);
   // Another process finds it silent.
   void OnRumour(NodeId node, Time now);
+  // Nothing unless the node has just scanned for this process.
+  [[nodiscard]] std::optional<News> NewsOf(NodeId node, Time now) const;
+  // Requires: the pace is positive.
+  void OnNews(const News& news, Time now);
 
   // Call it every few milliseconds while requests are open. Returns the nodes to probe, each of
   // which needs one OnProbe.
@@ -64,21 +77,24 @@ class NodeTracker {
   // Grows whenever a node falls silent or is heard again.
   [[nodiscard]] std::uint64_t changes() const { return changes_; }
   [[nodiscard]] bool IsSilent(NodeId node) const;
+  [[nodiscard]] std::optional<Time> LastHeard(NodeId node) const;
   [[nodiscard]] std::vector<NodeId> SilentNodes() const;
   // Whether it has been silent for long enough that others should be told.
   [[nodiscard]] bool IsLongSilent(NodeId node, Time now) const;
   [[nodiscard]] std::size_t ParcelsInFlight(NodeId node) const;
   // Whether an open request to it has another ahead of it.
   [[nodiscard]] bool HasEarlierOpen(NodeId node, Time sent) const;
-  // Proportional to how long a further parcel would take there.
+  // Whether its queue is several times as long, in time, as most nodes' are.
+  [[nodiscard]] bool IsCrowded(NodeId node, Time now) const;
+  // Proportional to how long a further parcel might take there.
   [[nodiscard]] double Price(NodeId node, Time now) const;
   // Low for the same few nodes of a branch, until they spend a tenth of a core on merging. A merger
   // that is seldom asked has old news of its neighbours' queues, and so chooses badly among them.
   [[nodiscard]] double MergerPrice(NodeId node, Time now) const;
   // Not while queues are long, since a new favourite would choose blindly until its first replies.
   [[nodiscard]] bool FavoursMergers() const;
-  // The part of the price that isn't its queue: 1 for a sound node, and more for others.
-  [[nodiscard]] double Slowness(NodeId node, Time now) const;
+  // Those that take longer over a parcel than a stand-in would over that and its own.
+  [[nodiscard]] std::vector<NodeId> SlowNodes(Time now) const;
   // How many times dearer a parcel is on another holder than its first, as the nodes say. Sharing
   // it among its holders keeps it in three caches, which is free only while they have room.
   [[nodiscard]] double stand_in_price() const { return stand_in_price_; }
@@ -92,7 +108,8 @@ class NodeTracker {
   struct Node {
     std::size_t in_flight = 0;
     std::vector<Time> open;  // When each open request was sent, in order.
-    double others = 0;       // The part of its backlog that isn't ours, when last reported.
+    std::size_t long_open = 0;
+    double others = 0;  // The part of its backlog that isn't ours, when last reported.
     Time reported;
     double penalty = 0;
     Time penalized;
@@ -108,11 +125,19 @@ class NodeTracker {
     std::optional<Time> probed;  // While a probe is open.
     Time next_probe;
     int idle_probes = 0;  // Answered since it last answered a request.
+
+    // How many times as long it takes for a row as the others, or 1 if about the same or less.
+    [[nodiscard]] double Pace(Time now) const;
+    [[nodiscard]] double Penalty(Time now) const;
+    [[nodiscard]] bool has_only_long() const { return long_open > 0 && long_open == open.size(); }
   };
 
-  [[nodiscard]] Duration QuietAllowed(const Node& node) const;
+  [[nodiscard]] Duration QuietAllowed(const Node& node, Duration if_only_long) const;
+  [[nodiscard]] double Queue(const Node& node, Time now) const;
+  void OnBacklog(Node& node, double backlog, Time now);
   void Hear(Node& node, Time now);
   void SetSilent(Node& node, bool silent, Time now);
+  [[nodiscard]] bool DoubtsOwnLink(Time now) const;
   [[nodiscard]] double ProbePatienceSeconds(Time now) const;
 
   std::uint64_t seed_;
@@ -122,6 +147,7 @@ class NodeTracker {
   double answers_ = 0;
   double latency_s_ = 0.005;
   double others_ = 0;
+  double usual_backlog_ = 0;
   double stand_in_price_ = 1000;  // Until a node has answered.
   double probe_s_ = 0.005;
   double probe_deviation_s_ = 0.01;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "cluster/placement/holders.h"
@@ -117,6 +118,12 @@ void AddAddresses(const pb::Branch& branch, Routes& routes) {
   for (const pb::Node& node : branch.nodes()) routes.addresses[NodeId{node.id()}] = node.address();
 }
 
+void NameLeaf(const pb::Branch::Leaf& leaf, pb::Piece& piece) {
+  piece.add_parcel(leaf.digest_high());
+  piece.add_parcel(leaf.digest_low());
+  piece.set_place(leaf.place());
+}
+
 void AddCut(pb::Piece& piece, std::size_t index, std::size_t count) {
   pb::Piece::Cut& cut = *piece.add_cuts();
   cut.set_index(static_cast<std::uint32_t>(index));
@@ -208,19 +215,14 @@ Routes BranchRoutes(const pb::Branch& branch) {
   return routes;
 }
 
-Routes ShareRoutes(const pb::State& state, std::span<const PlacedParcel> parcels,
-                   bool through_tree) {
-  // Bounds the pieces that each parcel's result is cut into, each of which takes a request.
-  constexpr std::size_t kMostColumns = 100;
+Routes ShareRoutes(const pb::State& state, std::span<const PlacedParcel> parcels, bool through_tree,
+                   std::span<const NodeId> slow) {
   Routes routes = WithAddresses(state, parcels);
   routes.kind = Gather::Kind::kPieces;
-  const std::vector<pb::Branch> rows =
-      through_tree ? BranchesOf(routes, parcels) : std::vector{BranchOf(routes, parcels)};
-  routes.common.mutable_share()->mutable_branches()->Assign(rows.begin(), rows.end());
-  const std::size_t mergers = std::max<std::size_t>(MergersOf(rows.front()).size(), 1);
-  const std::size_t each = through_tree ? 1 : (kLeastShares + mergers - 1) / mergers;
-  const std::size_t columns = std::min(each * mergers, kMostColumns);
-  for (std::size_t row = 0; row < rows.size(); ++row) {
+  const Branches& rows = *routes.common.mutable_share()->mutable_branches() =
+      RingOf(state, parcels, through_tree, slow);
+  const std::size_t columns = MostColumns(rows);
+  for (int row = 0; row < rows.size(); ++row) {
     for (std::size_t column = 0; column < columns; ++column) {
       routes.holders.push_back(PieceMergersOf(rows[row], column));
       pb::Piece& piece = *routes.requests.emplace_back().mutable_share()->mutable_piece();
@@ -231,8 +233,75 @@ Routes ShareRoutes(const pb::State& state, std::span<const PlacedParcel> parcels
   return routes;
 }
 
-Routes PieceRoutes(const pb::Piece& piece,
-                   const google::protobuf::RepeatedPtrField<pb::Branch>& branches) {
+Branches RingOf(const pb::State& state, std::span<const PlacedParcel> parcels, bool through_tree,
+                std::span<const NodeId> slow) {
+  const Routes routes = WithAddresses(state, parcels);
+  std::vector<pb::Branch> rows =
+      through_tree ? BranchesOf(routes, parcels) : std::vector{BranchOf(routes, parcels)};
+  std::set<NodeId> spared(slow.begin(), slow.end());
+  for (pb::Branch& row : rows) {
+    for (pb::Branch::Leaf& leaf : *row.mutable_leaves()) {
+      auto& holders = *leaf.mutable_holders();
+      if (holders.empty() || !std::ranges::contains(slow, NodeId{holders[0]})) continue;
+      const auto free = std::ranges::find_if(
+          holders, [&](std::uint32_t node) { return !spared.contains(NodeId{node}); });
+      if (free == holders.end()) continue;
+      spared.insert(NodeId{*free});
+      std::iter_swap(holders.begin(), free);
+    }
+  }
+  return {rows.begin(), rows.end()};
+}
+
+std::uint32_t MostColumns(const Branches& ring) {
+  // Bounds the pieces that each parcel's result is cut into, each of which takes a request.
+  constexpr std::size_t kMostColumns = 100;
+  const std::size_t mergers = std::max<std::size_t>(MergersOf(ring[0]).size(), 1);
+  const std::size_t each = ring.size() > 1 ? 1 : (kLeastShares + mergers - 1) / mergers;
+  return std::min(each * mergers, kMostColumns);
+}
+
+Branches GridOf(const Branches& ring, std::uint32_t columns, std::uint64_t seed) {
+  // The leaves of a row travel in each request to its mergers.
+  constexpr std::size_t kMostStandIns = 8;
+  Branches grid = ring;
+  for (pb::Branch& row : grid) {
+    if (columns == 0) continue;
+    const pb::Branch parcels = row;
+    row.clear_leaves();
+    for (std::uint32_t column = 0; column < columns; ++column) {
+      pb::Branch::Leaf& leaf = *row.add_leaves();
+      for (const NodeId node :
+           PieceMergersOf(parcels, column + (seed >> 1)) | std::views::take(kMostStandIns))
+        leaf.add_holders(std::to_underlying(node));
+    }
+  }
+  const std::uint32_t width = ColumnsOf(grid);
+  for (std::uint32_t first = 0; pb::Branch& row : grid) {
+    for (std::uint32_t place = std::exchange(first, first + width);
+         pb::Branch::Leaf& leaf : *row.mutable_leaves())
+      leaf.set_place(place++);
+  }
+  return grid;
+}
+
+std::uint32_t ColumnsOf(const Branches& grid) {
+  return std::ranges::max(grid | std::views::transform(&pb::Branch::leaves_size));
+}
+
+Routes StageRoutes(const Branches& grid) {
+  Routes routes{.kind = Gather::Kind::kPieces};
+  for (const pb::Branch& row : grid) {
+    AddAddresses(row, routes);
+    for (const pb::Branch::Leaf& leaf : row.leaves()) {
+      routes.holders.push_back(HoldersOf(leaf));
+      NameLeaf(leaf, *routes.requests.emplace_back().mutable_share()->mutable_piece());
+    }
+  }
+  return routes;
+}
+
+Routes PieceRoutes(const pb::Piece& piece, const Branches& branches) {
   Routes routes{.kind = Gather::Kind::kPieces};
   *routes.common.mutable_piece() = piece;
   for (const pb::Branch& branch : branches) {
@@ -244,12 +313,19 @@ Routes PieceRoutes(const pb::Piece& piece,
     }
     for (const pb::Branch::Leaf& leaf : branch.leaves()) {
       routes.holders.push_back(HoldersOf(leaf));
-      pb::Piece& own = *routes.requests.emplace_back().mutable_piece();
-      own.add_parcel(leaf.digest_high());
-      own.add_parcel(leaf.digest_low());
+      NameLeaf(leaf, *routes.requests.emplace_back().mutable_piece());
     }
   }
   return routes;
+}
+
+Routes RoutesToPlace(std::uint64_t exchange, std::uint32_t place, std::uint32_t columns,
+                     const Branches& senders) {
+  pb::Piece piece;
+  piece.set_exchange(exchange);
+  AddCut(piece, place % columns, columns);
+  if (senders.size() > 1) AddCut(piece, place / columns, senders.size());
+  return PieceRoutes(piece, senders);
 }
 
 }  // namespace shellcube::cluster

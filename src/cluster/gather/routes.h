@@ -55,12 +55,32 @@ inline constexpr std::size_t kLeastShares = 32;
 // A part for each share of an answer, and about one for each node. With `through_tree`, the nodes
 // form a grid with a row for each branch, and talk only within their row and their column.
 // Requires: there is a parcel.
-Routes ShareRoutes(const pb::State& state, std::span<const PlacedParcel> parcels,
-                   bool through_tree);
+Routes ShareRoutes(const pb::State& state, std::span<const PlacedParcel> parcels, bool through_tree,
+                   std::span<const NodeId> slow);
+
+using Branches = google::protobuf::RepeatedPtrField<pb::Branch>;
+
+// The rows of that grid, with every parcel. First holders scan and merge, so a `slow` one changes
+// places with a holder that is neither slow nor standing in already.
+Branches RingOf(const pb::State& state, std::span<const PlacedParcel> parcels, bool through_tree,
+                std::span<const NodeId> slow);
+// How many columns give every node a share.
+std::uint32_t MostColumns(const Branches& ring);
+
+// Where a stage of an exchange runs: a leaf for each place. With no `columns` those are the ring's
+// parcels. A narrow grid has only some of the nodes, which `seed` chooses.
+Branches GridOf(const Branches& ring, std::uint32_t columns, std::uint64_t seed);
+// The length of its longest row.
+std::uint32_t ColumnsOf(const Branches& grid);
+// A share for each leaf of the last stage.
+Routes StageRoutes(const Branches& grid);
 
 // What a node asks for to have one piece of all the branches: a part for each leaf if the piece has
 // one cut, and for each branch if it has two.
-Routes PieceRoutes(const pb::Piece& piece,
-                   const google::protobuf::RepeatedPtrField<pb::Branch>& branches);
+Routes PieceRoutes(const pb::Piece& piece, const Branches& branches);
+
+// The same for the rows that `senders` have for one place in a grid of so many columns.
+Routes RoutesToPlace(std::uint64_t exchange, std::uint32_t place, std::uint32_t columns,
+                     const Branches& senders);
 
 }  // namespace shellcube::cluster

@@ -21,7 +21,18 @@ std::uint64_t FactBytes(const pb::Table& table) {
   return bytes;
 }
 
+std::uint32_t FinestCut(const pb::Table& table) {
+  std::uint32_t most = 0;
+  for (const pb::Shard& shard : table.shards() | std::views::filter(IsSlice))
+    most = std::max(most, std::bit_floor(shard.key().id()));
+  return most;
+}
+
 }  // namespace
+
+const std::string& EntityOf(const pb::Table& table) {
+  return table.has_derived() ? table.derived().entity() : table.schema().entity().name();
+}
 
 bool IsSlicedById(const pb::TableSchema& schema) {
   return schema.has_entity() && schema.entity().type() != pb::TYPE_TEXT;
@@ -31,8 +42,8 @@ std::vector<const pb::Table*> FamilyOf(const pb::State& state, const pb::Table& 
   std::vector<const pb::Table*> family{&table};
   if (!IsSlicedById(table.schema())) return family;
   for (const pb::Table& other : state.tables()) {
-    if (other.id() != table.id() && IsSlicedById(other.schema()) &&
-        other.schema().entity().name() == table.schema().entity().name()) {
+    if (other.id() != table.id() && !other.has_derived() && IsSlicedById(other.schema()) &&
+        other.schema().entity().name() == EntityOf(table)) {
       family.push_back(&other);
     }
   }
@@ -42,18 +53,16 @@ std::vector<const pb::Table*> FamilyOf(const pb::State& state, const pb::Table& 
 const pb::Table& LeaderOf(const pb::State& state, const pb::Table& table) {
   const std::vector<const pb::Table*> family = FamilyOf(state, table);
   if (family.size() == 1) return table;
-  return *std::ranges::max(family, {}, [](const pb::Table* member) {
-    return std::pair(FactBytes(*member), ~member->id());
+  const pb::Table& leader = *std::ranges::max(family, {}, [](const pb::Table* member) {
+    return std::tuple(!member->has_derived(), FactBytes(*member), ~member->id());
   });
+  // Small ones would all follow the leader's first slice.
+  return table.has_derived() && FinestCut(table) < FinestCut(leader) ? table : leader;
 }
 
 std::uint32_t MostSlicesOfFamily(const pb::State& state, const pb::Table& table) {
   std::uint32_t most = 0;
-  for (const pb::Table* member : FamilyOf(state, table)) {
-    for (const pb::Shard& shard : member->shards() | std::views::filter(IsSlice)) {
-      most = std::max(most, std::bit_floor(shard.key().id()));
-    }
-  }
+  for (const pb::Table* member : FamilyOf(state, table)) most = std::max(most, FinestCut(*member));
   return most;
 }
 

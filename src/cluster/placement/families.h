@@ -13,8 +13,12 @@ namespace shellcube::cluster {
 // which differs from table to table.
 bool IsSlicedById(const pb::TableSchema& schema);
 
+// The name of its entity among fact tables. An analyst may have given the column another.
+const std::string& EntityOf(const pb::Table& table);
+
 // `table`, which may be a copy of one in `state`, and then the others of its family: those that are
-// sliced by id, and whose entities have the same name.
+// sliced by id, and whose entities have the same name. A derived table follows a family, and
+// is no part of any other table's.
 std::vector<const pb::Table*> FamilyOf(const pb::State& state, const pb::Table& table);
 
 // The family's largest table, which would cost most to move. Only its slices are dealt to nodes.

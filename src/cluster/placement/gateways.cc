@@ -38,7 +38,8 @@ Status EnrolGateway(Cluster& cluster, const pb::State& latest, const Member& gat
   const bool is_listed = listed != latest.gateways().end();
   if (is_listed && listed->address() == gateway.Address()) return {};
   const auto committed = CommitChange(
-      cluster, {.purpose = "enrolment of " + gateway.name, .patience = 0s}, [&](pb::State& state) {
+      cluster, {.purpose = "enrolment of " + gateway.name, .patience = 0s, .suits_standby = true},
+      [&](pb::State& state) {
         Erase(state, gateway.name);
         *state.add_gateways() = NodeOf(gateway);
         return Effect::kNewLayout;
@@ -49,7 +50,7 @@ Status EnrolGateway(Cluster& cluster, const pb::State& latest, const Member& gat
 
 Status ForgetGateway(Cluster& cluster, const std::string& name) {
   SC_TRY(CommitChange(
-      cluster, {.purpose = "removal of " + name, .patience = 30s},
+      cluster, {.purpose = "removal of " + name, .patience = 30s, .suits_standby = true},
       [&](pb::State& state) { return Erase(state, name) ? Effect::kNewLayout : Effect::kNone; }));
   return {};
 }

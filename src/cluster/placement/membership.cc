@@ -18,6 +18,7 @@ constexpr std::chrono::seconds kProbeTimeout{3};
 
 Status Commit(Cluster& cluster, ChangeOptions options, const Mutation& mutation) {
   options.patience = std::chrono::seconds(30);
+  options.suits_standby = true;
   SC_TRY(CommitChange(cluster, std::move(options), mutation));
   return {};
 }
@@ -84,10 +85,7 @@ Status AddNodes(Cluster& cluster, std::span<const Member> members, bool may_move
                     std::format("another node has the name or the id of {}", node.name()),
                     "Use the cluster's latest cluster.toml.");
       }
-      const bool is_newly_addressed =
-          known == nullptr || known->is_newly_addressed() || known->address() != node.address();
-      (*(known != nullptr ? known : state.add_nodes()) = node)
-          .set_is_newly_addressed(is_newly_addressed);
+      *(known != nullptr ? known : state.add_nodes()) = node;
     }
     ArrangeRing(state, std::vector(state.ring().begin(), state.ring().end()));  // For new labels.
     return Effect::kNewLayout;

@@ -1,5 +1,6 @@
 #include "cluster/placement/pinned_reader.h"
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -22,7 +23,12 @@ struct PinnedReader::Sources {
     found.AddCopies(file);
     erase_if(*file.mutable_holders(),
              [&](std::uint32_t node) { return FindNode(version->state, NodeId{node}) == nullptr; });
-    return files.Get(file);
+    // The first holder that answers supplies it all.
+    auto& holders = *file.mutable_holders();
+    std::ranges::sort(holders, {}, [&](std::uint32_t node) { return Mix(file.hash_low() + node); });
+    std::ranges::stable_partition(holders,
+                                  [&](std::uint32_t node) { return !files.peers().Suspect(node); });
+    return files.GetGently(file, [](std::size_t) { return std::chrono::microseconds(); });
   }
 
   SnapshotPtr version;

@@ -16,8 +16,8 @@ class PinnedReader {
  public:
   PinnedReader(Cluster& cluster, SnapshotPtr pinned);
 
-  // The verified bytes. code::kNotFound only if the nodes have shown that no copy is left, and
-  // code::kUnavailable while one that is silent may have it.
+  // The verified bytes, at the pace that their holder asks for. code::kNotFound only if the nodes
+  // have shown that no copy is left, and code::kUnavailable while one that is silent may have it.
   Result<Bytes> Get(const pb::File& file);
 
  private:

@@ -182,12 +182,15 @@ pb::Table& AddTable(pb::State& state, const pb::TableSchema& schema) {
   pb::Table& table = *state.add_tables();
   table.set_id(state.last_table_id());
   *table.mutable_schema() = schema;
-  const std::uint32_t slices = std::max(WantedSlices(state), MostSlicesOfFamily(state, table));
+  AddEmptyShards(state, table, std::max(WantedSlices(state), MostSlicesOfFamily(state, table)));
+  return table;
+}
+
+void AddEmptyShards(const pb::State& state, pb::Table& table, std::uint32_t slices) {
   for (std::uint32_t id = slices; id < 2 * slices; ++id) AddShard(table, pb::SHARD_KIND_SLICE, id);
   AddShard(table, pb::SHARD_KIND_DICTIONARY, 0);
   AddShard(table, pb::SHARD_KIND_WITHDRAWN, 0);
   AssignHomes(state, table);
-  return table;
 }
 
 void PlaceCubeFragments(const pb::State& state, pb::Table& table) {

@@ -17,6 +17,8 @@ namespace shellcube::cluster {
 // Adds a table with a new id, its empty slices, and its empty dictionary and withdrawn shards (both
 // with id 0), all with homes. Requires: no table has that name.
 pb::Table& AddTable(pb::State& state, const pb::TableSchema& schema);
+// Only those shards, for a table that has none and needn't be in `state`.
+void AddEmptyShards(const pb::State& state, pb::Table& table, std::uint32_t slices);
 
 // Gives `table` an empty cube shard, with homes, for each fragment of its layout that has none, and
 // removes those that the layout doesn't name. `table` may be a copy of one in `state`.

@@ -3,12 +3,15 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <map>
 #include <ranges>
 #include <string>
+#include <string_view>
 #include <tuple>
 #include <vector>
 
+#include "base/bytes.h"
 #include "cluster/placement/placement.h"
 #include "cluster/snapshot.h"
 #include "cluster/witness/quorum.h"
@@ -23,12 +26,16 @@ constexpr int kMostWitnesses = (3 * kMostFaults) + 1;
 // A ring of 16 keeps its cores busy without trades, and so isn't worth more requests. Lost nodes
 // count, so that no fault makes a third of the copies move. See journal/placement.md.
 constexpr int kLeastNodesToTrade = 32;
-// How far apart the ids of two nodes that trade are. The nearest keeps most holders within a branch
-// of the merge tree, and balances as well as any. Others are for where labels forbid it. With
-// multiples of three, every third node still covers a table.
+// How far apart the ids of two nodes that trade are. The nearest balances about as well as any, and
+// others are for where labels forbid it. With multiples of three, every third node still covers a
+// table.
 constexpr std::uint32_t kNearestTrade = 9;
-constexpr std::uint32_t kFarthestTrade = 96;
+constexpr std::uint32_t kFarthestTrade = 192;
 constexpr std::uint32_t kTradeStep = 3;
+// In the ring. It is well under the nearest trade, so that lost nodes between a pair don't part it.
+constexpr std::ptrdiff_t kLeastPlacesApart = 5;
+// So many balance as well as trades at random: see journal/even-waits.md.
+constexpr std::uint32_t kDistancesOfRacks = 4;
 
 // Labels as numbers. A node without a label shares it with nobody.
 struct Seat {
@@ -79,10 +86,13 @@ int ClashAround(const Ring& ring, std::size_t at) {
   return clash;
 }
 
-// Takes next the node that clashes least with the last two, from the labels with most left.
+// Takes next the node that clashes least with the last two, from the labels with most left. Racks
+// don't come round in one order, or a lost rack's queries and repair would fall on only four
+// others.
 Ring Interleave(Ring waiting) {
   std::map<std::size_t, int> left;
   for (const Seat& seat : waiting) ++left[seat.machine], ++left[seat.rack];
+  std::map<std::size_t, int> sizes = left;
   Ring ring;
   while (!waiting.empty()) {
     const auto next = std::ranges::min_element(waiting, {}, [&](const Seat& seat) {
@@ -90,7 +100,8 @@ Ring Interleave(Ring waiting) {
       for (const Seat& last : ring | std::views::reverse | std::views::take(2)) {
         clash += Clash(seat, last);
       }
-      return std::tuple(clash, -left[seat.rack], -left[seat.machine]);
+      const std::uint64_t lot = sizes[seat.rack] > 1 ? Mix(Mix(seat.rack) + ring.size()) : 0;
+      return std::tuple(clash, -left[seat.rack], -left[seat.machine], lot);
     });
     --left[next->machine], --left[next->rack];
     ring.push_back(*next);
@@ -135,6 +146,22 @@ void Adopt(const Ring& ring, pb::State& state) {
   for (const Seat& seat : ring) state.add_ring(seat.node);
 }
 
+// Where nodes are numbered rack by rack, neighbours in the ring have the same number in different
+// racks. With one distance for all, their partners would be neighbours too, and slow machines could
+// pass work only between two stretches. So each rack has a distance of its own, which is odd.
+absl::flat_hash_map<std::uint32_t, std::uint32_t> PartnersInRacks(const pb::State& state) {
+  absl::flat_hash_map<std::uint32_t, std::string_view> racks;
+  for (const pb::Node& node : state.nodes()) racks[node.id()] = node.rack();
+  absl::flat_hash_map<std::uint32_t, std::uint32_t> partners;
+  for (const auto& [node, rack] : racks) {
+    if (rack.empty() || node % 2 != 0) continue;
+    const auto step = static_cast<std::uint32_t>(Checksum(rack) % kDistancesOfRacks);
+    const auto partner = racks.find(node + kNearestTrade + (2 * kTradeStep * step));
+    if (partner != racks.end() && partner->second == rack) partners[node] = partner->first;
+  }
+  return partners;
+}
+
 // Pairs of nodes trade their places as third homes. They are paired by id and not by place, so a
 // node that comes or goes changes only its own pair.
 void TradeThirdHomes(const pb::State& state, std::vector<Window>& windows) {
@@ -148,21 +175,35 @@ void TradeThirdHomes(const pb::State& state, std::vector<Window>& windows) {
   };
   absl::flat_hash_map<std::uint32_t, Window*> untraded;  // By their third homes.
   for (Window& window : windows) untraded[window.back()] = &window;
-  for (std::uint32_t distance = kNearestTrade; distance <= kFarthestTrade; distance += kTradeStep) {
-    // The distance's lowest bit differs within each pair, so no node has two partners to choose
-    // from.
-    const std::uint32_t upper_bit = distance & -distance;
-    for (Window& window : windows) {
-      const std::uint32_t node = window.back();
-      if ((node & upper_bit) != 0 || !untraded.contains(node)) continue;
-      const std::uint32_t partner = node + distance;
-      const auto other = untraded.find(partner);
-      if (other == untraded.end() || !suits(window, partner) || !suits(*other->second, node)) {
-        continue;
+  const auto trade = [&](Window& window, std::uint32_t partner) {
+    const std::uint32_t node = window.back();
+    if (!untraded.contains(node)) return;
+    const auto other = untraded.find(partner);
+    if (other == untraded.end()) return;
+    const std::ptrdiff_t apart = std::abs(other->second - &window);
+    if (std::min(apart, std::ssize(windows) - apart) < kLeastPlacesApart ||
+        !suits(window, partner) || !suits(*other->second, node)) {
+      return;
+    }
+    std::swap(window.back(), other->second->back());
+    untraded.erase(other);
+    untraded.erase(node);
+  };
+  const auto partners = PartnersInRacks(state);
+  for (Window& window : windows) {
+    if (partners.contains(window.back())) trade(window, partners.at(window.back()));
+  }
+  // The distance's lowest bit differs within each pair, so no node has two partners to choose from.
+  // Those that are left once the lower has lacked that bit are paired the other way round.
+  auto left = windows | std::views::transform([](Window& window) { return &window; }) |
+              std::ranges::to<std::vector>();
+  for (const bool lower_has_bit : {false, true}) {
+    for (auto distance = kNearestTrade; distance <= kFarthestTrade; distance += kTradeStep) {
+      std::erase_if(left, [&](const Window* window) { return !untraded.contains(window->back()); });
+      for (Window* window : left) {
+        if (((window->back() & distance & -distance) != 0) == lower_has_bit)
+          trade(*window, window->back() + distance);
       }
-      std::swap(window.back(), other->second->back());
-      untraded.erase(other);
-      untraded.erase(node);
     }
   }
 }

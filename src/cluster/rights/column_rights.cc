@@ -80,10 +80,11 @@ void FollowColumnChanges(pb::Access& access, const pb::TableSchema& then,
   for (const auto& [policy, members] : TestsOf(access, then.name())) {
     const auto old = LevelOf(*members, then);
     if (!old) {
-      // Nor may it test a column that has only been renamed so.
+      // Nor may it test a column that has only been renamed so, or that has given the name up.
       const auto namesake = LevelOf(*members, now);
       if (namesake && members->level_key().empty() &&
-          schema::FirstName(*namesake->column) != members->level()) {
+          (schema::FirstName(*namesake->column) != members->level() ||
+           schema::HasHad(then, *namesake->column))) {
         members->set_level_key("none");
       }
       continue;

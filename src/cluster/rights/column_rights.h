@@ -2,15 +2,11 @@
 #pragma once
 
 #include <optional>
-#include <string_view>
 
 #include "proto/state.pb.h"
 #include "schema/schema.h"
 
 namespace shellcube::cluster {
-
-// With a table's name, it is a subject to propose before one of its integers becomes a bigint.
-inline constexpr std::string_view kRowTypeSubject = "row type ";
 
 // The column that it tests, in any version of the table.
 std::optional<schema::ColumnRef> LevelOf(const pb::Policy::Members& members,

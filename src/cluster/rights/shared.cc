@@ -6,11 +6,13 @@
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
+#include "base/test_point.h"
 #include "cluster/commit/arrivals.h"
 #include "cluster/placement/placement.h"
 #include "cluster/rights/shared_ids.h"
 #include "cluster/rights/shared_room.h"
 #include "cluster/rights/shared_views.h"
+#include "cluster/rights/typed_ids.h"
 #include "cluster/runtime/config.h"
 #include "schema/schema.h"
 
@@ -61,6 +63,15 @@ Status NameTables(pb::Shared& view, const pb::State& state) {
   return {};
 }
 
+Status BindTypedIds(net::Network& network, pb::Shared& view, const pb::State& state) {
+  for (pb::TypedIds& typed : *view.mutable_typed_ids())
+    BindEntities(*typed.mutable_column(), state);
+  const Withdrawn withdrawn(network, state, Withdrawn::For::kNewShare);
+  if (SC_TRY(ForgetTypedIds(view, withdrawn)) != ViewFate::kMustGo) return {};
+  return Fail(code::kInvalid, "the view's text has the id of somebody who has been withdrawn",
+              "Take it out. Or share the ids as a table, which withdrawals reach.");
+}
+
 Result<WholeNumbers> NumbersIn(net::Network& network, const pb::State& state,
                                const pb::Shared& shared) {
   WholeNumbers numbers;
@@ -84,8 +95,15 @@ bool IdsAwaitReview(const pb::State& state) {
   return std::ranges::any_of(state.access().shared(), is_unreviewed) && HasEntities(state);
 }
 
+bool IsUnbound(const pb::Shared& shared, const pb::State& state) {
+  return std::ranges::any_of(shared.ids().columns(),
+                             [&](pb::IdColumn column) { return BindEntities(column, state); });
+}
+
 bool AwaitsReview(const pb::State& state) {
-  return IdsAwaitReview(state) || std::ranges::any_of(state.access().shared(), LacksSources);
+  const auto is_unbound = [&](const pb::Shared& shared) { return IsUnbound(shared, state); };
+  return IdsAwaitReview(state) || std::ranges::any_of(state.access().shared(), is_unbound) ||
+         std::ranges::any_of(state.access().shared(), LacksSources);
 }
 
 // Even if no shared table has the withdrawn now, an earlier copy of one may.
@@ -112,15 +130,24 @@ void NoteDeletion(pb::State& state) {
   state.set_erasure_version(state.version() + 1);
 }
 
-Result<std::uint64_t> Sharing::Take(Cluster& cluster, const pb::SharingRequest& request) {
+Result<std::uint64_t> Sharing::Take(Cluster& cluster, const pb::SharingRequest& request,
+                                    const std::function<bool()>& is_cancelled,
+                                    const NameCheck& check_name) {
   Sharing own = std::exchange(*this, {});
-  if (request.part() == 0) own = {};
+  if (request.part() == 0) {
+    own = {};
+    own.arrival_ = std::make_shared<Arrival>(request.called_ms());
+    // The other parts may take long. If the catalog is down, the commit will say so.
+    if (request.has_more()) std::ignore = own.arrival_->Reach(cluster);
+  } else {
+    HoldPoint("share.later_part");
+  }
   if (request.part() != own.parts_.size())
     return Fail(code::kProtocol, "a shared table lacks a part");
   own.parts_.push_back(PackPart(request.rows(), RandomId()));
   own.plain_bytes_ += PlainBytes(own.parts_.back());
   own.numbers_.Add(request.rows());
-  if (!request.has_more()) return own.Commit(cluster, request);
+  if (!request.has_more()) return own.Commit(cluster, request, is_cancelled, check_name);
   pb::Shared so_far = request.shared();
   so_far.set_plain_bytes(own.plain_bytes_);
   SC_TRY(CheckRoomInFiles({}, so_far));
@@ -128,7 +155,9 @@ Result<std::uint64_t> Sharing::Take(Cluster& cluster, const pb::SharingRequest& 
   return 0;
 }
 
-Result<std::uint64_t> Sharing::Commit(Cluster& cluster, const pb::SharingRequest& request) const {
+Result<std::uint64_t> Sharing::Commit(Cluster& cluster, const pb::SharingRequest& request,
+                                      const std::function<bool()>& is_cancelled,
+                                      const NameCheck& check_name) const {
   if (!request.unshare() && request.shared().name().ends_with(kSetAside)) {
     return Fail(code::kInvalid, std::format("no shared name can end in \"{}\"", kSetAside),
                 "Rename it.");
@@ -136,6 +165,8 @@ Result<std::uint64_t> Sharing::Commit(Cluster& cluster, const pb::SharingRequest
   bool was_shared = false;
   const auto edit = [&, token = RandomId()](pb::Access& access, pb::State& state,
                                             std::uint64_t change) -> Status {
+    // By now it has queued, so any call that follows a later cancellation is known to be later.
+    if (is_cancelled()) return Fail(code::kCancelled, "the call was cancelled");
     pb::Shared shared = request.shared();
     shared.set_token(token);
     if (!shared.query().empty()) SC_TRY(NameTables(shared, state));
@@ -147,19 +178,18 @@ Result<std::uint64_t> Sharing::Commit(Cluster& cluster, const pb::SharingRequest
     }
     SC_TRY(MakeWay(access, shared));
     if (request.unshare()) return {};
-    if (shared.query().empty()) SC_TRY(Store(cluster.network(), change, state, shared));
+    SC_TRY(check_name(state, shared));
+    SC_TRY(shared.query().empty() ? Store(cluster.network(), change, state, shared)
+                                  : BindTypedIds(cluster.network(), shared, state));
     SC_TRY(CheckRoomInState(access, shared));
     *access.add_shared() = std::move(shared);
     return {};
   };
-  // A call goes on here after its statement is cancelled, and the next may follow at once.
-  // The request's token is the time of the call, which may have waited for a paused gateway.
   const ChangeOptions options{
-      .topics = {{.name = "shared/" + SharedSubject(request.shared()), .ties = Topic::Ties::kNone},
+      .topics = {{.name = "shared/" + SharedSubject(request.shared())},
                  NameTopic(GroupSubject(request.shared().group()), Order::kAny),
                  NameTopic(UserSubject(request.shared().author()), Order::kAny)},
-      .began = std::chrono::system_clock::time_point(
-          std::chrono::milliseconds(request.shared().token()))};
+      .arrival = arrival_};
   const SnapshotPtr edited = SC_TRY(EditAccessAndFiles(cluster, edit, options));
   // Only now, since its note must first stop any cancelled share that is still on its way.
   if (request.unshare() && !was_shared)
@@ -250,20 +280,27 @@ Status PurgeShared(Cluster& cluster, const ChangeOptions& options) {
               "Free some space, or take it back with shellcube.unshare.");
 }
 
-Status ForgetWithdrawn(net::Network& network, std::uint64_t change, pb::State& state,
-                       const pb::TableSchema& table, std::span<const std::int64_t> keys,
-                       bool leave_every_table) {
-  if (AwaitsReview(state)) SC_TRY(ReviewShared(network, change, state));
-  const Withdrawn withdrawn(network, state, Withdrawn::For::kEarlierShare);
-  const auto gone = [&](const pb::IdColumn& column) -> Result<WithdrawalKeys> {
+std::function<Result<WithdrawalKeys>(const pb::IdColumn&)> WhoLeaves(
+    net::Network& network, const pb::State& state, const pb::TableSchema& table,
+    std::span<const std::int64_t> keys, bool leave_every_table) {
+  return [withdrawn = Withdrawn(network, state, Withdrawn::For::kEarlierShare), &table, keys,
+          leave_every_table](const pb::IdColumn& column) -> Result<WithdrawalKeys> {
     const bool is_own = std::ranges::contains(column.tables(), table.name());
-    const auto is_same = std::bind_front(IsSameEntity, table.entity());
-    if (std::ranges::none_of(EntitiesOf(column, state), is_same)) return {};
+    if (!RefersTo(column, IdOf(table.entity()))) return {};
     if (leave_every_table) return WithdrawalKeys(keys.begin(), keys.end());
     if (!is_own) return {};
     return withdrawn(column);
   };
-  bool has_deleted = false;
+}
+
+Status ForgetWithdrawn(net::Network& network, std::uint64_t change, pb::State& state,
+                       const pb::TableSchema& table, std::span<const std::int64_t> keys,
+                       bool leave_every_table) {
+  if (AwaitsReview(state)) SC_TRY(ReviewShared(network, change, state));
+  const auto gone = WhoLeaves(network, state, table, keys, leave_every_table);
+  const Withdrawn withdrawn(network, state, Withdrawn::For::kEarlierShare);
+  // A view keeps an id until it has left every table that it is compared with.
+  bool has_deleted = SC_TRY(ForgetTypedIds(*state.mutable_access(), withdrawn));
   for (pb::Shared& shared : *state.mutable_access()->mutable_shared())
     has_deleted |= SC_TRY(DeleteRows(network, change, state, shared, gone));
   has_deleted ? NoteDeletion(state) : NoteWithdrawal(state);
@@ -273,8 +310,9 @@ Status ForgetWithdrawn(net::Network& network, std::uint64_t change, pb::State& s
 Result<bool> ReviewShared(net::Network& network, std::uint64_t change, pb::State& state) {
   const bool awaits_review = AwaitsReview(state);
   const bool ids_await_review = IdsAwaitReview(state);
+  BindSharedIds(state);
   const Withdrawn withdrawn(network, state, Withdrawn::For::kEarlierShare);
-  bool has_deleted = false;
+  bool has_deleted = SC_TRY(ForgetTypedIds(*state.mutable_access(), withdrawn));
   for (pb::Shared& shared : *state.mutable_access()->mutable_shared()) {
     if (LacksSources(shared)) RecordSources(shared, state);
     if (ids_await_review && IsUnreviewed(shared, state)) {
@@ -298,7 +336,8 @@ Result<bool> ReviewShared(net::Network& network, std::uint64_t change, pb::State
 
 Result<std::vector<Error>> ReviewShared(Cluster& cluster) {
   constexpr std::chrono::seconds kPatience{5};
-  const ChangeOptions options{.purpose = "review of shared tables", .patience = kPatience};
+  const ChangeOptions options{
+      .purpose = "review of shared tables", .patience = kPatience, .suits_standby = true};
   SnapshotPtr latest = SC_TRY(PublishedWithAccess(cluster));
   if (AwaitsReview(latest->state)) {
     const auto change = SC_TRY(Change::Begin(cluster, options));

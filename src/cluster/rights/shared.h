@@ -18,15 +18,23 @@ inline constexpr std::string_view kStillFilling = "55F01";
 // One backend's requests to share. Thread-safety: one thread at a time.
 class Sharing {
  public:
+  // Fails if the state has anything else under the name of what is to be shared.
+  using NameCheck = std::function<Status(const pb::State&, const pb::Shared&)>;
+
   // Keeps the rows of one that has more. Otherwise carries it out, if the analyst may make it, and
-  // gives the serial that has it.
-  Result<std::uint64_t> Take(Cluster& cluster, const pb::SharingRequest& request);
+  // gives the serial that has it. It sends no commit once the call `is_cancelled`.
+  Result<std::uint64_t> Take(Cluster& cluster, const pb::SharingRequest& request,
+                             const std::function<bool()>& is_cancelled,
+                             const NameCheck& check_name);
 
  private:
-  Result<std::uint64_t> Commit(Cluster& cluster, const pb::SharingRequest& request) const;
+  Result<std::uint64_t> Commit(Cluster& cluster, const pb::SharingRequest& request,
+                               const std::function<bool()>& is_cancelled,
+                               const NameCheck& check_name) const;
   Status Store(net::Network& network, std::uint64_t change, pb::State& state,
                pb::Shared& shared) const;
 
+  std::shared_ptr<Arrival> arrival_;
   std::vector<std::string> parts_;
   std::uint64_t plain_bytes_ = 0;
   WholeNumbers numbers_;
@@ -52,7 +60,13 @@ Status PurgeShared(Cluster& cluster, const ChangeOptions& options);
 // by a Mutation.
 void NoteDeletion(pb::State& state);
 
-// Deletes from shared tables those who leave `table`, or all tables about its people, and has the
+// Whose rows a column loses as `keys` leave `table`, or all tables about its people. Requires: they
+// are on its list, and the arguments outlive the result.
+std::function<Result<WithdrawalKeys>(const pb::IdColumn&)> WhoLeaves(
+    net::Network& network, const pb::State& state, const pb::TableSchema& table,
+    std::span<const std::int64_t> keys, bool leave_every_table);
+
+// Deletes from what is shared those who leave `table`, or all tables about its people, and has the
 // earlier versions purged. Requires: it is called by a Mutation that has put them on its list.
 Status ForgetWithdrawn(net::Network& network, std::uint64_t change, pb::State& state,
                        const pb::TableSchema& table, std::span<const std::int64_t> keys,
@@ -63,8 +77,8 @@ Status ForgetWithdrawn(net::Network& network, std::uint64_t change, pb::State& s
 // changed. Requires: it is called by a Mutation.
 Result<bool> ReviewShared(net::Network& network, std::uint64_t change, pb::State& state);
 
-// Commits that, if anything was shared by an earlier release, or a table before any entity or one
-// that it names. Gives the SetAsideShares.
+// Commits ReviewShared, if anything was shared by an earlier release, or a table before any entity
+// or one that it names. Gives the SetAsideShares.
 Result<std::vector<Error>> ReviewShared(Cluster& cluster);
 
 }  // namespace shellcube::cluster

@@ -5,9 +5,13 @@
 #include <algorithm>
 #include <cmath>
 #include <format>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "base/bytes.h"
+#include "cluster/rights/id_labels.h"
+#include "cluster/rights/users.h"
 #include "cluster/snapshot.h"
 #include "schema/schema.h"
 
@@ -129,42 +133,72 @@ Result<pb::SharedIds> NamedAsEntities(const pb::Shared& shared,
   return ids;
 }
 
+// Its tables all came after every table with the old entity had gone.
+bool HasReplaced(const pb::ColumnSchema& entity, const pb::ColumnSchema& old,
+                 const pb::State& state) {
+  std::uint64_t ended = 0;
+  for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
+    if (IsSameEntity(dropped.entity(), old)) ended = std::max(ended, dropped.dropped_epoch());
+  }
+  const auto lived_beside = [&](const pb::Table& other) {
+    return IsSameEntity(other.schema().entity(), old) ||
+           (IsSameEntity(other.schema().entity(), entity) && other.first_epoch() <= ended);
+  };
+  return entity.name() == old.name() && ended != 0 &&
+         std::ranges::none_of(LiveTables(state), lived_beside);
+}
+
+// As a withdrawal needs them.
+pb::SharedIds Bound(pb::SharedIds ids, const pb::State& state) {
+  for (pb::IdColumn& column : *ids.mutable_columns()) BindEntities(column, state);
+  return ids;
+}
+
 }  // namespace
 
-bool IsSameEntity(const pb::ColumnSchema& a, const pb::ColumnSchema& b) {
+EntityId IdOf(const pb::ColumnSchema& entity) {
+  if (entity.name().empty()) return EntityId::kNone;
   // An integer and a bigint with one name are the same ids, whatever a schema's author chose.
-  return !a.name().empty() && a.name() == b.name() &&
-         (a.type() == pb::TYPE_TEXT) == (b.type() == pb::TYPE_TEXT);
+  return EntityId{Checksum(entity.name() + (entity.type() == pb::TYPE_TEXT ? " text" : " bigint"))};
+}
+
+bool IsSameEntity(const pb::ColumnSchema& a, const pb::ColumnSchema& b) {
+  return IdOf(a) != EntityId::kNone && IdOf(a) == IdOf(b);
 }
 
 bool HasEntities(const pb::State& state) { return !EntitiesOf(state).empty(); }
 
-std::vector<pb::ColumnSchema> EntitiesOf(const pb::IdColumn& column, const pb::State& state) {
-  std::vector entities{column.entity()};
-  // It came after every table with the recorded entity had gone, and none of its kind before that.
-  const auto is_successor = [&](const pb::Table& table) {
-    const pb::ColumnSchema& entity = table.schema().entity();
-    std::uint64_t ended = 0;
-    for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
-      if (IsSameEntity(dropped.entity(), column.entity()))
-        ended = std::max(ended, dropped.dropped_epoch());
-    }
-    const auto lived_beside = [&](const pb::Table& other) {
-      return IsSameEntity(other.schema().entity(), column.entity()) ||
-             (IsSameEntity(other.schema().entity(), entity) && other.first_epoch() <= ended);
-    };
-    return entity.name() == column.entity().name() && ended != 0 &&
-           std::ranges::none_of(LiveTables(state), lived_beside);
+bool RefersTo(const pb::IdColumn& column, EntityId entity) {
+  return std::ranges::contains(column.entities(), std::to_underlying(entity));
+}
+
+bool BindEntities(pb::IdColumn& column, const pb::State& state) {
+  const int before = column.entities_size();
+  const auto add = [&](const pb::ColumnSchema& entity) {
+    const EntityId id = IdOf(entity);
+    if (id != EntityId::kNone && !RefersTo(column, id)) column.add_entities(std::to_underlying(id));
   };
+  add(column.entity());
   for (const pb::Table& table : LiveTables(state)) {
     const pb::ColumnSchema& entity = table.schema().entity();
-    if (!entity.name().empty() &&
-        (std::ranges::contains(column.tables(), table.schema().name()) || is_successor(table)) &&
-        std::ranges::none_of(entities, std::bind_front(IsSameEntity, entity))) {
-      entities.push_back(entity);
+    if (std::ranges::contains(column.tables(), table.schema().name()) ||
+        HasReplaced(entity, column.entity(), state)) {
+      add(entity);
     }
   }
-  return entities;
+  return column.entities_size() != before;
+}
+
+void BindSharedIds(pb::State& state) {
+  bool has_changed = false;
+  for (pb::Shared& shared : *state.mutable_access()->mutable_shared()) {
+    for (pb::TypedIds& typed : *shared.mutable_typed_ids())
+      has_changed |= BindEntities(*typed.mutable_column(), state);
+    if (!shared.has_ids()) continue;
+    for (pb::IdColumn& column : *shared.mutable_ids()->mutable_columns())
+      has_changed |= BindEntities(column, state);
+  }
+  if (has_changed) NoteEditOfAccess(state);
 }
 
 void WholeNumbers::Add(const pb::SharedRows& rows) {
@@ -177,6 +211,48 @@ void WholeNumbers::Add(const pb::SharedRows& rows) {
       }
     }
   }
+}
+
+void CompleteIds(const google::protobuf::RepeatedPtrField<Column>& columns, const pb::State& state,
+                 pb::SharedIds& ids) {
+  const std::vector<Entity> entities = EntitiesOf(state);
+  for (const Entity& entity : entities) {
+    const std::string& name = entity.column->name();
+    if (IsTellingName(name) && std::ranges::contains(columns, name, &Column::name) &&
+        !std::ranges::contains(ids.columns(), name, &pb::IdColumn::name)) {
+      pb::IdColumn& column = *ids.add_columns();
+      column.set_name(name);
+      column.add_tables(kMaybeIds);
+    }
+  }
+  for (pb::IdColumn& column : *ids.mutable_columns()) {
+    const auto own = std::ranges::find_first_of(entities, column.tables(), {}, &Entity::table);
+    if (own != entities.end() && !column.has_entity()) *column.mutable_entity() = *own->column;
+    // A label names one table, though the ids may have come from several.
+    for (const Entity& entity : entities) {
+      if (column.name() == entity.column->name() && IsSameEntity(*entity.column, column.entity()) &&
+          !std::ranges::contains(column.tables(), entity.table))
+        column.add_tables(entity.table);
+    }
+    BindEntities(column, state);
+  }
+}
+
+std::vector<pb::IdColumn> Suspicions(const pb::IdColumn& column, const pb::State& state) {
+  if (!std::ranges::contains(column.tables(), kMaybeIds)) return {};
+  std::vector<Entity> entities = EntitiesOf(state);
+  const auto is_other = [&](const Entity& one) { return one.column->name() != column.name(); };
+  if (IsTellingName(column.name()) && !std::ranges::all_of(entities, is_other))
+    std::erase_if(entities, is_other);
+  std::map<EntityId, pb::IdColumn> all;
+  for (const Entity& entity : entities) {
+    pb::IdColumn& one = all[IdOf(*entity.column)];
+    one.set_name(column.name());
+    *one.mutable_entity() = *entity.column;
+    one.add_tables(entity.table);
+    BindEntities(one, state);
+  }
+  return all | std::views::values | std::ranges::to<std::vector>();
 }
 
 Status CheckIdsAreComplete(const pb::Shared& shared, const pb::State& state) {
@@ -198,7 +274,7 @@ Result<pb::SharedIds> ResolveIds(const pb::Shared& shared, const WholeNumbers& n
   const std::vector<Entity> entities = EntitiesOf(state);
   if (shared.has_ids()) {
     SC_TRY(CheckIdsAreComplete(shared, state));
-    return Declared(shared, entities);
+    return Bound(SC_TRY(Declared(shared, entities)), state);
   }
   pb::SharedIds ids = SC_TRY(NamedAsEntities(shared, entities));
   for (int index = 0; index < shared.columns_size(); ++index) {
@@ -223,7 +299,7 @@ Result<pb::SharedIds> ResolveIds(const pb::Shared& shared, const WholeNumbers& n
                             "with ids => '{}' if it holds none.",
                             with.dump(), without.dump()));
   }
-  return ids;
+  return Bound(std::move(ids), state);
 }
 
 }  // namespace shellcube::cluster

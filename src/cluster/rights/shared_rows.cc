@@ -8,15 +8,11 @@
 
 #include "base/file_digest.h"
 #include "base/parallel.h"
-#include "cluster/rights/shared_ids.h"
 #include "cluster/rights/users.h"
 #include "cluster/transfer/deltas.h"
 
 namespace shellcube::cluster {
 namespace {
-
-// With it, a part is packed in a fraction of a second.
-constexpr int kCompressionLevel = 9;
 
 // The columns of a list that have those who left only its table, and those who left before that was
 // made: see load::Leaving.
@@ -40,25 +36,15 @@ const pb::Shard& ShardOf(const pb::Shared& shared, const pb::State& state) {
   return *found;
 }
 
-std::string Compress(std::string_view plain) {
-  std::string packed(ZSTD_compressBound(plain.size()), '\0');
-  const std::size_t size =
-      ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), kCompressionLevel);
-  SC_CHECK(ZSTD_isError(size) == 0);
-  packed.resize(size);
-  return packed;
-}
-
 std::unexpected<Error> Damaged(const pb::Shared& shared) {
   return Fail(code::kCorrupt, std::format("the rows of {} are damaged", SharedSubject(shared)),
               "Share it again.");
 }
 
-Result<std::string> Decompress(const pb::Shared& shared, std::string_view packed) {
-  std::string plain(PlainBytes(packed), '\0');
-  if (ZSTD_decompress(plain.data(), plain.size(), packed.data(), packed.size()) != plain.size())
-    return Damaged(shared);
-  return plain;
+Result<std::string> Unpack(const pb::Shared& shared, std::string_view packed) {
+  std::optional<std::string> plain = Decompress(packed);
+  if (!plain) return Damaged(shared);
+  return *std::move(plain);
 }
 
 std::string_view PackedMarks(const pb::Shared& shared, std::size_t part) {
@@ -68,7 +54,7 @@ std::string_view PackedMarks(const pb::Shared& shared, std::size_t part) {
 
 Result<std::string> MarksOf(const pb::Shared& shared, std::size_t part, std::size_t rows) {
   if (PackedMarks(shared, part).empty()) return std::string(rows, '\0');
-  std::string marks = SC_TRY(Decompress(shared, PackedMarks(shared, part)));
+  std::string marks = SC_TRY(Unpack(shared, PackedMarks(shared, part)));
   if (marks.size() != rows) return Damaged(shared);
   return marks;
 }
@@ -83,8 +69,24 @@ void EraseMarked(std::string_view marks, pb::SharedRows& rows) {
 
 }  // namespace
 
-std::string PackPart(const pb::SharedRows& rows, std::uint64_t salt) {
-  std::string packed = Compress(rows.SerializeAsString());
+std::string Compress(std::string_view plain, int level) {
+  std::string packed(ZSTD_compressBound(plain.size()), '\0');
+  const std::size_t size =
+      ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), level);
+  SC_CHECK(ZSTD_isError(size) == 0);
+  packed.resize(size);
+  return packed;
+}
+
+std::optional<std::string> Decompress(std::string_view packed) {
+  std::string plain(PlainBytes(packed), '\0');
+  if (ZSTD_decompress(plain.data(), plain.size(), packed.data(), packed.size()) != plain.size())
+    return std::nullopt;
+  return plain;
+}
+
+std::string PackPart(const pb::SharedRows& rows, std::uint64_t salt, int level) {
+  std::string packed = Compress(rows.SerializeAsString(), level);
   // A frame that Zstandard skips.
   const struct {
     std::uint32_t magic = ZSTD_MAGIC_SKIPPABLE_START;
@@ -100,11 +102,30 @@ std::size_t PlainBytes(std::string_view part) {
 }
 
 Result<PartRows> PartRows::Of(const pb::Shared& shared, std::string_view part) {
-  const std::string plain = SC_TRY(Decompress(shared, part));
+  const std::string plain = SC_TRY(Unpack(shared, part));
   PartRows rows;
   const auto is_whole = [&](const auto& row) { return row.values_size() == shared.columns_size(); };
   if (rows->ParseFromString(plain) && std::ranges::all_of(rows->rows(), is_whole)) return rows;
   return Damaged(shared);
+}
+
+std::string_view AsId(std::string_view value, std::string_view type) {
+  if (type.starts_with("character(") || type == "bpchar")
+    return value.substr(0, value.find_last_not_of(' ') + 1);
+  const std::size_t last = value.find_last_not_of('0');
+  return type.starts_with("numeric") && last != std::string_view::npos && value[last] == '.'
+             ? value.substr(0, last)
+             : value;
+}
+
+GoneIds::GoneIds(const pb::IdColumn& column, WithdrawalKeys keys)
+    : keys_(std::move(keys)),
+      were_text_(column.entity().type() != pb::TYPE_TEXT && MayHaveHashes(keys_)) {}
+
+bool GoneIds::Has(std::string_view id) const {
+  std::int64_t number = 0;
+  return IsListed(keys_, id) ||
+         (were_text_ && absl::SimpleAtoi(id, &number) && IsListedAsText(keys_, number));
 }
 
 Result<RowFilter> RowFilter::Of(const pb::Shared& shared, KeysOfColumn keys) {
@@ -115,25 +136,19 @@ Result<RowFilter> RowFilter::Of(const pb::Shared& shared, KeysOfColumn keys) {
     if (gone.empty()) continue;
     const auto place =
         std::ranges::find(shared.columns(), column.name(), &pb::Shared::Column::name);
-    const bool were_text = column.entity().type() != pb::TYPE_TEXT && MayHaveHashes(gone);
-    filter.columns_.push_back({.place = static_cast<int>(place - shared.columns().begin()),
-                               .keys = std::move(gone),
-                               .were_text = were_text});
+    filter.columns_.emplace_back(static_cast<int>(place - shared.columns().begin()),
+                                 GoneIds(column, std::move(gone)),
+                                 place != shared.columns().end() ? place->type() : "");
   }
   return filter;
-}
-
-bool RowFilter::Ids::AreIn(const pb::SharedRows::Row& row) const {
-  std::int64_t number = 0;
-  return IsListed(keys, row.values(place)) ||
-         (were_text && absl::SimpleAtoi(row.values(place), &number) &&
-          IsListedAsText(keys, number));
 }
 
 bool RowFilter::Mark(const pb::SharedRows& rows, std::string& marks) const {
   bool has_marked = false;
   for (auto [row, mark] : std::views::zip(rows.rows(), marks)) {
-    if (mark != 0 || std::ranges::none_of(columns_, [&](const Ids& ids) { return ids.AreIn(row); }))
+    if (mark != 0 || std::ranges::none_of(columns_, [&](const Ids& ids) {
+          return ids.gone.Has(AsId(row.values(ids.place), ids.type));
+        }))
       continue;
     mark = 1;
     has_marked = true;
@@ -213,18 +228,18 @@ Result<const Withdrawn::List*> Withdrawn::ListOf(const pb::Table& table) const {
   const auto list = SC_TRY(FetchDeltas(files, SoleShard(table, pb::SHARD_KIND_WITHDRAWN)));
   List& keys = lists_[table.id()];
   for (const pb::ColumnDelta& column : list.columns()) {
-    if (column.id() == kInherited && use_ != For::kNewShare) continue;
+    if (column.id() == kUnseenColumn || (column.id() == kInherited && use_ != For::kNewShare))
+      continue;
     keys.all.insert(column.values().begin(), column.values().end());
     if (column.id() != kConfined) keys.wide.insert(column.values().begin(), column.values().end());
   }
   return &keys;
 }
 
-WithdrawalKeys Withdrawn::OfDroppedTables(const pb::IdColumn& column,
-                                          const pb::ColumnSchema& entity) const {
+WithdrawalKeys Withdrawn::OfDroppedTables(const pb::IdColumn& column, EntityId entity) const {
   WithdrawalKeys keys;
   for (const pb::ErasureRecord& dropped : state_.dropped_tables()) {
-    if (!IsSameEntity(dropped.entity(), entity)) continue;
+    if (IdOf(dropped.entity()) != entity) continue;
     if (!dropped.unrelated().empty() && use_ != For::kNewShare) continue;
     const bool is_sole =
         std::ranges::count(column.tables(), dropped.table()) == column.tables_size();
@@ -235,12 +250,11 @@ WithdrawalKeys Withdrawn::OfDroppedTables(const pb::IdColumn& column,
   return keys;
 }
 
-Result<WithdrawalKeys> Withdrawn::Of(const pb::IdColumn& column,
-                                     const pb::ColumnSchema& entity) const {
+Result<WithdrawalKeys> Withdrawn::Of(const pb::IdColumn& column, EntityId entity) const {
   std::vector<const pb::Table*> own;
   std::vector<const pb::Table*> others;
   for (const pb::Table& table : LiveTables(state_)) {
-    if (!IsSameEntity(table.schema().entity(), entity)) continue;
+    if (IdOf(table.schema().entity()) != entity) continue;
     (std::ranges::contains(column.tables(), table.schema().name()) ? own : others)
         .push_back(&table);
   }
@@ -270,8 +284,8 @@ Result<WithdrawalKeys> Withdrawn::Of(const pb::IdColumn& column,
 
 Result<WithdrawalKeys> Withdrawn::operator()(const pb::IdColumn& column) const {
   WithdrawalKeys keys;
-  for (const pb::ColumnSchema& entity : EntitiesOf(column, state_))
-    keys.merge(SC_TRY(Of(column, entity)));
+  for (const std::uint64_t entity : column.entities())
+    keys.merge(SC_TRY(Of(column, EntityId{entity})));
   return keys;
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "cluster/rights/shared_ids.h"
 #include "cluster/rights/withdrawn_ids.h"
 #include "cluster/transfer/files.h"
 #include "net/rpc.h"
@@ -19,9 +20,29 @@ namespace shellcube::cluster {
 
 using KeysOfColumn = absl::FunctionRef<Result<WithdrawalKeys>(const pb::IdColumn&)>;
 
+// Without the spaces or decimal places that a column of that SQL type adds.
+std::string_view AsId(std::string_view value, std::string_view type);
+
+// Tells those keys' ids by their text.
+class GoneIds {
+ public:
+  GoneIds(const pb::IdColumn& column, WithdrawalKeys keys);
+  [[nodiscard]] bool Has(std::string_view id) const;
+
+ private:
+  WithdrawalKeys keys_;
+  bool were_text_;  // Some keys may be of text ids, though the column has integers.
+};
+
+// Zstandard's. With it, a part is packed in a fraction of a second.
+inline constexpr int kCompressionLevel = 9;
+
+std::string Compress(std::string_view plain, int level = kCompressionLevel);
+std::optional<std::string> Decompress(std::string_view packed);
+
 // A table's rows come in parts. A small table's only one is in its record, and a large one's are
 // the files of a shard. `salt` keeps equal parts apart, since a file is named by its bytes.
-std::string PackPart(const pb::SharedRows& rows, std::uint64_t salt);
+std::string PackPart(const pb::SharedRows& rows, std::uint64_t salt, int level = kCompressionLevel);
 std::size_t PlainBytes(std::string_view part);
 
 // One part, unpacked. Its many small messages are in an arena.
@@ -50,11 +71,9 @@ class RowFilter {
 
  private:
   struct Ids {
-    int place = 0;
-    WithdrawalKeys keys;
-    bool were_text = false;  // The column's integers may have been withdrawn as text.
-
-    [[nodiscard]] bool AreIn(const pb::SharedRows::Row& row) const;
+    int place;
+    GoneIds gone;
+    std::string type;
   };
 
   const pb::Shared* shared_ = nullptr;
@@ -106,10 +125,8 @@ class Withdrawn {
   };
 
   [[nodiscard]] Result<const List*> ListOf(const pb::Table& table) const;
-  [[nodiscard]] Result<WithdrawalKeys> Of(const pb::IdColumn& column,
-                                          const pb::ColumnSchema& entity) const;
-  [[nodiscard]] WithdrawalKeys OfDroppedTables(const pb::IdColumn& column,
-                                               const pb::ColumnSchema& entity) const;
+  [[nodiscard]] Result<WithdrawalKeys> Of(const pb::IdColumn& column, EntityId entity) const;
+  [[nodiscard]] WithdrawalKeys OfDroppedTables(const pb::IdColumn& column, EntityId entity) const;
 
   net::Network& network_;
   const pb::State& state_;

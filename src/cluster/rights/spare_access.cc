@@ -141,6 +141,7 @@ void FilterGrants(pb::Access& access, const std::function<bool(const std::string
 pb::SpareAccess SpareOf(const pb::State& state) {
   pb::SpareAccess copy;
   pb::Access& access = *copy.mutable_access() = state.access();
+  access.clear_site_files();
   // The catalog's files are beyond the reach of a purge.
   for (pb::Shared& shared : *access.mutable_shared()) {
     pb::Shared stub;

@@ -5,6 +5,7 @@
 
 #include "cluster/commit/change.h"
 #include "cluster/commit/commit_rules.h"
+#include "cluster/commit/standby.h"
 #include "cluster/rights/spare_access.h"
 #include "cluster/waiting.h"
 #include "schema/schema.h"
@@ -17,12 +18,20 @@ constexpr std::chrono::seconds kPatience{15};
 // Gateways and controllers try again by themselves, and have other work meanwhile.
 constexpr std::chrono::seconds kSettlingPatience{3};
 
+// A standby's rights are its source's, which its operator may only confirm.
+Status CheckStandbyKeeps(const pb::State& state, pb::Access edited) {
+  edited.set_unconfirmed(state.access().unconfirmed());
+  if (edited.SerializeAsString() == state.access().SerializeAsString()) return {};
+  return RefusedByStandby();
+}
+
 Result<Effect> Mutate(Cluster& cluster, const AccessAndFilesEdit& edit, std::uint64_t change,
                       pb::State& state) {
   const pb::Access before = state.access();
   if (!before.settled()) Settle(state, SC_TRY(ReadSpare(cluster.catalog())));
   pb::Access edited = state.access();
   SC_TRY(edit(edited, state, change));
+  if (IsStandby(state)) SC_TRY(CheckStandbyKeeps(state, edited));
   if (edited.SerializeAsString() == before.SerializeAsString()) return Effect::kNone;
   *state.mutable_access() = std::move(edited);
   NoteEditOfAccess(state);
@@ -33,6 +42,7 @@ Result<SnapshotPtr> Commit(Cluster& cluster, const AccessAndFilesEdit& edit,
                            std::chrono::milliseconds patience, ChangeOptions options = {}) {
   options.purpose = "change of rights";
   options.patience = patience;
+  options.suits_standby = true;
   // After a pause that can end a lease, it may have been taken for dead, and countermanded.
   const auto deadline = std::chrono::steady_clock::now() +
                         std::min<std::chrono::milliseconds>(patience, options.lifetime * 4 / 5);
@@ -69,7 +79,8 @@ void NoteEditOfAccess(pb::State& state) {
   access.set_serial(std::max(access.serial(), state.version()) + 1);
   access.set_withdrawal_serial(withdrawal);
   google::protobuf::erase_if(*state.mutable_shared_rows(), [&](const pb::Shard& shard) {
-    return !std::ranges::contains(access.shared(), shard.key().id(), &pb::Shared::shard);
+    return !std::ranges::contains(access.shared(), shard.key().id(), &pb::Shared::shard) &&
+           !std::ranges::contains(state.saved(), shard.key().id(), &pb::SavedSchema::shard);
   });
   std::ranges::sort(*access.mutable_users(), {}, &pb::User::name);
   std::ranges::sort(*access.mutable_groups(), {}, &pb::Group::name);

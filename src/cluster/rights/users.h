@@ -37,7 +37,7 @@ using AccessEdit = std::function<Status(pb::Access&, const pb::State&)>;
 
 // Commits the edit, and gives a published version that has it. `edit` runs again if another commit
 // gets in first. After a failure that isn't the edit's own, it may or may not have been made.
-// Of the options, give only the topics and when the command began.
+// Of the options, give only the topics and the command's arrival.
 Result<SnapshotPtr> EditAccess(Cluster& cluster, const AccessEdit& edit,
                                ChangeOptions options = {});
 

@@ -10,6 +10,9 @@ namespace shellcube::cluster {
 // As lists of the withdrawn have them: see WithdrawalKey.
 using WithdrawalKeys = absl::flat_hash_set<std::int64_t>;
 
+// A list's column that repeats those of its keys that no table had had: see load::Leavers.
+inline constexpr std::uint32_t kUnseenColumn = 4;
+
 // False if all are too small to be hashes of text ids. That spares most lists IsListedAsText.
 bool MayHaveHashes(const WithdrawalKeys& keys);
 

@@ -9,6 +9,7 @@
 #include <set>
 #include <sstream>
 
+#include "base/bytes.h"
 #include "base/file.h"
 #include "net/certificates.h"
 
@@ -245,6 +246,12 @@ std::vector<Member> Config::WithRole(net::Role role) const {
 std::vector<Member> Config::Anchors() const {
   std::vector<Member> catalog = WithRole(net::Role::kCatalog);
   return catalog.empty() ? WithRole(net::Role::kController) : catalog;
+}
+
+std::uint32_t Config::AnchorsChecksum() const {
+  std::uint64_t sum = 0;
+  for (const Member& anchor : Anchors()) sum += Checksum(anchor.Address());
+  return static_cast<std::uint32_t>(sum);
 }
 
 std::vector<std::string> Config::CatalogUrls() const {

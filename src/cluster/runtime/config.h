@@ -75,6 +75,7 @@ struct Config {
   // The members whose addresses tell this cluster from a copy of it, and who must all be new for it
   // to be founded: the catalog's or, with a site's own etcd, the controllers.
   [[nodiscard]] std::vector<Member> Anchors() const;
+  [[nodiscard]] std::uint32_t AnchorsChecksum() const;
 
   // "https://host:port" for each of etcd's members.
   [[nodiscard]] std::vector<std::string> CatalogUrls() const;

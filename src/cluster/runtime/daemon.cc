@@ -17,6 +17,7 @@
 #include "base/cpu_shares.h"
 #include "base/file.h"
 #include "base/memory_account.h"
+#include "base/pace.h"
 #include "base/parallel.h"
 #include "base/version.h"
 #include "cluster/runtime/health_endpoint.h"
@@ -80,6 +81,7 @@ Status Run(const std::string& folder, const std::string& name, net::Role role,
   Daemon daemon(config, self);
   memory::SetLimit(daemon.memory_bytes());
   CpuShares::OfProcess().SetCores(daemon.threads());
+  SetBudgetCores(daemon.threads());
   spdlog::info("starting version {} as process {}, with {} threads and {} MiB", Version(), getpid(),
                daemon.threads(), daemon.memory_bytes() >> 20);
   return serve(daemon);
@@ -98,8 +100,11 @@ int Daemon::threads() const {
 std::uint64_t Daemon::memory_bytes() const {
   if (self_.memory_bytes > 0) return self_.memory_bytes;
   // The rest is left to the page cache, from which files are read, and to loaders.
-  const int part = self_.role == net::Role::kNode ? 2 : 4;
-  return UsableMemoryBytes() / part / Sharers(config_, self_);
+  // journal/cheaper-scans.md has what a node's cache gains from its share.
+  const bool is_beside_gateway =
+      std::ranges::contains(config_.WithRole(net::Role::kGateway), self_.host, &Member::host);
+  const int twelfths = self_.role != net::Role::kNode ? 3 : (is_beside_gateway ? 6 : 8);
+  return UsableMemoryBytes() * twelfths / 12 / Sharers(config_, self_);
 }
 
 Status Daemon::WaitForStop(const std::function<Status()>& health) const {
@@ -115,6 +120,8 @@ Status Daemon::WaitForStop(const std::function<Status()>& health) const {
     metrics::Gauge("memory_held_bytes", "What the member has drawn on its memory_mib")
         .Set(static_cast<double>(memory::Held()));
   });
+  metrics::Gauge("anchors_checksum", "Of the addresses that tell this cluster from a copy")
+      .Set(config_.AnchorsChecksum());
   SC_TRY(ServeHealth(self_.listen_host, self_.metrics_port, credentials(), health, stop));
   spdlog::info("stopping");
   return {};

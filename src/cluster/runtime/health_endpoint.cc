@@ -151,17 +151,14 @@ Status CheckHealth(const Member& member, std::chrono::milliseconds timeout,
   return {};
 }
 
-std::optional<std::chrono::days> CertificateDaysOf(const Member& member,
-                                                   std::chrono::milliseconds timeout,
-                                                   const net::Credentials& own) {
+std::optional<double> GaugeOf(const Member& member, std::string_view name,
+                              std::chrono::milliseconds timeout, const net::Credentials& own) {
   const auto response = Ask(member, "/metrics", timeout, own);
   if (!response) return std::nullopt;
+  const std::string start = std::format("shellcube_{} ", name);
   for (std::string_view line : absl::StrSplit(response->body, '\n')) {
-    int days = 0;
-    if (absl::ConsumePrefix(&line, "shellcube_certificate_days_left ") &&
-        absl::SimpleAtoi(line, &days)) {
-      return std::chrono::days(days);
-    }
+    double value = 0;
+    if (absl::ConsumePrefix(&line, start) && absl::SimpleAtod(line, &value)) return value;
   }
   return std::nullopt;
 }

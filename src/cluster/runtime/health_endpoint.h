@@ -7,6 +7,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "base/error.h"
 #include "base/file.h"
@@ -26,9 +27,8 @@ net::Credentials OwnCredentials(const Config& config);
 Status CheckHealth(const Member& member, std::chrono::milliseconds timeout,
                    const net::Credentials& own);
 
-// Asks a member's /metrics how long the certificate on its host lasts. Empty with no answer.
-std::optional<std::chrono::days> CertificateDaysOf(const Member& member,
-                                                   std::chrono::milliseconds timeout,
-                                                   const net::Credentials& own);
+// Asks a member's /metrics for a gauge with no labels. Empty with no answer.
+std::optional<double> GaugeOf(const Member& member, std::string_view name,
+                              std::chrono::milliseconds timeout, const net::Credentials& own);
 
 }  // namespace shellcube::cluster

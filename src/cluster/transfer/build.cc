@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
+#include <spdlog/stopwatch.h>
 
 #include <algorithm>
 #include <format>
@@ -53,6 +54,12 @@ Targets TargetsOf(const pb::Table& table, pb::ShardKind kind, const Nodes& nodes
   return targets;
 }
 
+// Pieces are small beside the facts, so they always go to a reserve too.
+void ChooseCubeBuilders(pb::BuildPlan& plan) {
+  for (pb::BuildTarget& cube : *plan.mutable_cubes()) cube.clear_builders();
+  AddBuilders(plan.nodes(), *plan.mutable_cubes(), 2);
+}
+
 Result<Nodes> NodesToBuildOn(net::Network& network, const Nodes& nodes) {
   Nodes answering = Peers(network, nodes).Answering();
   if (answering.size() >= kCopies) return answering;
@@ -95,14 +102,18 @@ void AddRuns(const pb::Table& table, auto&& targets) {
   }
 }
 
+pb::BuildRequest RequestOf(pb::BuildPlan plan) {
+  pb::BuildRequest request;
+  *request.mutable_plan() = std::move(plan);
+  return request;
+}
+
 // Builds those of `targets` for which the receipts count anything, or with `whole` all of them.
-Result<BuildOutcome> BuildStaged(Peers& peers, const pb::BuildPlan& plan, const Targets& targets,
+Result<BuildOutcome> BuildStaged(Peers& peers, pb::BuildRequest common, const Targets& targets,
                                  std::span<const pb::FeedReceipt> receipts,
                                  const CubeDistricts* districts = nullptr,
-                                 const Whole* whole = nullptr) {
-  pb::BuildRequest common;
+                                 const Whole* whole = nullptr, const Recaller& recall = {}) {
   if (whole != nullptr) common.set_whole_facts(whole->facts);
-  *common.mutable_plan() = plan;
   std::set<std::uint32_t> missed;
   for (const pb::FeedReceipt& receipt : receipts) {
     if (receipt.rows_size() != targets.size() ||
@@ -113,11 +124,13 @@ Result<BuildOutcome> BuildStaged(Peers& peers, const pb::BuildPlan& plan, const 
     missed.insert(receipt.missed().begin(), receipt.missed().end());
   }
   std::vector<pb::BuildTask> tasks;
+  std::vector<int> staged_as;  // Each task's place among the targets.
   for (int index = 0; index < targets.size(); ++index) {
     std::uint64_t rows = 0;
     for (const pb::FeedReceipt& receipt : receipts) rows += receipt.rows(index);
     if (rows == 0 && whole == nullptr) continue;
     pb::BuildTask& task = tasks.emplace_back();
+    staged_as.push_back(index);
     task.set_staged_rows(rows);
     // A builder that missed something may still have all of this target's chunks, and it checks.
     std::ranges::stable_partition(*(*task.add_targets() = targets[index]).mutable_builders(),
@@ -127,7 +140,43 @@ Result<BuildOutcome> BuildStaged(Peers& peers, const pb::BuildPlan& plan, const 
     }
     if (whole != nullptr) whole->AddTo(task);
   }
-  return RunTasks(peers, std::move(common), std::move(tasks), districts);
+  const auto recalls_for = [&](std::size_t task, std::uint32_t builder) {
+    return RecallsFor(builder, staged_as[task], targets, receipts);
+  };
+  return RunTasks(peers, std::move(common), std::move(tasks), districts,
+                  {.recalls_for = recalls_for, .recall = recall});
+}
+
+// Each district's builders send their merged lists on to the fragments' own.
+Result<BuildOutcome> BuildLearned(Peers& peers, const pb::BuildPlan& plan,
+                                  const CubeDistricts& districts, BuildOutcome& slices,
+                                  const Whole& whole) {
+  pb::BuildRequest last = RequestOf(plan);
+  last.mutable_plan()->clear_cubes();
+  last.mutable_plan()->clear_pool();
+  last.set_input_pool(plan.pool().id());
+  if (districts.size() == 1)
+    return BuildStaged(peers, std::move(last), plan.cubes(), slices.cube_feeds[0], nullptr, &whole);
+
+  pb::BuildRequest forward = RequestOf(plan);
+  forward.set_input_pool(plan.pool().id());
+  forward.mutable_plan()->clear_schema();
+  forward.mutable_plan()->clear_layout();
+  pb::Pool& next = *forward.mutable_plan()->mutable_pool();
+  next.set_id(RandomId());
+  // Merging early would only mean merging twice, since the last step follows at once.
+  next.set_feeders(std::numeric_limits<std::uint32_t>::max());
+  last.set_input_pool(next.id());
+  std::vector<std::vector<pb::FeedReceipt>> feeds(districts.size());
+  SC_TRY(ParallelFor(feeds.size(), feeds.size(), [&](std::size_t district) -> Status {
+    const auto fed = slices.cube_feeds.find(district);
+    if (fed == slices.cube_feeds.end()) return {};
+    feeds[district] =
+        SC_TRY(BuildStaged(peers, forward, districts.targets(district), fed->second)).cube_feeds[0];
+    return {};
+  }));
+  const auto all = feeds | std::views::join | std::ranges::to<std::vector>();
+  return BuildStaged(peers, std::move(last), plan.cubes(), all, nullptr, &whole);
 }
 
 // The districts' files are in no state, so clean-up deletes them once the change has ended.
@@ -138,13 +187,14 @@ Result<BuildOutcome> BuildCubes(Peers& peers, pb::BuildPlan plan, const CubeDist
   plan.clear_schema();
   plan.clear_slices();
   if (districts.size() == 1)
-    return BuildStaged(peers, plan, cubes, slices.cube_feeds[0], nullptr, whole);
+    return BuildStaged(peers, RequestOf(plan), cubes, slices.cube_feeds[0], nullptr, whole);
   std::vector<std::vector<pb::Shard>> merged(districts.size());
   SC_TRY(ParallelFor(merged.size(), merged.size(), [&](std::size_t district) -> Status {
     const auto feeds = slices.cube_feeds.find(district);
     if (feeds == slices.cube_feeds.end()) return {};
     merged[district] =
-        SC_TRY(BuildStaged(peers, plan, districts.targets(district), feeds->second)).shards;
+        SC_TRY(BuildStaged(peers, RequestOf(plan), districts.targets(district), feeds->second))
+            .shards;
     return {};
   }));
 
@@ -189,6 +239,22 @@ Result<BuildOutcome> RunOnSlices(net::Network& network, std::uint64_t change, co
   return RunTasks(peers, std::move(common), std::move(tasks));
 }
 
+// With builders that answer now.
+Result<BuildOutcome> CubesFromRuns(net::Network& network, pb::BuildPlan plan,
+                                   std::span<const pb::Shard> slices, std::size_t district_nodes) {
+  *plan.mutable_nodes() = SC_TRY(NodesToBuildOn(network, plan.nodes()));
+  plan.clear_common_paths();
+  ChooseCubeBuilders(plan);
+  pb::BuildRequest common;
+  *common.mutable_plan() = plan;
+  common.set_keep_unchanged(true);
+  Peers peers(network, plan.nodes());
+  const CubeDistricts districts(plan, district_nodes);
+  BuildOutcome scanned =
+      SC_TRY(RunTasks(peers, std::move(common), RewritesOf(slices, plan.nodes()), &districts));
+  return BuildCubes(peers, plan, districts, scanned);
+}
+
 // So that no builder need find out for itself whom the feeders have given up.
 pb::BuildPlan WithMissedAsSlow(pb::BuildPlan plan, std::span<const pb::FeedReceipt> receipts) {
   std::set<std::uint32_t> missed;
@@ -198,6 +264,7 @@ pb::BuildPlan WithMissedAsSlow(pb::BuildPlan plan, std::span<const pb::FeedRecei
   for (pb::Node& node : *plan.mutable_nodes()) {
     if (missed.contains(node.id())) node.set_is_slow(true);
   }
+  if (!missed.empty()) ChooseCubeBuilders(plan);
   return plan;
 }
 
@@ -221,21 +288,33 @@ Result<BuildOutcome> ScanForCuboids(Peers& peers, const pb::BuildPlan& plan, con
   *common.mutable_drop() = work.drop;
   *common.mutable_marked() = marked;
   common.set_first_new_cuboid(work.first_cuboid);
-  const CubeDistricts districts(plan, work.district_nodes);
+  google::protobuf::erase_if(
+      *common.mutable_plan()->mutable_layout()->mutable_learned(),
+      [&](const pb::LearnedCuboid& cuboid) { return cuboid.id() < work.first_cuboid; });
+  const CubeDistricts districts(common.plan(), work.district_nodes);
+  std::vector<pb::BuildTask> tasks = RewritesOf(work.slices, plan.nodes());
+  // A node that fails then takes some merged cells with it, so the try may as well end at once.
+  if (plan.has_pool() && !plan.cubes().empty() && plan.cubes(0).builders_size() == 1) {
+    for (pb::BuildTarget& slice : FirstTargetsOf(tasks)) slice.mutable_builders()->Truncate(1);
+  }
   BuildOutcome scanned =
-      SC_TRY(RunTasks(peers, std::move(common), RewritesOf(work.slices, plan.nodes()), &districts));
-  BuildOutcome merged = SC_TRY(BuildCubes(peers, plan, districts, scanned, &whole));
+      SC_TRY(RunTasks(peers, std::move(common), std::move(tasks), &districts, {}, work.deadline));
+  const spdlog::stopwatch stopwatch;
+  BuildOutcome merged =
+      SC_TRY(plan.has_pool() ? BuildLearned(peers, plan, districts, scanned, whole)
+                             : BuildCubes(peers, plan, districts, scanned, &whole));
+  spdlog::info("the last merges of {} cube fragments took {:.2f} s", plan.cubes_size(), stopwatch);
   merged.varying = std::move(scanned.varying);
   return merged;
 }
 
 // Pieces of learned cuboids outweigh the facts, and can be made again from the runs. So the first
-// try has one builder for each fragment. Later ones have two, and outlast a failure.
+// try has one builder for each fragment. Later ones may have two.
 template <class Build>
-std::invoke_result_t<Build, int> WithMoreBuilders(const Build& build) {
+std::invoke_result_t<Build, int> WithRetries(const Build& build) {
   constexpr int kTries = 3;
   for (int tries = 1;; ++tries) {
-    auto built = build(tries == 1 ? 1 : 2);
+    auto built = build(tries);
     if (built || !built.error().Is(code::kUnavailable) || tries == kTries) return built;
     spdlog::info("scanning for learned cuboids again, since {}", built.error().cause);
   }
@@ -265,7 +344,7 @@ Status CheckCubes(const pb::BuildPlan& plan) {
 Result<pb::BuildPlan> PlanBuild(net::Network& network, std::uint64_t change, const Nodes& nodes,
                                 const pb::Table& table, std::size_t parts) {
   pb::BuildPlan plan = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
-  const std::size_t builders = parts > 1 || nodes.size() >= kManyNodes ? 2 : 1;
+  const std::size_t builders = parts > 1 || nodes.size() >= kManyNodes ? kCopies : 1;
   *plan.mutable_slices() = TargetsOf(table, pb::SHARD_KIND_SLICE, plan.nodes(), builders);
   SetLayout(plan, table);
   return plan;
@@ -274,24 +353,30 @@ Result<pb::BuildPlan> PlanBuild(net::Network& network, std::uint64_t change, con
 void SetLayout(pb::BuildPlan& plan, const pb::Table& table) {
   *plan.mutable_layout() = table.layout();
   plan.mutable_layout()->clear_learned();
-  // Pieces are small beside the facts, so they always have a reserve.
-  *plan.mutable_cubes() = TargetsOf(table, pb::SHARD_KIND_CUBE, plan.nodes(), 2);
+  *plan.mutable_cubes() = TargetsOf(table, pb::SHARD_KIND_CUBE, plan.nodes(), 0);
+  ChooseCubeBuilders(plan);
 }
 
 Result<std::vector<pb::Shard>> Build(net::Network& network, const pb::BuildPlan& plan,
                                      const pb::Table& table,
                                      std::span<const pb::FeedReceipt> receipts,
-                                     std::size_t district_nodes) {
+                                     const Recaller& recall, std::size_t district_nodes) {
   SC_TRY(CheckCubes(plan));
   const pb::BuildPlan warned = WithMissedAsSlow(plan, receipts);
   const CubeDistricts districts(warned, district_nodes);
   Peers peers(network, plan.nodes());
   Targets slices = plan.slices();
   AddRuns(table, slices);
-  BuildOutcome outcome = SC_TRY(BuildStaged(peers, warned, slices, receipts, &districts));
+  BuildOutcome outcome =
+      SC_TRY(BuildStaged(peers, RequestOf(warned), slices, receipts, &districts, nullptr, recall));
   std::erase_if(outcome.shards, [](const pb::Shard& slice) { return slice.files().empty(); });
-  std::ranges::move(SC_TRY(BuildCubes(peers, warned, districts, outcome)).shards,
-                    std::back_inserter(outcome.shards));
+  Result<BuildOutcome> cubes = Fail(code::kUnavailable, "no node took a builder's pieces");
+  if (!outcome.lacks_cube_feed) cubes = BuildCubes(peers, warned, districts, outcome);
+  if (!cubes && cubes.error().Is(code::kUnavailable)) {
+    spdlog::info("building the cubes from the new runs, since {}", cubes.error().cause);
+    cubes = CubesFromRuns(network, plan, outcome.shards, district_nodes);
+  }
+  std::ranges::move(SC_TRY(std::move(cubes)).shards, std::back_inserter(outcome.shards));
   Unstage(peers, plan.change());
   return std::move(outcome.shards);
 }
@@ -342,6 +427,20 @@ Result<pb::Mark> CountFacts(net::Network& network, std::uint64_t change, const N
   *request.mutable_drop() = rows;
   *request.mutable_marked() = table.erasing().rows();
   return SC_TRY(RunOnSlices(network, change, nodes, table, slices, request)).dropped;
+}
+
+Result<std::vector<std::int64_t>> FindValues(net::Network& network, std::uint64_t change,
+                                             const Nodes& nodes, const pb::Table& table,
+                                             std::span<const pb::Shard> slices,
+                                             const pb::RowDrop& rows, ColumnId column) {
+  pb::BuildRequest request;
+  request.set_survey(pb::BuildRequest::SURVEY_DROPPED_VALUES);
+  request.set_survey_column(std::to_underlying(column));
+  *request.mutable_drop() = rows;
+  const pb::DictionaryDelta found =
+      SC_TRY(RunOnSlices(network, change, nodes, table, slices, request)).used.ToMessage();
+  if (found.columns().empty()) return std::vector<std::int64_t>();
+  return std::vector(found.columns(0).values().begin(), found.columns(0).values().end());
 }
 
 Result<Replaced> FindReplaced(net::Network& network, std::uint64_t change, const Nodes& nodes,
@@ -398,8 +497,8 @@ Result<std::vector<pb::Shard>> Rebuild(net::Network& network, std::uint64_t chan
 Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, const Nodes& nodes,
                                   const pb::Table& table, const CuboidWork& work) {
   if (work.fragments.empty()) return BuiltCuboids();
-  return WithMoreBuilders([&](int builders) -> Result<BuiltCuboids> {
-    if (builders > 1) SC_TRY(work.may_retry());
+  return WithRetries([&](int tries) -> Result<BuiltCuboids> {
+    if (tries > 1) SC_TRY(work.may_retry());
     pb::BuildPlan plan = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
     Whole whole{.facts = work.facts};
     for (const pb::Shard& shard : table.shards()) {
@@ -408,8 +507,16 @@ Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, c
       whole.stored[shard.key().id()] = &shard;
       *plan.add_cubes() = TargetFor(shard);
     }
-    AddBuilders(plan.nodes(), *plan.mutable_cubes(), builders);
+    if (*work.fragments.begin() >= cube::kFirstLearnedFragment)
+      plan.mutable_pool()->set_id(RandomId());
+    // Among many nodes the work is too large to do twice for a failure that is likely past.
+    const bool has_reserves = tries > (plan.nodes_size() < kManyNodes ? 1 : 2);
+    AddBuilders(plan.nodes(), *plan.mutable_cubes(), has_reserves ? 2 : 1);
     Peers peers(network, plan.nodes());
+    // Giving one up would waste the work of all. But somebody waits for a removal, which is short.
+    if (IsEmpty(work.drop) && !work.slices.empty()) {
+      for (const pb::Node& node : plan.nodes()) peers.BearWith(node.id());
+    }
     const absl::Cleanup unstage = [&] { Unstage(peers, change); };
     spdlog::info("chose builders for {} cube fragments", plan.cubes_size());
     BuildOutcome merged = SC_TRY(ScanForCuboids(peers, plan, work, table.erasing().rows(), whole));

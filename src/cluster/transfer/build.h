@@ -9,18 +9,21 @@
 // Every call blocks. After code::kUnavailable, make a new plan and feed again.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
 #include <set>
 #include <span>
+#include <stop_token>
 #include <vector>
 
 #include "base/error.h"
 #include "cluster/placement/cube_districts.h"
 #include "cluster/transfer/dropped_builders.h"
 #include "cluster/transfer/files.h"
+#include "cluster/transfer/kept_chunks.h"
 #include "fragment/facts.h"
 #include "fragment/used_values.h"
 #include "net/rpc.h"
@@ -28,9 +31,9 @@
 
 namespace shellcube::cluster {
 
-// Chooses builders among the nodes that answer. With more than one part, facts are staged twice, so
-// that losing a node doesn't make every machine feed again. Ask for that after a failed try too: a
-// builder that answers here may yet be cut off from the other nodes, or have full disks.
+// Chooses builders among the nodes that answer. With more than one part, each slice has two
+// reserves, so that losing nodes doesn't make every machine feed again. Ask for that after a failed
+// try too: a builder that answers here may yet be cut off from the other nodes, or have full disks.
 // Requires: `table` has a shard with homes for each slice and each cube fragment.
 Result<pb::BuildPlan> PlanBuild(net::Network& network, std::uint64_t change, const Nodes& nodes,
                                 const pb::Table& table, std::size_t parts = 1);
@@ -48,7 +51,7 @@ Status CheckCubes(const pb::BuildPlan& plan);
 class Feeder {
  public:
   // A batch's only feeder needs no `drop`.
-  Feeder(net::Network& network, pb::BuildPlan plan, DropBuilder drop = {});
+  Feeder(net::Network& network, pb::BuildPlan plan, DropBuilder drop = {}, Keeping keeping = {});
   ~Feeder();
 
   // Partitions and encodes on the caller's thread, and waits while too much is in flight. Any
@@ -65,6 +68,9 @@ class Feeder {
   // Requires: every Add has returned.
   Result<pb::FeedReceipt> Finish();
 
+  // As KeptChunks::Resend. Requires: Finish has succeeded.
+  void Resend(std::span<const pb::Recall> recalls, const std::stop_token& stop = {}) const;
+
  private:
   class Impl;
   std::unique_ptr<Impl> impl_;
@@ -72,10 +78,11 @@ class Feeder {
 
 // Builds exactly the rows that the receipts count, or fails. Returns the slices and cube fragments
 // that gained files, with only the new files. Frees what was staged, if it succeeds. `table` has
-// the runs that the new ones will join.
+// the runs that the new ones will join. Only feeders that have kept nothing need no `recall`.
 Result<std::vector<pb::Shard>> Build(net::Network& network, const pb::BuildPlan& plan,
                                      const pb::Table& table,
                                      std::span<const pb::FeedReceipt> receipts,
+                                     const Recaller& recall = {},
                                      std::size_t district_nodes = kDistrictNodes);
 
 // Frees what was staged for a build that is given up. Clean-up does so too, later.
@@ -107,6 +114,12 @@ Result<std::vector<pb::Shard>> DropRows(net::Network& network, std::uint64_t cha
 Result<pb::Mark> CountFacts(net::Network& network, std::uint64_t change, const Nodes& nodes,
                             const pb::Table& table, std::span<const pb::Shard> slices,
                             const pb::RowDrop& rows);
+
+// Each value that the column has among `rows`, whether they are marked or not. Text is numbered.
+Result<std::vector<std::int64_t>> FindValues(net::Network& network, std::uint64_t change,
+                                             const Nodes& nodes, const pb::Table& table,
+                                             std::span<const pb::Shard> slices,
+                                             const pb::RowDrop& rows, ColumnId column);
 
 struct Replaced {
   pb::Mark tally;                   // As from CountFacts.
@@ -141,6 +154,8 @@ struct CuboidWork {
   pb::RowDrop drop;    // Unless it is empty, only these rows are read, and they are taken away.
   std::uint64_t facts = 0;  // That the new files count.
   std::size_t district_nodes = kDistrictNodes;
+  // A scan that is far from its end by then is code::kCancelled, as in RunTasks.
+  std::chrono::steady_clock::time_point deadline = std::chrono::steady_clock::time_point::max();
   // Asked before it starts again without a node that has failed. An error ends the work.
   std::function<Status()> may_retry = [] { return Status(); };
 };

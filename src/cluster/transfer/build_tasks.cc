@@ -6,14 +6,18 @@
 #include <chrono>
 #include <deque>
 #include <functional>
+#include <list>
 #include <optional>
 #include <ranges>
 #include <span>
+#include <thread>
 #include <utility>
 
-#include "base/pace.h"
 #include "cluster/placement/builders.h"
+#include "cluster/transfer/last_few.h"
+#include "cluster/transfer/phase_log.h"
 #include "cluster/transfer/stager.h"
+#include "proto/hurry.pb.h"
 #include "proto/node.pb.h"
 
 namespace shellcube::cluster {
@@ -23,17 +27,15 @@ using Clock = std::chrono::steady_clock;
 
 // Meant never to pass: a build takes as long as its work, and probes find a failed node.
 constexpr std::chrono::hours kBuildTimeout{12};
-// Well within the 3 s for which a node stays hurried.
-constexpr std::chrono::seconds kHurryEvery{1};
 // A request is late after this many times the median, and this much more. Builders of one load have
 // alike shares, and machines differ by about that much.
 constexpr int kTimesUsual = 2;
 constexpr std::chrono::seconds kLeastLateness{1};
 constexpr std::chrono::milliseconds kLookEvery{200};
-// A node is then half as slow again for queries, which is within what machines differ by.
-constexpr double kMostHurriedShare = 1.0 / 3;
 // A shorter build times the disks' syncs and the first contacts, more than the builders.
 constexpr std::chrono::seconds kLeastTimed{3};
+// Past a deadline, for the last few. Ending sooner would waste the work of all the others.
+constexpr std::chrono::minutes kGraceOfLast{1};
 
 // A fault of one builder's host says nothing of the work, which is worth trying on another.
 Error AsPassing(const Error& error) {
@@ -44,21 +46,25 @@ Error AsPassing(const Error& error) {
 class TaskRunner {
  public:
   TaskRunner(Peers& peers, pb::BuildRequest common, std::vector<pb::BuildTask> tasks,
-             const CubeDistricts* districts)
+             const CubeDistricts* districts, Supply supply)
       : peers_(peers),
         districts_(districts),
+        supply_(std::move(supply)),
         common_(std::move(common)),
         tasks_(std::move(tasks)),
         replies_(peers),
         tries_(tasks_.size()) {
     common_.mutable_plan()->clear_slices();
+    learned_.Swap(common_.mutable_plan()->mutable_layout()->mutable_learned());
     for (const pb::BuildTask& task : tasks_) {
       const auto& planned = task.targets(0).builders();
       builders_.emplace_back(planned.begin(), planned.end());
+      if (districts_ != nullptr && !planned.empty())
+        feeders_[districts_->Of(planned[0])].insert(planned[0]);
     }
   }
 
-  Result<BuildOutcome> Run() {
+  Result<BuildOutcome> Run(Clock::time_point deadline) {
     std::vector<std::size_t> all;
     for (const pb::BuildTask& task : tasks_) {
       all.push_back(all.size());
@@ -67,16 +73,22 @@ class TaskRunner {
     }
     SC_TRY(Dispatch(all, Fail(code::kUnavailable, "no node has all the staged data").error()));
     const std::size_t first_requests = sent_.size();
-    for (auto next_hurry = Clock::now() + kHurryEvery; open_ > 0;) {
-      if (const auto now = Clock::now(); now >= next_hurry) {
-        Hurry();
-        next_hurry = now + kHurryEvery;
+    while (open_ > 0 || !unsupplied_.empty()) {
+      const bool are_few_left = AreLastFew(open_, first_requests);
+      if (are_few_left) HurryOpen();
+      if (Clock::now() - (are_few_left ? kGraceOfLast : Clock::duration()) > deadline) {
+        LogEnds();
+        return Fail(code::kCancelled, "the build took too long");
       }
       if (2 * times_.size() > first_requests) HedgeLate();
-      if (auto arrival = replies_.Next(kLookEvery)) {
+      if (replies_.open() == 0) {
+        std::this_thread::sleep_for(kLookEvery);
+      } else if (auto arrival = replies_.Next(kLookEvery)) {
         SC_TRY(OnReply(arrival->index, std::move(arrival->reply)));
       }
+      SendSupplied();
     }
+    LogEnds();
     if (districts_ != nullptr) NotePaces(first_requests);
     return std::move(outcome_);
   }
@@ -96,17 +108,42 @@ class TaskRunner {
     std::optional<pb::BuildResponse> response;  // Of a hedge, until the others have theirs.
   };
 
+  using TasksByBuilder = std::map<std::uint32_t, std::vector<std::size_t>>;
+
+  // Requests that wait for the feeds to send their builders' rows.
+  struct Unsupplied {
+    TasksByBuilder tasks;
+    std::optional<std::size_t> hedge_of;
+    IsMet is_met;
+  };
+
   void Tell(std::uint32_t node, const auto& request) {
     peers_.Send<pb::Done>(node, request, {}, kBuildTimeout, [](const auto&) {});
   }
 
-  void Hurry() {
-    pb::HurryRequest request;
-    request.set_least_share(HurriedShare(peers_.nodes().size(), peers_.busy_nodes()));
-    if (request.least_share() <= kLeastBackgroundShare) return;
+  void HurryOpen() {
+    if (Clock::now() < next_hurry_) return;
+    next_hurry_ = Clock::now() + kHurryEvery;
     for (const Sent& sent : sent_) {
-      if (sent.is_open) Tell(sent.node, request);
+      if (sent.is_open) Tell(sent.node, pb::HurryRequest());
     }
+  }
+
+  void LogEnds() const {
+    if (sent_.empty()) return;
+    std::map<std::uint32_t, PhaseEnd> by_node;
+    for (const Sent& sent : sent_) {
+      if (!sent.took && !sent.is_open) continue;
+      PhaseEnd& end = by_node[sent.node];
+      const Clock::time_point until = sent.took ? sent.at + *sent.took : Clock::now();
+      end.name = peers_.Find(sent.node)->name();
+      end.after = std::max<std::chrono::duration<double>>(end.after, until - sent_.front().at);
+      end.work += sent.tasks.size();
+      end.is_open |= sent.is_open;
+    }
+    const char* step = std::ranges::any_of(tasks_, &pb::BuildTask::staged_rows) ? "build" : "scan";
+    if (tasks_.front().targets(0).key().kind() == pb::SHARD_KIND_CUBE) step = "merge";
+    LogPhase(step, by_node | std::views::values | std::ranges::to<std::vector>());
   }
 
   // The nodes keep their own, since the next build may be another process's.
@@ -153,20 +190,63 @@ class TaskRunner {
   }
 
   void SendToNext(std::span<const std::size_t> tasks, std::optional<std::size_t> hedge_of = {}) {
-    std::map<std::uint32_t, std::vector<std::size_t>> by_node;
+    TasksByBuilder ready;
+    TasksByBuilder lacking;
+    std::vector<pb::Recall> recalls;
     for (const std::size_t task : tasks) {
-      by_node[builders_[task][tries_[task]]].push_back(task);
+      const std::uint32_t node = builders_[task][tries_[task]];
+      const std::size_t before = recalls.size();
+      if (supply_.recall)
+        std::ranges::move(supply_.recalls_for(task, node), std::back_inserter(recalls));
+      // A request's hedges count only together, so none may end before all have been sent.
+      (recalls.size() > before || hedge_of ? lacking : ready)[node].push_back(task);
     }
-    for (auto& [node, its_tasks] : by_node) {
+    Send(std::move(ready));
+    if (recalls.empty()) return Send(std::move(lacking), hedge_of);
+    unsupplied_.push_back({.tasks = std::move(lacking),
+                           .hedge_of = hedge_of,
+                           .is_met = supply_.recall(std::move(recalls))});
+  }
+
+  void SendSupplied() {
+    std::erase_if(unsupplied_, [this](Unsupplied& waiting) {
+      if (waiting.hedge_of && !sent_[*waiting.hedge_of].is_open) return true;
+      if (!waiting.is_met()) return false;
+      Send(std::move(waiting.tasks), waiting.hedge_of);
+      return true;
+    });
+  }
+
+  void Send(TasksByBuilder tasks, std::optional<std::size_t> hedge_of = {}) {
+    for (auto& [node, its_tasks] : tasks) {
       common_.clear_tasks();
       for (const std::size_t task : its_tasks) *common_.add_tasks() = tasks_[task];
+      pb::BuildPlan& plan = *common_.mutable_plan();
       if (districts_ != nullptr) {
-        *common_.mutable_plan()->mutable_cubes() = districts_->targets(districts_->Of(node));
+        *plan.mutable_cubes() = districts_->targets(districts_->Of(node));
+        if (plan.has_pool())
+          plan.mutable_pool()->set_feeders(feeders_[districts_->Of(node)].size());
       }
+      ListCuboids();
       replies_.Send(node, common_, {}, kBuildTimeout);
       if (hedge_of) sent_[*hedge_of].hedges.push_back(sent_.size());
       sent_.push_back({.node = node, .tasks = std::move(its_tasks), .hedge_of = hedge_of});
       ++open_;
+    }
+  }
+
+  // A request has only the cuboids that it builds or feeds, since hundreds of nodes each get one.
+  void ListCuboids() {
+    std::set<std::uint32_t> fragments;
+    for (const pb::BuildTarget& cube : common_.plan().cubes()) fragments.insert(cube.key().id());
+    for (const pb::BuildTask& task : common_.tasks()) {
+      if (const pb::ShardKey& key = task.targets(0).key(); key.kind() == pb::SHARD_KIND_CUBE)
+        fragments.insert(key.id());
+    }
+    auto& listed = *common_.mutable_plan()->mutable_layout()->mutable_learned();
+    listed.Clear();
+    for (const pb::LearnedCuboid& cuboid : learned_) {
+      if (fragments.contains(cuboid.fragment())) *listed.Add() = cuboid;
     }
   }
 
@@ -245,15 +325,21 @@ class TaskRunner {
     outcome_.varying.insert(response.varying().begin(), response.varying().end());
     outcome_.used.Add(response.used());
     AddTally(response.dropped(), outcome_.dropped);
-    if (districts_ != nullptr && response.has_cube_feed()) {
-      outcome_.cube_feeds[districts_->Of(node)].push_back(response.cube_feed());
+    if (response.has_cube_feed()) {
+      outcome_.cube_feeds[districts_ == nullptr ? 0 : districts_->Of(node)].push_back(
+          response.cube_feed());
+    } else if (districts_ != nullptr && !common_.plan().cubes().empty()) {
+      outcome_.lacks_cube_feed = true;
     }
     return {};
   }
 
   Peers& peers_;
   const CubeDistricts* districts_;
+  const Supply supply_;
   pb::BuildRequest common_;
+  google::protobuf::RepeatedPtrField<pb::LearnedCuboid> learned_;
+  std::map<std::size_t, std::set<std::uint32_t>> feeders_;  // By district.
   const std::vector<pb::BuildTask> tasks_;
   Replies<pb::BuildResponse> replies_;
   std::vector<std::vector<std::uint32_t>> builders_;  // Each task's, in the order of trying.
@@ -261,21 +347,19 @@ class TaskRunner {
   std::vector<std::size_t> first_shard_;
   std::deque<Sent> sent_;
   std::size_t open_ = 0;
+  Clock::time_point next_hurry_ = Clock::now() + kHurryEvery;  // A short step needs none.
+  std::list<Unsupplied> unsupplied_;
   std::vector<Clock::duration> times_;  // Of the requests that have succeeded, as they did.
   BuildOutcome outcome_;
 };
 
 }  // namespace
 
-double HurriedShare(std::size_t nodes, std::size_t busy_nodes) {
-  const double for_each =
-      static_cast<double>(nodes) / static_cast<double>(std::max<std::size_t>(busy_nodes, 1));
-  return std::min(kLeastBackgroundShare * for_each, kMostHurriedShare);
-}
-
 Result<BuildOutcome> RunTasks(Peers& peers, pb::BuildRequest common,
-                              std::vector<pb::BuildTask> tasks, const CubeDistricts* districts) {
-  return TaskRunner(peers, std::move(common), std::move(tasks), districts).Run();
+                              std::vector<pb::BuildTask> tasks, const CubeDistricts* districts,
+                              Supply supply, Clock::time_point deadline) {
+  return TaskRunner(peers, std::move(common), std::move(tasks), districts, std::move(supply))
+      .Run(deadline);
 }
 
 }  // namespace shellcube::cluster

@@ -7,6 +7,7 @@
 #include <map>
 #include <ranges>
 
+#include "base/test_point.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/build.h"
@@ -19,6 +20,7 @@
 namespace shellcube::cluster {
 namespace {
 
+using Clock = std::chrono::steady_clock;
 using google::protobuf::erase_if;
 
 Result<const pb::Table*> TableIn(const pb::State& state, TableId id) {
@@ -26,18 +28,21 @@ Result<const pb::Table*> TableIn(const pb::State& state, TableId id) {
   return Fail(code::kConflict, "facts were removed while the table's cuboids were being built");
 }
 
+using Edit = absl::FunctionRef<Result<Effect>(const pb::State&, pb::Table&)>;
+
+Result<Effect> EditCuboids(pb::State& state, TableId id, Edit edit) {
+  pb::Table* table = FindTable(state, id);
+  if (table == nullptr || !HasCubes(*table)) return Effect::kNone;
+  const Effect effect = SC_TRY(edit(state, *table));
+  PlaceCubeFragments(state, *table);
+  return effect;
+}
+
 // A removal writes again just the cuboids that the table had when it began, so none may be under
 // way.
-Result<SnapshotPtr> CommitEdit(
-    Change& change, TableId id,
-    absl::FunctionRef<Result<Effect>(const pb::State&, pb::Table&)> edit) {
-  return change.CommitLocked(pb::TABLE_LOCK_CUBOIDS, [&](pb::State& state) -> Result<Effect> {
-    pb::Table* table = FindTable(state, id);
-    if (table == nullptr || !HasCubes(*table)) return Effect::kNone;
-    const Effect effect = SC_TRY(edit(state, *table));
-    PlaceCubeFragments(state, *table);
-    return effect;
-  });
+Result<SnapshotPtr> CommitEdit(Change& change, TableId id, Edit edit) {
+  return change.CommitLocked(pb::TABLE_LOCK_CUBOIDS,
+                             [&](pb::State& state) { return EditCuboids(state, id, edit); });
 }
 
 Result<pb::Layout> LayoutIn(const SnapshotPtr& version, TableId id) {
@@ -68,6 +73,12 @@ std::uint32_t FirstLacked(const pb::Table& table, cube::Kind kind) {
   return lag ? lag->first_batch() : table.batches() + 1;
 }
 
+// Whether the cuboids of that kind have, if there are any.
+bool HaveGainedBatches(const pb::Table& before, const pb::Table& after, cube::Kind kind) {
+  return std::ranges::contains(before.layout().learned(), kind, cube::KindOf) &&
+         FirstLacked(after, kind) > FirstLacked(before, kind);
+}
+
 // Builds a file for some fragments of one kind, and commits them.
 class RoundBuilder {
  public:
@@ -82,8 +93,7 @@ class RoundBuilder {
         kind_(kind),
         appends_(appends) {}
 
-  Status Build(CuboidWork work) {
-    const pb::State& state = change_.base()->state;
+  Status Build(const pb::State& state, CuboidWork work) {
     spdlog::info("scanning version {} for {} fragments of cuboids", state.version(),
                  work.fragments.size());
     if (work.facts > 0) {
@@ -91,11 +101,14 @@ class RoundBuilder {
       pb::Table bare = AsCounted(planned_, kind_);
       for (pb::Shard& shard : *bare.mutable_shards()) shard.clear_files();
       Record(work, SC_TRY(BuildCuboids(network_, change_.id(), state.nodes(), bare, work)));
+      PlaceCubeFragments(state, planned_);
     }
     return {};
   }
 
-  Result<RoundOutcome> Commit() {
+  Result<RoundOutcome> Commit(const std::function<Status()>& before = {}) {
+    HoldPoint("cuboids.before_commit");
+    if (before) SC_TRY(before());
     const TableId id{base_.id()};
     const SnapshotPtr done =
         SC_TRY(CommitEdit(change_, id, std::bind_front(&RoundBuilder::AddTo, this)));
@@ -104,7 +117,6 @@ class RoundBuilder {
     return outcome_;
   }
 
- private:
   Result<Effect> AddTo(const pb::State& state, pb::Table& latest) {
     CuboidSet set = CuboidSet::Of(planned_, kind_);
     if (!set.lag) set.lag = cube::LagFrom(base_.batches() + 1, RowsOf(base_));
@@ -112,6 +124,7 @@ class RoundBuilder {
                                            &pb::LearnedCuboid::id, &pb::LearnedCuboid::id);
     outcome_.is_lost |= schema::DroppedColumns(latest.schema()).size() !=
                         schema::DroppedColumns(base_.schema()).size();
+    outcome_.is_lost |= HaveGainedBatches(base_, latest, kind_);
     if (outcome_.is_lost) return Effect::kNone;
     if (!HasOnlyGained(base_, latest)) {
       if (!subtracted_) subtracted_ = SC_TRY(WithoutRemoved(set, state.nodes(), latest));
@@ -135,6 +148,7 @@ class RoundBuilder {
     return Effect::kNewLayout;
   }
 
+ private:
   void Record(const CuboidWork& work, BuiltCuboids built) {
     varying_ = std::move(built.varying);
     std::set<std::uint32_t> given_up;
@@ -162,7 +176,6 @@ class RoundBuilder {
       return outcome_.fragments.contains(shard.key().id());
     });
     AppendFiles(planned_, additions_);
-    PlaceCubeFragments(change_.base()->state, planned_);
   }
 
   [[nodiscard]] bool HasVaryingLevel(const pb::LearnedCuboid& cuboid) const {
@@ -214,6 +227,29 @@ class RoundBuilder {
   std::optional<CuboidSet> subtracted_;  // It holds for as long as the commit has its lock.
   RoundOutcome outcome_;
 };
+
+// Requires: those cuboids lag.
+Result<RoundBuilder> BuildLacked(net::Network& network, Change& change, const pb::State& state,
+                                 const pb::Table& base, cube::Kind kind,
+                                 Clock::time_point deadline = Clock::time_point::max()) {
+  CuboidSet set = CuboidSet::Of(base, kind);
+  CuboidWork work{.fragments = cube::LearnedFragments(base.layout(), kind),
+                  .facts = RowsOf(base),
+                  .deadline = deadline};
+  const bool starts_again = MustStartAgain(base, kind);
+  if (starts_again) {
+    set.Empty();
+  } else {
+    work.gained = BatchesFrom(base, FirstLacked(base, kind));
+    work.facts -= FactsCounted(base, kind);
+  }
+  set.lag.reset();
+  pb::Table planned = base;
+  set.ApplyTo(planned);
+  RoundBuilder round(network, change, base, std::move(planned), kind, !starts_again);
+  SC_TRY(round.Build(state, std::move(work)));
+  return round;
+}
 
 // Puts each merged file in place of those that `before` had. Returns the fragments that compaction
 // has got to first.
@@ -270,8 +306,8 @@ Result<RoundOutcome> BuildRound(net::Network& network, Change& change, TableId i
   PlaceCubeFragments(state, planned);
   SC_TRY(CheckRoom(network, state, planned, work.fragments));
   RoundBuilder builder(network, change, base, std::move(planned), kind, true);
-  SC_TRY(builder.Build(std::move(work)));
-  return builder.Commit();
+  SC_TRY(builder.Build(state, std::move(work)));
+  return builder.Commit(round.before_commit);
 }
 
 bool MustStartAgain(const pb::Table& table, cube::Kind kind) {
@@ -283,21 +319,17 @@ bool MustStartAgain(const pb::Table& table, cube::Kind kind) {
 Result<RoundOutcome> CatchUp(net::Network& network, Change& change, TableId id, cube::Kind kind) {
   const pb::Table& base = *SC_TRY(TableIn(change.base()->state, id));
   if (!cube::LagOf(base.layout(), kind)) return RoundOutcome{.layout = base.layout()};
-  CuboidSet set = CuboidSet::Of(base, kind);
-  CuboidWork work{.fragments = cube::LearnedFragments(base.layout(), kind), .facts = RowsOf(base)};
-  const bool starts_again = MustStartAgain(base, kind);
-  if (starts_again) {
-    set.Empty();
-  } else {
-    work.gained = BatchesFrom(base, FirstLacked(base, kind));
-    work.facts -= FactsCounted(base, kind);
-  }
-  set.lag.reset();
-  pb::Table planned = base;
-  set.ApplyTo(planned);
-  RoundBuilder round(network, change, base, std::move(planned), kind, !starts_again);
-  SC_TRY(round.Build(std::move(work)));
-  return round.Commit();
+  return SC_TRY(BuildLacked(network, change, change.base()->state, base, kind)).Commit();
+}
+
+Result<CuboidEdit> CatchUpWithin(net::Network& network, Change& change, const pb::State& state,
+                                 TableId id, cube::Kind kind, Clock::time_point deadline) {
+  RoundBuilder built =
+      SC_TRY(BuildLacked(network, change, state, *SC_TRY(TableIn(state, id)), kind, deadline));
+  return [round = std::move(built), id](pb::State& latest) mutable -> Status {
+    return EditCuboids(latest, id, std::bind_front(&RoundBuilder::AddTo, &round))
+        .transform([](Effect) {});
+  };
 }
 
 Result<pb::Layout> DropAndMerge(net::Network& network, Change& change, TableId id,

@@ -6,6 +6,7 @@
 // code::kConflict means that the table has been dropped or emptied, or has given up its cubes.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -27,6 +28,7 @@ struct Round {
   std::size_t spread = 1;                    // The most of those that it adds to.
   std::uint32_t entities = 0;                // An estimate of the table's.
   std::function<Status()> may_retry;         // As in CuboidWork.
+  std::function<Status()> before_commit;
 };
 
 struct RoundOutcome {
@@ -47,6 +49,15 @@ Result<RoundOutcome> BuildRound(net::Network& network, Change& change, TableId i
 bool MustStartAgain(const pb::Table& table, cube::Kind kind);
 // Gives those cuboids every batch.
 Result<RoundOutcome> CatchUp(net::Network& network, Change& change, TableId id, cube::Kind kind);
+
+// The same inside a load's change, whose lock will do. The load commits the cells by making the
+// edit after its own. That changes nothing if a round has committed meanwhile, and a round that
+// commits afterwards is lost. The deadline is as in CuboidWork. Requires: `state` is as the load
+// will leave it, those cuboids lag there, and the change outlives the edit.
+using CuboidEdit = std::move_only_function<Status(pb::State&)>;
+Result<CuboidEdit> CatchUpWithin(net::Network& network, Change& change, const pb::State& state,
+                                 TableId id, cube::Kind kind,
+                                 std::chrono::steady_clock::time_point deadline);
 
 // Drops those cuboids, and rewrites their fragments without them. It also merges the files of the
 // `grown` fragments. Any cuboid in either that has lost a file, or was given up, is dropped too.

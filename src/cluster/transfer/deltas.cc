@@ -7,6 +7,7 @@
 #include "base/parallel.h"
 #include "cluster/snapshot.h"
 #include "schema/dictionary.h"
+#include "schema/labels.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -50,6 +51,19 @@ Status ForEachDelta(Files& files, const pb::Shard& shard,
     }
   }
   return {};
+}
+
+Status ForEachLabel(Files& files, const pb::Table& table, ColumnId column,
+                    const std::function<void(std::int64_t, std::string_view)>& use) {
+  const auto visit = [&](const pb::File&, const pb::DictionaryDelta& delta) {
+    for (const pb::ColumnDelta& added : delta.columns()) {
+      if (ColumnId{added.id()} != column) continue;
+      auto number = static_cast<std::int64_t>(added.first());
+      for (const std::string_view label : schema::SplitLabels(added.labels())) use(number++, label);
+    }
+    return Status();
+  };
+  return ForEachDelta(files, SoleShard(table, pb::SHARD_KIND_DICTIONARY), visit);
 }
 
 Result<pb::Shard> StoreDeltas(Files& files, std::uint64_t change, const pb::Shard& shard,

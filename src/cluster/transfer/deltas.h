@@ -9,6 +9,7 @@
 #include <functional>
 
 #include "base/column.h"
+#include "base/ids.h"
 #include "cluster/transfer/files.h"
 #include "schema/delta_cutter.h"
 #include "schema/purge.h"
@@ -38,6 +39,10 @@ Result<pb::DictionaryDelta> FetchDeltas(Files& files, const pb::Shard& shard);
 // Each of the shard's in turn, with its file. Only a few are in memory at once.
 Status ForEachDelta(Files& files, const pb::Shard& shard,
                     const std::function<Status(const pb::File&, pb::DictionaryDelta&)>& use);
+
+// Each label of a text column, in order, with its number.
+Status ForEachLabel(Files& files, const pb::Table& table, ColumnId column,
+                    const std::function<void(std::int64_t, std::string_view)>& use);
 
 // Stores what `fill` adds, in files that suit the shard's size. Returns the shard with only those
 // files, which may be none.

@@ -32,10 +32,19 @@ struct Cut {
 
 class Feeder::Impl {
  public:
-  Impl(net::Network& network, pb::BuildPlan plan, DropBuilder drop)
+  Impl(net::Network& network, pb::BuildPlan plan, DropBuilder drop, Keeping keeping)
       : plan_(std::move(plan)),
         peers_(network, plan_.nodes()),
-        stager_(peers_, plan_.change(), plan_.slices(), std::move(drop)) {
+        stager_(peers_, plan_.change(), plan_.slices(), std::move(drop)),
+        kept_(peers_, plan_, std::move(keeping)) {
+    // Without them, chunks are only larger.
+    if (plan_.has_common_paths()) {
+      auto common =
+          Files(network, plan_.nodes()).Get(plan_.common_paths()).and_then([](const Bytes& bytes) {
+            return fragment::CommonPaths::Read(bytes.view);
+          });
+      if (common) common_ = std::make_unique<const fragment::CommonPaths>(*std::move(common));
+    }
     for (const pb::BuildTarget& slice : plan_.slices()) {
       if (!slice.shares_chunks()) by_builders_.push_back(static_cast<int>(slices_.size()));
       slices_.push_back(SliceId{slice.key().id()});
@@ -81,9 +90,18 @@ class Feeder::Impl {
     const auto finish = [this]() -> Result<pb::FeedReceipt> {
       const PacedThread paced;
       SC_TRY(SendGathered(std::unique_lock(mutex_)));
-      return stager_.Finish();
+      pb::FeedReceipt receipt = SC_TRY(stager_.Finish());
+      kept_.Describe(receipt);
+      return receipt;
     };
     return std::async(std::launch::async, finish).get();
+  }
+
+  void Resend(std::span<const pb::Recall> recalls, const std::stop_token& stop) const {
+    std::async(std::launch::async, [&] {
+      const PacedThread paced;
+      kept_.Resend(recalls, stop);
+    }).get();
   }
 
  private:
@@ -116,12 +134,13 @@ class Feeder::Impl {
 
   Status Stage(const Cut& cut, std::size_t chunk, std::string_view bytes) {
     has_sent_ = true;
-    return stager_.Add(cut.targets[chunk], cut.chunks[chunk].size(), bytes);
+    return kept_.Stage(stager_, cut.targets[chunk], cut.chunks[chunk].size(), bytes);
   }
 
   Status Send(const fragment::Facts& facts) {
     const Cut cut = SC_TRY(CutBySlice(facts));
-    for (std::size_t chunk = 0; std::string& bytes : fragment::EncodeEach(facts, cut.chunks)) {
+    for (std::size_t chunk = 0;
+         std::string& bytes : fragment::EncodeEach(facts, cut.chunks, common_.get())) {
       SC_TRY(Stage(cut, chunk++, std::exchange(bytes, {})));
     }
     return {};
@@ -134,13 +153,15 @@ class Feeder::Impl {
     if (owned.empty()) return {};
     const std::vector<std::string_view> parts(owned.begin(), owned.end());
     const Cut cut = SC_TRY(CutBySlice(SC_TRY(fragment::DecodeEntities(parts))));
-    return fragment::RecodeEach(parts, cut.chunks,
+    return fragment::RecodeEach(parts, cut.chunks, common_.get(),
                                 std::bind_front(&Impl::Stage, this, std::cref(cut)));
   }
 
   const pb::BuildPlan plan_;
   Peers peers_;
   Stager stager_;
+  KeptChunks kept_;
+  std::unique_ptr<const fragment::CommonPaths> common_;
   std::vector<SliceId> slices_;
   std::vector<int> by_builders_;  // Places in `slices_`, of those with chunks of their own.
   std::atomic<bool> has_sent_ = false;
@@ -150,8 +171,9 @@ class Feeder::Impl {
   std::size_t gathered_rows_ = 0;
 };
 
-Feeder::Feeder(net::Network& network, pb::BuildPlan plan, DropBuilder drop)
-    : impl_(std::make_unique<Impl>(network, std::move(plan), std::move(drop))) {}
+Feeder::Feeder(net::Network& network, pb::BuildPlan plan, DropBuilder drop, Keeping keeping)
+    : impl_(std::make_unique<Impl>(network, std::move(plan), std::move(drop), std::move(keeping))) {
+}
 
 Feeder::~Feeder() = default;
 
@@ -164,5 +186,9 @@ std::vector<std::string> Feeder::HandOver(std::uint64_t most_bytes) {
 void Feeder::Adopt(std::string encoded) { impl_->Adopt(std::move(encoded)); }
 
 Result<pb::FeedReceipt> Feeder::Finish() { return impl_->Finish(); }
+
+void Feeder::Resend(std::span<const pb::Recall> recalls, const std::stop_token& stop) const {
+  impl_->Resend(recalls, stop);
+}
 
 }  // namespace shellcube::cluster

@@ -54,10 +54,6 @@ std::chrono::milliseconds PatienceFor(const pb::File& file, Clock::duration usua
       1500ms + 1s * (file.bytes() >> 20), std::chrono::ceil<std::chrono::milliseconds>(4 * usual));
 }
 
-void Rest(std::chrono::microseconds time) {
-  std::this_thread::sleep_for(std::min(time, kLongestRest));
-}
-
 template <class Response>
 Status Ask(Peers& peers, std::uint32_t node, const google::protobuf::Message& request,
            Bytes attachment, std::chrono::milliseconds timeout) {
@@ -266,7 +262,16 @@ Result<Bytes> Files::Get(const pb::File& file) {
 
 // Unverified, and cut short if every holder fails.
 std::string Files::GetParts(const pb::File& file, const RestAfter& rest_after, bool is_rescue) {
-  std::vector<std::uint32_t> holders(file.holders().rbegin(), file.holders().rend());
+  struct Source {
+    std::uint32_t node = 0;
+    Clock::time_point rested;
+  };
+  std::vector<Source> sources;
+  for (const std::uint32_t node : file.holders()) sources.push_back({.node = node});
+  Clock::time_point rested;
+  const auto after = [](std::chrono::microseconds rest) {
+    return Clock::now() + std::min(rest, kLongestRest);
+  };
   pb::GetPartRequest request;
   *request.mutable_file() = file;
   request.set_bytes(kPartBytes);
@@ -274,26 +279,31 @@ std::string Files::GetParts(const pb::File& file, const RestAfter& rest_after, b
   std::string bytes;
   bytes.reserve(std::min(file.bytes(), net::kMaxAttachmentBytes));
   Replies<pb::FilePart> replies(peers_);
-  while (bytes.size() < file.bytes() && !holders.empty()) {
+  while (bytes.size() < file.bytes() && !sources.empty()) {
+    // The first that has rested, so one that is busy, or supplies many, leaves more to the others.
+    rested = std::max(rested, Clock::now());
+    const auto source = std::ranges::min_element(
+        sources, {}, [&](const Source& one) { return std::max(one.rested, rested); });
+    std::this_thread::sleep_until(std::max(source->rested, rested));
     request.set_offset(bytes.size());
-    replies.Send(holders.back(), request, {}, kPartTimeout);
+    replies.Send(source->node, request, {}, kPartTimeout);
     const auto arrival = replies.Next();
     SC_CHECK(arrival.has_value());
     const auto& part = arrival->reply;
     if (!part || part->attachment.view.empty()) {
-      holders.pop_back();
+      sources.erase(source);
       continue;
     }
     bytes += part->attachment.view;
-    Rest(std::max(std::chrono::microseconds(part->message.rest_us()),
-                  rest_after(part->attachment.view.size())));
+    source->rested = after(std::chrono::microseconds(part->message.rest_us()));
+    rested = after(rest_after(part->attachment.view.size()));
   }
   return bytes;
 }
 
 Result<Bytes> Files::GetGently(const pb::File& file, const RestAfter& rest_after, bool is_rescue) {
   if (file.bytes() <= kPartBytes) {
-    Rest(rest_after(file.bytes()));
+    std::this_thread::sleep_for(std::min(rest_after(file.bytes()), kLongestRest));
     return Get(file);
   }
   std::string bytes = GetParts(file, rest_after, is_rescue);

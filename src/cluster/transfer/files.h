@@ -45,9 +45,9 @@ class Files {
   // The verified bytes, from any holder. code::kUnavailable if none can give them.
   Result<Bytes> Get(const pb::File& file);
 
-  // As Get, for a node's own use, but a megabyte at a time, and from the first holder that can give
-  // it. After each part it rests for as long as the holder asks, or as `rest_after` says for that
-  // many bytes if that is longer.
+  // As Get, for a node's own use, but a megabyte at a time. After each part it rests as
+  // `rest_after` says for that many bytes, and then asks the first holder that has had the rest
+  // that it asked for.
   using RestAfter = std::function<std::chrono::microseconds(std::size_t bytes)>;
   Result<Bytes> GetGently(const pb::File& file, const RestAfter& rest_after,
                           bool is_rescue = false);

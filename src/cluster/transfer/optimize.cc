@@ -7,10 +7,12 @@
 #include <cmath>
 #include <map>
 
+#include "cluster/commit/records.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/transfer/cuboid_rounds.h"
 #include "cluster/transfer/relayout.h"
+#include "cluster/waiting.h"
 #include "cube/chooser.h"
 #include "schema/column_changes.h"
 
@@ -23,11 +25,12 @@ constexpr std::size_t kSampledRows = 1 << 19;
 // Of the log's scanning. Less isn't worth a change of layout, and is within a choice's noise.
 constexpr double kLeastGain = 0.02;
 // For each fact. The first round is short, so that the most useful cuboids serve soon. Later ones
-// are long, since most nodes are idle while each one's largest cuboids are merged. The longest
-// takes a node with 3.75 million facts about 15 s, when it has no queries.
+// are long, since each waits for its slowest node. The longest takes a node with 3.75 million facts
+// about 15 s, when it has no queries. A command that somebody waits for goes twice as far.
 constexpr double kFirstRoundBuildNs = 250;
 constexpr double kRoundGrowth = 4;
 constexpr double kRoundBuildNs = 4000;
+constexpr double kUrgentRoundBuildNs = 8000;
 constexpr int kMostLostRounds = 8;
 // A choice that counted on cuboids which were given up is made again.
 constexpr int kMostChoices = 3;
@@ -35,6 +38,9 @@ constexpr int kMostChoices = 3;
 constexpr std::uint64_t kFragmentBytes = 4 << 20;
 constexpr std::size_t kMostFragments = 1024;
 constexpr std::chrono::seconds kProbeTimeout{3};
+// Longer than a night takes on a busy cluster. A purge may be waiting for the round meanwhile.
+constexpr std::chrono::minutes kLongestLoad{15};
+constexpr std::chrono::seconds kBetweenLooks{1};
 
 std::uint64_t BytesOf(std::span<const cube::NewCuboid> cuboids) {
   std::uint64_t bytes = 0;
@@ -42,15 +48,17 @@ std::uint64_t BytesOf(std::span<const cube::NewCuboid> cuboids) {
   return bytes;
 }
 
-// Every disk gets a fragment, unless they would be tiny.
-std::size_t FragmentsFor(const pb::State& state, std::uint64_t bytes, cube::BuildMemory memory) {
+// Every disk and every thread gets a fragment, unless they would be tiny.
+std::size_t FragmentsFor(const pb::State& state, std::uint64_t bytes, cube::BuildMemory memory,
+                         std::size_t threads) {
   std::size_t disks = 0;
   for (const pb::Node& node : state.nodes()) disks += node.disks();
+  const std::size_t places = std::max(disks, threads);
   // A smaller fragment isn't worth its files, even to give every disk one.
   constexpr std::uint64_t kTinyBytes = 256 << 10;
-  const std::size_t wanted =
-      std::clamp<std::size_t>(std::max(bytes / kFragmentBytes, std::min(disks, bytes / kTinyBytes)),
-                              1, std::max<std::size_t>(disks, 64));
+  const std::size_t wanted = std::clamp<std::size_t>(
+      std::max(bytes / kFragmentBytes, std::min(places, bytes / kTinyBytes)), 1,
+      std::max<std::size_t>(places, 64));
   constexpr std::uint64_t kRoomToGrow = 4;
   return std::min(std::max(wanted, kRoomToGrow * bytes / memory.most_footprint()), kMostFragments);
 }
@@ -123,8 +131,29 @@ class Optimizer {
                 "See 'shellcube status'.");
   }
 
+  // A load may be giving the cuboids its batch, and a round that commits meanwhile would waste
+  // that. This waits for only one, so steady loads can't starve it.
+  [[nodiscard]] Status AwaitLoad() const {
+    if (options_.urgency != Urgency::kBackground) return {};
+    const auto deadline = std::chrono::steady_clock::now() + kLongestLoad;
+    for (std::optional<std::uint64_t> awaited; std::chrono::steady_clock::now() < deadline;) {
+      const auto changes = SC_TRY(ChangesIn(SC_TRY(cluster_.catalog().List(kChangesPrefix))));
+      const auto load = std::ranges::find_if(changes, [&](const OpenChange& change) {
+        return TableId{change.record.table()} == id_ &&
+               change.record.lock() == pb::TABLE_LOCK_APPEND;
+      });
+      if (load == changes.end() || awaited.value_or(load->id()) != load->id()) break;
+      if (!std::exchange(awaited, load->id()))
+        spdlog::info("new cuboids wait for the {}", load->record.purpose());
+      if (!Sleep(options_.change.stop, kBetweenLooks))
+        return Fail(code::kCancelled, "it is stopping");
+    }
+    return {};
+  }
+
   Status Begin() {
     change_.reset();
+    SC_TRY(AwaitLoad());
     change_ = SC_TRY(Change::Begin(cluster_, options_.change));
     return CheckRepaired();
   }
@@ -172,7 +201,7 @@ class Optimizer {
     for (const pb::LearnedCuboid& cuboid : layout_.learned())
       planned_[cube::KindOf(cuboid)].bytes += cuboid.bytes();
     for (auto& [kind, planned] : planned_)
-      planned.fragments = FragmentsFor(state, planned.bytes, options.memory);
+      planned.fragments = FragmentsFor(state, planned.bytes, options.memory, options.threads);
     return choice;
   }
 
@@ -185,10 +214,13 @@ class Optimizer {
             .fragments = planned.fragments,
             .spread = std::max(share, builders_.threads),
             .entities = entities_,
-            .may_retry = [this] { return CheckRepaired(); }};
+            .may_retry = [this] { return CheckRepaired(); },
+            .before_commit = [this] { return AwaitLoad(); }};
   }
 
   Status Build(std::vector<cube::NewCuboid> rest) {
+    const double most_ns =
+        options_.urgency == Urgency::kBackground ? kRoundBuildNs : kUrgentRoundBuildNs;
     double round_ns = kFirstRoundBuildNs;
     for (int lost_rounds = 0; !rest.empty();) {
       const cube::Kind kind = cube::KindOf(rest.front().cuboid);
@@ -205,16 +237,19 @@ class Optimizer {
         SC_TRY(GiveBatches(kind));
         SC_TRY(Resume());
       }
+      const spdlog::stopwatch stopwatch;
       RoundOutcome round = SC_TRY(BuildRound(cluster_.network(), *change_, id_, RoundOf(now)));
+      spdlog::info("a round of {} cuboids took {:.2f} s", now.size(), stopwatch);
       change_.reset();
       layout_ = std::move(round.layout);
       if (round.is_lost) {
-        spdlog::info("a round of {} cuboids was lost to a removal", now.size());
+        spdlog::info("a round of {} cuboids was lost to a removal or a load", now.size());
         if (++lost_rounds < kMostLostRounds) continue;
-        return Fail(code::kConflict, "facts keep being purged while cuboids are being built");
+        return Fail(code::kConflict,
+                    "facts keep being purged or loaded while cuboids are being built");
       }
       lost_rounds = 0;
-      round_ns = std::min(kRoundGrowth * round_ns, kRoundBuildNs);
+      round_ns = std::min(kRoundGrowth * round_ns, most_ns);
       grown_.merge(round.fragments);
       rest = std::move(later);
       std::erase_if(rest, [&](const cube::NewCuboid& one) {

@@ -15,8 +15,8 @@ bool NeedsRepair(const pb::Health& health);
 
 enum class Urgency : std::uint8_t {
   kNow,  // Whatever the budgets allow.
-  // Only what would have paid for itself already, and only if that saves a telling share of the
-  // scans.
+  // No more than the cuboids would have saved the log's requests, and only if that saves a telling
+  // share of the scans. Each round gives way to a load that is under way.
   kBackground,
 };
 

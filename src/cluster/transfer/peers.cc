@@ -191,14 +191,6 @@ bool Peers::Suspect(std::uint32_t node) const {
   return found != watches_.end() && found->second->suspect;
 }
 
-std::size_t Peers::busy_nodes() const {
-  const std::scoped_lock lock(mutex_);
-  return std::ranges::count_if(watches_, [](const auto& named) {
-    const std::scoped_lock watching(named.second->mutex);
-    return !named.second->open.empty();
-  });
-}
-
 std::shared_ptr<Peers::Watch> Peers::WatchOf(std::uint32_t node) {
   const pb::Node* known = Find(node);
   if (known == nullptr) return nullptr;

@@ -23,7 +23,7 @@ namespace shellcube::cluster {
 
 using Nodes = google::protobuf::RepeatedPtrField<pb::Node>;
 
-// Among this many nodes, one is likely enough to fail during a build to stage everything twice.
+// Among this many nodes, one is likely enough to fail during a build to name reserve builders.
 inline constexpr int kManyNodes = 32;
 
 // While a request is open its node is probed, and a silent node fails all its requests with
@@ -76,9 +76,6 @@ class Peers {
   [[nodiscard]] bool WasOnlySlow(std::uint32_t node) const;
   // From now on it is waited for, however slow.
   void BearWith(std::uint32_t node);
-
-  // Those that have a request open.
-  [[nodiscard]] std::size_t busy_nodes() const;
 
   [[nodiscard]] const pb::Node* Find(std::uint32_t node) const;
   [[nodiscard]] const Nodes& nodes() const { return nodes_; }

@@ -139,7 +139,7 @@ pb::Table LaterBatches(const pb::Table& before, pb::Table table) {
 }
 
 bool Outgrows(const pb::Table& table, std::uint64_t rows) {
-  if (!table.has_layout()) return false;
+  if (!table.has_layout() || table.has_derived()) return false;
   const std::uint64_t planned = table.layout().planned_rows();
   return planned == 0 ? rows > 0 : rows >= std::max(kLeastRows, kGrowthFactor * planned);
 }

@@ -46,6 +46,7 @@ CollectedShapes CollectShapes(const Config& config, net::Network& network, Table
 void BackUpShapes(const Config& config, net::Network& network, pb::Backup& backup) {
   std::vector<Member> gateways = config.WithRole(net::Role::kGateway);
   for (const pb::Table& table : backup.tables()) {
+    if (table.has_derived()) continue;
     CollectedShapes collected = Collect(gateways, network, TableId{table.id()}, kBackupPatience);
     std::erase_if(gateways, [&](const Member& gateway) {
       return std::ranges::contains(collected.silent_gateways, gateway.name);

@@ -26,9 +26,9 @@ void ShareChunks(pb::BuildPlan& plan, std::uint64_t rows, std::size_t parts) {
   std::map<std::uint32_t, std::vector<pb::BuildTarget>> by_builder;
   for (const pb::BuildTarget& slice : plan.slices()) by_builder[slice.builders(0)].push_back(slice);
   plan.clear_slices();
-  std::map<std::uint32_t, std::size_t> reserved;  // Slices, by their last builder.
+  std::map<std::uint32_t, std::size_t> reserved;  // Slices, by their first reserve.
   const auto of_reserve = [&](const pb::BuildTarget& slice) -> std::size_t& {
-    return reserved[*slice.builders().rbegin()];
+    return reserved[slice.builders(std::min(slice.builders_size() - 1, 1))];
   };
   for (const auto& [builder, slices] : by_builder) {
     for (const auto group : std::views::chunk(slices, static_cast<std::ptrdiff_t>(together))) {

@@ -48,6 +48,7 @@ struct Outbox {
   std::mutex mutex;
   std::shared_ptr<Batch> batch;
   std::atomic<bool> missed = false;
+  std::atomic<std::chrono::steady_clock::time_point> rests_until;  // As its budget last asked.
 };
 
 }  // namespace
@@ -56,25 +57,49 @@ struct Outbox {
 // uses `peers_` once the Stager has gone.
 class Stager::Impl : public std::enable_shared_from_this<Impl> {
  public:
-  Impl(Peers& peers, std::uint64_t change, const Targets& targets, DropBuilder drop)
+  Impl(Peers& peers, std::uint64_t change, const Targets& targets, DropBuilder drop,
+       std::uint64_t feed, const pb::Pool* pool = nullptr)
       : peers_(peers),
         change_(change),
         targets_(targets),
         drop_(std::move(drop)),
+        feed_(feed),
+        pool_(pool),
         rows_(targets.size()) {
     for (const pb::BuildTarget& target : targets) {
+      builders_left_.emplace_back(target.builders());
       for (const std::uint32_t node : target.builders()) outboxes_[node];
     }
   }
 
-  Status Add(std::size_t index, std::uint64_t rows, std::string_view bytes) {
-    const pb::BuildTarget& target = targets_[static_cast<int>(index)];
-    rows_[index] += rows;
-    for (const std::uint32_t node : target.builders()) {
-      if (auto full = Append(node, target.key(), rows, bytes)) SC_TRY(Send(std::move(full)));
+  Chunk Enter(std::size_t target, std::uint64_t rows, std::string_view bytes) {
+    rows_[target] += rows;
+    return {.target = target, .number = ++chunks_, .rows = rows, .bytes = bytes};
+  }
+
+  Status SendTo(std::span<const std::uint32_t> builders, const Chunk& chunk) {
+    for (const std::uint32_t node : builders) {
+      if (auto full = Append(node, chunk)) SC_TRY(Send(std::move(full)));
       if (auto oldest = TakeSurplus()) SC_TRY(Send(std::move(oldest)));
     }
     return {};
+  }
+
+  Status Add(std::size_t target, std::uint64_t rows, std::string_view bytes) {
+    return SendTo(targets_[static_cast<int>(target)].builders(), Enter(target, rows, bytes));
+  }
+
+  Status Narrow(std::size_t target, int builders) {
+    const std::scoped_lock lock(mutex_);
+    builders_left_[target] = builders_left_[target].first(builders);
+    FailIfNoneIsLeft(target);
+    return status_;
+  }
+
+  void Abandon() {
+    const std::scoped_lock lock(mutex_);
+    status_ = Fail(code::kCancelled, "the feed was abandoned");
+    landed_.notify_all();
   }
 
   Result<pb::FeedReceipt> Finish() {
@@ -108,8 +133,8 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
 
  private:
   // Returns the node's batch if that has filled it.
-  std::shared_ptr<Batch> Append(std::uint32_t node, const pb::ShardKey& shard, std::uint64_t rows,
-                                std::string_view bytes) {
+  std::shared_ptr<Batch> Append(std::uint32_t node, const Chunk& chunk) {
+    const std::string_view bytes = chunk.bytes;
     Outbox& outbox = outboxes_.at(node);
     if (outbox.missed) return nullptr;
     const std::scoped_lock lock(outbox.mutex);
@@ -117,17 +142,18 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
       outbox.batch = std::make_shared<Batch>(node);
       outbox.batch->request.set_change(change_);
       outbox.batch->request.set_feed(feed_);
-      outbox.batch->request.set_sequence(++sequence_);
+      if (pool_ != nullptr) *outbox.batch->request.mutable_pool() = *pool_;
       outbox.batch->bytes.reserve(kBatchBytes + PaddedSize(2 * bytes.size()));
       const std::scoped_lock listing(mutex_);
       std::erase(opened_, node);
       opened_.push_back(node);
     }
     Batch& batch = *outbox.batch;
-    pb::StageChunksRequest::Chunk& chunk = *batch.request.add_chunks();
-    *chunk.mutable_shard() = shard;
-    chunk.set_rows(rows);
-    chunk.set_bytes(bytes.size());
+    pb::StageChunksRequest::Chunk& listed = *batch.request.add_chunks();
+    *listed.mutable_shard() = targets_[static_cast<int>(chunk.target)].key();
+    listed.set_number(chunk.number);
+    listed.set_rows(chunk.rows);
+    listed.set_bytes(bytes.size());
     batch.bytes.append(bytes).append(PaddedSize(bytes.size()) - bytes.size(), '\0');
     return batch.bytes.size() >= kBatchBytes ? std::move(outbox.batch) : nullptr;
   }
@@ -144,6 +170,7 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
 
   Status Send(std::shared_ptr<Batch> batch) {
     RestAfterMoving(batch->bytes.size());
+    std::this_thread::sleep_until(outboxes_.at(batch->node).rests_until.load());
     std::unique_lock lock(mutex_);
     SC_TRY(Await(lock, [this] {
       return flying_bytes_ < cores_ * kFlyingBytesEachCore &&
@@ -199,19 +226,21 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
 
   void GiveUp(std::uint32_t node, const Error& error) {
     if (outboxes_.at(node).missed.exchange(true)) return;
+    last_miss_ = error;
+    for (std::size_t target = 0; target < builders_left_.size(); ++target) FailIfNoneIsLeft(target);
+  }
+
+  void FailIfNoneIsLeft(std::size_t target) {
     const auto missed = [this](std::uint32_t builder) {
       return outboxes_.at(builder).missed.load();
     };
-    for (const pb::BuildTarget& target : targets_) {
-      if (!std::ranges::all_of(target.builders(), missed)) continue;
-      // A retry has a reserve builder, whose disks may have room.
-      const bool may_pass =
-          error.Is(code::kIo) || (error.Is(code::kDiskFull) && target.builders_size() == 1);
-      status_ = Fail(may_pass ? code::kUnavailable : error.sqlstate,
-                     std::format("can't stage data ({})", error.cause), error.remedy);
-      landed_.notify_all();
-      return;
-    }
+    if (!status_ || !std::ranges::all_of(builders_left_[target], missed)) return;
+    // A retry has reserve builders, whose disks may have room.
+    const bool may_pass = last_miss_.Is(code::kIo) ||
+                          (last_miss_.Is(code::kDiskFull) && builders_left_[target].size() == 1);
+    status_ = Fail(may_pass ? code::kUnavailable : last_miss_.sqlstate,
+                   std::format("can't stage data ({})", last_miss_.cause), last_miss_.remedy);
+    landed_.notify_all();
   }
 
   void Launch(std::unique_lock<std::mutex>& lock, std::shared_ptr<Batch> batch) {
@@ -221,13 +250,18 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
     const std::uint64_t ticket = ++tickets_;
     flying_[ticket];
     lock.unlock();
-    auto cancel = peers_.Send<pb::Done>(
+    auto cancel = peers_.Send<pb::BudgetGrant>(
         batch->node, batch->request, {.view = batch->bytes, .owner = batch}, kTimeout,
-        [self = shared_from_this(), batch, ticket](Result<net::Reply<pb::Done>> reply) {
+        [self = shared_from_this(), batch, ticket](Result<net::Reply<pb::BudgetGrant>> reply) {
           const std::scoped_lock relock(self->mutex_);
           self->flying_bytes_ -= batch->bytes.size();
           self->flying_.erase(ticket);
           batch->failed_at = std::chrono::steady_clock::now();
+          if (reply) {
+            self->outboxes_.at(batch->node).rests_until =
+                std::chrono::steady_clock::now() +
+                std::chrono::microseconds(reply->message.rest_us());
+          }
           if (!reply) self->failed_.emplace_back(batch, std::move(reply).error());
           self->landed_.notify_all();
         });
@@ -240,10 +274,11 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
   const Targets& targets_;
   const DropBuilder drop_;
   DroppedBuilders dropped_;
-  const std::uint64_t feed_ = RandomId();
+  const std::uint64_t feed_;
+  const pb::Pool* pool_;
   const std::size_t cores_ = std::max(CoreCount(), kLeastCores);
   std::vector<std::atomic<std::uint64_t>> rows_;
-  std::atomic<std::uint64_t> sequence_ = 0;
+  std::atomic<std::uint64_t> chunks_ = 0;
   std::map<std::uint32_t, Outbox> outboxes_;
 
   std::mutex mutex_;                  // Taken after an outbox's.
@@ -253,17 +288,37 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
   std::size_t flying_bytes_ = 0;
   std::uint64_t tickets_ = 0;
   std::vector<std::pair<std::shared_ptr<Batch>, Error>> failed_;
+  // Of each target: those that could have all its chunks, unless they are missed.
+  std::vector<std::span<const std::uint32_t>> builders_left_;
+  Error last_miss_;
   Status status_;
 };
 
-Stager::Stager(Peers& peers, std::uint64_t change, const Targets& targets, DropBuilder drop)
-    : impl_(std::make_shared<Impl>(peers, change, targets, std::move(drop))) {}
+Stager::Stager(Peers& peers, std::uint64_t change, const Targets& targets, DropBuilder drop,
+               std::uint64_t feed)
+    : impl_(std::make_shared<Impl>(peers, change, targets, std::move(drop), feed)) {}
+
+Stager::Stager(Peers& peers, const pb::BuildPlan& plan)
+    : impl_(std::make_shared<Impl>(peers, plan.change(), plan.cubes(), DropBuilder(), RandomId(),
+                                   &plan.pool())) {}
 
 Stager::~Stager() { impl_->CancelAll(); }
 
 Status Stager::Add(std::size_t target, std::uint64_t rows, std::string_view bytes) {
   return impl_->Add(target, rows, bytes);
 }
+
+Stager::Chunk Stager::Enter(std::size_t target, std::uint64_t rows, std::string_view bytes) {
+  return impl_->Enter(target, rows, bytes);
+}
+
+Status Stager::SendTo(std::span<const std::uint32_t> builders, const Chunk& chunk) {
+  return impl_->SendTo(builders, chunk);
+}
+
+Status Stager::Narrow(std::size_t target, int builders) { return impl_->Narrow(target, builders); }
+
+void Stager::Abandon() { impl_->Abandon(); }
 
 Result<pb::FeedReceipt> Stager::Finish() { return impl_->Finish(); }
 

@@ -4,9 +4,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string_view>
 
 #include "base/error.h"
+#include "base/random_id.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/transfer/dropped_builders.h"
 #include "cluster/transfer/peers.h"
@@ -33,16 +35,37 @@ constexpr std::uint64_t PaddedSize(std::uint64_t bytes) { return (bytes + 7) / 8
 // target has no builder left. Thread-safety: any number of threads may Add at once.
 class Stager {
  public:
-  // With no `drop`, it decides for itself. Requires: `peers` and `targets` outlive it.
-  Stager(Peers& peers, std::uint64_t change, const Targets& targets, DropBuilder drop = {});
+  struct Chunk {
+    std::size_t target = 0;
+    std::uint64_t number = 0;
+    std::uint64_t rows = 0;
+    std::string_view bytes;
+  };
+
+  // With no `drop`, it decides for itself. Only one that repeats an earlier one's chunks is given
+  // a `feed`. Requires: `peers` and `targets` outlive it.
+  Stager(Peers& peers, std::uint64_t change, const Targets& targets, DropBuilder drop = {},
+         std::uint64_t feed = RandomId());
+  // For lists of cells, to the plan's cubes and its pool. Requires: as above, for `plan`.
+  Stager(Peers& peers, const pb::BuildPlan& plan);
   Stager(const Stager&) = delete;
   Stager& operator=(const Stager&) = delete;
   ~Stager();
 
-  // Waits while too much is in flight. Requires: rows > 0.
+  // Gives it a number, and counts it in the receipt. Requires: rows > 0.
+  Chunk Enter(std::size_t target, std::uint64_t rows, std::string_view bytes);
+  // Waits while too much is in flight. Requires: they are among its target's builders.
+  Status SendTo(std::span<const std::uint32_t> builders, const Chunk& chunk);
+  // Both, for all the target's builders.
   Status Add(std::size_t target, std::uint64_t rows, std::string_view bytes);
 
-  // Requires: every Add has returned.
+  // From now on only so many of the target's first builders count as left.
+  Status Narrow(std::size_t target, int builders);
+
+  // Whatever waits, now or later, fails with code::kCancelled.
+  void Abandon();
+
+  // Requires: every other call has returned.
   Result<pb::FeedReceipt> Finish();
 
  private:

@@ -10,15 +10,15 @@
 #include <mutex>
 #include <random>
 #include <ranges>
+#include <utility>
 
 #include "base/random_id.h"
 #include "cluster/commit/bootstrap.h"
 #include "cluster/commit/records.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/transfer/peers.h"
-#include "cluster/witness/promises.h"
 #include "cluster/witness/quorum.h"
-#include "store/takeover_tag.h"
+#include "cluster/witness/witness_client.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -31,6 +31,16 @@ constexpr auto kAnnouncementTimeout = 10s;
 constexpr auto kAskingTimeout = 2s;
 // A thousand nodes may be starting, and a witness has no time to connect to them all.
 constexpr std::size_t kMostAskedAtOnce = 2 * Canvass::kMostNeeded;
+
+// No reader asks a node that isn't a witness.
+void TellOfFork(net::Network& network, const pb::Root& root, const pb::Fork& fork) {
+  pb::WitnessRequest request;
+  *request.mutable_fork() = fork;
+  for (const pb::Node& node : root.contacts()) {
+    network.Send<pb::WitnessReply>(net::NodeAt(node.address(), node.id()), request, {},
+                                   kAnnouncementTimeout, [](const auto&) {});
+  }
+}
 
 }  // namespace
 
@@ -97,29 +107,36 @@ Status Announce(net::Network& network, const Snapshot& snapshot,
     std::condition_variable changed;
     int open = 0;
     int synced = 0;
-    bool has_leapt = false;
-    std::vector<pb::Node> unable;
+    bool is_superseded = false;
+    bool has_told_of_fork = false;
+    pb::Root root;
   };
   const auto& ring = snapshot.state.ring();
   const auto tally = std::make_shared<Tally>();
   tally->open = ring.size();
+  tally->root = snapshot.root;
   pb::WitnessRequest request;
   *request.mutable_root() = snapshot.root;
   request.mutable_root()->set_published(true);
   request.set_known_version(snapshot.root.version());
+  request.set_known_id(IdOf(snapshot.root));
   for (const pb::Node& node : snapshot.state.nodes()) {
     network.Send<pb::WitnessReply>(
         net::NodeAt(node.address(), node.id()), request, {}, kAnnouncementTimeout,
-        [tally, node, counts = std::ranges::contains(ring, node.id()),
-         version = snapshot.root.version()](const auto& reply) {
+        [&network, tally, counts = std::ranges::contains(ring, node.id())](const auto& reply) {
+          const pb::Root& root = tally->root;
+          std::unique_lock lock(tally->mutex);
+          if (reply && reply->message.has_fork() && !std::exchange(tally->has_told_of_fork, true)) {
+            lock.unlock();
+            TellOfFork(network, root, reply->message.fork());
+            lock.lock();
+          }
           if (!counts) return;
-          const std::scoped_lock lock(tally->mutex);
           --tally->open;
-          if (reply && reply->message.version() >= version) {
+          if (reply && reply->message.version() >= root.version()) {
             ++tally->synced;
-            tally->has_leapt |= store::HasLeapt(version, reply->message.version());
-          } else if (reply && reply->message.cannot_sync()) {
-            tally->unable.push_back(node);
+            tally->is_superseded |= reply->message.has_root() &&
+                                    reply->message.root().incarnation() != root.incarnation();
           }
           tally->changed.notify_one();
         });
@@ -128,15 +145,17 @@ Status Announce(net::Network& network, const Snapshot& snapshot,
   tally->changed.wait_for(lock, patience, [&] {
     return tally->open == 0 || tally->synced >= WriteQuorum(ring.size());
   });
-  // A takeover that heard fewer than three of these witnesses can't keep them from publishing.
-  if (tally->has_leapt) {
-    return Fail(code::kConflict, "the cluster was recovered while the change was being published",
-                "Run the same command again.");
+  // A recovery that heard fewer than three of these witnesses can't keep them from publishing.
+  if (!tally->is_superseded) return {};
+  return Fail(code::kConflict, "a recovery began while the change was being published",
+              "See 'shellcube status', and run the same command again.");
+}
+
+Status CheckNoFork(net::Network& network, std::span<const pb::Node> nodes) {
+  for (const auto& reply : AskForRoots(network, nodes)) {
+    if (reply && reply->has_fork()) return std::unexpected(Explain(reply->fork()));
   }
-  if (tally->synced >= WriteQuorum(ring.size()) || patience == 0ms) return {};
-  const std::vector<pb::Node> unable = tally->unable;
-  lock.unlock();
-  return CheckNoPromises(network, unable);
+  return {};
 }
 
 Canvass::Canvass(const Config& config, net::Network& network)

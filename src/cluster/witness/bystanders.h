@@ -32,10 +32,13 @@ Status CheckPublishable(net::Network& network, const pb::Root& root,
                         std::chrono::milliseconds patience);
 
 // Tells every node that the root is published. Returns once a write quorum of the ring have synced
-// that, or all have answered, or after `patience`. Fails if their answers show that a takeover may
+// that, or all have answered, or after `patience`. Fails if their answers show that a recovery may
 // give the version up. Requires: it is published, and this is no network thread.
 Status Announce(net::Network& network, const Snapshot& snapshot,
                 std::chrono::milliseconds patience);
+
+// code::kUnavailable if one of them knows of a fork. Requires: this is no network thread.
+Status CheckNoFork(net::Network& network, std::span<const pb::Node> nodes);
 
 // A restarted witness's search of the other nodes for a later root than the witnesses' disks have.
 // Thread-safety: one owner at a time, never a network thread.

@@ -52,7 +52,27 @@ bool Replaces(const pb::Root& root, const pb::Root& held);
 // The one that outranks the other, in a ballot high enough to replace it.
 pb::Root MergeRoots(const pb::Root& a, const pb::Root& b);
 
-// Whether they show that two different versions were published under one number.
+// A recovery begins a new *incarnation*. Its root is *pending* until the command publishes it,
+// which nobody else may do.
+inline bool IsPending(const pb::Root& root) {
+  return root.incarnation() != 0 && root.lineage_size() == 1 && !root.published();
+}
+
+using Heads = google::protobuf::RepeatedPtrField<pb::Head>;
+
+pb::Head HeadOf(const pb::Root& root);
+// The same, of the last version that the root shows may have been acknowledged.
+pb::Head AcceptedHeadOf(const pb::Root& root);
+// Keeps only the highest version of each incarnation, and its rivals.
+void AddHead(Heads& heads, const pb::Head& head);
+
+// Whether a recovery in the root's past had heard of that version, or of a later one.
+bool Supersedes(const pb::Root& root, const pb::Head& head);
+// Whether the root shows that a recovery which superseded it has finished, or that it has itself.
+bool Settles(const pb::Root& root, const pb::Head& head);
+
+// Whether they show that two different versions were published under one number, or are of two
+// incarnations of which neither has superseded all that the other may have acknowledged.
 bool Diverge(const pb::Root& a, const pb::Root& b);
 // The same for epochs, however long before `later` the root was published.
 bool Diverge(const pb::State& later, const pb::Root& root);

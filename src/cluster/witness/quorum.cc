@@ -4,23 +4,25 @@
 #include <ranges>
 #include <utility>
 
-#include "store/takeover_tag.h"
-
 namespace shellcube::cluster {
 namespace {
 
-// Keeps the later fork. Nothing commits during one, so only a takeover's leap leaves it far behind.
+// Adds the news, and drops what `highest` has settled.
 void NoteFork(pb::Fork& fork, const pb::Fork& news, const pb::Root& highest) {
-  const auto rank = [](const pb::Fork& one) {
-    return std::pair(one.version(), !one.found_by().empty());
-  };
-  if (rank(news) > rank(fork)) fork = news;
-  if (fork.version() > 0 && fork.version() + kLineageLength < highest.version()) fork.Clear();
+  for (const pb::Head& head : news.heads()) {
+    if (Settles(highest, head)) continue;
+    AddHead(*fork.mutable_heads(), head);
+    if (fork.found_by().empty()) fork.set_found_by(news.found_by());
+  }
+  erase_if(*fork.mutable_heads(), [&](const pb::Head& head) { return Settles(highest, head); });
+  if (fork.heads().empty()) return fork.Clear();
+  fork.set_version(std::ranges::max(fork.heads(), {}, &pb::Head::version).version());
 }
 
-pb::Fork ForkOf(const pb::Root& a, const pb::Root& b) {
+template <class... Roots>
+pb::Fork ForkOf(const Roots&... roots) {
   pb::Fork fork;
-  fork.set_version(std::max(a.version(), b.version()));
+  ((*fork.add_heads() = AcceptedHeadOf(roots)), ...);
   return fork;
 }
 
@@ -55,11 +57,12 @@ bool SameWitnesses(const pb::Root& a, const pb::Root& b) {
 }
 
 bool WitnessMemory::Takes(const pb::WitnessRequest& request) const {
-  if (!Replaces(request.root(), root_)) return false;
-  // An order names the stamp of the node's vote. After a restart it may be far behind the cluster.
-  if (request.takeover()) return (request.boot() ^ stamp_) >> 32U == 0;
-  return caught_up_ && !Diverge(request.root(), root_) &&
-         (fork_.version() == 0 || store::HasLeapt(fork_.version(), request.root().version()));
+  const pb::Root& root = request.root();
+  if (!Replaces(root, root_) || Diverge(root, root_)) return false;
+  // An order names the stamp that the plan heard. After a restart it may be far behind the cluster.
+  if (request.is_order()) return (request.boot() ^ stamp_) >> 32U == 0;
+  return caught_up_ && !IsPending(root) &&
+         std::ranges::all_of(fork_.heads(), [&](const auto& head) { return Settles(root, head); });
 }
 
 void WitnessMemory::OnRead(pb::Root stored, bool is_whole, bool has_past) {
@@ -84,7 +87,10 @@ pb::WitnessReply WitnessMemory::Answer(const pb::WitnessRequest& request) {
     ++stamp_;
   }
   NoteFork(fork_, request.fork(), root_);
-  if (Diverge(request.root(), root_)) NoteFork(fork_, ForkOf(request.root(), root_), root_);
+  if (IsPending(root_)) NoteFork(fork_, ForkOf(root_), root_);
+  if (!request.is_order() && !IsPending(root_) && Diverge(request.root(), root_)) {
+    NoteFork(fork_, ForkOf(request.root(), root_), root_);
+  }
 
   pb::WitnessReply reply;
   reply.set_version(root_.version());
@@ -106,6 +112,7 @@ pb::WitnessReply WitnessMemory::Answer(const pb::WitnessRequest& request) {
 }
 
 void Hearsay::Learn(const pb::Root& root) {
+  if (IsPending(root)) return NoteFork(fork, ForkOf(root), *highest);
   if (Diverge(root, *highest)) return NoteFork(fork, ForkOf(root, *highest), *highest);
   if (root.published() && root.version() > published->version()) {
     published = std::make_shared<pb::Root>(root);
@@ -115,9 +122,11 @@ void Hearsay::Learn(const pb::Root& root) {
   NoteFork(fork, {}, *highest);
 }
 
+void Hearsay::Learn(const pb::Fork& news) { NoteFork(fork, news, *highest); }
+
 void Hearsay::LearnPublished(pb::Root root) { Learn(AsPublished(std::move(root))); }
 
-void Hearsay::Dispute() { NoteFork(fork, ForkOf(*highest, {}), *highest); }
+void Hearsay::Dispute() { NoteFork(fork, ForkOf(*highest), *highest); }
 
 Inquiry::Inquiry(Hearsay& hearsay, Kind kind, std::string recovering, std::uint64_t boot)
     : hearsay_(hearsay), kind_(kind) {
@@ -149,7 +158,7 @@ Inquiry::Step Inquiry::NewRound() {
 
 std::vector<std::uint32_t> Inquiry::Unanswered() const {
   std::vector<std::uint32_t> nodes = WitnessesOf(*root_);
-  // Any witness may yet bring word of a publication, or of a takeover.
+  // Any witness may yet bring word of a publication, or of `recover`.
   if (needed_version_ || request_.has_fork()) return nodes;
   std::erase_if(nodes, [&](std::uint32_t node) {
     const auto found = answers_.find(node);
@@ -186,7 +195,7 @@ Inquiry::Step Inquiry::OnReply(int round, std::uint32_t node, const pb::WitnessR
     theirs.set_endorsed(reply.endorsed());
     hearsay_.Learn(theirs);
   }
-  if (reply.has_fork()) NoteFork(hearsay_.fork, reply.fork(), *hearsay_.highest);
+  if (reply.has_fork()) hearsay_.Learn(reply.fork());
   hearsay_.stamps[node] = reply.stamp();
   if (round == round_) {
     const auto before = stamps_before_.find(node);

@@ -57,7 +57,7 @@ class WitnessMemory {
   // What its disks say now, until it has caught up. See WitnessRecord::Reading.
   void OnRead(pb::Root stored, bool is_whole, bool has_past);
   void OnSynced(const pb::Root& root);
-  // Requires: it has synced what a recovery gave since it started, or a takeover's root.
+  // Requires: it has synced what an inquiry gave since it started, or a root that was ordered.
   void OnCaughtUp() { caught_up_ = true; }
   pb::WitnessReply Answer(const pb::WitnessRequest& request);
 
@@ -84,6 +84,7 @@ struct Hearsay {
 
   // Any committed root may be learnt, from any source.
   void Learn(const pb::Root& root);
+  void Learn(const pb::Fork& news);
   void LearnPublished(pb::Root root);
   // For when something shows that `highest` contradicts a published version.
   void Dispute();

@@ -12,13 +12,13 @@
 #include <utility>
 
 #include "base/random_id.h"
+#include "base/test_point.h"
 #include "cluster/commit/records.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/bystanders.h"
-#include "cluster/witness/promises.h"
+#include "cluster/witness/old_promises.h"
 #include "cluster/witness/quorum.h"
 #include "cluster/witness/witness_client.h"
-#include "store/takeover_tag.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -51,17 +51,18 @@ class Witness::Impl {
         name_(self.name),
         record_(self.disks, std::move(is_usable), std::move(make_room),
                 config.LockOf(self).replace_extension("roster")),
-        promises_(config.LockOf(self).replace_extension("promises")),
         peers_(std::make_shared<WitnessClient>(config, network)),
         canvass_(config, network),
         memory_({}, boot_) {
     ReadRecord();
+    pb::WitnessRequest promised;
+    *promised.mutable_fork() = ReadOldPromises(config.LockOf(self).replace_extension("promises"));
+    peers_->Learn(memory_.Answer(promised).fork());
     network.Handle<pb::WitnessRequest>(
         {net::Role::kAdmin, net::Role::kNode, net::Role::kGateway, net::Role::kController},
         [this](pb::WitnessRequest request, std::shared_ptr<net::Call> call) {
           Serve(std::move(request), std::move(call));
         });
-    ServeTakeovers();
     catcher_ = std::jthread([this](const std::stop_token& stop) {
       CatchUp(stop);
       GuardRecord(stop);
@@ -70,11 +71,12 @@ class Witness::Impl {
 
   bool caught_up() {
     const std::lock_guard lock(mutex_);
-    return memory_.caught_up() && has_record_ && !promises_.is_bound(memory_.root().version());
+    return memory_.caught_up() && has_record_ && !IsPending(memory_.root());
   }
 
-  bool IsLeaving(std::uint64_t version) {
-    return promises_.is_bound(version) || store::HasLeapt(version, Remembered().version());
+  bool MayClean(std::uint64_t incarnation) {
+    const std::lock_guard lock(mutex_);
+    return memory_.root().incarnation() == incarnation && !memory_.Answer({}).has_fork();
   }
 
   std::optional<pb::Root> Published() {
@@ -92,7 +94,7 @@ class Witness::Impl {
 
   void Serve(pb::WitnessRequest request, std::shared_ptr<net::Call> call) {
     std::unique_lock lock(mutex_);
-    if (memory_.Takes(request) && !promises_.is_bound(request.root().version())) {
+    if (memory_.Takes(request)) {
       std::erase_if(waiting_, [](const Waiting& old) { return old.call->cancelled().load(); });
       waiting_.push_back({std::move(request), std::move(call)});
       news_.notify_one();
@@ -106,60 +108,15 @@ class Witness::Impl {
   // Requires: mutex_ is held.
   pb::WitnessReply Answer(const pb::WitnessRequest& request) {
     pb::WitnessReply reply = memory_.Answer(request);
-    reply.set_cannot_sync(!has_record_ || promises_.is_bound(reply.version()));
+    reply.set_cannot_sync(!has_record_ || IsPending(memory_.root()));
+    reply.set_machine_boot(OwnBoot());
+    reply.set_uptime_ms(UptimeMs());
     return reply;
-  }
-
-  void ServeTakeovers() {
-    ServeOnSyncer<pb::TakeoverProposal>({net::Role::kAdmin}, [this](const auto& proposal) {
-      return Vote([&](const pb::WitnessReply& own) {
-        return promises_.Vote(proposal, own.root(), own.stamp());
-      });
-    });
-    ServeOnSyncer<pb::TakeoverVoteRequest>({net::Role::kNode}, [this](const auto& request) {
-      return Vote([&](const pb::WitnessReply& own) { return promises_.Vote(request, own.root()); });
-    });
-    ServeOnSyncer<pb::PromisesRequest>(
-        {net::Role::kAdmin, net::Role::kGateway, net::Role::kController},
-        [this](const auto&) { return promises_.Beyond(Remembered().version()); });
-  }
-
-  // For requests that wait for a disk. `answer` gives the Result of a message.
-  template <class Request, class Handler>
-  void ServeOnSyncer(std::vector<net::Role> allowed, Handler answer) {
-    network_.Handle<Request>(
-        std::move(allowed), [this, answer](Request request, std::shared_ptr<net::Call> call) {
-          const std::lock_guard lock(mutex_);
-          chores_.emplace_back([answer, request = std::move(request), call = std::move(call)] {
-            const auto reply = answer(request);
-            if (!reply) return call->Fail(reply.error());
-            call->Respond(*reply);
-          });
-          news_.notify_one();
-        });
-  }
-
-  Result<pb::TakeoverVote> Vote(
-      const std::function<Result<bool>(const pb::WitnessReply&)>& decide) {
-    const std::lock_guard writing(disk_mutex_);
-    std::unique_lock lock(mutex_);
-    const pb::WitnessReply own = memory_.Answer({});
-    lock.unlock();
-    pb::TakeoverVote vote;
-    vote.set_is_for(SC_TRY(decide(own)));
-    vote.set_version(own.version());
-    vote.set_stamp(own.stamp());
-    return vote;
   }
 
   void SyncNews(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    while (news_.wait(lock, stop, [&] { return !waiting_.empty() || !chores_.empty(); })) {
-      for (const auto& chore : std::exchange(chores_, {})) {
-        lock.unlock();
-        chore();
-        lock.lock();
-      }
+    while (news_.wait(lock, stop, [&] { return !waiting_.empty(); })) {
       std::vector<Waiting> batch = std::exchange(waiting_, {});
       // The highest goes first, so that one sync serves them all.
       std::ranges::stable_sort(batch, Outranks, [](const Waiting& one) -> const pb::Root& {
@@ -169,9 +126,12 @@ class Witness::Impl {
         const bool takes = memory_.Takes(one.request);
         lock.unlock();
         // If this fails, the answer shows the old version, and so acknowledges nothing.
-        const bool synced = takes && Sync(one.request.root());
+        const bool is_order = takes && one.request.is_order();
+        const bool synced =
+            takes && (!is_order || FailPoint("recover.node_takes")) && Sync(one.request.root());
+        if (synced && is_order) HoldPoint("recover.node_answers");
         lock.lock();
-        if (synced && one.request.takeover()) memory_.OnCaughtUp();
+        if (synced && is_order) memory_.OnCaughtUp();
         const pb::WitnessReply reply = Answer(one.request);
         lock.unlock();
         one.call->Respond(reply);
@@ -184,12 +144,11 @@ class Witness::Impl {
   bool Sync(const pb::Root& root, bool is_confirmed = false) {
     const std::lock_guard writing(disk_mutex_);
     const pb::Root own = Remembered();
-    if (Outranks(root, own) && promises_.is_bound(root.version())) return false;
+    if (Diverge(root, own)) return false;
     if (!record_.Write(Outranks(root, own) ? root : own, is_confirmed || HasCaughtUp())) {
       spdlog::warn("no disk can keep the witness's record of version {}", root.version());
       return false;
     }
-    promises_.Fulfil(root.version());
     const std::lock_guard lock(mutex_);
     memory_.OnSynced(root);
     return true;
@@ -202,22 +161,9 @@ class Witness::Impl {
     memory_.OnRead(std::move(reading.root), reading.is_whole, reading.has_past);
   }
 
-  // A node can't reach the catalog itself.
-  void SettlePromises() {
-    const pb::Root own = Remembered();
-    promises_.Settle(network_, id_, own, [&](const pb::Takeover& takeover) {
-      pb::TakeoverProposal agreed;
-      *agreed.mutable_takeover() = takeover;
-      *agreed.mutable_heard() = own.lineage();
-      const Result<pb::Root> catalogs = AskController(RandomId(), agreed);
-      return catalogs && SameVersion(*catalogs, takeover.root());
-    });
-  }
-
   // A disk may be emptied, damaged or swapped under a running node, and one may come late.
   void GuardRecord(const std::stop_token& stop) {
     while (Sleep(stop, kRecordCheckInterval)) {
-      SettlePromises();
       const WitnessRecord::Reading reading = record_.Read();
       std::ranges::for_each(reading.roots, std::bind_front(&Impl::HearFromDisk, this));
       const std::lock_guard writing(disk_mutex_);
@@ -247,6 +193,13 @@ class Witness::Impl {
     return memory_.root();
   }
 
+  // Whether it would still know of a fork, if it had that root.
+  bool IsUnsettled(const pb::Root& root) {
+    const std::lock_guard lock(mutex_);
+    return !std::ranges::all_of(memory_.Answer({}).fork().heads(),
+                                [&](const pb::Head& head) { return Settles(root, head); });
+  }
+
   bool HasCaughtUp() {
     const std::lock_guard lock(mutex_);
     return memory_.caught_up();
@@ -255,7 +208,6 @@ class Witness::Impl {
   void CatchUp(const std::stop_token& stop) {
     for (std::size_t attempt = 0; !stop.stop_requested() && !HasCaughtUp(); ++attempt) {
       ReadRecord();
-      SettlePromises();
       const Result<pb::Root> root = TryToCatchUp(attempt);
       if (root && CheckHistory(*root) && Sync(*root, true)) {
         spdlog::info("the witness has caught up, at version {}", root->version());
@@ -299,7 +251,7 @@ class Witness::Impl {
       if (const auto confirmed = AskController(attempt, pb::ConfirmedRootRequest())) {
         const pb::Root own = Remembered();
         const bool follows = Outranks(*confirmed, own) || SameVersion(*confirmed, own);
-        if (follows && !Diverge(*confirmed, own)) return *confirmed;
+        if (follows && !Diverge(*confirmed, own) && !IsUnsettled(*confirmed)) return *confirmed;
         return FromPeers(Inquiry::Kind::kCatchUp);  // They must hear of this node's root.
       }
     }
@@ -342,7 +294,6 @@ class Witness::Impl {
   const std::uint32_t id_;
   const std::string name_;
   WitnessRecord record_;
-  Promises promises_;
   const std::uint64_t boot_ = RandomId();
   const std::shared_ptr<WitnessClient> peers_;
   Canvass canvass_;
@@ -352,7 +303,6 @@ class Witness::Impl {
   std::condition_variable_any news_;
   WitnessMemory memory_;
   std::vector<Waiting> waiting_;
-  std::vector<std::function<void()>> chores_;
   std::atomic<bool> has_record_ = true;
 
   std::jthread syncer_{[this](const std::stop_token& stop) { SyncNews(stop); }};
@@ -367,7 +317,7 @@ Witness::Witness(const Config& config, net::Network& network, const Member& self
 Witness::~Witness() = default;
 
 bool Witness::caught_up() const { return impl_->caught_up(); }
-bool Witness::IsLeaving(std::uint64_t version) const { return impl_->IsLeaving(version); }
+bool Witness::MayClean(std::uint64_t incarnation) const { return impl_->MayClean(incarnation); }
 std::optional<pb::Root> Witness::Published() const { return impl_->Published(); }
 
 }  // namespace shellcube::cluster

@@ -25,10 +25,10 @@ class Witness {
           WitnessRecord::IsUsable is_usable, WitnessRecord::MakeRoom make_room);
   ~Witness();
 
-  // Whether it has caught up, a disk has its root, and no promise keeps it from following.
+  // Whether it has caught up, and a disk has its root, which isn't an unfinished recovery's.
   [[nodiscard]] bool caught_up() const;
-  // Whether a takeover has given up that version's history, or is about to.
-  [[nodiscard]] bool IsLeaving(std::uint64_t version) const;
+  // Whether it is of that incarnation, and knows of no other history that may need its files.
+  [[nodiscard]] bool MayClean(std::uint64_t incarnation) const;
   // Its root, if it knows that to be published, and its history is in no doubt.
   [[nodiscard]] std::optional<pb::Root> Published() const;
 

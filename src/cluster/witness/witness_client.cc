@@ -30,6 +30,8 @@ constexpr std::size_t kSeedsAtOnce = 5;
 constexpr std::size_t kMostOpenRequests = 40;
 // The nodes that answered last are remembered: all seven witnesses, and a few that replace them.
 constexpr std::size_t kMostResponsive = 10;
+// Over this time two machines' uptimes drift apart by some milliseconds at most.
+constexpr std::int64_t kLeadHoldsMs = 60'000;
 
 const pb::Node* FindContact(const pb::Root& root, std::uint32_t id) {
   const auto found = std::ranges::find(root.contacts(), id, &pb::Node::id);
@@ -47,18 +49,17 @@ std::string NamesOf(const pb::Root& root, const std::vector<std::uint32_t>& ids)
 // Why an inquiry hasn't ended, and who is needed.
 std::unexpected<Error> NoQuorum(const Inquiry& inquiry, const Hearsay& hearsay) {
   const pb::Root& root = inquiry.root();
-  if (root.version() == 0) {
-    return Fail(code::kUnavailable, "neither the nodes nor the catalog said what the epoch is",
-                "Start the cluster, or see `shellcube status` and the leading controller's log.");
-  }
   const auto fail = [](const std::string& why, const std::string& remedy) {
     return Fail(code::kUnavailable, "the epoch can't be confirmed: " + why,
                 remedy + " `shellcube recover` says what going on regardless may lose.");
   };
-  if (const pb::Fork& fork = hearsay.fork; fork.version() > 0) {
-    return fail(std::format("{} has another history than the witnesses",
-                            fork.found_by().empty() ? "a member" : fork.found_by()),
-                "One of the two must be given up.");
+  if (hearsay.fork.version() > 0) {
+    const Error fork = Explain(hearsay.fork);
+    return Fail(code::kUnavailable, "the epoch can't be confirmed: " + fork.cause, fork.remedy);
+  }
+  if (root.version() == 0) {
+    return Fail(code::kUnavailable, "neither the nodes nor the catalog said what the epoch is",
+                "Start the cluster, or see `shellcube status` and the leading controller's log.");
   }
   const Inquiry::Roll roll = inquiry.CallRoll();
   if (std::ssize(roll.empty) > kMostFaults) {
@@ -93,6 +94,23 @@ std::unexpected<Error> NoQuorum(const Inquiry& inquiry, const Hearsay& hearsay) 
 
 }  // namespace
 
+Error Explain(const pb::Fork& fork) {
+  if (std::ranges::all_of(fork.heads(), &pb::Head::is_pending)) {
+    return Fail(code::kUnavailable, "a recovery is under way, or was interrupted",
+                "Unless `shellcube recover` is still running, run it again.")
+        .error();
+  }
+  const auto describe = [](std::string* text, const pb::Head& head) {
+    *text += std::format("version {} of incarnation {:x}", head.version(), head.incarnation());
+  };
+  return Fail(code::kUnavailable,
+              std::format("{} has another history than the witnesses ({})",
+                          fork.found_by().empty() ? "a member" : fork.found_by(),
+                          absl::StrJoin(fork.heads(), ", against ", describe)),
+              "Each keeps its files. `shellcube recover` compares them, for you to choose one.")
+      .error();
+}
+
 struct WitnessClient::Errand {
   Inquiry inquiry;
   Clock::time_point began;
@@ -117,6 +135,11 @@ void WitnessClient::Learn(const pb::Root& root) {
   hearsay_.Learn(root);
 }
 
+void WitnessClient::Learn(const pb::Fork& fork) {
+  const Lock lock(mutex_);
+  hearsay_.Learn(fork);
+}
+
 void WitnessClient::Dispute(const pb::Root& root) {
   const Lock lock(mutex_);
   hearsay_.Learn(root);
@@ -136,6 +159,25 @@ bool WitnessClient::TakeWishForNews() {
 std::vector<std::uint32_t> WitnessClient::Responsive() {
   const Lock lock(mutex_);
   return responsive_;
+}
+
+Leads WitnessClient::Uptimes() {
+  Leads leads{{OwnBoot(), {}}};
+  const Lock lock(mutex_);
+  for (const auto& [boot, timed] : uptimes_)
+    if (UptimeMs() - timed.asked_ms < kLeadHoldsMs) leads.emplace(boot, timed.lead);
+  return leads;
+}
+
+void WitnessClient::NoteUptime(const pb::WitnessReply& reply, std::int64_t asked_ms) {
+  if (reply.machine_boot() == 0) return;
+  const std::int64_t now_ms = UptimeMs();
+  const Lock lock(mutex_);
+  std::erase_if(uptimes_,
+                [&](const auto& one) { return now_ms - one.second.asked_ms >= kLeadHoldsMs; });
+  uptimes_[reply.machine_boot()] = {
+      .lead = {.least_ms = reply.uptime_ms() - now_ms, .most_ms = reply.uptime_ms() - asked_ms},
+      .asked_ms = asked_ms};
 }
 
 void WitnessClient::Start(Inquiry::Kind kind, std::chrono::milliseconds patience, Callback done) {
@@ -239,11 +281,13 @@ void WitnessClient::Advance(const ErrandPtr& errand, Inquiry::Step step, Reach r
   const int round = errand->inquiry.round();
   lock.unlock();
   for (const Target& target : targets) {
-    network_.Send<pb::WitnessReply>(
-        net::NodeAt(target.address, target.node), request, {}, kRequestTimeout,
-        [self = shared_from_this(), errand, round, node = target.node](const auto& reply) {
-          self->OnReply(errand, round, node, reply);
-        });
+    network_.Send<pb::WitnessReply>(net::NodeAt(target.address, target.node), request, {},
+                                    kRequestTimeout,
+                                    [self = shared_from_this(), errand, round, node = target.node,
+                                     asked_ms = UptimeMs()](const auto& reply) {
+                                      if (reply) self->NoteUptime(reply->message, asked_ms);
+                                      self->OnReply(errand, round, node, reply);
+                                    });
   }
 }
 

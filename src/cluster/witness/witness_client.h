@@ -4,17 +4,22 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
 #include <vector>
 
 #include "base/error.h"
+#include "base/uptime.h"
 #include "cluster/runtime/config.h"
 #include "cluster/witness/quorum.h"
 #include "net/rpc.h"
 
 namespace shellcube::cluster {
+
+// Its cause and remedy, for an operator.
+Error Explain(const pb::Fork& fork);
 
 // Thread-safety: any thread. Own it by a shared_ptr, which open requests keep.
 class WitnessClient : public std::enable_shared_from_this<WitnessClient> {
@@ -25,6 +30,7 @@ class WitnessClient : public std::enable_shared_from_this<WitnessClient> {
   WitnessClient(const Config& config, net::Network& network);
 
   void Learn(const pb::Root& root);
+  void Learn(const pb::Fork& fork);
   void Dispute(const pb::Root& root);  // Later inquiries report that it is of another history.
   RootPtr Highest();
   // Whether an inquiry has been slow since the last call, so that a later root might help it.
@@ -43,12 +49,18 @@ class WitnessClient : public std::enable_shared_from_this<WitnessClient> {
 
   // The nodes that last answered, the latest first.
   std::vector<std::uint32_t> Responsive();
+  // Of this machine, and of those whose witnesses have answered lately.
+  Leads Uptimes();
 
  private:
   struct Errand;
   struct Target {
     std::uint32_t node;
     std::string address;
+  };
+  struct Timed {
+    Lead lead;
+    std::int64_t asked_ms;
   };
   enum class Reach : std::uint8_t { kNobody, kQuorum, kAllWitnesses, kOtherNodesToo };
   using ErrandPtr = std::shared_ptr<Errand>;
@@ -58,6 +70,7 @@ class WitnessClient : public std::enable_shared_from_this<WitnessClient> {
                   std::chrono::milliseconds patience, Callback done);
   void OnReply(const ErrandPtr& errand, int round, std::uint32_t node,
                const Result<net::Reply<pb::WitnessReply>>& reply);
+  void NoteUptime(const pb::WitnessReply& reply, std::int64_t asked_ms);
   void OnTick(const ErrandPtr& errand);
   void Arm(const ErrandPtr& errand, std::chrono::microseconds delay);
 
@@ -73,6 +86,7 @@ class WitnessClient : public std::enable_shared_from_this<WitnessClient> {
   std::mutex mutex_;
   Hearsay hearsay_;
   std::vector<std::uint32_t> responsive_;
+  std::map<BootId, Timed> uptimes_;
   std::chrono::microseconds usual_time_{1000};
   std::size_t next_seed_;
   bool wishes_for_news_ = false;

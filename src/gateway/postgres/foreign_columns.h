@@ -1,10 +1,8 @@
-// The columns of a foreign table. It has one for each that its table has ever had, in the order of
-// their ids, with its schema::KeyOf as an option. Views and grants hold on to their numbers, so
-// they follow a new name. As in foreign_tables.h, these edit the catalogs and wait for no reader.
+// The columns of a foreign table. They are its table's, in the order of their ids, so that all
+// gateways agree on `SELECT *`. Each has its schema::KeyOf as an option.
 #pragma once
 
 #include <map>
-#include <span>
 #include <string>
 
 #include "base/error.h"
@@ -16,17 +14,21 @@ namespace shellcube::gateway {
 // Whether the table has each column of the foreign table of its name.
 Result<bool> HasOnlyColumnsOf(PostgresSession& session, const pb::TableSchema& table);
 
-// The SQL that gives a foreign table with no columns all of the table's, and their comments.
-std::string AddingColumns(const PostgresSession& session, const pb::TableSchema& table);
+// For CREATE FOREIGN TABLE.
+std::string ColumnDefinitions(const PostgresSession& session, const pb::TableSchema& table);
 
-// Adds, renames and hides. If the cluster `may_have_lost` some in a recovery, it hides those too.
-// No view is dropped. Gives any SQL that is still needed to widen them and fit their readers, which
-// waits for some transactions: see postgres/session/widening.h.
-Result<std::string> ShowColumns(PostgresSession& session, const pb::TableSchema& table,
-                                bool may_have_lost);
+// The statements that give it the data dictionary, if there is one. They wait for no reader.
+std::string Commenting(const PostgresSession& session, const pb::TableSchema& table);
 
-// Fails with code::kDuplicate if an object made in SQL keeps its integers from becoming bigints.
-Status CheckMayWiden(PostgresSession& session, std::string_view table);
+// What the foreign table needs in order to have the table's columns.
+struct ColumnEdits {
+  std::string sql;               // ALTER statements.
+  bool needs_new_table = false;  // After those, since a column was widened or dropped.
+};
+
+// If the cluster `may_have_lost` columns in a recovery, none of those is taken for a later one.
+Result<ColumnEdits> CompareColumns(PostgresSession& session, const pb::TableSchema& table,
+                                   bool may_have_lost);
 
 // By their ids, the names that the table's columns have here for now.
 Result<std::map<std::uint32_t, std::string>> ShownNames(PostgresSession& session,

@@ -1,10 +1,9 @@
 // The foreign tables that show the cluster's tables. Each has its table's id as an option, and its
 // data dictionary as comments.
 //
-// PostgreSQL's own ALTER and DROP wait for every transaction that has read the table, and hold up
-// all later readers meanwhile. These edit its catalogs instead, and wait for no reader. That is
-// safe because a foreign table has no storage, and its columns keep their places. See
-// journal/rights.md.
+// Columns are added and renamed by ALTER. PostgreSQL can't widen or drop one that a view reads, so
+// for those the foreign table moves to the private schema, and a new one takes its name. Backends
+// read the earlier one through that: see postgres/session/earlier_tables.h.
 #pragma once
 
 #include <cstdint>
@@ -12,6 +11,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "gateway/postgres/foreign_columns.h"
 #include "gateway/postgres/postgres_session.h"
 #include "proto/state.pb.h"
 
@@ -40,7 +40,11 @@ Result<std::vector<ForeignTable>> ListForeignTables(PostgresSession& session);
 
 Status CreateForeignTable(PostgresSession& session, const pb::Table& table);
 
-// Call it after committing such edits: see postgres/session/changed_columns.h.
+// In one transaction. It takes the exclusive lock, as SqlTransaction::ChangeEndingReaders does.
+Status AlterForeignTable(PostgresSession& session, const pb::Table& table,
+                         const ColumnEdits& edits);
+
+// Call it after a commit that took no such lock: see postgres/session/changed_columns.h.
 Status AnnounceChanges(PostgresSession& session);
 
 // Frees its name, and makes it unreadable.

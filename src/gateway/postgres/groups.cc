@@ -10,17 +10,20 @@
 #include "gateway/postgres/set_aside.h"
 #include "gateway/postgres/shared_rows.h"
 #include "gateway/postgres/shared_views.h"
+#include "gateway/view_label.h"
 
 namespace shellcube::gateway {
 namespace {
 
-// The fifth column says whether it reads something that has been set aside.
+// The fifth column is true if it reads something that has been set aside, and otherwise false if it
+// reads an earlier foreign table.
 constexpr std::string_view kObjects = R"(
   SELECT nspname, relname, relkind = 'v', obj_description(own.oid, 'pg_class'),
-    EXISTS (SELECT FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid)
-              JOIN pg_class used ON (refclassid, refobjid) = (used.tableoid, used.oid)
-            WHERE ev_class = own.oid
-              AND ({0} OR used.relnamespace = '"shellcube private"'::regnamespace)),
+    (SELECT bool_or(NOT ({3}))
+     FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid)
+       JOIN pg_class used ON (refclassid, refobjid) = (used.tableoid, used.oid)
+     WHERE ev_class = own.oid AND used.oid <> own.oid
+       AND ({0} OR used.relnamespace = '"shellcube private"'::regnamespace)),
     {1}, {2}
   FROM pg_class own JOIN pg_namespace ON pg_namespace.oid = relnamespace
   WHERE relowner = '"shellcube keeper"'::regrole AND relkind IN ('r', 'v') AND (NOT {1} OR {2}))";
@@ -29,6 +32,8 @@ constexpr std::string_view kReaders = R"(
   FROM pg_class, aclexplode(relacl) WHERE oid = {}::regclass AND grantee <> relowner)";
 // A retired one's label has its FormOf, and then this and its name.
 constexpr std::string_view kWas = "was ";
+// In the label of a view that stays on an earlier foreign table, ahead of MakeView's note.
+constexpr std::string_view kStays = "stays as it is\n";
 constexpr std::string_view kOtherColumns = "42P16";
 
 std::string NameOf(const PostgresSession& session, const pb::Shared& shared) {
@@ -67,6 +72,7 @@ struct Present {
   bool is_view = false;
   std::string label;  // It goes on with what FillTable or MakeView gave.
   bool is_stale = false;
+  bool reads_earlier_table = false;  // It still answers, but its whole rows are the earlier ones.
   bool is_needed = false;
 
   [[nodiscard]] bool Is(std::string_view wanted) const {
@@ -90,11 +96,12 @@ struct Listing {
 
 Result<Listing> ListShared(PostgresSession& session) {
   Listing listing;
-  for (const auto& row : SC_TRY(session.Run(
-           std::format(kObjects, IsSetAside("used"), IsSetAside("own"), IsNeeded("own"))))) {
+  for (const auto& row : SC_TRY(session.Run(std::format(
+           kObjects, IsSetAside("used"), IsSetAside("own"), IsNeeded("own"), IsEarlier("used"))))) {
     Present object{.is_view = row[2] == "t",
                    .label = row[3],
                    .is_stale = row[4] == "t",
+                   .reads_earlier_table = row[4] == "f" && !row[3].contains(kStays),
                    .is_needed = row[6] == "t"};
     object.names.set_group(row[0]);
     object.names.set_name(row[1]);
@@ -187,47 +194,54 @@ Status ShowTable(SqlTransaction& transaction, const pb::Shared& shared, cluster:
   return Finish(transaction, shared, LabelOf(shared, parts) + held);
 }
 
-// No view can lose a column, so a retired one may have readers that were made for just these.
-Status TakeOverReaders(SqlTransaction& transaction, const pb::Shared& view) {
-  PostgresSession& session = transaction.session();
-  const Listing listing = SC_TRY(ListShared(session));
-  for (const Present& retired : listing.retired) {
-    if (!retired.is_view || !WasSameObject(retired, view)) continue;
-    SC_TRY(transaction.ChangeUnlessHeld(std::format(
-        R"(SELECT "shellcube private".pass_readers_on({}, {}))",
-        session.Literal(NameOf(session, retired.names)), session.Literal(NameOf(session, view)))));
-  }
-  return {};
+Result<bool> HasDependents(PostgresSession& session, const Present& view) {
+  return SC_TRY(session.Run(std::format("SELECT shellcube.has_dependents({})",
+                                        session.Literal(NameOf(session, view.names)))))[0][0] ==
+         "t";
 }
 
-// A view is replaced in place if it can be, so that others' views on it go on working. That fails
-// while a transaction holds it.
+// A view is replaced in place if it can be, so that analysts' own views on it go on working. If
+// there are none, one that a transaction holds gives way to a new one. Otherwise that transaction
+// must end, and unless it `may_end_readers` this fails with kHeld.
 Status ShowView(SqlTransaction& transaction, const pb::Shared& view, const std::string& label,
-                const Listing& listing) {
+                std::uint64_t withdrawal_serial, const Listing& listing, bool may_end_readers) {
+  const std::string remark =
+      view.typed_ids().empty() ? "" : std::format("{}{}\n", kIdsAsOf, withdrawal_serial);
+  PostgresSession& session = transaction.session();
   const Present* old = listing.Find(view);
   std::vector<const Present*> bases;
   for (const Present& retired : listing.retired) {
     if (WasSameObject(retired, view) && retired.MayBecome(view)) bases.push_back(&retired);
   }
   if (old != nullptr) bases.insert(old->is_needed ? bases.begin() : bases.end(), old);
-  const auto make_of = [&](const Present* base) {
+  const auto make_of = [&](const Present* base, bool ends_readers) {
     return transaction.Try([&]() -> Status {
       if (old != nullptr && old != base) SC_TRY(Retire(transaction, *old));
       if (base != nullptr) {
-        SC_TRY(transaction.ChangeUnlessHeld(std::format(
-            "ALTER VIEW {} SET (security_invoker)", NameOf(transaction.session(), base->names))));
+        const std::string lock =
+            std::format("ALTER VIEW {} SET (security_invoker)", NameOf(session, base->names));
+        SC_TRY(ends_readers ? transaction.ChangeEndingReaders(lock)
+                            : transaction.ChangeUnlessHeld(lock));
         if (base != old) SC_TRY(HandOver(transaction, *base, view));
       }
-      SC_TRY(Finish(transaction, view, label + SC_TRY(MakeView(transaction, view))));
-      const auto has_readers = [&](const Present* one) { return one != base && one->is_needed; };
-      return std::ranges::any_of(bases, has_readers) ? TakeOverReaders(transaction, view)
-                                                     : Status();
+      return Finish(transaction, view, label + remark + SC_TRY(MakeView(transaction, view)));
     });
   };
   for (const Present* base : bases) {
-    if (Status made = make_of(base); made || !made.error().Is(kOtherColumns)) return made;
+    // If its meaning is the same, statements that are reading it must not fail.
+    const bool must_stay = base->Is(label) || SC_TRY(HasDependents(session, *base));
+    const Status made = make_of(base, must_stay && may_end_readers);
+    // Release 0.4 widened its columns in place, and others' views have taken those types.
+    if (!made && made.error().Is(kOtherColumns) && base == old && old->Is(label) &&
+        old->is_needed) {
+      return transaction.Change(
+          Labelling(session, view, true,
+                    std::format("{}{}{}", label, kStays, old->label.substr(label.size()))));
+    }
+    if (made || !(made.error().Is(kOtherColumns) || (made.error().Is(kHeld) && !must_stay)))
+      return made;
   }
-  return make_of(nullptr);
+  return make_of(nullptr, false);
 }
 
 std::vector<std::string> NotesOfViews(const Listing& listing) {
@@ -270,21 +284,28 @@ Status RetireShared(SqlTransaction& transaction, const pb::Access& access,
   return {};
 }
 
-Result<std::vector<pb::Shared>> ShowShared(SqlTransaction& transaction, const pb::State& state,
-                                           cluster::SharedParts& parts, Obstacles& obstacles) {
+Result<std::vector<Waiting>> ShowShared(SqlTransaction& transaction, const pb::State& state,
+                                        cluster::SharedParts& parts, bool may_end_readers,
+                                        Obstacles& obstacles) {
   const std::vector<pb::Shared> all = Shown(state.access());
   Listing listing;
   Obstacles failed;
+  std::vector<Waiting> waiting;
   // Says whether anything has changed.
   const auto show = [&](pb::Shared shared, std::span<const std::string> notes) -> Result<bool> {
     const bool is_view = !shared.query().empty();
     if (is_view) ResolveView(shared, state, notes);
     const std::string label = is_view ? LabelOf(shared, MeaningOf(shared)) : LabelOf(shared, parts);
     const Present* old = listing.Find(shared);
-    if (old != nullptr && old->Is(label)) return false;
+    if (old != nullptr && old->Is(label) && !old->reads_earlier_table) return false;
     const Status shown =
-        is_view ? ShowView(transaction, shared, label, listing)
+        is_view ? ShowView(transaction, shared, label, cluster::WithdrawalSerial(state.access()),
+                           listing, may_end_readers)
                 : transaction.Try([&] { return ShowTable(transaction, shared, parts, listing); });
+    if (is_view && !may_end_readers && !shown && shown.error().Is(kHeld)) {
+      waiting.emplace_back(shared, /*is_held=*/true);
+      return false;
+    }
     if (Note(failed, cluster::SharedSubject(shared), shown)) return true;
     if (old != nullptr) SC_TRY(Retire(transaction, *old));
     return old != nullptr;
@@ -295,22 +316,22 @@ Result<std::vector<pb::Shared>> ShowShared(SqlTransaction& transaction, const pb
     listing = SC_TRY(ListShared(transaction.session()));
     const std::vector<std::string> notes = NotesOfViews(listing);
     failed.clear();
+    waiting.clear();
     for (const pb::Shared& shared : all) {
       if (shared.shard() == 0) has_changed |= SC_TRY(show(shared, notes));
     }
   }
 
-  std::vector<pb::Shared> waiting;
   for (const pb::Shared& shared : all) {
     const Present* old = listing.Find(shared);
     if (shared.shard() != 0 && (old == nullptr || !old->Is(LabelOf(shared, parts))))
-      waiting.push_back(shared);
+      waiting.emplace_back(shared);
   }
+  const auto group_of = [](const Waiting& one) { return one.shared.group(); };
   for (const pb::Shared& shared : all) {
-    if (!shared.query().empty() &&
-        std::ranges::contains(waiting, shared.group(), &pb::Shared::group) &&
+    if (!shared.query().empty() && std::ranges::contains(waiting, shared.group(), group_of) &&
         failed.erase(cluster::SharedSubject(shared)) != 0)
-      waiting.push_back(shared);
+      waiting.emplace_back(shared);
   }
   obstacles.merge(failed);
   return waiting;

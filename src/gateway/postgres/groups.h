@@ -22,11 +22,18 @@ SharedFills::Labels LabelsOfLargeTables(const pb::Access& access,
 Status RetireShared(SqlTransaction& transaction, const pb::Access& access,
                     const cluster::SharedParts& parts);
 
+struct Waiting {
+  pb::Shared shared;
+  bool is_held = false;  // By a transaction. Otherwise it waits for a fill.
+};
+
 // Makes what differs, and notes and retires what fails. It leaves large tables as they are, and
-// gives those that differ, and the views that may be waiting for them.
+// gives those that differ, and the views that may be waiting for them. Unless it `may_end_readers`,
+// it also leaves and gives the views that must be replaced in place, and that a transaction holds.
 // Requires: RetireShared has had the state's rights.
-Result<std::vector<pb::Shared>> ShowShared(SqlTransaction& transaction, const pb::State& state,
-                                           cluster::SharedParts& parts, Obstacles& obstacles);
+Result<std::vector<Waiting>> ShowShared(SqlTransaction& transaction, const pb::State& state,
+                                        cluster::SharedParts& parts, bool may_end_readers,
+                                        Obstacles& obstacles);
 
 // Makes or refills one of those tables. Requires: what ShowShared did has been committed.
 Status ShowLargeTable(SqlTransaction& transaction, const pb::Shared& shared,

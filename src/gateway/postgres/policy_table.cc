@@ -28,6 +28,10 @@ Status ShowPolicies(SqlTransaction& transaction, const pb::Access& access) {
     for (const pb::Policy& policy : user.policies())
       missing.emplace(user.name(), absl::BytesToHexString(policy.SerializeAsString()));
   }
+  for (const pb::Group& group : access.groups()) {
+    for (const pb::Policy& policy : group.policies())
+      missing.emplace(group.name(), absl::BytesToHexString(policy.SerializeAsString()));
+  }
   for (const auto& [name, role] : SC_TRY(ListRoles(session))) {
     if (role.kind == Role::kRemovedUser) missing.emplace(name, "");
   }

@@ -4,10 +4,11 @@
 
 #include <algorithm>
 #include <format>
+#include <ranges>
 
+#include "base/test_point.h"
 #include "cluster/rights/users.h"
 #include "cluster/runtime/config.h"
-#include "cluster/witness/takeover.h"
 #include "gateway/postgres/foreign_columns.h"
 #include "gateway/postgres/foreign_tables.h"
 #include "gateway/postgres/grants.h"
@@ -16,6 +17,7 @@
 #include "gateway/postgres/removed_users.h"
 #include "gateway/postgres/set_aside.h"
 #include "gateway/shown_version.h"
+#include "store/recovery_tag.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -66,6 +68,7 @@ Result<PostgresSession> OpenDatabase(std::uint16_t port,
 Status Mirror::ShowTables(PostgresSession& session, const pb::State& state) {
   Progress next{.wanted = SchemasOf(state)};
   if (next.wanted != tables_.wanted || !tables_.obstacles.empty()) {
+    edits_.clear();
     std::vector<ForeignTable> present = SC_TRY(ListForeignTables(session));
     for (ForeignTable& table : present) {
       if (const pb::Table* namesake = cluster::FindTable(state, table.name))
@@ -79,9 +82,13 @@ Status Mirror::ShowTables(PostgresSession& session, const pb::State& state) {
       const std::string subject = cluster::TableSubject(table.schema().name());
       const auto show = [&]() -> Status {
         if (!exists) return CreateForeignTable(session, table);
-        const std::string widening =
-            SC_TRY(ShowColumns(session, table.schema(), state.epoch() >= cluster::kTakeoverLeap));
-        if (!widening.empty()) widenings_[subject] = widening;
+        const ColumnEdits edits =
+            SC_TRY(CompareColumns(session, table.schema(), state.epoch() >= store::kRecoveryLeap));
+        if (edits.needs_new_table || !edits.sql.empty()) {
+          edits_[table.schema().name()] = edits;
+        } else {
+          SC_TRY(session.Insist(Commenting(session, table.schema())));
+        }
         return {};
       };
       Note(next.obstacles, subject, WithClashNamed(show(), subject));
@@ -92,14 +99,18 @@ Status Mirror::ShowTables(PostgresSession& session, const pb::State& state) {
   return ClearAway(session);
 }
 
-bool Mirror::WidenColumns(PostgresSession& session) {
-  const auto due = std::exchange(widenings_, {});
-  for (const auto& [subject, sql] : due) {
-    Note(tables_.obstacles, subject,
-         session.Insist(sql).and_then([&](const auto&) { return AnnounceChanges(session); }));
-    shared_.wanted.clear();
+Status Mirror::ChangeWhatIsRead(PostgresSession& session, net::Network& network,
+                                const cluster::SnapshotPtr& snapshot) {
+  if (edits_.empty() && std::ranges::none_of(lags_ | std::views::values, &Lag::is_held)) return {};
+  for (const auto& [name, edits] : std::exchange(edits_, {})) {
+    Note(tables_.obstacles, cluster::TableSubject(name),
+         AlterForeignTable(session, *cluster::FindTable(snapshot->state, name), edits));
+    HoldPoint("mirror.after_columns_commit");
+    users_.wanted.clear();
+    any_set_aside_ = true;
   }
-  return !due.empty();
+  shared_.wanted.clear();
+  return ShowUsers(session, network, snapshot, /*may_end_readers=*/true);
 }
 
 Status Mirror::ClearAway(PostgresSession& session) {
@@ -112,8 +123,9 @@ Status Mirror::ClearAway(PostgresSession& session) {
 std::string Mirror::VersionFor(const pb::Access& access, const Lags& lags) const {
   std::string version =
       std::format("{}{}", access.serial(), access.unconfirmed() ? kUnconfirmed : "");
+  if (!edits_.empty()) version += kAltering;
   for (const auto& [subject, lag] : lags) {
-    if (lag.shared.shard() == 0) continue;
+    if (lag.shared.shard() == 0 && !lag.is_held) continue;
     version += LagOf(lag.shared.group(), lag.shared.name());
     version +=
         fills_.failures().contains(subject) ? std::string(kFillFailed) : std::to_string(lag.serial);
@@ -123,6 +135,11 @@ std::string Mirror::VersionFor(const pb::Access& access, const Lags& lags) const
 
 Status Mirror::ShowUsers(PostgresSession& session, net::Network& network,
                          const cluster::SnapshotPtr& snapshot) {
+  return ShowUsers(session, network, snapshot, /*may_end_readers=*/false);
+}
+
+Status Mirror::ShowUsers(PostgresSession& session, net::Network& network,
+                         const cluster::SnapshotPtr& snapshot, bool may_end_readers) {
   const pb::State& state = snapshot->state;
   const pb::Access& access = state.access();
   Progress users{.wanted = tables_.wanted + (access.unconfirmed() ? "?" : "!")};
@@ -148,9 +165,11 @@ Status Mirror::ShowUsers(PostgresSession& session, net::Network& network,
       SC_TRY(ShowPolicies(transaction, access));
     }
     SC_TRY(RetireShared(transaction, access, parts));
-    for (const pb::Shared& one : SC_TRY(ShowShared(transaction, state, parts, shared.obstacles))) {
+    for (const auto& [one, is_held] :
+         SC_TRY(ShowShared(transaction, state, parts, may_end_readers, shared.obstacles))) {
       const std::string subject = cluster::SharedSubject(one);
       lags[subject] = {.shared = one,
+                       .is_held = is_held,
                        .serial = lags_.contains(subject) ? lags_.at(subject).serial : admitted_};
     }
     version = VersionFor(access, lags);
@@ -173,7 +192,7 @@ Status Mirror::ShowUsers(PostgresSession& session, net::Network& network,
       });
     }
     if (has_changed) SC_TRY(AnnounceChanges(session));
-    return are_users_shown ? Status() : ClearAwayUsers(session);
+    return are_users_shown ? Status() : ClearAwayUsers(session, access);
   };
   const Status shown = show_all();
   if (!Note(users_.obstacles, kEveryone, shown)) return shown;

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "cluster/snapshot.h"
+#include "gateway/postgres/foreign_columns.h"
 #include "gateway/postgres/shared_fills.h"
 #include "gateway/postgres/sql_transaction.h"
 #include "net/rpc.h"
@@ -27,8 +28,8 @@ class Mirror {
   // `wake` is called, on any thread, when ShowUsers should be called again.
   Mirror(std::uint16_t port, std::function<void()> wake) : fills_(port, std::move(wake)) {}
 
-  // Columns stand in the order in which they were added, so that all gateways agree on `SELECT *`.
-  // Views on a dropped table stay, and fail. No reader's transaction holds this up.
+  // Makes tables and sets them aside, and leaves their columns to ChangeWhatIsRead. Views on a
+  // dropped table stay, and fail. No reader's transaction holds this up.
   Status ShowTables(PostgresSession& session, const pb::State& state);
 
   // Changes roles, memberships, grants, policies and what is shared in one transaction, which
@@ -39,9 +40,11 @@ class Mirror {
   Status ShowUsers(PostgresSession& session, net::Network& network,
                    const cluster::SnapshotPtr& snapshot);
 
-  // Completes ShowTables. It comes after ShowUsers, since a statement may hold a view while it
-  // waits for that. Says whether ShowUsers is needed again.
-  bool WidenColumns(PostgresSession& session);
+  // Completes both with what needs exclusive locks, and ends the sessions that hold it up. It comes
+  // last, since a statement may hold such a lock while it waits for ShowUsers.
+  // Requires: ShowUsers has just succeeded with the snapshot.
+  Status ChangeWhatIsRead(PostgresSession& session, net::Network& network,
+                          const cluster::SnapshotPtr& snapshot);
 
   // Notes whether PostgreSQL refuses its files of settings. It then goes on with the earlier ones,
   // and would fail at its next start.
@@ -62,18 +65,21 @@ class Mirror {
     Obstacles obstacles;
   };
 
-  // What waits for a fill, and the last serial at which it was in step.
+  // What waits for a fill or a lock, and the last serial at which it was in step.
   struct Lag {
     pb::Shared shared;
+    bool is_held = false;
     std::uint64_t serial = 0;
   };
   using Lags = std::map<std::string, Lag>;  // By subject.
 
+  Status ShowUsers(PostgresSession& session, net::Network& network,
+                   const cluster::SnapshotPtr& snapshot, bool may_end_readers);
   Status ClearAway(PostgresSession& session);
   [[nodiscard]] std::string VersionFor(const pb::Access& access, const Lags& lags) const;
 
   Progress tables_;
-  std::map<std::string, std::string> widenings_;  // The SQL, by subject.
+  std::map<std::string, ColumnEdits> edits_;  // That are due, by their tables' names.
   bool any_set_aside_ = false;
   Progress users_;
   Progress shared_;

@@ -9,6 +9,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <format>
 
@@ -21,6 +22,8 @@ namespace shellcube::gateway {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::array kJudgedFiles = {"postgresql.conf", "pg_hba.conf", "pg_ident.conf"};
 
 constexpr std::string_view kFixedSettings = R"(max_connections = 1000
 unix_socket_directories = '.'
@@ -238,7 +241,8 @@ Result<bool> PostgresProcess::Configure() {
   std::map<std::string, std::string> files;
   for (const char* name : {"postgresql.conf", "pg_hba.conf", "pg_ident.conf", "ldap.conf",
                            "server.crt", "server.key"}) {
-    files[name] = SC_TRY(site_.Read(name));
+    files[name] = own_[name] = SC_TRY(site_.Read(name));
+    if (files[name].empty() && inherited_.contains(name)) files[name] = inherited_.at(name);
     if (pid_ == 0) files[name] = site_.ForStarting(name, files[name]);
   }
   if (std::string& settings = files["postgresql.conf"]; pid_ == 0) {
@@ -272,6 +276,17 @@ Result<bool> PostgresProcess::Configure() {
   return true;
 }
 
+// A certificate names one host, and its key stays there.
+SiteContents PostgresProcess::AcceptedFiles() const {
+  SiteContents files = {{"ldap.conf", own_.at("ldap.conf")}};
+  for (const char* name : kJudgedFiles) {
+    const std::string& contents = own_.at(name);
+    if (contents.empty() || (contents != unstartable_ && site_.IsAccepted(name, contents)))
+      files[name] = contents;
+  }
+  return files;
+}
+
 // Asked for one setting, it first reads them all as it would to start.
 Result<std::string> PostgresProcess::SettingAtStart(const std::string& name) const {
   const fs::path output = self_.folder / "setting";
@@ -294,7 +309,7 @@ Result<bool> PostgresProcess::WouldRefuseToStart() const {
 }
 
 Status PostgresProcess::NoteRefusals(const Obstacles& refused) const {
-  for (const std::string name : {"postgresql.conf", "pg_hba.conf", "pg_ident.conf"}) {
+  for (const std::string name : kJudgedFiles) {
     const std::string& contents = of_site_.at(name);
     // A fall-back isn't stored, since the starts may have failed for another reason.
     if (name == "postgresql.conf" && unstartable_ &&

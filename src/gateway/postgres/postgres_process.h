@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "cluster/runtime/config.h"
 #include "gateway/postgres/postgres_account.h"
+#include "gateway/postgres/shared_site.h"
 #include "gateway/postgres/site_files.h"
 
 namespace shellcube::gateway {
@@ -44,6 +45,11 @@ class PostgresProcess {
   bool Running();
   [[nodiscard]] bool open() const { return open_; }
 
+  // From the next Configure on, these stand in for the files that site/ lacks.
+  void Inherit(SiteContents files) { inherited_ = std::move(files); }
+  // This gateway's own settings files, less any that PostgreSQL has not accepted.
+  [[nodiscard]] SiteContents AcceptedFiles() const;
+
   // Passes on renewed certificates and the site's settings. Returns whether any had changed.
   Result<bool> Configure();
   // For its postgresql.conf. A running server doesn't tell a bad value from one that needs a
@@ -67,6 +73,8 @@ class PostgresProcess {
   const PostgresAccount account_;
   const std::filesystem::path data_ = self_.folder / "postgres";
   SiteFiles site_{config_.folder / "site", self_.folder / "site"};
+  SiteContents own_;
+  SiteContents inherited_;
   std::map<std::string, std::string> written_;
   std::map<std::string, std::string> of_site_;  // The site's parts of those.
   std::string started_with_;                    // The site's postgresql.conf, as is the next.

@@ -13,10 +13,11 @@
 #include "cluster/rights/shared.h"
 #include "cluster/rights/users.h"
 #include "cluster/runtime/metrics.h"
-#include "gateway/postgres/foreign_columns.h"
+#include "gateway/postgres/derived_tables.h"
 #include "gateway/postgres/lock_hoarders.h"
 #include "gateway/postgres/postgres_mirror.h"
 #include "gateway/postgres/postgres_process.h"
+#include "gateway/postgres/saved_mirror.h"
 #include "gateway/postgres/session_desk.h"
 #include "proto/node.pb.h"
 
@@ -39,10 +40,13 @@ constexpr int kStartsBeforeFallback = 3;
 class Supervisor {
  public:
   Supervisor(const cluster::Daemon& daemon, cluster::Cluster& cluster, PostgresAccount account,
-             ErasureProgress& erasures, std::function<void()> wake)
+             ErasureProgress& erasures, SavedMirror& saved, Unsettled& unsettled,
+             std::function<void()> wake)
       : daemon_(daemon),
         cluster_(cluster),
         erasures_(erasures),
+        saved_(saved),
+        unsettled_(unsettled),
         wake_(std::move(wake)),
         process_(daemon.config(), daemon.self(), account) {}
 
@@ -65,20 +69,37 @@ class Supervisor {
     erasures_.known = snapshot->state.erasure_version();
     const Status tables = mirror_->ShowTables(*session_, snapshot->state);
     if (users) users = mirror_->ShowUsers(*session_, cluster_.network(), snapshot);
-    if (mirror_->WidenColumns(*session_) && users)
-      users = mirror_->ShowUsers(*session_, cluster_.network(), snapshot);
-    if (users && !mirror_->HasRowsBefore(cluster::WithdrawalSerial(snapshot->state.access())))
+    if (users) users = mirror_->ChangeWhatIsRead(*session_, cluster_.network(), snapshot);
+    // Derived tables need their schemas, and saved objects may need them in turn.
+    const bool had_restored = saved_.ShowsRestored(snapshot->state);
+    if (users) users = derived_.Show(*session_, cluster_, unsettled_, snapshot->state);
+    if (!has_saved_begun_) saved_.Begin(SC_TRY(ListLocalSchemas(*session_)));
+    has_saved_begun_ = true;
+    saved_.Follow(snapshot->state);
+    // The same commit may have made a table's schema, or freed its name.
+    if (users && !derived_.unshown_owners().empty()) {
+      saved_.AwaitBriefly(derived_.unshown_owners(), snapshot->state.version());
+      users = derived_.Show(*session_, cluster_, unsettled_, snapshot->state);
+    }
+    shows_restored_ = had_restored && saved_.ShowsRestored(snapshot->state);
+    if (users && saved_.ShowsAllAsOf(snapshot->state.erasure_version()) &&
+        !mirror_->HasRowsBefore(cluster::WithdrawalSerial(snapshot->state.access())))
       erasures_.shown = snapshot->state.erasure_version();
     if (session_->broken()) return Fail(code::kUnavailable, "PostgreSQL has ended the session");
+    process_.Inherit(site_.Offered(snapshot->state));
     if (SC_TRY(process_.Configure())) settings_checked_ = false;
     if (!process_.open() && mirror_->is_filling())
       return Fail(code::kUnavailable, "shared tables are being filled");
+    if (!process_.open() && !saved_.HasTriedAll())
+      return Fail(code::kUnavailable, "analysts' schemas are being filled");
     if (!process_.open()) SC_TRY(OpenPort());
     if (!settings_checked_) {
       const Result<Obstacles> refused = process_.WouldRefuseToStart().and_then(
           [&](bool would) { return mirror_->CheckSettings(*session_, would); });
       settings_checked_ = refused && process_.NoteRefusals(*refused) && process_.NoteStart();
     }
+    if (const Status shared = site_.Share(snapshot->state, process_.AcceptedFiles()); !shared)
+      spdlog::warn("{}", shared.error().Text());
     open_ = true;
     failed_starts_ = 0;
     return tables ? users : tables;
@@ -86,11 +107,8 @@ class Supervisor {
 
   // Requires: Refresh has just succeeded.
   Status Answer(const pb::RefreshGatewayRequest& request) {
-    for (const std::string& subject : request.proposed().names()) {
-      SC_TRY(subject.starts_with(cluster::kRowTypeSubject)
-                 ? CheckMayWiden(*session_, subject.substr(cluster::kRowTypeSubject.size()))
-                 : CheckNameIsFree(*session_, subject));
-    }
+    for (const std::string& subject : request.proposed().names())
+      SC_TRY(CheckNameIsFree(*session_, subject));
     const auto is_awaited = [&](const std::string& subject) {
       return !request.has_awaited() || std::ranges::contains(request.awaited().names(), subject);
     };
@@ -99,6 +117,8 @@ class Supervisor {
     }
     if (std::ranges::any_of(mirror_->pending(), is_awaited))
       return Fail(cluster::kStillFilling, "shared tables are being filled");
+    if (!shows_restored_ && is_awaited(cluster::kRestoredSubject))
+      return Fail(cluster::kStillFilling, "analysts' schemas are being filled");
     return {};
   }
 
@@ -106,6 +126,12 @@ class Supervisor {
   [[nodiscard]] Obstacles obstacles() const {
     Obstacles all = process_.unreadable_files();
     all.merge(mirror_->obstacles());
+    return all;
+  }
+  // Analysts' schemas hold up no command.
+  [[nodiscard]] Obstacles troubles() const {
+    Obstacles all = obstacles();
+    all.merge(saved_.Troubles());
     return all;
   }
 
@@ -124,7 +150,8 @@ class Supervisor {
     if (session_ && !session_->broken() && password == password_) return {};
     session_.reset();
     mirror_ = std::make_unique<Mirror>(daemon_.self().sql_port, wake_);
-    settings_checked_ = false;
+    derived_.Forget();
+    settings_checked_ = has_saved_begun_ = false;
     session_ = SC_TRY(OpenDatabase(daemon_.self().sql_port, password));
     password_ = password;
     return RequireExtension();
@@ -145,6 +172,7 @@ class Supervisor {
   // Until PostgreSQL is in step its port is closed, which clients take as a reason to try again or
   // elsewhere. Opening it takes a restart.
   Status OpenPort() {
+    saved_.CloseSessions();
     session_.reset();
     process_.Stop();
     SC_TRY(process_.Start(true));
@@ -162,8 +190,14 @@ class Supervisor {
   const cluster::Daemon& daemon_;
   cluster::Cluster& cluster_;
   ErasureProgress& erasures_;
+  SavedMirror& saved_;
+  bool has_saved_begun_ = false;  // With this session.
+  bool shows_restored_ = false;
+  Unsettled& unsettled_;
+  DerivedMirror derived_{[this] { saved_.LookAgain(); }};
   std::function<void()> wake_;
   PostgresProcess process_;
+  SharedSite site_{cluster_, daemon_.self().folder / "site"};
   std::optional<PostgresSession> session_;
   Clock::time_point next_start_;
   bool open_ = false;
@@ -209,7 +243,7 @@ class Postgres::Mailbox {
         if (health_) health_ = Fail(code::kUnavailable, "PostgreSQL is starting again");
       }
       const Status outcome = supervisor.Refresh();
-      std::string problem = Report(supervisor.obstacles());
+      std::string problem = Report(supervisor.troubles());
       for (const auto& [request, call] : calls) {
         const Status answer = outcome ? supervisor.Answer(request) : outcome;
         answer ? call->Respond(pb::Done()) : call->Fail(answer.error());
@@ -256,13 +290,15 @@ class Postgres::Mailbox {
 
 Result<std::unique_ptr<Postgres>> Postgres::Start(const cluster::Daemon& daemon,
                                                   cluster::Cluster& cluster, const QueryLog& log,
-                                                  const ViewKeeper& views) {
+                                                  const ViewKeeper& views,
+                                                  cluster::Sections& sections,
+                                                  Unsettled& unsettled) {
   const PostgresAccount account =
       SC_TRY(PostgresProcess::PrepareFolders(daemon.config(), daemon.self()));
   auto postgres = std::make_unique<Postgres>();
   const auto mailbox = postgres->mailbox_ = std::make_shared<Mailbox>();
   cluster.network().Handle<pb::RefreshGatewayRequest>(
-      {net::Role::kAdmin},
+      {net::Role::kAdmin, net::Role::kGateway},
       [mailbox](pb::RefreshGatewayRequest request, std::shared_ptr<net::Call> call) {
         mailbox->Post(std::move(request), std::move(call));
       });
@@ -271,15 +307,23 @@ Result<std::unique_ptr<Postgres>> Postgres::Start(const cluster::Daemon& daemon,
       [mailbox](const pb::OutOfStepRequest& /*request*/, const std::shared_ptr<net::Call>& call) {
         call->Respond(mailbox->out_of_step());
       });
+  const auto saved = std::make_shared<SavedMirror>(cluster, sections, daemon.self());
+  cluster.network().Handle<pb::AwaitSavedRequest>(
+      {net::Role::kGateway}, [weak = std::weak_ptr(saved)](const pb::AwaitSavedRequest& request,
+                                                           std::shared_ptr<net::Call> call) {
+        if (const auto alive = weak.lock()) alive->Await(request, std::move(call));
+      });
   const auto erasures = std::make_shared<ErasureProgress>();
   postgres->desk_ = ServeSessionDesk(daemon, cluster.network(), log, erasures);
   postgres->purge_ = Purge::Serve(cluster.network(), daemon.self(), views, erasures);
   SC_TRY(cluster.network().Listen(daemon.self().ListenAddress(), daemon.self().id));
-  postgres->supervisor_ =
-      std::jthread([&daemon, &cluster, account, mailbox, erasures](const std::stop_token& stop) {
-        Supervisor supervisor(daemon, cluster, account, *erasures, [mailbox] { mailbox->Wake(); });
-        mailbox->Supervise(stop, supervisor);
-      });
+  postgres->supervisor_ = std::jthread([&daemon, &cluster, &unsettled, account, mailbox, erasures,
+                                        saved](const std::stop_token& stop) {
+    Supervisor supervisor(daemon, cluster, account, *erasures, *saved, unsettled,
+                          [mailbox] { mailbox->Wake(); });
+    mailbox->Supervise(stop, supervisor);
+    saved->Stop();
+  });
   return postgres;
 }
 

@@ -9,6 +9,8 @@
 #include "base/error.h"
 #include "cluster/cluster.h"
 #include "cluster/runtime/daemon.h"
+#include "cluster/saved/sections.h"
+#include "gateway/derived/unsettled.h"
 #include "gateway/postgres/purge.h"
 #include "gateway/query_log.h"
 
@@ -18,10 +20,11 @@ namespace shellcube::gateway {
 class Postgres {
  public:
   // Returns at once. It makes the cluster's network listen, for the requests of access.proto and
-  // sessions.proto. Requires: `cluster`, `log` and `views` outlive the result.
+  // sessions.proto. Requires: the other arguments outlive the result.
   static Result<std::unique_ptr<Postgres>> Start(const cluster::Daemon& daemon,
                                                  cluster::Cluster& cluster, const QueryLog& log,
-                                                 const ViewKeeper& views);
+                                                 const ViewKeeper& views,
+                                                 cluster::Sections& sections, Unsettled& unsettled);
 
   // Why clients can't connect yet, if they can't. Thread-safety: any thread.
   [[nodiscard]] Status Health() const;

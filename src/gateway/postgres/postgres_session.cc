@@ -14,7 +14,6 @@ namespace shellcube::gateway {
 namespace {
 
 // Time for a transaction that has changed a catalog to commit, if it is going to.
-constexpr int kGraceMs = 1000;
 
 std::string Take(char* text) {
   SC_CHECK(text != nullptr);
@@ -56,15 +55,17 @@ Result<PostgresSession::Rows> PostgresSession::Run(const std::string& sql) {
   return RowsOf(PQexec(connection_.get(), sql.c_str()));
 }
 
-Result<PostgresSession::Rows> PostgresSession::Insist(const std::string& sql) {
+Result<PostgresSession::Rows> PostgresSession::Insist(const std::string& sql,
+                                                      std::chrono::milliseconds grace) {
+  const auto grace_ms = static_cast<int>(grace.count());
   PGconn* connection = connection_.get();
-  const std::string patient = std::format("SET LOCAL lock_timeout = {}; {}", 5 * kGraceMs, sql);
+  const std::string patient = std::format("SET LOCAL lock_timeout = {}; {}", 5 * grace_ms, sql);
   Result<Rows> last;
   if (PQsendQuery(connection, patient.c_str()) == 0) return RowsOf(nullptr);
   while (true) {
     pollfd socket{.fd = PQsocket(connection), .events = POLLIN};
     while (PQconsumeInput(connection) == 1 && PQisBusy(connection) == 1) {
-      if (poll(&socket, 1, kGraceMs) != 0) continue;
+      if (poll(&socket, 1, grace_ms) != 0) continue;
       if (const Status ended = EndBlockers(); !ended) spdlog::warn("{}", ended.error().Text());
     }
     PGresult* result = PQgetResult(connection);

@@ -31,9 +31,10 @@ class PostgresSession {
   // Several statements run as one transaction, and the last one's rows are returned.
   Result<Rows> Run(const std::string& sql);
 
-  // The same, but it ends any session whose transaction keeps it waiting for over a second.
+  // The same, but it ends any session whose transaction keeps it waiting past the grace.
   // That includes mere readers, if `sql` takes a lock that they hold.
-  Result<Rows> Insist(const std::string& sql);
+  Result<Rows> Insist(const std::string& sql,
+                      std::chrono::milliseconds grace = std::chrono::seconds(1));
 
   // Runs a COPY FROM STDIN with that text.
   Status Copy(const std::string& sql, std::string_view text);

@@ -117,6 +117,7 @@ Status Purge::Complete(std::uint64_t erasure) {
 }
 
 Status Purge::Wipe(PostgresSession& session, std::uint64_t erasure) {
+  SC_TRY(DropThoseSetAside(session));
   SC_TRY(EmptyThoseSetAside(session));
   const PostgresSession::Rows wiped = SC_TRY(session.Run(
       std::format("SELECT shellcube.wipe_deleted('{}')", progress_->awaited_deletion.load())));

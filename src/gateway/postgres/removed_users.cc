@@ -2,6 +2,8 @@
 
 #include <format>
 
+#include "cluster/rights/users.h"
+
 namespace shellcube::gateway {
 namespace {
 
@@ -92,13 +94,15 @@ Status RemoveRole(SqlTransaction& transaction, const std::string& name, Role rol
   return transaction.Change(sql);
 }
 
-Status ClearAwayUsers(PostgresSession& session) {
+Status ClearAwayUsers(PostgresSession& session, const pb::Access& access) {
   for (const auto& [name, role] : SC_TRY(ListRoles(session))) {
-    if (role.kind != Role::kRemovedUser) continue;
+    const pb::User* user = cluster::FindNamed(access.users(), name);
+    const bool is_removed = role.kind == Role::kRemovedUser;
+    if (!is_removed && (user == nullptr || !user->suspended())) continue;
     SC_TRY(session.Run(std::format(
         "SELECT pg_terminate_backend(pid, 2000) FROM pg_stat_activity WHERE usename = {}",
         session.Literal(name))));
-    if (!SC_TRY(ObjectsOf(session, name)).empty()) continue;
+    if (!is_removed || !SC_TRY(ObjectsOf(session, name)).empty()) continue;
     std::ignore =
         session.Run(std::format("DROP OWNED BY {0} RESTRICT; DROP ROLE {0}", session.Name(name)));
   }
@@ -114,6 +118,7 @@ Result<bool> ClearAwayGroups(PostgresSession& session) {
         "AND refobjid = to_regnamespace({}) AND deptype = 'n'",
         session.Literal(session.Name(name)));
     any_left |= !SC_TRY(session.Run(contents)).empty() ||
+                !SC_TRY(ObjectsOf(session, name)).empty() ||
                 !session.Run(std::format("SET LOCAL lock_timeout = 10; DROP SCHEMA IF EXISTS {0};"
                                          "DROP OWNED BY {0}; DROP ROLE {0}",
                                          session.Name(name)));

@@ -17,8 +17,8 @@ namespace shellcube::gateway {
 // Takes its login, its grants and its memberships, and frees its name. No reader holds this up.
 Status RemoveRole(SqlTransaction& transaction, const std::string& name, Role role);
 
-// Ends the sessions of removed users, and drops those who own nothing.
-Status ClearAwayUsers(PostgresSession& session);
+// Ends the sessions of removed and suspended users, and drops the removed who own nothing.
+Status ClearAwayUsers(PostgresSession& session, const pb::Access& access);
 
 // Drops removed groups whose schemas have become empty. Returns whether any is left.
 Result<bool> ClearAwayGroups(PostgresSession& session);

@@ -6,6 +6,7 @@
 
 #include "cluster/rights/users.h"
 #include "gateway/postgres/removed_users.h"
+#include "gateway/user_label.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -14,13 +15,17 @@ using Roles = std::map<std::string, Role>;
 
 // By Role::Kind. The token follows.
 constexpr std::array<std::string_view, 4> kLabels = {
-    "Shellcube user ", "Shellcube group ", "Removed Shellcube user ", "Removed Shellcube group "};
+    kUserLabel, kGroupLabel, "Removed Shellcube user ", "Removed Shellcube group "};
 
 constexpr const char* kRoles = R"(
   SELECT rolname, description, rolcanlogin, rolpassword
   FROM pg_authid JOIN pg_shdescription ON objoid = oid AND classoid = 'pg_authid'::regclass)";
 constexpr const char* kMemberships = R"(
   SELECT pg_get_userbyid(roleid), pg_get_userbyid(member), grantor::regrole FROM pg_auth_members)";
+constexpr std::string_view kClosedSchemas = R"(
+  SELECT quote_ident(rolname) FROM pg_authid r JOIN pg_namespace n ON nspname = rolname
+  WHERE starts_with(shobj_description(r.oid, 'pg_authid'), '{}')
+    AND NOT has_schema_privilege(r.oid, n.oid, 'CREATE'))";
 
 bool IsWanted(const pb::Access& access, const std::string& name, const Role& role) {
   const auto has_token = [&](const auto* one) {
@@ -44,11 +49,11 @@ Status Make(SqlTransaction& transaction, const std::string& name, const Role& ro
 
 Status ShowPasswords(SqlTransaction& transaction, const pb::Access& access, const Roles& roles) {
   const PostgresSession& session = transaction.session();
-  const bool may_log_in = !access.unconfirmed();
   std::string sql;
   for (const pb::User& user : access.users()) {
     const auto found = roles.find(user.name());
     if (found == roles.end()) continue;
+    const bool may_log_in = !access.unconfirmed() && !user.suspended();
     if (found->second.can_log_in == may_log_in && found->second.verifier == user.verifier())
       continue;
     sql += std::format("ALTER ROLE {} {} PASSWORD {};", session.Name(user.name()),
@@ -128,6 +133,9 @@ Status ShowRoles(SqlTransaction& transaction, const pb::Access& access, Obstacle
     add(group.name(), {.kind = Role::kGroup, .token = group.token()},
         cluster::GroupSubject(group.name()));
   }
+  for (const auto& row :
+       SC_TRY(transaction.session().Run(std::format(kClosedSchemas, kGroupLabel))))
+    SC_TRY(transaction.Change(std::format("GRANT CREATE ON SCHEMA {0} TO {0}", row[0])));
   SC_TRY(ShowPasswords(transaction, access, roles));
   return ShowMembers(transaction, access, roles, obstacles);
 }

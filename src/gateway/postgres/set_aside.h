@@ -24,6 +24,9 @@ std::string Renaming(const PostgresSession& session, const std::string& relation
 // A condition that the row of pg_class with that alias has been set aside.
 std::string IsSetAside(std::string_view alias);
 
+// The same for an earlier foreign table: see foreign_tables.h. It too goes once nothing needs it.
+std::string IsEarlier(std::string_view alias);
+
 // A condition that something else depends on that row's relation, such as an analyst's view.
 std::string IsNeeded(std::string_view alias);
 
@@ -31,7 +34,7 @@ std::string IsNeeded(std::string_view alias);
 // left.
 Result<bool> DropThoseSetAside(PostgresSession& session);
 
-// Deletes the rows of those that are left.
+// Deletes the rows of those that are left. Fails while a view is, whose text may have ids.
 Status EmptyThoseSetAside(PostgresSession& session);
 
 }  // namespace shellcube::gateway

@@ -3,8 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
 #include <format>
+
+#include "gateway/postgres/sql_transaction.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -15,21 +16,14 @@ constexpr const char* kIndexes = R"(
     (SELECT format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname)
      FROM pg_constraint WHERE conindid = pg_class.oid AND contype IN ('p', 'u', 'x')),
     format('DROP INDEX %s', oid::regclass))
-  FROM pg_class
-  WHERE relkind = 'i' AND relowner = '"shellcube keeper"'::regrole
+  FROM pg_class JOIN pg_index ON indexrelid = oid
+  WHERE relkind = 'i' AND (relowner = '"shellcube keeper"'::regrole
+      OR indrelid IN (SELECT object FROM "shellcube private".saved WHERE has_ids))
     AND relnamespace <> 'pg_toast'::regnamespace)";
 
 constexpr std::string_view kLockTimeout = "55P03";
 // Readers are never held up for longer. `status` names transactions that outlast it.
 constexpr std::chrono::milliseconds kMostPatience = std::chrono::minutes(1);
-
-// Its class says that the connection, other transactions, the machine or an operator caused it.
-bool MayPass(const Error& error) {
-  constexpr std::array kClasses{"08", "40", "53", "55", "57", "58"};
-  return error.Is(code::kUnavailable) || std::ranges::any_of(kClasses, [&](const char* prefix) {
-           return error.sqlstate.starts_with(prefix);
-         });
-}
 
 Status RebuildOrDrop(PostgresSession& session, const std::string& name, const std::string& drop,
                      std::chrono::milliseconds patience) {

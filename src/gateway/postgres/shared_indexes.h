@@ -1,5 +1,5 @@
-// Rebuilds the administrator's indexes on shared tables, which keep deleted rows' values even after
-// a VACUUM.
+// Rebuilds the indexes of shared tables, and of saved ones with ids, which keep deleted rows'
+// values even after a VACUUM.
 #pragma once
 
 #include <chrono>
@@ -17,7 +17,8 @@ namespace shellcube::gateway {
 inline constexpr std::string_view kHoldersOfSharedIndexes = R"(
   SELECT pid, virtualtransaction, indexrelid FROM pg_locks
     JOIN pg_index ON relation = indrelid JOIN pg_class ON pg_class.oid = indrelid
-  WHERE granted AND relowner = '"shellcube keeper"'::regrole AND relkind = 'r'
+  WHERE granted AND relkind IN ('r', 'm') AND (relowner = '"shellcube keeper"'::regrole
+      OR indrelid IN (SELECT object FROM "shellcube private".saved WHERE has_ids))
     AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))";
 
 // A rebuild needs its index to itself, and later readers queue behind it. So a try is short, and

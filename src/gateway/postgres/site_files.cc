@@ -48,12 +48,16 @@ Status SiteFiles::Judge(const std::string& name, const std::string& contents,
   return Keep(copies_ / (name + (is_refused ? ".refused" : ".accepted")), contents);
 }
 
+bool SiteFiles::IsAccepted(const std::string& name, const std::string& contents) const {
+  return ReadFile(copies_ / (name + ".accepted")) == contents;
+}
+
 Status SiteFiles::NoteStart(const std::string& name, const std::string& contents) const {
   return Keep(copies_ / (name + ".started"), contents);
 }
 
 std::string SiteFiles::OfLastStart(const std::string& name, const std::string& contents) const {
-  if (ReadFile(copies_ / (name + ".accepted")) != contents) return contents;
+  if (!IsAccepted(name, contents)) return contents;
   return ReadFile(copies_ / (name + ".started")).value_or(contents);
 }
 

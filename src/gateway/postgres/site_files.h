@@ -23,6 +23,7 @@ class SiteFiles {
   // Records what a running PostgreSQL has made of these contents.
   [[nodiscard]] Status Judge(const std::string& name, const std::string& contents,
                              bool is_refused) const;
+  [[nodiscard]] bool IsAccepted(const std::string& name, const std::string& contents) const;
   // `contents`, unless PostgreSQL has refused them, and so went on with others. Then those.
   [[nodiscard]] std::string ForStarting(const std::string& name, const std::string& contents) const;
 

@@ -1,5 +1,7 @@
 #include "gateway/postgres/sql_transaction.h"
 
+#include <algorithm>
+#include <array>
 #include <format>
 
 namespace shellcube::gateway {
@@ -25,6 +27,13 @@ Status SqlTransaction::Change(const std::string& sql) {
   return {};
 }
 
+Status SqlTransaction::ChangeEndingReaders(const std::string& sql) {
+  constexpr std::chrono::seconds kGrace{5};
+  has_changed_ = true;
+  SC_TRY(session_.Insist(sql, kGrace));
+  return {};
+}
+
 Status SqlTransaction::ChangeUnlessHeld(const std::string& sql) {
   has_changed_ = true;
   SC_TRY(session_.Run("SET LOCAL lock_timeout = 10;" + sql + "; SET LOCAL lock_timeout = DEFAULT"));
@@ -38,6 +47,12 @@ Status SqlTransaction::Try(absl::FunctionRef<Status()> part) {
   SC_TRY(session_.Run(outcome ? "RELEASE part" : "ROLLBACK TO part; RELEASE part"));
   if (!outcome) has_changed_ = had_changed;
   return outcome;
+}
+
+bool MayPass(const Error& error) {
+  constexpr std::array kClasses{"08", "40", "53", "55006", "55P03", "57", "58"};
+  return std::ranges::any_of(kClasses,
+                             [&](const char* start) { return error.sqlstate.starts_with(start); });
 }
 
 bool Note(Obstacles& obstacles, const std::string& subject, const Status& outcome) {

@@ -13,6 +13,8 @@ namespace shellcube::gateway {
 // Why each table, user, group or file of settings is out of step, by its name in a pb::Subjects.
 using Obstacles = std::map<std::string, Error>;
 
+inline constexpr std::string_view kHeld = "55P03";
+
 // Thread-safety: that of its session.
 class SqlTransaction {
  public:
@@ -23,7 +25,11 @@ class SqlTransaction {
 
   // As PostgresSession::Insist. Empty text is no change.
   Status Change(const std::string& sql);
-  // For what needs a lock that readers hold. Others queue behind it, so it hardly waits.
+  // These two are for what needs a lock that readers hold, and later ones queue behind them. The
+  // first ends the sessions that outlast a grace of five seconds, as a hot standby does. Requires:
+  // the rights' serial has been shown, since a reader may hold its lock while it waits for that.
+  Status ChangeEndingReaders(const std::string& sql);
+  // It hardly waits, and fails with kHeld.
   Status ChangeUnlessHeld(const std::string& sql);
 
   // If `part` fails, only that is undone.
@@ -41,6 +47,10 @@ class SqlTransaction {
   PostgresSession& session_;
   bool has_changed_ = false;
 };
+
+// Whether its class says that the connection, other transactions, the machine or an operator caused
+// it, and not the statement.
+bool MayPass(const Error& error);
 
 // Keeps a failure as the subject's obstacle. Says whether there was none.
 bool Note(Obstacles& obstacles, const std::string& subject, const Status& outcome);

@@ -128,6 +128,7 @@ std::uint32_t DigestOfOptions(const ReadOptions& options) {
   if (options.header_line > 0) words.insert(std::format("header={}", options.header_line));
   if (options.has_quotes) words.insert(std::format("quotes={}", *options.has_quotes));
   if (options.has_escapes) words.insert(std::format("escapes={}", *options.has_escapes));
+  if (options.has_comments) words.insert(std::format("comments={}", *options.has_comments));
   return static_cast<std::uint32_t>(Checksum(absl::StrJoin(words, std::string(1, '\0'))));
 }
 

@@ -1,11 +1,15 @@
 #include "load/commit/follower.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <atomic>
 #include <format>
 
+#include "cluster/transfer/last_few.h"
 #include "load/commit/part_server.h"
 #include "load/commit/stored.h"
+#include "load/piece_pool.h"
 #include "schema/labels.h"
 
 namespace shellcube::load {
@@ -13,8 +17,12 @@ namespace {
 
 // Hundreds of parts may be queued at a writer with one core.
 constexpr std::chrono::seconds kWriterTimeout{60};
+constexpr std::chrono::hours kLongestFeed{12};
 constexpr std::size_t kMostRequestBytes = 256 << 10;
 constexpr std::chrono::milliseconds kLongestPoll{2000};
+// Every part calls every builder, in a night only once. A handshake is cheaper than leaving all
+// those links in use until the commit.
+constexpr std::chrono::seconds kIdleConnection{2};
 
 // Keeps the labels' order. No request holds up the other parts for long.
 std::vector<pb::NumberColumnsRequest> InRequests(const pb::DictionaryDelta& labels) {
@@ -45,12 +53,19 @@ class Follower {
 
   Result<pb::Batch> Try() {
     if (auto committed = SC_TRY(AwaitWriter())) return *committed;
-    if (reported_change_ != writer_.change()) SC_TRY(FeedAndReport());
-    pb::AwaitBatchRequest request;
-    request.set_part(part_.request.part);
+    if (fed_change_ != writer_.change()) SC_TRY(JoinAndFeed());
+    // If only the answer is lost, the writer counts on this feed, so the same report goes again.
+    if (report_) SC_TRY(Ask<pb::BatchStatus>(*report_));
+    report_.reset();
+    ReleaseMemory();
     while (true) {
-      const auto status = SC_TRY(Ask<pb::BatchStatus>(request, 4 * kAwaitInterval));
+      const auto status = SC_TRY(Ask<pb::BatchStatus>(awaiting_, 4 * kAwaitInterval));
       if (status.has_batch()) return part_.Recognise(status.batch());
+      if (!status.recalls().empty()) {
+        feeder_->Resend(std::vector(status.recalls().begin(), status.recalls().end()));
+        awaiting_.set_recalls_met(awaiting_.recalls_met() + status.recalls_size());
+        ReleaseMemory();
+      }
       if (!status.waiting().empty()) session_.tell("waiting for " + status.waiting());
     }
   }
@@ -124,7 +139,21 @@ class Follower {
     return !response || response->is_dropped();
   }
 
-  Result<pb::PartReport> Feed(const pb::Assignment& assignment) {
+  // Returns what cancels it. If it fails, this part only keeps its pace.
+  std::function<void()> AwaitLastParts() {
+    *part_.are_few_left = false;
+    if (!cluster::AreLastFew(1, part_.request.parts)) return [] {};
+    pb::AwaitLastPartsRequest request;
+    request.set_change(writer_.change());
+    return session_.cluster.network().Send<pb::Done>(
+        {writer_.address(), net::Role::kAdmin}, request, {}, kLongestFeed,
+        [are_few_left = part_.are_few_left](const auto& reply) {
+          if (reply) *are_few_left = true;
+        });
+  }
+
+  Result<Fed> Feed(const pb::Assignment& assignment) {
+    const absl::Cleanup awaiting = AwaitLastParts();
     cluster::Files files(session_.cluster.network(), assignment.plan().nodes());
     pb::DictionaryDelta stored;
     // It only saves asking the writer, so a part can do without it.
@@ -133,26 +162,32 @@ class Follower {
     }
     LabelBook labels(assignment.plan().schema(), std::move(stored),
                      std::bind_front(&Follower::NumberLabels, this));
-    pb::PartReport report = SC_TRY(
+    Fed fed = SC_TRY(
         part_.Feed(assignment, files, labels, std::bind_front(&Follower::DropBuilder, this)));
-    *report.mutable_values() = labels.Additions();
-    return report;
+    *fed.report.mutable_values() = labels.Additions();
+    return fed;
   }
 
-  Status FeedAndReport() {
+  Status JoinAndFeed() {
+    feeder_.reset();
+    fed_change_ = 0;
     has_lost_writer_ = false;
     pb::JoinBatchRequest join;
     join.set_part(part_.request.part);
     join.set_is_retry(has_joined_);
     const auto assignment = SC_TRY(Ask<pb::Assignment>(join));
     has_joined_ = true;
-    Result<pb::PartReport> report = Feed(assignment);
-    if (!report) {
-      if (IsPassing(report.error()) && !has_lost_writer_) AskForNewPlan(report.error());
-      return std::unexpected(report.error());
+    Result<Fed> fed = Feed(assignment);
+    if (!fed) {
+      if (IsPassing(fed.error()) && !has_lost_writer_) AskForNewPlan(fed.error());
+      return std::unexpected(fed.error());
     }
-    SC_TRY(Ask<pb::BatchStatus>(*report));
-    reported_change_ = writer_.change();
+    feeder_ = std::move(fed->feeder);
+    awaiting_.set_part(part_.request.part);
+    awaiting_.set_feed(fed->report.receipt().feed());
+    awaiting_.set_recalls_met(0);
+    report_ = std::move(fed->report);
+    fed_change_ = writer_.change();
     return {};
   }
 
@@ -169,7 +204,10 @@ class Follower {
   Part& part_;
   const Session& session_;
   pb::WriterRecord writer_;
-  std::uint64_t reported_change_ = 0;
+  std::uint64_t fed_change_ = 0;          // These three are of that change.
+  std::optional<pb::PartReport> report_;  // Until the writer has answered it.
+  std::unique_ptr<cluster::Feeder> feeder_;
+  pb::AwaitBatchRequest awaiting_;
   std::uint64_t troubled_change_ = 0;
   bool has_joined_ = false;
   std::atomic<bool> has_lost_writer_ = false;
@@ -178,6 +216,7 @@ class Follower {
 }  // namespace
 
 Result<pb::Batch> FollowWriter(Part& part) {
+  part.session.cluster.network().HangUpAfter(kIdleConnection);
   Follower follower(part);
   return part.session.Persist<pb::Batch>([&] { return follower.Try(); });
 }

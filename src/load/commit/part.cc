@@ -4,9 +4,12 @@
 #include <format>
 #include <ranges>
 
-#include "cluster/transfer/build.h"
+#include "base/test_point.h"
+#include "cluster/runtime/process.h"
+#include "load/commit/old_batches.h"
 #include "load/commit/stored.h"
 #include "load/partition_folders.h"
+#include "net/address.h"
 #include "schema/column_changes.h"
 
 namespace shellcube::load {
@@ -45,6 +48,9 @@ bool HasOptionsOf(const pb::Batch& batch, const LoadRequest& request) {
 
 }  // namespace
 
+// On a machine of 4 GiB that is a million wide rows, or nearly three nights' share.
+std::uint64_t MostKeptBytes() { return cluster::UsableMemoryBytes() / 32; }
+
 Result<const Sources*> Part::Open(const pb::TableSchema& schema) {
   // The table may have been altered while the load waited for its lock.
   if (!unread_ || schema.SerializeAsString() != schema_.SerializeAsString()) {
@@ -77,6 +83,9 @@ Result<pb::Evidence> Part::Read(const pb::Assignment& assignment, cluster::Files
   rules.withdrawn = SC_TRY(FetchWithdrawn(files, assignment.withdrawn()));
   SC_TRY(Open(schema));
   const Sources sources = *std::exchange(unread_, std::nullopt);
+  OldBatchCheck old_batches(table, request);
+  if (has_old_batches) old_batches.Choose(sources);
+  rules.observer = std::bind_front(&OldBatchCheck::Sample, &old_batches);
 
   progress.bytes = progress.rows = progress.skipped_rows = 0;
   progress.total_bytes = files_.bytes();
@@ -84,20 +93,29 @@ Result<pb::Evidence> Part::Read(const pb::Assignment& assignment, cluster::Files
   const Status read = ReadFacts(schema, sources, rules, labels, progress, sink);
   SC_TRY(files_.CheckUnchanged());  // First, since a change may look like damage.
   SC_TRY(read);
+  SC_TRY(old_batches.Judge(session, progress.rows + progress.skipped_rows));
   return survey.Report(progress.notes);
 }
 
-Result<pb::PartReport> Part::Feed(const pb::Assignment& assignment, cluster::Files& files,
-                                  LabelBook& labels, cluster::DropBuilder drop) {
-  cluster::Feeder feeder(session.cluster.network(), assignment.plan(), std::move(drop));
+Result<Fed> Part::Feed(const pb::Assignment& assignment, cluster::Files& files, LabelBook& labels,
+                       cluster::DropBuilder drop) {
+  HoldPoint("load.before_feed");
+  cluster::Keeping keeping{.most_bytes = MostKeptBytes()};
+  // The loss of part 1's machine ends the attempt anyway.
+  for (const pb::Node& node : assignment.plan().nodes()) {
+    if (request.part != 1 && net::IsOwnAddress(node.address()))
+      keeping.nodes_here.insert(node.id());
+  }
+  auto feeder = std::make_unique<cluster::Feeder>(session.cluster.network(), assignment.plan(),
+                                                  std::move(drop), std::move(keeping));
   pb::PartReport report;
   *report.mutable_evidence() = SC_TRY(Read(assignment, files, labels, [&](fragment::Facts facts) {
-    return feeder.Add(std::move(facts));
+    return feeder->Add(std::move(facts));
   }));
-  for (std::string& facts : feeder.HandOver(assignment.most_handed_bytes())) {
+  for (std::string& facts : feeder->HandOver(assignment.most_handed_bytes())) {
     report.add_handed_facts(std::move(facts));
   }
-  *report.mutable_receipt() = SC_TRY(feeder.Finish());
+  *report.mutable_receipt() = SC_TRY(feeder->Finish());
   report.set_change(assignment.plan().change());
   report.set_part(request.part);
   report.set_digest_high(files_.digest().high);
@@ -106,7 +124,7 @@ Result<pb::PartReport> Part::Feed(const pb::Assignment& assignment, cluster::Fil
   report.set_rows(progress.rows);
   *report.mutable_files() = sources_.files();
   progress.stage = LoadProgress::Stage::kWaiting;
-  return report;
+  return Fed{.report = std::move(report), .feeder = std::move(feeder)};
 }
 
 Result<pb::Batch> Part::Recognise(const pb::Batch& batch) const {

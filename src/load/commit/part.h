@@ -1,10 +1,12 @@
 // This process's share of a batch, which may be all of it.
 #pragma once
 
+#include <atomic>
+#include <memory>
 #include <optional>
 #include <stop_token>
 
-#include "cluster/transfer/dropped_builders.h"
+#include "cluster/transfer/build.h"
 #include "cluster/transfer/files.h"
 #include "load/commit/fingerprint.h"
 #include "load/commit/loaded_files.h"
@@ -12,6 +14,14 @@
 #include "proto/load.pb.h"
 
 namespace shellcube::load {
+
+struct Fed {
+  pb::PartReport report;                    // With no `values`.
+  std::unique_ptr<cluster::Feeder> feeder;  // For recalls.
+};
+
+// What a feeder of this process may keep for recalls.
+std::uint64_t MostKeptBytes();
 
 class Part {
  public:
@@ -29,7 +39,10 @@ class Part {
   LoadProgress& progress;
   const TableId table;
   std::stop_source pacing;  // A stop lets this process take all the time that it can use.
+  // Whether only a few parts of this attempt are still feeding.
+  std::shared_ptr<std::atomic<bool>> are_few_left;
   const std::vector<std::uint32_t> key;  // See KeyColumns.
+  bool has_old_batches = false;          // See HasOldBatches.
 
   [[nodiscard]] const std::vector<std::filesystem::path>& paths() const { return files_.paths(); }
 
@@ -46,9 +59,8 @@ class Part {
                             LabelBook& labels, const std::function<Status(fragment::Facts)>& sink);
 
   // Reads, and stages the rows on the plan's builders, or puts them in the report if they are few.
-  // That has no `values`.
-  Result<pb::PartReport> Feed(const pb::Assignment& assignment, cluster::Files& files,
-                              LabelBook& labels, cluster::DropBuilder drop);
+  Result<Fed> Feed(const pb::Assignment& assignment, cluster::Files& files, LabelBook& labels,
+                   cluster::DropBuilder drop);
 
   // `batch`, unless it was made of other files or options than this part's, or has been retracted.
   [[nodiscard]] Result<pb::Batch> Recognise(const pb::Batch& batch) const;

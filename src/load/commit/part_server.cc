@@ -8,6 +8,8 @@
 #include <format>
 
 #include "base/parallel.h"
+#include "cluster/transfer/last_few.h"
+#include "cluster/transfer/phase_log.h"
 #include "schema/labels.h"
 
 namespace shellcube::load {
@@ -30,18 +32,27 @@ Result<std::string> OwnHost(const cluster::Config& config) {
               "Pass --listen with a name or address at which the other parts can reach it.");
 }
 
+constexpr std::size_t kMostNamed = 10;
+
+std::string DescribeParts(std::span<const std::uint32_t> missing) {
+  const std::size_t named = std::min(missing.size(), kMostNamed);
+  return std::format(
+      "part{} {}{}", missing.size() == 1 ? "" : "s", absl::StrJoin(missing.first(named), ", "),
+      named < missing.size() ? std::format(" and {} more", missing.size() - named) : "");
+}
+
 std::string DescribeMissing(const std::map<std::uint32_t, pb::PartReport>& reports,
                             std::uint32_t parts) {
-  constexpr std::size_t kMostNamed = 10;
   std::vector<std::uint32_t> missing;
   for (std::uint32_t part = 2; part <= parts; ++part) {
     if (!reports.contains(part)) missing.push_back(part);
   }
-  const std::size_t named = std::min(missing.size(), kMostNamed);
-  return std::format(
-      "part{} {}{}", missing.size() == 1 ? "" : "s",
-      absl::StrJoin(std::span(missing).first(named), ", "),
-      named < missing.size() ? std::format(" and {} more", missing.size() - named) : "");
+  return DescribeParts(missing);
+}
+
+pb::BatchStatus WithRecalls(pb::BatchStatus status, std::span<const pb::Recall> recalls) {
+  status.mutable_recalls()->Assign(recalls.begin(), recalls.end());
+  return status;
 }
 
 std::unexpected<Error> Malformed() {
@@ -62,6 +73,8 @@ Result<std::unique_ptr<PartServer>> PartServer::Start(const Session& session,
   server->Serve(&PartServer::Report);
   server->network_->Handle<pb::AwaitBatchRequest>(
       {net::Role::kAdmin}, std::bind_front(&PartServer::Await, server.get()));
+  server->network_->Handle<pb::AwaitLastPartsRequest>(
+      {net::Role::kAdmin}, std::bind_front(&PartServer::AwaitLast, server.get()));
   SC_TRY(server->Listen(request.listen));
   return server;
 }
@@ -110,7 +123,10 @@ Result<std::shared_ptr<PartServer::Round>> PartServer::RoundOf(std::uint64_t cha
 Result<pb::Assignment> PartServer::Join(Round& round, pb::JoinBatchRequest request) {
   {
     const std::scoped_lock lock(mutex_);
-    if (round.is_complete) return Fail(code::kConflict, "the batch already has all its parts");
+    if (round.is_complete) {
+      for (auto& [id, feed] : round.feeds) feed.is_gone |= feed.part == request.part();
+      return Fail(code::kConflict, "the batch already has all its parts");
+    }
     if (!request.is_retry()) round.reports.erase(request.part());
   }
   return round.assignment;
@@ -155,7 +171,9 @@ Result<pb::BatchStatus> PartServer::Report(Round& round, pb::PartReport report) 
   if (round.is_complete) return round.status;
   if (report.trouble().empty()) {
     round.refusals.erase(report.part());
+    round.reported_after[report.part()] = Session::Clock::now() - round.began;
     round.reports[report.part()] = std::move(report);
+    TellIfFewAreLeft(round);
   } else {
     round.trouble = Fail(code::kUnavailable,
                          std::format("part {} couldn't feed: {}", report.part(), report.trouble()))
@@ -169,7 +187,13 @@ void PartServer::Await(const pb::AwaitBatchRequest& request, Call call) {
   const auto round = RoundOf(request.change());
   if (!round) return call->Fail(round.error());
   const std::scoped_lock lock(mutex_);
-  waiting_.emplace_back(request.part(), std::move(call));
+  if (const auto feed = (*round)->feeds.find(request.feed()); feed != (*round)->feeds.end()) {
+    feed->second.met = request.recalls_met();
+  }
+  if (round_ == *round && !round_->status.has_batch() && !RecallsOf(request).empty()) {
+    return call->Respond(WithRecalls(round_->status, RecallsOf(request)));
+  }
+  waiting_.emplace_back(request, std::move(call));
   if (round_ != *round || round_->status.has_batch() || round_->refusals.contains(request.part())) {
     return AnswerWaiting();
   }
@@ -180,41 +204,106 @@ void PartServer::Await(const pb::AwaitBatchRequest& request, Call call) {
   });
 }
 
-// Requires: the mutex is held.
+void PartServer::AwaitLast(const pb::AwaitLastPartsRequest& request, Call call) {
+  const auto round = RoundOf(request.change());
+  if (!round) return call->Fail(round.error());
+  const std::scoped_lock lock(mutex_);
+  (*round)->awaiting_last.push_back(std::move(call));
+  TellIfFewAreLeft(**round);
+}
+
+// This and the next two require: the mutex is held.
+void PartServer::TellIfFewAreLeft(Round& round) const {
+  // Part 1 makes no report, so it may be the one that is left.
+  if (!cluster::AreLastFew(std::max<std::size_t>(parts_ - 1 - round.reports.size(), 1), parts_))
+    return;
+  *round.are_few_left = true;
+  for (const Call& call : std::exchange(round.awaiting_last, {})) call->Respond(pb::Done());
+}
+
+std::span<const pb::Recall> PartServer::RecallsOf(const pb::AwaitBatchRequest& request) const {
+  if (!round_ || !round_->feeds.contains(request.feed())) return {};
+  const std::span recalls = round_->feeds.at(request.feed()).recalls;
+  return recalls.subspan(std::min<std::size_t>(request.recalls_met(), recalls.size()));
+}
+
 void PartServer::AnswerWaiting() {
   pb::BatchStatus status;
   if (round_) status = round_->status;
   if (round_ && round_->reports.size() + 1 < parts_) {
     status.set_waiting(DescribeMissing(round_->reports, parts_));
   }
-  for (const auto& [part, call] : std::exchange(waiting_, {})) {
+  for (const auto& [request, call] : std::exchange(waiting_, {})) {
+    const std::uint32_t part = request.part();
     if (round_ && round_->refusals.contains(part)) {
       call->Fail(round_->refusals.at(part));
       round_->untold.erase(part);
       reported_.notify_all();
     } else {
-      call->Respond(status);
+      call->Respond(WithRecalls(status, RecallsOf(request)));
     }
   }
 }
 
-void PartServer::Open(pb::Assignment assignment, std::shared_ptr<LabelBook> labels) {
+void PartServer::Open(pb::Assignment assignment, std::shared_ptr<LabelBook> labels,
+                      std::shared_ptr<std::atomic<bool>> are_few_left) {
   const std::scoped_lock lock(mutex_);
-  round_ = std::make_shared<Round>(std::move(assignment), std::move(labels));
+  *are_few_left = false;
+  round_ =
+      std::make_shared<Round>(std::move(assignment), std::move(labels), std::move(are_few_left));
 }
 
 Result<std::vector<pb::PartReport>> PartServer::AwaitReports(
     pb::PartReport own, Notes& notes, const std::function<Status()>& check,
     const std::function<bool()>& has_better_plan) {
   std::unique_lock lock(mutex_);
+  std::vector<cluster::PhaseEnd> ends = {
+      {.name = "part-1", .after = Session::Clock::now() - round_->began, .work = own.rows()}};
   do {
     SC_TRY(AwaitAll(lock, check, has_better_plan));
     SC_TRY(JudgeReports(lock, own.evidence(), notes));
   } while (!round_->refusals.empty());
   round_->is_complete = true;
   std::vector reports = {std::move(own)};
-  for (auto& [part, report] : round_->reports) reports.push_back(std::move(report));
+  for (auto& [part, report] : round_->reports) {
+    round_->feeds[report.receipt().feed()].part = part;
+    ends.push_back({.name = std::format("part-{}", part),
+                    .after = round_->reported_after[part],
+                    .work = report.rows()});
+    reports.push_back(std::move(report));
+  }
+  cluster::LogPhase("stage", std::move(ends));
   return reports;
+}
+
+cluster::IsMet PartServer::Recall(std::vector<pb::Recall> recalls) {
+  const std::scoped_lock lock(mutex_);
+  std::map<const Feed*, std::size_t> wanted;
+  for (pb::Recall& recall : recalls) {
+    Feed& feed = round_->feeds.at(recall.feed());
+    feed.recalls.push_back(std::move(recall));
+    wanted[&feed] = feed.recalls.size();
+  }
+  AnswerWaiting();
+  const auto now = Session::Clock::now();
+  return [this, wanted, began = now, told = now]() mutable {
+    std::vector<std::uint32_t> awaited;
+    {
+      const std::scoped_lock later(mutex_);
+      for (const auto [feed, count] : wanted) {
+        if (feed->met < count && !feed->is_gone) awaited.push_back(feed->part);
+      }
+    }
+    const auto waited = Session::Clock::now() - began;
+    if (awaited.empty() || waited >= session_.timeout) return true;
+    std::ranges::sort(awaited);
+    if (began + waited >= told + kAwaitInterval) {
+      told = began + waited;
+      session_.tell(
+          std::format("waiting for {} to send another builder its rows", DescribeParts(awaited)));
+    }
+    return false;
+  };
 }
 
 // Returns the verdict on part 1. The lock is held throughout unless that fails, so no report

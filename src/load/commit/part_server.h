@@ -2,16 +2,20 @@
 // reports. It sees only small parts' rows.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "cluster/transfer/dropped_builders.h"
+#include "cluster/transfer/kept_chunks.h"
 #include "load/load.h"
+#include "proto/hurry.pb.h"
 #include "proto/load.pb.h"
 
 namespace shellcube::load {
@@ -28,7 +32,9 @@ class PartServer {
 
   [[nodiscard]] const std::string& address() const { return address_; }
 
-  void Open(pb::Assignment assignment, std::shared_ptr<LabelBook> labels);
+  // It keeps `are_few_left` as in Part.
+  void Open(pb::Assignment assignment, std::shared_ptr<LabelBook> labels,
+            std::shared_ptr<std::atomic<bool>> are_few_left);
   // For part 1's own feed. Requires: it is open.
   [[nodiscard]] cluster::DropBuilder DropsOfBuilders();
 
@@ -41,20 +47,37 @@ class PartServer {
                                                    const std::function<Status()>& check,
                                                    const std::function<bool()>& has_better_plan);
 
+  // As cluster::Recaller, for the feeds of parts 2 to N. A part is waited for until it is run
+  // again, which shows that its chunks are gone, or for the session's timeout. Requires:
+  // AwaitReports has succeeded, and the result is used only until Close.
+  cluster::IsMet Recall(std::vector<pb::Recall> recalls);
+
   // Tells the parts that `batch` is acknowledged or, if it is null, that the change is given up.
   void Close(const pb::Batch* batch);
 
  private:
   using Call = std::shared_ptr<net::Call>;
 
+  struct Feed {
+    std::uint32_t part = 0;
+    std::vector<pb::Recall> recalls;
+    std::size_t met = 0;
+    bool is_gone = false;
+  };
+
   struct Round {
     pb::Assignment assignment;
     std::shared_ptr<LabelBook> labels;
+    std::shared_ptr<std::atomic<bool>> are_few_left;
+    std::vector<Call> awaiting_last;
+    Session::Clock::time_point began = Session::Clock::now();
     std::map<std::uint32_t, pb::PartReport> reports;
+    std::map<std::uint32_t, Session::Clock::duration> reported_after;
     std::map<std::uint32_t, Error> refusals;  // Of parts that haven't reported since.
     std::set<std::uint32_t> untold;           // Those of them that haven't heard.
     std::optional<Error> trouble;
-    bool is_complete = false;  // The reports can no longer change.
+    bool is_complete = false;             // The reports can no longer change.
+    std::map<std::uint64_t, Feed> feeds;  // Of those reports, from then on.
     pb::BatchStatus status;
     cluster::DroppedBuilders dropped;
   };
@@ -71,9 +94,12 @@ class PartServer {
   Result<pb::DropBuilderResponse> DropBuilder(Round& round, pb::DropBuilderRequest request);
   Result<pb::BatchStatus> Report(Round& round, pb::PartReport report);
   void Await(const pb::AwaitBatchRequest& request, Call call);
+  void AwaitLast(const pb::AwaitLastPartsRequest& request, Call call);
+  void TellIfFewAreLeft(Round& round) const;
   Status AwaitAll(std::unique_lock<std::mutex>& lock, const std::function<Status()>& check,
                   const std::function<bool()>& has_better_plan);
   Status JudgeReports(std::unique_lock<std::mutex>& lock, const pb::Evidence& own, Notes& notes);
+  [[nodiscard]] std::span<const pb::Recall> RecallsOf(const pb::AwaitBatchRequest& request) const;
   void AnswerWaiting();
 
   const Session& session_;
@@ -84,7 +110,7 @@ class PartServer {
   std::mutex mutex_;  // Guards these, and a Round from its reports to its status.
   std::condition_variable reported_;
   std::shared_ptr<Round> round_;
-  std::vector<std::pair<std::uint32_t, Call>> waiting_;  // Each with its part.
+  std::vector<std::pair<pb::AwaitBatchRequest, Call>> waiting_;
 };
 
 }  // namespace shellcube::load

@@ -53,14 +53,13 @@ bool FollowsOverrides(const pb::Table& table) {
 Status AddBarringWithdrawn(const Session& session, std::uint64_t change, pb::State& state,
                            const pb::TableSchema& schema) {
   cluster::Files files(session.cluster.network(), state.nodes());
-  const auto departed = SC_TRY(DepartedFrom(files, state, schema)).from_every_table;
+  const Departed departed = SC_TRY(DepartedFrom(files, state, schema));
   pb::Table& table = cluster::AddTable(state, schema);
   table.set_uid(RandomId());
   table.set_first_epoch(state.epoch() + 1);
-  if (departed.empty()) return {};
-  const std::vector keys(departed.begin(), departed.end());
-  const pb::Shard list =
-      SC_TRY(StoreWithdrawn(files, change, table, keys, Leaving::kBeforeCreation));
+  if (departed.from_every_table.empty()) return {};
+  const Leavers leavers = departed.AsLeavers(departed.from_every_table, Leaving::kBeforeCreation);
+  const pb::Shard list = SC_TRY(StoreWithdrawn(files, change, table, leavers));
   cluster::AppendFiles(table, {&list, 1});
   return {};
 }
@@ -85,7 +84,9 @@ Result<bool> TryCreate(const Session& session, const pb::TableSchema& schema,
         if (dropped.table() == schema.name() && !std::ranges::contains(known_drops, dropped.uid()))
           return DroppedMeanwhile("table " + schema.name());
       }
+      cluster::BindSharedIds(state);  // An earlier release's are yet to be bound.
       SC_TRY(AddBarringWithdrawn(session, change->id(), state, schema));
+      cluster::BindSharedIds(state);
       return Effect::kNewLayout;
     }
     if (schema::PrintSchema(existing->schema()) == schema::PrintSchema(schema))
@@ -135,6 +136,7 @@ Result<Epoch> TryDrop(const Session& session, const cluster::ChangeOptions& opti
     record = SC_TRY(LastRecordOf(session, change->base(), **locked, accepts_loss));
   }
   const auto dropped = SC_TRY(change->Commit([&](pb::State& state) -> Result<Effect> {
+    cluster::BindSharedIds(state);  // An earlier release's are yet to be bound.
     const auto goes = [&](const pb::Table& table) {
       return TableId{table.id()} == id || TableId{table.origin()} == id;
     };
@@ -147,6 +149,7 @@ Result<Epoch> TryDrop(const Session& session, const cluster::ChangeOptions& opti
     record.set_dropped_epoch(state.epoch() + 1);
     record.set_dropped_unix_s(std::time(nullptr));
     AddRecord(*state.mutable_dropped_tables(), record);
+    cluster::BindSharedIds(state);
     return Effect::kErasure;
   }));
   return Epoch{dropped->state.epoch()};

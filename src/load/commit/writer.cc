@@ -3,24 +3,27 @@
 #include <spdlog/spdlog.h>
 #include <spdlog/stopwatch.h>
 
-#include <atomic>
 #include <format>
 #include <future>
 
+#include "base/random_id.h"
+#include "base/test_point.h"
 #include "cluster/commit/place.h"
 #include "cluster/placement/placement.h"
-#include "cluster/stamps.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/relayout.h"
 #include "cluster/transfer/shared_chunks.h"
 #include "cube/kinds.h"
 #include "cube/layout.h"
 #include "load/commit/coming_dictionary.h"
+#include "load/commit/early_cuboids.h"
 #include "load/commit/part_server.h"
+#include "load/commit/priming.h"
+#include "load/commit/recalls.h"
 #include "load/commit/replacement.h"
 #include "load/commit/stored.h"
 #include "load/erasure/erase.h"
-#include "load/erasure/records.h"
+#include "load/piece_pool.h"
 #include "load/topics.h"
 
 namespace shellcube::load {
@@ -28,10 +31,6 @@ namespace {
 
 using Stage = LoadProgress::Stage;
 
-// Fewer parts ask for their labels in less time than it takes to number them beforehand.
-constexpr std::uint32_t kLeastPartsToPrime = 32;
-// A few seconds of one core, in which all but the rarest labels occur.
-constexpr std::uint64_t kPrimingRows = 4'000'000;
 // A part that stages calls every builder, however few its rows. From this many parts on, small ones
 // hand theirs to the writer instead, which holds at most so much of them.
 constexpr std::uint32_t kLeastPartsToHandOver = 32;
@@ -95,7 +94,7 @@ class Attempt {
     labels_ = std::make_shared<LabelBook>(table_.schema(),
                                           SC_TRY(FetchDeltas(files_, assignment_.dictionary())));
     labels_->AllowForRemoved(RowsOnTheirWayOut(table_, part_.request.replace));
-    // A builder that answers may still be unable to build, so a retry gives each slice a reserve.
+    // A builder that answers may still be unable to build, so a retry gives each slice reserves.
     const std::size_t parts = std::max(part_.request.parts, kind == Kind::kRetry ? 2U : 1U);
     *assignment_.mutable_plan() =
         SC_TRY(cluster::PlanBuild(network_, change_.id(), state.nodes(), table_, parts));
@@ -114,32 +113,15 @@ class Attempt {
                        std::bind_front(&LabelBook::WriteAdditions, labels_));
   }
 
-  // While the table is smaller than the batch, every part would ask for much the same labels. So
-  // those in this part's files are numbered first, and the others fetch them from the nodes.
-  Result<pb::Shard> DictionaryForParts() {
-    pb::Shard dictionary = assignment_.dictionary();
-    if (part_.request.parts < kLeastPartsToPrime ||
-        cluster::RowsOf(table_) >= EstimatedRows(part_, *SC_TRY(part_.Open(table_.schema())))) {
-      return dictionary;
-    }
-    std::atomic<std::uint64_t> rows = 0;
-    const auto read = part_.Read(assignment_, files_, *labels_, [&](const fragment::Facts& some) {
-      return (rows += some.rows) < kPrimingRows ? Status() : Fail(code::kCancelled, "enough rows");
-    });
-    if (rows < kPrimingRows) SC_TRY(read);
-    dictionary.mutable_files()->MergeFrom(SC_TRY(StoreNewLabels()).files());
-    return dictionary;
-  }
-
-  Status InviteParts() {
+  Status InviteParts(pb::Shard dictionary) {
     pb::Assignment theirs = assignment_;
     theirs.mutable_plan()->clear_layout();  // Feeders need neither.
     theirs.mutable_plan()->clear_cubes();
-    *theirs.mutable_dictionary() = SC_TRY(DictionaryForParts());
+    *theirs.mutable_dictionary() = std::move(dictionary);
     if (part_.request.parts >= kLeastPartsToHandOver) {
       theirs.set_most_handed_bytes(kMostHandedBytes / part_.request.parts);
     }
-    server_->Open(std::move(theirs), labels_);
+    server_->Open(std::move(theirs), labels_, part_.are_few_left);
     pb::WriterRecord record;
     record.set_batch(part_.request.batch);
     record.set_replaces(part_.request.replace);
@@ -169,9 +151,10 @@ class Attempt {
   }
 
   // Of every part, once the evidence of them all has been judged.
-  Result<std::vector<pb::PartReport>> FeedAndJudge() {
+  Result<std::vector<pb::PartReport>> FeedAndJudge(Recalls& recalls) {
     const auto drop = server_ != nullptr ? server_->DropsOfBuilders() : cluster::DropBuilder();
-    pb::PartReport own = SC_TRY(part_.Feed(assignment_, files_, *labels_, drop));
+    auto [own, feeder] = SC_TRY(part_.Feed(assignment_, files_, *labels_, drop));
+    recalls.AddOwn(own.receipt().feed(), std::move(feeder));
     if (server_ != nullptr) {
       return server_->AwaitReports(
           std::move(own), part_.progress.notes, [&] { return CheckInvitation(); },
@@ -182,26 +165,32 @@ class Attempt {
   }
 
   // Every part waits for this one machine, and queries go round it meanwhile.
-  Result<pb::FeedReceipt> FeedHanded(std::span<pb::PartReport> reports) {
-    cluster::Feeder feeder(network_, assignment_.plan());
+  Result<pb::FeedReceipt> FeedHanded(std::span<pb::PartReport> reports, Recalls& recalls) {
+    auto feeder = std::make_unique<cluster::Feeder>(
+        network_, assignment_.plan(), nullptr, cluster::Keeping{.most_bytes = MostKeptBytes()});
     std::size_t bytes = 0;
     for (pb::PartReport& report : reports) {
       for (std::string& facts : *report.mutable_handed_facts()) {
         bytes += facts.size();
-        feeder.Adopt(std::move(facts));
+        feeder->Adopt(std::move(facts));
       }
     }
     if (bytes > 0) {
       spdlog::info("was handed {} KiB after {:.2f} s", bytes >> 10, stopwatch_);
       part_.pacing.request_stop();
     }
-    return feeder.Finish();
+    pb::FeedReceipt receipt = SC_TRY(feeder->Finish());
+    recalls.AddOwn(receipt.feed(), std::move(feeder));
+    return receipt;
   }
 
   Result<pb::Batch> FeedAndCommit(LoadedFiles& loaded) {
-    if (server_ != nullptr) SC_TRY(InviteParts());
+    pb::Shard dictionary =
+        SC_TRY(Prime(part_, table_, expected_rows_, files_, *labels_, assignment_));
+    if (server_ != nullptr) SC_TRY(InviteParts(std::move(dictionary)));
     spdlog::info("planned after {:.2f} s", stopwatch_);
-    std::vector<pb::PartReport> reports = SC_TRY(FeedAndJudge());
+    Recalls recalls(server_);
+    std::vector<pb::PartReport> reports = SC_TRY(FeedAndJudge(recalls));
 
     pb::Batch batch;
     std::vector<pb::FeedReceipt> receipts;
@@ -228,20 +217,23 @@ class Attempt {
       batch.set_contents(all.substr(0, sizeof(Digest)));
     SC_TRY(loaded.CheckUnlisted(SumIn(batch.fingerprint())));
 
-    receipts.push_back(SC_TRY(FeedHanded(reports)));
+    receipts.push_back(SC_TRY(FeedHanded(reports, recalls)));
 
     spdlog::info("staged after {:.2f} s", stopwatch_);
     part_.progress.stage = Stage::kBuilding;
+    const auto releasing = std::async(std::launch::async, ReleaseMemory);
     if (first_layout_.valid()) {
       *table_.mutable_layout() = SC_TRY(first_layout_.get());
       cluster::PlaceCubeFragments(change_.base()->state, table_);
       cluster::SetLayout(*assignment_.mutable_plan(), table_);
     }
     spdlog::info("building after {:.2f} s", stopwatch_);
+    HoldPoint("load.before_build");
     std::vector additions = {SC_TRY(StoreNewLabels())};
     if (!is_trial_) AnnounceDictionary(part_.session, assignment_.dictionary(), additions.front());
     auto list = std::async(std::launch::async, [&] { return loaded.Store(files_, change_.id()); });
-    std::ranges::move(SC_TRY(cluster::Build(network_, assignment_.plan(), table_, receipts)),
+    std::ranges::move(SC_TRY(cluster::Build(network_, assignment_.plan(), table_, receipts,
+                                            std::bind_front(&Recalls::Pass, &recalls))),
                       std::back_inserter(additions));
     additions.push_back(SC_TRY(list.get()));
     spdlog::info("built after {:.2f} s", stopwatch_);
@@ -282,7 +274,7 @@ class Attempt {
     cluster::AppendFiles(table, additions);
     batch.set_epoch(state.epoch() + 1);
     batch.set_committed_unix_s(std::time(nullptr));
-    batch.set_stamp(cluster::NextStamp(state));
+    batch.set_stamp(RandomId());
     table.set_batches(batch.number());
     *table.add_batch_log() = batch;
     return &table;
@@ -290,16 +282,15 @@ class Attempt {
 
   Result<pb::Batch> Commit(pb::Batch batch, std::span<const pb::Shard> additions,
                            const cluster::Marking& marking) {
-    Reloaded reloaded;
-    SC_TRY(change_.Commit([&](pb::State& state) -> Result<cluster::Effect> {
+    const cluster::Mutation load = [&](pb::State& state) -> Result<cluster::Effect> {
       pb::Table& table = *SC_TRY(AddBatch(batch, additions, state));
       marking.ApplyTo(state, part_.table, Epoch{batch.epoch()});
       if (replaced_ != 0) NoteRetracted(table, replaced_, Epoch{batch.epoch()}, batch.stamp());
-      reloaded = SC_TRY(RetractFromReloaded(files_, part_.table, state));
-      const bool has_erased = replaced_ != 0 || marking.facts != 0 || reloaded.has_erased;
+      const bool has_erased = replaced_ != 0 || marking.facts != 0;
       return has_erased ? cluster::Effect::kErasure : cluster::Effect::kNewEpoch;
-    }));
-    for (const std::string& note : reloaded.notes) part_.progress.notes.Add(note);
+    };
+    SC_TRY(CommitWithCuboids(part_.session.cluster, change_, part_.table, batch.rows(),
+                             stopwatch_.elapsed(), load));
     return batch;
   }
 

@@ -10,6 +10,7 @@
 
 #include "load/csv/csv_header.h"
 #include "load/csv/csv_spellings.h"
+#include "load/missing.h"
 #include "load/name_hints.h"
 #include "load/stray_rows.h"
 
@@ -79,6 +80,21 @@ bool IsWord(std::string_view field) {
          !std::ranges::contains(kValues, absl::AsciiStrToLower(field));
 }
 
+bool HasOnlyCodes(const arrow::csv::BlockParser& parser, int column) {
+  constexpr int kEnoughValues = 64;
+  int codes = 0;
+  bool has_words = false;
+  std::ignore = parser.VisitColumn(column, [&](const std::uint8_t* data, std::uint32_t size, bool) {
+    const std::string_view field(reinterpret_cast<const char*>(data), size);
+    if (size > 0 && MissingMarkOf(field) == MissingMark::kNone) {
+      has_words = !IsCode(field);
+      ++codes;
+    }
+    return has_words || codes == kEnoughValues ? arrow::Status::Cancelled("") : arrow::Status::OK();
+  });
+  return codes > 0 && !has_words;
+}
+
 }  // namespace
 
 arrow::csv::ParseOptions CsvDialect::ParseOptions() const {
@@ -123,13 +139,28 @@ Result<CsvDialect> FindDialect(std::string_view head, const ReadOptions& options
   dialect.is_padded = header.fields.size() > 1 &&
                       std::all_of(header.fields.begin() + 1, header.fields.end(),
                                   [](const std::string& name) { return name.starts_with(' '); });
+  // With no entity, an empty line of the only column is a fact.
+  dialect.comments = {
+      .syntax = dialect.syntax,
+      .width = header.fields.size(),
+      .leaves_empty_lines = header.fields.size() > 1 || schema == nullptr || schema->has_entity()};
+  dialect.comments.Settle(head.substr(header.end), options);
+  std::string without_comments;
+  if (dialect.comments.skips()) {
+    without_comments = head;
+    const std::span rows = std::span(without_comments).subspan(header.end);
+    without_comments.resize(header.end + dialect.comments.Remove(rows, options));
+    head = without_comments;
+  }
   if (!options.has_quotes && !dialect.IsSurelyCsv() &&
       NeverQuotes(head.substr(header.start), dialect)) {
-    dialect.syntax.has_quotes = false;
+    dialect.syntax.has_quotes = dialect.comments.syntax.has_quotes = false;
   }
   dialect.may_have_escapes = options.has_escapes.value_or(
       !dialect.IsSurelyCsv() || CouldBeEscaped(head.substr(header.end), header.delimiter));
   const auto body = ParseBody(head.substr(header.end), dialect);
+  for (int column = 0; column < body->num_cols(); ++column)
+    dialect.has_codes.push_back(HasOnlyCodes(*body, column));
   dialect.quotes_all_text = header.is_all_quoted && !HasBareField(*body, IsWord);
   FindSpellings(*body, options, dialect);
   return dialect;
@@ -141,6 +172,11 @@ void HideEscapedDelimiters(TextBlock& block, std::string_view delimiters) {
     if (at + 1 < text.size() && delimiters.contains(text[at + 1]))
       block.data()[at + 1] = kHiddenDelimiter;
   }
+}
+
+bool IsCode(std::string_view field) {
+  return std::ranges::any_of(field, absl::ascii_isdigit) &&
+         !absl::StripAsciiWhitespace(field).contains(' ');
 }
 
 std::string Unpadded(std::string_view field) {

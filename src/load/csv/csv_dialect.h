@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "load/column_names.h"
+#include "load/csv/comments.h"
 #include "load/csv/csv_cut.h"
 #include "load/csv/text_stream.h"
 #include "load/source.h"
@@ -34,7 +35,9 @@ struct CsvDialect {
   bool quotes_all_text = false;  // As R does, so NA with no quotes is no text.
   bool has_titles = false;
   bool may_have_escapes = true;  // Nothing shows that its backslashes are plain characters.
+  CommentRules comments;
   std::vector<SourceColumn> columns;
+  std::vector<bool> has_codes;  // For each column: whether its first values all pass IsCode.
   std::vector<std::size_t> id_columns;  // The entity or, with no schema, any that may be it.
   ColumnNames names{nullptr};
 
@@ -51,6 +54,9 @@ struct CsvDialect {
 // Requires: if `head` is the whole file, it ends with a line break.
 Result<CsvDialect> FindDialect(std::string_view head, const ReadOptions& options,
                                const pb::TableSchema* schema);
+
+// A number, a date or an id such as P001, as against words: it has a digit, and no space inside.
+bool IsCode(std::string_view field);
 
 // Without the spaces around it, or the quotes inside those.
 std::string Unpadded(std::string_view field);

@@ -34,46 +34,100 @@ std::size_t NumberOf(const Line& line, std::string_view head) {
   return CountLines(head.substr(0, line.start)) + 1;
 }
 
-// The first lines that aren't empty, whatever their widths.
-std::vector<Line> SplitLines(std::string_view head, std::size_t start, CsvSyntax syntax) {
+// Nothing if `text` begins with no whole row.
+std::optional<Line> ParseLine(std::string_view text, std::size_t start, CsvSyntax syntax) {
+  arrow::csv::BlockParser parser(CsvDialect{.syntax = syntax}.ParseOptions(), -1, -1, 1);
+  std::uint32_t used = 0;
+  if (!parser.Parse(text, &used).ok() || parser.num_rows() == 0) return std::nullopt;
+  Line line{.delimiter = syntax.delimiter, .start = start, .end = start + used};
+  std::ignore = parser.VisitLastRow([&](const std::uint8_t* data, std::uint32_t size, bool quoted) {
+    line.is_all_quoted &= quoted;
+    line.fields.emplace_back(reinterpret_cast<const char*>(data), size);
+    return arrow::Status::OK();
+  });
+  return line;
+}
+
+// The first lines that aren't empty, whatever their widths. Comments don't count towards the limit,
+// and of a long run of them only the first ones and the last are given.
+std::vector<Line> SplitLines(std::string_view head, std::size_t start, CsvSyntax syntax,
+                             const ReadOptions& options) {
+  const bool may_have_comments = options.has_comments != false;
   std::vector<Line> lines;
-  while (lines.size() < kMostTitleLines) {
-    arrow::csv::BlockParser parser(CsvDialect{.syntax = syntax}.ParseOptions(), -1, -1, 1);
+  for (std::size_t others = 0; others < kMostTitleLines;) {
     start = std::min(head.find_first_not_of("\r\n", start), head.size());
-    std::uint32_t used = 0;
-    if (!parser.Parse(head.substr(start), &used).ok() || parser.num_rows() == 0) break;
-    Line line{
-        .delimiter = syntax.delimiter, .start = start, .end = start + used, .titles = lines.size()};
-    std::ignore =
-        parser.VisitLastRow([&](const std::uint8_t* data, std::uint32_t size, bool quoted) {
-          line.is_all_quoted &= quoted;
-          line.fields.emplace_back(reinterpret_cast<const char*>(data), size);
-          return arrow::Status::OK();
-        });
-    start = line.end;
-    lines.push_back(std::move(line));
+    std::string_view rest = head.substr(start);
+    std::optional<Line> line;
+    if (may_have_comments && rest.starts_with('#')) {  // No quote carries it past its line.
+      const std::size_t end = rest.find_first_of("\r\n");
+      if (end == std::string_view::npos) break;
+      const std::size_t size = end + (rest.substr(end, 2) == "\r\n" ? 2 : 1);
+      if (lines.size() >= kMostTitleLines && rest.substr(size).starts_with('#')) {
+        start += size;
+        continue;
+      }
+      rest = rest.substr(0, size);
+      line = ParseLine(rest, start, syntax);
+      if (!line)
+        line = ParseLine(rest, start, {.delimiter = syntax.delimiter, .has_quotes = false});
+    } else {
+      line = ParseLine(rest, start, syntax);
+    }
+    if (!line) break;
+    line->titles = lines.size();
+    line->is_comment = may_have_comments && MayBeginComment(line->fields[0], options);
+    others += line->is_comment ? 0 : 1;
+    start = line->end;
+    lines.push_back(*std::move(line));
+  }
+  // Then the header and every row begin with #.
+  if (std::ranges::all_of(lines, &Line::is_comment)) {
+    for (Line& line : lines) line.is_comment = false;
   }
   return lines;
+}
+
+// The first name of a header such as "#id,city" or "# id,city". "# of visits" is a name as it is.
+std::string Unmarked(const std::string& name, const ColumnNames& names) {
+  if (!name.starts_with('#') || names.Has(name) || name.starts_with("# of ")) return name;
+  const std::size_t start = name.find_first_not_of("# ");
+  return start == std::string::npos ? name : name.substr(start);
+}
+
+std::size_t KnownNames(const Line& line, const ColumnNames& names) {
+  return (names.Has(Unmarked(line.fields[0], names)) ? 1 : 0) +
+         std::ranges::count_if(line.fields | std::views::drop(1),
+                               [&](const std::string& field) { return names.Has(field); });
 }
 
 struct Candidate {
   std::vector<Line> lines;
   std::size_t header = 0;
   std::pair<std::size_t, std::size_t> score;  // Names that the table has, then fields.
+
+  // The comments above the header that have as many fields.
+  [[nodiscard]] std::vector<std::size_t> WideComments() const {
+    std::vector<std::size_t> found;
+    for (std::size_t i = 0; i < header; ++i) {
+      if (lines[i].is_comment && lines[i].fields.size() == lines[header].fields.size())
+        found.push_back(i);
+    }
+    return found;
+  }
 };
 
 // The header is the line with the most known names or, with none, the first that fills more than
-// half of the commonest width.
+// half of the commonest width. A comment is it only if it has more known names than that line.
 Candidate Choose(std::vector<Line> lines, const ColumnNames& names, bool is_first) {
   Candidate best;
   std::map<std::size_t, std::size_t, std::greater<>> widths;
-  for (const Line& line : lines) ++widths[line.fields.size()];
+  for (const Line& line : lines) widths[line.fields.size()] += line.is_comment ? 0 : 1;
   const auto commonest =
       std::ranges::max_element(widths, {}, [](auto pair) { return pair.second; });
   for (std::size_t i = 0; i < lines.size() && (i == 0 || !is_first); ++i) {
+    if (lines[i].is_comment && !is_first) continue;
     const std::size_t width = lines[i].fields.size();
-    const std::size_t known = std::ranges::count_if(
-        lines[i].fields, [&](const std::string& field) { return names.Has(field); });
+    const std::size_t known = KnownNames(lines[i], names);
     // A column of row numbers has no name.
     const std::size_t filled =
         Filled(lines[i]) +
@@ -85,6 +139,17 @@ Candidate Choose(std::vector<Line> lines, const ColumnNames& names, bool is_firs
     }
   }
   best.lines = std::move(lines);
+  std::optional<std::size_t> marked;
+  for (std::size_t i = 0; i < best.lines.size() && !is_first; ++i) {
+    const Line& line = best.lines[i];
+    if (!line.is_comment || (i > best.header && best.score.second > 0)) continue;
+    const std::size_t known = KnownNames(line, names);
+    if (known > best.score.first && widths[line.fields.size()] > 0) {
+      best.score = {known, line.fields.size()};
+      marked = i;
+    }
+  }
+  best.header = marked.value_or(best.header);
   return best;
 }
 
@@ -133,7 +198,70 @@ bool LooksLikeData(std::span<const Line> lines) {
 
 // Such as "# a, b" or "Visits, by region", as against the start of a narrower table.
 bool IsProse(const Line& line) {
-  return Filled(line) <= 1 || line.fields[0].starts_with('#') || line.fields[1].starts_with(' ');
+  return Filled(line) <= 1 || line.is_comment || line.fields[1].starts_with(' ');
+}
+
+// Whether the first of `lines` names a person's id, or has a word above a column of codes.
+bool LooksLikeNames(std::span<const Line> lines) {
+  const std::vector<std::string>& fields = lines.front().fields;
+  auto rows = lines.subspan(1) | std::views::filter([&](const Line& line) {
+                return !line.is_comment && line.fields.size() == fields.size();
+              });
+  return std::ranges::any_of(std::views::iota(std::size_t{0}, fields.size()), [&](std::size_t i) {
+    const auto is_missing = [](std::string_view field) {
+      return field.empty() || MissingMarkOf(field) != MissingMark::kNone;
+    };
+    if (is_missing(fields[i]) || IsCode(fields[i])) return false;
+    const auto has_code = [&](const Line& line) { return IsCode(line.fields[i]); };
+    const auto has_word = [&](const Line& line) {
+      return !has_code(line) && !is_missing(line.fields[i]);
+    };
+    return NamesAPerson(FoldName(fields[i])) ||
+           (std::ranges::any_of(rows, has_code) && std::ranges::none_of(rows, has_word));
+  });
+}
+
+// A comment that is a sentence, though it has as many fields as the header.
+bool IsSentence(const Line& comment) {
+  return comment.fields.size() == 1 ? comment.fields[0].contains(' ') || comment.fields[0] == "#"
+                                    : Filled(comment) <= 1 || comment.fields[1].starts_with(' ');
+}
+
+// With no schema, tells a header that begins with # from a comment above the header.
+Status WeighComments(Candidate& best, std::string_view head) {
+  std::vector<std::size_t> rivals = best.WideComments();
+  const std::span<const Line> rest = std::span(best.lines).subspan(best.header);
+  const bool is_data = LooksLikeData(rest);
+  const auto is_sentence = [&](std::size_t i) { return IsSentence(best.lines[i]); };
+  if (!is_data || !std::ranges::all_of(rivals, is_sentence)) std::erase_if(rivals, is_sentence);
+  if (rivals.empty() || (!is_data && LooksLikeNames(rest))) return {};
+  if (is_data && rivals.size() == 1) {
+    best.header = rivals.front();
+    return {};
+  }
+  const std::size_t marked = NumberOf(best.lines[rivals.front()], head);
+  const std::size_t other = NumberOf(is_data ? best.lines[rivals.back()] : rest.front(), head);
+  return Fail(code::kBadData,
+              std::format("either line {}, which begins with #, or line {} could be the header",
+                          marked, other),
+              std::format("Say which line names the columns, as with --header {}.", other));
+}
+
+// Comments above the header are skipped, unless they could be rows that were sorted before it.
+Status CheckNoRowsAmongComments(const Candidate& best, std::string_view head) {
+  std::vector<std::size_t> wide = best.WideComments();
+  std::erase_if(wide, [&](std::size_t i) { return IsSentence(best.lines[i]); });
+  const auto above = std::span(best.lines).first(best.header);
+  const auto below = std::span(best.lines).subspan(best.header + 1);
+  const auto is_id = [](const Line& line) { return !line.is_comment || IsCode(line.fields[0]); };
+  if (wide.empty() ||
+      !(std::ranges::all_of(above, is_id) || std::ranges::all_of(below, &Line::is_comment))) {
+    return {};
+  }
+  return Fail(code::kBadData,
+              std::format("line {} is above the header, but looks like data",
+                          NumberOf(best.lines[wide.front()], head)),
+              "Move it below the header or, if it is a comment, pass --comments.");
 }
 
 // Tells a title from what must not be skipped: a line that could be a row, or another header.
@@ -155,6 +283,7 @@ class TitleJudge {
 
   [[nodiscard]] bool IsTitle(const Line& line) const {
     const std::size_t filled = Filled(line);
+    if (line.is_comment) return true;
     if (filled == 0 || (filled == 1 && line.fields[0] == "sep=")) return true;  // As Excel reads.
     if (HasId(line)) return false;
     if (IsRemark(line)) return true;
@@ -182,11 +311,9 @@ class TitleJudge {
            IsBelow(*entity_, [&](std::string_view other) { return AreAlike(id, other); });
   }
 
-  // It begins with #, or its spaces are a sentence's and unlike those of the rows.
+  // Its spaces are a sentence's, and unlike those of the rows.
   [[nodiscard]] bool IsRemark(const Line& line) const {
     const std::string& first = line.fields[0];
-    const auto is_marked = [](std::string_view field) { return field.starts_with('#'); };
-    if (is_marked(first) && !IsBelow(0, is_marked)) return true;
     if (Filled(line) > 1) {
       return line.fields[1].starts_with(' ') &&
              !(header_.fields.size() > 1 && header_.fields[1].starts_with(' '));
@@ -272,14 +399,19 @@ Result<CsvHeader> FindHeader(std::string_view head, const ReadOptions& options,
   Candidate best;
   for (const char delimiter : options.Delimiters()) {
     const CsvSyntax syntax{.delimiter = delimiter, .has_quotes = options.MayHaveQuotes()};
-    Candidate candidate = Choose(SplitLines(head, start, syntax), names, is_given);
+    Candidate candidate = Choose(SplitLines(head, start, syntax, options), names, is_given);
     if (candidate.score > best.score) best = std::move(candidate);
   }
   if (best.lines.empty()) {
     return Fail(code::kBadData, "it has no header", "Begin it with a line that names the columns.");
   }
-  const Line& header = best.lines[best.header];
-  if (schema == nullptr && !is_given) SC_TRY(CheckLooks(best, head));
+  if (schema == nullptr && !is_given) {
+    SC_TRY(WeighComments(best, head));
+    SC_TRY(CheckLooks(best, head));
+  }
+  if (!options.has_comments) SC_TRY(CheckNoRowsAmongComments(best, head));
+  Line& header = best.lines[best.header];
+  header.fields[0] = Unmarked(header.fields[0], names);
   const TitleJudge judge(best, names, schema);
   for (const Line& title : std::span(best.lines).first(best.header)) {
     if (!judge.IsTitle(title)) {

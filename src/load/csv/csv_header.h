@@ -17,6 +17,7 @@ struct CsvHeader {
   std::size_t end = 0;
   std::size_t titles = 0;  // Lines above it that aren't empty.
   bool is_all_quoted = true;
+  bool is_comment = false;  // Or could be one, going by its first field.
 };
 
 // With no `schema`, only the look of a line tells that it is the header, so a doubtful one is

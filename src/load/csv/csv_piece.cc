@@ -52,6 +52,7 @@ class CsvPiece : public Piece {
     const Status parsed = rest.and_then([&](const auto&) { return Parse(); });
     extent_.set_value({.rows = columns_.rows(), .lines = lines_});
     SC_TRY(parsed);
+    SC_TRY(CheckDoubtsOfRows(kCommentOrFact));
     const TextRows rows{.count = columns_.rows(),
                         .columns = dialect_.columns,
                         .id_columns = dialect_.id_columns,
@@ -61,7 +62,7 @@ class CsvPiece : public Piece {
       return Fail(code::kBadData, std::format("{}: {}", Locate(stray->row), stray->what),
                   stray->remedy);
     }
-    SC_TRY(CheckNoValueHoldsRows());
+    SC_TRY(CheckDoubtsOfRows(kRowsOrValue));
     return columns_.rows();
   }
 
@@ -82,11 +83,11 @@ class CsvPiece : public Piece {
   [[nodiscard]] std::uint64_t bytes() const override { return block_.file_bytes; }
 
  private:
-  // Those rows would be lost even if nobody reads the value.
-  Status CheckNoValueHoldsRows() {
+  // The number of facts would be wrong even if nobody reads the value.
+  Status CheckDoubtsOfRows(const Problem& problem) {
     for (std::size_t column = 0; column < dialect_.columns.size(); ++column) {
       for (const Cells::Doubt& doubt : columns_.DoubtsOf(column)) {
-        if (doubt.problem.what != kRowsOrValue.what) continue;
+        if (doubt.problem.what != problem.what) continue;
         std::vector only{doubt};
         Cells cells = columns_.Take(column);
         cells.doubts = std::move(only);
@@ -125,6 +126,8 @@ class CsvPiece : public Piece {
   }
 
   [[nodiscard]] std::string RemedyFor(const arrow::csv::InvalidRow& ragged) const {
+    if (ragged.text.starts_with('#'))
+      return "If lines that begin with # are comments, pass --comments.";
     if (ragged.actual_columns < width()) {
       return "If the line is a note, remove it. If the file never quotes, pass --no-quotes.";
     }
@@ -136,6 +139,7 @@ class CsvPiece : public Piece {
   }
 
   Status Parse() {
+    text_.Shorten(dialect_.comments.Remove({text_.data(), text().size()}, options_));
     if (options_.has_escapes == true) HideEscapedDelimiters(text_, {&dialect_.syntax.delimiter, 1});
     FieldList list;
     for (std::string_view rest = text(); !rest.empty();) {

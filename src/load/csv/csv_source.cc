@@ -42,6 +42,10 @@ class CsvSource : public Source {
       notes.push_back(std::format("Skipped the title of {}, above the header on line {}.",
                                   absl::Utf8SafeCEscape(path.string()), header_lines_));
     }
+    if (dialect_.comments.comments == Comments::kSkipProse) {
+      notes.push_back(std::format("Skipped the comments of {}, which begin with #.",
+                                  absl::Utf8SafeCEscape(path.string())));
+    }
     const std::size_t rows = CountLines(head.substr(dialect_.body_offset));
     row_bytes_ = (head.size() - dialect_.body_offset + 1) / (rows + 1) + 1;
     estimated_rows = rows * bytes / std::max<std::uint64_t>(stream->file_position(), 1);

@@ -55,6 +55,10 @@ FieldReader::Field FieldReader::Unquoted(std::size_t column, std::string_view va
     return Written(column, value);
   }
   if (was_quoted && !options_.has_quotes && HoldsRows(column, value)) return {value, &kRowsOrValue};
+  if (column == 0 && !was_quoted && value.starts_with('#') &&
+      dialect_.comments.comments != Comments::kNone && MayBeginComment(value, options_)) {
+    return {value, &kCommentOrFact};
+  }
   if (dialect_.is_padded || options_.trim) {
     if (IsPaddedDash(value)) {  // Among numbers, its spaces are what casts doubt on it.
       const pb::ColumnSchema* declared = dialect_.names.Find(dialect_.columns[column].name);
@@ -85,19 +89,50 @@ FieldReader::Field FieldReader::WithBackslashes(std::string_view value) {
   return absl::CUnescape(whole, &rewritten_) ? Field{rewritten_} : Field{value, &kBadEscape};
 }
 
-// Whether each of the value's lines would complete a row, were its quotes plain characters.
+// Whether the line, which begins in the first column, has codes wherever the rows do. Nothing if it
+// reaches no such column but `quoted`.
+std::optional<bool> FieldReader::FitsCodes(std::string_view line, std::size_t quoted) const {
+  std::optional<bool> fits;
+  std::size_t column = 0;
+  for (const std::string_view field : absl::StrSplit(line, dialect_.syntax.delimiter)) {
+    if (column != quoted && column < dialect_.has_codes.size() && dialect_.has_codes[column] &&
+        !field.empty() && MissingMarkOf(field) == MissingMark::kNone) {
+      if (!IsCode(field)) return false;
+      fits = true;
+    }
+    ++column;
+  }
+  return fits;
+}
+
+// Whether the value would be several rows, were its quotes plain characters. Some of those rows may
+// be ragged, and a line of prose may have just enough commas for one.
 bool FieldReader::HoldsRows(std::size_t column, std::string_view value) const {
   const char delimiter = dialect_.syntax.delimiter;
   if (!value.contains('\n') && !value.contains('\r')) return false;
+  const auto is_break = [](char c) { return c == '\n' || c == '\r'; };
+  // Each quote would be a whole field, as a ditto mark is.
+  if ((value.front() == delimiter || is_break(value.front())) &&
+      (column == 0 ? is_break(value.back()) : value.back() == delimiter)) {
+    return true;
+  }
   const std::vector<std::string_view> lines = absl::StrSplit(value, absl::ByAnyChar("\r\n"));
   const std::size_t each = dialect_.columns.size() - 1;
+  std::size_t whole = 0;  // Lines that would complete a row, and whose codes say nothing.
+  bool are_all_whole = true;
   for (std::size_t i = 0; i < lines.size(); ++i) {
     const bool is_last = i + 1 == lines.size();
     if (i > 0 && !is_last && lines[i].empty()) continue;
     const std::size_t outside = (i == 0 ? column : 0) + (is_last ? each - column : 0);
-    if (std::ranges::count(lines[i], delimiter) + outside != each) return false;
+    if (std::ranges::count(lines[i], delimiter) + outside != each) {
+      are_all_whole = false;
+      continue;
+    }
+    const std::optional<bool> fits = i == 0 ? std::nullopt : FitsCodes(lines[i], column);
+    if (fits == true) return true;
+    if (!fits) ++whole;
   }
-  return true;
+  return are_all_whole || whole > 1;
 }
 
 }  // namespace shellcube::load

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -32,6 +33,7 @@ class FieldReader {
 
  private:
   [[nodiscard]] bool HoldsRows(std::size_t column, std::string_view value) const;
+  [[nodiscard]] std::optional<bool> FitsCodes(std::string_view line, std::size_t quoted) const;
   Field WithBackslashes(std::string_view value);
 
   const CsvDialect& dialect_;

@@ -6,19 +6,19 @@
 #include <map>
 
 #include "base/random_id.h"
+#include "cluster/derived/tables.h"
 #include "cluster/erasure/marking.h"
 #include "cluster/erasure/marks.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
 #include "cluster/rights/shared.h"
-#include "cluster/stamps.h"
+#include "cluster/saved/saved_rows.h"
 #include "load/commit/stored.h"
 #include "load/erasure/identity.h"
 #include "load/erasure/mark_of_condition.h"
 #include "load/erasure/records.h"
 #include "load/facts_reader.h"
 #include "load/topics.h"
-#include "schema/labels.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -32,9 +32,8 @@ struct Erasure {
   Leaving leaving = Leaving::kEveryTable;
   // The same entities in each frozen copy of the table, which may number text ids otherwise.
   std::map<TableId, pb::RowDrop> frozen_drops;
-  std::uint32_t batch = 0;                   // That is retracted.
-  std::optional<std::uint64_t> first_stamp;  // Of that retraction, if a restore repeats it.
-  pb::Retraction retraction;                 // Of a condition, less what only the commit knows.
+  std::uint32_t batch = 0;    // That is retracted.
+  pb::Retraction retraction;  // Of a condition, less what only the commit knows.
   Erased outcome;
 
   [[nodiscard]] bool IsDone(const cluster::Marking& marking) const {
@@ -45,58 +44,46 @@ struct Erasure {
 using Planner = std::function<Result<Erasure>(const pb::State&, const pb::Table&, cluster::Files&,
                                               std::uint64_t change)>;
 
-// The entities that have these keys. A text id that the table has is taken out of `unknown`.
+// The entities that have these keys.
 Result<pb::RowDrop> DropOf(std::span<const std::int64_t> keys, const pb::Table& table,
-                           cluster::Files& files, absl::flat_hash_set<std::int64_t>& unknown) {
+                           cluster::Files& files) {
   pb::RowDrop drop;
   if (table.schema().entity().type() != pb::TYPE_TEXT) {
     drop.mutable_entities()->Assign(keys.begin(), keys.end());
-    unknown.clear();
     return drop;
   }
   const absl::flat_hash_set<std::int64_t> wanted(keys.begin(), keys.end());
-  const auto search = [&](const pb::File&, const pb::DictionaryDelta& delta) {
-    for (const pb::ColumnDelta& column : delta.columns()) {
-      if (column.id() != table.schema().entity().id()) continue;
-      auto number = static_cast<std::int64_t>(column.first());
-      for (const std::string_view id : schema::SplitLabels(column.labels())) {
-        if (cluster::IsListed(wanted, id)) {
-          drop.add_entities(number);
-          unknown.erase(WithdrawalKey(id).value_or(0));
-        }
-        ++number;
-      }
-    }
-    return Status();
-  };
-  SC_TRY(ForEachDelta(files, SoleShard(table, pb::SHARD_KIND_DICTIONARY), search));
+  SC_TRY(cluster::ForEachLabel(files, table, kEntityColumn,
+                               [&](std::int64_t number, std::string_view id) {
+                                 if (cluster::IsListed(wanted, id)) drop.add_entities(number);
+                               }));
   return drop;
 }
 
-Result<Erasure> PlanWithdrawal(std::span<const std::int64_t> keys, Leaving leaving,
-                               const pb::State& state, const pb::Table& table,
-                               cluster::Files& files, std::uint64_t change) {
+Result<Erasure> PlanWithdrawal(const Leavers& leavers, const pb::State& state,
+                               const pb::Table& table, cluster::Files& files,
+                               std::uint64_t change) {
   WithdrawnList list = SC_TRY(FetchList(files, table));
   std::vector<std::int64_t> barred;
-  std::vector<std::int64_t> listed;
-  for (const std::int64_t key : keys) {
+  Leavers listed{.leaving = leavers.leaving};
+  for (const std::int64_t key : leavers.keys) {
     const bool is_new = list.all.insert(key).second;
     const bool is_wider =
-        leaving == Leaving::kEveryTable && list.from_every_table.insert(key).second;
+        leavers.leaving == Leaving::kEveryTable && list.from_every_table.insert(key).second;
     if (is_new) barred.push_back(key);
-    if (is_new || is_wider) listed.push_back(key);
+    if (is_new || is_wider) listed.keys.push_back(key);
+    if (is_new && leavers.unseen.contains(key)) listed.unseen.insert(key);
   }
-  Erasure erasure{.listed = listed, .leaving = leaving, .outcome = {.entities = barred.size()}};
-  if (!listed.empty())
-    erasure.additions.push_back(SC_TRY(StoreWithdrawn(files, change, table, listed, leaving)));
+  Erasure erasure{
+      .listed = listed.keys, .leaving = listed.leaving, .outcome = {.entities = barred.size()}};
+  if (!listed.keys.empty())
+    erasure.additions.push_back(SC_TRY(StoreWithdrawn(files, change, table, listed)));
   if (barred.empty()) return erasure;
-  absl::flat_hash_set<std::int64_t> unknown(barred.begin(), barred.end());
-  erasure.drop = SC_TRY(DropOf(barred, table, files, unknown));
+  erasure.drop = SC_TRY(DropOf(barred, table, files));
   for (const pb::Table& frozen : state.tables()) {
     if (frozen.origin() != table.id()) continue;
-    erasure.frozen_drops[TableId{frozen.id()}] = SC_TRY(DropOf(barred, frozen, files, unknown));
+    erasure.frozen_drops[TableId{frozen.id()}] = SC_TRY(DropOf(barred, frozen, files));
   }
-  erasure.outcome.strangers.assign(unknown.begin(), unknown.end());
   erasure.barred = std::move(barred);
   return erasure;
 }
@@ -138,14 +125,10 @@ Result<Erased> Apply(const Erasure& erasure, const cluster::Marking& marking, Ep
   erased.rows = marking.facts;
   erased.has_cubes = cluster::HasCubes(table);
   cluster::AppendFiles(table, erasure.additions);
-  if (erasure.batch != 0) {
-    NoteRetracted(table, erasure.batch, epoch,
-                  erasure.first_stamp ? *erasure.first_stamp : cluster::NextStamp(state));
-  }
+  if (erasure.batch != 0) NoteRetracted(table, erasure.batch, epoch, RandomId());
   if (!erasure.retraction.condition().empty()) {
     pb::Retraction& logged = *table.add_retractions() = erasure.retraction;
     logged.set_epoch(std::to_underlying(epoch));
-    logged.set_stamp(cluster::NextStamp(state));
     logged.set_spared_batches(marking.rows.marks(0).first_batch() - 1);
     logged.set_last_batch(marking.rows.marks(0).last_batch());
   }
@@ -161,11 +144,15 @@ Result<Erased> Apply(const Erasure& erasure, const cluster::Marking& marking, Ep
   return erased;
 }
 
-Status ApplyToShared(net::Network& network, std::uint64_t change, const Erasure& erasure,
+Status ApplyToCopies(net::Network& network, std::uint64_t change, const Erasure& erasure,
                      TableId id, pb::State& state) {
   if (erasure.listed.empty()) return {};
-  return cluster::ForgetWithdrawn(network, change, state, SC_TRY(TableIn(state, id))->schema(),
-                                  erasure.listed, erasure.leaving == Leaving::kEveryTable);
+  cluster::WithdrawFromDerived(state, *SC_TRY(TableIn(state, id)), erasure.listed);
+  const pb::TableSchema& table = SC_TRY(TableIn(state, id))->schema();
+  const bool is_wide = erasure.leaving == Leaving::kEveryTable;
+  SC_TRY(cluster::DeleteFromSaved(
+      network, change, state, cluster::WhoLeaves(network, state, table, erasure.listed, is_wide)));
+  return cluster::ForgetWithdrawn(network, change, state, table, erasure.listed, is_wide);
 }
 
 // Commits what was read under no lock, with the batches that have come since. It gives nothing if
@@ -216,7 +203,7 @@ Result<std::optional<Erased>> TryErase(const Session& session,
       SC_TRY(change->Commit([&](pb::State& state) -> Result<cluster::Effect> {
         cluster::AppendFiles(*SC_TRY(TableIn(state, options.table)), erasure.additions);
         SC_TRY(
-            ApplyToShared(session.cluster.network(), change->id(), erasure, options.table, state));
+            ApplyToCopies(session.cluster.network(), change->id(), erasure, options.table, state));
         return cluster::Effect::kNewLayout;
       }));
     }
@@ -231,7 +218,7 @@ Result<std::optional<Erased>> TryErase(const Session& session,
   Erased erased;
   SC_TRY(change->Commit([&](pb::State& state) -> Result<cluster::Effect> {
     erased = SC_TRY(Apply(erasure, marking, Epoch{state.epoch() + 1}, options.table, state));
-    SC_TRY(ApplyToShared(session.cluster.network(), change->id(), erasure, options.table, state));
+    SC_TRY(ApplyToCopies(session.cluster.network(), change->id(), erasure, options.table, state));
     return cluster::Effect::kErasure;
   }));
   return erased;
@@ -284,10 +271,16 @@ Result<std::int64_t> KeyOf(const pb::ColumnSchema& entity, std::string_view id) 
               "Correct the list. Nobody has been withdrawn.");
 }
 
-Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::int64_t> keys,
-                        Leaving leaving) {
-  return Erase(session, "withdrawal", table, pb::TABLE_LOCK_REWRITE, cluster::Order::kAny,
-               std::bind_front(PlanWithdrawal, keys, leaving));
+Result<Erased> Withdraw(const Session& session, TableId table, const Leavers& leavers) {
+  return WithdrawChosen(session, table, [&](const pb::State&, std::uint64_t) { return leavers; });
+}
+
+Result<Erased> WithdrawChosen(const Session& session, TableId table, const KeyChoice& choose) {
+  const auto plan = [&](const pb::State& state, const pb::Table& locked, cluster::Files& files,
+                        std::uint64_t change) -> Result<Erasure> {
+    return PlanWithdrawal(SC_TRY(choose(state, change)), state, locked, files, change);
+  };
+  return Erase(session, "withdrawal", table, pb::TABLE_LOCK_REWRITE, cluster::Order::kAny, plan);
 }
 
 Result<Erased> Retract(const Session& session, TableId table, const Retractee& what) {
@@ -338,19 +331,15 @@ void NoteRetracted(pb::Table& table, std::uint32_t batch, Epoch epoch, std::uint
 }
 
 Result<bool> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch epoch,
-                            const DueErasures& due, TableId id, pb::State& state) {
+                            const Leavers& due, TableId id, pb::State& state) {
   const pb::Table& table = *SC_TRY(TableIn(state, id));
-  std::vector erasures = {
-      SC_TRY(PlanWithdrawal(due.keys, due.leaving, state, table, files, change))};
-  for (const auto& [number, stamp] : due.batches)
-    erasures.emplace_back(OfBatch(number)).first_stamp = stamp;
-  for (const Erasure& erasure : erasures) {
-    SC_TRY(Apply(erasure, {.rows = erasure.drop}, epoch, id, state));
-  }
-  return erasures.size() > 1 || !erasures.front().barred.empty();
+  const Erasure erasure = SC_TRY(PlanWithdrawal(due, state, table, files, change));
+  SC_TRY(Apply(erasure, {.rows = erasure.drop}, epoch, id, state));
+  cluster::WithdrawFromDerived(state, table, erasure.listed);
+  return !erasure.barred.empty();
 }
 
-Result<std::vector<std::int64_t>> WithdrawnElsewhere(const Session& session, TableId table) {
+Result<Leavers> WithdrawnElsewhere(const Session& session, TableId table) {
   const cluster::SnapshotPtr latest = SC_TRY(session.Reach());
   const pb::Table& own = *SC_TRY(TableIn(latest->state, table));
   cluster::Files files(session.cluster.network(), latest->state.nodes());
@@ -367,13 +356,18 @@ Result<std::vector<std::int64_t>> WithdrawnElsewhere(const Session& session, Tab
         "loads. To remove facts that this table has, withdraw those ids from it.");
   }
   keys.merge(departed.of_other_type);
-  return std::vector(keys.begin(), keys.end());
+  return departed.AsLeavers(keys, Leaving::kThisTable);
 }
 
 pb::ErasureRecord RecordOf(const pb::Table& table, const pb::DictionaryDelta& withdrawn) {
   pb::ErasureRecord record = IdentityOf(table);
   std::map<std::int64_t, Leaving> widest;
+  cluster::WithdrawalKeys unseen;
   for (const pb::ColumnDelta& column : withdrawn.columns()) {
+    if (column.id() == cluster::kUnseenColumn) {
+      unseen.insert(column.values().begin(), column.values().end());
+      continue;
+    }
     const Leaving leaving = LeavingOf(table, column);
     if (leaving == Leaving::kBeforeCreation) continue;
     for (const std::int64_t key : column.values()) {
@@ -383,6 +377,7 @@ pb::ErasureRecord RecordOf(const pb::Table& table, const pb::DictionaryDelta& wi
   }
   for (const auto& [key, leaving] : widest) {
     record.add_withdrawn(key);
+    if (unseen.contains(key)) record.add_unseen(key);
     if (leaving == Leaving::kThisTable) record.add_confined(key);
     if (leaving == Leaving::kEveryTable && table.uid() == 0) record.add_withdrawn(key);
   }

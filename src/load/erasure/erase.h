@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <span>
 #include <string>
@@ -19,10 +20,9 @@ namespace shellcube::load {
 struct Erased {
   Epoch epoch{};
   std::uint64_t rows = 0;
-  std::uint64_t entities = 0;           // Newly withdrawn.
-  std::vector<std::int64_t> strangers;  // Of their keys, those of text ids that no fact has.
-  std::vector<std::string> keepers;     // The releases that still have some of the retracted facts.
-  bool has_cubes = true;                // Otherwise queries do without them until the purge.
+  std::uint64_t entities = 0;        // Newly withdrawn.
+  std::vector<std::string> keepers;  // The releases that still have some of the retracted facts.
+  bool has_cubes = true;             // Otherwise queries do without them until the purge.
   bool is_repeat = false;
 };
 
@@ -34,8 +34,11 @@ Result<std::int64_t> KeyOf(const pb::ColumnSchema& entity, std::string_view id);
 // It reaches every release. It also bars the entities from later batches, whether or not they have
 // facts yet.
 // Requires: the table has an entity.
-Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::int64_t> keys,
-                        Leaving leaving = Leaving::kEveryTable);
+Result<Erased> Withdraw(const Session& session, TableId table, const Leavers& leavers);
+
+// The same, for those who are chosen once the table is locked, from that change's state.
+using KeyChoice = std::function<Result<Leavers>(const pb::State&, std::uint64_t change)>;
+Result<Erased> WithdrawChosen(const Session& session, TableId table, const KeyChoice& choose);
 
 // What a retraction takes: a batch, or else the facts that pass a condition. See condition.h.
 struct Retractee {
@@ -54,21 +57,14 @@ Result<std::uint32_t> NumberToReplace(const pb::Table& table, const std::string&
 // Only a table that is never committed needs no stamp. Requires: it has that batch.
 void NoteRetracted(pb::Table& table, std::uint32_t batch, Epoch epoch, std::uint64_t stamp = 0);
 
-// What must leave a table before anybody sees it.
-struct DueErasures {
-  std::vector<std::int64_t> keys;
-  Leaving leaving = Leaving::kEveryTable;
-  std::map<std::uint32_t, std::uint64_t> batches;  // Each with the stamp of its retraction.
-};
-
-// Withdraws and retracts from a table of a state that is not committed yet, and will be at `epoch`.
-// Says whether anything had to go. Requires: its files are stored, and it has these batches.
+// Withdraws from a table of a state that is not committed yet, and will be at `epoch`.
+// Says whether anything had to go. Requires: its files are stored.
 Result<bool> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch epoch,
-                            const DueErasures& due, TableId table, pb::State& state);
+                            const Leavers& due, TableId table, pb::State& state);
 
-// The keys of those who are withdrawn from other tables about the same people, dropped ones too,
+// Those who are withdrawn from other tables about the same people, dropped ones too,
 // but not from this one.
-Result<std::vector<std::int64_t>> WithdrawnElsewhere(const Session& session, TableId table);
+Result<Leavers> WithdrawnElsewhere(const Session& session, TableId table);
 
 // `withdrawn` is the table's list, joined. Those who left before its creation are left out, since
 // the tables that they left record them.

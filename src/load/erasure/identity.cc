@@ -6,6 +6,7 @@
 
 #include "load/commit/fingerprint.h"
 #include "load/erasure/erase.h"
+#include "schema/column_changes.h"
 
 namespace shellcube::load {
 
@@ -20,10 +21,6 @@ bool IsSameBatch(const pb::Batch& a, const pb::Batch& b) {
   };
   return a.name() == b.name() &&
          (SumIn(a.fingerprint()) == SumIn(b.fingerprint()) || contents(a) == contents(b));
-}
-
-bool IsReached(const pb::Batch& own, const pb::Batch& recorded, std::uint64_t stamp) {
-  return own.retracted_epoch() == 0 && IsSameBatch(own, recorded) && own.stamp() <= stamp;
 }
 
 pb::ErasureRecord IdentityOf(const pb::Table& table) {
@@ -74,16 +71,19 @@ bool HasRemovals(const pb::ErasureRecord& later, const pb::ErasureRecord& earlie
     return HasWithdrawn(later, key, !HasWithdrawn(earlier, key, /*confined=*/false));
   };
   const auto is_retracted = [&](const pb::Batch& batch) {
-    return std::ranges::any_of(later.retracted(), std::bind_front(IsSameCommit, std::cref(batch)));
+    return std::ranges::any_of(later.retracted(), [&](const pb::Batch& one) {
+      return IsSameCommit(one, batch) && one.retracted_stamp() == batch.retracted_stamp();
+    });
   };
   const auto is_logged = [&](const pb::Retraction& retraction) {
     return std::ranges::contains(later.retractions(), retraction.id(), &pb::Retraction::id);
   };
   const auto is_made = [&](const pb::ColumnChange& change) {
-    return change.from().empty() || std::ranges::any_of(later.column_changes(), [&](auto& one) {
-             return one.id() == change.id() && !one.from().empty() &&
-                    (change.stamp() == 0 || one.column() == change.column());
-           });
+    const auto is_it = [&](const pb::ColumnChange& one) {
+      return one.has_dropped() &&
+             schema::IdentityOf(one.dropped()) == schema::IdentityOf(change.dropped());
+    };
+    return !change.has_dropped() || std::ranges::any_of(later.column_changes(), is_it);
   };
   const auto first_batches = later.batches() | std::views::take(earlier.batches_size());
   const auto is_same_load = [](const pb::Batch& a, const pb::Batch& b) {

@@ -15,10 +15,6 @@ bool IsSameCommit(const pb::Batch& a, const pb::Batch& b);
 // Whether they have the same name and files, whichever commits loaded those.
 bool IsSameBatch(const pb::Batch& a, const pb::Batch& b);
 
-// Whether `own` is held, and loses what a removal with that stamp took from `recorded`. It does if
-// it is the same batch, unless it was loaded after the removal.
-bool IsReached(const pb::Batch& own, const pb::Batch& recorded, std::uint64_t stamp);
-
 // A record with only the fields that say which table it is of.
 pb::ErasureRecord IdentityOf(const pb::Table& table);
 
@@ -41,7 +37,7 @@ bool IsUnsaid(const pb::ErasureRecord& record, std::int64_t key);
 // Whether the record is whole, and of a table that such a release made and did not drop.
 bool SawAllUnsaid(const pb::ErasureRecord& record);
 
-// Whether `later` has every withdrawal, retraction, correction and change of columns of `earlier`.
+// Whether `later` has every withdrawal, retraction, correction and dropped column of `earlier`.
 bool HasRemovals(const pb::ErasureRecord& later, const pb::ErasureRecord& earlier);
 
 }  // namespace shellcube::load

@@ -93,19 +93,11 @@ Status AddLabels(cluster::Files& files, const pb::Table& table, const Term& term
     return (term.test == Term::Test::kBelow ? label < bound : label <= bound) != term.is_negated;
   };
   bool has_passed = false;  // No row has a label that is gone, so that goes with its neighbour.
-  const auto search = [&](const pb::File&, const pb::DictionaryDelta& delta) -> Status {
-    for (const pb::ColumnDelta& column : delta.columns()) {
-      if (column.id() != test.column()) continue;
-      auto number = static_cast<std::int64_t>(column.first());
-      for (const std::string_view label : schema::SplitLabels(column.labels())) {
-        if (label != schema::kGoneLabel) has_passed = passes(label);
-        if (has_passed) AddRange(number, number, test);
-        ++number;
-      }
-    }
-    return {};
+  const auto search = [&](std::int64_t number, std::string_view label) {
+    if (label != schema::kGoneLabel) has_passed = passes(label);
+    if (has_passed) AddRange(number, number, test);
   };
-  return ForEachDelta(files, cluster::SoleShard(table, pb::SHARD_KIND_DICTIONARY), search);
+  return cluster::ForEachLabel(files, table, ColumnId{test.column()}, search);
 }
 
 }  // namespace

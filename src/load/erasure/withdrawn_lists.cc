@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "cluster/rights/withdrawn_ids.h"
 #include "load/erasure/erase.h"
 #include "load/erasure/identity.h"
 
@@ -17,7 +18,12 @@ Result<WithdrawnList> FetchList(cluster::Files& files, const pb::Table& table) {
       SC_TRY(FetchDeltas(files, cluster::SoleShard(table, pb::SHARD_KIND_WITHDRAWN)));
   WithdrawnList list;
   for (const pb::ColumnDelta& column : joined.columns()) {
+    if (column.id() == cluster::kUnseenColumn) {  // It has the highest id, and so comes last.
+      for (const std::int64_t key : column.values()) list.seen.erase(key);
+      continue;
+    }
     list.all.insert(column.values().begin(), column.values().end());
+    list.seen.insert(column.values().begin(), column.values().end());
     const Leaving leaving = LeavingOf(table, column);
     if (leaving == Leaving::kThisTable) continue;
     (leaving == Leaving::kUnsaid ? list.unsaid : list.from_every_table)
@@ -27,13 +33,30 @@ Result<WithdrawnList> FetchList(cluster::Files& files, const pb::Table& table) {
 }
 
 Result<pb::Shard> StoreWithdrawn(cluster::Files& files, std::uint64_t change,
-                                 const pb::Table& table, std::span<const std::int64_t> keys,
-                                 Leaving leaving) {
+                                 const pb::Table& table, const Leavers& leavers) {
   pb::DictionaryDelta delta;
   pb::ColumnDelta& column = *delta.add_columns();
-  column.set_id(std::to_underlying(leaving));
-  column.mutable_values()->Assign(keys.begin(), keys.end());
+  column.set_id(std::to_underlying(leavers.leaving));
+  column.mutable_values()->Assign(leavers.keys.begin(), leavers.keys.end());
+  pb::ColumnDelta unseen;
+  unseen.set_id(cluster::kUnseenColumn);
+  for (const std::int64_t key : leavers.keys) {
+    if (leavers.unseen.contains(key)) unseen.add_values(key);
+  }
+  if (!unseen.values().empty()) *delta.add_columns() = std::move(unseen);
   return StoreDeltas(files, change, cluster::SoleShard(table, pb::SHARD_KIND_WITHDRAWN), delta);
+}
+
+absl::flat_hash_set<std::int64_t> SeenIn(const pb::ErasureRecord& record) {
+  absl::flat_hash_set<std::int64_t> seen(record.withdrawn().begin(), record.withdrawn().end());
+  for (const std::int64_t key : record.unseen()) seen.erase(key);
+  return seen;
+}
+
+Leavers Departed::AsLeavers(const absl::flat_hash_set<std::int64_t>& keys, Leaving leaving) const {
+  Leavers leavers{.keys = {keys.begin(), keys.end()}, .leaving = leaving, .unseen = keys};
+  absl::erase_if(leavers.unseen, [&](std::int64_t key) { return seen.contains(key); });
+  return leavers;
 }
 
 namespace {
@@ -44,6 +67,7 @@ Result<Departed> DepartedFromEntity(cluster::Files& files, const pb::State& stat
   absl::flat_hash_set<std::int64_t> unsaid;
   for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
     if (!IsSameEntity(entity, dropped.entity())) continue;
+    departed.seen.merge(SeenIn(dropped));
     for (const std::int64_t key : dropped.withdrawn()) {
       departed.from_some_table.insert(key);
       if (!HasWithdrawn(dropped, key, /*confined=*/false)) continue;
@@ -58,6 +82,7 @@ Result<Departed> DepartedFromEntity(cluster::Files& files, const pb::State& stat
     absl::erase_if(*on_every_list, [&](std::int64_t key) { return !list.all.contains(key); });
     departed.from_some_table.merge(list.all);
     departed.from_every_table.merge(list.from_every_table);
+    departed.seen.merge(list.seen);
     unsaid.merge(list.unsaid);
   }
   for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
@@ -80,6 +105,7 @@ Result<Departed> DepartedFrom(cluster::Files& files, const pb::State& state,
   retyped.set_type(retyped.type() == pb::TYPE_TEXT ? pb::TYPE_BIGINT : pb::TYPE_TEXT);
   Departed namesakes = SC_TRY(DepartedFromEntity(files, state, retyped));
   departed.of_other_type = std::move(namesakes.from_some_table);
+  departed.seen.merge(namesakes.seen);
   const auto is_its_past = [&](const pb::ErasureRecord& dropped) {
     return dropped.table() == table.name() && IsSameEntity(dropped.entity(), retyped);
   };

@@ -4,7 +4,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "cluster/transfer/files.h"
@@ -20,20 +19,32 @@ enum class Leaving : std::uint8_t {
   kEveryTable = 3,
 };
 
+// Those who are put on a list together.
+struct Leavers {
+  std::vector<std::int64_t> keys;
+  Leaving leaving = Leaving::kEveryTable;
+  // No table has had these, so they may be mistyped. Others than `keys` are ignored.
+  absl::flat_hash_set<std::int64_t> unseen;
+};
+
 struct WithdrawnList {
   absl::flat_hash_set<std::int64_t> all;
+  absl::flat_hash_set<std::int64_t> seen;  // Also all that 0.4.1 or an earlier release listed.
   absl::flat_hash_set<std::int64_t> from_every_table;
   absl::flat_hash_set<std::int64_t> unsaid;
 };
 
+// Requires: it is not the column cluster::kUnseenColumn.
 Leaving LeavingOf(const pb::Table& table, const pb::ColumnDelta& column);
 
 Result<WithdrawnList> FetchList(cluster::Files& files, const pb::Table& table);
 
 // Gives the table's shard with only the new files.
 Result<pb::Shard> StoreWithdrawn(cluster::Files& files, std::uint64_t change,
-                                 const pb::Table& table, std::span<const std::int64_t> keys,
-                                 Leaving leaving);
+                                 const pb::Table& table, const Leavers& leavers);
+
+// As WithdrawnList::seen.
+absl::flat_hash_set<std::int64_t> SeenIn(const pb::ErasureRecord& record);
 
 struct Departed {
   absl::flat_hash_set<std::int64_t> from_some_table;
@@ -42,6 +53,10 @@ struct Departed {
   absl::flat_hash_set<std::int64_t> from_every_table;
   // From some table whose entity has the same name and the other type.
   absl::flat_hash_set<std::int64_t> of_other_type;
+  absl::flat_hash_set<std::int64_t> seen;  // By a table of either type.
+
+  [[nodiscard]] Leavers AsLeavers(const absl::flat_hash_set<std::int64_t>& keys,
+                                  Leaving leaving) const;
 };
 
 // Of the tables about the same people, dropped ones too.

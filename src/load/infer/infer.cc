@@ -159,16 +159,35 @@ class Inference {
     return column;
   }
 
-  // Of the columns named for a person, the one with the most values.
-  Status ChooseEntity() {
+  // Of the columns named for a person, the one with the most values. A tie goes by their names, so
+  // that a study's files agree whatever the order of their columns.
+  void GuessEntity() {
+    std::vector<std::size_t> people;
     for (std::size_t i = 0; i < names_.size(); ++i) {
       if (NamesAPerson(names_[i]) && !measures_.contains(i) &&
-          (IsInteger(Column(i)) || Column(i).type() == pb::TYPE_TEXT) &&
-          (!entity_ || sample_[i].distinct > sample_[*entity_].distinct)) {
-        entity_ = i;
+          (IsInteger(Column(i)) || Column(i).type() == pb::TYPE_TEXT)) {
+        people.push_back(i);
       }
     }
-    if (!options_.entity.empty()) entity_ = SC_TRY(Find(options_.entity));
+    if (people.empty()) return;
+    std::ranges::sort(people, std::greater(), [&](std::size_t i) {
+      return std::tuple(sample_[i].distinct, names_[i].size(), std::string_view(names_[i]));
+    });
+    entity_ = people.front();
+    for (const std::size_t other : people | std::views::drop(1)) {
+      result_.notes.push_back(std::format(
+          "{} could be the entity in place of {}. A study's tables need the same one, so pass "
+          "--entity {} if its others have that.",
+          names_[other], names_[*entity_], names_[other]));
+    }
+  }
+
+  Status ChooseEntity() {
+    if (options_.entity.empty()) {
+      GuessEntity();
+    } else {
+      entity_ = SC_TRY(Find(options_.entity));
+    }
     if (!entity_) {
       result_.notes.emplace_back(
           "No column looks like an entity. If one says whom each fact is about, pass --entity.");

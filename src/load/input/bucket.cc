@@ -2,11 +2,14 @@
 
 #include <arrow/filesystem/s3fs.h>
 #include <aws/core/client/DefaultRetryStrategy.h>
+#include <aws/core/utils/HashingUtils.h>
 #include <aws/s3/S3Client.h>
+#include <aws/s3/model/DeleteObjectRequest.h>
 #include <aws/s3/model/GetObjectRequest.h>
 #include <aws/s3/model/HeadObjectRequest.h>
 #include <aws/s3/model/ListObjectVersionsRequest.h>
 #include <aws/s3/model/ListObjectsV2Request.h>
+#include <aws/s3/model/PutObjectRequest.h>
 
 #include <algorithm>
 #include <chrono>
@@ -16,6 +19,7 @@
 #include <map>
 #include <mutex>
 #include <set>
+#include <sstream>
 #include <thread>
 
 #include "base/parallel.h"
@@ -30,28 +34,26 @@ using Aws::Http::HttpResponseCode;
 constexpr int kRetries = 8;
 constexpr std::string_view kCheckSettings =
     "Check that it exists, and the credentials, AWS_REGION and AWS_ENDPOINT_URL.";
+constexpr std::string_view kTryLater =
+    "The store is busy, or is throttling requests. Run the command again later.";
 constexpr std::string_view kCheckServer =
     "Run the command again. If this lasts, check the server and any proxy before it.";
 
+// Whether the credentials are sound, but lack the right. Status 403 also stands for throttling, an
+// expired token or a wrong clock. The SDK takes one with no code, as a HEAD gets, for a denial.
+bool IsDenied(const Aws::S3::S3Error& error) {
+  return error.GetErrorType() == Aws::S3::S3Errors::ACCESS_DENIED;
+}
+
 std::unexpected<Error> Failure(const Aws::S3::S3Error& error) {
   const HttpResponseCode status = error.GetResponseCode();
-  return Fail(status == HttpResponseCode::FORBIDDEN ? code::kDenied : code::kIo,
+  const bool is_busy = status == HttpResponseCode::SERVICE_UNAVAILABLE ||
+                       status == HttpResponseCode::TOO_MANY_REQUESTS;
+  return Fail(IsDenied(error) ? code::kDenied : code::kIo,
               status == HttpResponseCode::REQUEST_NOT_MADE
                   ? error.GetMessage()
                   : std::format("status {}: {}", static_cast<int>(status), error.GetMessage()),
-              std::string(kCheckSettings));
-}
-
-// libcurl's own default is a file of the machine that built it.
-std::string TrustedAuthorities() {
-  for (const char* name : {"AWS_CA_BUNDLE", "SSL_CERT_FILE"}) {
-    if (const char* given = std::getenv(name)) return given;  // NOLINT(concurrency-mt-unsafe)
-  }
-  for (const char* path : {"/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt",
-                           "/etc/ssl/ca-bundle.pem"}) {
-    if (std::error_code ignored; std::filesystem::exists(path, ignored)) return path;
-  }
-  return "";
+              std::string(is_busy ? kTryLater : kCheckSettings));
 }
 
 // The SDK reads any reply with status 200, even an empty one, as a last page with no keys.
@@ -100,11 +102,14 @@ bool IsDigest(std::string_view tag) {
          tag.find_first_not_of("\"0123456789abcdef") == std::string_view::npos;
 }
 
-// For these credentials, or for any.
-bool IsNotOffered(HttpResponseCode status) {
-  using enum HttpResponseCode;
-  return status == BAD_REQUEST || status == FORBIDDEN || status == NOT_FOUND ||
-         status == METHOD_NOT_ALLOWED || status == NOT_IMPLEMENTED;
+// For these credentials, or for any. Statuses 400 and 404 also stand for throttling, an expired
+// token or a missing bucket, so there only the code tells.
+bool IsNotOffered(const Aws::S3::S3Error& error) {
+  constexpr std::string_view kCodes[] = {"NotImplemented", "MethodNotAllowed", "InvalidArgument",
+                                         "InvalidRequest", "NoSuchKey"};
+  return IsDenied(error) || std::ranges::contains(kCodes, error.GetExceptionName()) ||
+         error.GetResponseCode() == HttpResponseCode::METHOD_NOT_ALLOWED ||
+         error.GetResponseCode() == HttpResponseCode::NOT_IMPLEMENTED;
 }
 
 struct Versions {
@@ -125,8 +130,7 @@ Result<Versions> ListVersions(const Aws::S3::S3Client& client,
   bool is_offered = true;
   const auto ask = [&] {
     auto outcome = client.ListObjectVersions(request);
-    is_offered = outcome.IsSuccess() || !markers.empty() ||
-                 !IsNotOffered(outcome.GetError().GetResponseCode());
+    is_offered = outcome.IsSuccess() || !markers.empty() || !IsNotOffered(outcome.GetError());
     return outcome;
   };
   // A first page has no marker if the store has taken the request for another kind of listing.
@@ -188,6 +192,18 @@ Result<Versions> ListEveryVersion(const Aws::S3::S3Client& client,
 
 }  // namespace
 
+// libcurl's own default is a file of the machine that built it.
+std::string TrustedAuthorities() {
+  for (const char* name : {"AWS_CA_BUNDLE", "SSL_CERT_FILE"}) {
+    if (const char* given = std::getenv(name)) return given;  // NOLINT(concurrency-mt-unsafe)
+  }
+  for (const char* path : {"/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt",
+                           "/etc/ssl/ca-bundle.pem"}) {
+    if (std::error_code ignored; std::filesystem::exists(path, ignored)) return path;
+  }
+  return "";
+}
+
 Result<Bucket> Bucket::Connect(const std::string& name) {
   const arrow::Status started = arrow::fs::EnsureS3Initialized();
   const auto options = started.ok() ? arrow::fs::S3Options::FromUri("s3://" + name) : started;
@@ -204,6 +220,9 @@ Result<Bucket> Bucket::Connect(const std::string& name) {
   settings.connectTimeoutMs = 5'000;
   settings.requestTimeoutMs = 30'000;
   settings.retryStrategy = std::make_shared<Aws::Client::DefaultRetryStrategy>(kRetries);
+  // Many stores know only Content-MD5.
+  settings.checksumConfig.requestChecksumCalculation =
+      Aws::Client::RequestChecksumCalculation::WHEN_REQUIRED;
   Bucket bucket;
   bucket.name_ = name;
   bucket.client_ =
@@ -249,8 +268,10 @@ Result<std::vector<Bucket::Entry>> Bucket::List(const std::string& prefix, bool 
     if (key.starts_with(prefix)) sizes.emplace(key, bytes);
   }
   // An object from before the bucket kept versions may stay in both listings after it is deleted.
+  // A folder's marker holds no facts, and some stores answer for it as long as they have the
+  // folder.
   for (const std::string& key : found.deleted) {
-    if (sizes.contains(key) && !SC_TRY(Head(key))) sizes.erase(key);
+    if (sizes.contains(key) && (key.ends_with('/') || !SC_TRY(Head(key)))) sizes.erase(key);
   }
   std::vector<Entry> entries;
   for (const auto& [key, bytes] : sizes) entries.push_back({.key = key, .bytes = bytes});
@@ -279,6 +300,44 @@ Result<std::string> Bucket::Get(const std::string& key, const Version& version, 
   if (is_that_range && std::ssize(content) == bytes) return content;
   return Fail(code::kIo, "the server sent other bytes than were asked for",
               std::string(kCheckServer));
+}
+
+Result<std::string> Bucket::GetWhole(const std::string& key) const {
+  const auto outcome = client_->GetObject(model::GetObjectRequest().WithBucket(name_).WithKey(key));
+  if (!outcome.IsSuccess()) {
+    if (outcome.GetError().GetExceptionName() != "NoSuchKey") return Failure(outcome.GetError());
+    return Fail(code::kNotFound, "it does not exist");
+  }
+  std::ostringstream content;
+  content << outcome.GetResult().GetBody().rdbuf();
+  return std::move(content).str();
+}
+
+Status Bucket::Put(const std::string& key, std::string_view bytes) const {
+  const auto body = std::make_shared<std::stringstream>(std::string(bytes));
+  model::PutObjectRequest request;
+  request.WithBucket(name_).WithKey(key).SetContentMD5(
+      Aws::Utils::HashingUtils::Base64Encode(Aws::Utils::HashingUtils::CalculateMD5(*body)));
+  request.SetContentType("application/octet-stream");
+  request.SetBody(body);
+  const auto outcome = client_->PutObject(request);
+  if (!outcome.IsSuccess()) return Failure(outcome.GetError());
+  if (!outcome.GetResult().GetETag().empty()) return {};
+  return Fail(code::kIo, "the server's reply names no object", std::string(kCheckServer));
+}
+
+Status Bucket::Remove(const std::string& key) const {
+  const auto outcome =
+      client_->DeleteObject(model::DeleteObjectRequest().WithBucket(name_).WithKey(key));
+  if (outcome.IsSuccess() || outcome.GetError().GetExceptionName() == "NoSuchKey") return {};
+  return Failure(outcome.GetError());
+}
+
+std::string Bucket::Presign(const std::string& key, bool writes) const {
+  constexpr std::uint64_t kLastsS = 3600;
+  return client_->GeneratePresignedUrl(
+      name_, key, writes ? Aws::Http::HttpMethod::HTTP_PUT : Aws::Http::HttpMethod::HTTP_GET,
+      kLastsS);
 }
 
 void Bucket::Cancel() const { client_->DisableRequestProcessing(); }

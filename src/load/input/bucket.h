@@ -17,6 +17,9 @@ class S3Client;
 
 namespace shellcube::load {
 
+// The file of certificates that a server's must come from, or nothing if none is found.
+std::string TrustedAuthorities();
+
 // Errors name no object, and are code::kDenied if the credentials lack the right.
 // Thread-safety: any thread.
 class Bucket {
@@ -44,6 +47,14 @@ class Bucket {
   // Fails unless the bytes are of that version. Requires: there are some, and it has them.
   [[nodiscard]] Result<std::string> Get(const std::string& key, const Version& version,
                                         std::int64_t start, std::int64_t bytes) const;
+
+  // code::kNotFound if the store says that it has no such key.
+  [[nodiscard]] Result<std::string> GetWhole(const std::string& key) const;
+  [[nodiscard]] Status Put(const std::string& key, std::string_view bytes) const;
+  [[nodiscard]] Status Remove(const std::string& key) const;
+
+  // A URL by which anybody can GET the object for an hour or, if `writes`, PUT it.
+  [[nodiscard]] std::string Presign(const std::string& key, bool writes) const;
 
   // Makes requests fail, those under way too.
   void Cancel() const;

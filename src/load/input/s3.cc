@@ -27,16 +27,6 @@ std::string NameOf(const fs::path& path) {
   return std::string(absl::StripSuffix(absl::StripPrefix(path.native(), kScheme), "/"));
 }
 
-std::string BucketOf(const fs::path& path) {
-  const std::string name = NameOf(path);
-  return name.substr(0, name.find('/'));
-}
-
-// Of the keys in a folder.
-std::string PrefixOf(const fs::path& path) {
-  return (NameOf(path) + "/").substr(BucketOf(path).size() + 1);
-}
-
 std::string KeyOf(const fs::path& path) {
   return std::string(absl::StripSuffix(PrefixOf(path), "/"));
 }
@@ -196,6 +186,17 @@ S3& TheS3() {
 }
 
 }  // namespace
+
+std::string BucketOf(const fs::path& path) {
+  const std::string name = NameOf(path);
+  return name.substr(0, name.find('/'));
+}
+
+std::string PrefixOf(const fs::path& path) {
+  return (NameOf(path) + "/").substr(BucketOf(path).size() + 1);
+}
+
+Status CheckS3Name(const fs::path& path) { return CheckName(NameOf(path)); }
 
 bool IsS3(const fs::path& path) {
   if (!path.native().starts_with(kScheme)) return false;

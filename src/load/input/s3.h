@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <filesystem>
+#include <string>
 
 #include "load/input/input.h"
 
@@ -14,6 +15,12 @@ inline constexpr std::size_t kS3Requests = 32;
 
 // False for a URL with a password or a port, which messages and the audit log would repeat.
 bool IsS3(const std::filesystem::path& path);
+
+// These require IsS3.
+std::string BucketOf(const std::filesystem::path& path);
+std::string PrefixOf(const std::filesystem::path& path);  // Of the keys in a folder.
+// Fails if the SDK or the server would take it for another.
+Status CheckS3Name(const std::filesystem::path& path);
 
 // The process sees each folder and object as it first was. StampOf fails once an object differs.
 Storage& S3Storage();

@@ -61,6 +61,7 @@ Status CheckOptionsFitParquet(const std::filesystem::path& path, const ReadOptio
       {"--delimiter", options.delimiter.has_value()},
       {"--header", options.header_line > 0},
       {"--quotes", options.has_quotes == true},
+      {"--comments", options.has_comments == true},
       {"--escapes", options.has_escapes == true}};
   for (const auto& [option, is_given] : given) {
     if (!is_given) continue;

@@ -5,6 +5,7 @@
 #include "cluster/transfer/stager.h"
 #include "cube/builder.h"
 #include "cube/learned.h"
+#include "cube/list_merge.h"
 #include "node/build/build_job.h"
 
 namespace shellcube::node {
@@ -32,7 +33,7 @@ Result<std::vector<pb::LearnedCuboid>> SizesIn(const Bytes& file) {
 struct Input {
   const pb::File* stored = nullptr;  // It is fetched only when its turn comes.
   Bytes staged;
-  std::uint64_t bytes = 0;
+  std::uint64_t bytes = 0;  // These two are 0 for a list, which is merged where it is.
   std::uint64_t cells = 0;
 };
 
@@ -41,6 +42,12 @@ Result<std::vector<Input>> ListInputs(const BuildJob& job, const pb::BuildTask& 
   std::vector<Input> inputs;
   for (const pb::File& file : task.inputs() | std::views::reverse) {
     inputs.push_back({.stored = &file, .bytes = file.bytes(), .cells = file.rows()});
+  }
+  if (cube::IsLearned(task.targets(0).key())) {
+    const CellPool::Lists pooled = SC_TRY(job.Pooled(task));
+    for (const Bytes& list : pooled | std::views::values | std::views::join)
+      inputs.push_back({.staged = list});
+    return inputs;
   }
   for (const Chunk& chunk : SC_TRY(job.Staged(task))) {
     Input input{.staged = chunk.bytes, .bytes = chunk.bytes.view.size()};
@@ -83,12 +90,14 @@ class FragmentMerge {
   }
 
   [[nodiscard]] std::uint64_t BytesFor(std::span<const Input> inputs) const {
-    constexpr std::uint64_t kUnpackedBytes = 512;  // Twice a cell of a dozen keys and six states.
+    constexpr std::uint64_t kUnpackedShare = 64;  // Over its bytes in a list or a file.
     std::uint64_t packed = 0;
     std::uint64_t unpacked = 0;
     for (const Input& input : inputs) {
       packed += kMergeGrowth * FootprintOf(input);
-      unpacked += is_learned_ ? kUnpackedBytes * input.cells : 0;
+      if (!is_learned_) continue;
+      packed += input.staged.view.size();
+      unpacked += kUnpackedShare * (input.bytes + input.staged.view.size());
     }
     return std::min(packed + std::min(unpacked, memory_.unpacked_bytes()), memory_.bytes());
   }
@@ -98,7 +107,8 @@ class FragmentMerge {
     const pb::BuildRequest& request = job_.request();
     cube::MergeOptions options{.is_last_step = is_last, .memory = memory_};
     if (is_last && request.has_whole_facts()) options.whole_facts = request.whole_facts();
-    return is_learned_ ? cube::MergeLearned(held_, request.plan().layout(), options)
+    return is_learned_ ? cube::MergeLearned(request.plan().schema(), request.plan().layout(), held_,
+                                            options)
                        : cube::Merge(held_, is_last ? cube::Form::kDelta : cube::Form::kPiece,
                                      options.whole_facts, memory_);
   }
@@ -126,9 +136,39 @@ Result<pb::BuildResponse> BuildFragment(BuildJob& job, const pb::BuildTask& task
   return built;
 }
 
+// A district's part in building learned cuboids. Each goes on to its fragment's builder as one
+// list.
+Result<pb::BuildResponse> ForwardLists(BuildJob& job) {
+  const pb::BuildPlan& plan = job.request().plan();
+  const auto& tasks = job.request().tasks();
+  const cube::BuildMemory memory(job.gate().most_bytes());
+  cluster::Stager stager(job.peers(), plan);
+  SC_TRY(ParallelFor(tasks.size(), UsefulThreads(job.threads()), [&](std::size_t index) -> Status {
+    const pb::BuildTask& task = tasks[static_cast<int>(index)];
+    const auto target = std::ranges::find(plan.cubes(), task.targets(0).key().id(),
+                                          [](const auto& cube) { return cube.key().id(); });
+    if (target == plan.cubes().end()) return Fail(code::kInvalid, "a fragment has no builder");
+    for (CellPool::Lists pooled = SC_TRY(job.Pooled(task));
+         std::vector<Bytes>& lists : pooled | std::views::values) {
+      SC_TRY(job.Continue());
+      if (lists.size() > 1) lists = {Bytes::Own(SC_TRY(cube::MergeLists(lists, memory)).bytes)};
+      SC_TRY(stager.Add(target - plan.cubes().begin(), 1, std::exchange(lists, {})[0].view));
+    }
+    return {};
+  }));
+  pb::BuildResponse response;
+  *response.mutable_cube_feed() = SC_TRY(stager.Finish());
+  for (const pb::BuildTask& task : tasks) {
+    *response.add_shards() = cluster::ShardFor(task.targets(0));
+    job.ForgetPooled(task);
+  }
+  return response;
+}
+
 }  // namespace
 
 Result<pb::BuildResponse> BuildCubeFragments(BuildJob& job) {
+  if (job.request().plan().has_pool()) return ForwardLists(job);
   const auto& tasks = job.request().tasks();
   std::vector<pb::BuildResponse> built(tasks.size());
   SC_TRY(ParallelFor(built.size(), job.threads(), [&](std::size_t index) -> Status {

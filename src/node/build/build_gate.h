@@ -1,6 +1,8 @@
 // Keeps all a node's builds within its cores and one budget of memory.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <condition_variable>
 #include <cstdint>
 #include <memory>
@@ -9,9 +11,17 @@
 #include "base/free_memory.h"
 #include "base/memory_account.h"
 #include "base/memory_shares.h"
+#include "base/pace.h"
 #include "base/work.h"
 
 namespace shellcube::node {
+
+// Of so many. Work that rests keeps its memory from the cache, and so does each thread's allocator.
+// So no more begins than the budget can drive. Half of it may be waiting for a disk or a peer.
+inline std::size_t UsefulThreads(std::size_t cores) {
+  const double driven = std::ceil(2 * BackgroundShare() * static_cast<double>(cores));
+  return std::min(static_cast<std::size_t>(driven), cores);
+}
 
 // Admits work in order of arrival. Work runs alone if it is larger than the budget, or memory is
 // short. More work at once than fills the cores would finish no sooner, and every fresh page that
@@ -34,8 +44,8 @@ class BuildGate {
     changed_.wait(lock, [&] {
       if (ticket != admitted_) return false;
       // Those that are running may have allocated nothing yet. Asking evicts, so it comes last.
-      return busy_ == 0 ||
-             (busy_ < cores_ && used_ + bytes <= budget_ && !MemoryShares::IsShort(used_ + bytes));
+      return busy_ == 0 || (busy_ < UsefulThreads(cores_) && used_ + bytes <= budget_ &&
+                            !MemoryShares::IsShort(used_ + bytes));
     });
     ++admitted_;
     busy_ += cores;

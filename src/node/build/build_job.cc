@@ -4,6 +4,7 @@
 
 #include "base/file_digest.h"
 #include "base/pace.h"
+#include "cluster/transfer/relay.h"
 #include "cluster/transfer/stager.h"
 #include "fragment/simd.h"
 
@@ -12,6 +13,7 @@ namespace shellcube::node {
 BuildJob::BuildJob(const BuildResources& resources, net::Network& network,
                    const pb::BuildRequest& request, const std::atomic<bool>& cancelled)
     : resources_(resources),
+      network_(network),
       request_(request),
       cancelled_(cancelled),
       feeds_(request.feeds().begin(), request.feeds().end()),
@@ -19,6 +21,10 @@ BuildJob::BuildJob(const BuildResources& resources, net::Network& network,
       store_slots_(static_cast<std::ptrdiff_t>(resources.threads + 1)) {
   fragment::ChooseSimd();
   const auto& nodes = request.plan().nodes();
+  // As the round's director does: giving up a slow node would waste the work of all.
+  if (request.plan().has_pool() && !cluster::DropsRows(request)) {
+    for (const pb::Node& node : nodes) peers().BearWith(node.id());
+  }
   const auto self = std::ranges::find(nodes, resources.node, &pb::Node::name);
   if (self == nodes.end()) return;
   files_.WriteLocally(self->id(), [&resources](pb::PutFileRequest put, Bytes bytes) {
@@ -42,6 +48,20 @@ Result<std::vector<Chunk>> BuildJob::Staged(const pb::BuildTask& task) const {
                                 task.staged_rows());
 }
 
+CellPool::Key BuildJob::PoolKeyOf(const pb::BuildTask& task) const {
+  return {.change = request_.plan().change(),
+          .pool = request_.input_pool(),
+          .fragment = store::ShardName::Of(task.targets(0).key())};
+}
+
+Result<CellPool::Lists> BuildJob::Pooled(const pb::BuildTask& task) const {
+  return resources_.staging.pool().Get(PoolKeyOf(task), feeds_, task.staged_rows());
+}
+
+void BuildJob::ForgetPooled(const pb::BuildTask& task) const {
+  resources_.staging.pool().Forget(PoolKeyOf(task));
+}
+
 Result<Bytes> BuildJob::Fetch(const pb::File& file) {
   const Digest digest = DigestOf(file);
   if (const auto local = resources_.store.OpenVerified(digest)) {
@@ -51,6 +71,19 @@ Result<Bytes> BuildJob::Fetch(const pb::File& file) {
   }
   RestAfterMoving(file.bytes());
   return files_.Get(file);
+}
+
+Result<Bytes> BuildJob::FetchRelayed(const pb::File& file) {
+  cluster::Nodes tree;
+  std::size_t place = 0;
+  for (const pb::Node& node : request_.plan().nodes()) {
+    if (node.name() == resources_.node) place = tree.size();
+    if (!node.is_slow()) *tree.Add() = node;
+  }
+  if (tree.empty()) return Fetch(file);
+  const cluster::Nodes relays = cluster::RelaysFor(tree, place);
+  const auto relayed = cluster::AskRelays(network_, relays, file, request_.plan().nodes());
+  return relayed ? *relayed : Fetch(file);
 }
 
 std::future<Result<pb::File>> BuildJob::Store(const pb::BuildTarget& target, std::string bytes,

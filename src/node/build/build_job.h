@@ -51,9 +51,15 @@ class BuildJob {
   [[nodiscard]] Status Continue() const;
 
   [[nodiscard]] Result<std::vector<Chunk>> Staged(const pb::BuildTask& task) const;
+  // The same for a fragment of learned cuboids.
+  [[nodiscard]] Result<CellPool::Lists> Pooled(const pb::BuildTask& task) const;
+  void ForgetPooled(const pb::BuildTask& task) const;
 
   // A verified copy in memory, which no fault of a disk can alter. From another node if need be.
   Result<Bytes> Fetch(const pb::File& file);
+
+  // The same, for a file that every builder wants at once.
+  Result<Bytes> FetchRelayed(const pb::File& file);
 
   // What `read` finds in a few sections of a run. The rest stays on the disk, unless this node has
   // no sound copy. Requires: `read` owns what it uses, since a disk that hangs may keep it.
@@ -79,7 +85,10 @@ class BuildJob {
                                       std::uint64_t rows, std::int32_t period = 0);
 
  private:
+  [[nodiscard]] CellPool::Key PoolKeyOf(const pb::BuildTask& task) const;
+
   const BuildResources& resources_;
+  net::Network& network_;
   const pb::BuildRequest& request_;
   const std::atomic<bool>& cancelled_;
   const absl::flat_hash_set<std::uint64_t> feeds_;

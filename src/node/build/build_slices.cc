@@ -1,6 +1,7 @@
 // Makes runs from staged chunks or from other runs: loading, compaction, splitting and erasure.
 #include <algorithm>
 #include <format>
+#include <memory>
 #include <optional>
 #include <ranges>
 
@@ -8,6 +9,7 @@
 #include "base/parallel.h"
 #include "cluster/transfer/build.h"
 #include "fragment/periods.h"
+#include "fragment/recode.h"
 #include "fragment/run.h"
 #include "fragment/run_builder.h"
 #include "node/build/build_job.h"
@@ -52,6 +54,11 @@ class SliceBuilder {
 
   Result<pb::BuildResponse> Run() {
     for (int task = 0; task < request_.tasks_size(); ++task) SC_TRY(Divide(task));
+    if (request_.plan().has_common_paths()) {
+      const Bytes stored = SC_TRY(job_.FetchRelayed(request_.plan().common_paths()));
+      common_ =
+          std::make_unique<fragment::CommonPaths>(SC_TRY(fragment::CommonPaths::Read(stored.view)));
+    }
     std::vector<std::atomic<int>> units_left(request_.tasks_size());
     for (const Unit& unit : units_) ++units_left[unit.task];
     SC_TRY(ParallelFor(units_.size(), job_.threads(), [&](std::size_t index) -> Status {
@@ -61,7 +68,10 @@ class SliceBuilder {
       return {};
     }));
     pb::BuildResponse response;
-    if (cubes_) *response.mutable_cube_feed() = SC_TRY(cubes_->Finish());
+    if (cubes_ && !has_lost_cubes_) {
+      SC_TRY(OfCubes(cubes_->Finish().transform(
+          [&](pb::FeedReceipt receipt) { *response.mutable_cube_feed() = std::move(receipt); })));
+    }
 
     std::vector<int> first_shard;
     for (const pb::BuildTask& task : request_.tasks()) {
@@ -173,7 +183,15 @@ class SliceBuilder {
     } else if (!is_kept) {
       Write(unit, 0, facts);
     }
-    return cubes_ ? cubes_->Add(std::move(facts), unit.threads) : Status();
+    if (!cubes_ || has_lost_cubes_) return {};
+    return OfCubes(cubes_->Add(std::move(facts), unit.threads));
+  }
+
+  // A load's runs are worth keeping though no node takes their pieces, which can be made again.
+  Status OfCubes(const Status& fed) {
+    if (fed || !fed.error().Is(code::kUnavailable) || request_.feeds().empty()) return fed;
+    has_lost_cubes_ = true;
+    return {};
   }
 
   Result<Facts> Read(Unit& unit) {
@@ -189,7 +207,7 @@ class SliceBuilder {
         if (chunk.is_spilled) chunk.bytes = Bytes::Own(std::string(chunk.bytes.view));
         encoded.push_back(chunk.bytes.view);
       }
-      parts.push_back(SC_TRY(fragment::DecodeFacts(encoded, unit.threads)));
+      parts.push_back(SC_TRY(fragment::DecodeChunks(encoded, common_.get(), unit.threads)));
     }
     // A lone run lists each of its members once already, but may be from before a column was added.
     const bool is_whole =
@@ -253,6 +271,8 @@ class SliceBuilder {
   const MarkedRows left_out_;
   SliceNumbers numbers_;
   std::optional<CubeFeed> cubes_;
+  std::atomic<bool> has_lost_cubes_ = false;
+  std::unique_ptr<const fragment::CommonPaths> common_;
   std::vector<Unit> units_;
 };
 

@@ -1,19 +1,16 @@
 #include "node/build/cuboid_feed.h"
 
 #include <algorithm>
-#include <random>
 #include <ranges>
 
+#include "base/pace.h"
 #include "base/parallel.h"
-#include "base/random_id.h"
 
 namespace shellcube::node {
-namespace {
 
-// Held runs may take this fraction of the builds' memory.
-constexpr std::uint64_t kHeldShare = 2;
-
-}  // namespace
+std::uint64_t MostHeldBytes(const BuildGate& gate) {
+  return gate.budget_bytes() / (BackgroundShare() < 1 ? 4 : 2);
+}
 
 std::vector<WantedCuboid> WantedCuboids(const pb::BuildRequest& request) {
   const pb::BuildPlan& plan = request.plan();
@@ -24,8 +21,8 @@ std::vector<WantedCuboid> WantedCuboids(const pb::BuildRequest& request) {
     if (cuboid.id() < request.first_new_cuboid() || !targets.contains(cuboid.fragment())) continue;
     wanted.push_back({.cuboid = &cuboid, .target = targets[cuboid.fragment()]});
   }
-  // Builders start together, and mustn't all turn to the same fragment first.
-  std::ranges::shuffle(wanted, std::minstd_rand(RandomId()));
+  // All feeders have one order, so that a cuboid's lists arrive together. It mixes large and small.
+  std::ranges::sort(wanted, {}, [](const WantedCuboid& one) { return Mix(one.cuboid->id()); });
   return wanted;
 }
 
@@ -41,7 +38,7 @@ Status CuboidFeed::Add(Bytes run) {
   return {};
 }
 
-Status CuboidFeed::FlushIfFull() { return FlushFrom(job_.gate().budget_bytes() / kHeldShare); }
+Status CuboidFeed::FlushIfFull() { return FlushFrom(MostHeldBytes(job_.gate())); }
 
 Status CuboidFeed::Flush() { return FlushFrom(0); }
 
@@ -55,7 +52,7 @@ Status CuboidFeed::FlushFrom(std::uint64_t least_bytes) {
     slices.swap(held_);
   }
   const std::span wanted = wanted_;
-  return ParallelFor(wanted.size(), job_.threads(),
+  return ParallelFor(wanted.size(), UsefulThreads(job_.threads()),
                      [&](std::size_t index) { return Send(wanted[index], slices); });
 }
 

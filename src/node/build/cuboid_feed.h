@@ -21,11 +21,14 @@ struct WantedCuboid {
   bool is_given_up = false;
 };
 
+// Facts wait until they take this much, since each pass over them ends by sending every cell that
+// it met. It is less beside statements, whose cache gives way to it.
+std::uint64_t MostHeldBytes(const BuildGate& gate);
+
 // Those that the request scans for. They point into it.
 std::vector<WantedCuboid> WantedCuboids(const pb::BuildRequest& request);
 
-// Runs wait until they fill their share of memory, since each scan ends by sending every cell that
-// it met. In a build that drops rows, the runs are of those rows, and the pieces take them away.
+// In a build that drops rows, the runs are of those rows, and the pieces take them away.
 // Thread-safety: any thread.
 class CuboidFeed {
  public:

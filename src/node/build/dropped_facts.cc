@@ -46,8 +46,9 @@ Status StoreKeyRows(BuildJob& job, const pb::BuildTask& task, const fragment::Fa
   return {};
 }
 
-Result<pb::Mark> SurveySlice(BuildJob& job, const DroppedFacts& dropped, const pb::Mark::Keys& keys,
-                             const pb::BuildTask& task, pb::Shard& shard) {
+// Gives each key once.
+Result<Found> SurveySlice(BuildJob& job, const DroppedFacts& dropped, const pb::Mark::Keys& keys,
+                          const pb::BuildTask& task, pb::Shard& shard) {
   pb::Mark tally;
   fragment::KeySet seen;
   fragment::Keys distinct(keys.columns_size());
@@ -62,14 +63,14 @@ Result<pb::Mark> SurveySlice(BuildJob& job, const DroppedFacts& dropped, const p
       for (auto [all, more] : std::views::zip(distinct, found.keys)) all.push_back(more[row]);
     }
   }
-  if (tally.facts() == 0) return tally;
+  if (tally.facts() == 0) return Found();
   tally.add_slices(shard.key().id());
-  if (!seen.empty()) {
+  if (job.request().survey() == pb::BuildRequest::SURVEY_REPLACED_ROWS) {
     const pb::TableSchema& schema = job.request().plan().schema();
     const auto rows = SC_TRY(fragment::KeyRows(schema, keys.columns(), distinct, -keys.batch()));
     SC_TRY(StoreKeyRows(job, task, rows, shard));
   }
-  return tally;
+  return Found{std::move(tally), std::move(distinct)};
 }
 
 }  // namespace
@@ -81,15 +82,25 @@ Status SurveyDropped(BuildJob& job, pb::BuildResponse& response) {
     if (request.drop().marks_size() != 1) return Fail(code::kProtocol, "a survey lacks its mark");
     keys = request.drop().marks(0).keys();
   }
+  const bool lists_values = request.survey() == pb::BuildRequest::SURVEY_DROPPED_VALUES;
+  if (lists_values) keys.add_columns(request.survey_column());
   const DroppedFacts dropped(job);
-  std::vector<pb::Mark> tallies(request.tasks_size());
-  SC_TRY(ParallelFor(tallies.size(), job.threads(), [&](std::size_t index) -> Status {
+  std::vector<Found> found(request.tasks_size());
+  SC_TRY(ParallelFor(found.size(), job.threads(), [&](std::size_t index) -> Status {
     const auto task = static_cast<int>(index);
-    tallies[index] = SC_TRY(
+    found[index] = SC_TRY(
         SurveySlice(job, dropped, keys, request.tasks(task), *response.mutable_shards(task)));
     return {};
   }));
-  for (const pb::Mark& tally : tallies) cluster::AddTally(tally, *response.mutable_dropped());
+  for (const auto& [tally, distinct] : found) {
+    cluster::AddTally(tally, *response.mutable_dropped());
+    if (!lists_values || distinct.empty()) continue;
+    pb::ColumnDelta& listed = *response.mutable_used()->add_columns();
+    listed.set_id(request.survey_column());
+    for (std::size_t row = 0; row < distinct[0].size(); ++row) {
+      if (const Value value = distinct[0][row]) listed.add_values(*value);
+    }
+  }
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/base/thread_annotations.h>
 #include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
@@ -18,9 +19,6 @@
 namespace shellcube::node {
 namespace {
 
-// Visits wait until they fill this fraction of the builds' memory, since each count ends by sending
-// every cell that it met.
-constexpr std::uint64_t kHeldShare = 2;
 // A PeopleCounter takes fewer than 2^31.
 constexpr std::uint64_t kMostHeldRows = 1 << 28;
 
@@ -38,12 +36,27 @@ struct OpenRun {
   std::vector<std::int64_t> entities;  // For each row.
 };
 
+// Each list's cuboids have the same, and so share most of a count. They keep their order.
+std::vector<std::vector<WantedCuboid*>> ByApartLevels(std::span<WantedCuboid> wanted) {
+  constexpr std::size_t kLongest = 16;  // So that threads finish together.
+  std::vector<std::vector<WantedCuboid*>> lists;
+  std::map<std::set<std::uint32_t>, std::size_t> open;
+  for (WantedCuboid& one : wanted) {
+    const auto& apart = one.cuboid->people().apart();
+    const auto [list, is_new] = open.try_emplace({apart.begin(), apart.end()}, lists.size());
+    if (is_new) lists.emplace_back();
+    lists[list->second].push_back(&one);
+    if (lists[list->second].size() == kLongest) open.erase(list);
+  }
+  return lists;
+}
+
 class PeopleFeed {
  public:
   explicit PeopleFeed(BuildJob& job)
       : job_(job),
         request_(job.request()),
-        stager_(job.peers(), request_.plan().change(), request_.plan().cubes()),
+        stager_(job.peers(), request_.plan()),
         marked_(job, request_.marked()),
         gained_(job, request_.gained()),
         dropped_(job, request_.drop()),
@@ -70,7 +83,7 @@ class PeopleFeed {
   }
 
   Result<pb::BuildResponse> Run() {
-    SC_TRY(ParallelFor(request_.tasks_size(), job_.threads(), [&](std::size_t task) {
+    SC_TRY(ParallelFor(request_.tasks_size(), UsefulThreads(job_.threads()), [&](std::size_t task) {
       return AddSlice(request_.tasks(static_cast<int>(task)));
     }));
     SC_TRY(FlushFrom(0));
@@ -154,7 +167,7 @@ class PeopleFeed {
       SC_TRY(AddPart(runs, part, parts));
       if (part + 1 == parts) runs.clear();
       pass.reset();
-      SC_TRY(FlushFrom(gate.budget_bytes() / kHeldShare));
+      SC_TRY(FlushFrom(MostHeldBytes(gate)));
     }
     return {};
   }
@@ -232,13 +245,21 @@ class PeopleFeed {
       held_rows_ = 0;
       visits.swap(held_);
     }
-    const cube::PeopleCounter counter(std::move(visits));
-    const std::span wanted = wanted_;
-    return ParallelFor(wanted.size(), job_.threads(),
-                       [&](std::size_t index) { return Send(counter, wanted[index]); });
+    spdlog::info("counting the people of {} slices or parts, for {} cuboids", visits.size(),
+                 wanted_.size());
+    const cube::PeopleCounter counter(request_.plan().schema(), std::move(visits));
+    const std::vector<std::vector<WantedCuboid*>> families = ByApartLevels(wanted_);
+    return ParallelFor(families.size(), UsefulThreads(job_.threads()),
+                       [&](std::size_t index) -> Status {
+                         cube::PeopleCounter::FirstRows last;
+                         for (WantedCuboid* wanted : families[index])
+                           SC_TRY(Send(counter, *wanted, last));
+                         return {};
+                       });
   }
 
-  Status Send(const cube::PeopleCounter& counter, WantedCuboid& wanted) {
+  Status Send(const cube::PeopleCounter& counter, WantedCuboid& wanted,
+              cube::PeopleCounter::FirstRows& last) {
     SC_TRY(job_.Continue());
     if (wanted.is_given_up) return {};
     BuildGate& gate = job_.gate();
@@ -250,7 +271,7 @@ class PeopleFeed {
       wanted.is_given_up = !piece.given_up.empty();
       return stager_.Add(wanted.target, 1, piece.bytes);
     };
-    if (const auto level = SC_TRY(counter.Count(*wanted.cuboid, bytes, send))) {
+    if (const auto level = SC_TRY(counter.Count(*wanted.cuboid, bytes, last, send))) {
       const std::scoped_lock lock(mutex_);
       varying_.insert(*level);
     }

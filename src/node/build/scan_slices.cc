@@ -51,7 +51,7 @@ Result<pb::FeedReceipt> FeedGroups(BuildJob& job) {
 
 Result<pb::FeedReceipt> FeedTotals(BuildJob& job) {
   const pb::BuildPlan& plan = job.request().plan();
-  cluster::Stager stager(job.peers(), plan.change(), plan.cubes());
+  cluster::Stager stager(job.peers(), plan);
   CuboidFeed feed(job, stager);
   const MarkedRows marked(job, job.request().marked());
   const MarkedRows gained(job, job.request().gained());
@@ -114,6 +114,7 @@ Result<pb::BuildResponse> ScanSlices(BuildJob& job) {
                                [&](const auto& cube) { return cube::IsOfKind(cube.key(), kind); });
   };
   if (request.survey() == pb::BuildRequest::SURVEY_DROPPED_ROWS ||
+      request.survey() == pb::BuildRequest::SURVEY_DROPPED_VALUES ||
       request.survey() == pb::BuildRequest::SURVEY_REPLACED_ROWS) {
     SC_TRY(SurveyDropped(job, response));
   } else if (request.survey() == pb::BuildRequest::SURVEY_USED_VALUES) {

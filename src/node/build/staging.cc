@@ -24,26 +24,55 @@ Status Validate(const pb::StageChunksRequest& request, std::uint64_t attached) {
 
 }  // namespace
 
+Staging::Staging(store::Store& store, std::uint64_t memory_bytes, cube::BuildMemory merge_memory,
+                 std::size_t threads)
+    : store_(store),
+      memory_bytes_(memory_bytes),
+      pool_({.memory_bytes = memory_bytes,
+             .merge_memory = merge_memory,
+             .threads = threads,
+             .spill = [&store](const Bytes& bytes) { return store.Spill(bytes); }}) {}
+
 Status Staging::Add(const pb::StageChunksRequest& request, const Bytes& attachment) {
   SC_TRY(Validate(request, attachment.view.size()));
+  if (request.has_pool()) return AddToPool(request, attachment.view);
   SC_TRY(MakeRoom());
   const auto message = std::make_shared<Message>(attachment);
   const std::scoped_lock lock(mutex_);
   Staged& staged = changes_[request.change()];
   staged.written = store::Store::CountWrite();
-  if (!staged.messages.try_emplace({request.feed(), request.sequence()}, message).second) return {};
+  const std::size_t known = staged.numbers.size();
   std::uint64_t offset = 0;
   for (const pb::StageChunksRequest::Chunk& chunk : request.chunks()) {
-    staged.shards[store::ShardName::Of(chunk.shard())].push_back({.message = message,
-                                                                  .feed = request.feed(),
-                                                                  .offset = offset,
-                                                                  .bytes = chunk.bytes(),
-                                                                  .rows = chunk.rows()});
+    if (staged.numbers.emplace(request.feed(), chunk.number()).second) {
+      staged.shards[store::ShardName::Of(chunk.shard())].push_back({.message = message,
+                                                                    .feed = request.feed(),
+                                                                    .offset = offset,
+                                                                    .bytes = chunk.bytes(),
+                                                                    .rows = chunk.rows()});
+    }
     offset += cluster::PaddedSize(chunk.bytes());
   }
+  if (staged.numbers.size() == known) return {};
+  staged.messages.push_back(message);
   staged.bytes += offset;
   in_memory_.push_back(message);
   bytes_in_memory_ += offset;
+  return {};
+}
+
+Status Staging::AddToPool(const pb::StageChunksRequest& request, std::string_view attached) {
+  SC_TRY(pool_.AwaitRoom());
+  const std::scoped_lock lock(mutex_);
+  Staged& staged = changes_[request.change()];
+  staged.written = store::Store::CountWrite();
+  for (const pb::StageChunksRequest::Chunk& chunk : request.chunks()) {
+    if (staged.numbers.emplace(request.feed(), chunk.number()).second) {
+      pool_.Add({request.change(), request.pool().id(), store::ShardName::Of(chunk.shard())},
+                request.feed(), request.pool().feeders(), attached.substr(0, chunk.bytes()));
+    }
+    attached.remove_prefix(cluster::PaddedSize(chunk.bytes()));
+  }
   return {};
 }
 
@@ -121,9 +150,10 @@ void Staging::DropIf(absl::FunctionRef<bool(std::uint64_t, const Staged&)> goes)
       ++next;
       continue;
     }
-    for (const auto& [key, message] : dropped.emplace_back(std::move(next->second)).messages) {
+    for (const auto& message : dropped.emplace_back(std::move(next->second)).messages) {
       if (std::exchange(message->in_memory, false)) bytes_in_memory_ -= message->bytes.view.size();
     }
+    pool_.Drop(next->first);
     next = changes_.erase(next);
   }
   std::erase_if(in_memory_, [](const auto& message) { return !message->in_memory; });
@@ -131,7 +161,7 @@ void Staging::DropIf(absl::FunctionRef<bool(std::uint64_t, const Staged&)> goes)
 
 std::uint64_t Staging::bytes() const {
   const std::scoped_lock lock(mutex_);
-  std::uint64_t total = 0;
+  std::uint64_t total = pool_.bytes();
   for (const auto& [change, staged] : changes_) total += staged.bytes;
   return total;
 }

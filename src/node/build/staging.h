@@ -13,6 +13,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "node/build/cell_pool.h"
 #include "proto/build.pb.h"
 #include "store/file_name.h"
 #include "store/store.h"
@@ -29,16 +30,20 @@ struct Chunk {
 // moves to disk. Thread-safety: any thread.
 class Staging {
  public:
-  Staging(store::Store& store, std::uint64_t memory_bytes)
-      : store_(store), memory_bytes_(memory_bytes) {}
+  // Lists of cells have as much memory again, and are merged with those resources.
+  Staging(store::Store& store, std::uint64_t memory_bytes, cube::BuildMemory merge_memory = {},
+          std::size_t threads = 1);
 
-  // May write to disk. A repeat of a feed's sequence number is ignored.
+  // May write to disk. A chunk whose feed and number have come before is ignored.
   Status Add(const pb::StageChunksRequest& request, const Bytes& attachment);
 
   // The shard's chunks from `feeds`. code::kUnavailable unless they have exactly `rows` rows.
   [[nodiscard]] Result<std::vector<Chunk>> Get(std::uint64_t change, const pb::ShardKey& shard,
                                                const absl::flat_hash_set<std::uint64_t>& feeds,
                                                std::uint64_t rows) const;
+
+  // It has the chunks that named a pool.
+  CellPool& pool() { return pool_; }
 
   void Drop(std::uint64_t change);
 
@@ -61,17 +66,20 @@ class Staging {
     std::uint64_t rows = 0;
   };
   struct Staged {
-    std::map<std::pair<std::uint64_t, std::uint64_t>, std::shared_ptr<Message>> messages;
+    std::vector<std::shared_ptr<Message>> messages;
+    absl::flat_hash_set<std::pair<std::uint64_t, std::uint64_t>> numbers;  // With their feeds.
     std::map<store::ShardName, std::vector<Piece>> shards;
     std::uint64_t bytes = 0;
     std::uint64_t written = 0;  // See Store::CountWrite.
   };
 
+  Status AddToPool(const pb::StageChunksRequest& request, std::string_view attached);
   Status MakeRoom();
   void DropIf(absl::FunctionRef<bool(std::uint64_t change, const Staged&)> goes);
 
   store::Store& store_;
   const std::uint64_t memory_bytes_;
+  CellPool pool_;
 
   std::mutex spill_mutex_;  // Taken first.
   mutable std::mutex mutex_;

@@ -17,12 +17,12 @@ constexpr std::size_t kLongRequestBytes = 1 << 20;
 
 class Caller : public Asker {
  public:
-  Caller(std::shared_ptr<net::Call> call, std::uint64_t most_reply_bytes)
-      : call_(std::move(call)), most_reply_bytes_(most_reply_bytes) {
-    if (call_->attachment().view.size() > kLongRequestBytes) long_request_.emplace();
+  Caller(std::shared_ptr<net::Call> call, cluster::Payload cuboid, std::uint64_t most_reply_bytes)
+      : call_(std::move(call)), cuboid_(std::move(cuboid)), most_reply_bytes_(most_reply_bytes) {
+    if (cuboid_.message_bytes() > kLongRequestBytes) long_request_.emplace();
   }
 
-  [[nodiscard]] const Bytes& cuboid() const override { return call_->attachment(); }
+  [[nodiscard]] const cluster::Payload& cuboid() const override { return cuboid_; }
   [[nodiscard]] const std::atomic<bool>& cancelled() const override { return call_->cancelled(); }
   void OnCancel(std::function<void()> task) override { call_->OnCancel(std::move(task)); }
 
@@ -32,6 +32,9 @@ class Caller : public Asker {
 
   Status Answer(pb::ScanReply reply, const pb::Cuboid& /*cuboid*/,
                 query::Partial partial) override {
+    // Rows travel as pieces. Whoever asks for them all is sizing an exchange.
+    CountExchangedRows(partial, reply);
+    partial.bundles.clear();
     SC_TRY(CheckSize(cluster::DecodedBytes(partial)));
     Bytes encoded = cluster::EncodeForReply(std::exchange(partial, {}), reply);
     return Send(reply, std::move(encoded));
@@ -56,6 +59,7 @@ class Caller : public Asker {
   }
 
   const std::shared_ptr<net::Call> call_;
+  const cluster::Payload cuboid_;
   const std::uint64_t most_reply_bytes_;
   const Effort received_;
   std::optional<MemoryShares::LongRequest> long_request_;
@@ -64,11 +68,8 @@ class Caller : public Asker {
 class ShareCaller final : public Caller {
  public:
   ShareCaller(std::shared_ptr<net::Call> call, query::Lowered lowered)
-      : Caller(std::move(call), 0),
-        lowered_(std::move(lowered)),
-        cuboid_(Bytes::Own(lowered_.cuboid.SerializeAsString())) {}
-
-  [[nodiscard]] const Bytes& cuboid() const override { return cuboid_; }
+      : Caller(std::move(call), cluster::Payload::Of(lowered.cuboid), 0),
+        lowered_(std::move(lowered)) {}
 
   Status Answer(pb::ScanReply reply, const pb::Cuboid& /*cuboid*/,
                 query::Partial partial) override {
@@ -81,34 +82,39 @@ class ShareCaller final : public Caller {
 
  private:
   const query::Lowered lowered_;
-  const Bytes cuboid_;
 };
 
 }  // namespace
 
-AskerPtr AskerOf(std::shared_ptr<net::Call> call, std::uint64_t most_reply_bytes) {
-  return std::make_shared<Caller>(std::move(call), most_reply_bytes);
+AskerPtr AskerOf(std::shared_ptr<net::Call> call, cluster::Payload cuboid,
+                 std::uint64_t most_reply_bytes) {
+  return std::make_shared<Caller>(std::move(call), std::move(cuboid), most_reply_bytes);
 }
 
 AskerPtr AskerOf(std::shared_ptr<net::Call> call, query::Lowered share) {
   return std::make_shared<ShareCaller>(std::move(call), std::move(share));
 }
 
-Result<pb::Cuboid> ParseCuboid(const Bytes& bytes) {
-  Checkpoint(bytes.view.size());
+Result<pb::Cuboid> ParseCuboid(const cluster::Payload& payload) {
+  Checkpoint(payload.message_bytes());
   pb::Cuboid cuboid;
-  if (!cuboid.ParseFromString(bytes.view)) {
+  if (!payload.ParseInto(cuboid)) {
     return Fail(code::kProtocol, "the request's cuboid is malformed");
   }
   Checkpoint();
   return cuboid;
 }
 
+void CountExchangedRows(const query::Partial& partial, pb::ScanReply& reply) {
+  for (const query::Bundle& bundle : partial.bundles)
+    reply.mutable_work()->set_rows_exchanged(reply.work().rows_exchanged() + bundle.rows);
+}
+
 void RespondInTurn(net::Call& call, const pb::ScanReply& reply, Bytes attachment) {
   if (Work* work = Work::Current()) {
     // If it is stopped, it doesn't wait, and the reply is ready anyway.
     if (work->is_heavy()) std::ignore = work->Admit(0);
-    work->CountCpu(WorkOfBothEnds(attachment.view.size()));
+    work->CountCpu(2 * WorkOfMoving(attachment.view.size()));  // Its receiver is charged nothing.
   }
   const Work::Outside sending;
   call.Respond(reply, std::move(attachment));

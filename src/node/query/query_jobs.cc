@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
+#include <mutex>
 #include <optional>
 #include <ranges>
 
@@ -36,6 +37,19 @@ Status Respond(const QueryCall& query, pb::ScanReply reply, const pb::Cuboid& cu
 
 Status Unless(const std::atomic<bool>& cancelled) {
   return cancelled ? Fail(code::kCancelled, "the query was cancelled") : Status();
+}
+
+// In the order of their slices. It frees what was gathered.
+Result<std::vector<query::Bundle>> TakeBundles(Delivery& delivery) {
+  std::vector<query::Bundle> bundles;
+  for (auto [sender, gathered] : std::views::zip(delivery.plan->senders, delivery.gathered)) {
+    query::Partial merged = SC_TRY(gathered.Merge(sender.cuboid, 1));
+    std::ranges::move(merged.bundles, std::back_inserter(bundles));
+    const Work::Outside received_by_another_thread;
+    gathered = {};
+  }
+  std::ranges::stable_sort(bundles, {}, &query::Bundle::slice);
+  return bundles;
 }
 
 class ScanJob final : public QueryJob {
@@ -76,13 +90,13 @@ class ScanJob final : public QueryJob {
   Wait TakeWait(std::size_t step) override { return fetches_[step].TakeWait(); }
 
   void CloseLane(std::size_t lane_index, Work& work) override {
-    if (!has_failed_) Note(work.Run([&] { return Close(lanes_.at(lane_index)); }));
+    if (!has_failed_) Note(work.Run([&] { return CloseAndPair(lanes_.at(lane_index)); }));
     const Work::Inside freeing(&work);
     if (has_failed_) lanes_.at(lane_index).scanner.reset();
   }
 
   bool Finish(Work& work) override {
-    pb::ScanReply reply;
+    pb::ScanReply reply = joint_.delivery ? joint_.delivery->reply : pb::ScanReply();
     for (Lane& lane : lanes_) {
       lane.work.set_scan_us(lane.spent / 1us);
       cluster::AddWork(*reply.mutable_work(), lane.work);
@@ -99,6 +113,7 @@ class ScanJob final : public QueryJob {
       return true;
     }
     lanes_ = std::vector<Lane>(1);
+    unpaired_ = nullptr;
     for (ShardFetch& fetch : fetches_) fetch.Reset();
     has_failed_ = false;
     return false;
@@ -125,6 +140,21 @@ class ScanJob final : public QueryJob {
     return {};
   }
 
+  // Lanes end at about the same time, so merging them in pairs leaves the last thread little to do.
+  Status CloseAndPair(Lane& lane) {
+    SC_TRY(Close(lane));
+    while (lane.partial) {
+      std::unique_lock lock(unpaired_mutex_);
+      Lane* other = std::exchange(unpaired_, unpaired_ == nullptr ? &lane : nullptr);
+      lock.unlock();
+      if (other == nullptr) break;
+      std::vector<query::Partial> both;
+      for (Lane* one : {other, &lane}) both.push_back(*std::exchange(one->partial, {}));
+      lane.partial = query::Merge(cuboid_, std::move(both));
+    }
+    return {};
+  }
+
   Result<query::Partial> Merge() {
     std::vector<query::Scanner*> company;
     std::vector<query::Partial> parts;
@@ -134,12 +164,15 @@ class ScanJob final : public QueryJob {
       if (lane.partial) parts.push_back(*std::move(lane.partial));
     }
     std::ranges::move(query::Scanner::FinishTogether(company), std::back_inserter(parts));
+    const auto threads = std::ranges::count_if(lanes_, [](auto& lane) { return lane.slices != 0; });
     lanes_.clear();
-    return query::Merge(cuboid_, std::move(parts));
+    return query::Merge(cuboid_, std::move(parts), std::max(threads, 1Z));
   }
 
   Result<std::shared_ptr<const query::ScanPlan>> Plan() {
-    cuboid_ = SC_TRY(ParseCuboid(query_.asker->cuboid()));
+    cuboid_ = joint_.delivery ? joint_.delivery->plan->receiving
+                              : SC_TRY(ParseCuboid(query_.asker->cuboid()));
+    if (joint_.delivery) returned_ = SC_TRY(TakeBundles(*joint_.delivery));
     source_names_ = query::relation::SourcesOf(cuboid_);
     return query::PlanScan(cuboid_);
   }
@@ -174,8 +207,14 @@ class ScanJob final : public QueryJob {
 
   Status ScanJoint(const JointSlice& joint, const query::HasParts* asked, Lane& lane, Work& work) {
     if (!lane.reader) lane.reader.emplace(*joint_.network);
-    const auto sources = SC_TRY(lane.reader->Open(joint, source_names_, joint_.supplied));
-    const auto scan = [&](query::Scanner& own) {
+    auto sources = SC_TRY(lane.reader->Open(joint, source_names_, joint_.supplied));
+    const auto scan = [&](query::Scanner& own) -> Result<query::ScanStats> {
+      query::relation::ReturnedRows returned;
+      if (joint_.delivery) {
+        returned = SC_TRY(query::relation::ReturnedRows::Of(*joint_.delivery->plan, returned_,
+                                                            sources.id, memory_limit_bytes_));
+      }
+      sources.returned = &returned;
       return own.Scan(sources, query_.asker->cancelled(), asked);
     };
     return lane.reader->Vouch(Read(scan, sources.id, joint.description.shards(0).key(),
@@ -220,8 +259,11 @@ class ScanJob final : public QueryJob {
   std::once_flag planned_;
   pb::Cuboid cuboid_;
   std::vector<query::relation::SourceName> source_names_;
+  std::vector<query::Bundle> returned_;
   Result<std::shared_ptr<const query::ScanPlan>> plan_;
   std::vector<Lane> lanes_;
+  std::mutex unpaired_mutex_;
+  Lane* unpaired_ = nullptr;         // It is closed, and has a partial.
   std::vector<ShardFetch> fetches_;  // By step.
   bool has_begun_ = false;
   std::atomic<bool> has_failed_ = false;
@@ -282,23 +324,20 @@ class OneStepJob final : public QueryJob {
 };
 
 // Planning takes as long as the statement is, and a network thread has probes to answer.
-class SharePlanJob final : public QueryJob {
+class PlanJob final : public QueryJob {
  public:
-  using Next = std::move_only_function<void(AnySharePlan)>;
+  using Plan = std::move_only_function<Status(pb::Cuboid)>;
 
-  SharePlanJob(AskerPtr asker, query::ShareKeys keys, Next next)
-      : asker_(std::move(asker)), keys_(std::move(keys)), next_(std::move(next)) {}
+  PlanJob(AskerPtr asker, Plan plan) : asker_(std::move(asker)), plan_(std::move(plan)) {}
 
   [[nodiscard]] bool cancelled() const override { return asker_->cancelled(); }
 
   bool Step(std::size_t /*step*/, std::size_t /*lane*/, Work& work) override {
-    Result<AnySharePlan> plan = work.Run([this]() -> Result<AnySharePlan> {
+    const Status planned = work.Run([this]() -> Status {
       SC_TRY(Unless(asker_->cancelled()));
-      pb::Cuboid cuboid = SC_TRY(ParseCuboid(asker_->cuboid()));
-      if (query::relation::HasExchange(cuboid)) return query::relation::ExchangePlan::Of(cuboid);
-      return query::PlanShare(std::move(cuboid), keys_);
+      return plan_(SC_TRY(ParseCuboid(asker_->cuboid())));
     });
-    plan ? next_(*std::move(plan)) : asker_->Decline(std::unexpected(plan.error()));
+    if (!planned) asker_->Decline(std::unexpected(planned.error()));
     return true;
   }
 
@@ -306,15 +345,14 @@ class SharePlanJob final : public QueryJob {
 
  private:
   const AskerPtr asker_;
-  const query::ShareKeys keys_;
-  Next next_;
+  Plan plan_;
 };
 
 }  // namespace
 
-std::shared_ptr<QueryJob> MakeSharePlanJob(AskerPtr asker, query::ShareKeys keys,
-                                           std::move_only_function<void(AnySharePlan)> next) {
-  return std::make_shared<SharePlanJob>(std::move(asker), std::move(keys), std::move(next));
+std::shared_ptr<QueryJob> MakePlanJob(AskerPtr asker,
+                                      std::move_only_function<Status(pb::Cuboid)> plan) {
+  return std::make_shared<PlanJob>(std::move(asker), std::move(plan));
 }
 
 std::shared_ptr<QueryJob> MakeScanJob(QueryCall call, store::Store& store, CachedShards slices,
@@ -345,22 +383,20 @@ std::shared_ptr<QueryJob> MakeCubeJob(QueryCall call, std::shared_ptr<CachedShar
       CachedShards{fragment});
 }
 
-std::shared_ptr<QueryJob> MakeExchangeJob(QueryCall call,
-                                          std::shared_ptr<const query::relation::ExchangePlan> plan,
-                                          cluster::Gathered gathered, pb::ScanReply reply,
-                                          std::size_t memory_bytes) {
-  *reply.mutable_work() = gathered.work;
-  auto compute = [plan = std::move(plan), gathered = std::move(gathered), memory_bytes,
-                  asker = call.asker](const pb::Cuboid& /*whole*/, ShardFetch& /*fetch*/,
-                                      Work& work) {
+std::shared_ptr<QueryJob> MakeStageJob(QueryCall call, Delivery delivery,
+                                       std::size_t memory_bytes) {
+  pb::ScanReply reply = delivery.reply;
+  auto compute = [delivery = std::move(delivery), memory_bytes, asker = call.asker](
+                     const pb::Cuboid& /*whole*/, ShardFetch& /*fetch*/, Work& work) mutable {
     return work.Run([&]() -> Result<query::Partial> {
-      std::vector<query::Bundle> bundles = SC_TRY(gathered.Merge(plan->sending, 1)).bundles;
-      std::ranges::stable_sort(bundles, {}, &query::Bundle::slice);
-      query::Scanner scanner(SC_TRY(query::PlanScan(plan->receiving)), memory_bytes);
+      const query::relation::StagePlan& plan = *delivery.plan;
+      const std::vector<query::Bundle> bundles = SC_TRY(TakeBundles(delivery));
+      query::Scanner scanner(SC_TRY(query::PlanScan(plan.receiving)), memory_bytes);
       const auto share_slice = [](const auto& a, const auto& b) { return a.slice == b.slice; };
       for (const auto some : bundles | std::views::chunk_by(share_slice)) {
-        const auto rows = SC_TRY(query::relation::ReceivedRows::Of(*plan, some, memory_bytes));
+        const auto rows = SC_TRY(query::relation::ReceivedRows::Of(plan, some, memory_bytes));
         SC_TRY(scanner.Scan({.id = rows.id(), .received = &rows}, asker->cancelled()));
+        SC_TRY(asker->CheckProgress(scanner.memory_bytes()));
       }
       return std::move(scanner).Finish();
     });

@@ -3,7 +3,6 @@
 
 #include <functional>
 #include <memory>
-#include <variant>
 
 #include "cluster/gather/dispatcher.h"
 #include "node/query/disk_queues.h"
@@ -12,7 +11,7 @@
 #include "node/query/query_scheduler.h"
 #include "node/query/supplied_shelf.h"
 #include "query/merge/shares.h"
-#include "query/relation/exchange.h"
+#include "query/relation/stages.h"
 
 namespace shellcube::node {
 
@@ -33,10 +32,18 @@ struct ScanLimits {
 std::shared_ptr<QueryJob> MakeScanJob(QueryCall call, store::Store& store, CachedShards slices,
                                       const ScanLimits& limits);
 
+// What earlier stages have sent to one place.
+struct Delivery {
+  std::shared_ptr<const query::relation::StagePlan> plan;
+  std::vector<cluster::Gathered> gathered;  // From each of its senders.
+  pb::ScanReply reply;                      // What they did, and what was learnt of nodes.
+};
+
 struct JointScan {
   net::Network* network = nullptr;  // For borrowing.
   JointSlices slices;
   SuppliedSlices supplied;
+  std::shared_ptr<Delivery> delivery;  // If set, its plan is run in place of the asker's cuboid.
 };
 std::shared_ptr<QueryJob> MakeScanJob(QueryCall call, store::Store& store, JointScan joint,
                                       const ScanLimits& limits);
@@ -46,14 +53,10 @@ std::shared_ptr<QueryJob> MakeCubeJob(QueryCall call, std::shared_ptr<CachedShar
                                       std::uint32_t group, std::uint64_t facts);
 std::shared_ptr<QueryJob> MakeMergeJob(QueryCall call, cluster::Gathered gathered,
                                        pb::ScanReply reply);
-// Runs the steps after an exchange on the gathered rows.
-std::shared_ptr<QueryJob> MakeExchangeJob(QueryCall call,
-                                          std::shared_ptr<const query::relation::ExchangePlan> plan,
-                                          cluster::Gathered gathered, pb::ScanReply reply,
-                                          std::size_t memory_bytes);
-using AnySharePlan = std::variant<query::SharePlan, query::relation::ExchangePlan>;
-// Calls `next` on a query thread, unless the asker's cuboid can't be planned with these keys.
-std::shared_ptr<QueryJob> MakeSharePlanJob(AskerPtr asker, query::ShareKeys keys,
-                                           std::move_only_function<void(AnySharePlan)> next);
+// Runs a stage that reads no slices.
+std::shared_ptr<QueryJob> MakeStageJob(QueryCall call, Delivery delivery, std::size_t memory_bytes);
+// Gives `plan` the asker's cuboid on a query thread, and declines if that fails.
+std::shared_ptr<QueryJob> MakePlanJob(AskerPtr asker,
+                                      std::move_only_function<Status(pb::Cuboid)> plan);
 
 }  // namespace shellcube::node

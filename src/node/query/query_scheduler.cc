@@ -8,6 +8,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/pace.h"
 #include "net/rpc.h"
 
 namespace shellcube::node {
@@ -74,7 +75,8 @@ bool QueryScheduler::Submit(std::shared_ptr<QueryJob> job, const Ticket& ticket)
   if (entries_.size() + heavy_.size() >= options_.max_jobs) return false;
   entry->serial = ++submitted_;
   const Clock::duration head_start = HeadStartOf(ticket.owner.user);
-  entry->queued = Clock::now() - head_start;
+  NoteWanted(Clock::now());
+  entry->queued = wanted_noted_ - head_start;
   const bool is_flood = firsts_repaid_at_ > Clock::now() + kBurstOfFirst;
   const auto of_first = is_flood ? kHeadStartOfAFlood : kHeadStartOfFirst;
   entry->turn = ticket.arrival - (ticket.goes_first ? of_first : head_start);
@@ -113,7 +115,14 @@ QueryScheduler::Clock::duration QueryScheduler::HeadStartOf(std::uint64_t user) 
   return usual_wait_ * (most - own) / most;
 }
 
+// It is called before `entries_` gains or loses a job, and at each step.
+void QueryScheduler::NoteWanted(Clock::time_point now) {
+  const auto cores = static_cast<std::int64_t>(std::min(entries_.size(), options_.threads));
+  NoteWantedTime((now - std::exchange(wanted_noted_, now)) * cores);
+}
+
 void QueryScheduler::EndOrdinary(const Entry& entry) {
+  NoteWanted(Clock::now());
   if (entry.excess > 0s) --receding_;
   const std::uint64_t user = entry.ticket.owner.user;
   if (--jobs_of_users_[user] == 0) jobs_of_users_.erase(user);
@@ -233,8 +242,8 @@ void QueryScheduler::MakeHeavy(Entries::iterator entry) {
   running_ -= entry->running;
   running_heavy_ += entry->running;
   entry->is_heavy = true;
-  heavy_.splice(heavy_.end(), entries_, entry);
   EndOrdinary(*entry);
+  heavy_.splice(heavy_.end(), entries_, entry);
   while (threads_ < options_.threads + running_heavy_) StartThread();
   WakeIfWanted();
 }
@@ -246,6 +255,7 @@ std::size_t& QueryScheduler::RunningLike(const Entry& entry) {
 // Returns whether the job has steps that are ready.
 bool QueryScheduler::RunStep(Entries::iterator entry, Lock& lock) {
   const auto started = entry->last_step_began = Clock::now();
+  NoteWanted(started);
   // The disks should hear of every step before any is scanned.
   const bool is_new = entry->next_step < entry->ticket.steps;
   const std::size_t step = is_new ? entry->next_step++ : entry->resumed.back();

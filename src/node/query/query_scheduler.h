@@ -123,6 +123,7 @@ class QueryScheduler {
   void HurryStopped();
   void Resume(std::uint64_t serial, std::size_t step);
   Clock::duration HeadStartOf(std::uint64_t user);
+  void NoteWanted(Clock::time_point now);
   void EndOrdinary(const Entry& entry);
   void Recede(Entries::iterator entry);
   void SetTurn(Entries::iterator entry, Clock::time_point turn);
@@ -148,6 +149,7 @@ class QueryScheduler {
   Clock::time_point
       firsts_repaid_at_;  // When the jobs that went first will have had half the node.
   Clock::time_point next_look_for_stopped_;
+  Clock::time_point wanted_noted_;
   bool stopping_ = false;
   std::atomic<std::size_t> backlog_ = 0;
 };

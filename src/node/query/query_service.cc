@@ -5,7 +5,7 @@
 #include "base/memory_shares.h"
 #include "cluster/runtime/metrics.h"
 #include "node/memory_watch.h"
-#include "node/query/query_jobs.h"
+#include "node/query/whole_request.h"
 #include "proto/node.pb.h"
 #include "query/merge/shares.h"
 
@@ -14,7 +14,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using net::Role;
-using query::relation::ExchangePlan;
 using Clock = QueryScheduler::Clock;
 
 // Longer waits are the coordinator's, which can say what is missing.
@@ -22,6 +21,8 @@ constexpr auto kBranchPatience = 300ms;
 constexpr auto kPiecePatience = 2s;  // Giving up wastes every node's work.
 // Long enough for a silent node to be replaced.
 constexpr auto kPiecesWait = 5s;
+// An analyst's pause between two questions under one policy, or with one list.
+constexpr auto kKeepChunks = 10min;
 // While a disk hangs, a step that takes so long is taken to be waiting for it.
 constexpr auto kStuckStep = 10s;
 
@@ -55,8 +56,8 @@ struct Unprepared {
 
 }  // namespace
 
-QueryService::QueryService(net::Network& network, store::Store& store, int threads,
-                           std::uint64_t memory_bytes)
+QueryService::QueryService(net::Network& network, pb::ChunkSource self, store::Store& store,
+                           int threads, std::uint64_t memory_bytes)
     : network_(network),
       store_(store),
       threads_(static_cast<std::size_t>(threads)),
@@ -64,7 +65,8 @@ QueryService::QueryService(net::Network& network, store::Store& store, int threa
       parcels_(std::make_shared<ParcelCache>(store, memory::Limit() / 2, MostOpenFiles(), threads)),
       warmer_(std::make_shared<Workers>("warm", 1, Priority::kBackground)),
       shelf_(memory_bytes / 8),
-      dispatcher_(network, memory_bytes / 4),
+      broadcast_(network, std::move(self), memory_bytes / 32),
+      dispatcher_(network, broadcast_, memory_bytes / 4),
       supplied_(network, threads_, memory_bytes / 8),
       disks_(store),
       scheduler_({.threads = threads_}) {
@@ -83,9 +85,10 @@ QueryService::QueryService(net::Network& network, store::Store& store, int threa
                                        parcels_->Prepare(request);
                                        call->Respond(pb::Done());
                                      });
-  network.Handle<pb::ScanRequest>(
-      {Role::kGateway, Role::kNode},
-      [this](pb::ScanRequest request, const auto& call) { Serve(std::move(request), call); });
+  network.Handle<pb::ScanRequest>({Role::kGateway, Role::kNode}, [this](pb::ScanRequest request,
+                                                                        const auto& call) {
+    ReceiveWhole(broadcast_, std::move(request), call, std::bind_front(&QueryService::Serve, this));
+  });
   metrics::BeforeScrape([this] {
     const QueryScheduler::Census jobs = scheduler_.TakeCensus();
     metrics::Gauge("node_query_queue_parcels", "Parcels queued or being scanned")
@@ -98,6 +101,8 @@ QueryService::QueryService(net::Network& network, store::Store& store, int threa
         .Set(static_cast<double>(shelf_.bytes()));
     metrics::Gauge("node_supplied_bytes", "Memory that holds rows of saved cohorts")
         .Set(static_cast<double>(supplied_.bytes()));
+    metrics::Gauge("node_request_chunk_bytes", "Memory that holds parts of long requests")
+        .Set(static_cast<double>(broadcast_.kept_bytes()));
     metrics::Gauge("node_short_of_memory", "1 while the machine can't cache all its nodes' files")
         .Set(IsShortOfMemory() ? 1 : 0);
   });
@@ -116,21 +121,32 @@ QueryService::~QueryService() {
   disks_.Stop();     // Its threads resume them.
 }
 
+void QueryService::ForgetErased(std::uint64_t erasure_version) {
+  supplied_.ForgetBefore(erasure_version);
+  if (erasure_version_.exchange(erasure_version) != erasure_version)
+    broadcast_.ForgetUnusedSince(Clock::time_point::max());
+}
+
 void QueryService::GiveWay(std::uint64_t bytes) {
   if (!MemoryShares::IsShort(bytes)) return;
+  broadcast_.ForgetUnusedSince(Clock::time_point::max());
   parcels_->CloseWhile([&](const CachedShard&) { return MemoryShares::IsShort(bytes); });
 }
 
-void QueryService::Serve(pb::ScanRequest request, const std::shared_ptr<net::Call>& call) {
+void QueryService::Serve(pb::ScanRequest request, const cluster::Payload& cuboid,
+                         const CallPtr& call) {
   static auto& branches =
       metrics::Counter("node_query_branches_total", "Branches of merge trees gathered here");
-  if (!MemoryShares::MayHold(call->attachment().view.size())) {
+  static auto& ages = metrics::Counter("node_query_age_seconds_total",
+                                       "The ages with which requests came. The oldest go first");
+  ages.Increment(static_cast<double>(request.age_us()) / 1e6);
+  if (!MemoryShares::MayHold(cuboid.message_bytes())) {
     return call->Fail(MemoryShares::Crowded());
   }
   if ((request.has_piece() || request.has_share()) && !gate_.Admit(call)) return;
-  if (request.has_piece()) return ServePiece(std::move(request), call);
-  if (request.has_share()) return ServeShare(std::move(request), call);
-  const AskerPtr asker = AskerOf(call, request.most_reply_bytes());
+  if (request.has_piece()) return ServePiece(std::move(request), cuboid, call);
+  if (request.has_share()) return ServeShare(std::move(request), cuboid, call);
+  const AskerPtr asker = AskerOf(call, cuboid, request.most_reply_bytes());
   if (!request.has_branch()) {
     call->AllowLinger(net::Linger(request.linger_us()));
     return Scan(request, asker);
@@ -141,12 +157,14 @@ void QueryService::Serve(pb::ScanRequest request, const std::shared_ptr<net::Cal
   Gather(std::move(routes), std::move(request), asker);
 }
 
-void QueryService::ServePiece(pb::ScanRequest request, const std::shared_ptr<net::Call>& call) {
-  const AskerPtr asker = shelf_.Take(request.piece(), call);
+void QueryService::ServePiece(pb::ScanRequest request, const cluster::Payload& cuboid,
+                              const CallPtr& call) {
+  const AskerPtr asker = shelf_.Take(request.piece(), cuboid, call);
   if (!asker) return;
   pb::Piece piece = std::move(*request.mutable_piece());
   request.clear_piece();
   if (!piece.has_branch()) {
+    if (!request.ring().empty()) return ServeStage(std::move(request), std::move(piece), asker);
     *request.mutable_parcels() = piece.parcel();
     return Scan(request, asker);
   }
@@ -154,30 +172,33 @@ void QueryService::ServePiece(pb::ScanRequest request, const std::shared_ptr<net
   branch.Add()->Swap(piece.mutable_branch());
   piece.clear_branch();
   piece.mutable_cuts()->RemoveLast();
-  Gather(cluster::PieceRoutes(piece, branch), std::move(request), asker);
+  cluster::Routes routes = cluster::PieceRoutes(piece, branch);
+  routes.common.mutable_ring()->Swap(request.mutable_ring());
+  Gather(std::move(routes), std::move(request), asker);
 }
 
-void QueryService::ServeShare(pb::ScanRequest request, const std::shared_ptr<net::Call>& call) {
+void QueryService::ServeShare(pb::ScanRequest request, const cluster::Payload& cuboid,
+                              const CallPtr& call) {
   static auto& shares =
       metrics::Counter("node_query_shares_total", "Shares of large answers finished here");
   shares.Increment();
-  const QueryScheduler::Ticket ticket{
-      .owner = OwnerOf(request), .arrival = ArrivalOf(request), .goes_first = true};
-  const auto& asked = request.share().piece().keys();
-  query::ShareKeys keys(asked.begin(), asked.end());
-  auto gather = [this, call, request = std::move(request)](AnySharePlan any) mutable {
-    pb::Piece piece = request.share().piece();
-    auto* plan = std::get_if<query::SharePlan>(&any);
-    if (plan != nullptr) piece.mutable_keys()->Assign(plan->keys.begin(), plan->keys.end());
-    cluster::Routes routes = cluster::PieceRoutes(piece, request.share().branches());
-    request.clear_share();
-    if (plan != nullptr)
-      return Gather(std::move(routes), std::move(request), AskerOf(call, std::move(plan->lowered)));
-    Gather(std::move(routes), std::move(request), AskerOf(call, 0),
-           std::make_shared<const ExchangePlan>(std::get<ExchangePlan>(std::move(any))));
+  const AskerPtr asker = AskerOf(call, cuboid, 0);
+  pb::Share share = std::move(*request.mutable_share());
+  request.clear_share();
+  if (!request.ring().empty()) return ServeStage(std::move(request), share.piece(), asker);
+  const QueryScheduler::Ticket ticket = TicketOf(request, /*goes_first=*/true);
+  auto gather = [this, call, share = std::move(share),
+                 request = std::move(request)](pb::Cuboid whole) mutable -> Status {
+    pb::Piece& piece = *share.mutable_piece();
+    query::SharePlan plan = SC_TRY(query::PlanShare(
+        std::move(whole), query::ShareKeys(piece.keys().begin(), piece.keys().end())));
+    const Work::Outside sharing;
+    piece.mutable_keys()->Assign(plan.keys.begin(), plan.keys.end());
+    Gather(cluster::PieceRoutes(piece, share.branches()), std::move(request),
+           AskerOf(call, std::move(plan.lowered)));
+    return {};
   };
-  const AskerPtr asker = AskerOf(call, 0);
-  Submit(MakeSharePlanJob(asker, std::move(keys), std::move(gather)), ticket, *asker);
+  Submit(MakePlanJob(asker, std::move(gather)), ticket, *asker);
 }
 
 void QueryService::Scan(const pb::ScanRequest& request, const AskerPtr& asker) {
@@ -200,8 +221,7 @@ void QueryService::Scan(const pb::ScanRequest& request, const AskerPtr& asker) {
   if (request.has_cube_group()) {
     // It costs less than the step that it may have to wait for, so it goes first.
     return Submit(MakeCubeJob(query, shards.front(), request.cube_group(), request.cube_facts()),
-                  {.owner = OwnerOf(request), .arrival = ArrivalOf(request), .goes_first = true},
-                  *asker);
+                  TicketOf(request, /*goes_first=*/true), *asker);
   }
   const QueryScheduler::Ticket ticket = TicketToScan(request, shards.size());
   Submit(MakeScanJob(query, store_, std::move(shards),
@@ -211,42 +231,43 @@ void QueryService::Scan(const pb::ScanRequest& request, const AskerPtr& asker) {
 
 // No query thread waits for a gateway.
 void QueryService::ScanJoints(const pb::ScanRequest& request, JointSlices joints,
-                              const AskerPtr& asker) {
+                              const AskerPtr& asker, std::shared_ptr<Delivery> delivery) {
   std::vector<SliceId> ids;
   for (const auto& joint : joints) ids.push_back(SliceId{joint->description.id()});
   const QueryScheduler::Ticket ticket = TicketToScan(request, joints.size());
-  auto scan = [this, joints = std::move(joints), asker, ticket](Result<SuppliedSlices> supplied) {
+  auto scan = [this, joints = std::move(joints), asker, ticket,
+               delivery = std::move(delivery)](Result<SuppliedSlices> supplied) {
     if (!supplied) return asker->Decline(std::unexpected(supplied.error()));
     Submit(MakeScanJob({.asker = asker, .scheduler = scheduler_, .disks = disks_}, store_,
-                       {.network = &network_, .slices = joints, .supplied = *std::move(supplied)},
+                       {.network = &network_,
+                        .slices = joints,
+                        .supplied = *std::move(supplied),
+                        .delivery = delivery},
                        {.lanes = threads_, .memory_bytes = query_memory_bytes_}),
            ticket, *asker);
   };
   supplied_.Collect(request.supplier(), ids, asker->cancelled(), std::move(scan));
 }
 
-void QueryService::Gather(cluster::Routes from, pb::ScanRequest request, const AskerPtr& asker,
-                          const std::shared_ptr<const ExchangePlan>& exchange) {
+std::function<void()> QueryService::Collect(cluster::Routes from, pb::ScanRequest request,
+                                            cluster::Payload cuboid,
+                                            std::function<void(Collected)> done) {
   const auto routes = std::make_shared<const cluster::Routes>(std::move(from));
-  // The query will have queued once already, for its scans.
-  const QueryScheduler::Ticket ticket{
-      .owner = OwnerOf(request), .arrival = ArrivalOf(request), .goes_first = !exchange};
   const auto unprepared = std::make_shared<Unprepared>();
   const bool is_branch = routes->kind == cluster::Gather::Kind::kParcels;
-  cluster::Errand errand{
-      .routes = routes,
-      .request = std::move(request),
-      .cuboid = exchange ? Bytes::Own(exchange->sending.SerializeAsString()) : asker->cuboid(),
-      .patience = is_branch ? kBranchPatience : kPiecePatience,
-      .is_branch = is_branch,
-      .on_unprepared = [unprepared](NodeId node) {
-        const std::scoped_lock lock(unprepared->mutex);
-        unprepared->reply.add_unprepared_nodes(std::to_underlying(node));
-      }};
-  auto done = [this, asker, routes, ticket, unprepared,
-               exchange](Result<cluster::Gathered> gathered) {
+  cluster::Errand errand{.routes = routes,
+                         .request = std::move(request),
+                         .cuboid = std::move(cuboid),
+                         .patience = is_branch ? kBranchPatience : kPiecePatience,
+                         .is_branch = is_branch,
+                         .on_unprepared = [unprepared](NodeId node) {
+                           const std::scoped_lock lock(unprepared->mutex);
+                           unprepared->reply.add_unprepared_nodes(std::to_underlying(node));
+                         }};
+  auto report = [this, routes, unprepared,
+                 done = std::move(done)](Result<cluster::Gathered> gathered) {
     if (!gathered && !gathered.error().Is(code::kUnavailable)) {
-      return asker->Decline(std::unexpected(gathered.error()));
+      return done(Collected(std::unexpect, std::unexpect, gathered.error()));
     }
     std::unique_lock lock(unprepared->mutex);
     pb::ScanReply reply = unprepared->reply;
@@ -254,17 +275,26 @@ void QueryService::Gather(cluster::Routes from, pb::ScanRequest request, const A
     for (const NodeId node : dispatcher_.Rumours(*routes)) {
       reply.add_silent_nodes(std::to_underlying(node));
     }
-    if (!gathered) {
-      reply.set_outcome(pb::ScanReply::STUCK);
-      return asker->Decline(reply);
-    }
-    const QueryCall query{.asker = asker, .scheduler = scheduler_, .disks = disks_};
-    Submit(exchange
-               ? MakeExchangeJob(query, exchange, *std::move(gathered), reply, query_memory_bytes_)
-               : MakeMergeJob(query, *std::move(gathered), reply),
+    if (gathered) return done(std::pair(*std::move(gathered), std::move(reply)));
+    reply.set_outcome(pb::ScanReply::STUCK);
+    done(Collected(std::unexpect, std::move(reply)));
+  };
+  return dispatcher_.Start(std::move(errand), std::move(report));
+}
+
+void QueryService::Gather(cluster::Routes from, pb::ScanRequest request, const AskerPtr& asker) {
+  // The query will have queued once already, for its scans.
+  auto merge = [this, asker, ticket = TicketOf(request, /*goes_first=*/true)](Collected collected) {
+    if (!collected) return asker->Decline(collected.error());
+    Submit(MakeMergeJob({.asker = asker, .scheduler = scheduler_, .disks = disks_},
+                        std::move(collected->first), std::move(collected->second)),
            ticket, *asker);
   };
-  asker->OnCancel(dispatcher_.Start(std::move(errand), std::move(done)));
+  asker->OnCancel(Collect(std::move(from), std::move(request), asker->cuboid(), std::move(merge)));
+}
+
+QueryScheduler::Ticket QueryService::TicketOf(const pb::ScanRequest& request, bool goes_first) {
+  return {.owner = OwnerOf(request), .arrival = ArrivalOf(request), .goes_first = goes_first};
 }
 
 void QueryService::Submit(std::shared_ptr<QueryJob> job, const QueryScheduler::Ticket& ticket,
@@ -281,6 +311,7 @@ void QueryService::Housekeep() {
   gate_.Review(store_.HasHungDisk() && scheduler_.TakeCensus().longest_step > kStuckStep);
   parcels_->Sweep();
   supplied_.Sweep();
+  broadcast_.ForgetUnusedSince(Clock::now() - kKeepChunks);
   shelf_.DropOlderThan(Clock::now() - kPiecesWait);
   network_.After(2s, [this] { Housekeep(); });
 }

@@ -17,16 +17,16 @@ constexpr std::uint32_t kMostPieces = 4096;
 const pb::Piece::Cut& LastCut(const pb::Piece& piece) { return *piece.cuts().rbegin(); }
 
 // The same for all the pieces of one partial.
-Digest KeyOf(pb::Piece piece, const Bytes& cuboid) {
+Digest KeyOf(pb::Piece piece, const cluster::Payload& cuboid) {
   piece.mutable_cuts()->rbegin()->clear_index();
-  return DigestOf(piece.SerializeAsString().append(cuboid.view));
+  return DigestOf(piece.SerializeAsString().append(cuboid.wire().view));
 }
 
 }  // namespace
 
 class PieceShelf::Whole final : public Asker {
  public:
-  Whole(PieceShelf& shelf, const Digest& key, const pb::Piece& piece, Bytes cuboid)
+  Whole(PieceShelf& shelf, const Digest& key, const pb::Piece& piece, cluster::Payload cuboid)
       : shelf_(shelf),
         key_(key),
         keys_(piece.keys().begin(), piece.keys().end()),
@@ -34,7 +34,7 @@ class PieceShelf::Whole final : public Asker {
         count_(LastCut(piece).count()),
         cuboid_(std::move(cuboid)) {}
 
-  [[nodiscard]] const Bytes& cuboid() const override { return cuboid_; }
+  [[nodiscard]] const cluster::Payload& cuboid() const override { return cuboid_; }
   [[nodiscard]] const std::atomic<bool>& cancelled() const override { return cancellation.flag(); }
   void OnCancel(std::function<void()> task) override { cancellation.Then(std::move(task)); }
 
@@ -50,12 +50,15 @@ class PieceShelf::Whole final : public Asker {
 
   Status Answer(pb::ScanReply reply, const pb::Cuboid& cuboid, query::Partial partial) override {
     SC_TRY(CheckProgress(cluster::DecodedBytes(partial)));
+    if (level_ == 0) CountExchangedRows(partial, reply);
     auto cut = SC_TRY(query::Cut(cuboid, std::exchange(partial, {}), keys_, level_, count_));
     std::vector<net::Reply<pb::ScanReply>> pieces;
     for (query::Partial& part : cut) {
       auto& piece = pieces.emplace_back(reply);
       piece.attachment = cluster::EncodeForReply(std::exchange(part, {}), piece.message);
       reply.clear_work();  // It was done once.
+      pb::WorkStats& work = *piece.message.mutable_work();
+      work.set_bytes_exchanged(work.bytes_exchanged() + piece.attachment.view.size());
     }
     std::vector<Waiting> askers;
     {
@@ -80,17 +83,18 @@ class PieceShelf::Whole final : public Asker {
   const std::vector<std::uint32_t> keys_;
   const std::size_t level_;
   const std::size_t count_;
-  const Bytes cuboid_;
+  const cluster::Payload cuboid_;
 };
 
-AskerPtr PieceShelf::Take(const pb::Piece& piece, const std::shared_ptr<net::Call>& call) {
+AskerPtr PieceShelf::Take(const pb::Piece& piece, const cluster::Payload& cuboid,
+                          const std::shared_ptr<net::Call>& call) {
   if (piece.cuts().empty() || LastCut(piece).count() > kMostPieces ||
       LastCut(piece).index() >= LastCut(piece).count()) {
     call->Fail(Fail(code::kProtocol, "a request names an impossible piece").error());
     return nullptr;
   }
   const std::uint32_t index = LastCut(piece).index();
-  const Digest key = KeyOf(piece, call->attachment());
+  const Digest key = KeyOf(piece, cuboid);
   std::unique_lock lock(mutex_);
   Entry& entry = entries_[key];
   if (const auto ready = entry.pieces.extract(index)) {
@@ -100,7 +104,7 @@ AskerPtr PieceShelf::Take(const pb::Piece& piece, const std::shared_ptr<net::Cal
   }
   AskerPtr started;
   if (!entry.whole) {
-    started = entry.whole = std::make_shared<Whole>(*this, key, piece, call->attachment());
+    started = entry.whole = std::make_shared<Whole>(*this, key, piece, cuboid);
   }
   entry.waiting.push_back({index, call});
   lock.unlock();

@@ -25,7 +25,8 @@ class PieceShelf {
   // Answers the call, now or later, with the piece that its last cut names. Gives null, unless the
   // whole partial has yet to be started for the asker that it gives. That asker is cancelled once
   // all the calls are.
-  [[nodiscard]] AskerPtr Take(const pb::Piece& piece, const std::shared_ptr<net::Call>& call);
+  [[nodiscard]] AskerPtr Take(const pb::Piece& piece, const cluster::Payload& cuboid,
+                              const std::shared_ptr<net::Call>& call);
 
   // Drops the pieces that have been ready since before `time`.
   void DropOlderThan(Clock::time_point time);

@@ -15,6 +15,12 @@ query::RemovedRows BitmapOf(const fragment::RowNumbers& rows, std::size_t run_ro
   return bits;
 }
 
+const query::RemovedRows* RemovedIn(const MarkedRuns& list,
+                                    const std::shared_ptr<const fragment::Run>& run) {
+  const auto found = std::ranges::find(list.runs, run);
+  return found == list.runs.end() ? nullptr : &list.removed[found - list.runs.begin()];
+}
+
 }  // namespace
 
 Status MarkedRuns::FindRemoved(const MarkedRuns* earlier) {
@@ -24,18 +30,15 @@ Status MarkedRuns::FindRemoved(const MarkedRuns* earlier) {
   if (earlier != nullptr && earlier->marks.SerializeAsString() != marks.SerializeAsString()) {
     earlier = nullptr;
   }
-  bool lacks_keys = finder.has_keys();
+  if (finder.has_keys()) {
+    for (const auto& run : runs) finder.AddKeys(SC_TRY(finder.KeysIn(*run)));
+  }
   for (auto [run, bits] : std::views::zip(runs, removed)) {
-    if (earlier != nullptr) {
-      if (const auto same = std::ranges::find(earlier->runs, run); same != earlier->runs.end()) {
-        bits = earlier->removed[same - earlier->runs.begin()];
-        continue;
-      }
-    }
-    if (std::exchange(lacks_keys, false)) {
-      for (const auto& any : runs) finder.AddKeys(SC_TRY(finder.KeysIn(*any)));
-    }
-    bits = BitmapOf(SC_TRY(finder.In(*run)), run->rows());
+    const query::RemovedRows* known = earlier != nullptr ? RemovedIn(*earlier, run) : nullptr;
+    // Keys come from the list's other runs, so the same marks may now take other rows of this one.
+    bits = known != nullptr && !finder.has_keys() ? *known
+                                                  : BitmapOf(SC_TRY(finder.In(*run)), run->rows());
+    if (known != nullptr && *known && bits && **known == *bits) bits = *known;
   }
   return {};
 }

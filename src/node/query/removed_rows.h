@@ -16,7 +16,7 @@ struct MarkedRuns {
   pb::RowDrop marks;
   std::vector<query::RemovedRows> removed;  // For each run.
 
-  // Fills in `removed`. What `earlier` has of the same runs and marks is shared, so a load makes
+  // Fills in `removed`. A bitmap that `earlier` has too is shared with it, so a load makes
   // nothing anew that was derived from the older runs. It may be null.
   Status FindRemoved(const MarkedRuns* earlier = nullptr);
 };

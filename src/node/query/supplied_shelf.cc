@@ -6,6 +6,8 @@
 
 #include "base/work.h"
 #include "cluster/runtime/metrics.h"
+#include "proto/broadcast.pb.h"
+#include "proto/node.pb.h"
 #include "query/relation/supplied_rows.h"
 
 namespace shellcube::node {
@@ -108,6 +110,10 @@ Status SuppliedShelf::Fetch(const std::string& gateway, const std::string& name,
       return Fail(code::kIo, std::format("a node can't fetch a joined table's rows from {}: {}",
                                          gateway, reply.error().cause));
     }
+    pb::ReceiptRequest receipt;
+    receipt.set_bytes(reply->attachment.view.size());
+    network_.Send<pb::Done>({gateway, net::Role::kGateway}, receipt, {}, kFetchTimeout,
+                            [](const auto&) {});
     auto rows = SC_TRY(query::relation::Unpack(reply->attachment.view));
     request.set_cursor(reply->message.cursor());
     if (rows.size() == 0) continue;

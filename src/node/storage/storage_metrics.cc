@@ -1,6 +1,7 @@
 #include "node/storage/storage_metrics.h"
 
 #include "base/cache.h"
+#include "base/pace.h"
 #include "cluster/runtime/metrics.h"
 
 namespace shellcube::node {
@@ -35,6 +36,8 @@ void SetStorageMetrics(const pb::NodeStatus& status) {
   Set(Gauge("participant_set_bytes", "Memory of the participant sets that are kept"),
       cache::HeldBytes(cache::Kind::kParticipantSets));
   Set(Gauge("staged_bytes", "Bytes waiting to be built into files"), status.staged_bytes());
+  Gauge("background_share", "The part of the cores that background work may have")
+      .Set(BackgroundShare());
 }
 
 }  // namespace shellcube::node

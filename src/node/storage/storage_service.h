@@ -5,12 +5,10 @@
 #include <functional>
 #include <string>
 
-#include "base/pace.h"
 #include "net/rpc.h"
 #include "node/build/build_gate.h"
 #include "node/build/build_job.h"
 #include "node/build/staging.h"
-#include "node/storage/copy_throttle.h"
 #include "node/storage/file_relay.h"
 #include "node/storage/state_room.h"
 #include "node/workers.h"
@@ -24,10 +22,9 @@ struct StorageOptions {
   std::size_t threads = 1;         // The node's share of its machine's cores.
   std::uint64_t memory_bytes = 0;  // For staging and building.
   std::function<bool()> caught_up = [] { return true; };
-  // See Witness::IsLeaving.
-  std::function<bool(std::uint64_t)> is_leaving = [](std::uint64_t /*version*/) { return false; };
+  // See Witness::MayClean.
+  std::function<bool(std::uint64_t)> may_clean = [](std::uint64_t) { return true; };
   StateRoom::Published published = [] { return std::nullopt; };
-  std::function<bool()> has_queries = [] { return false; };
   std::function<void(pb::NodeStatus&)> describe_cpu = [](pb::NodeStatus&) {};
   // Told, with each order to clean, the last version that removed facts for good.
   std::function<void(std::uint64_t)> on_clean = [](std::uint64_t /*version*/) {};
@@ -47,6 +44,10 @@ class StorageService {
   }
   // The controller's too, or zero until it has given one.
   [[nodiscard]] std::chrono::microseconds trial_limit() const { return trial_limit_; }
+  // See StateRoom.
+  [[nodiscard]] bool HasStateInMemory(const Digest& file) const {
+    return states_.Read(file).has_value();
+  }
 
  private:
   void ServeFiles();
@@ -54,9 +55,7 @@ class StorageService {
   Status Put(const pb::PutFileRequest& request, const Bytes& bytes);
   Status Copy(const pb::CopyFileRequest& request);
   Result<net::Reply<pb::FilePart>> ReadPart(const pb::GetPartRequest& request);
-  std::chrono::microseconds RestAfterPart(bool is_rescue, std::size_t bytes);
   // Keeps the process's background share in step with its queries, while `gauge` lasts.
-  void FollowQueries(const std::weak_ptr<BusyGauge>& gauge);
   Result<pb::BuildResponse> Build(const pb::BuildRequest& request, const net::Call& call);
 
   net::Network& network_;
@@ -64,13 +63,10 @@ class StorageService {
   const StorageOptions options_;
   FileRelay relay_;
   StateRoom states_;
-  Staging staging_;
   BuildGate gate_;
-  CopyThrottle throttle_;
+  Staging staging_;
   const BuildResources resources_;
   std::atomic<double> build_pace_ = 0;
-  std::atomic<double> hurried_share_ = 0;
-  std::atomic<std::chrono::steady_clock::time_point> hurried_until_;
   std::atomic<std::chrono::steady_clock::time_point> slow_until_;
   std::atomic<std::chrono::microseconds> trial_limit_;
 

@@ -69,6 +69,9 @@ class Binder {
     Rel* chooser = nullptr;  // A Group for DISTINCT, or a First. A LIMIT may follow it.
     Rel* rows = nullptr;
 
+    const CommonTableExpr* recursive = nullptr;  // That it only selects from.
+    List* previous = NIL;  // Of that one's own query: the columns of its rows so far.
+
     const WindowSpec* having_window = nullptr;  // Set while the root's HAVING is being bound.
     Vector<const WindowSpec*> windows;          // By winref.
     List* calls = NIL;                          // The set-returning calls in its select list.
@@ -109,6 +112,11 @@ class Binder {
   const WindowSpec& WindowOf(Index reference, Scope& scope);
   Node* Target(AttrNumber number, Scope& scope);
   Node* Output(AttrNumber number, Scope& scope);
+
+  // recursion.cc
+  Entry Recursive(const CommonTableExpr& with, Scope& outer);
+  // Its reference to itself, which has one row at a time.
+  Entry PreviousRow(const List* columns);
 
   // order.cc
   // If FROM is one subquery whose ORDER BY begins with the scope's `clauses`, its further keys.

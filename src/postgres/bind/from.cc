@@ -158,6 +158,9 @@ Rel* Binder::FromEntry(RangeTblEntry& source, Entry& entry, Scope& scope) {
     return entry.rel = plan_.Add(
                Facts{.table = source.relid, .query = scope.query, .entry = &source}, part_);
   }
+  if (scope.recursive != nullptr) return (entry = Recursive(*scope.recursive, scope)).rel;
+  if (source.self_reference && scope.outer != nullptr && scope.outer->previous != NIL)
+    return (entry = PreviousRow(scope.outer->previous)).rel;
   const char* name = quote_identifier(source.eref->aliasname);
   const Part part = Part::Table(&source);
   const char* obstacle = ObstacleIn(part);
@@ -188,8 +191,10 @@ Rel* Binder::FromEntry(RangeTblEntry& source, Entry& entry, Scope& scope) {
     return entry.rel = plan_.Add(Join{}, part_);
   }
   entry.inner = Within(part, [&] { return &Select(*source.subquery, scope); });
-  return entry.rel =
-             plan_.Add(Derived{.input = entry.inner->rows, .is_lateral = source.lateral}, part);
+  return entry.rel = plan_.Add(Derived{.input = entry.inner->rows,
+                                       .is_lateral = source.lateral,
+                                       .is_copy = NeedsSteps(source)},
+                               part);
 }
 
 Rel* Binder::Gather(const RangeTblEntry& entry, const Query& source, const Scope& scope,

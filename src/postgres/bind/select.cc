@@ -2,12 +2,12 @@
 #include "postgres/bind/binder.h"
 #include "postgres/bind/known_fields.h"
 #include "postgres/logical/order.h"
+#include "postgres/plan/inlining.h"
 #include "postgres/plan/joined_table.h"
 #include "postgres/plan/own_order.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/switches.h"
 #include "postgres/plan/tables.h"
-#include "postgres/session/retyping.h"
 #include "postgres/statistic.h"
 
 namespace shellcube::postgres::logical {
@@ -33,18 +33,6 @@ WindowSpec::Frame FrameOf(const WindowClause& window) {
              : kOther;
 }
 
-bool IsAllUnionAll(Node* part) {
-  const auto* operation = As<SetOperationStmt>(part);
-  check_stack_depth();
-  return operation == nullptr || (operation->op == SETOP_UNION && operation->all &&
-                                  IsAllUnionAll(operation->rarg) && IsAllUnionAll(operation->larg));
-}
-
-// All of a set operation's columns are bound, but a dropped one must fail only if it is read.
-bool IsLeftUnbound(const Query& operation, const Query& branch, int column) {
-  return GivesHiddenColumn(branch, column) && IsAllUnionAll(operation.setOperations);
-}
-
 }  // namespace
 
 Binder::Scope& Binder::Select(const Query& query, Scope& outer, bool only_existence) {
@@ -57,7 +45,11 @@ Binder::Scope& Binder::Select(const Query& query, Scope& outer, bool only_existe
   const bool takes_first = limit == 1 && offset == 0 && query.limitOption == LIMIT_OPTION_COUNT &&
                            query.distinctClause == NIL && query.setOperations == nullptr;
   Query rest = query;
-  if (takes_steps()) rest.hasTargetSRFs = false;
+  if (takes_steps()) {
+    rest.hasTargetSRFs = false;
+    scope.recursive = RecursionIn(query);
+    if (scope.recursive != nullptr) rest.cteList = NIL;
+  }
   if (!IsKnownSubquery(rest) ||
       (has_limit && !takes_first && (!takes_steps() || limit <= 0 || offset < 0))) {
     Refuse("a subquery with LIMIT, grouping sets, a window or a set-returning call");
@@ -145,15 +137,12 @@ std::pair<Rel*, List*> Binder::Branch(Node* operation, Scope& scope) {
   if (const auto* reference = As<RangeTblRef>(operation)) {
     RangeTblEntry& source = *rt_fetch(reference->rtindex, scope.query->rtable);
     Entry entry;
-    if (takes_steps() && !ReadsFacts(AsNode(source.subquery)) && IsGatherable(source))
+    if (takes_steps() && scope.previous == NIL && !ReadsFacts(AsNode(source.subquery)) &&
+        IsGatherable(source))
       entry.rel = Gather(source, *SelectFrom(*scope.query, &source, nullptr), scope, scope.outer);
     Scope* leaf = entry.rel == nullptr ? &Select(*source.subquery, scope) : nullptr;
     for (auto* target : Each<TargetEntry>(source.subquery->targetList)) {
       if (target->resjunk) continue;
-      if (IsLeftUnbound(*scope.query, *source.subquery, target->resno)) {
-        values = lappend(values, NullLike(AsNode(target->expr)));
-        continue;
-      }
       values =
           lappend(values, leaf != nullptr ? Output(target->resno, *leaf)
                                           : EntryValue(*makeVarFromTargetEntry(1, target), entry));
@@ -214,8 +203,6 @@ const WindowSpec& Binder::WindowOf(Index reference, Scope& scope) {
 // Each is bound once, so all that read it share its subqueries.
 Node* Binder::Target(AttrNumber number, Scope& scope) {
   Node* expression = AsNode(Nth<TargetEntry>(scope.query->targetList, number - 1)->expr);
-  if (scope.query->setOperations != nullptr && GivesHiddenColumn(*scope.query, number))
-    Refuse("a column that has been dropped");
   if (plan_.failed()) return NullLike(expression);
   scope.targets.resize(static_cast<std::size_t>(list_length(scope.query->targetList)) + 1);
   const auto position = static_cast<std::size_t>(number);

@@ -3,7 +3,7 @@
 
 #include "postgres/compile/batch.h"
 #include "postgres/compile/long_numeric.h"
-#include "postgres/session/statement.h"
+#include "postgres/compile/packing.h"
 
 namespace shellcube::postgres {
 
@@ -23,8 +23,9 @@ Output Aggregates::Compile(const Aggref& call) {
   const Term filter =
       call.aggfilter != nullptr ? compiler_.Condition(AsNode(call.aggfilter)) : terms_.Truth(true);
   return compiler_.Assuming(filter, [&] {
+    if (IsOrderedPick(call)) return First(call, filter);
     for (Node* key : Each(RiskySortKeys(call)))
-      Add(pb::Aggregate::MAX, {compiler_.ValueOf(key).term}, filter);
+      Add(pb::Aggregate::MAX, {compiler_.WideValueOf(key, Use::kValue).term}, filter);
     return Compile({.node = call,
                     .statistic = StatisticOf(call).value_or(kCount),
                     .argument = call.aggstar ? nullptr : ComparedArgument(call),
@@ -55,6 +56,10 @@ Output Aggregates::Compile(const Call& call) {
     case kBoolAnd:
     case kBoolOr:
       return Logic(call);
+    case kBitAnd:
+    case kBitOr:
+    case kBitXor:
+      return Bits(call);
     case kSum:
       return Sum(call);
     case kAverage:
@@ -84,8 +89,10 @@ int Aggregates::AddInputCount(Term argument, Term filter) {
 }
 
 Output Aggregates::Count(const Call& call) {
-  const Term argument =
-      call.argument != nullptr ? ComparedTerm(terms_, compiler_.ValueOf(call.argument)) : nullptr;
+  Term argument =
+      call.argument != nullptr ? CountedTerm(compiler_, call.argument, call.distinct()) : nullptr;
+  if (call.argument != nullptr && argument == nullptr)
+    argument = ComparedTerm(terms_, compiler_.ValueOf(call.argument));
   const int count = AddCount(argument, call.filter, call.distinct());
   const Reader* reader = NewReader(
       [count](const Row& row) {
@@ -109,19 +116,42 @@ Output Aggregates::Logic(const Call& call) {
           })};
 }
 
-// Each group's extreme is among the rows that have its extreme of `rough`.
-Vector<Value> Aggregates::BestOfGroups(pb::Aggregate::Function function, Term rough) {
-  Vector<Term> keys;
-  for (const pb::Expr& key : cuboid_.keys()) keys.push_back(&key);
+// From how many values have each bit.
+Output Aggregates::Bits(const Call& call) {
+  const Term argument = compiler_.ValueOf(call.argument).term;
+  Vector<std::pair<std::int64_t, int>> counts;
+  for (const Bit& bit : BitsOf(compiler_, argument))
+    counts.emplace_back(bit.weight, AddCount(nullptr, terms_.Both(call.filter, bit.is_set), false));
+  return {.reader =
+              NewReader([counts, statistic = call.statistic,
+                         all = AddCount(argument, call.filter, false)](const Row& row) -> SqlValue {
+                if (row.IntegerAt(all) == 0) return std::nullopt;
+                const Int128 least = statistic == kBitAnd ? row.IntegerAt(all) : 1;
+                std::int64_t result = 0;
+                for (const auto& [weight, position] : counts) {
+                  const Int128 count = row.IntegerAt(position);
+                  if ((statistic == kBitXor ? count % 2 : count) >= least) result += weight;
+                }
+                return Int64GetDatum(result);
+              })};
+}
+
+Vector<Value> Aggregates::ResultsBy(std::span<const Term> keys, pb::Aggregate* aggregate) {
   pb::Cuboid& probe = compiler_.CountBy(keys);
-  probe.mutable_aggregates(0)->set_function(function);
-  probe.mutable_aggregates(0)->mutable_args()->UnsafeArenaAddAllocated(Shared(rough));
+  probe.mutable_aggregates()->UnsafeArenaReleaseLast();
+  probe.mutable_aggregates()->UnsafeArenaAddAllocated(aggregate);
   const query::AnswerTable* found = compiler_.Ask(probe);
   Vector<Value> best;
   for (std::size_t row = 0; found != nullptr && row < found->rows; ++row) {
     if (const Value value = found->aggregates.front().column[row]) best.push_back(value);
   }
   return best;
+}
+
+// Each group's extreme is among the rows that have its extreme of `rough`.
+Vector<Value> Aggregates::BestOfGroups(pb::Aggregate::Function function, Term rough) {
+  return ResultsBy(Vector<Term>(cuboid_.keys().pointer_begin(), cuboid_.keys().pointer_end()),
+                   NewAggregate(cuboid_.GetArena(), function, {rough}, terms_.Truth(true)));
 }
 
 // Each label's rank takes four bytes of a request, and its 64th of the ranks takes one. If too many
@@ -171,10 +201,8 @@ Operand Aggregates::RankedFinalists(pb::Aggregate::Function function, Operand op
 // PostgreSQL evaluates a long numeric only where its nearest double is the best.
 Output Aggregates::Extreme(pb::Aggregate::Function function, const Call& call) {
   const auto number = LongNumeric::Of(compiler_, call.argument);
-  // Otherwise the request may have more groups than a probe could.
-  const bool fetches_all = !cuts_groups_ && !IsExtract();
   Term finalists = terms_.Truth(true);
-  if (number && (fetches_all || compiler_.TakesSlowWay())) {
+  if (number && MayProbeGroups()) {
     const Term rough = number->Part(query::decimal::kDouble);
     finalists = IsAmong(terms_, rough, BestOfGroups(function, rough));
   }
@@ -183,7 +211,7 @@ Output Aggregates::Extreme(pb::Aggregate::Function function, const Call& call) {
     const bool has_many_labels = operand.form == Form::kLabel &&
                                  operand.labels->size() > kManyLabels &&
                                  !operand.labels->order().empty();
-    const bool narrows = has_many_labels && (fetches_all || compiler_.TakesSlowWay());
+    const bool narrows = has_many_labels && MayProbeGroups();
     return Pick(function, narrows ? RankedFinalists(function, operand) : operand,
                 terms_.Both(call.filter, finalists));
   });
@@ -204,9 +232,57 @@ Output Aggregates::Pick(pb::Aggregate::Function function, const Operand& operand
   return output;
 }
 
+// The nodes rank the nearest doubles. That is exact if each double that wins is only one number's,
+// which probes check. It is null where that fails, too.
+const Reader* Aggregates::RankedRoughly(const Call& call, pb::Aggregate::Function function,
+                                        double fraction) {
+  constexpr int kMostSets = 16;  // Each takes a probe.
+  const std::optional<Compound> number = compiler_.CompoundOf(call.argument, Use::kOrder);
+  if (!number || number->rough == nullptr || cuboid_.sets_size() > kMostSets || !MayProbeGroups())
+    return nullptr;
+  const auto ranking = [&](Term filter) {
+    pb::Aggregate* aggregate = NewAggregate(cuboid_.GetArena(), function, {number->rough}, filter);
+    aggregate->set_fraction(fraction);
+    aggregate->set_descending(Nth<SortGroupClause>(call.node.aggorder, 0)->reverse_sort);
+    return aggregate;
+  };
+  Vector<Value> winners;
+  for (const pb::GroupingSet& set : cuboid_.sets()) {
+    Vector<Term> keys;
+    for (const std::uint32_t key : set.keys()) keys.push_back(&cuboid_.keys(static_cast<int>(key)));
+    std::ranges::copy(ResultsBy(keys, ranking(terms_.Truth(true))), std::back_inserter(winners));
+  }
+  Vector<Term> keys = number->terms;
+  keys.push_back(number->rough);
+  const query::AnswerTable& found = *compiler_.Assuming(IsAmong(terms_, number->rough, winners),
+                                                        [&] { return &compiler_.Probe(keys); });
+  auto* numbers = Own<absl::flat_hash_map<Value, SqlValue>>();
+  Vector<Value> parts(number->terms.size());
+  for (std::size_t row = 0; row < found.rows; ++row) {
+    for (const auto& [part, column] : std::views::zip(parts, found.keys)) part = column[row];
+    if (!numbers->try_emplace(found.keys.back()[row], number->Decode(parts)).second) return nullptr;
+  }
+  numbers->try_emplace(Value());
+  cuboid_.mutable_aggregates()->UnsafeArenaAddAllocated(ranking(call.filter));
+  return NewReader([numbers, position = cuboid_.aggregates_size() - 1](const Row& row) {
+    const auto known = numbers->find(row.ValueAt(position));
+    if (known == numbers->end())
+      Raise(ERRCODE_INTERNAL_ERROR, "a percentile isn't the one that a probe found");
+    return known->second;
+  });
+}
+
 Output Aggregates::Percentile(const Call& call) {
-  Operand operand = compiler_.ValueOf(call.argument);
-  const auto pick = [&](pb::Aggregate::Function function, double fraction) {
+  if (const Reader* mode =
+          call.statistic == kMode ? RankedRoughly(call, pb::Aggregate::MODE, 0) : nullptr)
+    return {.reader = mode};
+  Operand operand;
+  const auto pick = [&](pb::Aggregate::Function function, double fraction) -> Output {
+    if (const Reader* rough = operand.term == nullptr && function == pb::Aggregate::PERCENTILE_DISC
+                                  ? RankedRoughly(call, function, fraction)
+                                  : nullptr)
+      return {.reader = rough};
+    if (operand.term == nullptr) operand = compiler_.ValueOf(call.argument);
     const Output output = Pick(function, operand, call.filter);
     pb::Aggregate& added = *cuboid_.mutable_aggregates(cuboid_.aggregates_size() - 1);
     added.set_fraction(fraction);
@@ -251,7 +327,7 @@ Output Aggregates::Percentile(const Call& call) {
     elements.push_back(at(fraction).reader);
     if (fraction) witness = elements.back();
   }
-  if (witness == nullptr) witness = Pick(pb::Aggregate::MIN, operand, call.filter).reader;
+  if (witness == nullptr) witness = Extreme(pb::Aggregate::MIN, call).reader;
   return {.reader = NewReader([elements, witness, shape = DatumGetArrayTypeP(*given),
                                type = exprType(call.argument)](const Row& row) -> SqlValue {
             if (!witness->Read(row)) return std::nullopt;

@@ -3,6 +3,7 @@
 
 #include "postgres/compile/compiler.h"
 #include "postgres/compile/reader.h"
+#include "postgres/session/statement.h"
 #include "postgres/statistic.h"
 
 namespace shellcube::postgres {
@@ -10,8 +11,14 @@ namespace shellcube::postgres {
 class Aggregates {
  public:
   // With `cuts_groups`, a sum stays one aggregate, so that the cluster can test and sort by it.
-  Aggregates(Compiler& compiler, pb::Cuboid& cuboid, bool cuts_groups)
-      : compiler_(compiler), terms_(compiler.terms()), cuboid_(cuboid), cuts_groups_(cuts_groups) {}
+  // `outputs` must have each call that IsOrderedPick. The cuboid must have its keys and sets before
+  // any call is compiled.
+  Aggregates(Compiler& compiler, pb::Cuboid& cuboid, bool cuts_groups, const List* outputs = NIL)
+      : compiler_(compiler),
+        terms_(compiler.terms()),
+        cuboid_(cuboid),
+        cuts_groups_(cuts_groups),
+        outputs_(outputs) {}
 
   Output Compile(const Aggref& call);
   // Of rows, if `argument` is null. Returns its position in the cuboid.
@@ -40,15 +47,27 @@ class Aggregates {
   int AddInputCount(Term argument, Term filter);
   Output Count(const Call& call);
   Operand RankedFinalists(pb::Aggregate::Function function, Operand operand);
+  // The results of the aggregate for the groups of those keys, less any NULL.
+  Vector<Value> ResultsBy(std::span<const Term> keys, pb::Aggregate* aggregate);
   Vector<Value> BestOfGroups(pb::Aggregate::Function function, Term rough);
+  // Whether a probe may have as many groups as the request.
+  bool MayProbeGroups() { return (!cuts_groups_ && !IsExtract()) || compiler_.TakesSlowWay(); }
   Output Extreme(pb::Aggregate::Function function, const Call& call);
   Output Logic(const Call& call);
+  Output Bits(const Call& call);
 
   Output Percentile(const Call& call);
+  // Null unless the argument is a long numeric.
+  const Reader* RankedRoughly(const Call& call, pb::Aggregate::Function function, double fraction);
+
+  // picks.cc
+  Output First(const Aggref& call, Term filter);
 
   // sums.cc
   Output Sum(const Call& call);
   Output SumOf(const Call& call, const Operand& operand);
+  // If its argument is a LongNumeric.
+  std::optional<Limbs> LimbsToAdd(const Call& call);
   // Also has the nodes check it, and leaves in its `present` only the rows that the call takes.
   std::optional<Polynomial> PolynomialOf(const Call& call);
   const Reader* PolynomialTotal(const Polynomial& polynomial);
@@ -78,6 +97,7 @@ class Aggregates {
   Terms& terms_;
   pb::Cuboid& cuboid_;
   bool cuts_groups_;
+  const List* outputs_;
   Vector<int> unsigned_sums_;
 };
 

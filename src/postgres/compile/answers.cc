@@ -82,7 +82,7 @@ void ForEachBatch(Compiler& compiler, Request request, Use use) {
 }  // namespace
 
 Answers Answer(const Snapshot& snapshot, const Request& request, CompileOptions options) {
-  for (;;) {
+  for (std::size_t evaluated_inputs = 0;;) {
     Compiler compiler(snapshot, request, options);
     Answers answers{.options = options};
     ForEachBatch(compiler, request, [&](Batch batch) {
@@ -92,6 +92,7 @@ Answers Answer(const Snapshot& snapshot, const Request& request, CompileOptions 
       if (added.outcome.reply == nullptr) added.outcome = compiler.Send(*added.cuboid);
       return compiler.Accept(added.outcome);
     });
+    answers.evaluated_inputs = evaluated_inputs += compiler.evaluated_inputs();
     answers.reports.assign(compiler.reports().begin(), compiler.reports().end());
     if (const std::optional<CompileOptions> retry = compiler.retry()) {
       options = *retry;

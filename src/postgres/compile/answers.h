@@ -9,6 +9,7 @@ struct Answers {
   CompileOptions options;  // Those that gave them.
   Vector<Batch> batches;
   Vector<const pb::RunReply*> reports;  // Of every request that was sent, probes included.
+  std::size_t evaluated_inputs = 0;     // See Compiler. It counts those of failed tries too.
 };
 
 // All that it returns is in the current memory context. These all require a request that Bind gave.

@@ -2,6 +2,7 @@
 // bits aren't enough it reports an overflow, and the request is compiled again cautiously.
 #include "postgres/compile/compiler.h"
 #include "postgres/compile/long_numeric.h"
+#include "postgres/compile/maths.h"
 #include "postgres/compile/spread.h"
 #include "postgres/numerics.h"
 
@@ -20,16 +21,6 @@ std::optional<Op::Op> OpNamed(std::string_view name) {
   if (name == "*") return Op::MULTIPLY;
   if (name == "/") return Op::DIVIDE;
   if (name == "%" || name == "mod") return Op::MODULO;
-  return std::nullopt;
-}
-
-// Of doubles. Where PostgreSQL would raise an error, these report an overflow.
-std::optional<Op::Op> MathNamed(std::string_view name) {
-  if (name == "ln") return Op::LN;
-  if (name == "log" || name == "log10") return Op::LOG10;
-  if (name == "sqrt" || name == "|/") return Op::SQRT;
-  if (name == "exp") return Op::EXP;
-  if (name == "power" || name == "pow" || name == "^") return Op::POWER;
   return std::nullopt;
 }
 
@@ -87,10 +78,6 @@ Term RoundedDouble(Terms& terms, Term term, Rounding rounding) {
   }
   return terms.If(IsNegative(terms, term), terms.Apply(Op::CEILING, {term}),
                   terms.Apply(Op::FLOOR, {term}));
-}
-
-Operand DoubleOperand(Term term) {
-  return {.term = term, .type = FLOAT8OID, .form = Form::kDouble};
 }
 
 Operand NumericOperand(Term term, int scale) {
@@ -161,12 +148,6 @@ std::optional<Operand> Compiler::Operation(std::string_view name, const List* ar
       (family == INT8OID || family == DATEOID) && AreAll(args, {INT8OID, DATEOID});
   if (!is_integral && !((family == FLOAT8OID || family == NUMERICOID) && AreAll(args, {family}))) {
     return std::nullopt;
-  }
-  if (const std::optional<Op::Op> math = MathNamed(name); math && family == FLOAT8OID) {
-    const Term first = ValueOf(Nth(args, 0)).term;
-    return DoubleOperand(list_length(args) == 1
-                             ? terms_.Apply(*math, {first})
-                             : terms_.Apply(*math, {first, ValueOf(Nth(args, 1)).term}));
   }
   if (list_length(args) == 1) {
     if (name != "-" && name != "@" && name != "abs") return std::nullopt;
@@ -254,7 +235,14 @@ std::optional<Operand> Compiler::Function(const FuncExpr& call) {
   const Oid type = call.funcresulttype;
   const Oid from = FamilyOf(call.args, 0);
   Node* first = Nth(call.args, 0);
-  if (name == "abs" || name == "mod" || MathNamed(name)) return Operation(name, call.args, type);
+  if (name == "abs" || name == "mod") return Operation(name, call.args, type);
+  if (call.funcid == F_SIGN_NUMERIC || call.funcid == F_DIV) {
+    if (options_.wide >= Wide::kProducts) return std::nullopt;
+    return LongNumeric::OfOperation(*this, AsNode(Shallow(&call)))
+        .transform([](const LongNumeric& whole) {
+          return NumericOperand(whole.Part(query::decimal::kDigits), 0);
+        });
+  }
   if (name == "width_bucket") return Bucket(call.args);
 
   if (const std::optional<Rounding> rounding = RoundingNamed(name)) {
@@ -283,13 +271,12 @@ std::optional<Operand> Compiler::Function(const FuncExpr& call) {
 
 // A cast to numeric(p, s).
 std::optional<Operand> Compiler::WithModifier(Node* numeric, Node* modifier) {
-  if (!IsA(modifier, Const)) return std::nullopt;
-  const int both = DatumGetInt32(ConstantValue(modifier).value_or(0)) - VARHDRSZ;
-  const int precision = both >> 16;
-  if (precision < 1 || precision > kMaxArithmeticScale) return std::nullopt;
-  std::optional<Operand> rounded = Round(numeric, Rounding::kNearest, both & 0xffff);
-  const std::int64_t most = PowerOfTen(precision) - 1;
-  if (rounded) rounded->term = terms_.CheckRange(rounded->term, -most, most);
+  const std::optional<NumericType> type = NumericTypeOf(modifier);
+  if (!type || type->scale < 0) return std::nullopt;
+  std::optional<Operand> rounded = Round(numeric, Rounding::kNearest, type->scale);
+  if (!rounded || type->precision > kMaxArithmeticScale) return rounded;
+  const std::int64_t most = PowerOfTen(type->precision) - 1;
+  rounded->term = terms_.CheckRange(rounded->term, -most, most);
   return rounded;
 }
 
@@ -328,11 +315,18 @@ std::optional<Operand> Compiler::Round(Node* numeric, Rounding rounding, int sca
   if (const auto rounded =
           WhereGuarded(numeric, [&](Node* value) { return Round(value, rounding, scale); }))
     return rounded;
-  if (exprType(numeric) != NUMERICOID || scale > kMaxArithmeticScale ||
-      scale < -kMaxArithmeticScale || options_.cautious) {
+  // Many decimals are a likely cause of an overflow.
+  constexpr int kSafeScale = 6;
+  if (exprType(numeric) != NUMERICOID || options_.cautious || scale < -kMaxArithmeticScale ||
+      scale > (options_.wide < Wide::kProducts ? kMaxArithmeticScale : kSafeScale))
     return std::nullopt;
-  }
   auto quick = WithoutProbes([&] { return FractionOf(numeric, scale); }).value_or(std::nullopt);
+  if (!quick && scale < 0) {
+    Node* units = Operator("*", numeric, ConstantLike(numeric, NumericOf(1, -scale)));
+    return Round(units, rounding, 0).transform([&](const Operand& whole) {
+      return NumericOperand(terms_.Times(whole.term, PowerOfTen(-scale)), 0);
+    });
+  }
   const bool may_fit = scale >= 0 && options_.wide < Wide::kProducts;
   if (const auto number = may_fit && (!quick || has_overflowed()) ? LongNumeric::Of(*this, numeric)
                                                                   : std::nullopt) {
@@ -350,11 +344,27 @@ std::optional<Operand> Compiler::Round(Node* numeric, Rounding rounding, int sca
   });
 }
 
+// A long numeric and its bounds, times the number of buckets. Every edge then has the bounds'
+// scale, so the numeric can be rounded down to that.
+std::optional<std::array<Operand, 3>> Compiler::Stretched(const List* args) {
+  if (!LongNumeric::Of(*this, Nth(args, 0))) return std::nullopt;
+  const auto stretched = [&](int position) {
+    return Operator("*", Nth(args, position), CastTo(NUMERICOID, Nth(args, 3)));
+  };
+  const Operand low = ValueOf(stretched(1));
+  const Operand high = ValueOf(stretched(2));
+  return Round(stretched(0), Rounding::kDown, std::max(low.scale, high.scale))
+      .transform([&](const Operand& x) { return std::array{x, low, high}; });
+}
+
 // width_bucket(x, low, high, count), for constant bounds that ascend.
 std::optional<Operand> Compiler::Bucket(const List* args) {
   if (list_length(args) != 4 || DependsOnFacts(AsNode(list_copy_tail(args, 1))))
     return std::nullopt;
-  std::array sides{ValueOf(Nth(args, 0)), ValueOf(Nth(args, 1)), ValueOf(Nth(args, 2))};
+  const std::optional<std::array<Operand, 3>> stretched = Stretched(args);
+  std::array sides =
+      stretched ? *stretched
+                : std::array{ValueOf(Nth(args, 0)), ValueOf(Nth(args, 1)), ValueOf(Nth(args, 2))};
   const Term count = ValueOf(Nth(args, 3)).term;
   if (!Unify(terms_, sides, InvalidOid)) return std::nullopt;
   const Term x = sides[0].term;

@@ -62,6 +62,18 @@ const Reader* KeyReader(int key, const Operand& operand) {
       Stored{.kind = Stored::Kind::kKey, .position = key, .operand = operand});
 }
 
+const Reader* CompoundReader(const Compound& value, const Vector<int>& keys,
+                             const Vector<int>& aggregates) {
+  return NewReader([=](const Row& row) -> SqlValue {
+    if (!row.HasKey(keys.front())) return std::nullopt;
+    Vector<Value> values;
+    values.reserve(value.terms.size());
+    for (const int key : keys) values.push_back(row.key(key)[row.index]);
+    for (const int position : aggregates) values.push_back(row.ValueAt(position));
+    return value.Decode(values);
+  });
+}
+
 const Reader* ConstantReader(SqlValue value) {
   return NewReader([value](const Row&) { return value; });
 }

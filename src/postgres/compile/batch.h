@@ -37,6 +37,9 @@ std::optional<std::int64_t> RowsWanted(const Request& request);
 bool Precedes(Value a, Value b, const SortGroupClause& clause);
 pb::TopN::Order& AddOrder(pb::TopN& top, std::int64_t limit, const SortGroupClause& clause);
 const Reader* KeyReader(int key, const Operand& operand);
+// Its terms are those keys, and then those aggregates.
+const Reader* CompoundReader(const Compound& value, const Vector<int>& keys,
+                             const Vector<int>& aggregates = {});
 const Reader* ConstantReader(SqlValue value);
 
 }  // namespace shellcube::postgres

@@ -1,5 +1,7 @@
 #include "postgres/compile/choices.h"
 
+#include "postgres/compile/spellings.h"
+
 namespace shellcube::postgres {
 
 std::optional<Choices> AsChoices(Node* node) {
@@ -24,8 +26,9 @@ std::optional<Choices> AsChoices(Node* node) {
     return Choices{all.conditions, coalesce->args};
   }
   const auto* extreme = As<MinMaxExpr>(node);
-  if (extreme == nullptr || extreme->minmaxtype != NUMERICOID || list_length(extreme->args) != 2)
+  if (extreme == nullptr || extreme->minmaxtype != NUMERICOID || list_length(extreme->args) < 2)
     return std::nullopt;
+  if (Node* halves = SpelledOut(node)) return AsChoices(halves);
   Node* first = Nth(extreme->args, 0);
   Node* second = Nth(extreme->args, 1);
   List* reasons = ListOf(Negation(IsNotNullTest(first)),

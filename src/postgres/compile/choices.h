@@ -12,7 +12,7 @@ struct Choices {
   List* results = NIL;  // The last is for when no condition holds.
 };
 
-// For CASE, NULLIF, COALESCE, and a GREATEST or LEAST of two numerics.
+// For CASE, NULLIF, COALESCE, and a GREATEST or LEAST of numerics.
 std::optional<Choices> AsChoices(Node* node);
 
 }  // namespace shellcube::postgres

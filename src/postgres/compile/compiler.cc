@@ -3,6 +3,8 @@
 #include "postgres/compile/steps.h"
 #include "postgres/session/coordinator.h"
 #include "postgres/session/statement.h"
+#include "postgres/session/traffic.h"
+#include "query/relation/exchange.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -119,7 +121,9 @@ const query::AnswerTable* Compiler::Ask(pb::Cuboid& cuboid) {
   blocked_ = blocked_ || !may_probe();
   if (retry_ || !may_probe()) return nullptr;
   const Outcome outcome = Send(cuboid);
-  return Accept(outcome) ? &outcome.answer->tables.front() : nullptr;
+  if (!Accept(outcome)) return nullptr;
+  CountTraffic({.most_probed_rows = outcome.answer->tables.front().rows});
+  return &outcome.answer->tables.front();
 }
 
 pb::Cuboid& Compiler::CountBy(std::span<const Term> keys) {
@@ -159,6 +163,10 @@ std::optional<CompileOptions> RetryAfter(const pb::BackendReply& reply, CompileO
   }
   if (state == code::kOverflow && !std::exchange(options.cautious, true)) return options;
   if (state.starts_with(kDataErrors) && !std::exchange(options.guards_errors, true)) return options;
+  if (state == query::relation::kMoreThanPlanned && options.splits < Splits::kAllCounted) {
+    options.splits = static_cast<Splits>(std::to_underlying(options.splits) + 1);
+    return options;
+  }
   RaiseAnyFailure(reply);
   return std::nullopt;
 }

@@ -35,6 +35,14 @@ enum class Rounding : std::uint8_t { kDown, kUp, kTowardsZero, kNearest };
 // result overflows, each further failure leaves PostgreSQL more, the likeliest first.
 enum class Wide : std::uint8_t { kNothing, kWhatOverflows, kProducts, kNumerics };
 
+// Which of a window's partitions are cut into ranges.
+enum class Splits : std::uint8_t {
+  kAsPlanned,   // Until an exchange proves larger than planned.
+  kCounted,     // Those that a probe finds large, unless a cutoff has left few rows.
+  kAllCounted,  // Even then, since those have proved too many.
+  kFixed,       // As planned, whatever happens, since other sessions must compile it alike.
+};
+
 struct CompileOptions {
   // Without it, as in EXPLAIN, a needed probe only sets blocked().
   bool may_probe = true;
@@ -51,6 +59,7 @@ struct CompileOptions {
   bool probes_long_numerics = false;
   // Spends aggregates on telling -0 from 0. Without it, see Batch::MayMisplaceZero.
   bool signs_zeros = false;
+  Splits splits = Splits::kAsPlanned;
   // If set, every request reads only these, as for an estimate.
   const pb::SliceRange* slices = nullptr;
 };
@@ -86,10 +95,16 @@ class Compiler {
 
   // Whether the condition is `wanted`, as opposed to the opposite or NULL.
   Term Condition(Node* node, bool wanted = true);
+  // In one term, for which a value that takes several needs a probe.
   Operand ValueOf(Node* node);
-  // If it is a LongNumeric.
-  std::optional<Limbs> LongLimbs(Node* node);
-  // For that too, and for the products of such numbers.
+  // The same, but as a kCompound if the nodes have one that suits the use.
+  Operand WideValueOf(Node* node, Use use);
+  Compound PartsOf(Node* node, Use use);
+  // Nothing where WideValueOf would call ValueOf.
+  std::optional<Compound> CompoundOf(Node* node, Use use);
+  // Null unless the node is a column or an entity's aggregate that is a kCompound.
+  const Compound* StoredCompound(Node* node);
+  // For a LongNumeric, and for the products of such numbers.
   std::optional<Polynomial> PolynomialOf(Node* node);
 
   // Only the rows that pass `guard` matter to what `body` compiles.
@@ -169,6 +184,8 @@ class Compiler {
   // Runs that. With `top`, it keeps only the first groups. Once a retry is
   // due, it finds no groups at all.
   const query::AnswerTable& Probe(std::span<const Term> keys, const pb::TopN* top = nullptr);
+  // Raises the error for an expression that needs too large a look-up.
+  [[noreturn]] void RefuseInputs(Node* node, std::size_t inputs) const;
   [[nodiscard]] std::span<const pb::RunReply* const> reports() const { return reports_; }
 
   // Every joined table needs a pass, by one or the other, before its columns are read.
@@ -180,6 +197,12 @@ class Compiler {
   [[nodiscard]] bool is_cautious() const { return options_.cautious || is_exhausted(); }
   [[nodiscard]] bool signs_zeros() const { return options_.signs_zeros; }
   [[nodiscard]] bool reads_every_slice() const { return options_.slices == nullptr; }
+  // Whether the rows may have values that were computed for each entity.
+  [[nodiscard]] bool has_entity_values() const {
+    return steps_ != nullptr || !entity_aggregates_.empty();
+  }
+  // For how many inputs that probes found PostgreSQL has evaluated something.
+  [[nodiscard]] std::size_t evaluated_inputs() const { return evaluated_inputs_; }
   [[nodiscard]] bool blocked() const { return blocked_; }
   Terms& terms() { return terms_; }
 
@@ -217,6 +240,7 @@ class Compiler {
   Term CompareWithListed(Comparison comparison, const Operand& number, const Tabulation& listed);
   Term DistinctTest(const OpExpr& test, bool wanted);
   Term ListTest(const ScalarArrayOpExpr& test, bool wanted);
+  Term IsNull(Node* value) { return terms_.IsNull(WideValueOf(value, Use::kValue).term); }
   Term PatternTest(const OpExpr& test, bool wanted);
 
   // long_comparisons.cc. Likewise.
@@ -237,6 +261,8 @@ class Compiler {
   // One whose members are all the values that the column can have.
   [[nodiscard]] Level LevelOf(const Var& var) const;
   Operand ColumnValue(const Var& var);
+  // A column's or an entity's aggregate's, which may be a kCompound.
+  Operand VariableValue(Var& var);
   Operand Constant(Node* node);
   std::optional<Operand> AnyDirect(Node* node);
   std::optional<Operand> Choose(const List* conditions, const List* results, Node* whole);
@@ -253,7 +279,9 @@ class Compiler {
   Term EntityTerm(pb::Aggregate::Function function, Term argument, Term filter);
   Term AddEntityLeaf(pb::Aggregate* aggregate, bool is_double);
   Term EntityHas(Term filter);
-  Operand WideEntitySum(const Aggref& call, const Limbs& limbs, Term filter);
+  Operand WideEntitySum(const Limbs& limbs, Term filter);
+  Term EntityBits(Statistic statistic, Term argument, Term filter);
+  Operand WideEntityExtreme(pb::Aggregate::Function function, Compound argument, Term filter);
   std::optional<Operand> EntityFlag(Statistic statistic, const Filtered& parts, Term filter);
   // Adds those that the cuboid uses, and numbers their leaves to match.
   void AddEntityAggregates(pb::Cuboid& cuboid);
@@ -270,6 +298,7 @@ class Compiler {
   std::optional<Operand> Function(const FuncExpr& call);
   std::optional<Operand> WithModifier(Node* numeric, Node* modifier);
   std::optional<Operand> Bucket(const List* args);
+  std::optional<std::array<Operand, 3>> Stretched(const List* args);
   std::optional<Operand> Round(Node* numeric, Rounding rounding, int scale);
   // For a quotient under a CASE that is otherwise NULL: what `of_quotient` gives, under the same.
   std::optional<Operand> WhereGuarded(Node* node,
@@ -293,7 +322,6 @@ class Compiler {
   // Null unless it reads one level alone, and no member makes it fail.
   Term MembersWhere(Node* condition, bool wanted);
   const Tabulation& OverProbedRows(Node* node);
-  [[noreturn]] void RefuseInputs(Node* node, std::size_t inputs) const;
   const query::AnswerTable& ProbeInputs(Node* node, std::span<const Term> keys);
   void CollectInputs(Node* node, bool is_lazy, List*& inputs, Vector<Operand>& operands);
 
@@ -306,6 +334,7 @@ class Compiler {
   pb::Cuboid::Grain grain_;
   Node* largest_probed_ = nullptr;  // The expression with the most inputs, and their number.
   std::size_t most_probed_ = 0;
+  std::size_t evaluated_inputs_ = 0;
   std::size_t drawn_for_terms_ = 0;
   // While an expression is compiled: the most terms that it may have, or -1 once it is given up,
   // and how often each of its parts has been visited.
@@ -323,6 +352,8 @@ class Compiler {
   Vector<EntityLeaf> entity_aggregates_;
   Vector<KnownAggregate> known_aggregates_;
   Vector<std::pair<const List*, bool>> known_overflows_;
+  // Expressions of the facts alone, with the rows that they were probed for.
+  Vector<std::tuple<Node*, Term, const Tabulation*>> known_probes_;
   Vector<const pb::RunReply*> reports_;
 };
 

@@ -1,8 +1,9 @@
 // Conditions. The engine has no third truth value, so each is asked for one of the other two.
 #include "postgres/compile/calendar.h"
-#include "postgres/compile/hashes.h"
 #include "postgres/compile/long_numeric.h"
+#include "postgres/compile/spellings.h"
 #include "postgres/compile/spread.h"
+#include "postgres/compile/texts.h"
 #include "postgres/compile/wide_bounds.h"
 #include "postgres/numerics.h"
 #include "postgres/pure/value_map.h"
@@ -13,6 +14,7 @@ namespace {
 using enum Comparison;
 
 constexpr int kMaxQuotientScale = 6;
+constexpr std::size_t kMostComparedElements = 32;  // Each evaluates the subject again.
 
 // In the order of Comparison.
 constexpr auto kNames = std::to_array<std::string_view>({"<", "<=", "=", ">=", ">", "<>"});
@@ -107,11 +109,11 @@ Term Compiler::Condition(Node* node, bool wanted) {
     return wanted ? TruthTest(*test) : terms_.Not(TruthTest(*test));
   }
   if (const auto* test = As<NullTest>(node); test != nullptr && !test->argisrow) {
-    const auto number = LongNumeric::Of(*this, AsNode(test->arg));
-    const Term is_null = terms_.IsNull(number ? number->Part(query::decimal::kSign)
-                                              : ValueOf(AsNode(test->arg)).term);
+    const Term is_null = IsNull(AsNode(test->arg));
     return (test->nulltesttype == IS_NULL) == wanted ? is_null : terms_.Not(is_null);
   }
+  if (Node* simpler = IsLookedUp(node) ? nullptr : SpelledOut(node))
+    return Condition(simpler, wanted);
   Term term = nullptr;
   if (const OpExpr* test = BinaryOperation(node)) term = OperatorTest(*test, wanted);
   if (const auto* test = As<ScalarArrayOpExpr>(node)) term = ListTest(*test, wanted);
@@ -224,12 +226,13 @@ Term Compiler::Compare(Comparison comparison, Node* left, Node* right, Oid colla
     return Compare(kMirrors[std::to_underlying(comparison)], right, left, collation);
   }
   if (comparable && IsQuotient(left) && !IsQuotient(right)) {
-    const Operand other = ValueOf(right);
-    const std::optional<Operand> rounded = other.form == Form::kNumeric
-                                               ? QuotientToCompare(left, comparison, other.scale)
+    const std::optional<Operand> other = WithoutProbes([&] { return ValueOf(right); });
+    const std::optional<Operand> rounded = other && other->form == Form::kNumeric
+                                               ? QuotientToCompare(left, comparison, other->scale)
                                                : std::nullopt;
     if (const Term test = rounded ? nullptr : CompareLong(comparison, left, right)) return test;
-    return CompareOperands(comparison, rounded ? *rounded : ValueOf(left), other, collation);
+    return CompareOperands(comparison, rounded ? *rounded : ValueOf(left),
+                           other ? *other : ValueOf(right), collation);
   }
   if (comparable) return CompareOperands(comparison, ValueOf(left), ValueOf(right), collation);
   const auto is_time = [](Node* side) {
@@ -248,7 +251,8 @@ std::optional<Operand> Compiler::QuotientToCompare(Node* quotient, Comparison co
     return std::nullopt;
   }
   const bool down = comparison == kLess || comparison == kGreaterOrEqual;
-  return Round(quotient, down ? Rounding::kDown : Rounding::kUp, scale);
+  const auto round = [&] { return Round(quotient, down ? Rounding::kDown : Rounding::kUp, scale); };
+  return has_overflowed() ? WithoutProbes(round).value_or(std::nullopt) : round();
 }
 
 Term Compiler::CompareWithConstant(Comparison comparison, Node* subject, Node* constant) {
@@ -256,8 +260,12 @@ Term Compiler::CompareWithConstant(Comparison comparison, Node* subject, Node* c
   if (!value) return terms_.Truth(false);
   if (const Term test = CompareRatio(comparison, subject, constant)) return test;
   std::optional<Operand> operand;
-  if (comparison != kEqual && comparison != kUnequal && LeadingDigits(subject) != nullptr)
+  if (comparison == kEqual || comparison == kUnequal) {
+    if (const Term test = Text::IsAmong(*this, subject, {&value, 1}, comparison == kEqual))
+      return test;
+  } else if (ArgumentsOf(subject, {F_MD5_TEXT}) != NIL) {
     return nullptr;  // See HashValue.
+  }
   if (IsQuotient(subject) && IsFinite(*value))
     operand = QuotientToCompare(subject, comparison, ScaleOf(*value));
   if (const Term test =
@@ -338,7 +346,7 @@ Term Compiler::CompareOperands(Comparison comparison, Operand left, Operand righ
 Term Compiler::DistinctTest(const OpExpr& test, bool wanted) {
   const Term equal = OperatorTest(test, true);
   if (equal == nullptr) return nullptr;
-  const auto is_null = [&](int side) { return terms_.IsNull(ValueOf(Nth(test.args, side)).term); };
+  const auto is_null = [&](int side) { return IsNull(Nth(test.args, side)); };
   const Term same = terms_.Either(equal, terms_.Both(is_null(0), is_null(1)));
   return wanted ? terms_.Not(same) : same;
 }
@@ -347,17 +355,19 @@ Term Compiler::ListTest(const ScalarArrayOpExpr& test, bool wanted) {
   Node* subject = Nth(test.args, 0);
   Node* list = Nth(test.args, 1);
   const Oid type = get_element_type(exprType(list));
-  const bool is_set = ComparisonOf(test.opno, test.useOr) == kEqual &&
-                      AreComparable(exprType(subject), type, test.inputcollid);
-  // Times may all differ, so that PostgreSQL couldn't test each.
-  const bool is_of_times =
-      (type == INTERVALOID || type == DATEOID || type == TIMESTAMPOID || type == TIMESTAMPTZOID) &&
-      OnlyLevel(subject) == nullptr && OnlyTable(subject) == nullptr;
+  const bool is_comparable = AreComparable(exprType(subject), type, test.inputcollid);
+  const bool is_set = is_comparable && ComparisonOf(test.opno, test.useOr) == kEqual;
   const std::optional<Comparison> comparison = ComparisonOf(test.opno, wanted);
-  if (!comparison || !(is_set || is_of_times) || DependsOnFacts(list)) return nullptr;
+  if (!comparison || DependsOnFacts(list)) return nullptr;
   const SqlValue array = ConstantValue(list);
   if (!array) return terms_.Truth(false);
-  if (!is_set) {
+  // Times and numbers may all differ, so that PostgreSQL couldn't test each.
+  const bool is_of_times =
+      type == INTERVALOID || type == DATEOID || type == TIMESTAMPOID || type == TIMESTAMPTZOID;
+  const bool has_few_numbers = is_comparable && ComparisonFamily(type) != TEXTOID &&
+                               ElementsOf(*array).size() <= kMostComparedElements;
+  if (!is_set && (IsLookedUp(subject) || !(is_of_times || has_few_numbers))) return nullptr;
+  if (!is_set || (has_few_numbers && LongNumeric::Of(*this, subject))) {
     Vector<Term> tests;
     Node* like = AsNode(makeNullConst(type, -1, InvalidOid));
     for (const SqlValue& element : ElementsOf(*array)) {
@@ -368,12 +378,13 @@ Term Compiler::ListTest(const ScalarArrayOpExpr& test, bool wanted) {
     }
     return test.useOr == wanted ? terms_.Any(tests) : terms_.All(tests);
   }
-  const Operand operand = ValueOf(subject);
-  if (!IsSearchable(operand)) return nullptr;
   const Vector<SqlValue> elements = ElementsOf(*array);
   const bool wants_members = test.useOr == wanted;
   if (!wants_members && elements.empty()) return terms_.Truth(true);
   if (!wants_members && std::ranges::contains(elements, SqlValue())) return terms_.Truth(false);
+  if (const Term joined = Text::IsAmong(*this, subject, elements, wants_members)) return joined;
+  const Operand operand = ValueOf(subject);
+  if (!IsSearchable(operand)) return nullptr;
 
   Vector<std::int64_t> members;
   members.reserve(elements.size());
@@ -396,11 +407,16 @@ Term Compiler::PatternTest(const OpExpr& test, bool wanted) {
   const auto* pattern = As<Const>(Nth(test.args, 1));
   const Oid function = test.opfuncid;
   if ((function != F_TEXTLIKE && function != F_TEXTNLIKE && function != F_STARTS_WITH) ||
-      column == nullptr || !LevelOf(*column) || pattern == nullptr || pattern->constisnull ||
+      column == nullptr || pattern == nullptr || pattern->constisnull ||
       !SortsBytewise(test.inputcollid)) {
     return nullptr;
   }
   const std::string_view text = TextOf(pattern->constvalue);
+  const bool wants_members = (function != F_TEXTNLIKE) == wanted;
+  if (!LevelOf(*column)) {
+    const Compound* list = function != F_STARTS_WITH ? StoredCompound(Nth(test.args, 0)) : nullptr;
+    return list != nullptr ? ListIsLike(terms_, *list, text, wants_members) : nullptr;
+  }
   const std::optional<std::string_view> prefix = function == F_STARTS_WITH ? text : PrefixOf(text);
   if (!prefix) return nullptr;
   const Operand operand = ColumnValue(*column);
@@ -409,7 +425,6 @@ Term Compiler::PatternTest(const OpExpr& test, bool wanted) {
   const auto end = std::ranges::partition_point(
       rest, [&](std::uint32_t label) { return labels.Label(label).starts_with(*prefix); });
   Vector<std::int64_t> members(rest.begin(), end);
-  const bool wants_members = (function != F_TEXTNLIKE) == wanted;
   return terms_.InSet(operand.term, wants_members ? SetOf(members) : AllBut(SetOf(members)));
 }
 

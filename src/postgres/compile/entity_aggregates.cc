@@ -1,4 +1,6 @@
 // Aggregates over the facts of one entity, which cohorts are made of.
+#include "postgres/compile/long_numeric.h"
+#include "postgres/compile/packing.h"
 #include "postgres/compile/steps.h"
 #include "postgres/numerics.h"
 #include "postgres/session/coordinator.h"
@@ -72,7 +74,8 @@ Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
     return {.term = terms_.Case(branches, terms_.Constant(std::nullopt))};
   }
   const std::optional<Filtered> filtered = AsFiltered(argument);
-  if (filtered && filtered->zero != nullptr && statistic != Statistic::kCount) {
+  if (filtered && filtered->zero != nullptr && statistic != Statistic::kCount &&
+      !IsOfBits(statistic)) {
     if (const std::optional<Operand> flag = EntityFlag(statistic, *filtered, filter)) return *flag;
   }
   if (filtered && filtered->zero == nullptr) {
@@ -85,32 +88,35 @@ Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
     return Assuming(when, [&] { return NewEntityValue(*narrowed, terms_.Both(filter, when)); });
   }
 
-  if (const auto limbs = statistic == Statistic::kSum ? LongLimbs(argument) : std::nullopt) {
-    return WideEntitySum(call, *limbs, filter);
+  if (const auto number =
+          statistic == Statistic::kSum ? LongNumeric::Of(*this, argument) : std::nullopt)
+    return WideEntitySum(number->AsLimbs(), filter);
+  if (statistic == Statistic::kCount) {
+    const bool is_distinct = call.aggdistinct != NIL;
+    Term counted = CountedTerm(*this, argument, is_distinct);
+    if (counted == nullptr)
+      counted = is_distinct ? GroupingTerm(terms_, ValueOf(argument)) : ValueOf(argument).term;
+    return {.term = is_distinct ? EntityTerm(pb::Aggregate::COUNT_DISTINCT, counted, filter)
+                                : EntityTerm(pb::Aggregate::COUNT, nullptr,
+                                             terms_.Both(filter, terms_.IsNotNull(counted)))};
   }
-  Operand operand = ValueOf(argument);
+  const bool is_extreme = statistic == Statistic::kMin || statistic == Statistic::kMax;
+  const auto extreme = statistic == Statistic::kMin ? pb::Aggregate::MIN : pb::Aggregate::MAX;
+  Operand operand = is_extreme ? WideValueOf(argument, Use::kOrder) : ValueOf(argument);
+  if (operand.form == Form::kCompound) return WideEntityExtreme(extreme, *operand.compound, filter);
+  if (IsOfBits(statistic)) return {.term = EntityBits(statistic, operand.term, filter)};
   if (call.aggfnoid == F_ANY_VALUE && call.aggdistinct == NIL && operand.form == Form::kLabel) {
     operand.term = EntityTerm(pb::Aggregate::MIN, operand.term, filter);
     return operand;
   }
-  if (statistic == Statistic::kMin) return EntityExtreme(pb::Aggregate::MIN, operand, filter);
-  if (statistic == Statistic::kMax) return EntityExtreme(pb::Aggregate::MAX, operand, filter);
-  if (statistic == Statistic::kCount) {
-    if (call.aggdistinct != NIL) {
-      return {.term =
-                  EntityTerm(pb::Aggregate::COUNT_DISTINCT, GroupingTerm(terms_, operand), filter)};
-    }
-    return {.term = EntityTerm(pb::Aggregate::COUNT, nullptr,
-                               terms_.Both(filter, terms_.IsNotNull(operand.term)))};
-  }
+  if (is_extreme) return EntityExtreme(extreme, operand, filter);
   if (operand.form == Form::kListed) {
-    return WideEntitySum(call, LimbsOf(terms_, TabulationOf(operand)), filter);
+    return WideEntitySum(LimbsOf(terms_, TabulationOf(operand)), filter);
   }
   if (options_.cautious && call.aggtype == NUMERICOID) {
     const Term shown = terms_.If(terms_.IsNotNull(operand.term), ShownScale(terms_, operand),
                                  terms_.Constant(std::nullopt));
-    return WideEntitySum(call, {.terms = {operand.term}, .scale = operand.scale, .shown = shown},
-                         filter);
+    return WideEntitySum({.terms = {operand.term}, .scale = operand.scale, .shown = shown}, filter);
   }
   if (operand.shown_scale != nullptr) {
     operand.shown_scale = EntityTerm(pb::Aggregate::MAX, operand.shown_scale,
@@ -131,46 +137,55 @@ Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
   return operand;
 }
 
-// An entity's sum has only 64 bits, so this takes one of each half of each limb. PostgreSQL joins
-// the combinations that occur.
-Operand Compiler::WideEntitySum(const Aggref& call, const Limbs& limbs, Term filter) {
-  auto& table = *New<Tabulation>(terms_.Constant(0));
-  if (!may_probe()) {
-    blocked_ = true;
-    return EncodeTabulation(terms_, NUMERICOID, InvalidOid, table);
-  }
-  constexpr std::int64_t kHalf = std::int64_t{1} << 32;
-  Vector<Term> keys{EntityTerm(pb::Aggregate::MAX, limbs.shown, filter)};
+// An entity's sum has only 64 bits, so this takes one of each half of each limb. The first is
+// seldom long enough to need that.
+Operand Compiler::WideEntitySum(const Limbs& limbs, Term filter) {
+  const auto sum = [&](Term term) { return EntityTerm(pb::Aggregate::SUM, term, filter); };
+  Limbs sums{.digits = limbs.digits / 2,
+             .scale = limbs.scale,
+             .shown = EntityTerm(pb::Aggregate::MAX, limbs.shown, filter),
+             .special = limbs.special != nullptr ? sum(limbs.special) : nullptr};
+  const Term half = terms_.Constant(PowerOfTen(sums.digits));
   for (const Term limb : limbs.terms) {
-    for (const pb::Expr::Op op : {pb::Expr::DIVIDE, pb::Expr::MODULO}) {
-      keys.push_back(
-          EntityTerm(pb::Aggregate::SUM, terms_.Apply(op, {limb, terms_.Constant(kHalf)}), filter));
+    if (sums.terms.empty() && !has_overflowed()) {
+      sums.terms.push_back(sum(limb));
+      continue;
     }
+    for (const pb::Expr::Op op : {pb::Expr::DIVIDE, pb::Expr::MODULO})
+      sums.terms.push_back(sum(terms_.Apply(op, {limb, half})));
   }
-  if (limbs.special != nullptr)
-    keys.push_back(EntityTerm(pb::Aggregate::SUM, limbs.special, filter));
-  const auto probe = [&] {
-    grain_ = pb::Cuboid::ENTITIES;
-    return &ProbeInputs(AsNode(Shallow(&call)), keys);
-  };
-  const query::AnswerTable& found =
-      steps_ != nullptr ? steps_->OverResults(probe) : *OverFacts(probe);
+  return OperandOf(postgres::CompoundOf(sums), NUMERICOID);
+}
 
-  table.from.resize(found.rows);
-  table.index = terms_.Combination(keys, found.keys, table.from);
-  for (std::size_t row = 0; row < found.rows; ++row) {
-    const auto sum_of = [&](std::size_t limb) {
-      const auto half = [&](std::size_t which) {
-        return found.keys[(2 * limb) + which].values[row];
-      };
-      return NumericOf((Int128{half(1)} * kHalf) + half(2));
-    };
-    const Value special = limbs.special != nullptr ? found.keys.back()[row] : Value();
-    table.values.push_back(found.keys[0][row].transform([&](std::int64_t decimals) {
-      return special ? SpecialNumeric(*special) : limbs.Join(sum_of, static_cast<int>(decimals));
-    }));
+// Each term's extreme is taken among the facts that have those of the terms before it.
+Operand Compiler::WideEntityExtreme(pb::Aggregate::Function function, Compound argument,
+                                    Term filter) {
+  const auto narrow = [&](Term term) {
+    const Term best = EntityTerm(function, term, filter);
+    filter = terms_.Both(filter, terms_.Apply(pb::Expr::EQUAL, {term, best}));
+    return best;
+  };
+  if (argument.rough != nullptr) argument.rough = narrow(argument.rough);
+  for (Term& term : argument.terms) term = narrow(term);
+  return OperandOf(argument, InvalidOid);
+}
+
+// As in Aggregates::Bits.
+Term Compiler::EntityBits(Statistic statistic, Term argument, Term filter) {
+  const auto count = [&](Term condition) {
+    return EntityTerm(pb::Aggregate::COUNT, nullptr, terms_.Both(filter, condition));
+  };
+  const Term all = count(terms_.IsNotNull(argument));
+  const Term least = statistic == Statistic::kBitAnd ? all : terms_.Constant(1);
+  Vector<Term> weights;
+  for (const Bit& bit : BitsOf(*this, argument)) {
+    Term set = count(bit.is_set);
+    if (statistic == Statistic::kBitXor) set = terms_.Apply(pb::Expr::BIT_AND, {set, least});
+    weights.push_back(terms_.If(terms_.Apply(pb::Expr::LESS, {set, least}), terms_.Constant(0),
+                                terms_.Constant(bit.weight)));
   }
-  return EncodeTabulation(terms_, NUMERICOID, InvalidOid, table);
+  return terms_.If(terms_.InSet(all, RangeSet(1, kHighest)), terms_.Sum(weights),
+                   terms_.Constant(std::nullopt));
 }
 
 // A positive constant where a condition holds, and 0 elsewhere, needs only counts.

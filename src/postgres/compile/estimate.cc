@@ -10,25 +10,6 @@ namespace {
 // They take a few milliseconds of a few nodes, and show a filter that passes one fact in 100,000.
 constexpr double kSampledFacts = 2e6;
 
-struct Sample {
-  const pb::SliceRange* slices;
-  double scale;  // The facts for each one in it.
-};
-
-// The first slices, since each is a fair sample of the entities.
-Sample ChooseSample(const Snapshot& snapshot, const FactTable& table) {
-  auto& any = NewMessage<pb::Cuboid>(NewArena());
-  any.add_keys()->set_op(pb::Expr::CONSTANT);
-  any.set_row_limit(1);
-  const std::span<const std::uint32_t> starts = SliceStarts(snapshot, table, any);
-  const double wanted = std::ldexp(kSampledFacts, 32) /
-                        std::max(static_cast<double>(table.description().rows()), 1.0);
-  const auto end = std::ranges::find_if(starts, [&](auto start) { return start >= wanted; });
-  auto& range = NewMessage<pb::SliceRange>(any.GetArena());
-  range.set_last(end == starts.end() ? ~0U : *end - 1);
-  return {.slices = &range, .scale = std::ldexp(1 / (range.last() + 1.0), 32)};
-}
-
 std::int64_t CountIn(const Batch& batch, const Row& row) {
   return DatumGetInt64(batch.readers.back()->Read(row).value_or(0));
 }
@@ -63,12 +44,25 @@ Request PartitionsOf(Request request) {
 
 }  // namespace
 
+Sample ChooseSample(const Snapshot& snapshot, const FactTable& table, double facts) {
+  auto& any = NewMessage<pb::Cuboid>(NewArena());
+  any.add_keys()->set_op(pb::Expr::CONSTANT);
+  any.set_row_limit(1);
+  const std::span<const std::uint32_t> starts = SliceStarts(snapshot, table, any);
+  const double wanted =
+      std::ldexp(facts, 32) / std::max(static_cast<double>(table.description().rows()), 1.0);
+  const auto end = std::ranges::find_if(starts, [&](auto start) { return start >= wanted; });
+  auto& range = NewMessage<pb::SliceRange>(any.GetArena());
+  range.set_last(end == starts.end() ? ~0U : *end - 1);
+  return {.slices = &range, .scale = std::ldexp(1 / (range.last() + 1.0), 32)};
+}
+
 double EstimateRows(const Snapshot& snapshot, Request request) {
   const bool is_grouped = request.sets != NIL;
   if (is_grouped && request.keys == NIL) return list_length(request.sets);
   const auto wanted = static_cast<double>(RowsWanted(request).value_or(kHighest));
   if (request.partition_keys != 0) return wanted * EstimateRows(snapshot, PartitionsOf(request));
-  const Sample sample = ChooseSample(snapshot, snapshot.Table(request.table));
+  const Sample sample = ChooseSample(snapshot, snapshot.Table(request.table), kSampledFacts);
   const bool is_by_entity = std::ranges::any_of(Each(request.keys), [&](Node* key) {
     const auto* var = As<Var>(key);
     return var != nullptr && var->varno == kFactsVarno &&

@@ -36,13 +36,17 @@ class Search {
  public:
   Search(Compiler& compiler, const Request& request, std::int64_t wanted)
       : compiler_(compiler), terms_(compiler.terms()), request_(request), wanted_(wanted) {
-    for (const auto* clause : Each<SortGroupClause>(request.order)) {
-      const Operand key =
-          compiler.ValueOf(Nth(request.keys, static_cast<int>(clause->tleSortGroupRef)));
-      if (std::ssize(partition_) < request.partition_keys) {
-        partition_.push_back(GroupingTerm(terms_, key));
-      } else {
-        order_.emplace_back(GroupingTerm(terms_, Ordered(terms_, key)), clause);
+    for (int position = 0; const auto* clause : Each<SortGroupClause>(request.order)) {
+      Node* key = Nth(request.keys, static_cast<int>(clause->tleSortGroupRef));
+      const bool is_partition = position++ < request.partition_keys;
+      const Compound parts = compiler.PartsOf(key, is_partition ? Use::kEquality : Use::kOrder);
+      if (!is_partition && parts.rough != nullptr) order_.emplace_back(parts.rough, clause);
+      for (const Term term : parts.Compared()) {
+        if (is_partition) {
+          partition_.push_back(term);
+        } else {
+          order_.emplace_back(term, clause);
+        }
       }
     }
     if (const Term entity = request.drops_ties ? compiler.EntityColumn() : nullptr)

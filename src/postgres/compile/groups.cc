@@ -35,14 +35,21 @@ class Groups {
       : compiler_(compiler),
         request_(request),
         cuboid_(compiler.NewCuboid()),
-        aggregates_(compiler, cuboid_, CutsGroups(request)) {}
+        aggregates_(compiler, cuboid_, CutsGroups(request), request.outputs) {}
 
   Batch Compile() {
-    for (Node* key : Each(request_.keys)) outputs_.push_back(AddKey(compiler_.ValueOf(key)));
-    for (Node* output : Each(request_.outputs)) outputs_.push_back(AddOutput(output));
+    for (Node* key : Each(request_.keys)) outputs_.push_back(AddKey(key));
+    for (const Term term : further_keys_)
+      cuboid_.mutable_keys()->UnsafeArenaAddAllocated(Shared(term));
     for (const List* keys : Each<List>(request_.sets)) {
       pb::GroupingSet& set = *cuboid_.add_sets();
       for (const int key : EachInt(keys)) set.add_keys(key);
+      for (const int key : EachInt(keys)) {
+        for (const int further : std::span(PositionsOf(key)).subspan(1)) set.add_keys(further);
+      }
+    }
+    for (Node* output : Each(request_.outputs)) outputs_.push_back(AddOutput(output));
+    for (pb::GroupingSet& set : *cuboid_.mutable_sets()) {
       for (int i = 0; i < cuboid_.aggregates_size(); ++i) set.add_aggregates(i);
     }
     bool has_all_having = true;
@@ -76,11 +83,37 @@ class Groups {
   // PostgreSQL takes many times as long to sort a group as this does to drop it.
   void FetchFirstGroups(std::int64_t wanted, Batch& batch) {
     const Output& key = outputs_[llast_node(SortGroupClause, request_.order)->tleSortGroupRef];
-    if (!key.aggregate || key.divisor || !compiler_.may_probe() || compiler_.retry()) return;
+    if (!key.aggregate || key.divisor || !further_keys_.empty() || !compiler_.may_probe() ||
+        compiler_.retry())
+      return;
     batch.outcome = compiler_.Send(cuboid_);
     if (batch.outcome.answer == nullptr) return;
     batch.outcome.answer =
         &FirstGroups(batch.outcome.answer->tables.front(), request_, *key.aggregate, wanted);
+  }
+
+  [[nodiscard]] const Vector<int>& PositionsOf(int key) const {
+    return positions_[static_cast<std::size_t>(key)];
+  }
+
+  // Where equal values can look different, a compound shows the greatest of its other term in its
+  // own group. Those of two such terms might be different rows'.
+  Output AddKey(Node* node) {
+    Vector<int>& positions = positions_.emplace_back(1, cuboid_.keys_size());
+    const std::optional<Compound> key = compiler_.CompoundOf(node, Use::kEquality);
+    if (!key || key->terms.size() > key->compared + 1) return AddKey(compiler_.ValueOf(node));
+    cuboid_.mutable_keys()->UnsafeArenaAddAllocated(Shared(key->terms.front()));
+    for (const Term term : key->Compared().subspan(1)) {
+      positions.push_back(list_length(request_.keys) + static_cast<int>(further_keys_.size()));
+      further_keys_.push_back(term);
+    }
+    Vector<int> shown;
+    for (const Term term : std::span(key->terms).subspan(key->compared)) {
+      shown.push_back(cuboid_.aggregates_size());
+      aggregates_.Pick(pb::Aggregate::MAX, {.term = term}, compiler_.terms().Truth(true));
+    }
+    return {.reader = CompoundReader(*key, positions, shown),
+            .operand = OperandOf(*key, exprType(node))};
   }
 
   Output AddKey(Operand operand) {
@@ -154,6 +187,12 @@ class Groups {
       const Output& output = outputs_[column];
       const bool is_key = std::cmp_less(column, list_length(request_.keys));
       if (is_key ? list_length(request_.sets) != 1 : !output.aggregate) return;
+      if (is_key && output.operand.form == Form::kCompound) {
+        if (output.operand.compound->suits != Use::kOrder) return;
+        for (const int key : PositionsOf(static_cast<int>(column)))
+          AddOrder(*cuboid_.mutable_top(), wanted, *clause).set_index(key);
+        continue;
+      }
       Vector<std::uint32_t> ranks;
       if (is_key && output.operand.form == Form::kLabel) {
         const schema::ColumnDictionary& labels = *output.operand.labels;
@@ -185,8 +224,10 @@ class Groups {
     });
     SortGroupClause newest_first{};
     newest_first.reverse_sort = true;
-    for (const int key : keys)
-      AddOrder(*cuboid_.mutable_top(), wanted, newest_first).set_index(key);
+    for (const int key : keys) {
+      for (const int position : PositionsOf(key))
+        AddOrder(*cuboid_.mutable_top(), wanted, newest_first).set_index(position);
+    }
   }
 
   Compiler& compiler_;
@@ -195,6 +236,9 @@ class Groups {
   Aggregates aggregates_;
   Vector<Output> outputs_;
   Vector<int> signed_keys_;
+  // Each key has its own place in the cuboid, and a compound's other terms follow them all.
+  Vector<Vector<int>> positions_;
+  Vector<Term> further_keys_;
 };
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "postgres/compile/hashes.h"
 
+#include "postgres/compile/texts.h"
+
 namespace shellcube::postgres {
 namespace {
 
@@ -11,22 +13,9 @@ constexpr int kDigitBits = 4;
 constexpr int kMostListedDigits = 4;
 constexpr std::string_view kHex = "0123456789abcdef";
 
-const List* ArgumentsOf(Node* node, std::initializer_list<Oid> functions) {
-  node = WithoutRelabel(node);
-  const auto* call = As<FuncExpr>(node);
-  const auto* operation = As<OpExpr>(node);
-  if (call != nullptr && !call->funcvariadic && std::ranges::contains(functions, call->funcid))
-    return call->args;
-  return operation != nullptr && std::ranges::contains(functions, operation->opfuncid)
-             ? operation->args
-             : NIL;
-}
-
 std::optional<std::string_view> TextIn(Node* node) {
   const auto* constant = As<Const>(node);
   if (constant == nullptr || constant->constisnull) return std::nullopt;
-  if (constant->consttype == UNKNOWNOID) return DatumGetCString(constant->constvalue);
-  if (constant->consttype == INT4OID) return psprintf("%d", DatumGetInt32(constant->constvalue));
   return ComparisonFamily(constant->consttype) == TEXTOID
              ? std::optional(TextOf(constant->constvalue))
              : std::nullopt;
@@ -37,44 +26,10 @@ int NumberIn(const List* args, int position) {
   return constant != nullptr && !constant->constisnull ? DatumGetInt32(constant->constvalue) : -1;
 }
 
-struct Salted {
-  Node* integer = nullptr;
-  std::array<StringInfo, 2> salt{makeStringInfo(), makeStringInfo()};
-  bool skips_null = false;
-
-  // Appends a part of the text, and returns whether it is one of those.
-  bool Add(Node* part) {
-    const Oid type = exprType(part);
-    if (ComparisonFamily(type) == INT8OID && !IsA(part, Const))
-      return std::exchange(integer, part) == nullptr;
-    // concat() takes any type, and a cast to another may spell the value otherwise.
-    if (type != TEXTOID && type != VARCHAROID && !IsA(part, Const)) return false;
-    part = WithoutRelabel(part);
-    if (const std::optional<std::string_view> text = TextIn(part)) {
-      appendBinaryStringInfo(salt[integer != nullptr ? 1 : 0], text->data(),
-                             static_cast<int>(text->size()));
-      return true;
-    }
-    if (IsA(part, CoerceViaIO)) return Add(AsNode(castNode(CoerceViaIO, part)->arg));
-    skips_null = skips_null || ArgumentsOf(part, {F_CONCAT}) != NIL;
-    const List* parts = ArgumentsOf(part, {F_TEXTCAT, F_CONCAT});
-    return parts != NIL && std::ranges::all_of(Each(parts), [&](Node* each) { return Add(each); });
-  }
-};
-
-// Null unless the text is an integer with salt.
-Term Hashed(Compiler& compiler, Op::Op op, int first_byte, Node* text) {
-  Salted salted;
-  if (!salted.Add(text) || salted.integer == nullptr) return nullptr;
-  Terms& terms = compiler.terms();
-  const Term integer = compiler.ValueOf(salted.integer).term;
-  const Term hash = terms.Apply(op, {integer});
-  Shared(hash)->set_value(first_byte);
-  Shared(hash)->mutable_salt()->set_before(std::string_view(salted.salt[0]->data));
-  Shared(hash)->mutable_salt()->set_after(std::string_view(salted.salt[1]->data));
-  if (!salted.skips_null) return hash;
-  // concat() has a value for NULL, which an overflow leaves to PostgreSQL.
-  return terms.If(terms.IsNull(integer), terms.CheckRange(terms.Constant(1), 0, 0), hash);
+// Null unless the nodes can put the text together.
+Term Hashed(Compiler& compiler, Op::Op op, int first_byte, Node* node) {
+  const std::optional<Text> text = Text::Of(compiler, node);
+  return text ? text->Hashed(op, first_byte) : nullptr;
 }
 
 // Some digits of a digest.
@@ -106,14 +61,10 @@ Term NumberOf(Compiler& compiler, const Digits& digits, bool is_signed) {
                   : nullptr;
   if (term == nullptr || digits.count == kWordDigits) return term;
   Terms& terms = compiler.terms();
-  const std::int64_t room = std::int64_t{1} << (kDigitBits * digits.count);
-  term = terms.Apply(Op::FLOOR_DIVIDE,
-                     {term, terms.Constant(std::int64_t{1} << (kDigitBits * after))});
-  const std::int64_t shift = is_signed ? room / 2 : 0;
-  term = terms.Apply(Op::ADD, {terms.Apply(Op::MODULO, {term, terms.Constant(room)}),
-                               terms.Constant(room + shift)});
-  return terms.Apply(
-      Op::SUBTRACT, {terms.Apply(Op::MODULO, {term, terms.Constant(room)}), terms.Constant(shift)});
+  const int bits = kDigitBits * digits.count;
+  term = terms.Shifted(Op::SHIFT_RIGHT, term, terms.Constant(std::int64_t{kDigitBits} * after), 64);
+  if (is_signed) return terms.Shifted(Op::SHIFT_LEFT, term, terms.Constant(0), bits);
+  return terms.Apply(Op::BIT_AND, {term, terms.Constant((std::int64_t{1} << bits) - 1)});
 }
 
 // ('x' || digits)::bit(n)::integer.
@@ -180,13 +131,30 @@ std::optional<Operand> HashValue(Compiler& compiler, Node* node) {
   return ListedTabulation(compiler.terms(), exprType(node), exprCollation(node), table);
 }
 
-Node* LeadingDigits(Node* digest) {
-  constexpr int kBits = 60;  // They make a bigint that is never negative.
-  if (ArgumentsOf(digest, {F_MD5_TEXT}) == NIL || !SortsBytewise(exprCollation(digest)))
-    return nullptr;
-  Node* marked = Operator("||", ConstantLike(digest, TextDatum("x")), digest);
-  return CastTo(INT8OID, coerce_to_target_type(nullptr, marked, TEXTOID, BITOID, kBits,
-                                               COERCION_EXPLICIT, COERCE_EXPLICIT_CAST, -1));
+std::optional<Compound> DigestOf(Compiler& compiler, Node* node) {
+  const std::optional<Digits> digits = DigitsIn(node);
+  if (!digits || digits->count <= kMostListedDigits || !SortsBytewise(exprCollation(node)))
+    return std::nullopt;
+  Terms& terms = compiler.terms();
+  Compound digest{.suits = Use::kOrder};
+  Vector<int> counts;
+  for (int first = digits->first, end = first + digits->count; first < end;
+       first += counts.back()) {
+    counts.push_back(std::min(end - first, kWordDigits - (first % kWordDigits)));
+    const Term number = NumberOf(compiler, {digits->text, first, counts.back()}, false);
+    if (number == nullptr) return std::nullopt;
+    // So that it sorts as if it had no sign.
+    digest.terms.push_back(terms.Apply(Op::BIT_XOR, {number, terms.Constant(kLowest)}));
+  }
+  digest.compared = counts.size();
+  digest.decoder = Own<Compound::Decoder>([counts](std::span<const Value> values) {
+    StringInfo text = makeStringInfo();
+    for (const auto& [count, value] : std::views::zip(counts, values))
+      appendStringInfo(text, "%0*lx", count,
+                       static_cast<std::uint64_t>(value.value_or(0) ^ kLowest));
+    return TextDatum(text->data);
+  });
+  return digest;
 }
 
 }  // namespace shellcube::postgres

@@ -1,4 +1,4 @@
-// The hashes of an integer that analysts draw samples by. PostgreSQL would have to evaluate them
+// The hashes that analysts draw samples by. PostgreSQL would have to evaluate them
 // for every entity.
 #pragma once
 
@@ -7,11 +7,10 @@
 namespace shellcube::postgres {
 
 // Nothing unless the node is hashtext, hashint4 or hashint8, or a few digits of md5 as text or as
-// an integer, or a comparison of md5 with a few digits. Text is an integer's digits between
-// constants.
+// an integer, or a comparison of md5 with a few digits. What is hashed must be a Text.
 std::optional<Operand> HashValue(Compiler& compiler, Node* node);
 
-// If `digest` is a call of md5, a bigint that sorts as its first digits do. Otherwise null.
-Node* LeadingDigits(Node* digest);
+// Nothing unless the node is md5, or more than a few of its digits.
+std::optional<Compound> DigestOf(Compiler& compiler, Node* node);
 
 }  // namespace shellcube::postgres

@@ -65,6 +65,36 @@ Limbs DigitsOf(Terms& terms, const Tabulation& table) {
   return Cut(terms, table, kMaxArithmeticScale, std::nullopt);
 }
 
+Compound CompoundOf(const Limbs& limbs) {
+  Compound numeric{.terms = limbs.terms, .digits = limbs.digits, .scale = limbs.scale};
+  if (limbs.special != nullptr) numeric.terms.insert(numeric.terms.begin(), limbs.special);
+  numeric.witness = numeric.terms.size();
+  numeric.terms.push_back(limbs.shown);
+  numeric.decoder = Own<Compound::Decoder>([limbs](std::span<const Value> values) {
+    const std::size_t first = limbs.special != nullptr ? 1 : 0;
+    if (const Value special = first != 0 ? values.front() : Value();
+        special && !std::isfinite(DecodeDouble(*special)))
+      return SpecialNumeric(*special);
+    return limbs.Join([&](std::size_t i) { return NumericOf(values[first + i].value_or(0)); },
+                      static_cast<int>(values.back().value_or(0)));
+  });
+  return numeric;
+}
+
+Limbs LimbsIn(Terms& terms, const Compound& numeric) {
+  const Term first = numeric.terms.front();
+  Limbs limbs{
+      .terms = {numeric.terms.begin() + (first->is_double() ? 1 : 0), numeric.terms.end() - 1},
+      .digits = numeric.digits,
+      .scale = numeric.scale,
+      .shown = numeric.terms.back()};
+  if (!first->is_double()) return limbs;
+  const pb::ValueSet special = Union(RangeSet(kLowest, EncodeDouble(-get_float8_infinity())),
+                                     RangeSet(EncodeDouble(get_float8_infinity()), kHighest));
+  limbs.special = terms.If(terms.InSet(first, special), first, terms.Constant(std::nullopt, true));
+  return limbs;
+}
+
 Datum SpecialNumeric(std::int64_t encoded) {
   return DirectFunctionCall1(float8_numeric, Float8GetDatum(DecodeDouble(encoded)));
 }

@@ -1,7 +1,7 @@
 // Numerics that are too long for one term, as several that can be summed apart.
 #pragma once
 
-#include "postgres/compile/operand.h"
+#include "postgres/compile/compound.h"
 #include "postgres/numerics.h"
 
 namespace shellcube::postgres {
@@ -18,7 +18,9 @@ struct Limbs {
   Vector<Term> terms;                // Highest first, each with the number's sign. NULL is 0.
   int digits = kMaxArithmeticScale;  // In each of them but the first.
   int scale = 0;
-  Term shown = nullptr;    // The decimals that the number shows. NULL exactly where the number is.
+  // The decimals that the number shows, of which those past `scale` are zeros. NULL exactly where
+  // the number is.
+  Term shown = nullptr;
   Term special = nullptr;  // If not null, a double that is NULL unless the number isn't finite.
 };
 
@@ -27,6 +29,11 @@ Limbs LimbsOf(Terms& terms, const Tabulation& table, int digits = kMaxArithmetic
 
 // The same for each number without its point, which `shown` then places.
 Limbs DigitsOf(Terms& terms, const Tabulation& table);
+
+// The number as a Compound that suits kValue. Its terms are any `special`, the limbs and `shown`.
+// There, a finite double in `special` means what NULL does.
+Compound CompoundOf(const Limbs& limbs);
+Limbs LimbsIn(Terms& terms, const Compound& numeric);
 
 // The numeric for a sum of Limbs::special.
 Datum SpecialNumeric(std::int64_t encoded);

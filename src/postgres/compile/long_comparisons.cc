@@ -78,7 +78,6 @@ Term Compiler::CompareRatio(Comparison comparison, Node* quotient, Node* bound) 
   return below != nullptr && query::SameExpr(*above, *below) ? above : nullptr;
 }
 
-// By the sign of their difference.
 Term Compiler::CompareLong(Comparison comparison, Node* left, Node* right) {
   using enum Comparison;
   const auto needs_probe = [&](Node* side) {
@@ -99,9 +98,8 @@ Term Compiler::CompareLong(Comparison comparison, Node* left, Node* right) {
     const Term quick = WithoutProbes([&] { return Condition(simpler); }).value_or(nullptr);
     if (quick != nullptr && !HasLongNumeric(*quick)) return quick;
   }
-  const auto difference = LongNumeric::Of(*this, Operator("-", left, right));
-  if (!difference) return nullptr;
-  const Term sign = difference->Part(query::decimal::kSign);
+  const Term sign = LongNumeric::Order(*this, left, right);
+  if (sign == nullptr) return nullptr;
   if (comparison == kUnequal) return terms_.InSet(sign, Union(RangeSet(-1, -1), RangeSet(1, 1)));
   return terms_.InSet(sign, RangeSet(comparison < kEqual ? -1 : int{comparison == kGreater},
                                      comparison > kEqual ? 1 : -int{comparison == kLess}));

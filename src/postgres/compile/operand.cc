@@ -192,6 +192,7 @@ Datum Decode(const Operand& operand, std::int64_t value) {
     case Form::kLabel:
     case Form::kRank:
     case Form::kListed:
+    case Form::kCompound:
       break;
   }
   return operand.form == Form::kListed ? operand.listed[PositionOf(operand, value)]

@@ -21,6 +21,9 @@ enum class Form : std::uint8_t {
   kLabel,   // A number in `labels`.
   kRank,    // A place in the order of `labels`.
   kListed,  // A position in `listed`.
+  // See `compound`. Only the columns of steps, entities' aggregates and Compiler::WideValueOf have
+  // it.
+  kCompound,
 };
 
 // A function that PostgreSQL has evaluated for each value that `index` can take.
@@ -29,6 +32,8 @@ struct Tabulation {
   Vector<Value> from;
   Vector<SqlValue> values;
 };
+
+struct Compound;
 
 struct Operand {
   Term term = nullptr;
@@ -49,6 +54,7 @@ struct Operand {
   // The values of a kSpan that no difference looks like, such as '48 hours', in ascending order. If
   // there are any, a finite term is twice the length, plus one for these.
   std::span<const Datum> spellings;
+  const Compound* compound = nullptr;  // `term` is then its witness.
 
   // Whether its term may differ where the values are equal, for other reasons than a zero's sign.
   [[nodiscard]] bool has_equal_codes() const { return !first_equal.empty() || !spellings.empty(); }
@@ -73,6 +79,7 @@ inline std::string LabelOf(const Operand& operand, std::int64_t value) {
                                    ? operand.labels->order()[static_cast<std::ptrdiff_t>(position)]
                                    : value);
 }
+// Requires: it isn't a kCompound.
 Datum Decode(const Operand& operand, std::int64_t value);
 
 // Gives the values one form, and fills `codes` with them. The caller supplies the term.

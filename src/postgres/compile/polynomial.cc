@@ -1,6 +1,7 @@
 #include "postgres/compile/polynomial.h"
 
 #include "postgres/compile/compiler.h"
+#include "postgres/compile/long_numeric.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -104,7 +105,10 @@ Vector<Term> FactorsOf(Terms& terms, const Monomial& monomial) {
 }
 
 std::optional<Polynomial> Compiler::PolynomialOf(Node* node) {
-  if (const std::optional<Limbs> limbs = LongLimbs(node)) return FromLimbs(terms_, *limbs);
+  if (const auto number = LongNumeric::IfQuick(*this, node)) {
+    const Limbs limbs = number->AsLimbs();
+    return limbs.special == nullptr ? std::optional(FromLimbs(terms_, limbs)) : std::nullopt;
+  }
   const OpExpr* operation = BinaryOperation(node);
   const Oid function = operation != nullptr ? operation->opfuncid : InvalidOid;
   if (function != F_NUMERIC_ADD && function != F_NUMERIC_SUB && function != F_NUMERIC_MUL)

@@ -1,7 +1,6 @@
 // Ungrouped requests, which bring raw rows to PostgreSQL.
 #include "postgres/compile/batch.h"
 #include "postgres/compile/group_limits.h"
-#include "postgres/compile/long_numeric.h"
 #include "postgres/compile/row_limits.h"
 
 namespace shellcube::postgres {
@@ -11,16 +10,6 @@ namespace {
 constexpr std::int64_t kFewValues = 20'000;
 
 bool IsSent(Node* key) { return !IsA(key, Const); }
-
-const Reader* LimbsReader(const Limbs& limbs, int shown_key, std::size_t first_key) {
-  return NewReader([=](const Row& row) {
-    const auto limb = [&](std::size_t i) {
-      return NumericOf(row.table->keys[first_key + i].values[row.index]);
-    };
-    return row.key(shown_key)[row.index].transform(
-        [&](std::int64_t shown) { return limbs.Join(limb, static_cast<int>(shown)); });
-  });
-}
 
 ChosenRows AllRows(Compiler& compiler) {
   const query::AnswerTable& total = compiler.Probe({});
@@ -60,9 +49,8 @@ ChosenRows LeadingRows(Compiler& compiler, const Request& request, std::int64_t 
   Terms& terms = compiler.terms();
   const auto& clause = *Nth<SortGroupClause>(request.order, 0);
   Node* value = Nth(request.keys, static_cast<int>(clause.tleSortGroupRef));
-  const auto number = LongNumeric::Of(compiler, value);
-  const Term key = number ? number->Part(query::decimal::kDouble)
-                          : GroupingTerm(terms, Ordered(terms, compiler.ValueOf(value)));
+  const Compound parts = compiler.PartsOf(value, Use::kOrder);
+  const Term key = parts.rough != nullptr ? parts.rough : parts.terms.front();
   auto& top = *Own<pb::TopN>();
   AddOrder(top, wanted, clause);
   const query::AnswerTable& first = compiler.Probe({{key}}, &top);
@@ -102,15 +90,18 @@ Batch Columns(Compiler& compiler, const Request& request, std::int64_t rows) {
   pb::Cuboid& cuboid = compiler.NewCuboid();
   cuboid.set_row_limit(static_cast<std::uint64_t>(rows));
   Batch batch{.cuboid = &cuboid};
-  // Each column has one key in its own place. Limbs follow them all.
+  // Each column has one key in its own place. A compound's other terms follow them all.
   const auto sent = std::ranges::count_if(Each(request.keys), IsSent);
-  Vector<Term> limbs;
+  Vector<Term> further;
   for (Node* key : Each(request.keys)) {
-    if (const std::optional<Limbs> number = compiler.LongLimbs(key)) {
-      batch.readers.push_back(
-          LimbsReader(*number, cuboid.keys_size(), static_cast<std::size_t>(sent) + limbs.size()));
-      cuboid.mutable_keys()->UnsafeArenaAddAllocated(Shared(number->shown));
-      std::ranges::copy(number->terms, std::back_inserter(limbs));
+    if (const std::optional<Compound> value = compiler.CompoundOf(key, Use::kValue)) {
+      Vector<int> positions{cuboid.keys_size()};
+      cuboid.mutable_keys()->UnsafeArenaAddAllocated(Shared(value->terms.front()));
+      for (const Term term : std::span(value->terms).subspan(1)) {
+        positions.push_back(static_cast<int>(sent + std::ssize(further)));
+        further.push_back(term);
+      }
+      batch.readers.push_back(CompoundReader(*value, positions));
       continue;
     }
     if (!IsSent(key)) {
@@ -121,7 +112,7 @@ Batch Columns(Compiler& compiler, const Request& request, std::int64_t rows) {
     batch.readers.push_back(KeyReader(cuboid.keys_size(), operand));
     cuboid.mutable_keys()->UnsafeArenaAddAllocated(Shared(operand.term));
   }
-  for (const Term limb : limbs) cuboid.mutable_keys()->UnsafeArenaAddAllocated(Shared(limb));
+  for (const Term term : further) cuboid.mutable_keys()->UnsafeArenaAddAllocated(Shared(term));
   if (cuboid.keys().empty()) cuboid.add_keys()->set_op(pb::Expr::CONSTANT);
   return batch;
 }

@@ -22,8 +22,8 @@ Node* SpreadOf(const Division& division) {
   if (division.is_root) {
     Node* digits =
         ConstantLike(AsNode(makeNullConst(INT4OID, -1, InvalidOid)), Int32GetDatum(kExtraDigits));
-    Node* root =
-        Function(F_SQRT_NUMERIC, ListOf(Function(F_ROUND_NUMERIC_INT4, ListOf(value, digits))));
+    Node* one = ConstantLike(value, Rounded(NumericOf(1), kExtraDigits));
+    Node* root = Function(F_SQRT_NUMERIC, ListOf(Operator("*", value, one)));
     CoalesceExpr* scale = makeNode(CoalesceExpr);  // NaN has none.
     scale->coalescetype = INT4OID;
     scale->args = ListOf(Function(F_SCALE, ListOf(value)), digits);

@@ -3,13 +3,54 @@
 #include "postgres/compile/aggregates.h"
 #include "postgres/compile/steps.h"
 #include "postgres/session/coordinator.h"
+#include "postgres/statistic.h"
 
 namespace shellcube::postgres {
+namespace {
+
+// Of two neighbouring stretches of ranges. any_value takes the nearer's, even if that is NULL.
+SqlValue Combined(const Aggref& call, SqlValue further, SqlValue nearer) {
+  if (call.aggfnoid == F_ANY_VALUE || !further) return nearer;
+  if (!nearer) return further;
+  const std::optional<Statistic> statistic = StatisticOf(call);
+  if (statistic != Statistic::kMin && statistic != Statistic::kMax)
+    return DirectFunctionCall2(call.aggtype == INT8OID ? int8pl : numeric_add, *further, *nearer);
+  FmgrInfo& compare = lookup_type_cache(call.aggtype, TYPECACHE_CMP_PROC_FINFO)->cmp_proc_finfo;
+  const bool is_less = DatumGetInt32(FunctionCall2(&compare, *further, *nearer)) < 0;
+  return is_less == (statistic == Statistic::kMin) ? further : nearer;
+}
+
+// Replaces each group's total by that of its partition's earlier groups. The last key is the range.
+void KeepEarlierTotals(const query::AnswerTable& groups, bool descends, const Aggref& call,
+                       std::span<SqlValue> totals) {
+  const auto key_of = [&](std::size_t row, std::size_t keys) {
+    return groups.keys | std::views::take(keys) |
+           std::views::transform([row](const Column& key) { return key[row]; });
+  };
+  const std::size_t keys = groups.keys.size();
+  Vector<std::size_t> order(groups.rows);
+  std::ranges::iota(order, 0);
+  std::ranges::sort(order, [&](std::size_t a, std::size_t b) {
+    return std::ranges::lexicographical_compare(key_of(descends ? b : a, keys),
+                                                key_of(descends ? a : b, keys));
+  });
+  for (const auto partition : order | std::views::chunk_by([&](std::size_t a, std::size_t b) {
+                                return std::ranges::equal(key_of(a, keys - 1), key_of(b, keys - 1));
+                              })) {
+    for (SqlValue so_far; const std::size_t row : partition) {
+      const SqlValue own = std::exchange(totals[row], so_far);
+      so_far = Combined(call, so_far, own);
+    }
+  }
+}
+
+}  // namespace
 
 Operand Steps::TotalOf(const Aggref& call, const pb::Step::Window& window) {
   pb::Cuboid& cuboid = compiler_.NewCuboid();
   pb::GroupingSet& set = *cuboid.add_sets();
-  const Vector<Term> keys(window.partition().pointer_begin(), window.partition().pointer_end());
+  Vector<Term> keys(window.partition().pointer_begin(), window.partition().pointer_end());
+  for (const pb::SortKey& range : window.order()) keys.push_back(&range.value());
   for (const Term key : keys) {
     set.add_keys(cuboid.keys_size());
     cuboid.mutable_keys()->UnsafeArenaAddAllocated(Shared(key));
@@ -23,6 +64,8 @@ Operand Steps::TotalOf(const Aggref& call, const pb::Step::Window& window) {
     table.index = terms_.Combination(keys, found->keys, table.from);
     for (Row row{.table = found}; row.index < found->rows; ++row.index)
       table.values.push_back(reader->Read(row));
+    if (!window.order().empty())
+      KeepEarlierTotals(*found, window.order(0).descending(), call, table.values);
   }
   return EncodeTabulation(terms_, call.aggtype, call.aggcollid, table);
 }
@@ -77,10 +120,21 @@ Steps::Draft* Steps::AddAcross(const Step& step) {
   const auto& column = *Nth<Var>(step.columns, 0);
   const auto* function = As<WindowFunc>(Nth(step.values, 0));
   auto& window = NewMessage<pb::Step::Window>(compiler_.arena_);
+  // Only the partitions that are split have earlier ranges.
+  const Term is_wanted = function == nullptr && step.order != NIL
+                             ? terms_.IsNotNull(compiler_.ValueOf(Nth(step.order, 0)).term)
+                             : terms_.Truth(true);
+  if (IsFalse(is_wanted)) {
+    Define(column).operand =
+        compiler_.ValueOf(AsNode(makeNullConst(column.vartype, -1, InvalidOid)));
+    place_.outer = outer;
+    return input;
+  }
   AddPartition(step, window);
   Operand operand;
   if (function == nullptr) {
-    operand = TotalOf(*Nth<Aggref>(step.values, 0), window);
+    operand = compiler_.Assuming(is_wanted,
+                                 [&] { return TotalOf(*Nth<Aggref>(step.values, 0), window); });
   } else if (function->winfnoid != F_NTILE) {
     operand = RankOf(*function, window);
   } else {

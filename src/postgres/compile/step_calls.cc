@@ -19,13 +19,6 @@ void SetFrame(const Frame& frame, pb::Frame& message) {
   message.set_end_months(static_cast<std::int32_t>(frame.end.value_or(Frame::Offset()).months));
 }
 
-// The root of NaN or infinity is the same, where the engine's is an overflow.
-Term Root(Terms& terms, Term square) {
-  const Term is_finite =
-      terms.InSet(square, RangeSet(EncodeDouble(0), EncodeDouble(get_float8_infinity()) - 1));
-  return terms.If(is_finite, terms.Apply(Op::SQRT, {square}), square);
-}
-
 }  // namespace
 
 Term Steps::AddCall(pb::Call::Function function, std::initializer_list<Term> arguments, Term filter,
@@ -71,7 +64,21 @@ const query::AnswerTable& Steps::OverResults(absl::FunctionRef<const query::Answ
 }
 
 Operand Steps::Chosen(const Aggref& call, pb::Call::Function function, Term filter) {
-  const Operand operand = compiler_.ValueOf(ComparedArgument(call));
+  const bool may_sort = caller_->message->has_group() && function <= pb::Call::MAX;
+  const Operand operand = may_sort ? compiler_.WideValueOf(ComparedArgument(call), Use::kOrder)
+                                   : compiler_.ValueOf(ComparedArgument(call));
+  if (operand.form == Form::kCompound) {
+    const Term rows = terms_.Both(filter, terms_.IsNotNull(operand.term));
+    return Carried(operand, [&](Term term) {
+      return AddCall(pb::Call::FIRST, {term}, rows, term->is_double(), [&](pb::Call& message) {
+        for (const Term part : operand.compound->Compared()) {
+          pb::SortKey& key = *message.add_order();
+          key.unsafe_arena_set_allocated_value(Shared(part));
+          key.set_descending(function == pb::Call::MAX);
+        }
+      });
+    });
+  }
   const Term rank =
       ComparedTerm(terms_, call.aggfnoid == F_ANY_VALUE ? operand : Ordered(terms_, operand));
   return Carried(operand, [&](Term term) {
@@ -121,16 +128,18 @@ Term Steps::Moment(const Aggref& call, Statistic statistic, Term filter) {
     const Term null = terms_.Constant(std::nullopt, true);
     const Term both = times(comoment(x, x), comoment(y, y));
     const bool is_root = statistic == kCorrelation;
-    return terms_.If(is_zero(comoment(x, x)), null,
-                     terms_.If(is_zero(comoment(y, y)), is_root ? null : terms_.Double(1),
-                               is_root ? over(xy, Root(terms_, both)) : over(times(xy, xy), both)));
+    return terms_.If(
+        is_zero(comoment(x, x)), null,
+        terms_.If(is_zero(comoment(y, y)), is_root ? null : terms_.Double(1),
+                  is_root ? over(xy, terms_.Apply(Op::SQRT, {both})) : over(times(xy, xy), both)));
   }
   const bool is_sample =
       statistic == kVariance || statistic == kDeviation || statistic == kCovariance;
   const Term spread =
       over(xy, times(n, terms_.Apply(Op::SUBTRACT, {n, terms_.Double(is_sample ? 1 : 0)})));
-  return statistic == kDeviation || statistic == kPopulationDeviation ? Root(terms_, spread)
-                                                                      : spread;
+  return statistic == kDeviation || statistic == kPopulationDeviation
+             ? terms_.Apply(Op::SQRT, {spread})
+             : spread;
 }
 
 Steps::Defined Steps::AggregateValue(const Aggref& call) {
@@ -193,11 +202,12 @@ Steps::Defined Steps::FunctionValue(const WindowFunc& call, const Var& column) {
   Term place = term_of(1);
   if (function == pb::Call::LAG)
     place = terms_.Times(place != nullptr ? place : terms_.Constant(1), name == "lag" ? 1 : -1);
-  const Operand operand = Carried(compiler_.ValueOf(Nth(call.args, 0)), [&](Term term) {
-    const Term otherwise =
-        function == pb::Call::LAG ? terms_.Constant(std::nullopt, term->is_double()) : nullptr;
-    return AddCall(function, {term, place, otherwise}, nullptr, term->is_double());
-  });
+  const Operand operand =
+      Carried(compiler_.WideValueOf(Nth(call.args, 0), Use::kEquality), [&](Term term) {
+        const Term otherwise =
+            function == pb::Call::LAG ? terms_.Constant(std::nullopt, term->is_double()) : nullptr;
+        return AddCall(function, {term, place, otherwise}, nullptr, term->is_double());
+      });
   return {operand, LevelOf(Nth(call.args, 0))};
 }
 
@@ -208,20 +218,26 @@ Steps::Draft* Steps::AddGroup(const Step& step) {
   pb::Step::Group& group = *caller_->message->mutable_group();
   group.set_keeps_empty(step.keeps_more);
   const auto definitions = std::views::zip(Each<Var>(step.columns), Each(step.values));
-  Vector<std::pair<const Var*, Term>> keys;
+  Vector<std::pair<Term, Term>> keys;  // Each term that is grouped by, and its column.
   for (const auto& [column, value] : definitions) {
     if (IsA(value, Aggref)) continue;
-    const Operand operand = compiler_.ValueOf(value);
+    const Operand operand = compiler_.WideValueOf(value, Use::kEquality);
     Define(*column) = {operand, LevelOf(value)};
-    group.mutable_keys()->UnsafeArenaAddAllocated(Shared(ComparedTerm(terms_, operand)));
-    keys.emplace_back(column, program_.AddColumn(*caller_, operand.term->is_double()));
+    const Term alone = ComparedTerm(terms_, operand);
+    for (const Term term :
+         operand.compound != nullptr ? operand.compound->Compared() : std::span(&alone, 1)) {
+      group.mutable_keys()->UnsafeArenaAddAllocated(Shared(term));
+      keys.emplace_back(term, program_.AddColumn(*caller_, term->is_double()));
+    }
   }
   // Where equal values can look different, a key shows one from its own group.
-  for (const auto& [column, key] : keys) {
+  for (const auto& [column, value] : definitions) {
+    if (IsA(value, Aggref)) continue;
     Operand& operand = Define(*column).operand;
-    const Term compared = operand.has_equal_codes() ? nullptr : operand.term;
     operand = Carried(operand, [&](Term term) {
-      return term == compared ? key : AddCall(pb::Call::FIRST, {term}, nullptr, false);
+      const auto key = std::ranges::find(keys, term, &std::pair<Term, Term>::first);
+      return key != keys.end() ? key->second
+                               : AddCall(pb::Call::FIRST, {term}, nullptr, term->is_double());
     });
   }
   for (const auto& [column, value] : definitions) {

@@ -1,12 +1,13 @@
-// An entity's array_agg and string_agg. The nodes pack each list into a few integers, a probe finds
-// the lists that occur, and PostgreSQL makes a value of each.
+// An entity's array_agg and string_agg. The nodes pack each list into a few integers, which make a
+// Compound.
 #include "postgres/compile/steps.h"
+#include "postgres/compile/texts.h"
 #include "postgres/session/coordinator.h"
 
 namespace shellcube::postgres {
 namespace {
 
-// A probe has a key for each.
+// A request has a key for each.
 constexpr std::int64_t kMostWords = 64;
 constexpr int kWordBits = 63;
 constexpr std::uint64_t kFirstCode = 2;  // 1 is NULL, and 0 ends the list.
@@ -21,18 +22,6 @@ Datum Joined(std::span<const SqlValue> parts, SqlValue separator) {
   return TextDatum({text->data, static_cast<std::size_t>(text->len)});
 }
 
-Datum ArrayOf(std::span<const SqlValue> elements, Oid type) {
-  ArrayBuildState* array =
-      initArrayResultWithSize(type, CurrentMemoryContext, false, static_cast<int>(elements.size()));
-  for (const SqlValue& element : elements)
-    accumArrayResult(array, element.value_or(0), !element, type, CurrentMemoryContext);
-  const int size = array->nelems;
-  int first = 1;
-  return PointerGetDatum(construct_md_array(array->dvalues, array->dnulls, 1, Shallow(&size),
-                                            &first, type, array->typlen, array->typbyval,
-                                            array->typalign));
-}
-
 }  // namespace
 
 void Steps::AddOrder(const Aggref& call, pb::Call& message) {
@@ -45,7 +34,8 @@ void Steps::AddOrder(const Aggref& call, pb::Call& message) {
 
 Operand Steps::ListValue(const Aggref& call, Term filter) {
   Node* argument = ArgumentOf(call);
-  Operand operand = compiler_.ValueOf(argument);
+  Operand operand = call.aggfnoid == F_ANY_VALUE ? compiler_.WideValueOf(argument, Use::kEquality)
+                                                 : compiler_.ValueOf(argument);
   const bool is_array = call.aggfnoid == F_ARRAY_AGG_ANYNONARRAY;
   if (!is_array) filter = terms_.Both(filter, terms_.IsNotNull(operand.term));
   auto& ordered = NewMessage<pb::Call>(caller_->message->GetArena());
@@ -90,30 +80,29 @@ Operand Steps::ListValue(const Aggref& call, Term filter) {
       message.set_bits(static_cast<std::uint32_t>(bits));
     }));
   }
-  const query::AnswerTable& found = probe(words);
-  auto& table = *New<Tabulation>(nullptr, Vector<Value>(found.rows));
-  table.index = terms_.Combination(words, found.keys, table.from);
   const SqlValue separator = is_array ? SqlValue() : ConstantValue(ArgumentOf(call, 1));
-  Vector<SqlValue> list;
-  for (std::size_t row = 0; row < found.rows; ++row, list.clear()) {
-    CHECK_FOR_INTERRUPTS();
-    for (const Column& column : found.keys) {
-      for (auto word = static_cast<std::uint64_t>(column[row].value_or(0)); word != 0;
-           word >>= bits) {
+  Compound list{.terms = words, .compared = words.size()};
+  operand.source = nullptr;
+  if (!is_array && codes <= kMostWordsOfText)
+    list.packed =
+        New<PackedWords>(bits, &TabulationOf(operand), separator ? TextOf(*separator) : "");
+  if (is_array ? exprCollation(argument) == call.aggcollid && !operand.has_equal_codes()
+               : list.packed != nullptr && HasOneImage(AsNode(Shallow(&call))) &&
+                     AreSeparable(list.packed->words->values, list.packed->separator))
+    list.suits = Use::kEquality;
+  list.decoder = Own<Compound::Decoder>([=](std::span<const Value> values) -> SqlValue {
+    Vector<SqlValue> items;
+    for (const Value value : values) {
+      for (auto word = static_cast<std::uint64_t>(value.value_or(0)); word != 0; word >>= bits) {
         const std::uint64_t item = word & ((std::uint64_t{1} << bits) - 1);
-        list.push_back(item < kFirstCode
-                           ? SqlValue()
-                           : Decode(operand, static_cast<std::int64_t>(item - kFirstCode)));
+        items.push_back(item < kFirstCode
+                            ? SqlValue()
+                            : Decode(operand, static_cast<std::int64_t>(item - kFirstCode)));
       }
     }
-    if (list.empty()) {
-      table.values.emplace_back();
-    } else {
-      table.values.emplace_back(is_array ? ArrayOf(list, exprType(argument))
-                                         : Joined(list, separator));
-    }
-  }
-  return EncodeTabulation(terms_, call.aggtype, call.aggcollid, table);
+    return is_array ? ArrayOf(items, exprType(argument)) : Joined(items, separator);
+  });
+  return OperandOf(list, call.aggtype);
 }
 
 }  // namespace shellcube::postgres

@@ -100,8 +100,8 @@ bool Refine(Compiler& compiler, std::span<Cut* const> cuts, const pb::SortKey& k
 }
 
 // The first tiles have one row more than the rest.
-Vector<Cut> CutsOf(Terms& terms, std::int64_t tiles, std::int64_t rows, std::int64_t nulls,
-                   Term partition) {
+Vector<Cut> TileCuts(Terms& terms, std::int64_t tiles, std::int64_t rows, std::int64_t nulls,
+                     Term partition) {
   Vector<Cut> cuts;
   for (std::int64_t tile = 1; tile < std::min(tiles, rows); ++tile) {
     cuts.push_back({.tied = partition,
@@ -132,7 +132,7 @@ Term Steps::TileOf(const pb::Step::Window& window, std::int64_t tiles) {
       return sizes.table->aggregates[position].column.values[row];
     };
     for (Cut& cut :
-         partitions.emplace_back(CutsOf(terms_, tiles, count(0), count(1), terms_.All(tests))))
+         partitions.emplace_back(TileCuts(terms_, tiles, count(0), count(1), terms_.All(tests))))
       open.push_back(&cut);
     if (open.size() > kMostCuts) {
       Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED,

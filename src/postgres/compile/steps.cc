@@ -31,12 +31,19 @@ void Steps::Compile() {
       return false;
     });
   };
+  Bitmapset* hashings = nullptr;
+  Bitmapset* shared = nullptr;
   const auto visit = [&](this auto self, const Step& step) -> void {
     note(step.Expressions());
+    if (step.kind == kExchange) {
+      Bitmapset*& seen = bms_is_member(step.number, hashings) ? shared : hashings;
+      seen = bms_add_member(seen, step.number);
+    }
     for (const Step* input : step.inputs) self(*input);
   };
   note(RowExpressions(request));
   visit(last);
+  shared_hashings_ = shared;
   Operand& entity =
       Define(*makeVar(kStepVarno, kEntityOfSteps, InvalidOid, -1, InvalidOid, 0)).operand;
   const Oid type = get_atttype(request.table, request.entity);
@@ -71,6 +78,12 @@ Level Steps::LevelOf(Node* expression) const {
 }
 
 Operand Steps::Carried(Operand operand, absl::FunctionRef<Term(Term)> carry) {
+  if (operand.form == Form::kCompound) {
+    Compound carried = *operand.compound;
+    for (Term& term : carried.terms) term = carry(term);
+    carried.rough = nullptr;
+    return OperandOf(carried, operand.type);
+  }
   operand.term = carry(operand.term);
   if (operand.shown_scale != nullptr) operand.shown_scale = carry(operand.shown_scale);
   operand.source = nullptr;
@@ -89,6 +102,7 @@ Steps::Draft* Steps::Add(const Step& step) {
     case kGathered:
       return AddGathered(step);
     case kOneRow:
+      if (step.HasSource()) return place_.step = program_.AddLoneRows(1);
       Begin({}, false)->message->mutable_values()->set_rows(1);
       return place_.step;
     case kFilter:
@@ -97,18 +111,22 @@ Steps::Draft* Steps::Add(const Step& step) {
       Add(*step.inputs.front());
       for (const auto& [column, value] :
            std::views::zip(Each<Var>(step.columns), Each(step.values)))
-        Define(*column).operand = compiler_.ValueOf(value);
+        Define(*column).operand = compiler_.WideValueOf(value, Use::kEquality);
       return Store(place_.step, step.columns);
     case kGenerate:
       return AddGenerated(step);
     case kJoin:
-      return AddJoin(step);
+      return step.join == pb::Step::Join::RECURSIVE ? AddRecursion(step) : AddJoin(step);
     case kGroup:
       return AddGroup(step);
     case kWindow:
       return AddWindow(step);
     case kAcross:
       return AddAcross(step);
+    case kRanges:
+      return AddRanges(step);
+    case kCutoff:
+      return AddCutoff(step);
     case kLimit:
       return AddLimit(step);
     case kExchange:
@@ -121,7 +139,10 @@ Steps::Draft* Steps::Add(const Step& step) {
 
 Steps::Draft* Steps::AddFilter(Draft* input, const List* conditions) {
   if (conditions == NIL) return input;
-  const Term condition = compiler_.Condition(Conjunction(list_copy(conditions)));
+  return Keep(input, compiler_.Condition(Conjunction(list_copy(conditions))));
+}
+
+Steps::Draft* Steps::Keep(Draft* input, Term condition) {
   // A scan tests every fact, even of an entity that the other steps would leave out.
   Vector<Term> rest;
   for (const Term part : ConjunctsOf(condition)) {
@@ -152,9 +173,8 @@ Steps::Draft* Steps::Store(Draft* input, const List* columns) {
 
 void Steps::AddOrder(Node* key, const SortGroupClause& clause,
                      google::protobuf::RepeatedPtrField<pb::SortKey>& order) {
-  const std::optional<Limbs> limbs = compiler_.LongLimbs(key);
-  const auto whole = [&] { return GroupingTerm(terms_, Ordered(terms_, compiler_.ValueOf(key))); };
-  for (const Term term : limbs ? limbs->terms : Vector<Term>{whole()}) {
+  const Compound parts = compiler_.PartsOf(key, Use::kOrder);
+  for (const Term term : parts.Compared()) {
     pb::SortKey& added = *order.Add();
     added.unsafe_arena_set_allocated_value(Shared(term));
     added.set_descending(clause.reverse_sort);

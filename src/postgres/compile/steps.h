@@ -14,6 +14,7 @@ class Steps {
     Operand operand;
     Level level;                      // One whose members are all its values.
     const JoinPass* table = nullptr;  // If set, it is looked up there, and has no `operand`.
+    std::int64_t most_rows = 0;       // Of a range: as in an Exchange by it.
   };
 
   explicit Steps(Compiler& compiler);
@@ -38,6 +39,7 @@ class Steps {
   // steps.cc. Each leaves the place at the step that it returns.
   Draft* Add(const Step& step);
   Draft* AddFilter(Draft* input, const List* conditions);
+  Draft* Keep(Draft* input, Term condition);
   Draft* AddLimit(const Step& step);
   Draft* AddSetOperation(const Step& step);
   Draft* Begin(std::initializer_list<Draft*> inputs, bool has_source);
@@ -75,6 +77,9 @@ class Steps {
   bool AddMatches(Node* condition, const Step& step, Draft& join, Vector<Term>& tests);
   std::optional<Vector<Term>> TestsForEachRow(Node* condition, const JoinPass& table);
 
+  // step_recursion.cc
+  Draft* AddRecursion(const Step& step);
+
   // step_calls.cc
   Draft* AddGroup(const Step& step);
   Draft* AddWindow(const Step& step);
@@ -91,8 +96,36 @@ class Steps {
   Operand TotalOf(const Aggref& call, const pb::Step::Window& window);
   Operand RankOf(const WindowFunc& call, const pb::Step::Window& window);
 
+  // step_ranges.cc
+  Draft* AddRanges(const Step& step);
+  // From so many, an exchange's rows repay a scan that counts them first.
+  static std::int64_t RowsWorthCounting();
+  // The rows of the partitions that are to be split, and into how many ranges.
+  struct Split {
+    Term condition = nullptr;
+    std::int64_t rows = 0;
+    std::int64_t ranges = 0;
+  };
+  Split LargePartitions(const pb::Step::Window& window);
+  // Ascending values of `key` that cut those rows into about equal parts.
+  Vector<std::int64_t> CutsOf(Term key, const Split& split);
+
+  // step_cutoffs.cc
+  Draft* AddCutoff(const Step& step);
+  struct Cutoff {
+    std::optional<std::int64_t> rows;  // That it has left, if it was made.
+    bool is_put_off = false;           // Until the rows prove many.
+  };
+  // The nearest, if no step between them adds rows.
+  [[nodiscard]] Cutoff CutoffUnder(const Step& step) const;
+  // Values of the sort key, in its order. None if the partitions are too many to count.
+  Vector<std::int64_t> ProposedCutoffs(const pb::Step::Window& window);
+  // Filters the present rows and returns how many are left, unless it finds no place.
+  std::optional<std::int64_t> CutOff(const Step& step);
+
   // step_exchanges.cc
   Draft* AddExchange(const Step& step);
+  void HashAlike(const Step& step, Draft& draft);
 
   // step_tiles.cc
   // Requires: the window's last keys leave no two rows tied.
@@ -108,9 +141,14 @@ class Steps {
   Program::Place place_;
   Vector<Defined> columns_;   // By attribute number.
   Vector<JoinPass*> tables_;  // The small ones, as they are defined.
-  Vector<Draft*> exchanges_;
-  // For each of their keys, its value in those that can compute it.
-  Vector<Vector<Operand>> exchange_keys_;
+  Vector<std::pair<const Step*, Cutoff>> cutoffs_;
+  // Exchanges that must hash alike.
+  struct Hashing {
+    Vector<Draft*> exchanges;
+    Vector<Vector<Operand>> keys;  // Each one's value in those that can compute it.
+  };
+  Vector<Hashing> hashings_;              // By Step::number.
+  Bitmapset* shared_hashings_ = nullptr;  // The numbers that several exchanges have.
   Bitmapset* read_ = nullptr;
   Draft* caller_ = nullptr;  // The group or window whose calls are being compiled.
   const Frame* frame_ = nullptr;
@@ -122,8 +160,11 @@ bool TakeUseOfSteps();
 template <class Message>
 void Steps::AddPartition(const Step& step, Message& message) {
   for (Node* key : Each(step.keys)) {
-    message.mutable_partition()->UnsafeArenaAddAllocated(
-        Shared(GroupingTerm(terms_, compiler_.ValueOf(key))));
+    const Compound parts = compiler_.PartsOf(key, Use::kEquality);
+    for (const Term term : parts.Compared()) {
+      if (term->op() != pb::Expr::NULL_VALUE)
+        message.mutable_partition()->UnsafeArenaAddAllocated(Shared(term));
+    }
   }
   for (const auto& [key, clause] :
        std::views::zip(Each(step.order), Each<SortGroupClause>(step.directions)))

@@ -1,5 +1,6 @@
 // Sums and averages. A numeric sum shows as many decimals as the longest of its inputs.
 #include "postgres/compile/aggregates.h"
+#include "postgres/compile/long_numeric.h"
 #include "postgres/numerics.h"
 
 namespace shellcube::postgres {
@@ -21,9 +22,7 @@ const Reader* Aggregates::MostDecimals(const Operand& operand, Term filter) {
 }
 
 Output Aggregates::Sum(const Call& call) {
-  if (const auto parts = call.distinct() ? std::nullopt : compiler_.LongLimbs(call.argument)) {
-    return LimbTotal(*parts, call.filter);
-  }
+  if (const std::optional<Limbs> parts = LimbsToAdd(call)) return LimbTotal(*parts, call.filter);
   if (const auto polynomial = PolynomialOf(call)) return {.reader = PolynomialTotal(*polynomial)};
   const Operand operand = compiler_.ValueOf(call.argument);
   const Output sum = SumOf(call, operand);
@@ -37,6 +36,17 @@ Output Aggregates::Sum(const Call& call) {
                                 : TextDatum(row.aggregate(position).decimals[row.index]);
   });
   return WithSignedZero({.reader = encoded}, TextDatum(""), position, operand.term, call.filter);
+}
+
+// A product of long numbers is quicker to multiply out.
+std::optional<Limbs> Aggregates::LimbsToAdd(const Call& call) {
+  if (call.distinct() || exprType(call.argument) != NUMERICOID) return std::nullopt;
+  std::optional<LongNumeric> number = LongNumeric::IfQuick(compiler_, call.argument);
+  const auto is_polynomial = [&] { return compiler_.PolynomialOf(call.argument).has_value(); };
+  if (!number &&
+      (compiler_.weight() != nullptr || !compiler_.WithoutProbes(is_polynomial).value_or(false)))
+    number = LongNumeric::Of(compiler_, call.argument);
+  return number.transform(&LongNumeric::AsLimbs);
 }
 
 std::optional<Polynomial> Aggregates::PolynomialOf(const Call& call) {
@@ -242,7 +252,7 @@ Output Aggregates::SumWithZeros(const Call& call, const Filtered& parts) {
 Output Aggregates::Average(const Call& call) {
   Output output;
   int count = 0;
-  if (const auto parts = call.distinct() ? std::nullopt : compiler_.LongLimbs(call.argument)) {
+  if (const std::optional<Limbs> parts = LimbsToAdd(call)) {
     output = LimbTotal(*parts, call.filter);
     count = AddInputCount(parts->shown, call.filter);
   } else if (const auto polynomial = PolynomialOf(call)) {

@@ -1,10 +1,11 @@
 // Expressions that PostgreSQL evaluates ahead, for the engine to look up.
 #include "postgres/compile/row_limits.h"
 #include "postgres/compile/shown_members.h"
+#include "postgres/compile/spellings.h"
 #include "postgres/compile/steps.h"
 #include "postgres/harmless.h"
 #include "postgres/session/statement.h"
-#include "query/relation/supplied_rows.h"
+#include "query/expression/expression.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -42,14 +43,6 @@ struct Members {
             })};
   }
 };
-
-// A list's unmatched rows belong to an entity that has no label. An expression reads it only behind
-// a test, but its inputs are found without that.
-SqlValue InputValue(const Operand& operand, Value value) {
-  if (!value || (operand.labels != nullptr && *value == query::relation::kNullEntity))
-    return std::nullopt;
-  return Decode(operand, *value);
-}
 
 struct ProbeContext {
   const Request* request;
@@ -177,14 +170,16 @@ Term Compiler::MembersWhere(Node* condition, bool wanted) {
 
 // The largest parts that the engine can compute have the fewest combinations.
 void Compiler::CollectInputs(Node* node, bool is_lazy, List*& inputs, Vector<Operand>& operands) {
+  if (auto* var = As<Var>(node)) {
+    inputs = lappend(inputs, node);
+    return operands.push_back(StoredCompound(node) != nullptr ? VariableValue(*var)
+                                                              : Packed(terms_, ValueOf(node)));
+  }
   ForEachChild(node, [&](Node* child) {
     if (!DependsOnFacts(child) || list_member(inputs, child)) return;
     std::optional<Operand> operand;
-    if (IsA(child, Var)) {
-      operand = ValueOf(child);
-    } else if (!is_lazy && !IsLazy(node) && !IsA(child, List)) {
+    if (!IsA(child, Var) && !is_lazy && !IsLazy(node) && !IsA(child, List))
       operand = WithoutProbes([&] { return ValueOf(child); });
-    }
     if (!operand) return CollectInputs(child, is_lazy || IsLazy(node), inputs, operands);
     inputs = lappend(inputs, child);
     operands.push_back(Packed(terms_, *operand));
@@ -197,9 +192,10 @@ void Compiler::RefuseInputs(Node* node, std::size_t inputs) const {
                  "send to the nodes",
                  Describe(request_, node), inputs),
         has_overflowed()
-            ? "Some of its numbers need more than 64 bits. Cast them to double precision, or "
-              "narrow the filter."
-            : "Narrow the filter, round the inputs, or cast them to double precision.");
+            ? "The nodes left it to PostgreSQL, since some value is out of their range. Filter "
+              "such values out, or narrow the filter."
+            : "The nodes can't compute it. Narrow the filter, or write it with the functions that "
+              "the SQL reference lists under \"What expressions cost\".");
 }
 
 const query::AnswerTable& Compiler::ProbeInputs(Node* node, std::span<const Term> keys) {
@@ -226,13 +222,25 @@ const query::AnswerTable& Compiler::ProbeInputs(Node* node, std::span<const Term
 }
 
 const Tabulation& Compiler::OverProbedRows(Node* node) {
+  if (!options_.cautious) node = WithCoarserTimes(node);
+  const bool is_of_facts =
+      steps_ == nullptr && request_.joins == NIL && grain_ == pb::Cuboid::FACTS;
+  const Term assumed = terms_.All(guards_);
+  for (const auto& [known, rows, table] : known_probes_) {
+    if (is_of_facts && equal(known, node) && query::SameExpr(*rows, *assumed)) return *table;
+  }
   List* expressions = NIL;
   Vector<Operand> operands;
   CollectInputs(node, false, expressions, operands);
   Vector<Term> keys;
-  for (const Operand& operand : operands) keys.push_back(operand.term);
+  Vector<Compound> values;
+  for (const Operand& operand : operands) {
+    std::ranges::copy(values.emplace_back(postgres::PartsOf(terms_, operand, Use::kValue)).terms,
+                      std::back_inserter(keys));
+  }
 
   const query::AnswerTable& found = ProbeInputs(node, keys);
+  evaluated_inputs_ += found.rows;
   // In the order of their codes, so that no look-up that is made from them need sort again.
   Vector<Value> codes(found.rows);
   const Term index = terms_.Combination(keys, found.keys, codes);
@@ -242,12 +250,17 @@ const Tabulation& Compiler::OverProbedRows(Node* node) {
   std::ranges::sort(rows);
   std::ranges::copy(rows | std::views::keys, codes.begin());
   Vector<Input> inputs;
-  for (const auto& [expression, operand, column] :
-       std::views::zip(Each(expressions), operands, found.keys)) {
-    inputs.push_back({.expression = expression,
-                      .make = Own<std::function<SqlValue(std::size_t)>>([&](std::size_t row) {
-                        return InputValue(operand, column[rows[row].second]);
-                      })});
+  Vector<Value> own(keys.size());
+  for (std::size_t first = 0;
+       const auto& [expression, value] : std::views::zip(Each(expressions), values)) {
+    inputs.push_back(
+        {.expression = expression,
+         .make = Own<std::function<SqlValue(std::size_t)>>([&, first](std::size_t row) {
+           for (std::size_t i = 0; i < value.terms.size(); ++i)
+             own[i] = found.keys[first + i][rows[row].second];
+           return value.Decode(std::span(own).first(value.terms.size()));
+         })});
+    first += value.terms.size();
   }
   auto& table = *New<Tabulation>(index, std::move(codes), Vector<SqlValue>(found.rows));
   const auto evaluate = [&] { table.values = EvaluateRows(node, inputs, found.rows); };
@@ -256,6 +269,7 @@ const Tabulation& Compiler::OverProbedRows(Node* node) {
   } else if (!Succeeds(evaluate)) {
     retry_.emplace(options_).guards_errors = true;
   }
+  if (is_of_facts) known_probes_.emplace_back(node, assumed, &table);
   return table;
 }
 

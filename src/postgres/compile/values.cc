@@ -2,7 +2,9 @@
 #include "postgres/compile/calendar.h"
 #include "postgres/compile/choices.h"
 #include "postgres/compile/hashes.h"
+#include "postgres/compile/maths.h"
 #include "postgres/compile/shown_members.h"
+#include "postgres/compile/spellings.h"
 #include "postgres/compile/steps.h"
 
 namespace shellcube::postgres {
@@ -92,7 +94,7 @@ Level Compiler::StoredLevel(Oid table, const Var& var) const {
 Level Compiler::LevelOf(const Var& var) const {
   if (var.varno == kFactsVarno) return StoredLevel(request_.table, var);
   if (var.varno != kStepVarno || !steps_->Of(var).level) return {};
-  const auto& [operand, level, table] = steps_->Of(var);
+  const auto& [operand, level, table, most_rows] = steps_->Of(var);
   const Operand stored = OperandFor(*level.column->column);
   const bool has_its_codes =
       operand.form == stored.form && operand.scale == stored.scale &&
@@ -105,6 +107,11 @@ Operand Compiler::ColumnValue(const Var& var) {
   Operand operand = steps_->Of(var).operand;
   if (var.varattno == kEntityOfSteps) operand.type = var.vartype;
   return operand;
+}
+
+Operand Compiler::VariableValue(Var& var) {
+  const auto aggregate = EntityAggregateOf(request_, AsNode(&var));
+  return aggregate ? EntityValue(AsNode(&var), *aggregate) : ColumnValue(var);
 }
 
 Operand Compiler::Constant(Node* node) {
@@ -127,14 +134,17 @@ Operand Compiler::AnyValue(Node* node) {
 
 std::optional<Operand> Compiler::AnyDirect(Node* node) {
   if (OnlyTable(node) != nullptr) return std::nullopt;
-  if (const auto aggregate = EntityAggregateOf(request_, node))
-    return EntityValue(node, *aggregate);
-  if (const auto* var = As<Var>(node)) return ColumnValue(*var);
+  if (auto* var = As<Var>(node)) {
+    const Operand value = VariableValue(*var);
+    return value.form != Form::kCompound ? std::optional(value) : std::nullopt;
+  }
   if (const auto* relabel = As<RelabelType>(node)) {
     Node* arg = AsNode(relabel->arg);
-    const bool is_idle = ComparisonFamily(exprType(arg)) == TEXTOID &&
-                         ComparisonFamily(exprType(node)) == TEXTOID &&
-                         SortsBytewise(exprCollation(arg)) && SortsBytewise(exprCollation(node));
+    const Oid family = ComparisonFamily(exprType(node));
+    const bool is_idle =
+        family == ComparisonFamily(exprType(arg)) &&
+        (family == NUMERICOID || (family == TEXTOID && SortsBytewise(exprCollation(arg)) &&
+                                  SortsBytewise(exprCollation(node))));
     return is_idle ? std::optional(ValueOf(arg)) : std::nullopt;
   }
   if (const auto* call = As<FuncExpr>(node)) {
@@ -148,7 +158,8 @@ std::optional<Operand> Compiler::AnyDirect(Node* node) {
   if (options_.cautious) return std::nullopt;
   if (const std::optional<Operand> hash = HashValue(*this, node)) return hash;
   if (const std::optional<Operand> time = Calendar(*this).ValueOf(node)) return time;
-  return Arithmetic(node);
+  if (Node* simpler = SpelledOut(node)) return ValueOf(simpler);
+  return MathValue(*this, node).or_else([&] { return Arithmetic(node); });
 }
 
 // The last result is for when no condition holds.
@@ -191,8 +202,10 @@ Operand Compiler::Merge(std::span<const Term> conditions, std::span<const Operan
 
 // GREATEST and LEAST skip NULLs, and keep the first of equal values.
 std::optional<Operand> Compiler::Extreme(const MinMaxExpr& extreme) {
-  constexpr int kMaxArguments = 4;  // Each one triples the size of the term.
-  if (list_length(extreme.args) > kMaxArguments || options_.cautious) return std::nullopt;
+  constexpr int kMaxArguments = 3;  // Each one triples the size of the term.
+  if (options_.cautious) return std::nullopt;
+  if (list_length(extreme.args) > kMaxArguments)
+    return ValueOf(SpelledOut(AsNode(Shallow(&extreme))));
   Vector<Operand> args;
   for (Node* arg : Each(extreme.args)) args.push_back(ValueOf(arg));
   if (!Unify(terms_, args, extreme.inputcollid)) return std::nullopt;

@@ -1,4 +1,5 @@
 // What EXPLAIN says of a scan. It shows only the query's own expressions, and counts.
+#include "postgres/execute/limit_shares.h"
 #include "postgres/execute/scan.h"
 #include "postgres/session/lent_facts.h"
 #include "postgres/session/rights.h"
@@ -115,6 +116,8 @@ void ShowWork(ExplainState& state, const pb::RunReply& sum) {
   count("Retries", work.retries());
   if (sum.cubes_helped()) ExplainPropertyBool("Cubes Helped", true, &state);
   if (sum.shares() != 0) count("Shares", sum.shares());
+  if (work.rows_exchanged() != 0) count("Rows Exchanged", work.rows_exchanged());
+  if (work.bytes_exchanged() != 0) count("Bytes Exchanged", work.bytes_exchanged());
 }
 
 void ShowTimes(ExplainState& state, const pb::RunReply& sum, std::chrono::nanoseconds elapsed) {
@@ -175,6 +178,19 @@ void Scan::Explain(ExplainState& state, List* ancestors, bool shows_arguments) c
                         "outer rows, and subqueries that are large or read facts", &state);
   if (!has_run) return;
   ExplainPropertyUInteger("Rows to Gateway", nullptr, totals_->rows, &state);
+  if (totals_->evaluated_inputs != 0)
+    ExplainPropertyUInteger("Inputs Evaluated on Gateway", nullptr, totals_->evaluated_inputs,
+                            &state);
+  const Traffic& traffic = totals_->traffic;
+  if (traffic.rows > totals_->rows)
+    ExplainPropertyUInteger("Rows of Extra Requests", nullptr, traffic.rows - totals_->rows,
+                            &state);
+  ExplainPropertyUInteger("Bytes of Answers", nullptr, traffic.received_bytes, &state);
+  ExplainPropertyUInteger("Bytes of Requests", nullptr, traffic.sent_bytes, &state);
+  List* shares = NIL;
+  for (const LimitShare& share : SharesOfLimits(request_, totals_->most_rows, traffic))
+    shares = lappend(shares, pstrdup(share.Describe()));
+  ShowList(state, "Limits Used", shares);
   ExplainPropertyUInteger("Epoch", nullptr, totals_->epoch, &state);
   ExplainPropertyInteger("Requests", nullptr, totals_->requests, &state);
   ShowWork(state, totals_->sum);

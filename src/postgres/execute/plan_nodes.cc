@@ -1,7 +1,6 @@
 #include "postgres/execute/plan_nodes.h"
 
 #include "postgres/execute/scan.h"
-#include "postgres/session/changed_columns.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -98,7 +97,6 @@ Scan* ScanIn(PlanState* node) {
 void AddForeignScanMethods(FdwRoutine& routine) {
   routine.BeginForeignScan = [](ForeignScanState* node, int flags) {
     const auto* plan = castNode(ForeignScan, node->ss.ps.plan);
-    KeepPlannedTypes(*node, Unpack(plan->fdw_private).keys);
     node->fdw_state =
         New<Scan>(node->ss, plan->fdw_private, plan->fdw_exprs, /*by_attribute=*/true, flags);
   };

@@ -4,9 +4,11 @@
 #include "postgres/compile/join.h"
 #include "postgres/execute/fallback.h"
 #include "postgres/execute/gathered_rows.h"
+#include "postgres/execute/limit_shares.h"
 #include "postgres/plan/small_counts.h"
 #include "postgres/plan/tables.h"
 #include "postgres/session/coordinator.h"
+#include "postgres/session/lent_facts.h"
 #include "postgres/session/statement.h"
 
 namespace shellcube::postgres {
@@ -72,8 +74,7 @@ Scan::Scan(ScanState& node, const List* packed, List* arguments, bool by_attribu
       arguments_(arguments),
       argument_states_(ExecInitExprList(arguments, &node.ps)),
       answer_memory_(
-          AllocSetContextCreate(CurrentMemoryContext, "shellcube answer", ALLOCSET_DEFAULT_SIZES)),
-      key_columns_(static_cast<std::size_t>(list_length(request_.keys) + 1)) {
+          AllocSetContextCreate(CurrentMemoryContext, "shellcube answer", ALLOCSET_DEFAULT_SIZES)) {
   for (int i = 0; i < list_length(request_.keys) + list_length(request_.outputs); ++i) {
     slot_positions_.push_back(by_attribute ? Nth<Var>(request_.keys, i)->varattno - 1 : i);
   }
@@ -127,15 +128,17 @@ const Answers& Scan::Fetched() {
     const Snapshot& snapshot = StatementSnapshot();
     return New<Request>(Bound([&](const Request& count) { return HasRows(snapshot, count); }));
   });
-  Compile({});
+  Compile({.splits = has_twins_ ? Splits::kFixed : Splits::kAsPlanned});
   return *answers_;
 }
 
 void Scan::Compile(CompileOptions options) {
   const Snapshot& snapshot = StatementSnapshot();
   const auto start = std::chrono::steady_clock::now();
-  answers_ =
-      InContext(answer_memory_, [&] { return New<Answers>(Answer(snapshot, *bound_, options)); });
+  const Traffic traffic = TrafficOf([&] {
+    answers_ =
+        InContext(answer_memory_, [&] { return New<Answers>(Answer(snapshot, *bound_, options)); });
+  });
   std::size_t rows = 0;
   for (const Batch& batch : answers_->batches) {
     if (batch.pieces != nullptr) continue;
@@ -143,11 +146,26 @@ void Scan::Compile(CompileOptions options) {
     batch.group_limit.Check(rows);
   }
   ChargeFallback(rows);
+  const std::uint64_t coming = rows + static_cast<std::uint64_t>(TotalRows());
+  TellOfLimits(coming, traffic);
   if (totals_ == nullptr) return;
+  totals_->traffic.Add(traffic);
+  totals_->most_rows = std::max(totals_->most_rows, coming);
   totals_->elapsed += std::chrono::steady_clock::now() - start;
   totals_->epoch = snapshot.epoch();
   totals_->rows += rows;
+  totals_->evaluated_inputs += answers_->evaluated_inputs;
   for (const pb::RunReply* report : answers_->reports) Count(*report);
+}
+
+// A probe's size would tell of facts that a policy or a view hides.
+void Scan::TellOfLimits(std::uint64_t rows, const Traffic& traffic) {
+  if (has_told_of_limits_ || !StatementPolicies().empty()) return;
+  Vector<LimitShare> shares = SharesOfLimits(request_, rows, traffic);
+  std::erase_if(shares, std::not_fn(&LimitShare::is_large));
+  if (shares.empty() || ReadsLentFacts(*node_.ps.state->es_plannedstmt)) return;
+  has_told_of_limits_ = true;
+  for (const LimitShare& share : shares) share.Notice();
 }
 
 void Scan::Count(const pb::RunReply& report) const {
@@ -160,7 +178,8 @@ void Scan::Count(const pb::RunReply& report) const {
 }
 
 Row Scan::FirstRow(const Batch& batch, std::size_t set, const query::AnswerTable& table,
-                   std::span<int> key_columns) const {
+                   Vector<int>& key_columns) const {
+  key_columns.resize(static_cast<std::size_t>(batch.cuboid->keys_size()));
   if (request_.sets == NIL) {
     std::ranges::iota(key_columns, 0);
   } else {
@@ -179,8 +198,7 @@ Vector<Scan::Table> Scan::Tables() {
     for (const auto& [index, table] : std::views::enumerate(batch.outcome.answer->tables)) {
       if (table.rows == 0) continue;
       tables.push_back(
-          {.readers = batch.readers,
-           .row = FirstRow(batch, index, table, *New<Vector<int>>(key_columns_.size()))});
+          {.readers = batch.readers, .row = FirstRow(batch, index, table, *New<Vector<int>>())});
     }
   }
   return tables;
@@ -216,10 +234,14 @@ const query::AnswerTable& Scan::FetchPiece() {
                                           ALLOCSET_DEFAULT_SIZES);
   for (;;) {
     MemoryContextReset(piece_memory_);
-    const Outcome outcome = InContext(piece_memory_, [&] {
-      ConfirmRunningRights();
-      return pieces_->Next();
+    Outcome outcome{};
+    const Traffic traffic = TrafficOf([&] {
+      outcome = InContext(piece_memory_, [&] {
+        ConfirmRunningRights();
+        return pieces_->Next();
+      });
     });
+    if (totals_ != nullptr) totals_->traffic.Add(traffic);
     const std::optional<CompileOptions> retry = RetryAfter(*outcome.reply, answers_->options);
     if (!retry) {
       const query::AnswerTable& table = outcome.answer->tables.front();
@@ -257,7 +279,9 @@ std::optional<Scan::Table> Scan::NextTable() {
     const std::size_t set = pieces_ ? 0 : next_table_++;
     const query::AnswerTable& table = pieces_ ? FetchPiece() : first.outcome.answer->tables[set];
     const Batch& batch = answers_->batches[batch_];  // Fetching may have compiled it again.
-    return Table{.readers = batch.readers, .row = FirstRow(batch, set, table, key_columns_)};
+    return InContext(node_.ps.state->es_query_cxt, [&] {
+      return Table{.readers = batch.readers, .row = FirstRow(batch, set, table, key_columns_)};
+    });
   }
   return std::nullopt;
 }

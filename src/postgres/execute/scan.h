@@ -2,6 +2,7 @@
 #pragma once
 
 #include "postgres/compile/answers.h"
+#include "postgres/session/traffic.h"
 
 namespace shellcube::postgres {
 
@@ -23,6 +24,8 @@ class Scan {
   bool ComesInPieces();
   // All the tables, without moving on. Requires: they don't come in pieces.
   Vector<Table> Tables();
+  // Other sessions will give other parts of its rows. Requires: it hasn't been run.
+  void ExpectTwins() { has_twins_ = true; }
   // Gives only one of so many parts of the rows. Requires: none has been read.
   void KeepPart(int part, int parts);
   // How many rows all the parts have, or 0 if that isn't known.
@@ -44,11 +47,12 @@ class Scan {
   const Answers& Fetched();
   void Compile(CompileOptions options);
   void Count(const pb::RunReply& report) const;
+  void TellOfLimits(std::uint64_t rows, const Traffic& traffic);
   [[nodiscard]] Request Bound(absl::FunctionRef<bool(const Request&)> has_rows) const;
   const query::AnswerTable& FetchPiece();
   [[nodiscard]] const pb::RunReply* Prediction() const;
   [[nodiscard]] Row FirstRow(const Batch& batch, std::size_t set, const query::AnswerTable& table,
-                             std::span<int> key_columns) const;
+                             Vector<int>& key_columns) const;
 
   ScanState& node_;
   Request request_;
@@ -63,18 +67,23 @@ class Scan {
   const Answers* answers_ = nullptr;
   std::optional<Pieces> pieces_;    // What is left of the present batch's.
   std::size_t rows_in_pieces_ = 0;  // Of that batch, so far.
+  bool has_twins_ = false;
   int part_ = 0;
   int parts_ = 1;
   std::size_t batch_ = 0;
   std::size_t next_table_ = 0;
   Vector<int> key_columns_;
   Table table_;  // Its row is the next.
+  bool has_told_of_limits_ = false;
 
   // For EXPLAIN ANALYZE, over every loop. Null otherwise.
   struct Totals {
     pb::RunReply sum;
     std::int64_t requests = 0;
-    std::uint64_t rows = 0;
+    std::uint64_t evaluated_inputs = 0;
+    Traffic traffic;
+    std::uint64_t rows = 0;       // That it has given.
+    std::uint64_t most_rows = 0;  // In one run.
     std::uint64_t epoch = 0;
     std::chrono::steady_clock::duration elapsed{};
   };

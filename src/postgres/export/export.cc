@@ -90,6 +90,7 @@ bool SendScan(QueryDesc& query, Receiver& receiver) {
   Scan* scan = ScanIn(query.planstate);
   if (scan == nullptr) return false;
   export_stream::Header& header = receiver.sender->header();
+  if (receiver.parts > 1) scan->ExpectTwins();
   const bool is_large = scan->ComesInPieces();
   header.total_rows = query.planstate->plan->qual == NIL ? scan->TotalRows() : 0;
   // A subquery may choose among ties by itself in each session.

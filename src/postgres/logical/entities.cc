@@ -104,6 +104,8 @@ std::optional<EntityValue> AsEntity(Plan& plan, Node* expression) {
     return OfBoth(AsEntity(plan, passed->value),
                   AsEntity(plan, Nth(operation->values[1], column->position - 1)));
   }
+  if (const auto* carried = column->As<Carried>())
+    return carried->entity != nullptr ? AsEntity(plan, carried->entity) : std::nullopt;
   const auto* stored = column->As<Stored>();
   return stored != nullptr ? OfStored(plan, *column->owner, stored->attribute) : std::nullopt;
 }

@@ -20,6 +20,11 @@ class Estimates {
     double share = 1;  // That passes the conditions in and above it.
 
     [[nodiscard]] double rows() const { return clamp_row_est(unfiltered * share); }
+    // Members are taken to have equally many facts, but one batch may give a day a tenth of all.
+    [[nodiscard]] double most_rows() const {
+      constexpr double kMostSkew = 200;
+      return std::min(unfiltered, kMostSkew * rows());
+    }
   };
   [[nodiscard]] Size SizeOf(Rel& rel) const;
   // Among so many rows.

@@ -1,4 +1,4 @@
-// Proves that a join only combines rows that have one owner: an entity, or a key of an Exchange.
+// Proves that a join only combines rows that have one owner, which is their entity.
 //
 // Nothing is used before it has been proved. So a value that may come from several sources ties
 // none of them, until they are known to have one owner.

@@ -55,9 +55,27 @@ class Finder {
         rel->op);
   }
 
-  // The required members from `first` on that are tied to that one.
+  bool MayRepeatEntities(Rel& rel) {
+    const auto* group = rel.As<Group>();
+    const auto* first = rel.As<First>();
+    const Vector<Rel*> inputs = InputsOf(rel);
+    if (group == nullptr && first == nullptr)
+      return inputs.size() == 1 ? MayRepeatEntities(*inputs.front())
+                                : rel.As<Gathered>() == nullptr;
+    return !std::ranges::all_of(Each(group != nullptr ? group->keys : first->partition),
+                                [&](Node* key) { return EntityOf(plan_, key) != nullptr; });
+  }
+
+  // The required members from `first` on that are tied to that one. Two that multiply each other
+  // aren't joined sooner than was written, since the members before them may leave few rows.
   Vector<Join::Member> TiedTo(const Join& join, std::size_t first) {
     Vector<Join::Member> tied{join.members[first]};
+    const auto repeats = [&](const Join::Member& member) {
+      return MayRepeatEntities(*member.rows);
+    };
+    const bool leads =
+        std::ranges::none_of(join.members | std::views::take(first),
+                             [](const Join::Member& member) { return HasFacts(*member.rows); });
     for (std::size_t before = 0; std::exchange(before, tied.size()) != tied.size();) {
       for (Node* condition : Each(join.conditions)) {
         const std::optional<Tie> tie = TieOf(plan_, condition);
@@ -68,7 +86,8 @@ class Finder {
           };
           if (!member.is_optional &&
               !std::ranges::contains(tied, member.rows, &Join::Member::rows) &&
-              std::ranges::any_of(tied, is_linked)) {
+              std::ranges::any_of(tied, is_linked) &&
+              (leads || !repeats(member) || std::ranges::none_of(tied, repeats))) {
             tied.push_back(member);
           }
         }
@@ -87,6 +106,7 @@ class Finder {
       Reach reach(plan_);
       reach.Add(condition);
       const bool has_subquery = !reach.subqueries.empty();
+      if (reach.draws) continue;  // It draws for each row of the whole join.
       for (Rel* member : InputsOf(nested)) reach.Add(*member);
       List*& conditions = has_subquery ? with_subqueries : nested.As<Join>()->conditions;
       if (reach.is_closed()) conditions = lappend(conditions, condition);
@@ -114,6 +134,15 @@ class Finder {
 };
 
 }  // namespace
+
+bool LocalParts::Holds(const Rel& rel) const {
+  const auto has_it = [&](Column* column) {
+    return logical::Holds(*column->As<Subquery>()->rows, &rel);
+  };
+  return std::ranges::any_of(parts, [&](const LocalPart& part) {
+    return logical::Holds(*part.rel, &rel) || std::ranges::any_of(part.subqueries, has_it);
+  });
+}
 
 LocalParts FindLocalParts(Plan& plan, MaySpan may_span) { return Finder(plan, may_span).Find(); }
 

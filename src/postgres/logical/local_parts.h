@@ -13,6 +13,13 @@ struct LocalPart {
 };
 
 struct LocalParts {
+  // Whether it is one of them.
+  [[nodiscard]] bool Has(const Rel& rel) const {
+    return std::ranges::contains(parts, &rel, &LocalPart::rel);
+  }
+  // Whether it is one or lies in one, or in a subquery of one.
+  [[nodiscard]] bool Holds(const Rel& rel) const;
+
   Vector<LocalPart> parts;
   Vector<Column*> other_subqueries;
 };

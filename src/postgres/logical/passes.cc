@@ -8,8 +8,9 @@ void RunPasses(Plan& plan) {
   using enum PlannerPass;
   static constexpr std::array kPasses{
       std::pair(kFilterGathered, FilterGathered), std::pair(kFirstRows, FindFirstRows),
-      std::pair(kTieEntities, TieEntities),       std::pair(kIdleSorts, DropIdleSorts),
-      std::pair(kIdleRepeats, DropIdleRepeats),   std::pair(kFlatJoins, FlattenJoins)};
+      std::pair(kRankCutoffs, BoundRanks),        std::pair(kTieEntities, TieEntities),
+      std::pair(kIdleSorts, DropIdleSorts),       std::pair(kIdleRepeats, DropIdleRepeats),
+      std::pair(kFlatJoins, FlattenJoins)};
   if (!plan.failed()) elog(DEBUG1, "bind: %s", Outline(plan));
   if (plan.rels().size() <= 2 && !plan.takes_steps) return;  // Most plans only filter the facts.
   if (!plan.failed() && IsEnabled(kGatherTables)) GatherSmallTables(plan);

@@ -18,13 +18,17 @@ void FilterGathered(Plan& plan);
 // Turns a test that a rank is at most 1 into a First.
 void FindFirstRows(Plan& plan);
 
+// In a plan that repartitions, finds the ranks that a condition bounds, by themselves or in a sum,
+// where no function of their Window needs the rows that come later.
+void BoundRanks(Plan& plan);
+
 // Proves that the whole plan is about one entity at a time, or else refuses the part that isn't.
 // Marks what it has proved as local, and drops the equalities of entities, which then always hold.
 void TieEntities(Plan& plan);
 
-// Takes its place in a plan that repartitions. It finds the largest local parts, and keys by which
-// all the rest can be done, and puts an Exchange above each part. It refuses if there are no such
-// keys, or if PostgreSQL would have few rows to work on.
+// Takes its place in a plan that repartitions. It finds the largest local parts, and puts a Local
+// above each. It refuses if PostgreSQL would have few rows to work on, or to have a small part
+// gathered.
 void Repartition(Plan& plan);
 
 // Drops each Sort whose order can't change a result.

@@ -8,7 +8,7 @@ namespace {
 void Outline(const Rel& rel, StringInfo text) {
   static constexpr auto kNames =
       std::to_array({"Facts", "Gathered", "Generated", "Derived", "Join", "FullJoin", "Group",
-                     "Window", "First", "Sort", "SetOperation", "Exchange"});
+                     "Window", "First", "Sort", "SetOperation", "Recursion", "Local"});
   static_assert(kNames.size() == std::variant_size_v<Rel::Op>);
   const auto* gathered = std::get_if<Gathered>(&rel.op);
   appendStringInfo(text, "%s%s", gathered != nullptr && gathered->is_flat ? "Flat" : "",

@@ -6,7 +6,7 @@
 // Its expressions are PostgreSQL's scalar nodes, since PostgreSQL may have to evaluate them. Their
 // only leaves are constants, Params for what comes from outside the plan, and references to
 // Columns. An operator's expressions read the columns of its inputs. A Join, a FullJoin, a Window,
-// an Exchange and a Sort pass those on, and any other operator shows only its own. A column exists
+// a Local and a Sort pass those on, and any other operator shows only its own. A column exists
 // only if something reads it.
 #pragma once
 
@@ -38,6 +38,7 @@ struct Part {
 };
 
 inline constexpr const char* kCorrelated = "a subquery that is correlated by more than the entity";
+inline constexpr const char* kUntiedRecursion = "a recursion that doesn't follow one entity";
 inline constexpr const char* kUntiedJoin = "a join of facts to facts that isn't on the entity";
 
 struct Refusal {
@@ -78,6 +79,7 @@ struct Generated {
 struct Derived {
   Rel* input;
   bool is_lateral = false;
+  bool is_copy = false;  // As for Plan::has_copies.
 };
 
 // Inner joins and left joins, from left to right. With one member it is a filter, and with none
@@ -135,12 +137,18 @@ struct SetOperation {
   [[nodiscard]] bool is_union_all() const { return kind == SETOP_UNION && keeps_repeats; }
 };
 
-// The input's rows, each of which goes to where the others with its keys are. The operators above
-// it are then about one value of the keys at a time, as those below are about one entity. All of a
-// plan's have equally many keys.
-struct Exchange {
+// WITH RECURSIVE: the first side's rows, and then those that the second gives for each row so far,
+// whose columns it reads as Outer ones. `values` are as in a SetOperation.
+struct Recursion {
+  std::array<Rel*, 2> sides;
+  std::array<List*, 2> values;
+};
+
+// In a plan that repartitions, one of the largest parts that are about one entity at a time. The
+// operators above it keep all their keys and conditions, and the lowering brings their rows
+// together.
+struct Local {
   Rel* input;
-  List* keys = NIL;
 };
 
 // Columns.
@@ -173,6 +181,11 @@ struct Windowed {
   Node* call;  // An Aggref, or else a WindowFunc.
   const WindowSpec* window;
   bool spans_entities = false;  // Whether a partition may.
+  // If set, each is split into about so many ranges of its order. With 1, only if it proves large.
+  std::int64_t ranges = 0;
+  // Of a rank. Nothing needs a row whose rank is higher, except to compute those that are later by
+  // the first sort key, which all the Window's functions share.
+  std::optional<std::int64_t> most_wanted;
 };
 
 // A column of the optional side of a join, as it is above that join.
@@ -192,12 +205,18 @@ struct Outer {
   Node* value;
 };
 
+// Of a Recursion. Nothing that is known of its first value holds for the later ones, unless it is
+// the entity in every round.
+struct Carried {
+  Node* entity = nullptr;  // That first value, if so.
+};
+
 // random(), drawn once for each row of the operator that first reads it.
 struct Drawn {};
 
 struct Column {
   using Definition =
-      std::variant<Stored, Passed, Aggregated, Windowed, Nullable, Subquery, Outer, Drawn>;
+      std::variant<Stored, Passed, Aggregated, Windowed, Nullable, Subquery, Outer, Carried, Drawn>;
   Definition definition;
   Rel* owner = nullptr;  // Null for a Subquery, an Outer and a Drawn.
   Part part;
@@ -212,15 +231,16 @@ struct Column {
 
 struct Rel {
   using Op = std::variant<Facts, Gathered, Generated, Derived, Join, FullJoin, Group, Window, First,
-                          Sort, SetOperation, Exchange>;
+                          Sort, SetOperation, Recursion, Local>;
   Op op;
   int id = 0;  // Its position in Plan::rels.
   Part part;
   Vector<Column*> columns;
 
   // The passes find these. Each starts with the value that assumes nothing.
-  bool is_local = false;  // Each of its rows comes from one entity, or one key of an Exchange.
+  bool is_local = false;         // Each of its rows comes from one entity, or it is above a Local.
   bool ignores_repeats = false;  // What reads it gives the same however often a row comes.
+  std::int64_t expected_rows = 0;  // Known only in a plan that repartitions.
 
   template <class Operator>
   Operator* As() {
@@ -233,7 +253,9 @@ struct Reader {
   bool ignores_repeats = false;
   bool heeds_order = false;
   bool allows_flat_joins = false;
+  bool groups = false;
   bool adds_up = false;  // It makes groups, which PostgreSQL could add up from smaller ones.
+  bool counts_wide_tuples = false;  // Which only an exchange can tell apart.
 };
 
 // Lives in the planner's memory context.
@@ -267,7 +289,7 @@ class Plan {
   // Whether it is to be lowered to steps. Only then may it have several tables, Generated rows, a
   // Gathered entity, a Drawn, a First of several rows or a SetOperation of several columns.
   bool takes_steps = false;
-  // Whether it must have an Exchange, so that entities are whole only below that.
+  // Whether it must have a Local, so that entities are whole only below that.
   bool repartitions = false;
   // Whether it has a copy of a WITH query, which must break ties as the other copies do.
   bool has_copies = false;

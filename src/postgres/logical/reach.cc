@@ -47,11 +47,19 @@ void Reach::Add(Node* expression) {
   if (column == nullptr) return ForEachChild(expression, [&](Node* child) { Add(child); });
   if (column->owner != nullptr) read_ = bms_add_member(read_, column->owner->id);
   if (const auto* outer = column->As<Outer>()) Add(outer->value);
+  draws = draws || column->As<Drawn>() != nullptr;
   const auto* subquery = column->As<Subquery>();
   if (subquery == nullptr || std::ranges::contains(subqueries, column)) return;
   subqueries.push_back(column);
   Add(*subquery->rows);
   Add(subquery->value);
+}
+
+bool IsClosed(const Plan& plan, std::span<Rel* const> rels, Node* expression) {
+  Reach reach(plan);
+  for (Rel* rel : rels) reach.Add(*rel);
+  reach.Add(expression);
+  return reach.is_closed();
 }
 
 }  // namespace shellcube::postgres::logical

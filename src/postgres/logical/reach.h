@@ -18,11 +18,15 @@ class Reach {
   [[nodiscard]] bool Has(const Rel& rel) const { return bms_is_member(rel.id, held_); }
 
   Vector<Column*> subqueries;
+  bool draws = false;
 
  private:
   const Plan& plan_;
   Bitmapset* held_ = nullptr;
   Bitmapset* read_ = nullptr;
 };
+
+// Whether those operators, and the expression, read no others.
+bool IsClosed(const Plan& plan, std::span<Rel* const> rels, Node* expression = nullptr);
 
 }  // namespace shellcube::postgres::logical

@@ -17,8 +17,7 @@ bool AnyAggregate(const Rel& rel, Test test) {
 // Whether it neither counts its inputs' rows nor chooses among them.
 bool PassesRowsOn(Rel& rel) {
   return rel.As<Derived>() != nullptr || rel.As<Join>() != nullptr ||
-         rel.As<FullJoin>() != nullptr || rel.As<Sort>() != nullptr ||
-         rel.As<Exchange>() != nullptr;
+         rel.As<FullJoin>() != nullptr || rel.As<Sort>() != nullptr || rel.As<Local>() != nullptr;
 }
 
 // One by the entity alone is kept, since a row for each entity is cheaper than its facts.

@@ -1,15 +1,13 @@
-// Rows with equal keys can be brought together as an entity's are. A key is an expression of each
-// local part. It will do if equalities of it connect all the parts, and no operator above them
-// mixes rows that differ in it. Then so will any list of such keys, which spreads the rows better.
+// Decides whether a plan that isn't local is to be exchanged, and prepares it. steps/exchanges.cc
+// finds where the rows must go.
 #include "postgres/compile/operand.h"
-#include "postgres/logical/estimates.h"
-#include "postgres/logical/join_proof.h"
-#include "postgres/logical/local_parts.h"
+#include "postgres/logical/burden.h"
 #include "postgres/logical/passes.h"
 #include "postgres/logical/reach.h"
-#include "postgres/plan/limits.h"
 #include "postgres/plan/settle.h"
+#include "postgres/plan/switches.h"
 #include "postgres/settings.h"
+#include "postgres/statistic.h"
 
 namespace shellcube::postgres::logical {
 namespace {
@@ -18,341 +16,243 @@ namespace {
 constexpr std::size_t kMostOperators = 300;
 // A probe of a rank's values takes about a second for so many.
 constexpr double kFewValues = 500'000;
+// Where groups have so many rows each, more rows bring few more groups.
+constexpr double kRowsOfFullGroup = 10;
+// Each takes a few aggregates in every probe, and a test of every row.
+constexpr double kFewTiles = 100;
 // About what one node can sort.
 constexpr double kMostRowsOfKey = 8e6;
 
-bool CanHash(Node* key) {
-  const Oid family = ComparisonFamily(exprType(key));
-  return OidIsValid(family) && (family != TEXTOID || SortsBytewise(exprCollation(key)));
+// Splitting a window takes two more scans. So it pays from so many times the rows that are worth an
+// exchange, if the partitions are too few to keep the nodes busy, and from ten times that anyway.
+constexpr double kSplitFrom = 4;
+constexpr double kFewPartitions = 100;
+constexpr double kMostRanges = 4096;
+
+// Whether its value in one range of its order, and totals of the other ranges, give the whole.
+// Doubles would be rounded twice.
+bool CanSplit(const Windowed& windowed) {
+  const WindowSpec& window = *windowed.window;
+  if (window.order.empty()) return false;
+  if (const auto* call = As<WindowFunc>(windowed.call)) {
+    if (call->winfnoid == F_NTILE) {
+      const auto* tiles = As<Const>(Nth(call->args, 0));
+      return tiles != nullptr && !tiles->constisnull && DatumGetInt32(tiles->constvalue) > 0;
+    }
+    if (const std::string_view name = FunctionName(call->winfnoid);
+        name == "lag" || name == "lead") {
+      const auto* rows = list_length(call->args) > 1 ? As<Const>(Nth(call->args, 1)) : nullptr;
+      return call->winfnoid < FirstGenbkiObjectId && OidIsValid(ComparisonFamily(call->wintype)) &&
+             (call->wintype == FLOAT8OID || HasOneImage(Nth(call->args, 0))) &&
+             (list_length(call->args) == 1 ||
+              (rows != nullptr && !rows->constisnull && DatumGetInt32(rows->constvalue) == 1));
+    }
+    return std::ranges::contains(
+        std::to_array<Oid>({F_ROW_NUMBER, F_RANK_, F_DENSE_RANK_, F_PERCENT_RANK_, F_CUME_DIST_}),
+        call->winfnoid);
+  }
+  const auto& total = *As<Aggref>(windowed.call);
+  const std::optional<Statistic> statistic = StatisticOf(total);
+  const bool adds = (statistic == Statistic::kCount || statistic == Statistic::kSum ||
+                     statistic == Statistic::kAverage) &&
+                    (total.aggtype == INT8OID || total.aggtype == NUMERICOID);
+  const bool chooses =
+      (statistic == Statistic::kMin || statistic == Statistic::kMax) &&
+      total.aggfnoid != F_ANY_VALUE && ComparisonFamily(total.aggtype) != TEXTOID &&
+      OidIsValid(ComparisonFamily(total.aggtype)) && HasOneImage(ArgumentOf(total));
+  if ((!adds && !chooses) || window.frame == WindowSpec::Frame::kWholePartition) return false;
+  const auto has = [&](int options) { return (window.clause->frameOptions & options) == options; };
+  return (window.clause->frameOptions & FRAMEOPTION_EXCLUSION) == 0 &&
+         (has(FRAMEOPTION_START_UNBOUNDED_PRECEDING | FRAMEOPTION_END_CURRENT_ROW) ||
+          has(FRAMEOPTION_START_CURRENT_ROW | FRAMEOPTION_END_UNBOUNDED_FOLLOWING));
 }
 
-// The operands, if equal ones can be given equal hashes.
-std::optional<std::array<Node*, 2>> Equated(Node* condition) {
-  const std::optional<Equality> equality = AsEquality(condition);
-  if (!equality) return std::nullopt;
-  const std::array sides{Nth(equality->test->args, 0), Nth(equality->test->args, 1)};
-  const Oid family = ComparisonFamily(exprType(sides[0]));
-  if (family != ComparisonFamily(exprType(sides[1])) ||
-      (family == TEXTOID && !SortsBytewise(equality->test->inputcollid))) {
-    return std::nullopt;
-  }
-  return sides;
+// Whether they would have the same ranges.
+bool SortAlike(const WindowSpec& a, const WindowSpec& b) {
+  return equal(a.partition, b.partition) &&
+         std::ranges::equal(a.order, b.order, [](const SortKey& x, const SortKey& y) {
+           return equal(x.value, y.value) && x.clause->reverse_sort == y.clause->reverse_sort &&
+                  x.clause->nulls_first == y.clause->nulls_first;
+         });
 }
 
-// One key, while it is found and checked.
-class Key {
- public:
-  Key(Plan& plan, const LocalParts& local, MaySpan may_span)
-      : plan_(plan), local_(local), may_span_(may_span), of_part_(local.parts.size()) {}
-
-  [[nodiscard]] std::span<Node* const> of_part() const { return of_part_; }
-  // The functions whose partitions lack it.
-  [[nodiscard]] std::span<Windowed* const> spanning() const { return spanning_; }
-
-  // Spreads it from `seed` along the equalities, and says whether it will do.
-  bool Grow(Node* seed, std::span<const std::array<Node*, 2>> equalities) {
-    Match(seed, /*assigns=*/true);
-    for (std::size_t round = 0; round < of_part_.size(); ++round) {
-      for (const auto& [a, b] : equalities) {
-        if (PartsOf(a) != nullptr) Match(b, /*assigns=*/true);
-        if (PartsOf(b) != nullptr) Match(a, /*assigns=*/true);
-      }
-    }
-    if (std::ranges::contains(of_part_, nullptr)) return false;
-    for (Column* column : local_.other_subqueries) {
-      Rel& rows = *column->As<Subquery>()->rows;
-      Require(!HasFacts(rows) || Prove(rows).is_bound);
-    }
-    Prove(*plan_.root);
-    return holds_;
+// Whether nothing above it could use its exchange too.
+bool IsLastToExchange(Rel& root, const Rel& rel) {
+  bool is_grouped = false;
+  for (Rel* above = &root; above != &rel; above = InputsOf(*above).front()) {
+    const bool passes_rows = above->As<Derived>() != nullptr || above->As<Sort>() != nullptr ||
+                             above->As<Join>() != nullptr;
+    if (InputsOf(*above).size() != 1 ||
+        (!passes_rows && (above->As<Group>() == nullptr || std::exchange(is_grouped, true))))
+      return false;
   }
+  return true;
+}
 
- private:
-  [[nodiscard]] const LocalPart* PartHolding(const Column& column) const {
-    const auto found = std::ranges::find_if(local_.parts, [&](const LocalPart& part) {
-      return column.owner != nullptr && Holds(*part.rel, column.owner);
-    });
-    return found != local_.parts.end() ? &*found : nullptr;
-  }
+// Nothing says how many values an aggregate has. Counts and days have few.
+bool MayHaveManyValues(const Plan& plan, Node* key) {
+  if (OriginOf(plan, key) != nullptr) return false;
+  Column* column = plan.ColumnOf(key);
+  const auto* passed = column != nullptr ? column->As<Passed>() : nullptr;
+  if (passed != nullptr) return MayHaveManyValues(plan, passed->value);
+  const auto* aggregated = column != nullptr ? column->As<Aggregated>() : nullptr;
+  return ComparisonFamily(exprType(key)) != INT8OID ||
+         (aggregated != nullptr && StatisticOf(*aggregated->call) == Statistic::kSum);
+}
 
-  // Without the names that operators above the parts give to their inputs' columns.
-  Node* Below(Node* expression) const {
-    Column* column = plan_.ColumnOf(expression);
-    if (column == nullptr)
-      return MapChildren(expression, [&](Node* child) { return Below(child); });
-    if (const auto* outer = column->As<Outer>()) return Below(outer->value);
-    const auto* passed = column->As<Passed>();
-    const bool is_name = passed != nullptr && PartHolding(*column) == nullptr &&
-                         column->owner->As<SetOperation>() == nullptr;
-    return is_name ? Below(passed->value) : expression;
-  }
-
-  // The parts whose key the expression may be. Null if it may be anything else.
-  Sources Match(Node* expression, bool assigns) {
-    expression = Below(expression);
-    Column* whole = plan_.ColumnOf(expression);
-    if (whole != nullptr && whole->owner != nullptr && PartHolding(*whole) == nullptr) {
-      const auto* operation = whole->owner->As<SetOperation>();
-      if (operation == nullptr) return nullptr;
-      const Sources first = Match(Nth(operation->values[0], whole->position - 1), assigns);
-      const Sources second = Match(Nth(operation->values[1], whole->position - 1), assigns);
-      return first != nullptr && second != nullptr ? bms_union(first, second) : nullptr;
-    }
-    const LocalPart* only = nullptr;
-    for (Node* reference : Each(pull_var_clause(expression, 0))) {
-      const LocalPart* part = PartHolding(*plan_.ColumnOf(reference));
-      if (part == nullptr || (only != nullptr && part != only)) return nullptr;
-      only = part;
-    }
-    if (only == nullptr) return nullptr;
-    Node*& key = of_part_[static_cast<std::size_t>(only - local_.parts.data())];
-    if (assigns && key == nullptr && CanHash(expression)) key = expression;
-    return equal(key, expression) ? bms_make_singleton(only->rel->id) : nullptr;
-  }
-
-  Sources PartsOf(Node* expression) { return Match(expression, /*assigns=*/false); }
-
-  bool IsAmong(const Rel& rel, const List* keys) {
-    return std::ranges::any_of(Each(keys), [&](Node* key) { return HoldsAll(rel, PartsOf(key)); });
-  }
-
-  std::optional<Tie> TieOf(Node* condition) {
-    const auto sides = Equated(condition);
-    if (!sides) return std::nullopt;
-    const Tie tie{PartsOf((*sides)[0]), PartsOf((*sides)[1])};
-    return tie.first != nullptr && tie.second != nullptr ? std::optional(tie) : std::nullopt;
-  }
-
-  void Require(bool holds) { holds_ = holds_ && holds; }
-
-  // ntile settles ties by lots that follow from the keys' encoding, which a later Exchange may
-  // change.
-  bool CanSpan(Rel& rel, const Windowed& windowed) const {
-    Reach reach(plan_);
-    reach.Add(rel);
-    const auto* call = As<WindowFunc>(windowed.call);
-    const auto is_below = [&](const LocalPart& part) { return reach.Has(*part.rel); };
-    return reach.is_closed() && !plan_.has_copies &&
-           (call == nullptr || call->winfnoid != F_NTILE ||
-            std::ranges::all_of(local_.parts, is_below));
-  }
-
-  Proof Prove(Rel& rel) {
-    check_stack_depth();
-    if (!HasFacts(rel) || std::ranges::contains(local_.parts, &rel, &LocalPart::rel)) return {};
-    if (rel.As<Join>() != nullptr) {
-      const JoinProof join = ProveJoin(
-          rel, [&](Rel& member) { return Prove(member); },
-          [&](Node* condition) { return TieOf(condition); });
-      Require(join.obstacle == nullptr && join.spanning == nullptr);
-      return join.proof;
-    }
-    const Vector<Rel*> inputs = InputsOf(rel);
-    if (inputs.size() == 2) return ProveBoth(rel, *inputs.front(), *inputs.back());
-    const Proof input = Prove(*inputs.front());
-    if (input.is_bound) return input;
-    if (const auto* group = rel.As<Group>()) Require(IsAmong(rel, group->keys));
-    if (const auto* first = rel.As<First>()) Require(IsAmong(rel, first->partition));
-    for (Column* column : rel.columns) {
-      auto* windowed = column->As<Windowed>();
-      if (windowed == nullptr || IsAmong(rel, windowed->window->partition)) continue;
-      Require(CanSpan(rel, *windowed) && may_span_(rel, *windowed));
-      spanning_.push_back(windowed);
-    }
-    return input;
-  }
-
-  Proof ProveBoth(Rel& rel, Rel& left, Rel& right) {
-    const std::array sides{Prove(left), Prove(right)};
-    Require(HasFacts(left) && HasFacts(right) && !sides[0].is_bound && !sides[1].is_bound);
-    bool is_tied = false;
-    if (const auto* full = rel.As<FullJoin>()) {
-      for (Node* condition : Each(full->on)) {
-        const std::optional<Tie> tie = TieOf(condition);
-        is_tied = is_tied || (tie && tie->Links(left, right));
-      }
-    }
-    if (const auto* operation = rel.As<SetOperation>()) {
-      is_tied = operation->is_union_all();
-      for (const auto& [a, b] :
-           std::views::zip(Each(operation->values[0]), Each(operation->values[1])))
-        is_tied = is_tied || Tie{PartsOf(a), PartsOf(b)}.Links(left, right);
-    }
-    Require(is_tied);
-    return {.assumed = bms_union(sides[0].assumed, sides[1].assumed)};
-  }
-
-  Plan& plan_;
-  const LocalParts& local_;
-  MaySpan may_span_;
-  Vector<Node*> of_part_;
-  Vector<Windowed*> spanning_;
-  bool holds_ = true;
-};
+// Whether its rows are those of a UNION ALL, which PostgreSQL gives branch by branch.
+bool FiltersBranches(Rel& rel) {
+  if (const auto* operation = rel.As<SetOperation>()) return operation->is_union_all();
+  const Vector<Rel*> inputs = InputsOf(rel);
+  return (rel.As<Derived>() != nullptr || rel.As<Join>() != nullptr) && inputs.size() == 1 &&
+         FiltersBranches(*inputs.front());
+}
 
 class Repartitioning {
  public:
   explicit Repartitioning(Plan& plan) : plan_(plan), estimates_(plan, /*are_shown=*/false) {}
 
-  bool Run() {
+  void Run() {
     const auto may_span = std::bind_front(&Repartitioning::MaySpanEntities, this);
     local_ = FindLocalParts(plan_, may_span);
     const bool has_other_facts = std::ranges::any_of(local_.other_subqueries, [](Column* column) {
       return HasFacts(*column->As<Subquery>()->rows);
     });
-    if (local_.parts.empty() || (IsPart(*plan_.root) && !has_other_facts)) return false;
-    if (std::ranges::any_of(plan_.rels(), [&](Rel* rel) { return AddsEntities(*rel); }))
-      return false;
-    const Vector<Key*> keys = FindKeys(may_span);
-    if (keys.empty() && (has_other_facts || !OnlyRanks(*plan_.root))) return false;
-    if (Burden(keys) < least_rows_) return false;
+    const Burden burden(plan_, estimates_, local_, least_rows_);
+    const bool is_needed =
+        plan_.reader.counts_wide_tuples ||
+        ((!local_.Has(*plan_.root) || has_other_facts) && burden.IsWorthExchanges());
+    if (local_.parts.empty() || !is_needed) return plan_.Refuse(kLeftToOthers, {});
+    // A subquery's operator comes after those in it.
+    for (Rel* rel : plan_.rels() | std::views::reverse) {
+      if (burden.IsBetterGathered(*rel))
+        return plan_.Refuse(kLeftToOthers, Part::Small(rel->part.node));
+    }
 
+    for (Rel* rel : plan_.rels()) {
+      if (least_rows_ != 0) rel->expected_rows = std::llround(std::min(RowsOf(*rel), 1e18));
+      if (local_.Holds(*rel) || !HasFacts(*rel)) continue;
+      if (auto* join = rel->As<Join>()) LinkMembers(*join);
+      ChooseProbes(*rel);
+      ChooseRanges(*rel);
+    }
     for (const LocalPart& part : local_.parts)
       TieEntities(plan_, *part.rel, part.subqueries, may_span);
-    for (const auto& [number, part] : std::views::enumerate(local_.parts)) {
-      Exchange exchange{.input = part.rel};
-      for (const Key* key : keys) exchange.keys = lappend(exchange.keys, key->of_part()[number]);
-      *part.place = plan_.Add(exchange, part.rel->part);
+    for (const LocalPart& part : local_.parts) {
+      *part.place = plan_.Add(Local{part.rel}, part.rel->part);
       for (Column* column : plan_.columns()) {
         auto* nullable = column->As<Nullable>();
         if (nullable != nullptr && nullable->side == part.rel) nullable->side = *part.place;
       }
     }
-    for (const Key* key : keys) {
-      for (Windowed* windowed : key->spanning()) windowed->spans_entities = true;
-    }
     for (Rel* rel : plan_.rels()) rel->is_local = true;
-    return true;
   }
 
  private:
-  [[nodiscard]] bool IsPart(const Rel& rel) const {
-    return std::ranges::contains(local_.parts, &rel, &LocalPart::rel);
-  }
-  // A list's unmatched rows come in as entities of their own, so only below an exchange.
-  [[nodiscard]] bool AddsEntities(Rel& rel) const {
-    return rel.As<FullJoin>() != nullptr && !HasFacts(rel) &&
-           std::ranges::none_of(local_.parts,
-                                [&](const LocalPart& part) { return Holds(*part.rel, &rel); });
-  }
   double RowsOf(Rel& rel) const { return estimates_.SizeOf(rel).rows(); }
+  double RowsOfPartition(Rel& rel, const Windowed& windowed) const {
+    return RowsOf(rel) / estimates_.GroupsOf(windowed.window->partition, RowsOf(rel));
+  }
 
-  // Probes suit few totals or ranked values, and a partition that no node could hold.
+  // Probes suit few totals or ranked values, and a partition that no node could hold, if it can't
+  // be split.
   bool MaySpanEntities(Rel& rel, const Windowed& windowed) const {
     if (!FollowsFromTotals(windowed) || least_rows_ == 0) return false;
+    if (RowsOfPartition(rel, windowed) > kMostRowsOfKey && !CanSplit(windowed)) return true;
     const double rows = RowsOf(rel);
+    const double most_rows = estimates_.SizeOf(rel).most_rows();  // Too large a probe is refused.
     List* keys = list_copy(windowed.window->partition);
-    if (rows / estimates_.GroupsOf(keys, rows) > kMostRowsOfKey) return true;
     const auto* rank = As<WindowFunc>(windowed.call);
-    for (const SortKey& key :
-         std::span(windowed.window->order)
-             .first(rank != nullptr && rank->winfnoid != F_NTILE ? windowed.window->order.size()
-                                                                 : 0)) {
-      // Nothing says how many values an aggregate has. Counts have few.
-      if (OriginOf(plan_, key.value) == nullptr && ComparisonFamily(exprType(key.value)) != INT8OID)
-        return rows <= kFewValues;
+    if (rank != nullptr && rank->winfnoid == F_NTILE) {
+      return CanSplit(windowed) && DatumGetInt32(Nth<Const>(rank->args, 0)->constvalue) *
+                                           estimates_.GroupsOf(keys, rows) <=
+                                       kFewTiles;
+    }
+    for (const SortKey& key : std::span(windowed.window->order)
+                                  .first(rank != nullptr ? windowed.window->order.size() : 0)) {
+      if (MayHaveManyValues(plan_, key.value)) return most_rows <= kFewValues;
       keys = lappend(keys, key.value);
     }
-    return estimates_.GroupsOf(keys, rows) <= kFewValues;
+    const double groups = estimates_.GroupsOf(keys, rows);
+    const bool grow_with_rows = kRowsOfFullGroup * groups > rows;
+    return (grow_with_rows ? groups * most_rows / rows : groups) <= kFewValues;
   }
 
-  Vector<Key*> FindKeys(MaySpan may_span) {
-    Vector<std::array<Node*, 2>> equalities;
-    List* seeds = NIL;
-    for (Node* condition : Each(AllConditions(plan_))) {
-      if (const auto sides = Equated(condition)) equalities.push_back(*sides);
-    }
-    for (Rel* rel : plan_.rels()) {
-      if (const auto* group = rel->As<Group>()) seeds = list_concat(seeds, group->keys);
-      if (const auto* first = rel->As<First>()) seeds = list_concat(seeds, first->partition);
-      for (Column* column : rel->columns) {
-        if (const auto* windowed = column->As<Windowed>())
-          seeds = list_concat(seeds, windowed->window->partition);
-      }
-      const auto* operation = rel->As<SetOperation>();
-      if (operation == nullptr) continue;
-      for (const auto& [a, b] :
-           std::views::zip(Each(operation->values[0]), Each(operation->values[1])))
-        equalities.push_back({a, b});
-    }
-    for (const auto& [a, b] : equalities) seeds = lappend(seeds, a);
-    Vector<Key*> keys;
-    for (Node* seed : Each(list_union(NIL, seeds))) {
-      Key* key = New<Key>(plan_, local_, may_span);
-      const auto is_same = [&](const Key* other) {
-        return std::ranges::equal(key->of_part(), other->of_part(), equal);
-      };
-      if (key->Grow(seed, equalities) && std::ranges::none_of(keys, is_same)) keys.push_back(key);
-    }
-    return keys;
-  }
-
-  // Whether it has one part, under windows and filters. All its rows can then go to one node.
-  bool OnlyRanks(Rel& rel) const {
-    if (IsPart(rel)) return true;
-    const auto* join = rel.As<Join>();
-    const Vector<Rel*> inputs = InputsOf(rel);
-    const auto* group = rel.As<Group>();
-    if (rel.As<FullJoin>() != nullptr || rel.As<SetOperation>() != nullptr ||
-        (group != nullptr && group->keys == NIL) ||
-        (join != nullptr && join->members.front().is_optional))
-      return false;
-    const auto has_facts = [](Rel* input) { return HasFacts(*input); };
-    return has_facts(inputs.front()) && std::ranges::count_if(inputs, has_facts) == 1 &&
-           OnlyRanks(*inputs.front());
-  }
-
-  // Whether it takes the first rows of one part, which are ranked in that same order. The nodes can
-  // apply that limit before the ranks.
-  bool LimitsRanks(Rel& rel) const {
-    const auto* first = rel.As<First>();
-    if (first == nullptr || first->partition != NIL || first->input->As<Window>() == nullptr ||
-        !IsPart(*InputsOf(*first->input).front()))
-      return false;
-    return std::ranges::all_of(first->input->columns, [&](Column* column) {
-      const auto* windowed = column->As<Windowed>();
+  // Above an exchange a probe repeats it, so it pays only for large partitions. ntile settles ties
+  // by lots that follow from the keys' encoding, which a later exchange may change.
+  void ChooseProbes(Rel& rel) const {
+    for (Column* column : rel.columns) {
+      auto* windowed = column->As<Windowed>();
       const auto* call = windowed != nullptr ? As<WindowFunc>(windowed->call) : nullptr;
-      return call != nullptr && IsRank(*call) && windowed->window->partition == NIL &&
-             std::ranges::equal(windowed->window->order, first->order, equal, &SortKey::value,
-                                &SortKey::value);
-    });
+      if (windowed == nullptr || plan_.has_copies || (call != nullptr && call->winfnoid == F_NTILE))
+        continue;
+      windowed->spans_entities = RowsOfPartition(rel, *windowed) > least_rows_ &&
+                                 MaySpanEntities(rel, *windowed) && IsClosed(plan_, {{&rel}});
+    }
   }
 
-  // How many rows PostgreSQL would otherwise work on. It could have groups made on the nodes, and
-  // the smaller side of a join gathered.
-  double Burden(Rel& rel) const {
-    if (IsPart(rel) || !HasFacts(rel)) return 0;
-    if (LimitsRanks(rel)) return RowsOf(rel);
-    double most = 0;
-    Vector<double> sizes;
-    for (Rel* input : InputsOf(rel)) {
-      most = std::max(most, Burden(*input));
-      if (HasFacts(*input)) sizes.push_back(RowsOf(*input));
+  // It is no use unless all the functions of a partition can be. That also keeps together those
+  // which must agree on the order of tied rows.
+  void ChooseRanges(Rel& rel) const {
+    Vector<Windowed*> all;
+    for (Column* column : rel.columns) {
+      auto* windowed = column->As<Windowed>();
+      if (windowed != nullptr && !windowed->spans_entities) all.push_back(windowed);
     }
-    std::ranges::sort(sizes, std::greater());
-    const auto* operation = rel.As<SetOperation>();
-    if (rel.As<Window>() != nullptr || rel.As<First>() != nullptr)
-      return std::max(most, RowsOf(rel));
-    return sizes.size() < 2 || operation != nullptr ? most : std::max(most, sizes[1]);
+    if (all.empty() || least_rows_ == 0 || !IsEnabled(PlannerPass::kSplitWindows) ||
+        !IsClosed(plan_, {{&rel}}))
+      return;
+    for (Windowed* windowed : all) {
+      const auto needs_whole = [&](const Windowed* other) {
+        return !CanSplit(*other) &&
+               list_difference(other->window->partition, windowed->window->partition) == NIL;
+      };
+      const double rows = RowsOfPartition(rel, *windowed);
+      const double least =
+          least_rows_ * kSplitFrom * (RowsOf(rel) < kFewPartitions * rows ? 1 : 10);
+      if (rows > least && std::ranges::none_of(all, needs_whole))
+        windowed->ranges = std::llround(std::min(rows / least_rows_, kMostRanges));
+    }
+    // The estimates may be far too low, so it is made ready to split where that costs nothing.
+    if (plan_.has_copies || !IsLastToExchange(*plan_.root, rel)) return;
+    const auto is_hindered = [&](const Windowed* own) {
+      return std::ranges::any_of(all, [&](const Windowed* other) {
+        const List* keys = other->window->partition;
+        const bool is_apart = list_difference(keys, own->window->partition) != NIL &&
+                              list_difference(own->window->partition, keys) != NIL;
+        return !is_apart && (!CanSplit(*other) || !SortAlike(*own->window, *other->window));
+      });
+    };
+    for (Windowed* windowed : all) {
+      if (windowed->ranges == 0 && !is_hindered(windowed)) windowed->ranges = 1;
+    }
   }
 
-  // A subquery that only equates the keys can be a look-up in its groups.
-  double Burden(std::span<Key* const> keys) const {
-    double most = Burden(*plan_.root);
-    for (Column* column : local_.other_subqueries) {
-      Rel* rows = column->As<Subquery>()->rows;
-      while (HasFacts(*rows) && !IsPart(*rows) && rows->As<Join>() == nullptr)
-        rows = InputsOf(*rows).front();
-      const auto* join = HasFacts(*rows) ? rows->As<Join>() : nullptr;
-      if (join == nullptr) continue;
-      List* own = NIL;
-      for (const Key* key : keys) own = lappend(own, key->of_part().front());
-      const bool only_equates = std::ranges::all_of(
-          Each(join->conditions), [](Node* test) { return Equated(test).has_value(); });
-      const double groups = estimates_.GroupsOf(own, RowsOf(*rows));
-      if (!only_equates || groups > kMostGatheredRows) most = std::max(most, RowsOf(*rows));
+  // Members are joined from left to right, and each needs a key in common with those before it.
+  void LinkMembers(Join& join) {
+    const auto must_stay = [&](const Join::Member& member) {
+      return member.is_optional || !IsClosed(plan_, {{member.rows}});
+    };
+    if (join.members.size() < 3 || plan_.has_copies || std::ranges::any_of(join.members, must_stay))
+      return;
+    Vector<Rel*> so_far;
+    const auto is_linked = [&](const Join::Member& member) {
+      Vector<Rel*> all = so_far;
+      all.push_back(member.rows);
+      return std::ranges::any_of(Each(join.conditions), [&](Node* condition) {
+        return AsEquality(condition) && IsClosed(plan_, all, condition) &&
+               !IsClosed(plan_, so_far, condition) && !IsClosed(plan_, {{member.rows}}, condition);
+      });
+    };
+    for (auto next = join.members.begin(); next != join.members.end(); ++next) {
+      const auto linked = std::find_if(next, join.members.end(), is_linked);
+      if (linked != join.members.end()) std::rotate(next, linked, linked + 1);
+      so_far.push_back(next->rows);
     }
-    return most;
+    for (LocalPart& part : local_.parts) {
+      const auto moved = std::ranges::find(join.members, part.rel, &Join::Member::rows);
+      if (moved != join.members.end()) part.place = &moved->rows;
+    }
   }
 
   Plan& plan_;
@@ -366,9 +266,9 @@ class Repartitioning {
 void Repartition(Plan& plan) {
   GiveEntitiesToLists(plan);
   if (plan.rels().size() > kMostOperators || !HasFacts(*plan.root) ||
-      std::ranges::any_of(plan.columns(), &Column::As<Drawn>) || !Repartitioning(plan).Run()) {
-    plan.Refuse(kLeftToOthers, {});
-  }
+      (plan.reader.heeds_order && FiltersBranches(*plan.root)))
+    return plan.Refuse(kLeftToOthers, {});
+  Repartitioning(plan).Run();
 }
 
 }  // namespace shellcube::postgres::logical

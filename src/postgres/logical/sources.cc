@@ -37,7 +37,7 @@ void PassDown(const Plan& plan, Rel& rel, List* conditions, Vector<List*>& above
       PassDown(plan, *member.rows, member.is_optional ? member.on : conditions, above);
     return;
   }
-  if (rel.As<Exchange>() == nullptr)
+  if (rel.As<Local>() == nullptr)
     conditions = rel.As<Derived>() != nullptr ? AsList(Below(plan, rel, AsNode(conditions))) : NIL;
   for (Rel* input : InputsOf(rel)) PassDown(plan, *input, conditions, above);
 }

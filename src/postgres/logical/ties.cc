@@ -52,7 +52,7 @@ class Ties {
   static Proof Prove(Rel& /*rel*/, Gathered& /*gathered*/) { return {}; }
   static Proof Prove(Rel& /*rel*/, Generated& /*generated*/) { return {}; }
   Proof Prove(Rel& /*rel*/, Derived& derived) { return Prove(*derived.input); }
-  static Proof Prove(Rel& /*rel*/, Exchange& /*exchange*/) { return {}; }
+  static Proof Prove(Rel& /*rel*/, Local& /*local*/) { return {}; }
   Proof Prove(Rel& /*rel*/, Sort& sort) { return Prove(*sort.input); }
 
   Proof Prove(Rel& rel, Group& group) {
@@ -106,6 +106,15 @@ class Ties {
     return {.assumed = assumed};
   }
 
+  // It is closed, so whatever the second side is bound to is the first side's entity.
+  Proof Prove(Rel& rel, Recursion& recursion) {
+    const auto& [first, later] = recursion.sides;
+    Prove(*first);
+    if ((!Prove(*later).is_bound && HasFacts(*later)) || !HasFacts(*first))
+      plan_.Refuse(kUntiedRecursion, rel.part);
+    return {};
+  }
+
   Proof Prove(Rel& rel, FullJoin& join) {
     const auto& [left, right] = join.sides;
     const std::array sides{Prove(*left), Prove(*right)};
@@ -142,11 +151,7 @@ class Ties {
 
   // What spans entities is computed once, so it mustn't depend on any row outside it.
   [[nodiscard]] bool CanSpan(std::span<Rel* const> rels, List* conditions = NIL) const {
-    if (!plan_.takes_steps) return false;
-    Reach reach(plan_);
-    for (Rel* rel : rels) reach.Add(*rel);
-    reach.Add(AsNode(conditions));
-    return reach.is_closed();
+    return plan_.takes_steps && IsClosed(plan_, rels, AsNode(conditions));
   }
 
   void DropTies(List*& conditions) {

@@ -22,8 +22,7 @@ Request Lowering::Finish(Request results) {
     *list = AsList(Value(AsNode(*list)));
   for (Node* output : Each(plan_.failed() ? NIL : results.outputs)) {
     const auto* call = As<Aggref>(output);
-    if (call != nullptr && (!StatisticOf(*call) || DependsOnFacts(AsNode(call->aggdirectargs))))
-      Refuse(Describe(draft_, output));
+    if (call != nullptr && !SuitsGroups(*call)) Refuse(Describe(draft_, output));
   }
   if (plan_.failed()) return results;
   results.table = plan_.table;

@@ -66,7 +66,8 @@ class Lowering {
   Rows RowsOf(Rel& rel, const Window& window);
   Rows RowsOf(Rel& rel, const Sort& sort);
   Rows RowsOf(Rel& rel, const SetOperation& operation);
-  Rows RowsOf(Rel& rel, const Exchange& exchange);
+  Rows RowsOf(Rel& rel, const Recursion& recursion);
+  Rows RowsOf(Rel& rel, const Local& local);
   void RequireLocal(const Rel& rel);
 
   // joins.cc
@@ -103,6 +104,7 @@ class Lowering {
   Node* ValueOf(Column& column, const Nullable& nullable);
   Node* ValueOf(Column& column, const Subquery& subquery);
   Node* ValueOf(Column& column, const Outer& outer);
+  Node* ValueOf(Column& column, const Carried& carried);
   Node* ValueOf(Column& column, const Drawn& drawn);
   Node* AggregateOver(const Aggref& call, const Rows& rows);
   // Its call is evaluated on the facts of `scan`, and its bounds on the row that reads it.

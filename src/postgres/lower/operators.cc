@@ -45,9 +45,14 @@ Rows Lowering::RowsOf(Rel& rel, const Group& group) {
           .scan = rows.scan};
 }
 
-Rows Lowering::RowsOf(Rel& /*rel*/, const Exchange& exchange) {
+Rows Lowering::RowsOf(Rel& /*rel*/, const Recursion& /*recursion*/) {
+  Refuse(kUntiedRecursion);
+  return {};
+}
+
+Rows Lowering::RowsOf(Rel& /*rel*/, const Local& local) {
   Refuse(kUntiedJoin);
-  return RowsOf(*exchange.input);
+  return RowsOf(*local.input);
 }
 
 Rows Lowering::RowsOf(Rel& rel, const SetOperation& operation) {

@@ -80,6 +80,10 @@ Node* Lowering::ValueOf(Column& /*column*/, const Subquery& subquery) {
 
 Node* Lowering::ValueOf(Column& /*column*/, const Outer& outer) { return Value(outer.value); }
 
+Node* Lowering::ValueOf(Column& /*column*/, const Carried& /*carried*/) {
+  return Refuse(kUntiedRecursion);
+}
+
 Node* Lowering::ValueOf(Column& /*column*/, const Drawn& /*drawn*/) { return Refuse("random()"); }
 
 Node* Lowering::Add(const EntityAggregate& aggregate, const Rel* scan) {

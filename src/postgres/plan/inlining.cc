@@ -1,11 +1,11 @@
 #include "postgres/plan/inlining.h"
 
 #include "postgres/plan/scan_entry.h"
+#include "postgres/plan/subqueries.h"
 #include "postgres/plan/switches.h"
 #include "postgres/plan/tables.h"
 #include "postgres/properties.h"
-#include "postgres/session/retyping.h"
-#include "postgres/session/widening.h"
+#include "postgres/session/row_types.h"
 
 extern "C" {
 #include <parser/parse_type.h>
@@ -66,6 +66,70 @@ bool SuitsSteps(const CommonTableExpr& with) {
          ReadsFacts(with.ctequery) && (with.cterefcount == 1 || IsRepeatable(with.ctequery));
 }
 
+// Marks the queries that AsSubquery makes. PostgreSQL no longer uses it.
+constexpr QuerySource kOfRecursion = QSRC_PARSER;
+
+bool ReadsOtherWith(Node* node) {
+  if (const auto* entry = As<RangeTblEntry>(node))
+    return entry->rtekind == RTE_CTE && !entry->self_reference;
+  return AnyChildWithQueries(node, ReadsOtherWith, QTW_EXAMINE_RTES_BEFORE);
+}
+
+// The names of the recursive queries that PostgreSQL may stop reading early, under an unsorted
+// LIMIT or an EXISTS. That may be all that ends them.
+List* PartlyReadRecursions(Node* statement) {
+  List* partly_read = NIL;
+  List* recursions = NIL;
+  const auto visit = [&](this auto self, Node* node, bool may_stop) -> void {
+    if (const auto* entry = As<RangeTblEntry>(node)) {
+      if (may_stop && entry->rtekind == RTE_CTE && !entry->self_reference)
+        partly_read = list_append_unique(partly_read, makeString(entry->ctename));
+      return;
+    }
+    if (IsA(node, CommonTableExpr)) {
+      const auto* with = castNode(CommonTableExpr, node);
+      may_stop = list_member(partly_read, makeString(with->ctename));
+      if (may_stop && with->cterecursive)
+        recursions = list_append_unique(recursions, makeString(with->ctename));
+    } else if (const auto* link = As<SubLink>(node)) {
+      may_stop = link->subLinkType == EXISTS_SUBLINK && !contain_vars_of_level(link->subselect, 1);
+    } else if (const auto* query = As<Query>(node)) {
+      may_stop = (may_stop || query->limitCount != nullptr) && query->sortClause == NIL &&
+                 !IsGrouped(*query);
+    }
+    ForEachChildWithQueries(
+        node, [&](Node* child) { self(child, may_stop); }, QTW_EXAMINE_RTES_BEFORE);
+  };
+  for (int known = -1; known < list_length(partly_read);) {
+    known = list_length(partly_read);
+    visit(statement, false);
+  }
+  return recursions;
+}
+
+// A WITH query that isn't recursive, and selects all of that one. Null unless steps may take it.
+CommonTableExpr* AsSubquery(const CommonTableExpr& with) {
+  if (!IsEnabled(PlannerPass::kRecursion) || !ReadsFacts(with.ctequery)) return nullptr;
+  Query* all = makeNode(Query);
+  all->commandType = CMD_SELECT;
+  all->querySource = kOfRecursion;
+  all->canSetTag = all->hasRecursive = true;
+  all->cteList = ListOf(Copy(Shallow(&with)));
+  ParseState* parser = make_parsestate(nullptr);
+  ParseNamespaceItem* item =
+      addRangeTableEntryForCTE(parser, Nth<CommonTableExpr>(all->cteList, 0), 0,
+                               makeRangeVar(nullptr, with.ctename, -1), true);
+  addNSItemToQuery(parser, item, true, true, true);
+  all->targetList = expandNSItemAttrs(parser, item, 0, false, -1);
+  all->rtable = parser->p_rtable;
+  all->jointree = makeFromExpr(parser->p_joinlist, nullptr);
+  if (RecursionIn(*all) == nullptr) return nullptr;
+  CommonTableExpr* plain = Shallow(&with);
+  plain->ctequery = AsNode(all);
+  plain->cterecursive = false;
+  return plain;
+}
+
 bool HasRiskyCondition(Node* node) {
   Node* condition = nullptr;
   if (const auto* list = As<FromExpr>(node)) condition = list->quals;
@@ -102,18 +166,19 @@ std::size_t ReadersOf(Node* node, const CommonTableExpr& with, int depth) {
 
 // Without `stored`, it takes only those that any plan evaluates alike. Copies use up `room`.
 void Inline(Node* node, std::optional<const List*> stored, std::size_t& room) {
-  if (auto* query = As<Query>(node); query != nullptr) {
+  if (auto* query = As<Query>(node); query != nullptr && query->querySource != kOfRecursion) {
     for (auto* with : Each<CommonTableExpr>(list_copy(query->cteList))) {
       const bool needs_steps = !ShouldInline(*with);
-      if (needs_steps &&
-          (!stored || !SuitsSteps(*with) || list_member(*stored, makeString(with->ctename))))
+      const CommonTableExpr* taken = with->cterecursive && stored ? AsSubquery(*with) : with;
+      if (needs_steps && (!stored || taken == nullptr || !SuitsSteps(*taken) ||
+                          list_member(*stored, makeString(with->ctename))))
         continue;
       const std::size_t readers = ReadersOf(node, *with, -1);
       const std::size_t growth = readers > 1 ? (readers - 1) * SizeOf(with->ctequery) : 0;
       if (growth > room) continue;
       room -= growth;
       query->cteList = list_delete_ptr(query->cteList, with);
-      Substitute(node, *with, IsStored(*with) && HasRiskyCondition(node), needs_steps, -1);
+      Substitute(node, *taken, IsStored(*with) && HasRiskyCondition(node), needs_steps, -1);
     }
   }
   ForEachChildWithQueries(node, [&](Node* child) { Inline(child, stored, room); });
@@ -134,10 +199,10 @@ void InlineFunctions(Node* node, PlannerGlobal& dependencies) {
   PlannerInfo root{.type = T_PlannerInfo, .glob = &dependencies};
   RangeTblEntry* simplified = Shallow(entry);
   simplified->functions = AsList(eval_const_expressions(&root, AsNode(entry->functions)));
+  CheckSignatureIsCurrent(call->funcid);
   Query* body = inline_set_returning_function(&root, simplified);
   if (body == nullptr) return;
   InlineFunctions(AsNode(body), dependencies);
-  CheckFillsItsRows(call->funcid, body);
   // A view's entry has no names for the columns that the rows have gained since.
   while (list_length(entry->eref->colnames) < ExecCleanTargetListLength(body->targetList))
     entry->eref->colnames = lappend(entry->eref->colnames, makeString(pstrdup("?column?")));
@@ -166,7 +231,7 @@ void InlineWithQueries(Query& query, std::size_t most_size) {
 
 void InlineForSteps(Query& query, const List* stored, std::size_t most_size) {
   std::size_t room = RoomIn(query, most_size);
-  Inline(AsNode(&query), stored, room);
+  Inline(AsNode(&query), list_concat(PartlyReadRecursions(AsNode(&query)), stored), room);
 }
 
 bool HasWithQueries(Node* node) {
@@ -176,6 +241,28 @@ bool HasWithQueries(Node* node) {
 
 bool NeedsSteps(const RangeTblEntry& entry) {
   return entry.rtekind == RTE_SUBQUERY && entry.enrname != nullptr;
+}
+
+const CommonTableExpr* RecursionIn(const Query& query) {
+  if (query.querySource != kOfRecursion || list_length(query.cteList) != 1 ||
+      list_length(query.rtable) != 1 || query.hasSubLinks)
+    return nullptr;
+  const auto& with = *Nth<CommonTableExpr>(query.cteList, 0);
+  const Query& body = *As<Query>(with.ctequery);
+  const auto* operation = As<SetOperationStmt>(body.setOperations);
+  const auto* later = operation != nullptr ? As<RangeTblRef>(operation->rarg) : nullptr;
+  if (!with.cterecursive || !Reads(*Nth<RangeTblEntry>(query.rtable, 0), with, 0) ||
+      later == nullptr || !operation->all || body.cteList != NIL || with.search_clause != nullptr ||
+      with.cycle_clause != nullptr)
+    return nullptr;
+  const Query& round = *rt_fetch(later->rtindex, body.rtable)->subquery;
+  const auto is_itself = [&](const RangeTblEntry* entry) { return Reads(*entry, with, 2); };
+  Node* whole = AsNode(Shallow(&query));
+  const bool suits = IsPlainSelect(round) && !IsGrouped(round) && round.distinctClause == NIL &&
+                     round.sortClause == NIL && round.setOperations == nullptr &&
+                     std::ranges::any_of(Each<RangeTblEntry>(round.rtable), is_itself) &&
+                     !ReadsOtherWith(with.ctequery) && !ReachesOut(whole) && IsRepeatable(whole);
+  return suits ? &with : nullptr;
 }
 
 char* CopyLeftIn(Node* node) {

@@ -27,6 +27,9 @@ bool HasWithQueries(Node* node);
 void InlineForSteps(Query& query, const List* stored, std::size_t most_size);
 // Whether the entry is such a copy.
 bool NeedsSteps(const RangeTblEntry& entry);
+// The WITH RECURSIVE that is all that the query selects from, if each of its rows leads to the next
+// ones by itself, and it reads nothing from outside. Otherwise null.
+const CommonTableExpr* RecursionIn(const Query& query);
 // The name of one that is still in the query, or else null.
 char* CopyLeftIn(Node* node);
 

@@ -27,12 +27,12 @@ std::optional<std::int64_t> MostAllowed(const OpExpr& test) {
 }
 
 // For n IN (1, 2).
-std::optional<UpperLimit> LimitOfList(const ScalarArrayOpExpr& test) {
-  std::optional<UpperLimit> widest;
+std::optional<UpperBound> BoundOfList(const ScalarArrayOpExpr& test) {
+  std::optional<UpperBound> widest;
   if (!test.useOr || !IsA(Nth(test.args, 1), ArrayExpr)) return widest;
   for (Node* element : Each(Nth<ArrayExpr>(test.args, 1)->elements)) {
-    const std::optional<UpperLimit> limit =
-        AsUpperLimit(AsNode(make_opclause(test.opno, BOOLOID, false, Nth<Expr>(test.args, 0),
+    const std::optional<UpperBound> limit =
+        AsUpperBound(AsNode(make_opclause(test.opno, BOOLOID, false, Nth<Expr>(test.args, 0),
                                           AsExpr(element), InvalidOid, InvalidOid)));
     if (!limit) return std::nullopt;
     if (!widest || limit->most > widest->most) widest = limit;
@@ -139,13 +139,20 @@ bool IsRank(const WindowFunc& call) {
          call.winfnoid == F_DENSE_RANK_;
 }
 
-std::optional<UpperLimit> AsUpperLimit(Node* condition) {
-  if (const auto* list = As<ScalarArrayOpExpr>(condition)) return LimitOfList(*list);
+std::optional<UpperBound> AsUpperBound(Node* condition) {
+  if (const auto* list = As<ScalarArrayOpExpr>(condition)) return BoundOfList(*list);
   const OpExpr* test = BinaryOperation(condition);
   if (test != nullptr && !contain_var_clause(Nth(test->args, 0))) test = Commuted(*test);
-  auto* column = test != nullptr ? As<Var>(strip_implicit_coercions(Nth(test->args, 0))) : nullptr;
-  const std::optional<std::int64_t> most = column != nullptr ? MostAllowed(*test) : std::nullopt;
-  return most ? std::optional(UpperLimit{column, *most}) : std::nullopt;
+  Node* value = test != nullptr ? strip_implicit_coercions(Nth(test->args, 0)) : nullptr;
+  const bool may_be_rank = value != nullptr && (IsA(value, Var) || exprType(value) == INT8OID);
+  const std::optional<std::int64_t> most = may_be_rank ? MostAllowed(*test) : std::nullopt;
+  return most ? std::optional(UpperBound{value, *most}) : std::nullopt;
+}
+
+std::optional<UpperLimit> AsUpperLimit(Node* condition) {
+  const std::optional<UpperBound> bound = AsUpperBound(condition);
+  auto* column = bound ? As<Var>(bound->value) : nullptr;
+  return column != nullptr ? std::optional(UpperLimit{column, bound->most}) : std::nullopt;
 }
 
 std::optional<RankTest> FindRankTest(const List* conditions, int index, const Query& subquery) {

@@ -10,11 +10,18 @@ bool HasWindows(Node* node);
 // Whether it is row_number, rank or dense_rank.
 bool IsRank(const WindowFunc& call);
 
+struct UpperBound {
+  Node* value;
+  std::int64_t most;
+};
+// If the condition holds an integer to a positive constant or less.
+std::optional<UpperBound> AsUpperBound(Node* condition);
+
 struct UpperLimit {
   Var* column;
   std::int64_t most;
 };
-// If the condition holds a column of integers to a positive constant or less.
+// The same, if it is a column.
 std::optional<UpperLimit> AsUpperLimit(Node* condition);
 
 struct RankTest {

@@ -46,6 +46,33 @@ bool HasAnyValue(Node* node) {
   return (call != nullptr && call->aggfnoid == F_ANY_VALUE) || AnyChild(node, HasAnyValue);
 }
 
+// Gives each branch of a set operation the types of its result. As in PostgreSQL, a value passes
+// through those of each operation above it, which `types` lists from the inside out.
+void CastBranches(const Query& query, Node* operation, List* types) {
+  if (const auto* node = As<SetOperationStmt>(operation)) {
+    types = lcons(node->colTypes, list_copy(types));
+    CastBranches(query, node->larg, types);
+    return CastBranches(query, node->rarg, types);
+  }
+  Query*& branch = rt_fetch(As<RangeTblRef>(operation)->rtindex, query.rtable)->subquery;
+  const auto has_them = [&](List* own) {
+    return tlist_same_datatypes(branch->targetList, own, true);
+  };
+  if (std::ranges::all_of(Each<List>(types), has_them)) return;
+  IncrementVarSublevelsUp(AsNode(branch), 1, 1);
+  const List* targets = branch->targetList;
+  branch = SelectFromSubquery(branch);
+  branch->targetList = NIL;
+  for (auto* target : Each<TargetEntry>(targets)) {
+    if (target->resjunk) continue;
+    Node* value = AsNode(makeVarFromTargetEntry(1, target));
+    for (const List* own : Each<List>(types))
+      value = CastTo(list_nth_oid(own, target->resno - 1), value);
+    branch->targetList = lappend(
+        branch->targetList, makeTargetEntry(AsExpr(value), target->resno, target->resname, false));
+  }
+}
+
 // Replaces one entry of a query by its groups. They have its columns in the same places, with NULLs
 // for those that aren't keys, and then partial aggregates.
 class PartialGroups {
@@ -242,13 +269,11 @@ class PartialGroups {
 
     // The groups of a UNION ALL are those of its branches. PostgreSQL adds them up anyway.
     Query* all = Copy(entry_.subquery);
+    CastBranches(*all, all->setOperations, NIL);
     const Query* groups = nullptr;
     for (auto* branch : Each<RangeTblEntry>(all->rtable)) {
       Query* from_branch = SelectFrom(*all, branch, nullptr);
       from_branch->hasSubLinks = query_.hasSubLinks;
-      if (!tlist_same_datatypes(branch->subquery->targetList,
-                                As<SetOperationStmt>(all->setOperations)->colTypes, true))
-        return nullptr;
       groups = branch->subquery = GroupsOf(from_branch, conditions);
       if (groups == nullptr) return nullptr;
       branch->eref->colnames = ColumnNames(*groups);

@@ -3,13 +3,13 @@
 #include "postgres/bind/known_fields.h"
 #include "postgres/execute/fallback.h"
 #include "postgres/harmless.h"
+#include "postgres/plan/added_aggregates.h"
 #include "postgres/plan/entity_counts.h"
 #include "postgres/plan/exact_aggregates.h"
 #include "postgres/plan/foreign_paths.h"
 #include "postgres/plan/inlining.h"
 #include "postgres/plan/joined_table.h"
 #include "postgres/plan/limits.h"
-#include "postgres/plan/medians.h"
 #include "postgres/plan/modifiers.h"
 #include "postgres/plan/obstacles.h"
 #include "postgres/plan/own_order.h"
@@ -24,8 +24,9 @@
 #include "postgres/plan/switches.h"
 #include "postgres/plan/table_sizes.h"
 #include "postgres/plan/tables.h"
+#include "postgres/session/dropped_columns.h"
+#include "postgres/session/earlier_tables.h"
 #include "postgres/session/policies.h"
-#include "postgres/session/widening.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -100,6 +101,11 @@ bool HasSubqueryOfFacts(Query& query) {
   return IsEnabled(PlannerPass::kEntitySteps) && ReadsFacts(AsNode(&query));
 }
 
+bool HasSelfReference(Node* node) {
+  if (const auto* entry = As<RangeTblEntry>(node)) return entry->self_reference;
+  return AnyChildWithQueries(node, HasSelfReference, QTW_EXAMINE_RTES_BEFORE);
+}
+
 void Push(Query& query, bool ignores_repeats) {
   if (!IsKnownRoot(query)) return;
   // Above its groups, such a subquery would be a request for each.
@@ -118,7 +124,11 @@ void Push(Query& query, bool ignores_repeats) {
   // With neither keys nor aggregates, PostgreSQL doesn't read the rows at all.
   if (IsGrouped(query) && !query.hasAggs && query.groupClause == NIL) return;
   if (query.setOperations != nullptr) {
-    if (list_length(query.targetList) == 1 && PushWrapped(query)) return;
+    // These can be far smaller than their sides.
+    const bool compares = As<SetOperationStmt>(query.setOperations)->op != SETOP_UNION;
+    // A recursion's own UNION has to stay one.
+    const bool recurses = HasSelfReference(AsNode(&query)) && ReachesOut(AsNode(&query));
+    if ((list_length(query.targetList) == 1 || compares) && !recurses && PushWrapped(query)) return;
     LimitBranches(query);
     return GroupBranches(query, query.setOperations, ignores_repeats && IsPlainSelect(query));
   }
@@ -134,6 +144,8 @@ void Push(Query& query, bool ignores_repeats) {
   if (IsGrouped(query) || query.distinctClause != NIL || query.hasWindowFuncs) {
     if (IsEnabled(PlannerPass::kCountEntities)) CountEntitiesInstead(query);
     if (IsGrouped(query) && PushDistinctOn(query)) return;
+    if (query.groupClause != NIL && query.hasWindowFuncs && IsTop(query) && PushWrapped(query))
+      return;
     obstacle = PushGrouping(query);
     if (obstacle == nullptr) return;
     if (!IsGrouped(query) &&
@@ -244,7 +256,8 @@ Query* Pushed(Query* query, std::size_t most_size) {
     InlineForSteps(*trial, stored, most_size);
     PushEverywhere(*trial);
     char* left = CopyLeftIn(AsNode(trial));
-    if (left == nullptr) return trial;
+    // A part of a trial may be planned by itself, with the copies that it already has.
+    if (left == nullptr || list_member(stored, makeString(left))) return trial;
     stored = lappend(stored, makeString(left));
   }
   SimplifySortedPicks(AsNode(query));
@@ -286,9 +299,10 @@ PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListI
   PlannerGlobal dependencies{.type = T_PlannerGlobal};
   PlannedStmt* plan = WithTableSizes([&] {
     InlineFunctions(AsNode(query), dependencies);
-    NoteRowValues(AsNode(query), dependencies);
+    ReadPresentTables(AsNode(query));
+    RemoveDroppedColumns(*query);
     if (!ReadsFacts(AsNode(query))) return next_planner(query, source, options, parameters);
-    SpellOutMedians(AsNode(query));
+    SpellOutAggregates(AsNode(query));
     // A fallback would stream the facts.
     if (const std::uint32_t least = LatestPolicies()->min_participants()) {
       MaskSmallCounts(*query, least, parameters);

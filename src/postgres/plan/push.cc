@@ -1,7 +1,6 @@
 #include "postgres/plan/push.h"
 
 #include "postgres/bind/binder.h"
-#include "postgres/compile/hashes.h"
 #include "postgres/logical/estimates.h"
 #include "postgres/logical/order.h"
 #include "postgres/plan/entity_counts.h"
@@ -9,6 +8,7 @@
 #include "postgres/plan/own_order.h"
 #include "postgres/plan/scan_entry.h"
 #include "postgres/plan/settle.h"
+#include "postgres/plan/sorted_picks.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/switches.h"
 #include "postgres/plan/tables.h"
@@ -37,10 +37,8 @@ Node* ReplaceOwn(Node* node, Index depth, const Replace& replace) {
   return MapChildren(node, [&](Node* child) { return ReplaceOwn(child, inner, replace); });
 }
 
-// Lets the cluster drop rows that LIMIT would. `targets` are in terms of the scan. A `leading` key
-// never sorts against the query's first one.
-void OfferLimit(const Query& query, List* targets, Binder& binder, Request& request,
-                std::optional<int> leading = std::nullopt) {
+// Lets the cluster drop rows that LIMIT would. `targets` are in terms of the scan.
+void OfferLimit(const Query& query, List* targets, Binder& binder, Request& request) {
   List* limit = ListOf(query.limitCount);
   if (query.limitOffset != nullptr) limit = lappend(limit, query.limitOffset);
   if (query.limitCount == nullptr || !WindowsIgnoreLaterRows(query) || query.hasTargetSRFs ||
@@ -48,11 +46,7 @@ void OfferLimit(const Query& query, List* targets, Binder& binder, Request& requ
       !IsEnabled(PlannerPass::kOfferLimit)) {
     return;
   }
-  if (leading) {
-    request.order = ListOf(Shallow(Nth<SortGroupClause>(query.sortClause, 0)));
-    Nth<SortGroupClause>(request.order, 0)->tleSortGroupRef = static_cast<Index>(*leading);
-  }
-  for (auto* clause : Each<SortGroupClause>(leading ? NIL : query.sortClause)) {
+  for (auto* clause : Each<SortGroupClause>(query.sortClause)) {
     // Rows that only rounding has tied mustn't matter to a later key.
     const bool may_tie =
         clause == llast(query.sortClause) && query.limitOption != LIMIT_OPTION_WITH_TIES;
@@ -64,21 +58,9 @@ void OfferLimit(const Query& query, List* targets, Binder& binder, Request& requ
   }
   if (query.sortClause == NIL || request.order != NIL) {
     request.limit = AsList(binder.Value(AsNode(limit)));
-    request.drops_ties = !leading && query.limitOption != LIMIT_OPTION_WITH_TIES &&
+    request.drops_ties = query.limitOption != LIMIT_OPTION_WITH_TIES &&
                          list_length(request.order) == list_length(query.sortClause);
   }
-}
-
-// Lets the cluster drop rows by the first digits of the digest that they are sorted by, which the
-// nodes can compute. Returns whether there is one.
-bool OfferLimitByDigest(const Query& query, List* targets, Binder& binder, Request& request) {
-  SortGroupClause* order = Shallow(Nth<SortGroupClause>(query.sortClause, 0));
-  Node* digest = get_sortgroupclause_expr(order, query.targetList);
-  if (LeadingDigits(digest) == nullptr || !IsDefaultOrder(*order, TEXTOID)) return false;
-  Node* bound = binder.OptionalValue(digest);
-  if (!DependsOnFacts(bound)) return false;
-  OfferLimit(query, targets, binder, request, Intern(request.keys, LeadingDigits(bound)));
-  return true;
 }
 
 // Has the nodes compute the expression that rows are first sorted by, so that they can stop early.
@@ -150,7 +132,8 @@ void OfferGroupLimit(const Query& query, const GroupLimit& limit, List* targets,
 }
 
 bool AddsUp(const Aggref& call) {
-  return call.aggdistinct == NIL && StatisticOf(call) <= Statistic::kAverage;
+  return call.aggdistinct == NIL && StatisticOf(call) <= Statistic::kAverage &&
+         !IsOrderedPick(call) && StatisticOf(call) != Statistic::kBitXor;
 }
 
 class Grouping {
@@ -180,6 +163,7 @@ class Grouping {
         .ignores_repeats = !AnyAggregate([](const Aggref& call) { return !IgnoresRepeats(call); }),
         .heeds_order = AnyAggregate(HeedsOrder),
         .allows_flat_joins = options_.allows_flat_joins,
+        .groups = true,
         .adds_up = IsEnabled(PlannerPass::kPartialGroups) && !AnyAggregate(std::not_fn(AddsUp))};
     if (plan_.takes_steps && !plan_.failed() && !options_.is_first_try && !plan_.repartitions &&
         SuitsPartialGroups(plan_))
@@ -188,6 +172,7 @@ class Grouping {
         IsEnabled(PlannerPass::kEntitySteps) &&
         AnyAggregate([&](const Aggref& call) { return CountsEntityTuples(plan_, call); }))
       Refuse("a count of different tuples");
+    if (list_length(results.sets) == 1) ExchangeWideTuples();
     const std::optional<Request> request = Lowered(plan_, options_, results);
     if (!request) return;
     ScanInstead(query_, *request, plan_.arguments, having, nullptr);
@@ -208,6 +193,16 @@ class Grouping {
     return std::ranges::any_of(Each(outputs_), [&](Node* output) {
       return IsA(output, Aggref) && test(*As<Aggref>(output));
     });
+  }
+
+  // Other plans are refused until one with an exchange has been tried.
+  void ExchangeWideTuples() {
+    const auto part = logical::Part::Extra(&query_);
+    if (plan_.failed() || std::ranges::contains(options_.left_out, part, &logical::Refusal::part) ||
+        !AnyAggregate([&](const Aggref& call) { return CountsWideTuples(plan_, call); }))
+      return;
+    plan_.reader.counts_wide_tuples = true;
+    if (!plan_.repartitions) plan_.Refuse("a count of different tuples", part);
   }
 
   void AddKeys() {
@@ -277,7 +272,7 @@ class Grouping {
   }
 
   Node* AboveScan(Node* expression) {
-    return ReplaceOwn(expression, 0, [&](Node* node, Index depth) {
+    return ReplaceOwn(WithPicksForLists(expression), 0, [&](Node* node, Index depth) {
       if (const auto* var = As<Var>(node)) {
         const RangeTblEntry& entry = *rt_fetch(var->varno, query_.rtable);
         if (entry.rtekind != RTE_GROUP) return Refuse("a column that is not a key", node);
@@ -405,7 +400,7 @@ bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, con
   const bool is_sorted = can_stop && query.sortClause != NIL;
   if (limit != nullptr) {
     OfferGroupLimit(query, *limit, targets, binder, plan, results);
-  } else if (can_stop && !(is_sorted && OfferLimitByDigest(query, targets, binder, results))) {
+  } else if (can_stop) {
     if (is_sorted &&
         !IsA(get_sortgroupclause_expr(Nth<SortGroupClause>(query.sortClause, 0), query.targetList),
              WindowFunc))

@@ -87,7 +87,7 @@ const char* Settle(Query& query, BindOptions options, bool may_take_steps, Attem
       if (ranks && repartitions()) return nullptr;
       const logical::Refusal general = refusal_of([](BindOptions& way) { way.takes_steps = true; });
       if (general.obstacle == nullptr) return nullptr;
-      if (!ranks && general.obstacle != kLeftToOthers && repartitions()) return nullptr;
+      if (!ranks && repartitions()) return nullptr;
       if (general.obstacle != kLeftToOthers && (can_leave(general) || !can_leave(refusal)))
         refusal = general;
     }

@@ -106,18 +106,13 @@ class Source {
     }
     if (var.varlevelsup != 0 || var.varno != index_ || var.varattno <= 0)
       RefuseUnmasked("a whole row, or a column of an outer query");
-    if (inner_ != nullptr) {
-      return inner_->RoleOf(
-          *As<Var>(get_tle_by_resno(inner_->query_.targetList, var.varattno)->expr));
-    }
+    if (inner_ != nullptr) return inner_->RoleOf(Behind(var));
     const schema::ColumnRef* column = Table().Find(entry().relid, var.varattno);
     return column != nullptr ? column->role : schema::Role::kMeasure;
   }
 
   [[nodiscard]] AttrNumber AttributeOf(const Var& var) const {
-    if (inner_ == nullptr) return var.varattno;
-    return inner_->AttributeOf(
-        *As<Var>(get_tle_by_resno(inner_->query_.targetList, var.varattno)->expr));
+    return inner_ == nullptr ? var.varattno : inner_->AttributeOf(Behind(var));
   }
 
   [[nodiscard]] bool Reads(Node* node, schema::Role role) const {
@@ -189,13 +184,33 @@ class Source {
            (query.distinctClause == NIL || (may_be_distinct && !query.hasDistinctOn)) &&
            query.sortClause == NIL && query.limitCount == nullptr && query.limitOffset == nullptr &&
            query.setOperations == nullptr && query.cteList == NIL && query.rowMarks == NIL &&
-           std::ranges::all_of(Each<TargetEntry>(query.targetList), [](const TargetEntry* target) {
-             return IsA(target->expr, Var) && !target->resjunk;
+           std::ranges::all_of(Each<TargetEntry>(query.targetList), [&](const TargetEntry* target) {
+             // An earlier table gives NULL for each column that nothing reads, and casts a widened
+             // one back. Behind lets neither be read.
+             const auto* constant = As<Const>(target->expr);
+             return !target->resjunk &&
+                    (IsA(target->expr, Var) || (constant != nullptr && constant->constisnull) ||
+                     (query.distinctClause == NIL && IsCastOfColumn(AsNode(target->expr))));
            });
   }
 
  private:
+  static bool IsCastOfColumn(Node* node) {
+    const auto* cast = As<FuncExpr>(node);
+    return cast != nullptr && cast->funcformat == COERCE_EXPLICIT_CAST &&
+           cast->funcid < FirstGenbkiObjectId && IsA(Nth(cast->args, 0), Var);
+  }
+
   [[nodiscard]] RangeTblEntry& entry() const { return *rt_fetch(index_, query_.rtable); }
+
+  [[nodiscard]] const Var& Behind(const Var& var) const {
+    Node* value = AsNode(get_tle_by_resno(inner_->query_.targetList, var.varattno)->expr);
+    // Its failure would tell that one of a few people has a large value.
+    if (IsCastOfColumn(value))
+      RefuseUnmasked("a subquery's cast, as in a view from before its column was widened");
+    if (!IsA(value, Var)) RefuseUnmasked("a subquery's NULL column");
+    return *As<Var>(value);
+  }
 
   // Not the statement's snapshot: planning mustn't start a transaction's epoch.
   [[nodiscard]] const FactTable& Table() const {

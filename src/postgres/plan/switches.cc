@@ -6,11 +6,11 @@ namespace shellcube::postgres {
 namespace {
 
 constexpr auto kNames = std::to_array<std::string_view>(
-    {"inline_functions", "inline_with",  "share_limit",       "group_limits", "count_entities",
-     "partial_groups",   "narrow_joins", "entity_having",     "decorrelate",  "gather_tables",
-     "filter_gathered",  "first_rows",   "tie_entities",      "repartition",  "idle_sorts",
-     "idle_repeats",     "flat_joins",   "entity_aggregates", "entity_steps", "semi_joins",
-     "offer_limit"});
+    {"inline_functions",  "inline_with",     "recursion",    "share_limit",   "group_limits",
+     "count_entities",    "partial_groups",  "narrow_joins", "entity_having", "decorrelate",
+     "gather_tables",     "filter_gathered", "first_rows",   "rank_cutoffs",  "tie_entities",
+     "repartition",       "split_windows",   "idle_sorts",   "idle_repeats",  "flat_joins",
+     "entity_aggregates", "entity_steps",    "semi_joins",   "offer_limit"});
 static_assert(kNames.size() == std::to_underlying(PlannerPass::kOfferLimit) + 1);
 
 char* setting = nullptr;

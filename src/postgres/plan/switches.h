@@ -17,6 +17,7 @@ enum class PlannerPass : std::uint8_t {
   // On PostgreSQL's tree.
   kInlineFunctions,
   kInlineWith,
+  kRecursion,
   kShareLimit,
   kGroupLimits,
   kCountEntities,
@@ -28,8 +29,10 @@ enum class PlannerPass : std::uint8_t {
   kGatherTables,
   kFilterGathered,
   kFirstRows,
+  kRankCutoffs,
   kTieEntities,
   kRepartition,
+  kSplitWindows,
   kIdleSorts,
   kIdleRepeats,
   kFlatJoins,

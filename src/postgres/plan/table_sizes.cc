@@ -2,6 +2,7 @@
 
 #include "postgres/compile/operand.h"
 #include "postgres/plan/tables.h"
+#include "postgres/session/derived_rights.h"
 #include "postgres/session/policies.h"
 #include "postgres/session/rights.h"
 #include "postgres/session/snapshot.h"
@@ -54,7 +55,9 @@ bool MayKnow(const FactTable& facts, Oid table, std::optional<AttrNumber> attrib
           (attribute
                ? pg_attribute_aclcheck(table, *attribute, user, ACL_SELECT)
                : pg_attribute_aclcheck_all(table, user, ACL_SELECT, ACLMASK_ANY)) == ACLCHECK_OK) &&
-         !PresentPolicies().Restrict(schema) && !RunsForNarrowerUser(schema);
+         !PresentPolicies().Restrict(schema) && !RunsForNarrowerUser(schema) &&
+         (!facts.description().has_derived() ||
+          WhyHidden(facts.description().derived(), user) == nullptr);
 }
 
 double Magnitude(double number) { return std::pow(10, std::round(std::log10(number))); }
@@ -205,6 +208,11 @@ double ValuesIn(Oid table, AttrNumber attribute) {
   if (column == nullptr) return kHiddenFacts;
   const double values = ValuesOf(*facts, *column);
   return MayKnow(*facts, table, attribute) ? values : Magnitude(values);
+}
+
+int DimensionOf(Oid table, AttrNumber attribute) {
+  const schema::ColumnRef* column = NewestColumn(table, attribute).second;
+  return column != nullptr ? column->dimension : -1;
 }
 
 void SetDistinctValues(VariableStatData& column, double values) {

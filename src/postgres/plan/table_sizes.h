@@ -36,6 +36,9 @@ bool HasChosenBySize();
 // For a choice, and never to be shown.
 double ValuesIn(Oid table, AttrNumber attribute);
 
+// The position of a level's dimension, or else -1.
+int DimensionOf(Oid table, AttrNumber attribute);
+
 // Statistics that say only how many different values a column has.
 void SetDistinctValues(VariableStatData& column, double values);
 

@@ -19,6 +19,7 @@ constexpr int kMaxUnfoldedCaseArguments = 9;
 
 // A zone's changes are written out with each conversion, but unlike terms aren't all evaluated.
 constexpr int kChangesATerm = 16;
+constexpr int kWordsATerm = 256;  // Likewise for the words of a text.
 // One function in a zone takes 20 levels, so a few would pass the limit. That counts as too large.
 constexpr int kDeepestConversion = kMaxTermDepth - 24;
 
@@ -74,6 +75,7 @@ std::int64_t SizeOf(const pb::Expr& term, std::int64_t most) {
       if (depth > kDeepestConversion) return most + 1;
       size += last->map().to_size() / kChangesATerm;
     }
+    for (const pb::TextPiece& piece : last->pieces()) size += piece.words_size() / kWordsATerm;
     for (const pb::Expr& arg : last->args()) left.emplace_back(&arg, depth + 1);
   }
   return size;
@@ -122,6 +124,24 @@ Term Terms::ToDouble(Term integer, int scale) {
   pb::Expr* term = Make(pb::Expr::TO_DOUBLE, {{integer}}, true);
   term->set_value(scale);
   return term;
+}
+
+Term Terms::Shifted(pb::Expr::Op op, Term integer, Term count, int bits) {
+  pb::Expr* term = Make(op, {{integer, count}}, false);
+  term->set_value(bits);
+  return term;
+}
+
+Term Terms::Math(pb::Expr::Math function, std::initializer_list<Term> args) {
+  pb::Expr* term = Make(pb::Expr::MATH, args, true);
+  term->set_value(function);
+  return term;
+}
+
+Term Terms::Sum(std::span<const Term> args) {
+  if (args.size() <= 1) return args.empty() ? Constant(0) : args.front();
+  const std::size_t half = args.size() / 2;
+  return Apply(pb::Expr::ADD, {Sum(args.first(half)), Sum(args.subspan(half))});
 }
 
 Term Terms::CheckRange(Term arg, std::int64_t low, std::int64_t high) {

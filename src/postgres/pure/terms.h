@@ -37,9 +37,15 @@ class Terms {
   Term Apply(pb::Expr::Op op, std::initializer_list<Term> args);
   Term Times(Term integer, std::int64_t factor);
   Term ToDouble(Term integer, int scale);
+  // SHIFT_LEFT or SHIFT_RIGHT, of an integer of so many bits.
+  Term Shifted(pb::Expr::Op op, Term integer, Term count, int bits);
+  Term Math(pb::Expr::Math function, std::initializer_list<Term> args);
   Term CheckRange(Term arg, std::int64_t low, std::int64_t high);
   Term Case(std::span<const Branch> branches, Term otherwise);
   Term If(Term when, Term then, Term otherwise);
+  Term OrElse(Term arg, Term otherwise) { return If(IsNull(arg), otherwise, arg); }
+  // Of integers. It nests no deeper than it must.
+  Term Sum(std::span<const Term> args);
   // Values that `entries` doesn't list go to NULL. Sorts them. Requires: no `from` repeats.
   Term Lookup(Term arg, std::span<Entry> entries, bool is_double = false);
   // Numbers the distinct `values` from 0, in place. Returns a term that does the same to `arg`.

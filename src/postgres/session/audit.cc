@@ -1,9 +1,11 @@
 #include "postgres/session/audit.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <ctime>
+#include <format>
 
 #include "base/line_log.h"
 #include "gateway/lock_share.h"
@@ -34,9 +36,9 @@ constexpr int kDateLength = 10;
 constexpr std::size_t kCutBytes = 8 << 10;
 
 Descriptor log_file;
-std::string log_date;
+std::string log_path;
 bool is_name_synced = false;  // Whoever made the file may have died before it did that.
-bool has_unsynced = false;
+std::string unsynced;         // The last record, until it is durable.
 
 bool IsAudited() { return *CurrentSettings().audit_directory != '\0' && MyProcPort != nullptr; }
 
@@ -106,24 +108,41 @@ std::string_view LineOf(const Record& record, bool whole) {
   return {line->data, static_cast<std::size_t>(line->len)};
 }
 
+// Whether log_path still leads to the open file, and that has all that this session wrote. It may
+// have been renamed, deleted by a compressor, or truncated.
+bool IsInPlace() {
+  struct stat named{};
+  struct stat opened{};
+  return stat(log_path.c_str(), &named) == 0 && fstat(log_file.get(), &opened) == 0 &&
+         named.st_dev == opened.st_dev && named.st_ino == opened.st_ino &&
+         opened.st_size >= lseek(log_file.get(), 0, SEEK_CUR);
+}
+
+// False sets errno.
+bool SyncFile() {
+  struct stat opened{};
+  return fstat(log_file.get(), &opened) == 0 &&
+         AuditLogSyncs().Await(opened.st_ino, [] { return fdatasync(log_file.get()) == 0; });
+}
+
 // Backends append whole lines to one file, each with a single write. False sets errno.
 bool Append(std::string_view line) {
-  const std::string_view date = line.substr(line.find(':') + 2, kDateLength);
-  if (date != log_date) {
-    const char* path = psprintf("%s/audit-%.*s.jsonl", CurrentSettings().audit_directory,
-                                kDateLength, date.data());
-    const int file = open(path, O_RDWR | O_APPEND | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  const std::string path = std::format("{}/audit-{}.jsonl", CurrentSettings().audit_directory,
+                                       line.substr(line.find(':') + 2, kDateLength));
+  if (path != log_path || !IsInPlace()) {
+    if (!std::exchange(unsynced, {}).empty() && !SyncFile()) return false;
+    const int file = open(path.c_str(), O_RDWR | O_APPEND | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
     if (file < 0) return false;
     log_file = Descriptor(file);
-    log_date = date;
+    log_path = path;
     is_name_synced = false;
   }
   if (AuditLogIsTorn().exchange(false) && !EndLastLine(log_file)) {
     AuditLogIsTorn() = true;
     return false;
   }
+  unsynced = line;
   const ssize_t written = write(log_file.get(), line.data(), line.size());
-  has_unsynced = true;
   if (written > 0) ChargeLog(written);
   if (written == std::ssize(line) || written < 0) return written >= 0;
   AuditLogIsTorn() = true;
@@ -131,11 +150,20 @@ bool Append(std::string_view line) {
   return false;
 }
 
+// If the file was taken away before the last record was durable, the next file gets that too.
 // False sets errno.
 bool Sync() {
-  if (has_unsynced && fdatasync(log_file.get()) != 0) return false;
-  has_unsynced = false;
-  if (is_name_synced || log_date.empty()) return true;
+  while (!unsynced.empty()) {
+    CHECK_FOR_INTERRUPTS();
+    if (!SyncFile()) return false;
+    if (IsInPlace()) {
+      std::exchange(unsynced, {});
+    } else if (const std::string line = unsynced; !Append(line)) {
+      unsynced = line;
+      return false;
+    }
+  }
+  if (is_name_synced || log_path.empty()) return true;
   const Descriptor folder(open(CurrentSettings().audit_directory, O_RDONLY | O_CLOEXEC));
   return is_name_synced = folder.get() >= 0 && fsync(folder.get()) == 0;
 }

@@ -1,5 +1,4 @@
-// Keeps statements right when their foreign table's columns change under them. The gateway changes
-// those without the exclusive lock that plans rely on: see gateway/postgres/foreign_tables.h.
+// Keeps statements right while the cluster's columns have changed, and this gateway's have not yet.
 #pragma once
 
 #include "postgres/server.h"
@@ -14,12 +13,7 @@ void AnnounceChanges();
 // gateway that is behind. Requires: it is starting, and CatchUpWithRights has been called.
 void CheckNamesAreCurrent(const PlannedStmt& plan);
 
-// A plan may be started again after its table has changed. So the scan's row gets the types that
-// were planned. `keys` are the columns that the scan fills.
-void KeepPlannedTypes(ForeignScanState& scan, const List* keys);
-
-// A Var for each column that the entry was parsed with. Unlike expandRTE, it gives one for a hidden
-// column too, which a view may name. One that PostgreSQL has dropped is a NULL.
+// A Var for each column that the entry was parsed with. One that has been dropped is a NULL.
 List* ColumnsOfEntry(RangeTblEntry& entry, int varno);
 
 void InstallChangedColumnsHooks();

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include "postgres/session/traffic.h"
 #include "postgres/settings.h"
 
 namespace shellcube::postgres {
@@ -59,9 +60,7 @@ void Send(const pb::BackendRequest& request) {
 // them.
 void Abandon() {
   constexpr int kPatienceMs = 10'000;
-  pb::BackendRequest request;
-  request.mutable_cancel();
-  Send(request);
+  GiveUp();
   while (IsOpen() && !connection.outgoing.empty()) {
     pollfd watched{.fd = connection.socket.get(), .events = POLLOUT};
     const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(kPatienceMs);
@@ -155,10 +154,17 @@ std::uint64_t Connect() {
   return connection_number;
 }
 
+void Reconnect() {
+  pollfd watched{.fd = connection.socket.get(), .events = POLLRDHUP};
+  if (IsOpen() && poll(&watched, 1, 0) > 0) Close();
+  Connect();
+}
+
 bool IsCurrentConnection(std::uint64_t number) { return number == connection_number; }
 
 std::optional<Reply> TryCall(const pb::BackendRequest& request) {
-  if (request.ByteSizeLong() > kMaxRequestBytes) {
+  const std::size_t bytes = request.ByteSizeLong();
+  if (bytes > kMaxRequestBytes) {
     Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED,
           psprintf("the query's lists and look-up tables exceed %zu MiB", kMaxRequestBytes >> 20),
           "Split the longest list across several queries.");
@@ -175,6 +181,9 @@ std::optional<Reply> TryCall(const pb::BackendRequest& request) {
     PG_RE_THROW();
   }
   PG_END_TRY();
+  CountTraffic({.received_bytes = *reply ? (*reply)->attachment.size() : 0,
+                .sent_bytes = bytes,
+                .most_request_bytes = request.has_run() ? bytes : 0});
   return *reply;
 }
 
@@ -188,6 +197,19 @@ void Release(std::uint64_t number, std::uint64_t version) {
   if (!IsCurrentConnection(number)) return;
   pb::BackendRequest request;
   request.mutable_release()->set_version(version);
+  Send(request);
+}
+
+void GiveUp() {
+  pb::BackendRequest request;
+  request.mutable_cancel();
+  Send(request);
+}
+
+void ReportEndOfTransaction(std::uint64_t number) {
+  if (!IsCurrentConnection(number)) return;
+  pb::BackendRequest request;
+  request.set_end_of_transaction(true);
   Send(request);
 }
 

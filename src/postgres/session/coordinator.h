@@ -16,6 +16,8 @@ struct Reply {
 // Connects, unless there is a connection already. Returns its number. Pins last only as long as
 // the connection that made them. Raises in a process that has no client.
 std::uint64_t Connect();
+// The same, but it first closes one that the coordinator has closed, as when that was restarted.
+void Reconnect();
 bool IsCurrentConnection(std::uint64_t number);
 
 // Waits for the reply, which may be a failure. If the statement is cancelled or times out
@@ -26,6 +28,8 @@ Reply Call(const pb::BackendRequest& request);
 
 // These never raise or wait.
 void Release(std::uint64_t number, std::uint64_t version);
+void GiveUp();  // Has the coordinator forget the parts of a commit that won't be finished.
+void ReportEndOfTransaction(std::uint64_t number);
 void ReportDamagedImage(std::uint64_t number, const std::string& path);
 
 void RaiseAnyFailure(const pb::BackendReply& reply);

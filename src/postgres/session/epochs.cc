@@ -168,10 +168,11 @@ void InstallEpochHooks() {
 }
 
 std::shared_ptr<Snapshot> SnapshotForNewStatement() {
-  if (!scopes->empty() && scopes->back().snapshot) return scopes->back().snapshot;
+  if (!scopes->empty() && scopes->back().snapshot)
+    return Snapshot::WithPresentDrafts(scopes->back().snapshot);
   if (!IsolationUsesXactSnapshot()) return std::make_shared<Snapshot>();
   if (!transaction_snapshot) transaction_snapshot = std::make_shared<Snapshot>();
-  return transaction_snapshot;
+  return transaction_snapshot = Snapshot::WithPresentDrafts(transaction_snapshot);
 }
 
 void InEpochOf(const std::shared_ptr<Snapshot>& snapshot, absl::FunctionRef<void()> body) {

@@ -29,6 +29,7 @@ struct Usage {
 struct Counts {
   std::array<Usage, kUsers> usage;
   std::atomic<bool> torn = true;
+  SharedSync syncs;
 };
 Counts* shared = nullptr;
 
@@ -81,5 +82,7 @@ Allowance AllowanceAfter(std::uint64_t bytes) {
 void ChargeLog(std::uint64_t bytes) { BytesToday() += bytes; }
 
 std::atomic<bool>& AuditLogIsTorn() { return shared->torn; }
+
+SharedSync& AuditLogSyncs() { return shared->syncs; }
 
 }  // namespace shellcube::postgres

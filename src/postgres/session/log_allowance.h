@@ -5,6 +5,8 @@
 #include <atomic>
 #include <cstdint>
 
+#include "postgres/pure/shared_sync.h"
+
 namespace shellcube::postgres {
 
 enum class Allowance : std::uint8_t {
@@ -23,5 +25,6 @@ void ChargeLog(std::uint64_t bytes);
 
 // Set while the audit log may end in part of a line, as at the start. The next writer ends it.
 std::atomic<bool>& AuditLogIsTorn();
+SharedSync& AuditLogSyncs();
 
 }  // namespace shellcube::postgres

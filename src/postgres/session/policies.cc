@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cluster/rights/policies.h"
+#include "postgres/session/holders.h"
 #include "postgres/session/lent_facts.h"
 
 extern "C" {
@@ -61,22 +62,35 @@ const std::map<std::string, pb::Policy>& PoliciesOf(Oid role) {
   return found == by_role.end() ? kNone : found->second;
 }
 
-// Two that differ only in their names hide the same.
-bool HasOneLike(const Policies& policies, const pb::Policy& policy) {
-  return std::ranges::any_of(policies.list(), [&](pb::Policy own) {
-    own.set_name(policy.name());
-    if (own.min_participants() > policy.min_participants())
-      own.set_min_participants(policy.min_participants());
-    return own.SerializeAsString() == policy.SerializeAsString();
-  });
+// Any member can write a group's view, whatever their own policies, and may have left since.
+bool IsOthersGroup(Oid role) {
+  const bool is_own = has_privs_of_role(GetSessionUserId(), role);
+  return !is_own && HolderFor(role).value_or(Holder()).is_group;
 }
 
 bool LendsMore(Oid role, const pb::TableSchema& table) {
-  if (by_role.empty() || role == GetSessionUserId()) return false;
+  if (role == GetSessionUserId()) return false;
+  if (IsOthersGroup(role)) return true;
+  if (by_role.empty()) return false;
   if (IsRemoved(role)) return true;
   return std::ranges::any_of(std::views::values(PoliciesOf(role)), [&](const pb::Policy& policy) {
-    return cluster::Restricts(policy, table) && !HasOneLike(*latest, policy);
+    return cluster::Restricts(policy, table) && !cluster::HasOneLike(latest->list(), policy);
   });
+}
+
+// A refresh runs as the view's owner, and all of a group's members then read what it has stored.
+void CheckRefreshIsWhole(Oid owner, const pb::TableSchema& table) {
+  if (!InSecurityRestrictedOperation() || !HolderFor(owner).value_or(Holder()).is_group) return;
+  for (const pb::Policy& policy : LatestPolicies()->list()) {
+    if (!cluster::Restricts(policy, table) ||
+        PoliciesOf(owner).contains(policy.SerializeAsString()))
+      continue;
+    Raise(ERRCODE_INSUFFICIENT_PRIVILEGE,
+          psprintf("you can't refresh a view of \"%s\" for the group \"%s\", since your policy "
+                   "\"%s\" would hide rows from all of it",
+                   table.name().c_str(), GetUserNameFromId(owner, false), policy.name().c_str()),
+          "Ask a member who is only under the group's policies.");
+  }
 }
 
 // A caller that lends more, or else `user`.
@@ -147,6 +161,11 @@ const DefinerCalls& PreparedDefinerCalls() { return calls; }
 
 void CheckLendsNoMore(Oid role, const pb::TableSchema& table) {
   if (!LendsMore(role, table)) return;
+  if (IsOthersGroup(role)) {
+    Raise(ERRCODE_INSUFFICIENT_PRIVILEGE,
+          psprintf("a view or function of the group \"%s\" reads \"%s\" only for its members",
+                   GetUserNameFromId(role, false), table.name().c_str()));
+  }
   if (IsRemoved(role)) {
     Raise(ERRCODE_INSUFFICIENT_PRIVILEGE,
           psprintf("a view or function of \"%s\" can't read \"%s\", since its owner was removed",
@@ -161,6 +180,7 @@ void CheckLendsNoMore(Oid role, const pb::TableSchema& table) {
 
 void CheckCallersLendNoMore(Oid user, const pb::TableSchema& table) {
   CheckLendsNoMore(NarrowestOf(user, table), table);
+  CheckRefreshIsWhole(user, table);
 }
 
 bool RunsForNarrowerUser(const pb::TableSchema& table) {

@@ -19,7 +19,6 @@ struct PortalReads {
     bool is_clusters = false;  // A fact table or what is shared, which a cursor doesn't outlive.
     std::vector<Oid> roles;    // The user's, if the table has row security.
     std::vector<int> columns;  // As in RTEPermissionInfo::selectedCols.
-    std::vector<Oid> types;    // Of all its columns, if a cursor WITH HOLD has read it.
 
     auto operator<=>(const Read&) const = default;
   };

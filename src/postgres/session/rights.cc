@@ -5,7 +5,9 @@
 #include "gateway/shown_version.h"
 #include "postgres/nodes.h"
 #include "postgres/plan/small_counts.h"
-#include "postgres/session/retyping.h"
+#include "postgres/session/derived_rights.h"
+#include "postgres/session/draft_log.h"
+#include "postgres/session/logins.h"
 #include "postgres/session/schema_rights.h"
 #include "postgres/session/shared_tables.h"
 
@@ -79,12 +81,6 @@ void UnderOneState(absl::FunctionRef<void()> check) {
   }
 }
 
-[[noreturn]] void RaiseDropped() {
-  Raise(ERRCODE_UNDEFINED_TABLE, "a table that the statement reads has been dropped",
-        "If another has taken its name, run the statement again in a new transaction. If it still "
-        "fails, make again the view or function that reads the table.");
-}
-
 // Whether a right that the cluster gives may lead to it. A login is such a right.
 bool IsGuarded(Oid relation) {
   return relation >= FirstNormalObjectId && !isTempNamespace(get_rel_namespace(relation));
@@ -111,6 +107,8 @@ Vector<Oid> RolesForRowSecurity(Oid relation, Oid user) {
 void CheckRelation(RTEPermissionInfo needed, Oid user) {
   CHECK_FOR_INTERRUPTS();
   const Oid relation = needed.relid;
+  const bool is_derived = IsDerived(relation);
+  if (is_derived) AwaitDefinition(relation);
   if (TableIdOf(relation) ? !StillExists(relation)
                           : IsShared(relation) && IsSetAside(relation) && !IsGatewaysOwn())
     RaiseDropped();
@@ -120,6 +118,8 @@ void CheckRelation(RTEPermissionInfo needed, Oid user) {
     aclcheck_error(ACLCHECK_NO_PRIV, get_relkind_objtype(get_rel_relkind(relation)),
                    get_rel_name(relation));
   }
+  if (is_derived && (needed.requiredPerms & ACL_SELECT) != 0)
+    CheckSources(relation, needed.checkAsUser);
 }
 
 void CheckCalls(const DefinerCalls& calls) {
@@ -134,7 +134,7 @@ void CheckCalls(const DefinerCalls& calls) {
   }
 }
 
-// The gateway ends a removed user's sessions only after its commit.
+// The gateway ends a removed or suspended user's sessions only after its commit.
 void CheckLogin() {
   if (IsAdministrator()) return;
   LatestPolicies();
@@ -146,10 +146,15 @@ void CheckLogin() {
           "rights or withdrawals",
           "Ask the operator to check them, and to run `shellcube user confirm`.");
   }
+  if (MyProcPort != nullptr && !CanLogIn(GetAuthenticatedUserId()))
+    Raise(ERRCODE_INSUFFICIENT_PRIVILEGE, "your user has been suspended");
 }
 
-const pb::TableSchema& SchemaOf(Oid relation) {
-  return FindTable(*Snapshot::Latest().tables, relation)->description().schema();
+// The table's own, or those of the tables that it was derived from.
+void ForEachSchema(Oid relation, absl::FunctionRef<void(const pb::TableSchema&)> visit) {
+  const pb::PinnedTable& table = FindTable(*Snapshot::Latest().tables, relation)->description();
+  if (!table.has_derived()) visit(table.schema());
+  for (const pb::DerivedSource& source : table.derived().sources()) visit(source.schema());
 }
 
 // A plan doesn't say which view leads to which table, so each of these may lend any of them.
@@ -177,9 +182,10 @@ void CheckFacts(const RTEPermissionInfo& needed, Oid user, const List* lenders) 
     ResetPlanCache();
     RaisePoliciesChanged();
   }
-  const pb::TableSchema& schema = SchemaOf(needed.relid);
-  CheckCallersLendNoMore(user, schema);
-  ForEachLender(needed, lenders, [&](Oid lender) { CheckLendsNoMore(lender, schema); });
+  ForEachSchema(needed.relid, [&](const pb::TableSchema& schema) {
+    CheckCallersLendNoMore(user, schema);
+    ForEachLender(needed, lenders, [&](Oid lender) { CheckLendsNoMore(lender, schema); });
+  });
 }
 
 void CheckAllButFacts(const PlannedStmt& plan, Oid user) {
@@ -187,32 +193,6 @@ void CheckAllButFacts(const PlannedStmt& plan, Oid user) {
   if (InLocalUserIdChange()) CheckCalls(PreparedDefinerCalls());
   for (const auto* needed : Each<RTEPermissionInfo>(plan.permInfos)) {
     if (IsGuarded(needed->relid) && !TableIdOf(needed->relid)) CheckRelation(*needed, user);
-  }
-}
-
-std::vector<Oid> ColumnTypes(Oid relation) {
-  Vector<Oid> types;
-  while (const AttrNumber column =
-             AttributeOf(relation, static_cast<AttrNumber>(types.size() + 1)).attnum)
-    types.push_back(AttributeOf(relation, column).atttypid);
-  return {types.begin(), types.end()};
-}
-
-// A held cursor has no lock that would keep a widening from changing how its rows are read.
-void CheckHeldRows(TupleDesc columns, const PortalReads& reads) {
-  bool has_rows = false;
-  for (int i = 0; i < columns->natts; ++i) {
-    const Oid type = TupleDescAttr(columns, i)->atttypid;
-    has_rows |= type_is_rowtype(type) || type_is_rowtype(get_base_element_type(type));
-  }
-  if (!has_rows) return;
-  for (const PortalReads::Read& read : reads.relations) {
-    for (AttrNumber column = 1; const Oid type : read.types) {
-      const Oid now = AttributeOf(read.relation, column++).atttypid;
-      if (!IsWidening(type, now) && !IsWidening(now, type)) continue;
-      Raise(ERRCODE_T_R_SERIALIZATION_FAILURE,
-            "a column of the rows that the cursor holds has been widened", "Declare it again.");
-    }
   }
 }
 
@@ -251,8 +231,6 @@ void NoteReads(const PlannedStmt& plan, Oid user, const PoliciesPtr* policies,
                              .roles = {roles.begin(), roles.end()}};
       for (int bit = -1; (bit = bms_next_member(needed->selectedCols, bit)) >= 0;)
         read.columns.push_back(bit);
-      if (ActivePortal != nullptr && (ActivePortal->cursorOptions & CURSOR_OPT_HOLD) != 0)
-        read.types = ColumnTypes(relation);
       reads.relations.insert(std::move(read));
     }
   });
@@ -277,8 +255,9 @@ void CheckReads(const PortalReads& reads) {
   if (!reads.policies) return;
   if (reads.policies->bytes() != LatestPolicies()->bytes()) RaisePoliciesChanged();
   for (const auto& [table, lender] : reads.lenders) {
+    if (get_rel_relkind(table) == RELKIND_RELATION) continue;  // It was a derived one.
     if (!StillExists(table)) RaiseDropped();
-    CheckLendsNoMore(lender, SchemaOf(table));
+    ForEachSchema(table, [&](const pb::TableSchema& schema) { CheckLendsNoMore(lender, schema); });
   }
 }
 
@@ -290,6 +269,12 @@ void CatchUpAsAnalyst(Snapshot::Clock::time_point since) {
 }
 
 }  // namespace
+
+void RaiseDropped() {
+  Raise(ERRCODE_UNDEFINED_TABLE, "a table that the statement reads has been dropped",
+        "If another has taken its name, run the statement again in a new transaction. If it still "
+        "fails, make again the view or function that reads the table.");
+}
 
 void PauseForGateway() {
   static const std::uint32_t kWaitEvent = WaitEventExtensionNew("ShellcubeGrants");
@@ -321,7 +306,8 @@ void AwaitSerial(std::uint64_t serial) {
 
 void CatchUpWithRights(Snapshot::Clock::time_point since) {
   AcceptInvalidationMessages();
-  if (!Snapshot::Latest().tables || Snapshot::Latest().asked + cluster::kRightsLease < since) {
+  if (!Snapshot::Latest().tables || Snapshot::Latest().step != LastStep() ||
+      Snapshot::Latest().asked + cluster::kRightsLease < since) {
     Snapshot::Look();
     AcceptInvalidationMessages();
   }
@@ -334,6 +320,7 @@ void CatchUpWithNames() {
     return;
   CatchUpWithRights(Snapshot::Clock::now());
   AwaitSerial(Snapshot::Latest().access_serial);
+  while (IsShownWith(gateway::kAltering)) PauseForGateway();
 }
 
 const PoliciesPtr& CheckRights(const PlannedStmt& plan, Oid user) {
@@ -371,8 +358,6 @@ void ConfirmPortal(Portal portal) {
   if (reads == nullptr || reads->relations.empty()) return;
   (reads->policies ? CatchUpWithRights : CatchUpAsAnalyst)(Snapshot::Clock::now());
   UnderOneState([&] { CheckReads(*reads); });
-  if (portal->holdStore != nullptr && portal->tupDesc != nullptr)
-    CheckHeldRows(portal->tupDesc, *reads);
   reads->confirmed_in = GetCurrentStatementStartTimestamp();
   // Its rows become those of whatever fetches them.
   ForEachRunningPortal([&](PortalReads& other) {

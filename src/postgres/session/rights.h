@@ -26,6 +26,7 @@ void PauseForGateway();
 
 // See gateway/postgres/set_aside.h.
 bool IsSetAside(Oid relation);
+[[noreturn]] void RaiseDropped();
 
 // Raises unless every relation in the plan still exists, and `user` may still read what the plan
 // reads of it. Gives the policies that go with those rights, and raises if a statement that runs

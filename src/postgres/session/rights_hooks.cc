@@ -1,17 +1,18 @@
 #include "postgres/session/rights_hooks.h"
 
 #include "postgres/nodes.h"
+#include "postgres/session/audit.h"
 #include "postgres/session/rights.h"
+#include "postgres/session/row_types.h"
+#include "postgres/session/saved_reads.h"
 #include "postgres/session/schema_rights.h"
-#include "postgres/session/widening.h"
 
 extern "C" {
 #include <catalog/objectaccess.h>
-#include <catalog/pg_authid.h>
-#include <libpq/auth.h>
 #include <libpq/libpq.h>
 #include <libpq/protocol.h>
 #include <plpgsql.h>
+#include <storage/sinval.h>
 #include <tcop/pquery.h>
 #include <utils/inval.h>
 }
@@ -24,23 +25,7 @@ ExecutorRun_hook_type next_run = nullptr;
 ProcessUtility_hook_type next_utility = nullptr;
 planner_hook_type next_planner = nullptr;
 object_access_hook_type next_access = nullptr;
-ClientAuthentication_hook_type next_login = nullptr;
 const PQcommMethods* next_methods = nullptr;
-
-// PostgreSQL is about to refuse such a role too, but would name no remedy.
-void LogIn(Port* port, int status) {
-  if (next_login != nullptr) next_login(port, status);
-  if (status != STATUS_OK) return;
-  HeapTuple role = SearchSysCache1(AUTHNAME, CStringGetDatum(port->user_name));
-  if (role == nullptr) return;
-  const bool can_log_in = reinterpret_cast<Form_pg_authid>(GETSTRUCT(role))->rolcanlogin;
-  ReleaseSysCache(role);
-  if (can_log_in) return;
-  ereport(FATAL, errcode(ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION),
-          errmsg("role \"%s\" is not permitted to log in", port->user_name),
-          errhint("After a recovery or a restore no analyst is, until an operator has run "
-                  "`shellcube user confirm`."));
-}
 
 // A statement that already holds its locks would go by what was cached.
 void BeginStatement() {
@@ -78,7 +63,10 @@ void Run(QueryDesc* query, ScanDirection direction, uint64 count) {
 // No executor runs for a portal whose rows are stored, so each way to fetch them has a hook.
 void ConfirmIfStored(const char* name) {
   Portal portal = GetPortalByName(name);
-  if (portal != nullptr && portal->holdStore != nullptr) ConfirmPortal(portal);
+  if (portal == nullptr || portal->holdStore == nullptr) return;
+  ConfirmPortal(portal);
+  if (const PortalReads* reads = ReadsOf(portal); reads != nullptr && !reads->relations.empty())
+    SyncAuditLog();
 }
 
 void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
@@ -93,21 +81,45 @@ void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
     if (IsA(statement, ViewStmt) || (IsA(statement, CreateFunctionStmt) &&
                                      castNode(CreateFunctionStmt, statement)->sql_body != nullptr))
       CatchUpWithNames();
+    if (IsA(statement, CallStmt))
+      CheckSavedProcedure(castNode(CallStmt, statement)->funcexpr->funcid);
     const auto* copy = As<CopyStmt>(statement);
-    if (copy != nullptr && !copy->is_from && copy->relation != nullptr)
-      ConfirmTable(RangeVarGetRelid(copy->relation, NoLock, true));
+    if (copy == nullptr || copy->is_from || copy->relation == nullptr) return;
+    const Oid table = RangeVarGetRelid(copy->relation, NoLock, true);
+    ConfirmTable(table);
+    CheckSavedTable(table);
   });
   next_utility(plan, source, read_only, context, parameters, environment, receiver, completion);
 }
 
-void BeginPlpgsqlFunction(PLpgSQL_execstate* /*state*/, PLpgSQL_function* function) {
+// `plugin_info` has the count of changes to the catalog at the last check that passed.
+void CheckVariables(PLpgSQL_execstate& state) {
+  const uint64 changes = SharedInvalidMessageCounter;
+  const PLpgSQL_function* function = state.func;
   for (PLpgSQL_datum* variable : std::span(function->datums, function->ndatums)) {
     if (variable->dtype == PLPGSQL_DTYPE_REC)
-      KeepLayoutOf(reinterpret_cast<PLpgSQL_rec*>(variable)->rectypeid);
+      CheckRowsAreCurrent(function->fn_oid, reinterpret_cast<PLpgSQL_rec*>(variable)->rectypeid);
+    if (variable->dtype == PLPGSQL_DTYPE_VAR) {  // It may be an array of rows.
+      CheckRowsAreCurrent(function->fn_oid,
+                          reinterpret_cast<PLpgSQL_var*>(variable)->datatype->typoid);
+    }
   }
+  *static_cast<uint64*>(state.plugin_info) = changes;
+}
+
+void BeginPlpgsqlFunction(PLpgSQL_execstate* state, PLpgSQL_function* /*function*/) {
+  state->plugin_info = New<uint64>();
+  CheckVariables(*state);
+}
+
+// A procedure gives up its locks when it commits, and a shared view is retired under none.
+void CheckVariablesAgain(PLpgSQL_execstate* state, PLpgSQL_stmt* /*statement*/) {
+  if (*static_cast<uint64*>(state->plugin_info) != SharedInvalidMessageCounter)
+    CheckVariables(*state);
 }
 
 void BeginPlpgsqlStatement(PLpgSQL_execstate* state, PLpgSQL_stmt* statement) {
+  CheckVariablesAgain(state, statement);
   if (statement->cmd_type != PLPGSQL_STMT_FETCH) return;
   const int number = reinterpret_cast<PLpgSQL_stmt_fetch*>(statement)->curvar;
   const auto& cursor = *reinterpret_cast<PLpgSQL_var*>(state->datums[number]);
@@ -120,6 +132,7 @@ void BeginPlpgsqlStatement(PLpgSQL_execstate* state, PLpgSQL_stmt* statement) {
 void NoteAccess(ObjectAccessType access, Oid catalog, Oid object, int part, void* argument) {
   if (next_access != nullptr) next_access(access, catalog, object, part, argument);
   if (access == OAT_NAMESPACE_SEARCH) Entered([&] { NoteUseOfSchema(object); });
+  if (access == OAT_FUNCTION_EXECUTE) CheckSignatureIsCurrent(object);
   // Its argument isn't known yet.
   if (access == OAT_FUNCTION_EXECUTE && object == F_CURSOR_TO_XML)
     Entered([] { std::ranges::for_each(StoredPortals(), ConfirmPortal); });
@@ -143,10 +156,10 @@ void InstallRightsHooks() {
   next_run = ReplaceHook(ExecutorRun_hook, Run, standard_ExecutorRun);
   next_utility = ReplaceHook(ProcessUtility_hook, RunUtility, standard_ProcessUtility);
   next_access = std::exchange(object_access_hook, NoteAccess);
-  next_login = std::exchange(ClientAuthentication_hook, LogIn);
 
   static PLpgSQL_plugin plugin{.func_setup = BeginPlpgsqlFunction,
-                               .stmt_beg = BeginPlpgsqlStatement};
+                               .stmt_beg = BeginPlpgsqlStatement,
+                               .stmt_end = CheckVariablesAgain};
   *find_rendezvous_variable("PLpgSQL_plugin") = &plugin;
 
   static PQcommMethods methods = *PqCommMethods;

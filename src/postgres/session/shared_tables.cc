@@ -1,8 +1,11 @@
 #include "postgres/session/shared_tables.h"
 
 #include "gateway/shown_version.h"
+#include "gateway/view_label.h"
 #include "postgres/nodes.h"
 #include "postgres/session/rights.h"
+#include "postgres/session/saved_reads.h"
+#include "postgres/session/saved_records.h"
 
 extern "C" {
 #include <access/genam.h>
@@ -11,6 +14,7 @@ extern "C" {
 #include <catalog/pg_language.h>
 #include <catalog/pg_statistic.h>
 #include <catalog/pg_statistic_ext_data.h>
+#include <commands/comment.h>
 }
 
 namespace shellcube::postgres {
@@ -21,8 +25,7 @@ constexpr std::uint32_t kCallsReader = 0x5c0be003;
 
 planner_hook_type next_planner = nullptr;
 
-bool MayReadShared(Oid function, void* /*context*/) {
-  if (function < FirstNormalObjectId) return false;
+bool MayReadShared(Oid function) {
   HeapTuple row = SearchSysCache1(PROCOID, ObjectIdGetDatum(function));
   if (row == nullptr) return false;
   const auto& form = *reinterpret_cast<Form_pg_proc>(GETSTRUCT(row));
@@ -32,19 +35,32 @@ bool MayReadShared(Oid function, void* /*context*/) {
   return may_read;
 }
 
-bool CallsReader(Node* node) {
-  return check_functions_in_node(node, MayReadShared, nullptr) ||
-         AnyChild(node, CallsReader, QTW_IGNORE_JOINALIASES);
+void ListUsersFunctions(Node* node, List*& functions) {
+  const auto note = [](Oid function, void* list) {
+    List*& all = *static_cast<List**>(list);
+    if (function >= FirstNormalObjectId) all = list_append_unique_oid(all, function);
+    return false;
+  };
+  check_functions_in_node(node, note, static_cast<void*>(&functions));
+  ForEachChild(
+      node, [&](Node* child) { ListUsersFunctions(child, functions); }, QTW_IGNORE_JOINALIASES);
 }
 
+// The plan alone would not name a function whose value has become a constant.
 PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListInfo parameters) {
-  const bool calls_reader = CallsReader(AsNode(query));
+  List* functions = NIL;
+  ListUsersFunctions(AsNode(query), functions);
   PlannedStmt* plan = next_planner(query, source, options, parameters);
-  if (!calls_reader) return plan;
-  PlanInvalItem* mark = makeNode(PlanInvalItem);
-  mark->cacheId = PROCOID;
-  mark->hashValue = kCallsReader;
-  plan->invalItems = lappend(plan->invalItems, mark);
+  const auto mark = [&](std::uint32_t hash) {
+    PlanInvalItem* item = makeNode(PlanInvalItem);
+    item->cacheId = PROCOID;
+    item->hashValue = hash;
+    plan->invalItems = lappend(plan->invalItems, item);
+  };
+  for (const ListCell& cell : Cells(functions)) {
+    mark(HashOfObject(cell.oid_value));
+    if (MayReadShared(cell.oid_value)) mark(kCallsReader);
+  }
   return plan;
 }
 
@@ -85,6 +101,26 @@ std::optional<std::uint64_t> SerialOf(const char* group, const char* name, const
   if (const char* word = strstr(version, lag.c_str())) version = word + lag.size();
   if (std::string_view(version).starts_with(gateway::kFillFailed)) return std::nullopt;
   return strtou64(version, nullptr, 10);
+}
+
+// The gateway is about to lock a view that it has to replace, so this can't wait for that.
+void CheckViewIsReplaced(Oid view) {
+  if (get_rel_relkind(view) != RELKIND_VIEW || !IsShared(view)) return;
+  const char* version = GetForeignServerByName("shellcube", false)->serverversion;
+  if (SerialOf(get_namespace_name(get_rel_namespace(view)), get_rel_name(view), version) >=
+      Snapshot::Latest().access_serial)
+    return;
+  Raise(ERRCODE_T_R_SERIALIZATION_FAILURE,
+        psprintf("\"%s\" is being shared again", get_rel_name(view)), "Run the statement again.");
+}
+
+// A view is read as it is now, whatever the snapshot.
+bool HasLostIdsSince(Oid view, const Snapshot& epoch) {
+  if (get_rel_relkind(view) != RELKIND_VIEW || !IsShared(view)) return false;
+  const char* label = GetComment(view, RelationRelationId, 0);
+  const char* word = label != nullptr ? strstr(label, gateway::kIdsAsOf) : nullptr;
+  return word != nullptr &&
+         strtou64(word + strlen(gateway::kIdsAsOf), nullptr, 10) > epoch.access_serial();
 }
 
 // The gateway changes it no sooner than the shared tables.
@@ -200,7 +236,11 @@ bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew) {
   const auto reads = Each<RTEPermissionInfo>(query.plannedstmt->permInfos);
   // The gateway's own session must never wait for the gateway. A worker has its leader's snapshot.
   if (MyProcPort == nullptr || IsGatewaysOwn()) return false;
-  const bool is_renewed = may_renew && AlignForFunctions(query, epoch);
+  bool is_renewed = may_renew && AlignForFunctions(query, epoch);
+  if (AlignSavedObjects(*query.plannedstmt, query.snapshot, epoch, may_renew)) {
+    Renew(query);
+    is_renewed = true;
+  }
   Vector<SharedTable> tables;
   if (ReadsStatistics(*query.plannedstmt)) tables = ReadableSharedTables();
   if (tables.empty() && !ReadsShared(*query.plannedstmt)) return is_renewed;
@@ -212,6 +252,14 @@ bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew) {
   // A view that has been replaced is then out of use, which the check of rights will find.
   AwaitSerial(Snapshot::Latest().access_serial);
   const char* seen = VersionSeenBy(query.snapshot);
+  for (const auto* read : reads) {
+    CheckViewIsReplaced(read->relid);
+    if (!HasLostIdsSince(read->relid, epoch)) continue;
+    Raise(ERRCODE_T_R_SERIALIZATION_FAILURE,
+          psprintf("a withdrawal has changed \"%s\" since this transaction began",
+                   get_rel_name(read->relid)),
+          "Run it again.");
+  }
   for (const auto* read : reads | std::views::filter(IsSharedTable)) {
     tables.emplace_back(read->relid, get_namespace_name(get_rel_namespace(read->relid)),
                         get_rel_name(read->relid));

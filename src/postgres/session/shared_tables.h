@@ -28,7 +28,8 @@ bool AwaitSharedTable(const char* group, const char* name, std::uint64_t serial)
 // outermost statement began, or else raises. With `may_renew` it replaces a snapshot that has
 // missed any, and says so. It also does that if the plan calls a function, which may read under the
 // same snapshot and couldn't replace it. A plan that reads statistics is taken to read every shared
-// table that the user may. Requires: the query's executor has not started.
+// table that the user may. It does as much for saved objects: see saved_reads.h.
+// Requires: the query's executor has not started.
 bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew);
 
 }  // namespace shellcube::postgres

@@ -1,7 +1,6 @@
 #include "postgres/session/sharing.h"
 
-#include <chrono>
-
+#include "base/uptime.h"
 #include "postgres/harmless.h"
 #include "postgres/plan/tables.h"
 #include "postgres/session/coordinator.h"
@@ -44,13 +43,14 @@ void CheckType(Oid type) {
 
 void CheckPortable(Node* node, Oid group_schema) {
   if (const auto* entry = As<RangeTblEntry>(node)) {
+    const bool is_facts = TableIdOf(entry->relid) && !IsDerived(entry->relid);
     if (entry->tablesample != nullptr) Refuse("TABLESAMPLE");
     if (entry->rtekind == RTE_RELATION &&
         (IsSetAside(entry->relid) ||
-         (TableIdOf(entry->relid) && get_rel_namespace(entry->relid) != PG_PUBLIC_NAMESPACE)))
-      Refuse("what has been dropped or taken back");
-    if (entry->rtekind != RTE_RELATION || get_rel_namespace(entry->relid) == group_schema ||
-        TableIdOf(entry->relid)) {
+         (is_facts && get_rel_namespace(entry->relid) != PG_PUBLIC_NAMESPACE)))
+      Refuse("what has been dropped, taken back or altered since the view was made");
+    if (entry->rtekind != RTE_RELATION || is_facts ||
+        (get_rel_namespace(entry->relid) == group_schema && IsShared(entry->relid))) {
       return;
     }
     Refuse(psprintf("\"%s\", which is not shared with the group", get_rel_name(entry->relid)));
@@ -188,25 +188,29 @@ pb::SharingRequest& NewRequest(pb::BackendRequest& request, const char* name, co
   shared.set_author(GetUserNameFromId(GetSessionUserId(), false));
   shared.set_group(group);
   shared.set_name(name);
-  // The gateway draws the token. Until then it says when the call began.
-  shared.set_token(std::chrono::system_clock::now().time_since_epoch() /
-                   std::chrono::milliseconds(1));
+  request.mutable_sharing()->set_called_ms(UptimeMs());
   return *request.mutable_sharing();
+}
+
+// A fact table whose ids the column holds, or null.
+const char* FactsBehind(const pb::Shared& shared, const std::string& column) {
+  if (shared.has_ids()) {
+    const auto found = std::ranges::find(shared.ids().columns(), column, &pb::IdColumn::name);
+    return found != shared.ids().columns().end() ? found->tables(0).c_str() : nullptr;
+  }
+  for (const auto& table : StatementSnapshot().tables()) {
+    if (table->entity() == column && !table->description().has_derived())
+      return table->name().c_str();
+  }
+  return nullptr;
 }
 
 const char* Summary(const pb::SharingRequest& request, std::uint64_t rows) {
   if (!request.shared().query().empty()) return "a view";
-  const auto holds_ids = [&](const std::string& column) {
-    if (request.shared().has_ids())
-      return std::ranges::contains(request.shared().ids().columns(), column, &pb::IdColumn::name);
-    return std::ranges::any_of(StatementSnapshot().tables(), [&](const auto& table) {
-      return table->description().schema().entity().name() == column;
-    });
-  };
   const char* names = nullptr;
   for (const pb::Shared::Column& column : request.shared().columns()) {
     const char* name = column.name().c_str();
-    if (holds_ids(column.name()))
+    if (FactsBehind(request.shared(), column.name()) != nullptr)
       names = names == nullptr ? name : psprintf("%s or %s", names, name);
   }
   return names == nullptr
@@ -231,7 +235,7 @@ int UseStandardSpelling() {
   return level;
 }
 
-const char* Share(Oid relation, const char* group, std::optional<Datum> ids) {
+const char* Share(Oid relation, const char* group, std::optional<Datum> ids, IdsTaker take_ids) {
   if (!object_ownercheck(RelationRelationId, relation, GetUserId()))
     aclcheck_error(ACLCHECK_NOT_OWNER, OBJECT_TABLE, get_rel_name(relation));
   Relation source = table_open(relation, AccessShareLock);
@@ -246,6 +250,7 @@ const char* Share(Oid relation, const char* group, std::optional<Datum> ids) {
     AcquireRewriteLocks(query, false, false);
     CheckPortable(AsNode(query), get_namespace_oid(group, true));
     DescribeView(source, *sharing.mutable_shared());
+    CheckMayReplace(source, group);
   } else {
     if (ids) ReadIds(DatumGetJsonbP(*ids), *sharing.mutable_shared()->mutable_ids());
     rows = ReadRows(source, request);
@@ -253,6 +258,10 @@ const char* Share(Oid relation, const char* group, std::optional<Datum> ids) {
   AtEOXact_GUC(true, level);
   table_close(source, NoLock);
   AwaitSharedTable(group, name, Send(request).pin().access_serial());
+  for (const pb::Shared::Column& column : sharing.shared().columns()) {
+    if (const char* facts = FactsBehind(sharing.shared(), column.name()))
+      take_ids(relation, column.name().c_str(), facts);
+  }
   return psprintf("%s is %s", quote_qualified_identifier(group, name), Summary(sharing, rows));
 }
 

@@ -1,15 +1,15 @@
 #include "postgres/session/snapshot.h"
 
-#include <fcntl.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
-
 #include "postgres/nodes.h"
 #include "postgres/plan/small_counts.h"
 #include "postgres/session/coordinator.h"
+#include "postgres/session/draft_log.h"
+#include "postgres/session/shared_tables.h"
 #include "postgres/session/statement.h"
+#include "postgres/session/traffic.h"
 #include "postgres/settings.h"
 #include "schema/column_changes.h"
+#include "store/guarded_mapping.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -22,16 +22,8 @@ std::vector<std::shared_ptr<const schema::Dictionary>> mapped;
 int pins = 0;
 
 Result<schema::Dictionary> MapDictionary(const std::string& path) {
-  const Descriptor file = SC_TRY(Descriptor::Open(path, O_RDONLY));
-  struct stat status{};
-  if (fstat(file.get(), &status) != 0) return FailFromErrno("read", path);
-  const auto size = static_cast<std::size_t>(status.st_size);
-  void* image = mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0);
-  if (image == MAP_FAILED) return FailFromErrno("map", path);
-  auto opened = schema::Dictionary::Open(
-      {.view = {static_cast<const char*>(image), size},
-       .owner = std::shared_ptr<void>(image, [size](void* start) { munmap(start, size); })},
-      [path](const Error& error) {
+  auto opened =
+      schema::Dictionary::Open(SC_TRY(store::MapForCheckedReads(path)), [path](const Error& error) {
         ReportDamagedImage(known.connection, path);
         Raise(*Own<Error>(error));
       });
@@ -94,13 +86,22 @@ std::optional<std::uint32_t> TableIdOf(Oid relation) {
   return std::nullopt;
 }
 
+bool IsDerived(Oid relation) {
+  return get_rel_relkind(relation) == RELKIND_FOREIGN_TABLE &&
+         GetForeignServerIdByRelId(relation) == get_foreign_server_oid(kDerivedServer, true);
+}
+
+// The owner of a derived table must gain nothing by changing its options.
 const FactTable* FindTable(const FactTables& tables, Oid relation) {
   const std::optional<std::uint32_t> id = TableIdOf(relation);
-  const char* name = get_rel_name(relation);
   for (const auto& table : tables) {
-    if (table->description().id() == id && name != nullptr && table->name() == name) {
-      return table.get();
-    }
+    const pb::PinnedTable& described = table->description();
+    if (described.id() != id || described.has_derived() != IsDerived(relation)) continue;
+    const bool is_it = described.has_derived()
+                           ? superuser() || described.derived().schema() ==
+                                                get_namespace_name(get_rel_namespace(relation))
+                           : table->name() == get_rel_name(relation);
+    if (is_it) return table.get();
   }
   return nullptr;
 }
@@ -117,6 +118,14 @@ void Snapshot::Look() {
   MemoryContextDelete(scratch);
 }
 
+std::shared_ptr<Snapshot> Snapshot::WithPresentDrafts(std::shared_ptr<Snapshot> snapshot) {
+  if (!snapshot->present_.tables || snapshot->step_ == LastStep()) return snapshot;
+  auto other = std::make_shared<Snapshot>();
+  other->serial_at_start = snapshot->serial_at_start;
+  other->base_ = snapshot->base_ ? snapshot->base_ : std::move(snapshot);
+  return other;
+}
+
 Snapshot::~Snapshot() {
   if (!present_.tables) return;
   if (--pins == 0) mapped.clear();
@@ -125,6 +134,7 @@ Snapshot::~Snapshot() {
 
 void Snapshot::Pin() {
   const char* release = CurrentSettings().release;
+  if (base_) base_->Pin();
   PinVersion();
   if (!read_.tables) read_ = *release == '\0' ? present_ : OpenRelease(release);
   if (read_.release != release) {
@@ -153,6 +163,9 @@ const Snapshot::Facts& Snapshot::OpenRelease(const char* name) const {
 
 void Snapshot::PinVersion() {
   if (present_.tables) return;
+  // An analyst's code would be under the administrator's policies, and nothing would audit it.
+  if (IsGatewaysOwn() && InSecurityRestrictedOperation() && !superuser())
+    Raise(ERRCODE_INSUFFICIENT_PRIVILEGE, "an object can't read the cluster as it is being copied");
   auto& request = NewMessage<pb::BackendRequest>(NewArena());
   const Clock::time_point asked = Clock::now();
   std::optional<Reply> reply;
@@ -160,22 +173,29 @@ void Snapshot::PinVersion() {
   for (int attempt = 0; attempt < 2 && !reply; ++attempt) {
     connection_ = Connect();
     if (known.connection != connection_) known = {.connection = connection_};
-    request.mutable_pin()->set_known_version(known.version);
+    if (base_ && base_->connection_ != connection_) RaiseConnectionLost();
+    request.mutable_pin()->set_known_version(base_ ? 0 : known.number);
+    request.mutable_pin()->set_base(base_ ? base_->version_ : 0);
+    request.mutable_pin()->set_step(step_ = LastStep());
     reply = TryCall(request);
   }
   if (!reply) RaiseConnectionLost();
   RaiseAnyFailure(*reply->message);
   const pb::PinReply& pin = reply->message->pin();
-  if (!known.tables || known.version != pin.version() || !pin.tables().empty()) {
-    known.tables = TablesOf(pin);
-    known.version = pin.version();
+  if (!base_) {
+    if (!known.tables || known.number != pin.version() || !pin.tables().empty())
+      known.tables = TablesOf(pin);
+    known.version = pin.base();
+    known.step = step_;
+    known.number = pin.version();
+    known.access_serial = pin.access_serial();
+    known.asked = asked;
   }
-  known.access_serial = pin.access_serial();
-  known.asked = asked;
   version_ = pin.version();
   erasure_serial_ = pin.erasure_serial();
   access_serial_ = pin.access_serial();
-  present_ = {.epoch = pin.epoch(), .tables = known.tables};
+  saved_serial_ = pin.saved_serial();
+  present_ = {.epoch = pin.epoch(), .tables = base_ ? TablesOf(pin) : known.tables};
   ++pins;
 }
 
@@ -216,7 +236,10 @@ Outcome Snapshot::Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only
   // The coordinator had room for it, and only decoding tells its size.
   const query::Answer& answer = OwnOrRaise([&] { return query::DecodeAnswer(reply.attachment); });
   std::size_t bytes = 0;
-  for (const query::AnswerTable& answered : answer.tables) bytes += query::MemoryBytes(answered);
+  for (const query::AnswerTable& answered : answer.tables) {
+    bytes += query::MemoryBytes(answered);
+    CountTraffic({.rows = answered.rows});
+  }
   if (bytes >= kSizeableBytes) DrawMemory(bytes);
   return {.reply = reply.message, .answer = &answer};
 }

@@ -7,6 +7,9 @@
 
 namespace shellcube::postgres {
 
+inline constexpr const char* kDerivedServer = "shellcube_derived";
+
+// Or a derived one.
 class FactTable {
  public:
   explicit FactTable(pb::PinnedTable table);
@@ -15,6 +18,10 @@ class FactTable {
 
   [[nodiscard]] const pb::PinnedTable& description() const { return table_; }
   [[nodiscard]] const std::string& name() const { return table_.schema().name(); }
+  // Its entity's name among fact tables. Empty if it has none.
+  [[nodiscard]] const std::string& entity() const {
+    return table_.has_derived() ? table_.derived().entity() : table_.schema().entity().name();
+  }
   // The column behind a foreign table's, whatever its name in this version. Null if it has none.
   [[nodiscard]] const schema::ColumnRef* Find(Oid relation, AttrNumber attribute) const;
   // Here, or in the foreign table.
@@ -39,6 +46,8 @@ using FactTables = std::vector<std::unique_ptr<FactTable>>;
 std::string_view KeyOf(Oid relation, AttrNumber attribute);
 // The id of the table that a foreign table was made for. A later namesake has another.
 std::optional<std::uint32_t> TableIdOf(Oid relation);
+// Whether it is the foreign table of one that an analyst has made.
+bool IsDerived(Oid relation);
 // Null if it is not among them, or if the gateway has set that foreign table aside.
 const FactTable* FindTable(const FactTables& tables, Oid relation);
 
@@ -56,12 +65,18 @@ class Snapshot {
   struct News {
     std::uint64_t connection = 0;
     std::uint64_t version = 0;
+    std::uint64_t step = 0;                    // Of this transaction's drafts, which `tables` has.
+    std::uint64_t number = 0;                  // By which requests name those two.
     std::shared_ptr<const FactTables> tables;  // Null before the first.
     std::uint64_t access_serial = 0;
     Clock::time_point asked;
   };
   static const News& Latest();
   static void Look();  // Brings that up to date.
+
+  // The same, unless it is pinned and the transaction's drafts have changed since. Then it gives
+  // another of that version, which has them.
+  static std::shared_ptr<Snapshot> WithPresentDrafts(std::shared_ptr<Snapshot> snapshot);
 
   Snapshot() = default;
   Snapshot(const Snapshot&) = delete;
@@ -72,13 +87,15 @@ class Snapshot {
   // `shellcube.release` names. Raises if that has changed since the first call. The rest require
   // it.
   void Pin();
-  // Only the first half, which is enough for the next three.
+  // Only the first half, which is enough for the next four.
   void PinVersion();
 
   // The rights of this serial or later have none of the shared rows that the version has lost.
   [[nodiscard]] std::uint64_t erasure_serial() const { return erasure_serial_; }
   [[nodiscard]] std::uint64_t access_serial() const { return access_serial_; }
+  [[nodiscard]] std::uint64_t saved_serial() const { return saved_serial_; }
   [[nodiscard]] std::uint64_t version() const { return version_; }
+  [[nodiscard]] bool has_drafts() const { return step_ != 0; }
   [[nodiscard]] bool reads_release() const { return !read_.release.empty(); }
   [[nodiscard]] std::uint64_t epoch() const { return read_.epoch; }
   // For listings: the present ones, even under a release.
@@ -102,10 +119,13 @@ class Snapshot {
 
   [[nodiscard]] const Facts& OpenRelease(const char* name) const;
 
+  std::shared_ptr<Snapshot> base_;  // If set, this one takes its version.
+  std::uint64_t step_ = 0;
   std::uint64_t connection_ = 0;
   std::uint64_t version_ = 0;
   std::uint64_t erasure_serial_ = 0;
   std::uint64_t access_serial_ = 0;
+  std::uint64_t saved_serial_ = 0;
   Facts present_;
   Facts read_;
 };

@@ -5,6 +5,7 @@
 
 #include "cube/state_id.h"
 #include "postgres/session/coordinator.h"
+#include "postgres/session/holders.h"
 #include "postgres/session/rights.h"
 #include "postgres/session/statement.h"
 
@@ -196,6 +197,27 @@ void ListBatches(const Listing& listing) {
     listing.Add({TextDatum(batch.table()), TextDatum(batch.name()), UInt64GetDatum(batch.epoch()),
                  UInt64GetDatum(batch.rows()), TimeDatum(batch.committed_unix_ms() / 1000),
                  BoolGetDatum(batch.retracted())});
+  }
+}
+
+void ListDerivedTables(const Listing& listing) {
+  const auto is_own = [](const pb::Derived& derived) {
+    const auto holder =
+        HolderOnBehalfOf(GetUserId(), get_namespace_oid(derived.schema().c_str(), true));
+    return holder && holder->token == derived.owner();
+  };
+  for (const auto& table : Describe(pb::DescribeRequest::DERIVED).derived()) {
+    const pb::Derived& derived = table.derived();
+    if (!superuser() && !is_own(derived)) continue;
+    ArrayBuildState* sources = initArrayResult(TEXTOID, CurrentMemoryContext, false);
+    for (const pb::DerivedSource& source : derived.sources())
+      accumArrayResult(sources, TextDatum(source.schema().name()), false, TEXTOID,
+                       CurrentMemoryContext);
+    listing.Add({TextDatum(derived.schema()), TextDatum(derived.definition().name()),
+                 UInt64GetDatum(table.bytes()), TextDatum(derived.made().author()),
+                 TextDatum(derived.made().statement()), UInt64GetDatum(derived.made().epoch()),
+                 TimeDatum(derived.made().unix_s()),
+                 makeArrayResult(sources, CurrentMemoryContext)});
   }
 }
 

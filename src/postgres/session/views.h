@@ -26,6 +26,8 @@ void ListColumns(const Listing& listing);
 void ListGroups(const Listing& listing);
 void ListCuboids(const Listing& listing);
 void ListBatches(const Listing& listing);
+// Only the user's own, unless that is the administrator.
+void ListDerivedTables(const Listing& listing);
 void ListReleases(const Listing& listing);
 void ListNodes(const Listing& listing);
 void ListQueries(const Listing& listing);

@@ -1,5 +1,7 @@
 #include "postgres/session/wipe.h"
 
+#include "postgres/session/earlier_tables.h"
+#include "postgres/session/saved_records.h"
 #include "postgres/session/shared_tables.h"
 
 extern "C" {
@@ -19,11 +21,29 @@ namespace {
 // Is told of each deleted row that has to stay for now, while its page is locked.
 using Spared = absl::FunctionRef<void(const HeapTupleData&)>;
 
+// PostgreSQL leaves a dropped column's values in each row until that is written again.
+void WipeDroppedColumns(TupleDesc columns, HeapTupleHeader row) {
+  char* values = reinterpret_cast<char*>(row) + row->t_hoff;
+  std::size_t at = 0;
+  for (int number = 0; number < std::min<int>(HeapTupleHeaderGetNatts(row), columns->natts);
+       ++number) {
+    if ((row->t_infomask & HEAP_HASNULL) != 0 && att_isnull(number, row->t_bits)) continue;
+    const CompactAttribute& column = *TupleDescCompactAttr(columns, number);
+    at = att_pointer_alignby(at, column.attalignby, column.attlen, values + at);
+    char* value = values + at;
+    at = att_addlength_pointer(at, column.attlen, value);
+    if (!column.attisdropped) continue;
+    // Deleting the row reads a long value's pointer, and anything needs the lengths.
+    if (column.attlen < 0 && (VARATT_IS_EXTERNAL(value) || VARATT_IS_COMPRESSED(value))) continue;
+    std::fill(column.attlen < 0 ? VARDATA_ANY(value) : value, values + at, 0);
+  }
+}
+
 // Keeps only the page's directory, the rows that somebody may read, and the other rows' headers.
 void WipePage(Relation relation, Buffer buffer, TransactionId oldest, Spared spared) {
   char* page = BufferGetPage(buffer);
   if (PageIsNew(page)) return;
-  std::array<char, BLCKSZ> kept{};
+  alignas(MAXIMUM_ALIGNOF) std::array<char, BLCKSZ> kept{};
   for (OffsetNumber number = FirstOffsetNumber; number <= PageGetMaxOffsetNumber(page); ++number) {
     ItemId item = PageGetItemId(page, number);
     if (!ItemIdIsNormal(item)) continue;
@@ -35,6 +55,10 @@ void WipePage(Relation relation, Buffer buffer, TransactionId oldest, Spared spa
     if (state == HEAPTUPLE_RECENTLY_DEAD) spared(row);
     std::memcpy(&kept[ItemIdGetOffset(item)], row.t_data,
                 state == HEAPTUPLE_DEAD ? row.t_data->t_hoff : row.t_len);
+    if (state != HEAPTUPLE_DEAD) {
+      WipeDroppedColumns(RelationGetDescr(relation),
+                         reinterpret_cast<HeapTupleHeader>(&kept[ItemIdGetOffset(item)]));
+    }
   }
   const std::size_t start = reinterpret_cast<PageHeader>(page)->pd_lower;
   if (std::memcmp(page + start, &kept[start], BLCKSZ - start) == 0) return;
@@ -64,13 +88,25 @@ void WipeTable(Oid table, TransactionId oldest, Spared spared) {
   table_close(relation, AccessShareLock);
 }
 
+bool HoldsSavedIds(Oid table) {
+  if (table < FirstNormalObjectId) return false;
+  const auto record = FindSavedRecord({.classId = RelationRelationId, .objectId = table});
+  if (!record || record->has_ids) return record.has_value();
+  if (!RELKIND_HAS_TABLE_AM(get_rel_relkind(table))) return false;
+  for (AttrNumber column = 1; AttributeOf(table, column).attnum == column; ++column) {
+    if (AttributeOf(table, column).attisdropped) return true;  // It may have had them.
+  }
+  return false;
+}
+
 Vector<Oid> SharedTables() {
   Vector<Oid> tables;
   Relation classes = table_open(RelationRelationId, AccessShareLock);
   SysScanDesc scan = systable_beginscan(classes, InvalidOid, false, nullptr, 0, nullptr);
   while (HeapTuple row = systable_getnext(scan)) {
     const auto& form = *reinterpret_cast<Form_pg_class>(GETSTRUCT(row));
-    if (form.relkind == RELKIND_RELATION && IsShared(form.oid)) tables.push_back(form.oid);
+    if ((form.relkind == RELKIND_RELATION && IsShared(form.oid)) || HoldsSavedIds(form.oid))
+      tables.push_back(form.oid);
   }
   systable_endscan(scan);
   table_close(classes, AccessShareLock);
@@ -104,7 +140,7 @@ TransactionId WipeDeleted(TransactionId up_to) {
     statistics.emplace_back(StatisticsGetRelation(object, /*missing_ok=*/true), deletion);
   for (const auto& [table, deletion] : statistics) {
     // One that has been dropped may have been shared.
-    if (IsShared(table) || get_rel_relkind(table) == '\0') await(deletion);
+    if (IsShared(table) || HoldsSavedIds(table) || get_rel_relkind(table) == '\0') await(deletion);
   }
   return last;
 }

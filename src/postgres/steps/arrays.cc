@@ -5,27 +5,6 @@
 #include "postgres/steps/lowering.h"
 
 namespace shellcube::postgres::logical {
-namespace {
-
-Node* OperatorCall(Oid op, Oid collation, Node* left, Node* right) {
-  Expr* call =
-      make_opclause(op, BOOLOID, false, AsExpr(left), AsExpr(right), InvalidOid, collation);
-  set_opfuncid(As<OpExpr>(call));
-  return AsNode(call);
-}
-
-// It is equal for calls that put the same rows in the same order.
-List* OrderOf(const Aggref& call) {
-  List* order = call.aggfilter != nullptr ? ListOf(call.aggfilter) : NIL;
-  for (auto* clause : Each<SortGroupClause>(call.aggorder)) {
-    order =
-        lappend(order, ListOf(get_sortgroupclause_expr(clause, call.args),
-                              makeBoolean(clause->reverse_sort), makeBoolean(clause->nulls_first)));
-  }
-  return order;
-}
-
-}  // namespace
 
 const StepLowering::Array* StepLowering::ArrayIn(Node* lowered) const {
   const auto found =
@@ -60,7 +39,7 @@ Node* StepLowering::SizeOf(const Array& array) {
 // Each sort leaves tied rows in another order, so arrays that sort alike share one.
 Node* StepLowering::PositionIn(const Array& array) {
   const Aggref& call = *array.call;
-  List* order = OrderOf(call);
+  List* order = OrderOfRows(call);
   for (const Numbering& known : numberings_) {
     if (known.group == array.group && equal(known.order, order)) return known.number;
   }
@@ -69,7 +48,7 @@ Node* StepLowering::PositionIn(const Array& array) {
     const auto* other = As<Aggref>(value);
     if (other == nullptr) {
       partition = lappend(partition, value);
-    } else if (plan_.has_copies && IsOrderedList(*other) && !equal(OrderOf(*other), order)) {
+    } else if (plan_.has_copies && IsOrderedList(*other) && !equal(OrderOfRows(*other), order)) {
       Refuse("a copy of a WITH query with lists in several orders");
     }
   }
@@ -86,7 +65,7 @@ void StepLowering::OrderListsByPosition() {
   for (const auto& [group, order, number] : numberings_) {
     for (ListCell& cell : Cells(group->values)) {
       auto* list = As<Aggref>(cell.ptr_value);
-      if (list == nullptr || !IsOrderedList(*list) || !equal(OrderOf(*list), order)) continue;
+      if (list == nullptr || !IsOrderedList(*list) || !equal(OrderOfRows(*list), order)) continue;
       cell.ptr_value = list = Copy(list);
       TargetEntry* key = makeTargetEntry(
           AsExpr(number), static_cast<AttrNumber>(list_length(list->args) + 1), nullptr, true);

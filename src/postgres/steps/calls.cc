@@ -14,13 +14,6 @@ const Const* AsConstant(Node* node) {
   return constant != nullptr && !constant->constisnull ? constant : nullptr;
 }
 
-bool HasDefaultOrders(const Aggref& call) {
-  return std::ranges::all_of(
-      Each<SortGroupClause>(list_concat_copy(call.aggorder, call.aggdistinct)), [&](auto* clause) {
-        return IsDefaultOrder(*clause, exprType(get_sortgroupclause_expr(clause, call.args)));
-      });
-}
-
 // Those that list an entity's values, or take the first of them.
 bool SuitsList(const Aggref& call) {
   if (!HasDefaultOrders(call)) return false;
@@ -137,6 +130,14 @@ Node* StepLowering::AddAcross(const Windowed& windowed, Step*& rows) {
   return add(call);
 }
 
+void StepLowering::AddCutoff(const Windowed& rank, std::int64_t expected_rows, Step*& rows) {
+  rows = NewStep(Step::Kind::kCutoff, {rows});
+  rows->keys = Keys(rank.window->partition, rows->inputs.front());
+  AddOrder(std::span(rank.window->order).first(1), *rows);
+  rows->count = *rank.most_wanted;
+  rows->expected_rows = expected_rows;
+}
+
 // Nothing if it is negative or NULL, for PostgreSQL to report, or if the engine lacks its type.
 std::optional<Frame::Offset> StepLowering::OffsetOf(Node* offset, const WindowSpec& window) {
   const Const* constant = AsConstant(offset);
@@ -184,7 +185,14 @@ Frame StepLowering::FrameOf(const WindowSpec& window) {
 // Functions that sort alike share a step, and so agree on the order of tied rows.
 Step* StepLowering::RowsOf(Rel& rel, const Window& window) {
   Step* rows = RowsOf(*window.input);
+  for (Column* column : rel.columns) {
+    const auto* rank = column->As<Windowed>();
+    if (rank != nullptr && rank->most_wanted && is_exchanged_ && !plan_.failed())
+      AddCutoff(*rank, rel.expected_rows, rows);
+  }
+  const Vector<const Step*> splits_around = std::exchange(splits_, {});
   Vector<Step*> steps;
+  Vector<std::tuple<Column*, const WindowFunc*, Step*>> later;
   for (Column* column : rel.columns) {
     const auto* windowed = column->As<Windowed>();
     if (windowed == nullptr || plan_.failed()) continue;
@@ -194,8 +202,10 @@ Step* StepLowering::RowsOf(Rel& rel, const Window& window) {
       part_ = around;
       continue;
     }
+    Node* range = windowed->ranges != 0 ? AddRange(*windowed, rel.expected_rows, rows) : nullptr;
     Step* step = NewStep(Step::Kind::kWindow, {rows});
     step->keys = Keys(windowed->window->partition, step->inputs.front());
+    if (range != nullptr) step->keys = lappend(step->keys, range);
     AddOrder(windowed->window->order, *step);
     Node* call = Value(windowed->call, step->inputs.front());
     rows = step->inputs.front();
@@ -208,13 +218,25 @@ Step* StepLowering::RowsOf(Rel& rel, const Window& window) {
                                 Each<SortGroupClause>(step->directions), sorts_alike);
     });
     step = same != steps.end() ? *same : steps.emplace_back(step);
-    ValueOf(*column) = IsA(call, Aggref) ? AddAggregate(*As<Aggref>(call), *step)
-                                         : AddFunction(*As<WindowFunc>(call), *step);
+    if (range != nullptr && TotalsResults(call)) {
+      later.emplace_back(column, As<WindowFunc>(call), step);
+    } else if (range != nullptr) {
+      ValueOf(*column) = AddSplit(call, FrameOf(*windowed->window), *step, rows);
+    } else {
+      ValueOf(*column) = IsA(call, Aggref) ? AddAggregate(*As<Aggref>(call), *step)
+                                           : AddFunction(*As<WindowFunc>(call), *step);
+    }
     step->frames.resize(static_cast<std::size_t>(list_length(step->values)),
                         FrameOf(*windowed->window));
     part_ = around;
   }
+  // An exchange for fewer keys may do for the others too.
+  if (is_exchanged_)
+    std::ranges::stable_sort(steps, {}, [](const Step* step) { return list_length(step->keys); });
   for (Step* step : steps) step->inputs.front() = std::exchange(rows, step);
+  for (const auto& [column, call, step] : later)
+    ValueOf(*column) = AddSplitAbove(*call, *step, rows);
+  splits_ = splits_around;
   return rows;
 }
 

@@ -21,7 +21,9 @@ void NameColumns(const Step& step, Vector<const char*>& names) {
     if (IsA(value, TargetEntry)) value = AsNode(castNode(TargetEntry, value)->expr);
     const auto* var = As<Var>(value);
     const char* name = step.kind == kJoin ? "found" : "value";
-    if (step.kind == kFacts) {
+    if (step.kind == kRanges) {
+      name = "range";
+    } else if (step.kind == kFacts) {
       name = get_attname(step.table, var->varattno, false);
     } else if (step.kind == kGathered) {
       name = psprintf("field%d", var->varattno);
@@ -37,7 +39,7 @@ void NameColumns(const Step& step, Vector<const char*>& names) {
 
 const char* TitleOf(const Step& step) {
   static constexpr std::array kJoins{"Join",      "Left Join", "Full Join", "Single Join",
-                                     "Semi Join", "Anti Join", "Mark Join"};
+                                     "Semi Join", "Anti Join", "Mark Join", "Recursion"};
   static constexpr std::array kOperations{"Union", "Intersect", "Except"};
   switch (step.kind) {
     case kFacts:
@@ -60,8 +62,12 @@ const char* TitleOf(const Step& step) {
       return "Window";
     case kAcross:
       return "Window Across Entities";
+    case kRanges:
+      return step.count > 1 ? "Ranges" : "Split If Large";
+    case kCutoff:
+      return psprintf("Cut Off If Large After " INT64_FORMAT, step.count);
     case kExchange:
-      return "Exchange";
+      return step.to_entities ? "Exchange To Entities" : "Exchange";
     case kLimit:
       return psprintf("First " INT64_FORMAT, step.count);
     case kSetOperation:

@@ -40,7 +40,7 @@ bool RejectsNullsOf(Node* condition, const Step& side) {
 bool AddToJoin(Step& join, Node* condition) {
   if (join.join == Join::LEFT && RejectsNullsOf(condition, *join.inputs[1]))
     join.join = Join::INNER;
-  if (join.join == Join::FULL) return false;
+  if (join.join == Join::FULL || join.join == Join::RECURSIVE) return false;
   for (Step*& input : std::span(join.inputs).first(join.join == Join::INNER ? 2 : 1)) {
     if (!ReadsOnly(condition, *input)) continue;
     // A subquery removes no row that the condition might fail on.
@@ -78,6 +78,7 @@ bool AddWithin(Step& step, Node* condition) {
         return AddWithin(*step.inputs.front(), condition);
       [[fallthrough]];
     case kCompute:
+    case kCutoff:
     case kGenerate:
       if (ReadsOnly(condition, *step.inputs.front())) below = condition;
       break;

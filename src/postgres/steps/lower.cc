@@ -1,5 +1,7 @@
 // Expressions, and the request as a whole.
+#include "postgres/logical/estimates.h"
 #include "postgres/plan/switches.h"
+#include "postgres/settings.h"
 #include "postgres/statistic.h"
 #include "postgres/steps/lowering.h"
 #include "postgres/steps/semi_joins.h"
@@ -8,17 +10,6 @@ namespace shellcube::postgres::logical {
 namespace {
 
 using enum Step::Kind;
-
-bool HasAtMostOneRow(const Step& step) {
-  if (step.kind == kGroup)
-    return std::ranges::all_of(Each(step.values), [](Node* value) { return IsA(value, Aggref); });
-  if (step.kind == kLimit && step.keys == NIL && step.count == 1 && !step.keeps_more) return true;
-  if (step.kind == kOneRow) return true;
-  const bool adds_rows = step.inputs.empty() || step.kind == kGenerate ||
-                         step.kind == kSetOperation || step.kind == kExchange ||
-                         (step.kind == kJoin && step.join < pb::Step::Join::SINGLE);
-  return !adds_rows && HasAtMostOneRow(*step.inputs.front());
-}
 
 List* TupleOf(const Aggref& call) {
   Node* argument =
@@ -89,6 +80,9 @@ Node* StepLowering::SubqueryValue(const Subquery& subquery, Step*& rows) {
   if (value == nullptr) {
     rows = JoinOf(pb::Step::Join::MARK, rows, inner);
     return Define(*rows, makeBoolConst(true, false));
+  }
+  if (is_exchanged_) {
+    if (Node* joined = JoinToGroups(*inner, value, rows)) return joined;
   }
   const bool is_single = HasAtMostOneRow(*inner);
   // The nodes would run it for every row, and fail where PostgreSQL doesn't.
@@ -164,7 +158,7 @@ Request StepLowering::Finish(Request results) {
   List* outputs = NIL;
   for (Node* output : Each(results.outputs)) {
     const auto* call = As<Aggref>(output);
-    if (call != nullptr && (!StatisticOf(*call) || DependsOnFacts(AsNode(call->aggdirectargs))))
+    if (call != nullptr && !SuitsGroups(*call))
       Refuse(psprintf("%s over several entities", get_func_name(call->aggfnoid)));
     const bool counts_tuples =
         call != nullptr && list_length(results.sets) == 1 && CountsEntityTuples(plan_, *call);
@@ -173,7 +167,8 @@ Request StepLowering::Finish(Request results) {
   }
   results.outputs = outputs;
   results.keys = AsList(Result(AsNode(results.keys), rows));
-  if (!OidIsValid(plan_.table) || !rows->HasSource()) Refuse("a query of no facts");
+  if (!OidIsValid(plan_.table) || (!plan_.repartitions && !rows->HasSource()))
+    Refuse("a query of no facts");
   if (!plan_.failed() && plan_.Entity() == InvalidAttrNumber)
     Refuse("steps for a table with no entity");
   if (plan_.failed()) return results;
@@ -182,6 +177,8 @@ Request StepLowering::Finish(Request results) {
       std::ranges::none_of(plan_.columns(), &Column::As<Drawn>))
     MakeSemiJoins(*rows, ListOf(results.keys, results.outputs), repeating_joins_,
                   !plan_.has_copies);
+  if (const char* obstacle = plan_.repartitions ? exchanges_.Place(rows) : nullptr)
+    Refuse(obstacle);
   Vector<const Step*> outer;
   Check(*rows, outer);
   if (AnyColumn(AsNode(ListOf(results.keys, results.outputs)), [&](const Var& column) {
@@ -197,9 +194,29 @@ Request StepLowering::Finish(Request results) {
 }
 
 bool CountsEntityTuples(Plan& plan, const Aggref& call) {
-  return !plan.repartitions && std::ranges::any_of(Each(TupleOf(call)), [&](Node* field) {
-    return EntityOf(plan, field) != nullptr;
-  });
+  if (plan.repartitions) return plan.reader.counts_wide_tuples && TupleOf(call) != NIL;
+  return std::ranges::any_of(Each(TupleOf(call)),
+                             [&](Node* field) { return EntityOf(plan, field) != nullptr; });
+}
+
+// Any other tuple's fields are the digits of one integer.
+bool CountsWideTuples(Plan& plan, const Aggref& call) {
+  // A field's range may have several times as many values as occur.
+  constexpr double kMostCombinations = 0x1p48;
+  // A probe can list so many times the rows that are worth an exchange.
+  constexpr double kProbedRows = 10;
+  const List* fields = TupleOf(call);
+  const double least_rows = CurrentSettings().repartition_rows;
+  if (fields == NIL || CountsEntityTuples(plan, call)) return false;
+  if (least_rows == 0) return true;
+  const bool has_double = std::ranges::contains(Each(fields), FLOAT8OID, exprType);
+  if (!has_double && list_length(fields) < 3) return false;
+  const Estimates estimates(plan, /*are_shown=*/false);
+  const double rows = estimates.SizeOf(*plan.root).rows();
+  double combinations = 1;
+  for (Node* field : Each(fields)) combinations *= estimates.GroupsOf(ListOf(field), rows);
+  return (has_double || combinations > kMostCombinations) &&
+         std::min(combinations, rows) >= kProbedRows * least_rows;
 }
 
 std::optional<Request> LowerToSteps(Plan& plan, const Request& results) {

@@ -13,5 +13,7 @@ std::optional<Request> LowerToSteps(Plan& plan, const Request& results);
 // Whether it counts the different tuples of the entity and other values, which only steps can do
 // without sending them.
 bool CountsEntityTuples(Plan& plan, const Aggref& call);
+// Whether it counts so many different tuples, of such fields, that they are best exchanged.
+bool CountsWideTuples(Plan& plan, const Aggref& call);
 
 }  // namespace shellcube::postgres::logical

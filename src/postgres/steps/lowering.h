@@ -5,6 +5,7 @@
 #pragma once
 
 #include "postgres/logical/entities.h"
+#include "postgres/steps/exchanges.h"
 #include "postgres/steps/filters.h"
 #include "postgres/steps/lower.h"
 
@@ -40,7 +41,8 @@ class StepLowering {
   Step* RowsOf(Rel& rel, const First& first);
   Step* RowsOf(Rel& rel, const Sort& sort);
   Step* RowsOf(Rel& rel, const SetOperation& operation);
-  Step* RowsOf(Rel& rel, const Exchange& exchange);
+  Step* RowsOf(Rel& rel, const Recursion& recursion);
+  Step* RowsOf(Rel& rel, const Local& local);
   Step* ListJoin(Step* list, Step* facts);
   // Whether all its columns are, so that it needs no more steps.
   bool IsLowered(Node* expression);
@@ -58,9 +60,29 @@ class StepLowering {
   // These add a lowered call to a group or window, and return its value.
   Node* AddAggregate(const Aggref& call, Step& step);
   Node* AddFunction(const WindowFunc& call, Step& window);
+  void AddCutoff(const Windowed& rank, std::int64_t expected_rows, Step*& rows);
   Node* AddAcross(const Windowed& windowed, Step*& rows);
   // A window of one function without arguments, above `rows`.
   Node* AddWindow(Oid function, List* partition, Step*& rows);
+
+  // ranges.cc. These add steps to `rows`, unless the Window has added equal ones.
+  // Null if all of a partition's rows are tied.
+  Node* AddRange(const Windowed& windowed, std::int64_t expected_rows, Step*& rows);
+  // `window` is partitioned by that range last.
+  Node* AddSplit(Node* call, const Frame& frame, Step& window, Step*& rows);
+  // Whether the other ranges' totals are of the window's own results. Such a call takes the next,
+  // once `rows` has the window.
+  static bool TotalsResults(Node* call);
+  Node* AddSplitAbove(const WindowFunc& call, Step& window, Step*& rows);
+  // Of the row's partition. any_value takes only the nearest range.
+  enum class Ranges : std::uint8_t { kEarlier, kLater };
+  Node* AddTotal(Aggref* call, Ranges ranges, const Step& window, Step*& rows);
+  Node* AddOnce(Step* step, Node* value, Step*& rows);
+
+  // grouped_subqueries.cc
+  // For `value` of a subquery's `totals`. Null, and nothing is changed, unless the subquery is
+  // correlated only by equalities.
+  Node* JoinToGroups(Step& totals, Node* value, Step*& rows);
 
   // arrays.cc
   // The same value, unless it is an element or the size of an array_agg, or a search in one.
@@ -102,9 +124,11 @@ class StepLowering {
   Vector<Node*> values_;  // Of each column, once it is lowered.
   AttrNumber last_column_ = kEntityOfSteps;
   bool may_be_skipped_ = false;  // Whether PostgreSQL might not evaluate what is being lowered.
-  bool is_exchanged_ = plan_.repartitions;  // Whether it is above an Exchange.
+  bool is_exchanged_ = plan_.repartitions;  // Whether it is above a Local.
+  Exchanges exchanges_;
   List* supplied_ = NIL;
   Vector<Step*> repeating_joins_;  // Whose readers ignore repeats.
+  Vector<const Step*> splits_;     // What the present Window has added for its ranges.
   Vector<Array> arrays_;
   Vector<Numbering> numberings_;
 };

@@ -21,6 +21,7 @@ Var* FieldOf(const Column& column, int varno, AttrNumber attribute) {
 
 Step* InnerJoin(Step* first, Step* second) {
   if (second->kind == kOneRow) return first;
+  if (first->kind == kOneRow && second->HasSource()) return second;
   if (second->kind == kGenerate && second->inputs.front()->kind == kOneRow) {
     second->inputs.front() = first;
     return second;
@@ -39,6 +40,7 @@ Step* StepLowering::RowsOf(Rel& rel) {
   if (!rel.is_local) Refuse("a subquery that isn't tied to the entity");
   Step* rows = plan_.failed() ? NewStep(kOneRow)
                               : std::visit([&](const auto& op) { return RowsOf(rel, op); }, rel.op);
+  if (rel.expected_rows != 0) rows->expected_rows = rel.expected_rows;
   part_ = around;
   return rows;
 }
@@ -108,6 +110,7 @@ Step* StepLowering::RowsOf(Rel& rel, const Derived& derived) {
     rows = NewStep(kCompute, {rows});
     ValueOf(*column) = Define(*rows, value);
   }
+  if (derived.is_copy) exchanges_.NoteCopy(*rows);
   return rows;
 }
 
@@ -187,9 +190,10 @@ Step* StepLowering::RowsOf(Rel& rel, const Join& join) {
 Step* StepLowering::RowsOf(Rel& rel, const FullJoin& join) {
   std::array sides{RowsOf(*join.sides[0]), RowsOf(*join.sides[1])};
   for (const auto& [side, rows] : std::views::zip(join.sides, sides)) AddNullable(rel, side, rows);
-  if (!HasFacts(*join.sides[0])) std::ranges::reverse(sides);
+  const bool has_list = !is_exchanged_ && (!HasFacts(*join.sides[0]) || !HasFacts(*join.sides[1]));
+  if (has_list && !HasFacts(*join.sides[0])) std::ranges::reverse(sides);
   Step* full = JoinOf(JoinKind::FULL, sides[0], sides[1]);
-  full->keeps_more = full->keeps_first = !HasFacts(*join.sides[0]) || !HasFacts(*join.sides[1]);
+  full->keeps_more = full->keeps_first = has_list;
   if (full->keeps_more && sides[1]->kind != kGathered) Refuse("an outer join from a list to facts");
   Step* above = full;
   full->conditions = AsList(Value(AsNode(join.on), above));
@@ -256,13 +260,40 @@ Step* StepLowering::RowsOf(Rel& rel, const First& first) {
   return step;
 }
 
-Step* StepLowering::RowsOf(Rel& /*rel*/, const Exchange& exchange) {
+// Several columns may be one value, which an outer join has made NULL for some of them.
+Step* StepLowering::RowsOf(Rel& /*rel*/, const Local& local) {
   is_exchanged_ = false;
-  Step* step = NewStep(kExchange, {RowsOf(*exchange.input)});
-  step->keys = AsList(Value(AsNode(exchange.keys), step->inputs.front()));
+  Step* rows = RowsOf(*local.input);
   is_exchanged_ = true;
-  if (!step->HasSource()) Refuse("a query of no facts");
-  return step;
+  if (!rows->HasSource()) Refuse("a query of no facts");
+  Exchanges::Key entity;
+  for (Column* column : plan_.columns()) {
+    if (column->owner == nullptr || ValueOf(*column) == nullptr ||
+        !Holds(*local.input, column->owner))
+      continue;
+    const std::optional<EntityValue> value = AsEntity(plan_, AsNode(column->reference));
+    if (!value) continue;
+    Intern(value->nulls == EntityValue::Nulls::kAnywhere ? entity.or_null : entity.always,
+           ValueOf(*column));
+  }
+  entity.always = list_difference(entity.always, entity.or_null);
+  return exchanges_.MarkLocal(rows, entity);
+}
+
+Step* StepLowering::RowsOf(Rel& rel, const Recursion& recursion) {
+  if (is_exchanged_) Refuse(kUntiedRecursion);
+  Step* first = NewStep(kCompute, {RowsOf(*recursion.sides[0])});
+  for (const auto& [column, value] : std::views::zip(rel.columns, Each(recursion.values[0])))
+    ValueOf(*column) =
+        Define(*first, Value(value, first->inputs.front()), AsNode(column->reference));
+  Step* join = NewStep(kJoin, {first, RowsOf(*recursion.sides[1])});
+  join->join = JoinKind::RECURSIVE;
+  for (const auto& [column, value] : std::views::zip(rel.columns, Each(recursion.values[1]))) {
+    join->keys = lappend(join->keys, column->As<Carried>()->entity != nullptr
+                                         ? ValueOf(*column)
+                                         : Value(value, join->inputs.back()));
+  }
+  return join;
 }
 
 Step* StepLowering::RowsOf(Rel& /*rel*/, const Sort& /*sort*/) {

@@ -8,6 +8,7 @@ void ForEachNumber(auto& step, auto visit) {
   visit(step.kind), visit(step.table), visit(step.function), visit(step.number);
   visit(step.entity), visit(step.join), visit(step.operation), visit(step.keeps_more);
   visit(step.count), visit(step.offset), visit(step.collation), visit(step.keeps_first);
+  visit(step.to_entities), visit(step.expected_rows);
 }
 
 auto ListsOf(auto& step) {
@@ -80,6 +81,36 @@ bool DependsOn(const Step& step, const Step& other) {
   return ReadsAny(AsNode(step.Expressions()), other) ||
          std::ranges::any_of(step.inputs,
                              [&](const Step* input) { return DependsOn(*input, other); });
+}
+
+bool HasAtMostOneRow(const Step& step) {
+  using enum Step::Kind;
+  if (step.kind == kGroup)
+    return std::ranges::all_of(Each(step.values), [](Node* value) { return IsA(value, Aggref); });
+  if (step.kind == kLimit && step.keys == NIL && step.count == 1 && !step.keeps_more) return true;
+  if (step.kind == kOneRow) return true;
+  const bool adds_rows = step.inputs.empty() || step.kind == kGenerate ||
+                         step.kind == kSetOperation || step.kind == kExchange ||
+                         (step.kind == kJoin && (step.join < pb::Step::Join::SINGLE ||
+                                                 step.join == pb::Step::Join::RECURSIVE));
+  return !adds_rows && HasAtMostOneRow(*step.inputs.front());
+}
+
+bool StandsAlone(const Step& step) {
+  Bitmapset* defined = nullptr;
+  Bitmapset* read = nullptr;
+  const auto visit = [&](this auto self, const Step& each) -> void {
+    check_stack_depth();
+    for (const auto* column : Each<Var>(each.columns))
+      defined = bms_add_member(defined, column->varattno);
+    AnyColumn(AsNode(each.Expressions()), [&](const Var& column) {
+      read = bms_add_member(read, column.varattno);
+      return false;
+    });
+    for (const Step* input : each.inputs) self(*input);
+  };
+  visit(step);
+  return bms_is_subset(read, defined);
 }
 
 bool HasGroups(const Request& request) {

@@ -31,16 +31,27 @@ struct Step {
     kFacts,     // Of `table`. Its `values` are that table's Vars.
     kGathered,  // The records in `source`, or else Request::supplied[number]. Its `values` are Vars
                 // that count their fields.
-    kOneRow,
+    kOneRow,    // With an `entity`, only the one that stands for nobody has it.
     kFilter,
-    kCompute,       // Adds columns.
-    kGenerate,      // Repeats each row for each result of `function`, whose arguments are `keys`.
-    kJoin,          // A MARK defines one column.
-    kGroup,         // Its `values` are keys, and then Aggrefs. It shows no other columns.
-    kWindow,        // Its `values` are Aggrefs and WindowFuncs, and `keys` partition them.
-    kAcross,        // As kWindow, of one function, but its partitions span entities.
-    kLimit,         // `keys` partition it.
-    kExchange,      // The steps above it are applied to each hash of `keys`, as to an entity.
+    kCompute,   // Adds columns.
+    kGenerate,  // Repeats each row for each result of `function`, whose arguments are `keys`.
+    // A MARK defines one column. A RECURSIVE's first input is a kCompute, and its `keys` are the
+    // next values of that one's columns.
+    kJoin,
+    kGroup,   // Its `values` are keys, and then Aggrefs. It shows no other columns.
+    kWindow,  // Its `values` are Aggrefs and WindowFuncs, and `keys` partition them.
+    kAcross,  // As kWindow, of one function, but its partitions span entities.
+    // Numbers about `count` ranges of its `order`, from first to last. A kAcross that is in the
+    // order of those numbers totals the ranges that come before the row's own. The number is NULL
+    // in a partition by `keys` that isn't split, as none is at first if `count` is 1.
+    kRanges,
+    // May drop the rows past some value of its `order`, if each has `count` rows of its partition
+    // by `keys` before that value.
+    kCutoff,
+    kLimit,  // `keys` partition it.
+    // The steps above it are applied to each hash of `keys`, as to an entity. Those with one
+    // `number` must hash alike.
+    kExchange,
     kSetOperation,  // Each of its `values` is a list, with an expression for each input.
   };
 
@@ -69,6 +80,8 @@ struct Step {
   bool keeps_first = false;  // Such a join then keeps its first input's unmatched rows too.
   std::int64_t count = 0;    // Of a limit.
   std::int64_t offset = 0;
+  bool to_entities = false;        // Of an exchange, as in pb::Step::Exchange.
+  std::int64_t expected_rows = 0;  // Or 0.
 
   // Whether its rows have that input's columns too.
   [[nodiscard]] bool Passes(std::size_t input) const;
@@ -89,6 +102,10 @@ bool ReadsOnly(Node* expression, const Step& step);
 bool ReadsAny(Node* expression, const Step& step);
 // Whether it, or a step below it, reads one of the other's columns.
 bool DependsOn(const Step& step, const Step& other);
+// Whether it and the steps below it read only each other's columns.
+bool StandsAlone(const Step& step);
+// For each owner. Requires: no exchange has been placed under it.
+bool HasAtMostOneRow(const Step& step);
 
 // Whether the request's rows are groups or first rows of each entity, and not its facts.
 bool HasGroups(const Request& request);

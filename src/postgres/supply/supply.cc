@@ -155,6 +155,11 @@ void FindKey(const Snapshot& snapshot, const Query& query, const PlannedStmt& pl
   StringInfo text = makeStringInfo();
   appendStringInfoString(text, nodeToString(node));
   for (const auto* entry : Each<RangeTblEntry>(plan.rtable)) {
+    if (entry->rtekind == RTE_RELATION && IsDerived(entry->relid)) {
+      if (snapshot.has_drafts()) return;
+      appendStringInfo(text, " " UINT64_FORMAT,
+                       snapshot.Table(entry->relid).description().derived().stamp());
+    }
     if (entry->rtekind != RTE_RELATION || IsFactTable(*entry)) continue;
     const char* version = VersionOfTable(entry->relid);
     if (version == nullptr) return;

@@ -71,7 +71,9 @@ Result<std::shared_ptr<const Cells>> Store::Get(const Need& need, const Slice& s
   --may_make;
   SC_TRY(Do(*std::move(task), slice));
   // After a batch all of a node's cells are due at once, and a busy one scans meanwhile.
-  if (const double share = BackgroundShare(); share < 1) {
+  // They repay their time within seconds, so they get more than other background work does.
+  constexpr double kLeastShare = 1.0 / 4;
+  if (const double share = std::max(BackgroundShare(), kLeastShare); share < 1) {
     const Clock::time_point now = Clock::now();
     ThePool().rested = now + (RestAfter(now - began, share) / static_cast<int>(CoreCount()));
   }

@@ -92,14 +92,27 @@ bool HasRightArguments(const Expr& expr) {
     case Expr::MODULO:
     case Expr::FLOOR_DIVIDE:
     case Expr::ADD_MONTHS:
+    case Expr::BIT_AND:
+    case Expr::BIT_OR:
+    case Expr::BIT_XOR:
       return are(2, false) && !expr.is_double();
+    case Expr::SHIFT_LEFT:
+    case Expr::SHIFT_RIGHT:
+      return are(2, false) && !expr.is_double() && expr.value() > 0 && expr.value() <= 64;
+    case Expr::WALK:
+      return are(2, false) && !expr.is_double() && expr.value() > 0 && expr.value() < 64;
     case Expr::YEAR:
     case Expr::MONTH:
     case Expr::DAY:
     case Expr::HASH:
+      return are(1, false) && !expr.is_double();
     case Expr::MD5:
     case Expr::HASH_TEXT:
-      return are(1, false) && !expr.is_double() && (expr.value() == 0 || expr.value() == 8);
+      return are(expr.pieces_size() - 1, false) && !expr.is_double() &&
+             (expr.value() == 0 || expr.value() == 8);
+    case Expr::MATH:
+      return are(expr.value() == Expr::ATAN2 ? 2 : 1, true) && expr.is_double() &&
+             expr.value() >= Expr::Math_MIN && expr.value() <= Expr::Math_MAX;
     case Expr::SHIFT_ZONE:
       return are(1, false) && !expr.is_double() && expr.value() >= 0 && !expr.map().from().empty();
     case Expr::FLOOR_MODULO:

@@ -4,8 +4,13 @@
 #include "query/decimal/exact.h"
 
 #include <algorithm>
+#include <array>
+#include <charconv>
 #include <cmath>
+#include <limits>
 #include <vector>
+
+#include "base/column.h"
 
 namespace shellcube::query::decimal {
 namespace {
@@ -183,6 +188,11 @@ Number Outwards(const Number& x, int scale, int sign) {
   return inner != x && x.sign() == sign ? inner + Number(sign, scale) : inner;
 }
 
+Result<Number> WholeQuotient(const Number& a, const Number& b) {
+  if (b.sign() == 0) return Fail(code::kDivisionByZero, "division by zero");
+  return a.WholeOver(b);
+}
+
 // A step of one number is given it twice.
 Result<Number> Apply(const Step& step, const Number& a, const Number& b) {
   const auto scale = static_cast<int>(step.value());
@@ -218,9 +228,81 @@ Result<Number> Apply(const Step& step, const Number& a, const Number& b) {
       return Outwards(a, scale, -1);
     case Step::CEILING:
       return Outwards(a, scale, 1);
+    case Step::SIGN:
+      return Number(a.sign());
+    case Step::FIT:
+      if (a.sign() != 0 && a.exponent() >= scale) return TooLong();
+      return a;
+    case Step::COMPARE:
+      return Number((a - b).sign());
+    case Step::WHOLE_QUOTIENT:
+      return WholeQuotient(a, b);
+    case Step::MODULO:
+      return a - (SC_TRY(WholeQuotient(a, b)) * b);
     default:
       return a.Truncated(scale);
   }
+}
+
+Numeric FromDouble(double value) {
+  constexpr int kDigits = std::numeric_limits<double>::digits10;
+  if (!std::isfinite(value)) return {.special = value};
+  std::array<char, 32> text{};
+  char* end = std::to_chars(text.data(), text.data() + text.size(), std::fabs(value),
+                            std::chars_format::scientific, kDigits - 1)
+                  .ptr;
+  // It is d.dddde+xx. The first digit moves onto the point.
+  text[1] = text[0];
+  std::int64_t digits = 0;
+  int exponent = 0;
+  const char* mark = std::from_chars(&text[1], end, digits).ptr;
+  std::from_chars(mark + (mark[1] == '+' ? 2 : 1), end, exponent);
+  int scale = kDigits - 1 - exponent;
+  for (; scale > 0 && digits % 10 == 0; --scale) digits /= 10;
+  return {Number(value < 0 ? -digits : digits, scale).Truncated(std::max(scale, 0))};
+}
+
+// Requires: one isn't finite. All that then matters of the other is its sign.
+Result<Numeric> ApplyToSpecial(Step::Op op, const Numeric& first, const Numeric& last) {
+  const double a = first.is_finite() ? first.number.sign() : first.special;
+  const double b = last.is_finite() ? last.number.sign() : last.special;
+  if (op == Step::COMPARE)
+    return Numeric{
+        Number(int{EncodeDouble(a) > EncodeDouble(b)} - int{EncodeDouble(a) < EncodeDouble(b)})};
+  if (op != Step::POWER && (std::isnan(a) || std::isnan(b))) return FromDouble(a + b);
+  switch (op) {
+    case Step::ADD:
+      return FromDouble(a + b);
+    case Step::SUBTRACT:
+      return FromDouble(a - b);
+    case Step::MULTIPLY:
+      return FromDouble(a * b);
+    case Step::DIVIDE:
+    case Step::WHOLE_QUOTIENT:
+      if (b == 0) return Fail(code::kDivisionByZero, "division by zero");
+      return FromDouble(a / b);
+    case Step::ABS:
+      return FromDouble(std::fabs(a));
+    case Step::SIGN:
+      return FromDouble(std::copysign(1, a));
+    case Step::EXP:
+      return FromDouble(std::exp(a));
+    case Step::SQRT:
+    case Step::LN:
+      if (a < 0) return TooLong();
+      return first;
+    case Step::ROUND:
+    case Step::TRUNCATE:
+    case Step::FLOOR:
+    case Step::CEILING:
+      return first;
+    default:
+      return TooLong();
+  }
+}
+
+bool IsTooLong(const Result<Numeric>& x) {
+  return x && std::max(x->number.scale(), x->number.exponent()) > kMostDigits;
 }
 
 Result<Number> FromPieces(std::span<const std::int64_t> args) {
@@ -238,23 +320,27 @@ std::unexpected<Error> TooLong() {
 }
 
 // An error is a value, since CHOOSE may drop it.
-Result<Number> EvaluateExactly(const pb::Expr& expr, std::span<const std::int64_t> args) {
-  std::vector<Result<Number>> stack;
+Result<Numeric> EvaluateExactly(const pb::Expr& expr, std::span<const std::int64_t> args) {
+  std::vector<Result<Numeric>> stack;
   for (const Step& step : expr.steps()) {
     const std::span operands = std::span(stack).last(OperandsOf(step));
-    Result<Number> result = [&] {
-      if (operands.empty()) return FromPieces(args.first(ArgumentsOf(step)));
-      const Result<Number>& a = operands.front();
-      const Result<Number>& b = operands.back();
+    Result<Numeric> result = [&]() -> Result<Numeric> {
+      if (step.op() == Step::DOUBLE) return FromDouble(DecodeDouble(args[0]));
+      if (operands.empty()) return Numeric{SC_TRY(FromPieces(args.first(ArgumentsOf(step))))};
+      const Result<Numeric>& a = operands.front();
+      const Result<Numeric>& b = operands.back();
       if (step.op() == Step::CHOOSE) return args[0] != 0 ? a : b;
       if (!a || !b) return a ? b : a;
-      return Apply(step, *a, *b);
+      if (!a->is_finite() || !b->is_finite()) return ApplyToSpecial(step.op(), *a, *b);
+      return Numeric{SC_TRY(Apply(step, a->number, b->number))};
     }();
-    if (result && std::max(result->scale(), result->exponent()) > kMostDigits) result = TooLong();
+    // A tiny double may be about to be rounded.
+    if (step.op() != Step::DOUBLE && IsTooLong(result)) result = TooLong();
     args = args.subspan(ArgumentsOf(step));
     stack.resize(stack.size() - operands.size());
     stack.push_back(std::move(result));
   }
+  if (IsTooLong(stack.back())) return TooLong();
   return std::move(stack.back());
 }
 

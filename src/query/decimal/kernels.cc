@@ -263,6 +263,26 @@ HWY_INLINE Numbers ToScale(Numbers x, Step::Op op, Doubles scale) {
   return SignedAs(sign, RoundedDown(SignedAs(sign, exact), accuracy));
 }
 
+HWY_INLINE Numbers SignOf(Numbers x) {
+  return OnlyIf(IsProven(x), {Single(hn::Clamp(x.digits.high, Double(-1), Double(1))), Double(0)});
+}
+
+HWY_INLINE Numbers WholeQuotient(Numbers a, Numbers b) {
+  const Doubles scale = hn::Max(a.scale, b.scale);
+  const Pair dividend = AtScale(a, scale);
+  const Pair divisor = AtScale(b, scale);
+  const Numbers exact{Over(dividend, divisor), Double(0)};
+  const Doubles sign = exact.digits.high;
+  return OnlyIf(
+      hn::And(Fits(dividend), Fits(divisor)),
+      SignedAs(sign, RoundedDown(SignedAs(sign, exact), {Double(0), hn::Abs(divisor.high)})));
+}
+
+HWY_INLINE Numbers Remainder(Numbers a, Numbers b) {
+  const Numbers times = WholeQuotient(a, b);
+  return OnlyIf(IsProven(times), Sum(a, {Negated(Times(times.digits, b.digits)), b.scale}));
+}
+
 HWY_INLINE Numbers Checked(Choice holds, Numbers x) {
   return OnlyIf(hn::And(holds, hn::And(Fits(x.digits), x.scale <= Double(decimal::kLimbsScale))),
                 x);
@@ -296,6 +316,16 @@ HWY_INLINE Numbers Applied(Numbers a, Numbers b, std::uint32_t value) {
       return NaturalLog(a);
     case Step::EXP:
       return Exponential(AtScale(a, Double(0)), Double(0), a, a);
+    case Step::SIGN:
+      return SignOf(a);
+    case Step::FIT:
+      return OnlyIf(Size(a) < TenTo(a.scale + Double(value)).high * Double(1 - 1e-15), a);
+    case Step::COMPARE:
+      return SignOf(Sum(a, {Negated(b.digits), b.scale}));
+    case Step::WHOLE_QUOTIENT:
+      return WholeQuotient(a, b);
+    case Step::MODULO:
+      return Remainder(a, b);
     default:
       return ToScale(a, kOp, Double(value));
   }
@@ -312,7 +342,7 @@ void ApplyStep(Slot& first, const Slot& last, std::uint32_t value) {
 
 constexpr auto kSteps = []<int... kOps>(std::integer_sequence<int, kOps...>) {
   return std::array{ApplyStep<static_cast<Step::Op>(Step::ADD + kOps)>...};
-}(std::make_integer_sequence<int, Step::Op_ARRAYSIZE - Step::ADD>());
+}(std::make_integer_sequence<int, Step::DOUBLE - Step::ADD>());
 
 HWY_INLINE Ints Read(Input arg, std::size_t row) {
   return hn::LoadU(kInts, arg.values + (row & arg.mask));
@@ -336,6 +366,32 @@ void ReadNumbers(std::span<const Input> args, std::size_t first, Slot& slot) {
       digits = i == 1 ? piece : Plus(Times(digits, Single(Double(kLimbUnit))), piece);
     }
     const Numbers x{digits, hn::ConvertTo(kDoubles, Read(args[0], first + row))};
+    slot.Set(row, Checked(IsProven(x), x));
+  }
+}
+
+// A power of ten is given a sixteenth digit, so that no other number can be given too few.
+void ReadDoubles(Input arg, std::size_t first, Slot& slot) {
+  for (std::size_t row = 0; row < 64; row += kLanes) {
+    const Doubles value = Decode(Read(arg, first + row));
+    const Doubles size = hn::Abs(value);
+    const Choice is_usual = hn::And(size > Double(1e-40), size < Double(1e15));
+    const Doubles usual = hn::IfThenElse(is_usual, size, Double(1));
+    const Doubles places = Double(14) - hn::Floor(hn::Log10(kDoubles, usual) - Double(1e-12));
+    const Numbers rounded =
+        Rounded({Times(Single(usual), TenTo(places)), places}, Within(Double(0)));
+    Doubles digits = rounded.digits.high;
+    Doubles scale =
+        hn::IfThenElse(hn::And(is_usual, digits <= Double(1e15)), rounded.scale, Double(-1));
+    for (const auto [zeros, unit] : {std::pair(8.0, 1e8), {4, 1e4}, {2, 1e2}, {1, 1e1}}) {
+      const Doubles shorter = hn::Round(digits * Double(1 / unit));
+      const Choice has_zeros = hn::And(scale >= Double(zeros), shorter * Double(unit) == digits);
+      digits = hn::IfThenElse(has_zeros, shorter, digits);
+      scale = hn::IfThenElse(has_zeros, scale - Double(zeros), scale);
+    }
+    const Choice is_zero = size == Double(0);
+    const Numbers x{Single(hn::IfThenZeroElse(is_zero, hn::CopySign(digits, value))),
+                    hn::IfThenZeroElse(is_zero, scale)};
     slot.Set(row, Checked(IsProven(x), x));
   }
 }
@@ -403,6 +459,8 @@ Word EvaluateDecimals(const pb::Expr& expr, std::span<const Input> args, std::si
     Slot& result = *(end - decimal::OperandsOf(step));
     if (step.op() == Step::NUMBER) {
       ReadNumbers(args.first(decimal::ArgumentsOf(step)), first, result);
+    } else if (step.op() == Step::DOUBLE) {
+      ReadDoubles(args[0], first, result);
     } else if (step.op() == Step::CHOOSE) {
       Choose(args[0], first, result, end[-1]);
     } else {
@@ -424,7 +482,6 @@ Word EvaluateDecimals(const pb::Expr& expr, std::span<const Input> args, std::si
       if (is_narrow) holds = hn::AndNot(is_wide, holds);
     }
     all[kScale] = hn::ConvertTo(kInts, x.scale);
-    all[kSign] = hn::ConvertTo(kInts, hn::Clamp(x.digits.high, Double(-1), Double(1)));
     if (parts[kDigits] != nullptr) {
       all[kDigits] = IntsOf(x.digits);
       holds = hn::And(holds, Where(Size(x) < Double(0x1p62)));

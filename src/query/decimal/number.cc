@@ -100,6 +100,10 @@ Number Number::Over(const Number& divisor, int scale) const {
   return Truncated(scale + 1 + divisor.scale_).WholeQuotient(divisor, scale + 1).Rounded(scale);
 }
 
+Number Number::WholeOver(const Number& divisor) const {
+  return Truncated(divisor.scale_).WholeQuotient(divisor, 0);
+}
+
 // Newton's steps descend to the whole part of the root, from anywhere above it.
 Number Number::Root(int scale) const {
   const Number square = Truncated(2 * (scale + 1));

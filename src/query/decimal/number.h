@@ -34,6 +34,8 @@ class Number {
   [[nodiscard]] Number Rounded(int scale) const;
   // Rounded. Requires: the divisor isn't 0.
   [[nodiscard]] Number Over(const Number& divisor, int scale) const;
+  // Towards zero, with no decimals. Requires: the divisor isn't 0.
+  [[nodiscard]] Number WholeOver(const Number& divisor) const;
   // Rounded. Requires: it isn't negative.
   [[nodiscard]] Number Root(int scale) const;
 

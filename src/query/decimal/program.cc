@@ -17,7 +17,9 @@ namespace {
 
 using Step = pb::DecimalStep;
 
-Status StoreParts(const Number& number, bool is_narrow, const Parts& parts, std::size_t row) {
+Status StoreParts(const Numeric& value, bool is_narrow, const Parts& parts, std::size_t row) {
+  const Number& number = value.number;
+  if (!value.is_finite() && (is_narrow || parts[kDigits] != nullptr)) return TooLong();
   std::array<std::int64_t, kPartCount> all{};
   if (is_narrow || WantsLimbs(parts)) {
     if (number.Truncated(kLimbsScale) != number || number.exponent() >= 2 * kLimbDigits)
@@ -34,8 +36,8 @@ Status StoreParts(const Number& number, bool is_narrow, const Parts& parts, std:
   if (parts[kDigits] != nullptr && !digits) return TooLong();
   all[kDigits] = digits.value_or(0);
   all[kScale] = number.scale();
-  all[kSign] = number.sign();
-  if (parts[kDouble] != nullptr) all[kDouble] = EncodeDouble(number.ToDouble());
+  if (parts[kDouble] != nullptr)
+    all[kDouble] = EncodeDouble(value.is_finite() ? number.ToDouble() : value.special);
   for (std::size_t part = 0; part < kPartCount; ++part) {
     if (parts[part] != nullptr) parts[part][row] = all[part];
   }
@@ -51,13 +53,15 @@ bool IsValid(const pb::Expr& expr) {
     if (!Step::Op_IsValid(step.op()) || step.value() > kLimbsScale || numbers < OperandsOf(step))
       return false;
     numbers += 1 - OperandsOf(step);
-    args += ArgumentsOf(step);
+    for (const std::int64_t end = args + ArgumentsOf(step); args < end; ++args) {
+      if (args >= expr.args_size() ||
+          expr.args(static_cast<int>(args)).is_double() != (step.op() == Step::DOUBLE))
+        return false;
+    }
     if (numbers > kMostNumbers) return false;
   }
   return numbers == 1 && args == expr.args_size() && expr.value() >= 0 &&
-         (expr.value() & ~kIsNarrow) < kPartCount &&
-         expr.is_double() == (PartOf(expr) == kDouble) &&
-         std::ranges::none_of(expr.args(), &pb::Expr::is_double);
+         (expr.value() & ~kIsNarrow) < kPartCount && expr.is_double() == (PartOf(expr) == kDouble);
 }
 
 bool AreOfOneNumber(const pb::Expr& a, const pb::Expr& b) {

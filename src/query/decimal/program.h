@@ -16,7 +16,8 @@ inline constexpr int kLimbDigits = 18;
 inline constexpr std::int64_t kLimbUnit = 1'000'000'000'000'000'000;
 inline constexpr int kLimbsScale = 3 * kLimbDigits;
 
-// What the expression's `value` asks for. A number that doesn't fit it is an overflow.
+// What the expression's `value` asks for. A number that doesn't fit it is an overflow. NaN and the
+// infinities have 0 for their limbs and scale, and don't fit kDigits.
 enum Part : std::uint8_t {
   // The limbs, highest first, each with the number's sign.
   kHigh,
@@ -26,11 +27,11 @@ enum Part : std::uint8_t {
   kLastDecimals,
   kScale,
   kDigits,  // The number without its point.
-  kSign,
   kDouble,
   kPartCount
 };
-// Added to a part, it makes a number that needs kHigh or kLastDecimals an overflow.
+// Added to a part, it makes a number an overflow if it needs kHigh or kLastDecimals, or isn't
+// finite.
 inline constexpr std::int64_t kIsNarrow = 0x10;
 
 inline Part PartOf(const pb::Expr& expr) { return static_cast<Part>(expr.value() & ~kIsNarrow); }

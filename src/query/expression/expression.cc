@@ -43,6 +43,11 @@ bool SameMap(const pb::ValueMap& a, const pb::ValueMap& b) {
          std::ranges::equal(a.null_at(), b.null_at());
 }
 
+bool SamePiece(const pb::TextPiece& a, const pb::TextPiece& b) {
+  return a.before() == b.before() && a.least_is_blank() == b.least_is_blank() &&
+         std::ranges::equal(a.words(), b.words());
+}
+
 }  // namespace
 
 Result<Column> Evaluate(const Expr& expr, std::size_t rows, const LeafReader& read) {
@@ -71,6 +76,9 @@ bool CanFail(const Expr& expr) {
     case Expr::SQRT:
     case Expr::EXP:
     case Expr::POWER:
+    case Expr::MATH:
+    case Expr::SHIFT_LEFT:
+    case Expr::SHIFT_RIGHT:
     case Expr::DECIMAL:
     case Expr::YEAR:
     case Expr::MONTH:
@@ -89,7 +97,7 @@ bool SameExpr(const Expr& a, const Expr& b) {
   return a.op() == b.op() && a.value() == b.value() && a.is_double() == b.is_double() &&
          a.set().has_null() == b.set().has_null() &&
          std::ranges::equal(a.set().bounds(), b.set().bounds()) && SameMap(a.map(), b.map()) &&
-         a.salt().before() == b.salt().before() && a.salt().after() == b.salt().after() &&
+         std::ranges::equal(a.pieces(), b.pieces(), SamePiece) &&
          std::ranges::equal(a.args(), b.args(), SameExpr);
 }
 

@@ -4,9 +4,11 @@
 #include <bit>
 #include <limits>
 
+#include "base/memory_account.h"
 #include "query/decimal/program.h"
 #include "query/expression/expression.h"
 #include "query/expression/scalar_operators.h"
+#include "query/expression/texts.h"
 #include "query/scan/scratch.h"
 
 namespace shellcube::query {
@@ -16,6 +18,9 @@ using pb::Expr;
 
 constexpr std::size_t kChunkWords = 16;
 constexpr std::int64_t kDenseNull = std::numeric_limits<std::int64_t>::min();
+
+// For one map, of which each of a scan's threads has its own.
+std::size_t MostTableBytes() { return std::max<std::size_t>(memory::Limit() / 128, 1 << 20); }
 
 // A bit for each row of a chunk.
 struct Bits {
@@ -121,7 +126,9 @@ class Formula::Chunk {
       case Expr::COUNT_WITHIN:
         return CountWithin(part, active, room);
       case Expr::DECIMAL:
-        return Decimal(part, active, room);
+      case Expr::MD5:
+      case Expr::HASH_TEXT:
+        return OfMany(part, active, room);
       default:
         if (!IsCondition(*part.expr)) return Strict(part, active, room);
         std::fill_n(room, rows(), 0);
@@ -164,7 +171,8 @@ class Formula::Chunk {
     return Operand{{room}, present};
   }
 
-  Result<Operand> Decimal(const Part& part, const Bits& active, std::int64_t* room) const {
+  // For the operators that take any number of arguments, and give NULL for NULL.
+  Result<Operand> OfMany(const Part& part, const Bits& active, std::int64_t* room) const {
     const scan::ScratchFrame frame;
     std::vector<Input> args;
     Bits present = active;
@@ -173,9 +181,14 @@ class Formula::Chunk {
       args.push_back(operand.rows);
       present = present & operand.present;
     }
+    const std::span wanted = std::span(present.words).first(words_);
+    if (part.expr->op() != Expr::DECIMAL) {
+      HashTexts(*part.expr, args, wanted, room);
+      return Operand{{room}, present};
+    }
     decimal::Parts parts{};
     parts[decimal::PartOf(*part.expr)] = room;
-    SC_TRY(decimal::Evaluate(*part.expr, args, std::span(present.words).first(words_), parts));
+    SC_TRY(decimal::Evaluate(*part.expr, args, wanted, parts));
     return Operand{{room}, present};
   }
 
@@ -256,7 +269,13 @@ class Formula::Chunk {
       return Status();
     }));
     // From here on, what is sought is a place in the map.
-    if (!from.empty()) {
+    if (part.places) {
+      for (std::size_t i = 0; i < count; ++i) {
+        part.places->Prefetch(sought[std::min(i + CodeTable::kLookAhead, count - 1)]);
+        const std::optional<std::uint32_t> place = part.places->Find(sought[i]);
+        sought[i] = place ? std::int64_t{*place} : -1;
+      }
+    } else if (!from.empty()) {
       FindPlaces(from, {sought, count}, places);
       for (std::size_t i = 0; i < count; ++i)
         sought[i] = from[places[i]] == sought[i] ? std::int64_t{places[i]} : -1;
@@ -376,6 +395,24 @@ std::optional<Formula::DenseMap> Formula::Densely(const pb::ValueMap& map, std::
   return dense;
 }
 
+void Formula::PrepareMap(Part& part, std::size_t rows) {
+  constexpr std::size_t kSearchesAHashedKey = 2;  // They take as long as adding it.
+  const std::span<const std::int64_t> from = part.expr->map().from();
+  part.dense = Densely(part.expr->map(), std::min(rows, MostTableBytes() / sizeof(std::int64_t)));
+  if (part.dense || from.empty() || from.size() >= rows) return;
+  if (kSearchesAHashedKey * from.size() < rows &&
+      CodeTable::BytesFor(from.size()) <= MostTableBytes()) {
+    CodeTable& places = part.places.emplace(from.size());
+    for (std::uint32_t place = 0; place < from.size(); ++place) {
+      places.Prefetch(from[std::min(place + CodeTable::kLookAhead, from.size() - 1)]);
+      places.Number(from[place], [place] { return place; });
+    }
+    return;
+  }
+  scan::ValueScreen& listed = part.listed.emplace(from.size());
+  for (const std::int64_t value : from) listed.Add(value);
+}
+
 Formula::Part Formula::Prepare(const Expr& expr, std::size_t rows, IsLeaf is_leaf) {
   Part part{.expr = &expr};
   if (expr.op() == Expr::COLUMN || expr.op() == Expr::ENTITY_AGGREGATE || is_leaf(expr)) {
@@ -387,12 +424,7 @@ Formula::Part Formula::Prepare(const Expr& expr, std::size_t rows, IsLeaf is_lea
   }
   if (expr.op() == Expr::CONSTANT) part.constant.fill(expr.value());
   if (expr.op() == Expr::IN_SET) part.set.emplace(expr.set(), rows);
-  if (expr.op() == Expr::LOOKUP) part.dense = Densely(expr.map(), rows);
-  if (const auto& from = expr.map().from(); expr.op() == Expr::LOOKUP && !part.dense &&
-                                            !from.empty() && std::cmp_less(from.size(), rows)) {
-    scan::ValueScreen& listed = part.listed.emplace(from.size());
-    for (const std::int64_t value : from) listed.Add(value);
-  }
+  if (expr.op() == Expr::LOOKUP) PrepareMap(part, rows);
   for (const Expr& arg : expr.args()) part.args.push_back(Prepare(arg, rows, is_leaf));
   return part;
 }

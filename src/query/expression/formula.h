@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
+#include "query/code_table.h"
 #include "query/expression/operators.h"
 #include "query/scan/filter/value_filter.h"
 
@@ -73,13 +74,16 @@ class Formula {
     std::optional<std::size_t> leaf;
     std::optional<scan::ValueFilter> set;
     std::optional<DenseMap> dense;
-    std::optional<scan::ValueScreen> listed;  // The values that a sparse map lists.
+    // The values that a sparse map lists: where each is, or else which may be there.
+    std::optional<CodeTable> places;
+    std::optional<scan::ValueScreen> listed;
     std::array<std::int64_t, Input::kConstantRows> constant{};
   };
   class Chunk;
 
   static bool IsNeverLeaf(const pb::Expr& /*expr*/) { return false; }
   static std::optional<DenseMap> Densely(const pb::ValueMap& map, std::size_t rows);
+  static void PrepareMap(Part& part, std::size_t rows);
   Part Prepare(const pb::Expr& expr, std::size_t rows, IsLeaf is_leaf);
 
   std::vector<const pb::Expr*> leaves_;

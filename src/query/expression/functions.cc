@@ -1,16 +1,10 @@
 #include "query/expression/functions.h"
 
-// The replacement for MD5() looks the algorithm up at each call, and may refuse it.
-#define OPENSSL_SUPPRESS_DEPRECATED
-#include <absl/strings/str_cat.h>
-#include <openssl/md5.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <cstring>
 
-#include "fragment/packed.h"
 #include "query/expression/times.h"
 
 namespace shellcube::query {
@@ -18,8 +12,16 @@ namespace {
 
 using pb::Expr;
 
+std::int32_t HashOfInteger(std::int64_t value) {
+  const auto high = static_cast<std::uint32_t>(value >> 32);
+  const std::uint32_t folded = static_cast<std::uint32_t>(value) ^ (value < 0 ? ~high : high);
+  return HashOfBytes({reinterpret_cast<const char*>(&folded), sizeof folded});
+}
+
+}  // namespace
+
 // Bob Jenkins's lookup3, from PostgreSQL's starting state, and with its place for the last bytes.
-std::int32_t Hash(std::string_view bytes) {
+std::int32_t HashOfBytes(std::string_view bytes) {
   std::array<std::uint32_t, 3> state{};
   state.fill(0x9e3779b9 + 3'923'095 + bytes.size());
   const auto add = [&](std::size_t count, int third_shift) {
@@ -42,22 +44,6 @@ std::int32_t Hash(std::string_view bytes) {
   return static_cast<std::int32_t>(state[1]);
 }
 
-std::int32_t HashOfInteger(std::int64_t value) {
-  const auto high = static_cast<std::uint32_t>(value >> 32);
-  const std::uint32_t folded = static_cast<std::uint32_t>(value) ^ (value < 0 ? ~high : high);
-  return Hash({reinterpret_cast<const char*>(&folded), sizeof folded});
-}
-
-std::int64_t HashOfDigits(const Expr& expr, std::int64_t value) {
-  const std::string text = absl::StrCat(expr.salt().before(), value, expr.salt().after());
-  if (expr.op() == Expr::HASH_TEXT) return Hash(text);
-  std::array<unsigned char, MD5_DIGEST_LENGTH> digest{};
-  MD5(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
-  return static_cast<std::int64_t>(std::byteswap(fragment::LoadWord(&digest[expr.value()])));
-}
-
-}  // namespace
-
 std::optional<std::int64_t> AddMonths(std::int64_t days, std::int64_t months) {
   constexpr std::int64_t kMostMonths = 12 * 6'000'000;
   const Date<std::uint64_t> date(days);
@@ -69,7 +55,6 @@ std::optional<std::int64_t> AddMonths(std::int64_t days, std::int64_t months) {
 
 std::optional<std::int64_t> ApplyFunction(const Expr& expr, std::int64_t a, std::int64_t b) {
   if (expr.op() == Expr::HASH) return HashOfInteger(a);
-  if (expr.op() == Expr::MD5 || expr.op() == Expr::HASH_TEXT) return HashOfDigits(expr, a);
   if (IsOfTimes(expr.op())) return ApplyToTime(expr, a);
   if (!IsDate(a)) return {};
   const Date<std::uint64_t> date(a);

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string_view>
 
 #include "proto/cuboid.pb.h"
 #include "query/expression/calendar.h"
@@ -13,8 +14,11 @@ namespace shellcube::query {
 // Gives nothing beyond the last date or the first. Requires: IsDate(days).
 std::optional<std::int64_t> AddMonths(std::int64_t days, std::int64_t months);
 
+// PostgreSQL's hash of some bytes.
+std::int32_t HashOfBytes(std::string_view bytes);
+
 inline bool IsFunction(pb::Expr::Op op) {
-  return (op >= pb::Expr::YEAR && op <= pb::Expr::HASH_TEXT) ||
+  return (op >= pb::Expr::YEAR && op <= pb::Expr::HASH) ||
          (op >= pb::Expr::SHIFT_ZONE && op <= pb::Expr::FIRST_DAY);
 }
 

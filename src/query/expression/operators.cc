@@ -125,6 +125,12 @@ void OfIntegers(Expr::Op op, const Call& call) {
       return call.Run([](Ints a, Ints b) { return Divided<Expr::MODULO>(a, b); });
     case Expr::FLOOR_DIVIDE:
       return call.Run([](Ints a, Ints b) { return Divided<Expr::FLOOR_DIVIDE>(a, b); });
+    case Expr::BIT_AND:
+      return call.Run([](Ints a, Ints b) { return Outcome{a & b, hn::MaskFalse(kInts)}; });
+    case Expr::BIT_OR:
+      return call.Run([](Ints a, Ints b) { return Outcome{a | b, hn::MaskFalse(kInts)}; });
+    case Expr::BIT_XOR:
+      return call.Run([](Ints a, Ints b) { return Outcome{a ^ b, hn::MaskFalse(kInts)}; });
     case Expr::TO_INTEGER:
       return call.Run([](Ints a, Ints) {
         const Doubles whole = hn::Round(Decode(a));
@@ -145,6 +151,24 @@ void ToDouble(int scale, const Call& call) {
   });
 }
 
+void Shift(const Expr& expr, const Call& call) {
+  const bool is_left = expr.op() == Expr::SHIFT_LEFT;
+  call.Run([is_left, width = static_cast<int>(expr.value())](Ints a, Ints b) {
+    const Ints count = b & Int(63);
+    const Ints raised = hn::ShiftLeftSame(hn::Shl(a, count), 64 - width);
+    return Outcome{is_left ? hn::ShiftRightSame(raised, 64 - width) : hn::Shr(a, count),
+                   hn::Or(b < Int(0), b >= Int(width))};
+  });
+}
+
+void Sign(const Call& call) {
+  call.Run([](Ints a, Ints) {
+    const Doubles x = Decode(a);
+    return Outcome{Encode(hn::IfThenElseZero(hn::Abs(x) > Double(0), hn::CopySign(Double(1), x))),
+                   hn::MaskFalse(kInts)};
+  });
+}
+
 void CheckRange(std::span<const std::int64_t> bounds, const Call& call) {
   if (bounds.empty()) return call.DoubtAll();
   call.Run([low = bounds[0], high = bounds[1]](Ints a, Ints) {
@@ -157,6 +181,8 @@ void Apply(const Expr& expr, Input left, Input right, std::size_t words, std::in
   const Call call{.left = left, .right = right, .words = words, .out = out, .doubtful = doubtful};
   if (expr.op() == Expr::CHECK_RANGE) return CheckRange(expr.set().bounds(), call);
   if (expr.op() == Expr::TO_DOUBLE) return ToDouble(static_cast<int>(expr.value()), call);
+  if (expr.op() == Expr::SHIFT_LEFT || expr.op() == Expr::SHIFT_RIGHT) return Shift(expr, call);
+  if (expr.op() == Expr::MATH && expr.value() == Expr::SIGN) return Sign(call);
   expr.is_double() ? OfDoubles(expr.op(), call) : OfIntegers(expr.op(), call);
 }
 

@@ -10,6 +10,7 @@
 
 #include "query/expression/expression.h"
 #include "query/expression/functions.h"
+#include "query/expression/maths.h"
 
 namespace shellcube::query {
 namespace {
@@ -70,7 +71,7 @@ std::size_t CountBelowInTurn(std::span<const std::int64_t> sorted, std::int64_t 
   return last = CountBelow(sorted, value);
 }
 
-Outcome Checked(double result, bool overflows, bool may_be_zero = true) {
+Outcome Checked(double result, bool overflows, bool may_be_zero) {
   if (overflows) return {.fault = Fault::kOverflow};
   if (result == 0 && !may_be_zero) return {.fault = Fault::kUnderflow};
   return {.value = EncodeDouble(result)};
@@ -79,9 +80,6 @@ Outcome Checked(double result, bool overflows, bool may_be_zero = true) {
 Outcome OfDoubles(Expr::Op op, double a, double b) {
   const auto arithmetic = [&](double result, bool may_be_zero) {
     return Checked(result, std::isinf(result) && !std::isinf(a) && !std::isinf(b), may_be_zero);
-  };
-  const auto function = [](double result, bool may_be_zero = true) {
-    return Checked(result, !std::isfinite(result), may_be_zero);
   };
   switch (op) {
     case Expr::ADD:
@@ -93,16 +91,6 @@ Outcome OfDoubles(Expr::Op op, double a, double b) {
     case Expr::DIVIDE:
       if (b == 0 && !std::isnan(a)) return {.fault = Fault::kZeroDivisor};
       return arithmetic(a / b, a == 0 || std::isinf(b));
-    case Expr::LN:
-      return function(std::log(a));
-    case Expr::LOG10:
-      return function(std::log10(a));
-    case Expr::SQRT:
-      return function(std::sqrt(a));
-    case Expr::EXP:
-      return function(std::exp(a), false);
-    case Expr::POWER:
-      return function(std::pow(a, b), a == 0);
     case Expr::ABS:
       return {.value = EncodeDouble(std::fabs(a))};
     case Expr::FLOOR:
@@ -127,6 +115,23 @@ Outcome Divided(const Expr& expr, std::int64_t a, std::int64_t b) {
   return {.value = (a / b) - (rounds_down ? 1 : 0)};
 }
 
+Outcome Shifted(const Expr& expr, std::int64_t a, std::int64_t count) {
+  if (count < 0 || count >= expr.value()) return {.fault = Fault::kInteger};
+  const std::int64_t spare = 64 - expr.value();
+  return {.value = expr.op() == Expr::SHIFT_RIGHT ? a >> count : a << count << spare >> spare};
+}
+
+Outcome Walked(const Expr& expr, std::int64_t state, std::uint64_t items) {
+  const std::span<const std::int64_t> next = expr.map().to();
+  const std::int64_t bits = expr.value();
+  for (; items != 0; items >>= bits) {
+    const std::uint64_t place = (state << bits) | (items & ((std::uint64_t{1} << bits) - 1));
+    if (place >= next.size()) return {.fault = Fault::kInteger};
+    state = next[place];
+  }
+  return {.value = state};
+}
+
 // For the operators that give NULL for NULL.
 Outcome Strict(const Expr& expr, std::int64_t a, std::int64_t b) {
   if (expr.op() == Expr::CHECK_RANGE) {
@@ -138,6 +143,10 @@ Outcome Strict(const Expr& expr, std::int64_t a, std::int64_t b) {
   if (IsFunction(expr.op())) {
     const Value result = ApplyFunction(expr, a, b);
     return {.value = result.value_or(0), .fault = result ? Fault::kNone : Fault::kDate};
+  }
+  if (IsMath(expr.op())) {
+    const std::optional<double> result = ApplyMath(expr, DecodeDouble(a), DecodeDouble(b));
+    return Checked(result.value_or(0), !result, true);
   }
   if (expr.is_double()) return OfDoubles(expr.op(), DecodeDouble(a), DecodeDouble(b));
   switch (expr.op()) {
@@ -154,6 +163,17 @@ Outcome Strict(const Expr& expr, std::int64_t a, std::int64_t b) {
       if (whole >= -0x1p63 && whole < 0x1p63) return {.value = static_cast<std::int64_t>(whole)};
       return {.fault = Fault::kInteger};
     }
+    case Expr::BIT_AND:
+      return {.value = a & b};
+    case Expr::BIT_OR:
+      return {.value = a | b};
+    case Expr::BIT_XOR:
+      return {.value = a ^ b};
+    case Expr::SHIFT_LEFT:
+    case Expr::SHIFT_RIGHT:
+      return Shifted(expr, a, b);
+    case Expr::WALK:
+      return Walked(expr, a, b);
     default:
       return Divided(expr, a, b);
   }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "query/merge/code_table.h"
+#include "query/code_table.h"
 
 namespace shellcube::query {
 namespace {

@@ -86,11 +86,6 @@ class Dealer {
     return cut;
   }
 
-  // An exchange's slices are dealt in turn at first, which gives equal pieces.
-  [[nodiscard]] std::size_t PieceOfSlice(std::uint32_t slice) const {
-    return level_ == 0 ? slice % pieces_ : PieceOf(Mix(seed_ + slice));
-  }
-
   // The first piece has every group, and the others only those with values.
   [[nodiscard]] std::vector<GroupTable> ByValues(const GroupTable& table) const {
     const std::size_t aggregates = table.aggregates.size();
@@ -161,6 +156,18 @@ class Dealer {
   std::size_t pieces_;
 };
 
+// The first cut finds the receiver's column, and the second its row. Slices of keys are dealt in
+// turn, which gives equal pieces.
+Result<std::size_t> PieceOfSlice(const pb::Step::Exchange& exchange, std::uint32_t slice,
+                                 std::size_t level, std::size_t pieces) {
+  if (exchange.columns() == 0 ||
+      (exchange.to_entities() && std::cmp_greater_equal(slice, exchange.places_size())))
+    return relation::MalformedExchange();
+  const std::uint32_t place =
+      exchange.to_entities() ? exchange.places(static_cast<int>(slice)) : slice;
+  return (level == 0 ? place : place / exchange.columns()) % pieces;
+}
+
 bool HasWholeBags(const pb::Cuboid& cuboid, const pb::GroupingSet& set) {
   return set.guides().empty() && std::ranges::all_of(KindsOf(cuboid, set), [](StateKind kind) {
            return kind == StateKind::kValues;
@@ -173,14 +180,15 @@ Result<std::vector<Partial>> Cut(const pb::Cuboid& cuboid, const Partial& partia
                                  std::span<const std::uint32_t> keys, std::size_t level,
                                  std::size_t pieces) {
   const auto refusal = Fail(code::kProtocol, "a partial result can't be cut as asked");
-  if ((cuboid.has_row_limit() && !relation::HasExchange(cuboid)) || pieces == 0) return refusal;
+  const pb::Step::Exchange* exchange = relation::SentExchange(cuboid);
+  if ((cuboid.has_row_limit() && exchange == nullptr) || pieces == 0) return refusal;
   const Dealer dealer(cuboid.screen(), level, pieces);
   std::vector<Partial> cut(pieces);
   if (cuboid.has_row_limit()) {
     for (Partial& piece : cut) piece.tables = partial.tables;
     for (const Bundle& bundle : partial.bundles) {
       CheckpointNowAndThen();
-      cut[dealer.PieceOfSlice(bundle.slice)].bundles.push_back(bundle);
+      cut[SC_TRY(PieceOfSlice(*exchange, bundle.slice, level, pieces))].bundles.push_back(bundle);
     }
   }
   for (const auto& [set, table] : std::views::zip(cuboid.sets(), partial.tables)) {

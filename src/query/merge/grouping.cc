@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "query/code_table.h"
 #include "query/merge/code_numbering.h"
-#include "query/merge/code_table.h"
 
 namespace shellcube::query {
 namespace {

@@ -7,6 +7,7 @@
 #include "base/packing.h"
 #include "base/work.h"
 #include "query/relation/kernels.h"
+#include "query/scan/slice_range.h"
 
 namespace shellcube::query::relation {
 namespace {
@@ -15,10 +16,16 @@ namespace {
 // second-level cache.
 constexpr std::size_t kLeastWaitingRows = 1 << 13;
 constexpr std::size_t kMostWaitingValues = 1 << 20;
+// The longer rows wait, the more can be merged. With their table, they then take about a quarter of
+// the scan's memory at most.
+constexpr std::size_t kBytesToCombine = 128;
 
 // Reads one side's bundles, a column at a time.
 class SideReader {
  public:
+  SideReader(const StagePlan::Side& side, bool keeps_order)
+      : side_(&side), keeps_order_(keeps_order) {}
+
   void Add(Unpacker in, std::size_t rows) {
     bundles_.emplace_back(in, rows);
     rows_ += rows;
@@ -43,17 +50,59 @@ class SideReader {
     return field;
   }
 
+  // Takes the place of the first Next.
+  Result<Field> Hashes() {
+    if (side_->keys.empty()) return Next();
+    SideReader ahead = *this;
+    if (keeps_order_) SC_TRY(ahead.Next());
+    std::vector<Field> columns(side_->width);
+    const std::size_t last = std::ranges::max(side_->keys);
+    for (const std::size_t position : side_->sent) {
+      if (position > last) break;
+      columns[position] = SC_TRY(ahead.Next());
+      if (std::ranges::contains(side_->keys, position)) ahead.values_ = {};
+    }
+    std::vector<Vector> keys;
+    for (const std::size_t key : side_->keys)
+      keys.push_back({.values = columns[key].values.data()});
+    Field hashes{Array<std::int64_t>(rows_)};
+    HashKeys(keys, rows_, hashes.values.data());
+    return hashes;
+  }
+
  private:
+  const StagePlan::Side* side_;
+  bool keeps_order_;
   std::vector<std::pair<Unpacker, std::size_t>> bundles_;
   std::size_t rows_ = 0;
   Array<std::int64_t> values_;
 };
 
+// One for each of the plan's sides.
+Result<std::vector<SideReader>> ReadersOf(const StagePlan& plan, std::span<const Bundle> bundles,
+                                          std::size_t memory_bytes) {
+  std::vector<SideReader> readers;
+  for (const StagePlan::Side& side : plan.sides) readers.emplace_back(side, plan.keeps_order);
+  std::size_t rows = 0;
+  std::size_t values = 0;
+  for (const Bundle& bundle : bundles) {
+    Unpacker in(bundle.bytes);
+    const auto side = std::ranges::find(plan.sides, in.Number(), &StagePlan::Side::step);
+    if (side == plan.sides.end() || bundle.rows == 0) return MalformedExchange();
+    readers[side - plan.sides.begin()].Add(in, bundle.rows);
+    rows += bundle.rows;
+    values += bundle.rows * (side->sent.size() + (plan.keeps_order ? 2 : 1));
+  }
+  if (plan.most_rows != 0 && rows > plan.most_rows) return MoreThanPlanned();
+  if (rows >= kMostRows || 9 * values > memory_bytes) return scan::OutOfMemory(memory_bytes);
+  return readers;
+}
+
 // Both give a word for each row of the sides in turn, with its hash above its number.
 Result<Array<std::uint64_t>> InOrderOfHash(std::span<SideReader> sides, std::size_t rows) {
   Array<std::uint64_t> words(rows);
   for (std::size_t row = 0; SideReader& side : sides) {
-    const Field hashes = SC_TRY(side.Next());
+    const Field hashes = SC_TRY(side.Hashes());
     std::ranges::transform(hashes.values, &words[row],
                            [&](std::uint64_t hash) { return hash << 32 | row++; });
   }
@@ -66,7 +115,7 @@ Result<Array<std::uint64_t>> InOrderOfHashAndEntity(std::span<SideReader> sides,
   const Array<hwy::uint128_t> wide(rows);
   for (std::size_t row = 0; SideReader& side : sides) {
     const std::span own(&wide[row], side.rows());
-    const Field hashes = SC_TRY(side.Next());
+    const Field hashes = SC_TRY(side.Hashes());
     for (auto [word, hash] : std::views::zip(own, hashes.values)) word.hi = hash;
     const Field entities = SC_TRY(side.Next());
     for (auto [word, id] : std::views::zip(own, entities.values)) {
@@ -84,57 +133,79 @@ Result<Array<std::uint64_t>> InOrderOfHashAndEntity(std::span<SideReader> sides,
 
 }  // namespace
 
-Bundler::Bundler(const Plan& plan, bool keeps_order) : plan_(plan), keeps_order_(keeps_order) {
+Bundler::Bundler(const Plan& plan, bool keeps_order, std::size_t memory_limit_bytes)
+    : plan_(plan), keeps_order_(keeps_order) {
   for (const auto& [index, step] : std::views::enumerate(plan.steps())) {
     if (step.readers == 0 || !step.message->has_exchange()) continue;
     const pb::Step::Exchange& exchange = step.message->exchange();
+    to_entities_ = exchange.to_entities();
     slice_bits_ = exchange.slice_bits();
     first_slice_ = exchange.first_slice();
     slices_ = exchange.end_slice() - first_slice_;
     steps_.push_back(index);
+    Side& side = sides_.emplace_back();
+    side.sends_entities = SentKeys(exchange, step.needed).empty();
     const auto shown = std::count(step.needed.begin(), step.needed.end() - 1, true);
-    waiting_.emplace_back(shown + (keeps_order ? 2 : 1));
+    side.waiting.resize(shown + (keeps_order ? 2 : 1));
+    if (exchange.totals().empty()) continue;
+    std::vector<Combiner::Total> totals{pb::Step::Exchange::KEY};
+    if (keeps_order) totals.push_back(pb::Step::Exchange::MIN);
+    for (int position = 0; position < exchange.totals_size(); ++position) {
+      if (step.needed[position]) totals.push_back(exchange.totals(position));
+    }
+    side.combiner.emplace(std::move(totals));
+  }
+  for (Side& side : sides_) {
+    const std::size_t values = side.waiting.size() * sides_.size();
+    const std::size_t to_combine =
+        side.combiner ? memory_limit_bytes / kBytesToCombine / values : 0;
+    side.enough_rows = std::min(std::max({kPackedBlock * slices_, kLeastWaitingRows, to_combine}),
+                                kMostWaitingValues / values);
   }
 }
 
 void Bundler::Add(std::span<const Rows> of_steps, const Array<std::int64_t>& ids) {
-  for (const auto& [side, rows] : std::views::enumerate(of_steps)) {
+  for (const auto& [index, rows] : std::views::enumerate(of_steps)) {
     if (rows.size() == 0) continue;
-    const StepPlan& step = plan_.steps()[steps_[side]];
-    std::vector<Field>& waiting = waiting_[side];
-    auto next = waiting.begin();
+    const StepPlan& step = plan_.steps()[steps_[index]];
+    Side& side = sides_[index];
+    auto next = side.waiting.begin();
     next++->Append(rows.columns.back());
     if (keeps_order_) next++->Append({Take(ids, rows.owners)});
     for (std::size_t position = 0; position < step.input_width; ++position) {
       if (step.needed[position]) next++->Append(rows.columns[position]);
     }
-    const std::size_t enough = std::min(std::max(kPackedBlock * slices_, kLeastWaitingRows),
-                                        kMostWaitingValues / waiting.size() / steps_.size());
-    if (waiting.front().size() >= enough) Pack(side);
+    if (side.combiner) side.combiner->Combine(side.waiting);
+    if (side.waiting.front().size() >= side.enough_rows) Pack(index);
   }
 }
 
-void Bundler::Pack(std::size_t side) {
-  std::vector<Field>& waiting = waiting_[side];
+void Bundler::Pack(std::size_t index) {
+  Side& side = sides_[index];
+  std::vector<Field>& waiting = side.waiting;
   const Indexes slices(waiting.front().size());
-  std::ranges::transform(waiting.front().values, slices.begin(),
-                         [shift = 32 - slice_bits_, first = first_slice_](std::int64_t hash) {
-                           return (hash >> shift) - first;
-                         });
+  std::ranges::transform(
+      waiting.front().values, slices.begin(),
+      [is_entity = to_entities_, bits = slice_bits_, first = first_slice_](std::int64_t owner) {
+        return SliceOfOwner(owner, is_entity, bits) - first;
+      });
   const Indexes order = OrderOf(slices, slices_);
   const Ranges ranges = Classes::Of(Take(slices, order)).ranges;
   std::vector<Packer> packers(ranges.size());
-  for (Packer& out : packers) out.Number(steps_[side]);
-  for (Field& column : waiting) {
+  for (Packer& out : packers) out.Number(steps_[index]);
+  for (const Field& column : waiting | std::views::drop(side.sends_entities ? 0 : 1)) {
     const Field ordered = Take(column, order);
     for (auto [out, begin, end] : std::views::zip(packers, ranges.begins, ranges.ends)) {
       const Field own = ordered.Part(begin, end - begin);
       out.Ints(own.values);
       out.Flags(own.nulls);
     }
+  }
+  for (Field& column : waiting) {
     column.values.Shrink(0);
     column.nulls = {};
   }
+  if (side.combiner) side.combiner->Clear();
   for (auto [out, begin, end] : std::views::zip(packers, ranges.begins, ranges.ends)) {
     Bundle& bundle = bundles_.emplace_back(first_slice_ + slices[order[begin]], end - begin,
                                            std::move(out).Finish());
@@ -145,26 +216,16 @@ void Bundler::Pack(std::size_t side) {
 
 std::vector<Bundle> Bundler::Finish() && {
   for (std::size_t side = 0; side < steps_.size(); ++side) {
-    if (waiting_[side].front().size() != 0) Pack(side);
+    if (sides_[side].waiting.front().size() != 0) Pack(side);
   }
   return std::move(bundles_);
 }
 
-Result<ReceivedRows> ReceivedRows::Of(const ExchangePlan& plan, std::span<const Bundle> bundles,
+Result<ReceivedRows> ReceivedRows::Of(const StagePlan& plan, std::span<const Bundle> bundles,
                                       std::size_t memory_bytes) {
-  std::vector<SideReader> readers(plan.sides.size());
+  std::vector<SideReader> readers = SC_TRY(ReadersOf(plan, bundles, memory_bytes));
   std::size_t rows = 0;
-  std::size_t values = 0;
-  for (const Bundle& bundle : bundles) {
-    Unpacker in(bundle.bytes);
-    const auto side = std::ranges::find(plan.sides, in.Number(), &ExchangePlan::Side::step);
-    if (side == plan.sides.end() || bundle.rows == 0) return MalformedExchange();
-    readers[side - plan.sides.begin()].Add(in, bundle.rows);
-    rows += bundle.rows;
-    values += bundle.rows * (side->sent.size() + (plan.keeps_order ? 2 : 1));
-  }
-  if (rows >= kNoRow || 9 * values > memory_bytes) return scan::OutOfMemory(memory_bytes);
-
+  for (const SideReader& reader : readers) rows += reader.rows();
   const Array<std::uint64_t> words = SC_TRY(plan.keeps_order ? InOrderOfHashAndEntity(readers, rows)
                                                              : InOrderOfHash(readers, rows));
   const Indexes owners(rows);
@@ -207,6 +268,28 @@ Rows ReceivedRows::RowsOf(std::size_t step, std::size_t first, std::size_t count
   for (const Field& column : side.columns)
     rows.columns.push_back(column.Part(side.starts[first], size));
   return rows;
+}
+
+Result<ReturnedRows> ReturnedRows::Of(const StagePlan& plan, std::span<const Bundle> bundles,
+                                      SliceId id, std::size_t memory_bytes) {
+  const auto slice_of = [&](std::uint64_t hash) { return hash >> (32 - plan.slice_bits); };
+  const std::span own(
+      std::ranges::lower_bound(bundles, slice_of(scan::StartOf(id)), {}, &Bundle::slice),
+      std::ranges::upper_bound(bundles, slice_of(scan::LastOf(id)), {}, &Bundle::slice));
+  std::vector<SideReader> readers = SC_TRY(ReadersOf(plan, own, memory_bytes));
+  ReturnedRows returned;
+  for (auto [side, reader] : std::views::zip(plan.sides, readers)) {
+    const Indexes all = Iota(reader.rows());
+    std::vector<Key> keys{{Take(SC_TRY(reader.Next()), all)}};
+    if (plan.keeps_order) keys.push_back({SC_TRY(reader.Next())});
+    const Indexes order = Sort(Indexes(all.size(), 0), keys, 0).RowsAt(all);
+    Side& held = returned.sides[side.step];
+    held.ids = Take(keys.front().field.values, order);
+    held.columns.resize(side.width);
+    for (const std::size_t position : side.sent)
+      held.columns[position] = Take(SC_TRY(reader.Next()), order);
+  }
+  return returned;
 }
 
 }  // namespace shellcube::query::relation

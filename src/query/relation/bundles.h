@@ -1,25 +1,29 @@
 // The rows of an exchange as they travel: packed, and already apart by the slice that they go to.
 // So no node holds more than a few thousand of them unpacked, until their slice's turn comes.
 //
-// A Bundle's bytes are its Exchange's step, and then its columns as a Packer's Values: the hashes,
-// the first entities if the order is kept, and the columns that later steps read.
+// A Bundle's bytes are its Exchange's step, and then its columns as a Packer's Values: the new
+// entities unless it has SentKeys, the earlier ones if the order is kept, and the columns that
+// later steps read.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/ids.h"
 #include "query/merge/partial.h"
+#include "query/relation/combiner.h"
 #include "query/relation/exchange.h"
+#include "query/relation/stages.h"
 
 namespace shellcube::query::relation {
 
 // Thread-safety: one thread at a time.
 class Bundler {
  public:
-  // `plan` is of an ExchangePlan's `sending`, and must outlive it.
-  Bundler(const Plan& plan, bool keeps_order);
+  // `plan` is of a StagePlan's sender, and must outlive it.
+  Bundler(const Plan& plan, bool keeps_order, std::size_t memory_limit_bytes);
 
   // The plan's Exchanges.
   [[nodiscard]] std::span<const std::size_t> steps() const { return steps_; }
@@ -32,15 +36,23 @@ class Bundler {
   std::vector<Bundle> Finish() &&;
 
  private:
-  void Pack(std::size_t side);
+  struct Side {
+    std::vector<Field> waiting;  // The new entities, and then a bundle's other columns.
+    std::size_t enough_rows = 0;
+    bool sends_entities = true;
+    std::optional<Combiner> combiner;
+  };
+
+  void Pack(std::size_t index);
 
   const Plan& plan_;
   bool keeps_order_;
+  bool to_entities_ = false;
   std::uint32_t slice_bits_ = 0;
   std::uint32_t first_slice_ = 0;
   std::size_t slices_ = 0;
   std::vector<std::size_t> steps_;
-  std::vector<std::vector<Field>> waiting_;  // For each of those, a bundle's columns.
+  std::vector<Side> sides_;  // For each of those.
   std::vector<Bundle> bundles_;
   std::size_t bytes_ = 0;
 };
@@ -50,7 +62,7 @@ class ReceivedRows {
  public:
   // Fails with code::kOutOfMemory if they would take more than `memory_bytes`.
   // Requires: there is a bundle, and all are of one slice.
-  static Result<ReceivedRows> Of(const ExchangePlan& plan, std::span<const Bundle> bundles,
+  static Result<ReceivedRows> Of(const StagePlan& plan, std::span<const Bundle> bundles,
                                  std::size_t memory_bytes);
 
   [[nodiscard]] SliceId id() const { return id_; }
@@ -67,6 +79,19 @@ class ReceivedRows {
   SliceId id_{};
   Array<std::int64_t> ids_;
   std::map<std::size_t, Side> sides_;  // By step.
+};
+
+// What has been sent to the entities of one of the table's slices.
+struct ReturnedRows {
+  // Fails as ReceivedRows does. Requires: `bundles` are in the order of their slices.
+  static Result<ReturnedRows> Of(const StagePlan& plan, std::span<const Bundle> bundles, SliceId id,
+                                 std::size_t memory_bytes);
+
+  struct Side {
+    Array<std::int64_t> ids;  // Each row's entity. They ascend.
+    std::vector<Field> columns;
+  };
+  std::map<std::size_t, Side> sides;  // By step.
 };
 
 }  // namespace shellcube::query::relation

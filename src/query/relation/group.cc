@@ -1,5 +1,6 @@
 #include "query/relation/calls.h"
 #include "query/relation/operators.h"
+#include "query/relation/sorted_rows.h"
 
 namespace shellcube::query::relation {
 namespace {
@@ -39,6 +40,13 @@ Result<Field> RunCall(const Call& call, const Rows& rows, const Indexes& order,
 
 Result<Rows> RunGroup(const StepPlan& step, Scope& scope) {
   const pb::Step::Group& group = step.message->group();
+  if (const StepPlan& filter = scope.step(step.input(0));
+      filter.message->has_filter() && scope.CanSearch(filter, filter.input(0)) && CanTotal(group)) {
+    const auto [sorted, of_owner] = SC_TRY(scope.Search(filter, filter.input(0)));
+    const Rows outer{.owners = Iota(scope.owners())};
+    if (auto totals = SC_TRY(sorted->Total(outer, of_owner, group, step.needed, scope)))
+      return Rows{outer.owners, *std::move(totals)};
+  }
   const Rows input = SC_TRY(scope.Run(step.input(0)));
   std::vector<Field> values;
   std::vector<Key> keys;

@@ -1,6 +1,7 @@
 #include "query/relation/list_index.h"
 #include "query/relation/matches.h"
 #include "query/relation/operators.h"
+#include "query/relation/sorted_rows.h"
 
 namespace shellcube::query::relation {
 namespace {
@@ -34,8 +35,9 @@ Candidates WithEqualKeys(const Indexes& left_owners, std::span<const Field> left
   for (std::size_t place = 0; place < order.size(); ++place) {
     number_of[order[place]] = sorted.peers.of_row[place];
   }
-  const Ranges of_number = Ranges::Of(Take(sorted.peers.of_row, places), sorted.peers.count());
-  return {Take(of_number, number_of.Part(rights, left_owners.size())), Take(order, places)};
+  const Indexes groups = Take(sorted.peers.of_row, places);
+  const Ranges of_number = Ranges::Of(groups, sorted.peers.count());
+  return {Take(of_number, number_of.Part(rights, left_owners.size())), Take(order, places), groups};
 }
 
 Candidates WithoutNulls(const Join& join, std::span<const Field> left_keys, Candidates candidates) {
@@ -90,15 +92,25 @@ class Joiner {
   Result<Rows> JoinTo(const Rows& left, const Indexes& owners, Scope& inner) {
     const std::size_t second = step_.input(1);
     const pb::Expr* condition = condition_;
+    const Wanted wanted = join_.kind() >= Join::SEMI ? Wanted::kFirst : Wanted::kAll;
+    const auto search = [&](SortedRows& sorted, const Ranges& ranges) -> Result<Rows> {
+      return Assemble(left, sorted.right(),
+                      SC_TRY(sorted.Find(left, ranges, *condition_, wanted, scope_)));
+    };
     Rows right;
     Candidates candidates;
     if (IsList(inner)) {
       right = SC_TRY(inner.Share(second)).rows;
       candidates = SC_TRY(FindInList(left, right, condition));
     } else if (join_.keys().empty() && join_.kind() != Join::FULL) {
+      if (inner.CanSearch(step_, second)) {
+        const auto [sorted, of_owner] = SC_TRY(inner.Search(step_, second));
+        return search(*sorted, Take(of_owner, owners));
+      }
       const Scope::Shared shared = SC_TRY(inner.Share(second));
       right = shared.rows;
       candidates.ranges = Take(shared.of_owner, owners);
+      if (!inner.IsShared(second)) candidates.groups = right.owners;
     } else {
       right = SC_TRY(inner.Run(second));
       SC_TRY(scope_.Admit(left.size() + right.size(), step_));
@@ -110,7 +122,10 @@ class Joiner {
       candidates = WithoutNulls(
           join_, keys, WithEqualKeys(owners, keys, right.owners, right_keys, inner.owners()));
     }
-    const Wanted wanted = join_.kind() >= Join::SEMI ? Wanted::kFirst : Wanted::kAll;
+    if (step_.search && candidates.groups && !scope_.context().is_careful) {
+      SortedRows sorted(step_, right, candidates.groups, candidates.rows);
+      return search(sorted, candidates.ranges);
+    }
     return Assemble(left, right,
                     SC_TRY(Match(left, right, candidates, condition, wanted, step_, scope_)));
   }

@@ -8,7 +8,8 @@ namespace shellcube::query::relation {
 // The right rows that each left row may match.
 struct Candidates {
   Ranges ranges;
-  Indexes rows;  // What the ranges are of. Unset if they are of the right rows themselves.
+  Indexes rows;    // What the ranges are of. Unset if they are of the right rows themselves.
+  Indexes groups;  // If set, it numbers the range that each of those is in, in ascending order.
 };
 
 enum class Wanted : std::uint8_t { kAll, kFirst };  // Of each left row's matches.

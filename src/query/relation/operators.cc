@@ -1,6 +1,6 @@
 #include "query/relation/operators.h"
 
-#include "query/relation/matches.h"
+#include "query/relation/sorted_rows.h"
 
 namespace shellcube::query::relation {
 namespace {
@@ -30,11 +30,19 @@ Result<Rows> RunFilter(const StepPlan& step, Scope& scope) {
   const pb::Expr& condition = step.message->filter().condition();
   if (scope.IsShared(step.input(0))) {
     // As in a correlated subquery. Only the rows that pass are repeated for their owners.
-    const Scope::Shared input = SC_TRY(scope.Share(step.input(0)));
-    const Pairs pairs =
-        SC_TRY(Match({.owners = Iota(scope.owners())}, input.rows, {.ranges = input.of_owner},
-                     &condition, Wanted::kAll, step, scope));
-    Rows rows = Take({.columns = input.rows.columns}, pairs.right, step.needed);
+    const Rows outer{.owners = Iota(scope.owners())};
+    Rows input;
+    Pairs pairs;
+    if (scope.CanSearch(step, step.input(0))) {
+      const auto [sorted, of_owner] = SC_TRY(scope.Search(step, step.input(0)));
+      input = sorted->right();
+      pairs = SC_TRY(sorted->Find(outer, of_owner, condition, Wanted::kAll, scope));
+    } else {
+      const Scope::Shared shared = SC_TRY(scope.Share(step.input(0)));
+      input = shared.rows;
+      pairs = SC_TRY(Match(outer, input, {shared.of_owner}, &condition, Wanted::kAll, step, scope));
+    }
+    Rows rows = Take({.columns = input.columns}, pairs.right, step.needed);
     rows.owners = pairs.left;
     return rows;
   }

@@ -14,6 +14,7 @@ Result<Rows> RunSetOperation(const StepPlan& step, Scope& scope);
 
 // These have files of their own.
 Result<Rows> RunJoin(std::size_t index, Scope& scope);
+Result<Rows> RunRecursion(std::size_t index, Scope& scope);
 Result<Rows> RunGroup(const StepPlan& step, Scope& scope);
 Result<Rows> RunWindow(const StepPlan& step, Scope& scope);
 

@@ -108,6 +108,7 @@ Plan::Plan(pb::Cuboid steps, std::span<const ColumnId> read) : messages_(std::mo
     Checkpoint();
     step.needed_count = std::ranges::count(step.needed, true);
     PassDownNeeds(step);
+    PrepareSearch(step);
     if (step.message->has_scan()) PrepareScan(step);
     if (step.message->has_values()) PrepareValues(step);
   }
@@ -116,11 +117,23 @@ Plan::Plan(pb::Cuboid steps, std::span<const ColumnId> read) : messages_(std::mo
   }
 }
 
+void Plan::PrepareSearch(StepPlan& step) {
+  const Step& message = *step.message;
+  if (message.join().has_condition()) {
+    step.search = Search::Of(message.join().condition(), steps_[step.input(0)].width, nullptr);
+  } else if (message.has_filter() && !step.outers.empty() && steps_[step.input(0)].outers.empty()) {
+    const bool is_limited = step.readers == 1 && step.last_reader->has_limit();
+    step.search = Search::Of(message.filter().condition(), 0,
+                             is_limited ? &step.last_reader->limit() : nullptr);
+  }
+  if (step.search) step.search->ForEachExpr([&](const Expr& part) { Prepare(step, {part}); });
+}
+
 void Plan::NarrowScanUnder(const StepPlan& step) {
   const Step::Exchange& exchange = step.message->exchange();
   StepPlan* below = &steps_[step.input(0)];
   while (below->readers == 1 && below->message->has_filter()) below = &steps_[below->input(0)];
-  if (below->readers != 1 || !below->pass ||
+  if (below->readers != 1 || !below->pass || exchange.to_entities() ||
       (exchange.end_slice() - exchange.first_slice()) >> exchange.slice_bits() != 0)
     return;
   const auto of_facts = [&](this auto self, Expr& key) -> bool {
@@ -147,6 +160,8 @@ void Plan::PassDownNeeds(StepPlan& step) {
   for (int i = 0; i < message.inputs_size(); ++i) {
     StepPlan& input = steps_[step.input(i)];
     ++input.readers;
+    input.last_reader = &message;
+    if (message.join().kind() == Step::Join::RECURSIVE) input.needed.assign(input.width, true);
     input.narrows_others |=
         needs == Needs::kBoth || (needs == Needs::kAny && step.narrows_others) ||
         (needs == Needs::kFirst && i == 0 && (message.inputs_size() == 2 || step.narrows_others));

@@ -9,6 +9,7 @@
 #include "proto/cuboid.pb.h"
 #include "query/expression/formula.h"
 #include "query/relation/rows.h"
+#include "query/relation/search.h"
 #include "query/relation/shape.h"
 #include "query/scan/pass.h"
 
@@ -29,6 +30,11 @@ struct StepPlan : Shape {
   bool is_constant = false;     // Every owner has the same rows.
   bool can_fail = false;        // It, or a step under it, may meet a value that is an error.
   bool narrows_others = false;  // Entities that it has no row for may be left out of other scans.
+
+  const pb::Step* last_reader = nullptr;
+
+  // Of a join, or of a Filter that reads outer rows and whose input doesn't.
+  std::optional<Search> search;
 
   // Of a source: where its entities are listed. Those of SourcesOf come first, and then each
   // Values.
@@ -64,6 +70,7 @@ class Plan {
 
  private:
   void PassDownNeeds(StepPlan& step);
+  void PrepareSearch(StepPlan& step);
   void NarrowScanUnder(const StepPlan& step);
   void Prepare(StepPlan& step, const Use& use);
 

@@ -176,7 +176,7 @@ HeldRows Reader::List(const StepPlan& step, const Indexes& places) const {
   const Roster::Part& part = roster_.parts[step.origin][0];
   const Indexes owners = Take(places, part.numbers);
   const Indexes kept = Where(owners.size(), [&](auto row) { return owners[row] != kNoRow; });
-  return {.columns = {step.values.begin(), step.values.end()},
+  return {.columns = {part.columns.begin(), part.columns.end()},
           .order = Take(part.rows, kept),
           .starts = Ranges::Of(Take(owners, kept), ids_.size() + 1).begins};
 }

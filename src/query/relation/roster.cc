@@ -7,6 +7,7 @@
 #include <set>
 
 #include "fragment/facts.h"
+#include "query/relation/bundles.h"
 #include "query/scan/slice_range.h"
 
 namespace shellcube::query::relation {
@@ -103,12 +104,16 @@ Listing ListingOf(const StepPlan& values, SliceId id) {
     keys.push_back({.lo = row, .hi = values.message->values().entities(row) ^ kSign});
   }
   hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
-  const Listing listing{{.rows = Indexes(keys.size())}, Ids(keys.size())};
+  const Listing listing{{.columns = values.values, .rows = Indexes(keys.size())}, Ids(keys.size())};
   for (std::size_t i = 0; i < keys.size(); ++i) {
     listing.first.rows[i] = keys[i].lo;
     listing.second[i] = static_cast<std::int64_t>(keys[i].hi ^ kSign);
   }
   return listing;
+}
+
+Listing ListingOf(const ReturnedRows::Side& side) {
+  return {{.columns = side.columns, .rows = Iota(side.ids.size())}, side.ids};
 }
 
 // Origins that between them list every entity that the last step can have rows for. Of an inner
@@ -147,10 +152,13 @@ Result<Roster> Roster::Of(const Plan& plan, const Sources& sources) {
     return Fail(code::kProtocol, "a cuboid's steps read tables that its request doesn't bring");
   }
   std::vector<std::vector<Listing>> listings(plan.origins());
-  for (const StepPlan& step : plan.steps()) {
+  for (const auto& [index, step] : std::views::enumerate(plan.steps())) {
     if (step.readers == 0 || !step.is_source() || !listings[step.origin].empty()) continue;
     if (step.message->has_values()) {
-      listings[step.origin].push_back(ListingOf(step, sources.id));
+      const bool is_returned =
+          sources.returned != nullptr && sources.returned->sides.contains(index);
+      listings[step.origin].push_back(is_returned ? ListingOf(sources.returned->sides.at(index))
+                                                  : ListingOf(step, sources.id));
       continue;
     }
     for (const auto& slice : sources.slices[step.origin]) {

@@ -1,6 +1,7 @@
 // The entities of one slice that a plan may give rows for, numbered alike in all that it reads.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "base/error.h"
@@ -17,7 +18,8 @@ struct Roster {
   // One slice of a table, or the slice's rows of a Values that has entities.
   struct Part {
     const Slice* slice = nullptr;
-    Indexes rows;  // Of a Values, in the order of their ids.
+    std::span<const Field> columns;  // Of a Values.
+    Indexes rows;                    // In those, in the order of their ids.
     // For each of the slice's entities, by its number there, or for each of those rows. One that
     // isn't in the roster has `ids.size()`.
     Indexes numbers;

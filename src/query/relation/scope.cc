@@ -9,6 +9,7 @@
 #include "query/relation/kernels.h"
 #include "query/relation/list_index.h"
 #include "query/relation/operators.h"
+#include "query/relation/sorted_rows.h"
 #include "query/scan/scratch.h"
 
 namespace shellcube::query::relation {
@@ -189,6 +190,28 @@ Result<Scope::Shared> Scope::Share(std::size_t index) {
   return Shared{std::move(part), std::move(ranges)};
 }
 
+Scope::~Scope() = default;
+
+bool Scope::CanSearch(const StepPlan& reader, std::size_t input) const {
+  return reader.search && !context_.is_careful && IsShared(input);
+}
+
+Result<Scope::Searched> Scope::Search(const StepPlan& reader, std::size_t input) {
+  if (step(input).is_constant) {
+    const Rows rows = SC_TRY(Constant(input));
+    auto& sorted = context_.kept[&reader - &step(0)].sorted;
+    if (!sorted) sorted = std::make_unique<SortedRows>(reader, rows, rows.owners);
+    return Searched{sorted.get(), {Indexes(owners_, 0), Indexes(owners_, rows.size())}};
+  }
+  auto& [sorted, of_entity] = root_->searched_[&reader];
+  if (!sorted) {
+    const Rows& rows = root_->known_.at(input);
+    of_entity = Ranges::Of(rows.owners, root_->owners_);
+    sorted = std::make_unique<SortedRows>(reader, rows, rows.owners);
+  }
+  return Searched{sorted.get(), Take(of_entity, entities_)};
+}
+
 Result<Rows> Scope::Run(std::size_t index) {
   if (const auto found = known_.find(index); found != known_.end()) return found->second;
   Rows rows = SC_TRY(Compute(index));
@@ -219,7 +242,8 @@ Result<Rows> Scope::Compute(std::size_t index) {
     case Step::kSeries:
       return RunSeries(plan, *this);
     case Step::kJoin:
-      return RunJoin(index, *this);
+      return plan.message->join().kind() == Step::Join::RECURSIVE ? RunRecursion(index, *this)
+                                                                  : RunJoin(index, *this);
     case Step::kGroup:
       return RunGroup(plan, *this);
     case Step::kWindow:

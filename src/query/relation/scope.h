@@ -17,6 +17,7 @@
 namespace shellcube::query::relation {
 
 class ListIndex;
+class SortedRows;
 
 // Chooses how many owners to take at a time, so that their rows stay in the cache.
 class Pace {
@@ -53,9 +54,10 @@ class Context {
   bool is_careful = false;
 
   struct Kept {
-    std::optional<Rows> constant;     // For one owner.
-    std::unique_ptr<ListIndex> list;  // Of a join to such a step.
-    Pace pace;                        // Of a lateral join.
+    std::optional<Rows> constant;        // For one owner.
+    std::unique_ptr<ListIndex> list;     // Of a join to such a step.
+    std::unique_ptr<SortedRows> sorted;  // Of a search in such a step.
+    Pace pace;                           // Of a lateral join.
   };
   std::vector<Kept> kept;  // For each step.
 
@@ -77,6 +79,7 @@ class Scope {
   Scope(Scope& parent, std::size_t step, const Rows& all, std::size_t first, std::size_t count);
   Scope(const Scope&) = delete;
   Scope& operator=(const Scope&) = delete;
+  ~Scope();
 
   [[nodiscard]] Context& context() const { return context_; }
   [[nodiscard]] std::size_t owners() const { return owners_; }
@@ -98,6 +101,14 @@ class Scope {
   Status PrepareToShare(std::size_t step);
   // Of any step, without repeating what is shared.
   Result<Shared> Share(std::size_t step);
+
+  // As Share, for a reader that has a Search. All the pieces of a lateral join get the same rows.
+  struct Searched {
+    SortedRows* rows;
+    Ranges of_owner;
+  };
+  [[nodiscard]] bool CanSearch(const StepPlan& reader, std::size_t input) const;
+  Result<Searched> Search(const StepPlan& reader, std::size_t input);
 
   // Unless `where` is unset, only those rows are evaluated, and there is a result for each.
   Result<Field> Evaluate(const pb::Expr& expr, const Rows& rows, const Indexes& where = {}) const;
@@ -123,6 +134,8 @@ class Scope {
   std::size_t owners_;
   Scope* root_ = this;
   absl::flat_hash_map<std::size_t, Rows> known_;
+  // By reader, with the rows of each entity.
+  absl::flat_hash_map<const StepPlan*, std::pair<std::unique_ptr<SortedRows>, Ranges>> searched_;
 
   // Of a batch of entities. The scope of constants has one owner, and no sources.
   Array<std::int64_t> ids_;

@@ -128,10 +128,16 @@ Result<std::size_t> WidthOf(const Step& step, std::size_t first, std::size_t all
                        step.exchange().first_slice() <= step.exchange().end_slice() &&
                        step.exchange().end_slice() <= 1U << step.exchange().slice_bits(),
                    "too many slices"));
+      SC_TRY(Check(!step.exchange().to_entities() || step.exchange().keys_size() <= 1,
+                   "several keys for an entity"));
+      SC_TRY(Check(
+          step.exchange().totals().empty() || std::cmp_equal(step.exchange().totals_size(), all),
+          "totals of other columns"));
       return all + 1;
     case Step::kJoin: {
       const Step::Join::Kind kind = step.join().kind();
       SC_TRY(Check(Step::Join::Kind_IsValid(kind), "an unknown kind of join"));
+      SC_TRY(Check(kind != Step::Join::RECURSIVE || all == 2 * first, "rounds that differ"));
       return kind <= Step::Join::SINGLE ? all : first + (kind == Step::Join::MARK ? 1 : 0);
     }
     case Step::kGroup: {
@@ -196,7 +202,25 @@ Result<Shape> ShapeOf(const Step& step, std::span<const Shape> earlier, ExprChec
   return shape;
 }
 
+// Sums are exact. Of values that are equal and look different, the first may be taken.
+bool IgnoresOrder(const Call& call) {
+  const pb::Frame& frame = call.frame();
+  if (call.function() >= Call::RANK && call.function() <= Call::CUME_DIST) return true;
+  return call.function() <= Call::MAX && call.args_size() <= 1 &&
+         !(call.distinct() && call.args(0).is_double()) &&
+         (frame.unit() != pb::Frame::ROWS || (!frame.has_start() && !frame.has_end()));
+}
+
 }  // namespace
+
+bool MayHeedOrder(const Step& step) {
+  const Step::SetOperation& set = step.set_operation();
+  return step.has_limit() || std::ranges::any_of(step.group().keys(), &Expr::is_double) ||
+         !std::ranges::all_of(step.group().calls(), IgnoresOrder) ||
+         !std::ranges::all_of(step.window().calls(), IgnoresOrder) ||
+         (step.has_set_operation() &&
+          (set.kind() != Step::SetOperation::UNION || !set.keeps_repeats()));
+}
 
 void ForEachUse(const Step& step, std::size_t input_width, absl::FunctionRef<void(Use)> visit) {
   std::size_t column = step.has_window() ? input_width : 0;

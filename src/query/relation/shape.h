@@ -36,6 +36,9 @@ void ForEachUse(const pb::Step& step, std::size_t input_width, absl::FunctionRef
 // Visits each COLUMN and OUTER.
 void ForEachLeaf(const pb::Expr& expr, absl::FunctionRef<void(const pb::Expr&)> visit);
 
+// Whether the order of an owner's rows can change more than the order of the step's own.
+bool MayHeedOrder(const pb::Step& step);
+
 struct Shape {
   std::size_t width = 0;
   std::size_t input_width = 0;

@@ -25,6 +25,7 @@ struct SourceName {
 std::vector<SourceName> SourcesOf(const pb::Cuboid& cuboid);
 
 class ReceivedRows;
+struct ReturnedRows;
 
 // All the rows of the entities that slice `id` holds.
 struct Sources {
@@ -33,6 +34,7 @@ struct Sources {
   // outside `id` are ignored, so a coarser slice will do, as will several finer ones.
   std::vector<std::vector<std::shared_ptr<const Slice>>> slices;
   const ReceivedRows* received = nullptr;  // In their place, for the steps after an exchange.
+  const ReturnedRows* returned = nullptr;  // Beside them, after one to entities.
 };
 
 }  // namespace shellcube::query::relation

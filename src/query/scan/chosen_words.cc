@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <tuple>
 
 #include "base/bytes.h"
 #include "base/work.h"
@@ -44,17 +45,27 @@ ChosenWords::ChosenWords(Source& source, const std::atomic<bool>& cancelled,
                          std::span<const std::uint32_t> pieces)
     : source_(source), cancelled_(cancelled) {
   std::size_t room = 2 * fragment::kWriteAhead;
-  for (const std::uint32_t piece : pieces) {
+  constexpr int kFetchedPieces = 12;  // A burst of more would be dropped.
+  for (const std::uint32_t& piece : pieces) {
     if (source.is_of_entities) {
       room += source.entities.slice.used_numbers().size();
     } else {
       const fragment::Fragment& fragment = FragmentOf(source, piece);
+      if (&piece - pieces.data() < kFetchedPieces)
+        fragment::FetchBytes(fragment.tile_ends.data(),
+                             std::min(fragment.tile_ends.size_bytes(), 256UZ));
       room += WordsFor(fragment.rows) + fragment.tile_ends.size() + (fragment.rows / kBlockWords);
     }
   }
-  numbers_ = MakeWorkArray<std::uint32_t>(room);
-  tiles_ = MakeWorkArray<std::uint32_t>(room);
-  masks_ = MakeWorkArray<Word>(room);
+  MakeRoom(room);
+  strips_.reserve(pieces.size());
+}
+
+void ChosenWords::MakeRoom(std::size_t words) {
+  room_ = source_.entities.prepared->Borrow(2 * words);
+  masks_ = room_.get();
+  numbers_ = reinterpret_cast<std::uint32_t*>(masks_ + words);
+  tiles_ = numbers_ + words;
 }
 
 Status ChosenWords::Check() const {
@@ -67,9 +78,9 @@ Status ChosenWords::Check() const {
 }
 
 std::size_t ChosenWords::ListRows(std::uint32_t piece, std::size_t row) {
-  std::uint32_t* __restrict numbers = numbers_.get();
-  std::uint32_t* __restrict tiles = tiles_.get();
-  Word* __restrict masks = masks_.get();
+  std::uint32_t* __restrict numbers = numbers_;
+  std::uint32_t* __restrict tiles = tiles_;
+  Word* __restrict masks = masks_;
   std::size_t size = size_;
   const std::size_t full = size + kBlockWords;
   if (source_.is_of_entities) {
@@ -108,12 +119,12 @@ Result<std::size_t> ChosenWords::Add(std::uint32_t piece, const Filter& filter,
     row = ListRows(piece, row);
     if (halvings != 0) Thin(piece, first, halvings);
     if (!source_.is_of_entities) {
-      ClearRemoved(source_, piece, {numbers_.get() + first, size_ - first}, masks_.get() + first);
+      ClearRemoved(source_, piece, {numbers_ + first, size_ - first}, masks_ + first);
     }
-    size_ = first + SC_TRY(filter.Narrow(piece, {numbers_.get() + first, size_ - first},
-                                         tiles_.get() + first, masks_.get() + first));
+    size_ = first + SC_TRY(filter.Narrow(piece, {numbers_ + first, size_ - first}, tiles_ + first,
+                                         masks_ + first));
   }
-  const std::size_t rows = fragment::CountBits(masks_.get() + begin, size_ - begin);
+  const std::size_t rows = fragment::CountBits(masks_ + begin, size_ - begin);
   if (rows != 0) strips_.emplace_back(piece, begin, size_);
   rows_ += rows;
   source_.stats.rows_scanned += all;
@@ -122,14 +133,15 @@ Result<std::size_t> ChosenWords::Add(std::uint32_t piece, const Filter& filter,
 }
 
 void ChosenWords::PutInBands(std::size_t band_tiles) {
-  const std::size_t room = size_ + fragment::kWriteAhead;
-  const auto numbers = std::exchange(numbers_, MakeWorkArray<std::uint32_t>(room));
-  const auto tiles = std::exchange(tiles_, MakeWorkArray<std::uint32_t>(room));
-  const auto masks = std::exchange(masks_, MakeWorkArray<Word>(room));
+  const auto room = room_;
+  const auto [numbers, tiles, masks] = std::tuple(numbers_, tiles_, masks_);
+  MakeRoom(size_ + fragment::kWriteAhead);
   std::vector<Strip> left = std::exchange(strips_, {});
+  strips_.reserve(
+      std::min(size_, left.size() * ((source_.entities.slice.tiles() / band_tiles) + 1)));
   for (std::uint32_t size = 0, end_tile = band_tiles; size < size_; end_tile += band_tiles) {
     for (Strip& rest : left) {
-      const std::uint32_t* own = tiles.get() + rest.begin;
+      const std::uint32_t* own = tiles + rest.begin;
       std::uint32_t count = 0;
       for (const std::uint32_t step : {16, 1}) {
         while (rest.begin + count + step <= rest.end && own[count + step - 1] < end_tile)
@@ -154,7 +166,7 @@ std::vector<Block> ChosenWords::CutBlocks(std::size_t band_tiles, std::vector<St
   std::vector<Block> blocks;
   blocks.reserve(strips.capacity());
   const std::size_t rows_a_word = std::max(rows_ / size_, 1UZ);
-  const Word* masks = masks_.get();
+  const Word* masks = masks_;
   std::size_t rows = 0;
   for (const auto [piece, begin, end] : strips_) {
     const auto size = static_cast<std::uint32_t>(kTileEntities * band_tiles);

@@ -32,6 +32,8 @@ class ChosenWords {
   Result<bool> HandOn(bool in_bands, Take take);
 
  private:
+  // Points the arrays at new room for so many words.
+  void MakeRoom(std::size_t words);
   // Lists at most kBlockWords more from `row` on, and returns the row after them.
   std::size_t ListRows(std::uint32_t piece, std::size_t row);
   // Keeps a sample of the rows of the words from `first` on.
@@ -45,9 +47,10 @@ class ChosenWords {
 
   Source& source_;
   const std::atomic<bool>& cancelled_;
-  std::shared_ptr<std::uint32_t[]> numbers_;  // NOLINT(*-avoid-c-arrays)
-  std::shared_ptr<std::uint32_t[]> tiles_;    // NOLINT(*-avoid-c-arrays)
-  std::shared_ptr<Word[]> masks_;             // NOLINT(*-avoid-c-arrays)
+  std::shared_ptr<Word[]> room_;  // NOLINT(*-avoid-c-arrays): it has the next three.
+  std::uint32_t* numbers_ = nullptr;
+  std::uint32_t* tiles_ = nullptr;
+  Word* masks_ = nullptr;
   std::size_t size_ = 0;
   std::size_t rows_ = 0;
   std::vector<Strip> strips_;  // One for each piece that has a word.

@@ -19,6 +19,12 @@ void FindColumns(const pb::Expr& expr, std::vector<ColumnId>& columns) {
   for (const pb::Expr& arg : expr.args()) FindColumns(arg, columns);
 }
 
+std::vector<ColumnId> ColumnsIn(const pb::Expr& expr) {
+  std::vector<ColumnId> columns;
+  FindColumns(expr, columns);
+  return columns;
+}
+
 bool CountsDistinct(const pb::Aggregate& aggregate) {
   return aggregate.function() == pb::Aggregate::COUNT_ENTITIES ||
          aggregate.function() == pb::Aggregate::COUNT_DISTINCT;
@@ -27,6 +33,7 @@ bool CountsDistinct(const pb::Aggregate& aggregate) {
 // The pieces that the filter can't rule out by their zones.
 std::vector<std::uint32_t> Prune(Source& source, const Filter& filter, std::size_t first_part) {
   std::vector<std::uint32_t> kept;
+  kept.reserve(source.pieces().size());
   for (const auto [number, piece] : std::views::enumerate(source.pieces())) {
     if (piece.part < first_part) continue;
     const bool is_skipped = filter.Skips(piece);
@@ -55,11 +62,10 @@ Status Await(const HasParts& has_parts, std::vector<std::string_view> ranges) {
 
 // What it takes to judge the zones.
 Status AwaitZones(const PassPlan& plan, const Entities& entities) {
-  std::vector<ColumnId> columns;
-  FindColumns(plan.cuboid.filter(), columns);
   std::vector<std::string_view> ranges;
   for (const Slice::Part& part : entities.slice.parts()) {
-    for (const ColumnId column : columns) part.run->ListMissing(column, {}, ranges);
+    for (const ColumnId column : std::span(plan.columns).first(plan.filter_columns))
+      part.run->ListMissing(column, {}, ranges);
   }
   return Await(*entities.has_parts, std::move(ranges));
 }
@@ -86,11 +92,13 @@ Status Scan(const PassPlan& plan, Source& source, const std::atomic<bool>& cance
   if (source.pieces().empty()) return {};
   const bool asks = Asks(source.entities) && !source.is_of_entities;
   if (asks) SC_TRY(AwaitZones(plan, source.entities));
+  source.Foresee(std::span(plan.columns).first(plan.filter_columns));
   const Filter filter(plan.filter, source);
   const std::vector<std::uint32_t> pieces = Prune(source, filter, first_part);
   if (pieces.empty()) return {};
-  if (asks) SC_TRY(AwaitRows(ColumnsOf(plan.cuboid), source, pieces));
+  if (asks) SC_TRY(AwaitRows(plan.columns, source, pieces));
   ExcludeOtherParts(source, pieces);
+  source.Foresee(std::span(plan.columns).subspan(plan.filter_columns));
   bool is_bound = false;
   const auto take = [&](Selection& selection) {
     if (!std::exchange(is_bound, true)) consumer.bind(source);
@@ -98,6 +106,7 @@ Status Scan(const PassPlan& plan, Source& source, const std::atomic<bool>& cance
   };
   ChosenWords chosen(source, cancelled, pieces);
   std::vector<std::uint32_t> having_rows;
+  having_rows.reserve(pieces.size());
   const std::uint32_t halvings = plan.cuboid.sample().row_halvings();
   for (const std::uint32_t piece : pieces) {
     if (SC_TRY(chosen.Add(piece, filter, halvings)) != 0) having_rows.push_back(piece);
@@ -115,6 +124,8 @@ PassPlan::PassPlan(pb::Cuboid request)
     : cuboid(std::move(request)),
       filter(cuboid.has_filter() ? &cuboid.filter() : nullptr),
       aggregates(cuboid),
+      columns(ColumnsOf(cuboid)),
+      filter_columns(ColumnsIn(cuboid.filter()).size()),
       counts_distinct(std::ranges::any_of(cuboid.aggregates(), CountsDistinct)) {}
 
 std::vector<ColumnId> ColumnsOf(const pb::Cuboid& cuboid) {
@@ -150,7 +161,7 @@ Status AwaitPass(const PassPlan& plan, const Entities& entities) {
   ScanStats uncounted;
   Source source(entities, uncounted, false);
   return Attempt([&] {
-    return AwaitRows(ColumnsOf(plan.cuboid), source, Prune(source, Filter(plan.filter, source), 0));
+    return AwaitRows(plan.columns, source, Prune(source, Filter(plan.filter, source), 0));
   });
 }
 

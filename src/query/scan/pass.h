@@ -22,6 +22,8 @@ struct PassPlan {
   pb::Cuboid cuboid;
   Condition filter;
   AggregatePlan aggregates;
+  std::vector<ColumnId> columns;  // As ColumnsOf, which lists the filter's first.
+  std::size_t filter_columns;
   bool counts_distinct;  // Its rows then come in bands of a few tiles.
 };
 

@@ -14,6 +14,26 @@ constexpr std::size_t kWordsAStoredBlock = fragment::kBlockRows / 64;
 // Each holds one unpacked block, so together they take 8 MiB at most.
 constexpr std::size_t kMostBuffers = 256;
 
+// Requires: they ascend.
+std::size_t CountBelow(std::span<const std::uint32_t> numbers, std::uint32_t limit) {
+  std::size_t count = 0;
+  for (const std::size_t step : {16, 4, 1}) {
+    while (count + step <= numbers.size() && numbers[count + step - 1] < limit) count += step;
+  }
+  return count;
+}
+
+// At least those words of one stored block. Requires: there are some, and they ascend.
+Word WordsAmong(std::span<const std::uint32_t> numbers) {
+  const std::size_t span = numbers.back() - numbers.front() + 1;
+  if (8 * numbers.size() >= 7 * span) {
+    return ~Word{0} >> (64 - span) << (numbers.front() % kWordsAStoredBlock);
+  }
+  Word words = 0;
+  for (const std::uint32_t number : numbers) words |= Word{1} << (number % kWordsAStoredBlock);
+  return words;
+}
+
 // Gives the parts' codes one range, of which each part has its own stretch.
 void JoinLabels(SliceColumn& column) {
   std::uint32_t size = 1;
@@ -48,6 +68,12 @@ Source::Source(const Entities& entities, ScanStats& stats, bool is_of_entities)
     for (std::size_t fragment = 0; fragment < part.fragments.size(); ++fragment) {
       pieces_.emplace_back(number, fragment);
     }
+  }
+}
+
+void Source::Foresee(std::span<const ColumnId> columns) const {
+  for (const auto& [part, is_excluded] : std::views::zip(entities.slice.parts(), is_excluded_)) {
+    if (part.run && !is_excluded) part.run->Foresee(columns);
   }
 }
 
@@ -206,13 +232,11 @@ void Source::Read(SliceColumn& column, const Block& block, const Strip& strip, c
   if (reader->whole() != nullptr) return show(reader->whole(), 0, strip.begin, strip.end);
   for (std::size_t begin = strip.begin, end = begin; begin < strip.end; begin = end) {
     const std::uint32_t stored = block.numbers[begin] / kWordsAStoredBlock;
-    Word wanted = 0;
-    Word any = 0;
-    for (; end < strip.end && block.numbers[end] / kWordsAStoredBlock == stored; ++end) {
-      wanted |= Word{1} << (block.numbers[end] % kWordsAStoredBlock);
-      any |= masks[end];
-    }
-    if (any != 0) show(reader->Read(stored, wanted), stored * kWordsAStoredBlock, begin, end);
+    const std::span rest(block.numbers + begin, block.numbers + strip.end);
+    const std::span own = rest.first(CountBelow(rest, (stored + 1) * kWordsAStoredBlock));
+    end = begin + own.size();
+    if (std::none_of(masks + begin, masks + end, std::identity())) continue;
+    show(reader->Read(stored, WordsAmong(own)), stored * kWordsAStoredBlock, begin, end);
   }
 }
 

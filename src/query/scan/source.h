@@ -15,6 +15,7 @@
 #include "fragment/run.h"
 #include "proto/cuboid.pb.h"
 #include "query/scan/kernels.h"
+#include "query/scan/prepared.h"
 #include "query/scan/word_kernels.h"
 #include "query/scanner.h"
 #include "query/slice.h"
@@ -31,6 +32,7 @@ struct Entities {
   std::vector<Column> aggregates;       // Those computed so far.
   WorkVector<std::int64_t> listed;      // The values of every LIST: see ListPlace.
   const HasParts* has_parts = nullptr;  // Unless null, each pass asks before it reads.
+  std::shared_ptr<Prepared> prepared = std::make_shared<Prepared>();  // Slices may share it.
 
   [[nodiscard]] const Column& ids() const { return slice.entities(); }
   [[nodiscard]] std::size_t size() const { return ids().size(); }
@@ -74,8 +76,7 @@ struct SliceColumn {
   // None if some part has codes of its own. A label may then have several.
   fragment::CodebookId codebook = fragment::kNoCodebook;
   fragment::Labels labels;
-  std::size_t rows_read = 0;                  // As values rather than codes.
-  std::map<const pb::Expr*, Column> by_code;  // For look-ups of the level.
+  std::map<const pb::Expr*, Prepared::ByCode> by_code;  // For look-ups, if it has no codebook.
 
   bool has_nulls = false;
   // If all parts store the measure alike: the divisor of its doubles, or 0, and the bounds of the
@@ -134,6 +135,9 @@ class Source {
   // From now on no row of the part is read, so columns needn't be viewed in it.
   void Exclude(std::size_t part) { is_excluded_[part] = true; }
 
+  // As Run::Foresee, in each part that may be read.
+  void Foresee(std::span<const ColumnId> columns) const;
+
   // The column, which stays where it is, and its view in one part.
   SliceColumn& Get(ColumnId id);
   const SliceColumn::InPart& View(SliceColumn& column, std::size_t part) const;
@@ -167,7 +171,7 @@ class Source {
                                   std::size_t piece);
   void Fetch(SliceColumn& column, const Block& block, void (*fetch)(const fragment::ChosenLines&));
 
-  std::vector<Piece> pieces_;
+  absl::InlinedVector<Piece, 32> pieces_;
   absl::InlinedVector<bool, 16> is_excluded_;
   absl::node_hash_map<ColumnId, SliceColumn> columns_;
   absl::InlinedVector<std::optional<fragment::ColumnView>, 4> place_views_;  // By part.

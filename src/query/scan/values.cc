@@ -1,5 +1,7 @@
 #include "query/scan/values.h"
 
+#include <absl/base/no_destructor.h>
+
 #include <algorithm>
 #include <bit>
 #include <numeric>
@@ -8,6 +10,7 @@
 #include "query/cuboid/building.h"
 #include "query/expression/expression.h"
 #include "query/expression/vector_kernels.h"
+#include "query/merge/grouping.h"
 #include "query/scan/filter/value_filter.h"
 
 namespace shellcube::query::scan {
@@ -68,13 +71,20 @@ Vector ReadLevel(const pb::Expr& expr, SliceColumn& level, Selection& selection)
         .value();
   };
   // A table pays only once it has served a fair share of its entries.
-  Column& by_code = level.by_code[&expr];
-  level.rows_read += rows;
-  if (by_code.size() == 0 && level.labels.size <= 2 * level.rows_read) {
-    by_code = look_up(std::views::iota(0U, level.labels.size));
+  Prepared::ByCode& by_code = level.codebook == fragment::kNoCodebook
+                                  ? level.by_code[&expr]
+                                  : selection.block().source.entities.prepared->CodesOf(expr);
+  if (by_code.codebook != level.codebook) by_code = {.codebook = level.codebook};
+  const auto known = static_cast<std::uint32_t>(by_code.values.size());
+  if (known < level.labels.size) {
+    by_code.rows_read += rows;
+    if (level.labels.size - known > 2 * by_code.rows_read) {
+      return ToVector(look_up(std::span(codes, rows)), 0, rows);
+    }
+    by_code.rows_read = 0;
+    Append(by_code.values, look_up(std::views::iota(known, level.labels.size)));
   }
-  return by_code.size() != 0 ? TakeRows(by_code, codes, rows)
-                             : ToVector(look_up(std::span(codes, rows)), 0, rows);
+  return TakeRows(by_code.values, codes, rows);
 }
 
 Vector ReadMeasure(SliceColumn& measure, Selection& selection) {
@@ -105,12 +115,12 @@ Vector ReadLeaf(const pb::Expr& leaf, Selection& selection) {
 
 }  // namespace
 
-Formula FormulaFor(const pb::Expr& expr, const Selection& selection) {
-  return {expr, selection.size(), [&](const pb::Expr& part) {
-            if (part.op() != pb::Expr::LOOKUP) return false;
-            const SliceColumn* column = selection.block().source.Find(part.args(0));
-            return column != nullptr && column->is_level;
-          }};
+const Formula& FormulaFor(const pb::Expr& expr, const Selection& selection) {
+  Source& source = selection.block().source;
+  return source.entities.prepared->FormulaOf(expr, selection.size(), [&](const pb::Expr& look_up) {
+    const SliceColumn* column = source.Find(look_up.args(0));
+    return column != nullptr && column->is_level;
+  });
 }
 
 Result<Vector> EvaluateVector(const Formula& formula, Selection& selection) {
@@ -194,8 +204,9 @@ WorkVector<Word> PassingEntities(const pb::Expr& condition, const Entities& enti
   const bool is_set = condition.op() == pb::Expr::IN_SET && IsEntityLeaf(condition.args(0));
   const Column results = is_set ? Column() : EvaluateEntities(condition, entities);
   const Column& column = is_set ? entities.Of(condition.args(0)) : results;
-  const pb::ValueSet truth = SetOf({1});
-  const ValueFilter set(is_set ? condition.set() : truth, column.size());
+  static const absl::NoDestructor<pb::ValueSet> kTruth(SetOf({1}));
+  const ValueFilter& set =
+      entities.prepared->FilterOf(is_set ? condition.set() : *kTruth, column.size());
   WorkVector<Word> bits(words + fragment::kWriteAhead);
   constexpr std::size_t kStep = 2048;
   for (std::size_t first = 0; first < column.size(); first += kStep) {

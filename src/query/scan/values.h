@@ -10,8 +10,9 @@
 
 namespace shellcube::query::scan {
 
-// Its leaves include the look-ups of a level, which are made once for each member.
-Formula FormulaFor(const pb::Expr& expr, const Selection& selection);
+// Its leaves include the look-ups of a level, which are made once for each member. It is kept as
+// Prepared says.
+const Formula& FormulaFor(const pb::Expr& expr, const Selection& selection);
 // In scratch memory. Requires: `formula` came from FormulaFor.
 Result<Vector> EvaluateVector(const Formula& formula, Selection& selection);
 Result<Column> EvaluateRows(const pb::Expr& expr, Selection& selection);

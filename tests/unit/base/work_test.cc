@@ -238,8 +238,11 @@ TEST_F(WorkMemory, ABuildTakesItsRoomFromLargeWorks) {
 TEST(Work, ACancelUnwindsEveryThreadOfAParallelLoopWhoseStatusIsIgnored) {
   std::atomic<bool> cancelled = false;
   Work work({}, {.is_cancelled = [&] { return cancelled.load(); }});
+  // Heavy work's threads take turns, so an endless one could keep a late one from starting.
+  std::latch started(4);
   const Status outcome = work.Run([&] {
     std::ignore = ParallelFor(4, 4, [&](std::size_t index) -> Status {
+      started.arrive_and_wait();
       if (index == 3) cancelled = true;
       while (true) Checkpoint();
     });

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/bytes.h"
+#include "cluster/gather/routes.h"
 #include "cluster/gather_simulation.h"
 
 namespace shellcube::cluster {
@@ -230,6 +231,27 @@ TEST(Gather, ARequestLeftBehindMovesUnlessItMayHaveBegun) {
   EXPECT_FALSE(moves(true, 50ms));
 }
 
+TEST(Gather, ACrowdedHolderGetsAHedgeOnlyIfTheRequestMayBeStuck) {
+  std::vector<Holders> parts;
+  for (std::uint32_t part = 0; part < 20; ++part) {
+    parts.push_back({NodeId{2 * part}, NodeId{(2 * part) + 1}});
+  }
+  const Time start = Time() + 1h;
+  const auto hedges = [&](std::size_t others_queue, Duration after) {
+    NodeTracker tracker;
+    Gather gather(parts, tracker, {.kind = Gather::Kind::kParcels});
+    const Gather::Send last = gather.Advance(start).sends.back();
+    for (std::uint32_t attempt = 0; attempt < last.attempt; ++attempt) {
+      EXPECT_TRUE(gather.OnAnswer(attempt, {}, start + 100ms));
+    }
+    tracker.OnSent(NodeId{std::to_underlying(last.node) ^ 1}, others_queue, start);
+    return !gather.Advance(start + after).sends.empty();
+  };
+  EXPECT_TRUE(hedges(2, 400ms));
+  EXPECT_FALSE(hedges(50, 400ms));
+  EXPECT_TRUE(hedges(50, 1300ms));
+}
+
 TEST(GatherSimulation, AnIdleClusterDoublesANodesWorkOnlyToSpareAFarSlowerOne) {
   Simulation simulation(40, 1);
   for (std::size_t node = 0; node < 40; node += 5) simulation.nodes[node].slowdown = 1.6;
@@ -321,6 +343,69 @@ TEST(GatherSimulation, ASlowNodeCostsLittle) {
   CheckFaultAtPeakLoad([](Simulation::Node& node) { node.slowdown = 10; });
 }
 
+TEST(GatherSimulation, ASlowNodesQueueIsShorterInTimeToo) {
+  Simulation simulation(12, 1);
+  simulation.nodes[3].slowdown = 3;
+  simulation.on_query_end = [&] { simulation.StartQuery(1ms); };
+  for (int client = 0; client < 250; ++client) simulation.on_query_end();
+  simulation.RunFor(3s);
+  const std::size_t scanned = simulation.nodes[3].parts_scanned;
+  double slow = 0;
+  double quick = 0;
+  for (int look = 0; look < 30; ++look) {
+    simulation.RunFor(100ms);
+    for (std::uint32_t node = 0; node < 12; ++node) {
+      (node == 3 ? slow : quick) +=
+          static_cast<double>(simulation.tracker.ParcelsInFlight(NodeId{node}));
+    }
+  }
+  EXPECT_LT(3 * slow, 0.6 * quick / 11);
+  EXPECT_GT(simulation.nodes[3].parts_scanned - scanned, 0.85 * (3s / 3ms)) << "it stays busy";
+}
+
+TEST(NodeTracker, FreshNewsGivesAMergerTheGatewaysPrices) {
+  const Time now = Time() + 1h;
+  NodeTracker gateway;
+  NodeTracker merger;
+  for (const auto& [id, backlog, pace] : {std::tuple(0U, 10, 1.0), {1U, 90, 1.0}, {2U, 10, 9.0}}) {
+    const NodeId node{id};
+    gateway.OnSent(node, 5, now);
+    gateway.OnAnswer(node, backlog, 1s, now);
+    EXPECT_FALSE(gateway.NewsOf(node, now)) << "it has only merged";
+    gateway.OnPace(node, pace, now);
+    merger.OnNews(gateway.NewsOf(node, now).value(), now);
+    EXPECT_NEAR(merger.Price(node, now), gateway.Price(node, now), 1e-6);
+    EXPECT_FALSE(gateway.NewsOf(node, now + 5s));
+  }
+}
+
+TEST(GatherSimulation, AnExchangeSparesOnlyTheFarSlowerNodes) {
+  Simulation simulation(24, 1);
+  simulation.nodes[3].slowdown = simulation.nodes[5].slowdown = simulation.nodes[6].slowdown = 4;
+  simulation.nodes[15].slowdown = 1.5;
+  simulation.on_query_end = [&] { simulation.StartQuery(1ms); };
+  for (int client = 0; client < 100; ++client) simulation.on_query_end();
+  simulation.RunFor(2s);
+  const std::vector<NodeId> slow = simulation.tracker.SlowNodes(simulation.now);
+  ASSERT_THAT(slow, testing::UnorderedElementsAre(NodeId{3}, NodeId{5}, NodeId{6}));
+
+  std::vector<PlacedParcel> parcels(24);
+  for (std::uint32_t first = 0; first < 24; ++first)
+    parcels[first].holders = {NodeId{first}, NodeId{(first + 1) % 24}, NodeId{(first + 2) % 24}};
+  for (const bool through_tree : {false, true}) {
+    const Routes routes = ShareRoutes({}, parcels, through_tree, slow);
+    for (const Holders& mergers : routes.holders)
+      EXPECT_THAT(slow, testing::Not(testing::Contains(mergers.front())));
+    std::map<NodeId, int> scans;
+    for (const Holders& holders : PieceRoutes({}, routes.common.share().branches()).holders) {
+      EXPECT_EQ(std::set(holders.begin(), holders.end()).size(), 3);
+      ++scans[holders.front()];
+    }
+    EXPECT_THAT(scans, testing::Each(
+                           testing::Pair(testing::Not(testing::AnyOfArray(slow)), testing::Le(2))));
+  }
+}
+
 TEST(NodeTracker, OneDelayCausesOnlyOneFalseAlarm) {
   NodeTracker tracker;
   Time now = Time() + 1h;
@@ -332,6 +417,34 @@ TEST(NodeTracker, OneDelayCausesOnlyOneFalseAlarm) {
     EXPECT_FALSE(tracker.IsLongSilent(NodeId{0}, now));
     tracker.OnProbe(NodeId{0}, true, now);
   }
+}
+
+TEST(NodeTracker, DoubtsItsOwnLinkOnlyIfMostNodesAreLate) {
+  for (const auto& [late, silent_soon] : {std::pair(2U, 2U), {4, 4}, {12, 0}}) {
+    NodeTracker tracker;
+    Time now = Time() + 1h;
+    for (std::uint32_t node = 0; node < 12; ++node) tracker.OnSent(NodeId{node}, 1, now);
+    ASSERT_EQ(tracker.Tick(now += 1s).size(), 12);
+    now += 1ms;
+    for (std::uint32_t node = late; node < 12; ++node) tracker.OnProbe(NodeId{node}, true, now);
+    tracker.Tick(now + 1500ms);
+    EXPECT_EQ(tracker.SilentNodes().size(), silent_soon);
+    tracker.Tick(now + 2500ms);
+    EXPECT_EQ(tracker.SilentNodes().size(), late);
+  }
+}
+
+TEST(GatherSimulation, HoldersThatAreHeardNowAndThenAreNeverGivenUp) {
+  Simulation simulation(3, 1);
+  simulation.StartQuery(20s);
+  for (int round = 0; round < 6; ++round) {
+    for (const auto& [paused, lasts] : {std::pair(true, 4000ms), {false, 50ms}}) {
+      for (Simulation::Node& node : simulation.nodes) node.paused = paused;
+      simulation.RunFor(lasts);
+    }
+  }
+  simulation.RunFor(200s);
+  EXPECT_THAT(simulation.queries[0].counted, testing::Each(1));
 }
 
 TEST(NodeTracker, ANodeIsNotSilentWhileItsBytesArrive) {
@@ -362,6 +475,30 @@ TEST(NodeTracker, ANodeThatIsOnlyBusyIsProbedLessAndLess) {
     }
   }
   EXPECT_THAT(probes, testing::AllOf(testing::Ge(2000 / 300), testing::Le(12)));
+}
+
+TEST(Gather, AnExchangeProbesLittleAndStillFindsADeadNode) {
+  std::vector<Holders> parts;
+  for (std::uint32_t node = 0; node < 64; ++node) parts.push_back({NodeId{node}, NodeId{node + 1}});
+  NodeTracker tracker;
+  Gather gather(parts, tracker, {.kind = Gather::Kind::kPieces});
+  Time now = Time() + 1h;
+  const Gather::Actions first = gather.Advance(now);
+  const auto probes_in = [&](Duration time, std::optional<NodeId> dead) {
+    int probes = 0;
+    for (const Time end = now + time; now < end; now += 5ms) {
+      for (const NodeId node : tracker.Tick(now)) {
+        ++probes;
+        if (node != dead) tracker.OnProbe(node, true, now);
+      }
+    }
+    return probes;
+  };
+  EXPECT_THAT(probes_in(20s, {}), testing::AllOf(testing::Gt(0), testing::Le(200)));
+  for (const Gather::Send& send : first.sends | std::views::drop(1))
+    ASSERT_TRUE(gather.OnAnswer(send.attempt, {}, now));
+  probes_in(3s, first.sends.front().node);
+  EXPECT_THAT(gather.Advance(now).sends, testing::SizeIs(1));
 }
 
 TEST(NodeTracker, HedgesAreAShareOfRequests) {

@@ -157,6 +157,23 @@ TEST(Windows, ALargeRingCanPassWorkOverAnyStretch) {
   }
 }
 
+// A few slow machines among such neighbours would set the whole cluster's pace.
+TEST(Windows, NoStretchOfNeighboursKeepsMostOfItsWork) {
+  constexpr std::size_t kStretch = 10;
+  for (const auto& [nodes, racks] : {std::pair{400U, 0U}, {400, 4}, {400, 10}, {1000, 25}}) {
+    const pb::State state = ClusterOf(nodes, racks);
+    const std::vector<Window> windows = WindowsOf(state);
+    std::ptrdiff_t most = 0;
+    for (const auto stretch : state.ring() | std::views::slide(kStretch)) {
+      const auto is_inside = [&](auto node) { return std::ranges::contains(stretch, node); };
+      most = std::max(most, std::ranges::count_if(windows, [&](const Window& window) {
+                        return std::ranges::all_of(window, is_inside);
+                      }));
+    }
+    EXPECT_LE(most, kStretch / 2) << nodes << " nodes in " << racks << " racks";
+  }
+}
+
 TEST(Windows, ANodeThatLeavesChangesFew) {
   pb::State state = ClusterOf(400);
   const std::vector<Window> before = WindowsOf(state);

@@ -30,7 +30,7 @@ pb::Root After(pb::Root root, int versions, std::uint64_t first_id) {
   return root;
 }
 
-TEST(Lineage, AStateKnowsEveryEpochOfItsHistorySinceATakeover) {
+TEST(Lineage, AStateKnowsEveryEpochOfItsHistorySinceARecovery) {
   pb::State state;
   const auto commit = [&](std::uint64_t lineage) {
     state.set_epoch(state.epoch() + 1);
@@ -99,16 +99,23 @@ TEST_F(Rollback, ALaterVersionOfTheSameHistoryIsGivenBack) {
 
 class Fork : public Rollback, public testing::WithParamInterface<std::pair<int, int>> {};
 
-TEST_P(Fork, StopsEveryReaderUntilATakeover) {
+TEST_P(Fork, StopsEveryReaderUntilARecovery) {
   const auto [gateways, witnesses] = GetParam();
   const pb::Root other = After(base_, gateways, 10'000);
-  GoOn(After(base_, witnesses, 20'000));
+  const pb::Root own = After(base_, witnesses, 20'000);
+  GoOn(own);
   EXPECT_EQ(Read(other), 0);
   EXPECT_EQ(Read(base_), 0);
 
   pb::Root leap = base_;
   leap.set_version(1'000'000);
   SetLineage(leap, {}, 7);
+  leap.set_incarnation(7);
+  AddHead(*leap.mutable_superseded(), HeadOf(own));
+  const pb::Fork fork = witnesses_[0].Answer({}).fork();
+  for (const pb::Head& head : fork.heads()) {
+    AddHead(*leap.mutable_superseded(), head);
+  }
   GoOn(leap);
   EXPECT_EQ(Read(other), leap.version());
 }

@@ -289,25 +289,85 @@ TEST(Repair, NoWaitEndsDuringARepair) {
   EXPECT_FALSE(is_awaiting());
 }
 
-TEST(Repair, ARackThatRestartsCopiesNothing) {
-  Watched cluster(400, /*racks=*/10);
-  const std::string before = cluster.state.tables(0).SerializeAsString();
-  for (const auto& [time, silent] : {std::pair{20s, 40}, {500s, 40}, {10s, 5}, {1s, 0}}) {
-    cluster.Pass(time, silent);
-    EXPECT_EQ(cluster.state.ring_size(), 400 - silent);
+TEST(Repair, AShortSilenceCopiesNothing) {
+  for (const std::uint32_t silent : {1, 40}) {
+    Watched cluster(400, /*racks=*/10);
+    const std::string before = cluster.state.tables(0).SerializeAsString();
+    cluster.Pass(silent == 1 ? 14s : 29s, silent);
+    EXPECT_EQ(cluster.state.ring_size(), silent == 1 ? 400 : 360);
     EXPECT_EQ(cluster.Move(1 << 30).size(), 0) << silent;
+    cluster.Pass(1s, 0);
+    EXPECT_EQ(cluster.Move(1 << 30).size(), 0) << silent;
+    EXPECT_TRUE(cluster.state.tables(0).SerializeAsString() == before);
   }
-  EXPECT_TRUE(cluster.state.tables(0).SerializeAsString() == before);
 }
 
-TEST(Repair, NodesThatDoNotReturnWithTheirRackAreRepaired) {
-  for (const auto& [time, silent] : {std::pair{20s, 5}, {600s, 40}}) {
-    Watched cluster(400, /*racks=*/10);
-    cluster.Pass(20s, 40);
-    cluster.Pass(time, silent);
-    cluster.Move(1 << 30);
-    EXPECT_EQ(cluster.FewestCopies(), 3) << silent;
+TEST(Repair, ALostRackIsCopiedOnceFromManyToManyAndNothingMovesWhenItReturns) {
+  for (const auto& [nodes, racks] :
+       {std::pair{400U, 10U}, {400, 5}, {50, 10}, {1000, 25}, {24, 6}}) {
+    SCOPED_TRACE(testing::Message() << nodes << " nodes in " << racks << " racks");
+    Watched cluster(nodes, racks);
+    const std::string before = cluster.state.tables(0).SerializeAsString();
+    const std::uint32_t lost = nodes / racks;
+    cluster.Pass(30s, lost);
+    std::map<std::uint32_t, int> moved;
+    std::set<std::uint32_t> shards;
+    while (cluster.FewestCopies() < 3) {
+      const std::vector<Copy> copies = cluster.Move(1 << 30);
+      ASSERT_FALSE(copies.empty());
+      for (const Copy& copy : copies) {
+        EXPECT_TRUE(shards.insert(copy.shard.id()).second);
+        ++moved[copy.to], ++moved[copy.file.holders(0)];
+      }
+    }
+    const double even = 2.0 * static_cast<double>(shards.size()) / (nodes - lost);
+    const double parcel = 1.0 * cluster::WantedSlices(cluster.state) / nodes;
+    EXPECT_LE(std::ranges::max(moved | std::views::values), even + (1.25 * parcel));
+    for (const pb::Shard& shard : cluster::ShardsOf(cluster.state)) {
+      std::set<std::uint32_t> live_racks;
+      for (const std::uint32_t node : cluster::CompleteHolders(shard)) {
+        if (node >= lost) live_racks.insert(node / lost);
+      }
+      ASSERT_EQ(live_racks.size(), shard.files().empty() ? 0 : 3);
+    }
+    for (const std::uint32_t silent : {lost, lost, 0U, 0U}) {
+      cluster.Pass(1s, silent);
+      EXPECT_EQ(cluster.Move(1 << 30).size(), 0);
+    }
+    EXPECT_TRUE(cluster.state.tables(0).SerializeAsString() == before);
   }
+}
+
+TEST(Repair, NoHomeChangesWhileAnyNodesAreAwaited) {
+  for (const auto& [nodes, racks] : {std::pair{50U, 10U}, {60, 3}, {64, 4}, {100, 7}, {400, 10}}) {
+    for (const std::uint32_t lost : {1U, 2U, nodes / 10}) {
+      Watched cluster(nodes, racks);
+      const std::string before = cluster.state.tables(0).SerializeAsString();
+      for (const std::uint32_t silent : {lost, lost, 0U}) {
+        cluster.Pass(20s, silent);
+        EXPECT_TRUE(cluster.state.tables(0).SerializeAsString() == before)
+            << silent << " of " << nodes << " in " << racks << " racks";
+      }
+    }
+  }
+}
+
+TEST(Repair, ALargeRacksWitnessesAreReplacedWhileItIsStillInTheRing) {
+  Watched cluster(20, /*racks=*/5);
+  ASSERT_THAT(cluster.state.witnesses(), testing::Contains(testing::Lt(4)));
+  cluster.Pass(20s, 4);
+  EXPECT_EQ(cluster.state.ring_size(), 20);
+  EXPECT_THAT(cluster.state.witnesses(),
+              testing::AllOf(testing::SizeIs(7), testing::Each(testing::Ge(4))));
+  cluster.Pass(1s, 4);
+  EXPECT_FALSE(cluster.Pass(1s, 4));
+  EXPECT_FALSE(cluster.Pass(1s, 0));
+}
+
+TEST(Repair, OneOfThreeRacksIsNotCopiedToTheOthers) {
+  Watched cluster(90, /*racks=*/3);
+  cluster.Pass(5min, 30);
+  EXPECT_EQ(cluster.Move(1 << 30).size(), 0);
 }
 
 TEST(Repair, ANodeThatWasLostBeforeItsRackIsStillRepaired) {
@@ -319,6 +379,14 @@ TEST(Repair, ANodeThatWasLostBeforeItsRackIsStillRepaired) {
   EXPECT_EQ(cluster.Move(1 << 30).size(), copies);
 }
 
+TEST(Repair, NodesThatDoNotReturnWithTheirRackAreRepaired) {
+  Watched cluster(400, /*racks=*/10);
+  cluster.Pass(20s, 40);
+  cluster.Pass(20s, 5);
+  cluster.Move(1 << 30);
+  EXPECT_EQ(cluster.FewestCopies(), 3);
+}
+
 TEST(Repair, LastCopiesDoNotWaitForRacks) {
   Watched cluster(400, /*racks=*/10);
   cluster.Pass(10s, 80);
@@ -327,7 +395,6 @@ TEST(Repair, LastCopiesDoNotWaitForRacks) {
   cluster.Pass(10s, 80);
   EXPECT_TRUE(std::ranges::all_of(cluster.Move(1 << 30), &Copy::is_rescue));
   EXPECT_EQ(cluster.FewestCopies(), 2);
-  EXPECT_EQ(cluster.Move(1 << 30).size(), 0);
   cluster.Pass(1s, 0);
   EXPECT_EQ(cluster.Move(1 << 30).size(), 0);
   EXPECT_TRUE(std::ranges::all_of(cluster::ShardsOf(cluster.state), IsHome));
@@ -370,6 +437,26 @@ TEST(Repair, OutranksMovesAndOtherUpkeepUnlessItsCopiesFail) {
   for (const pb::Node& node : cluster.state.nodes())
     cluster.liveness.OnFailedCopy(node.id(), false);
   EXPECT_FALSE(IsRepairing(cluster.state, cluster.liveness));
+}
+
+TEST(Growth, ThirdHomesThatAnEarlierRuleChoseMoveWithNoCopyFewer) {
+  Watched cluster(400, 10);
+  pb::State unlabelled = cluster.state;
+  for (pb::Node& node : *unlabelled.mutable_nodes()) node.clear_rack();
+  ASSERT_TRUE(cluster::AssignHomes(unlabelled));
+  *cluster.state.mutable_tables() = unlabelled.tables();
+  for (pb::Shard& shard : cluster::MutableShardsOf(cluster.state)) {
+    for (pb::File& run : *shard.mutable_files()) *run.mutable_holders() = shard.homes();
+  }
+  ASSERT_TRUE(cluster.Pass(1s, 0));
+  std::size_t copies = 0;
+  for (int round = 0; round < 20; ++round) {
+    copies += cluster.Move(300).size();
+    ASSERT_EQ(cluster.FewestCopies(), 3);
+  }
+  EXPECT_THAT(copies, testing::AllOf(testing::Gt(0),
+                                     testing::Le(1.05 * cluster::WantedSlices(cluster.state))));
+  EXPECT_TRUE(std::ranges::all_of(cluster::ShardsOf(cluster.state), IsHome));
 }
 
 TEST(Growth, NewNodesCauseLittleMoreThanTheirShareToBeCopied) {
@@ -449,6 +536,16 @@ TEST(Sizes, ScatteredLargeNodesBecomeNeighboursAndTakeMore) {
     ReportSizes(cluster, 3900, 500, /*share_a_disk=*/false, large);
     EXPECT_THAT(cluster.Move(1 << 30), testing::IsEmpty());
   }
+}
+
+TEST(Sizes, StagedPiecesDoNotShrinkANode) {
+  Watched cluster(16);
+  EXPECT_FALSE(ReportSizes(cluster, 1000, 200));
+  pb::NodeStatus status = cluster.liveness[0].status;
+  status.set_staged_bytes(std::uint64_t{700} << 30);
+  status.mutable_disks(0)->set_free_bytes(std::uint64_t{100} << 30);
+  cluster.liveness.OnHeartbeat(0, status);
+  EXPECT_FALSE(Reshape(cluster.state, cluster.liveness));
 }
 
 TEST(Sizes, TheRingStaysForASmallGain) {

@@ -101,6 +101,20 @@ class ChooserTest : public ::testing::Test {
   fragment::Facts sample_;
 };
 
+TEST_F(ChooserTest, TakesNoCuboidWhoseMergeWouldOutlastManyNodesScans) {
+  constexpr double kFacts = 1.5e9;
+  const Sample sample(sample_, static_cast<std::uint64_t>(kFacts));
+  const CellModel model(sample);
+  const auto is_feasible = [&](std::size_t dimensions, std::size_t nodes) {
+    Combination levels;
+    while (levels.size() < dimensions) levels.push_back({.dimension = levels.size(), .depth = 1});
+    return CuboidCost(model, levels, kFacts, nodes).IsFeasible();
+  };
+  EXPECT_TRUE(is_feasible(6, 5));  // Three million cells.
+  EXPECT_FALSE(is_feasible(6, 400));
+  EXPECT_TRUE(is_feasible(5, 400));
+}
+
 TEST_F(ChooserTest, KeepsWithinABudgetThatGrowsWithTheTable) {
   double before = 0;
   for (const std::uint64_t facts : {1'000'000, 30'000'000}) {
@@ -131,6 +145,31 @@ TEST_F(ChooserTest, AnEmptyLogDropsNothingAndOneRequestDoesNotPay) {
   const Choice choice = Learn({});
   EXPECT_THAT(choice.added, IsEmpty());
   EXPECT_THAT(choice.dropped, IsEmpty());
+}
+
+TEST_F(ChooserTest, InTheBackgroundALongerLogEarnsMoreUntilItHasAllThatACommandWould) {
+  const auto first_choice = [&](int requests, bool must_pay) {
+    table_.clear_layout();
+    return Learn(Workload(1, 0, requests), must_pay).added.size();
+  };
+  const std::size_t few = first_choice(300, true);
+  EXPECT_GT(few, 0);
+  EXPECT_LT(few, first_choice(300, false) / 2);
+  EXPECT_EQ(first_choice(6000, true), first_choice(6000, false));
+  // The budget is full, so what a short log adds may take another's place.
+  const Choice of_short_log = Learn(Workload(1, 0, 10), true);
+  EXPECT_LE(of_short_log.dropped.size(), of_short_log.added.size());
+}
+
+TEST_F(ChooserTest, ATableOfManyBatchesCanAffordMoreUpkeep) {
+  const auto budget_after = [&](std::uint64_t rows, int batches) {
+    for (int i = 0; i < batches; ++i) table_.add_batch_log()->set_rows(rows);
+    return BudgetOf(table_, 1).build_ns;
+  };
+  const double first = budget_after(1'000'000, 1);
+  EXPECT_NEAR(budget_after(100'000, 7), first, first / 20);
+  EXPECT_NEAR(budget_after(1000, 7), 2 * first, 1);
+  EXPECT_NEAR(budget_after(1, 7), 2 * first, 1);
 }
 
 TEST_F(ChooserTest, PassesOverWhatIsTooLargeForANodeOrWasGivenUp) {

@@ -69,7 +69,7 @@ class LargeCuboidTest : public ::testing::Test {
   }
 
   Bytes Merged(const std::vector<Bytes>& pieces, BuildMemory memory = {}) {
-    return Bytes::Own(MergeLearned(pieces, layout_, {.memory = memory}).value().bytes);
+    return Bytes::Own(MergeLearned({}, layout_, pieces, {.memory = memory}).value().bytes);
   }
 
   static bool Answers(const Bytes& file, std::uint32_t group, std::uint64_t facts) {

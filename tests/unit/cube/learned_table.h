@@ -43,7 +43,8 @@ class LearnedTable {
         fragment::Concatenate(table.schema(), std::array{source.Make(count, 50, 50 * loads_++)});
     batches.push_back(facts);
     const Bytes piece = Piece(AllCuboids(), {SliceOf(source, facts)}, cube::Sign::kAdd);
-    files.push_back(Bytes::Own(cube::MergeLearned({&piece, 1}, table.layout(), {}).value().bytes));
+    files.push_back(Bytes::Own(
+        cube::MergeLearned(table.schema(), table.layout(), {&piece, 1}, {}).value().bytes));
     Update();
   }
 
@@ -62,7 +63,9 @@ class LearnedTable {
 
   void Compact() {
     files = {Bytes::Own(
-        cube::MergeLearned(files, table.layout(), {.whole_facts = rows.size()}).value().bytes)};
+        cube::MergeLearned(table.schema(), table.layout(), files, {.whole_facts = rows.size()})
+            .value()
+            .bytes)};
   }
 
   [[nodiscard]] Result<query::Partial> Ask(const cube::CubeRoute& route,
@@ -121,7 +124,9 @@ class LearnedTable {
       }
     }
     return Bytes::Own(
-        cube::MergeLearned(pieces, table.layout(), {.is_last_step = false}).value().bytes);
+        cube::MergeLearned(table.schema(), table.layout(), pieces, {.is_last_step = false})
+            .value()
+            .bytes);
   }
 
   std::int64_t loads_ = 0;

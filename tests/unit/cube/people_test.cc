@@ -64,10 +64,21 @@ class PeopleTable : public testing::LearnedTable {
     Update();
     table.mutable_shards(1)->mutable_key()->set_id(kFirstPeopleFragment);
     const auto keep = [&](cube::Piece piece) {
-      files.push_back(Bytes::Own(std::move(piece.bytes)));
+      const std::array list = {Bytes::Own(std::move(piece.bytes))};
+      files.push_back(
+          Bytes::Own(MergeLearned(table.schema(), table.layout(), list, {}).value().bytes));
       return Status();
     };
-    return PeopleCounter(std::move(visits)).Count(cuboid(), reserved_bytes, keep).value();
+    const PeopleCounter counter(table.schema(), std::move(visits));
+    // The count follows one with the same `apart` levels, or one with fewer.
+    pb::LearnedCuboid before = cuboid();
+    before.mutable_people()->clear_latest();
+    if (before.people().apart_size() > 0 && source.Below(2) == 0)
+      before.mutable_people()->mutable_apart()->RemoveLast();
+    *before.mutable_levels() = before.people().apart();
+    PeopleCounter::FirstRows last;
+    SC_CHECK(counter.Count(before, reserved_bytes, last, [](const auto&) { return Status(); }));
+    return counter.Count(cuboid(), reserved_bytes, last, keep).value();
   }
 
   [[nodiscard]] bool Varies(std::uint32_t level) const {

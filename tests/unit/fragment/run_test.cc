@@ -281,6 +281,26 @@ TEST(RunFile, KeepsCopiesOnlyWhileThereIsRoom) {
   EXPECT_EQ(cache::HeldBytes(), 0U);
 }
 
+TEST(Run, AWarmedRunTakesItsModelsPlaceInAFullCache) {
+  const std::string file = BuildRun(OneLevelAndMeasure(), {}, Counting(0, 1000, {0, 255}));
+  const auto is_kept_after_one_scan = [&](bool is_warmed) {
+    const testing::CacheLimit room;
+    const auto model = Opened(file);
+    const auto other = Opened(file);
+    for (int pass = 0; pass < 200; ++pass) SC_CHECK(Scanned(pass < 2 ? *other : *model));
+    cache::SetLimit(cache::HeldBytes());
+    const auto run = Opened(file);
+    if (is_warmed) SC_CHECK(run->Warm(model.get()));
+    SC_CHECK(Scanned(*run));
+    std::vector<std::string_view> missing;
+    for (const ColumnId column : {ColumnId{10}, ColumnId{11}})
+      run->ListMissing(column, std::array{0U}, missing);
+    return missing.empty();
+  };
+  EXPECT_TRUE(is_kept_after_one_scan(true));
+  EXPECT_FALSE(is_kept_after_one_scan(false));
+}
+
 TEST(RunFile, NoBlockPassesForAnother) {
   // Two runs of the same shape, and blocks of the same size within each.
   const auto build = [](std::int64_t value) {
@@ -405,7 +425,7 @@ TEST(Facts, SlicesPartitionTheRowsAndSurviveEncoding) {
     ASSERT_EQ(DecodeEntities(views).value().entities, joined.entities);
     const auto halves = RowsBySlice(joined, std::vector{SliceId{3}, SliceId{2}}, seed);
     std::vector<std::string> recoded(halves.size());
-    RecodeEach(views, halves, [&](std::size_t half, std::string_view chunk) {
+    RecodeEach(views, halves, nullptr, [&](std::size_t half, std::string_view chunk) {
       recoded[half] = chunk;
       return Status();
     }).value();

@@ -156,6 +156,23 @@ TEST_F(RpcTest, AReplyCountsAsHearingFromThePeer) {
   EXPECT_GE(client_->LastHeardFrom(address_), before);
 }
 
+TEST_F(RpcTest, OnlyAnIdleConnectionIsHungUp) {
+  client_->HangUpAfter(1ms);
+  for (int round = 0; round < 200; ++round) {
+    ASSERT_EQ(ErrorOf(*client_, pb::Node()).cause, "");
+    std::this_thread::sleep_for(20us * round);
+  }
+  const auto deadline = std::chrono::steady_clock::now() + 60s;
+  while (client_->LastHeardFrom(address_) != std::chrono::steady_clock::time_point::min()) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    std::this_thread::sleep_for(1ms);
+  }
+  const auto cancel = Hold(1h);
+  std::this_thread::sleep_for(20ms);
+  cancel();
+  EXPECT_TRUE(outcome_.get_future().get().Is(code::kCancelled));
+}
+
 TEST_F(RpcTest, HostNamesAreResolved) {
   const std::string address = std::format("localhost:{}", server_->port());
   EXPECT_TRUE(client_->Ask<pb::Node>(address, pb::Node(), {}, 30s));

@@ -12,6 +12,7 @@
 #include "cube/chooser.h"
 #include "cube/layout.h"
 #include "cube/learned.h"
+#include "fragment/common_paths.h"
 #include "fragment/random_facts.h"
 #include "fragment/run.h"
 #include "fragment/run_builder.h"
@@ -74,16 +75,46 @@ class BuildTest : public ::testing::TestWithParam<int> {
     return cluster::PlanBuild(*cluster_.admin, kChange, cluster_.nodes, table_, parts).value();
   }
 
+  // So that two faults leave a slice no other.
+  pb::BuildPlan PlanOfTwoBuilders() {
+    pb::BuildPlan plan = Plan(2);
+    for (pb::BuildTarget& slice : *plan.mutable_slices()) slice.mutable_builders()->Truncate(2);
+    return plan;
+  }
+
   // In small lots, from several threads.
   Result<pb::FeedReceipt> Feed(const pb::BuildPlan& plan, const Facts& facts,
                                cluster::DropBuilder drop = {}) {
-    cluster::Feeder feeder(*cluster_.admin, plan, std::move(drop));
+    auto feeder =
+        std::make_unique<cluster::Feeder>(*cluster_.admin, plan, std::move(drop), keeping_);
     SC_TRY(ParallelFor(7, 3, [&](std::size_t lot) {
       std::vector<std::uint32_t> rows;
       for (std::size_t row = lot; row < facts.rows; row += 7) rows.push_back(row);
-      return feeder.Add(fragment::Take(facts, rows));
+      return feeder->Add(fragment::Take(facts, rows));
     }));
-    return feeder.Finish();
+    pb::FeedReceipt receipt = SC_TRY(feeder->Finish());
+    feeders_[receipt.feed()] = std::move(feeder);
+    return receipt;
+  }
+
+  // A feeder that is gone does nothing.
+  cluster::IsMet Recall(const std::vector<pb::Recall>& recalls) {
+    const auto resend = [this, recalls] {
+      for (const pb::Recall& recall : recalls) {
+        if (feeders_.contains(recall.feed())) feeders_.at(recall.feed())->Resend({&recall, 1});
+      }
+    };
+    recalled_.insert(recalled_.end(), recalls.begin(), recalls.end());
+    return [resent = std::async(std::launch::async, resend).share()] {
+      return resent.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+    };
+  }
+
+  std::uint64_t StagedBytes() {
+    std::uint64_t bytes = 0;
+    for (const pb::Node& node : cluster_.nodes)
+      bytes += cluster_[node.id()].status().staged_bytes();
+    return bytes;
   }
 
   pb::FeedReceipt FeedNewBatch(const pb::BuildPlan& plan) {
@@ -93,7 +124,8 @@ class BuildTest : public ::testing::TestWithParam<int> {
 
   Status Build(const pb::BuildPlan& plan, const std::vector<pb::FeedReceipt>& receipts) {
     for (const pb::Shard& added :
-         SC_TRY(cluster::Build(*cluster_.admin, plan, table_, receipts, district_nodes_))) {
+         SC_TRY(cluster::Build(*cluster_.admin, plan, table_, receipts,
+                               std::bind_front(&BuildTest::Recall, this), district_nodes_))) {
       ShardLike(added).mutable_files()->MergeFrom(added.files());
     }
     return {};
@@ -184,6 +216,9 @@ class BuildTest : public ::testing::TestWithParam<int> {
   StorageNodes cluster_{5, 20'000};
   pb::Table table_;
   std::vector<Facts> expected_;
+  cluster::Keeping keeping_{.most_bytes = 1 << 30};
+  std::map<std::uint64_t, std::unique_ptr<cluster::Feeder>> feeders_;
+  std::vector<pb::Recall> recalled_;
   std::size_t district_nodes_ = cluster::kDistrictNodes;
 };
 
@@ -216,7 +251,87 @@ TEST_P(BuildTest, AReserveTakesOverFromADeadBuilder) {
   ExpectTableHoldsExpectedFacts();
 }
 
+TEST_P(BuildTest, ReservesGetOnlyWhatAFeederCannotKeep) {
+  const pb::BuildPlan plan = Plan(2);
+  FeedNewBatch(plan);
+  const std::uint64_t once = StagedBytes();
+  keeping_.most_bytes = 0;
+  Feed(plan, expected_.back()).value();
+  EXPECT_NEAR(static_cast<double>(StagedBytes() - once) / once, 2, 0.1);
+}
+
+TEST_P(BuildTest, AThirdBuilderTakesOverFromTwoThatAreLost) {
+  const pb::BuildPlan plan = Plan(2);
+  std::vector receipts = {FeedNewBatch(plan)};
+  cluster_[plan.slices(0).builders(GetParam() % 2)].Kill();
+  receipts.push_back(FeedNewBatch(plan));
+  cluster_[plan.slices(0).builders(1 - (GetParam() % 2))].Kill();
+  Build(plan, receipts).value();
+  ExpectTableHoldsExpectedFacts();
+  EXPECT_TRUE(std::ranges::contains(recalled_, plan.slices(0).builders(2), &pb::Recall::builder));
+}
+
+TEST_P(BuildTest, CubesAreBuiltFromTheNewRunsIfAFragmentLosesBothItsBuilders) {
+  Load();
+  const pb::BuildPlan plan = Plan(2);
+  const pb::FeedReceipt receipt = FeedNewBatch(plan);
+  for (const std::uint32_t builder : plan.cubes(0).builders()) cluster_[builder].Kill();
+  Build(plan, {receipt}).value();
+  ExpectTableHoldsExpectedFacts();
+}
+
+TEST_P(BuildTest, AReserveJoinsKeptChunksToThoseThatDidNotFit) {
+  const pb::BuildPlan plan = Plan(2);
+  FeedNewBatch(plan);
+  keeping_.most_bytes = StagedBytes() / 2;
+  const pb::FeedReceipt receipt = Feed(plan, expected_.back()).value();
+  cluster_[plan.slices(0).builders(0)].Kill();
+  Build(plan, {receipt}).value();
+  ExpectTableHoldsExpectedFacts();
+}
+
+TEST_P(BuildTest, AFeedThatKeepsNothingFailsWithoutASlicesFirstTwoBuilders) {
+  const pb::BuildPlan plan = Plan(2);
+  keeping_.most_bytes = 0;
+  for (const int rank : {0, 1}) cluster_[plan.slices(0).builders(rank)].Kill();
+  EXPECT_TRUE(Feed(plan, NewBatch(1)).error().Is(code::kUnavailable));
+}
+
+TEST_P(BuildTest, AFeederMayBeLostOnlyWithTheNodeOfItsOwnMachine) {
+  const pb::BuildPlan plan = Plan(2);
+  const std::uint32_t builder = plan.slices(0).builders(0);
+  const pb::FeedReceipt from_elsewhere = Feed(plan, NewBatch(1)).value();
+  keeping_.nodes_here = {builder};
+  const pb::FeedReceipt from_here = FeedNewBatch(plan);
+  feeders_.clear();
+  cluster_[builder].Kill();
+  EXPECT_TRUE(Build(plan, {from_here, from_elsewhere}).error().Is(code::kUnavailable));
+  Build(plan, {from_here}).value();
+  ExpectTableHoldsExpectedFacts();
+}
+
+TEST_P(BuildTest, CommonPathsServeThoughTwoOfTheirHoldersAreLost) {
+  pb::BuildPlan plan = Plan(2);
+  std::vector receipts = {FeedNewBatch(plan)};
+  const std::uint64_t listed_bytes = StagedBytes();
+  fragment::PathCounter counter;
+  counter.Add(expected_.back());
+  const pb::File& paths = *plan.mutable_common_paths() =
+      cluster::Files(*cluster_.admin, cluster_.nodes)
+          .Put(kChange, cluster_.NewShard(pb::SHARD_KIND_DICTIONARY, GetParam()),
+               Bytes::Own(counter.Finish()))
+          .value();
+  expected_.push_back(Facts(expected_.back()));
+  receipts.push_back(Feed(plan, expected_.back()).value());
+  EXPECT_LT(StagedBytes() - listed_bytes, listed_bytes);
+  cluster_[paths.holders(0)].Kill();
+  cluster_[paths.holders(1)].Kill();
+  Build(plan, receipts).value();
+  ExpectTableHoldsExpectedFacts();
+}
+
 TEST_P(BuildTest, AFeedWaitsForASlowBuilderThatIsTheLast) {
+  keeping_.most_bytes = 0;
   const pb::BuildPlan plan = Plan(2);
   const pb::FeedReceipt first = FeedNewBatch(plan);  // So that the next one spills.
   cluster_[plan.slices(0).builders(0)].Kill();
@@ -229,6 +344,7 @@ TEST_P(BuildTest, AFeedWaitsForASlowBuilderThatIsTheLast) {
 }
 
 TEST_P(BuildTest, PartsDoNotEachDropAnotherOfTwoSlowBuilders) {
+  keeping_.most_bytes = 0;
   const pb::BuildPlan plan = Plan(3);
   std::vector receipts = {FeedNewBatch(plan)};
   cluster::DroppedBuilders dropped;
@@ -245,7 +361,7 @@ TEST_P(BuildTest, PartsDoNotEachDropAnotherOfTwoSlowBuilders) {
 }
 
 TEST_P(BuildTest, ABuildReturnsToASlowBuilderThatIsTheLast) {
-  const pb::BuildPlan plan = Plan(2);
+  const pb::BuildPlan plan = PlanOfTwoBuilders();
   const pb::FeedReceipt receipt = FeedNewBatch(plan);
   cluster_[plan.slices(0).builders(1)].Kill();
   const Status built =
@@ -350,12 +466,48 @@ TEST_P(BuildTest, DistrictsBuildLearnedCuboidsAddToThemAndTakeAway) {
     }
   };
   build();
+  cluster::CuboidWork overdue = work;
+  overdue.deadline = std::chrono::steady_clock::now();
+  EXPECT_TRUE(cluster::BuildCuboids(*cluster_.admin, kChange + 1, cluster_.nodes, table_, overdue)
+                  .error()
+                  .Is(code::kCancelled));
   Load();
   work.gained.add_batches(2);
   build();
   work.gained.Clear();
   work.drop.add_batches(1);
   build();
+}
+
+TEST_P(BuildTest, ARoundOfCuboidsDoesNotStartAgainForNodesThatTurnSlow) {
+  Load();
+  cube::NewCuboid added{.merge_ns = 1};
+  added.cuboid.add_levels(random_.schema.dimensions(0).levels(0).id());
+  cube::AddCuboids({&added, 1}, 1, *table_.mutable_layout());
+  const cluster::CuboidWork work{
+      .fragments = {cube::kFirstLearnedFragment},
+      .slices = {table_.shards().begin(), table_.shards().end()},
+      .facts = expected_[0].rows,
+      .may_retry = [] -> Status { return Fail(code::kConflict, "it started again"); }};
+  *table_.add_shards() = cluster_.NewShard(pb::SHARD_KIND_CUBE, cube::kFirstLearnedFragment);
+  std::vector<std::uint32_t> all;
+  for (const pb::Node& node : cluster_.nodes)
+    cluster_[all.emplace_back(node.id())].disks.is_stalled = true;
+  const auto staged = [&] {
+    std::uint64_t bytes = 0;
+    for (const std::uint32_t node : all) bytes += cluster_[node].status().staged_bytes();
+    return bytes;
+  };
+  const std::uint64_t before = staged();
+  auto building = std::async(std::launch::async, [&] {
+    return cluster::BuildCuboids(*cluster_.admin, kChange + 1, cluster_.nodes, table_, work);
+  });
+  while (building.wait_for(std::chrono::milliseconds(10)) != std::future_status::ready &&
+         staged() == before) {
+  }
+  const auto built = WhileSlow(all, [&] { return building.get(); });
+  ASSERT_TRUE(built) << built.error().cause;
+  EXPECT_EQ(built->sizes.size(), 1);
 }
 
 TEST_P(BuildTest, LoadsGoOnWithTwoNodesDownButNotThree) {

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/file_digest.h"
+#include "cluster/commit/arrivals.h"
 #include "cluster/commit/bootstrap.h"
 #include "cluster/commit/commit_rules.h"
 #include "cluster/commit/place.h"
@@ -484,6 +485,21 @@ TEST_F(ChangeTest, CommandsCommitInOrderOfArrivalHoweverOftenTheFirstTriesAgain)
   for (int tries = 0; tries < 3; ++tries) Change::Begin(cluster_, first).value();
   EXPECT_EQ(CommitChange(cluster_, std::move(first), NewEpoch).value()->root.epoch(), 1);
   for (std::uint64_t epoch = 2; auto& one : later) EXPECT_EQ(one.get(), epoch++);
+}
+
+TEST_F(ChangeTest, ACommandThatFindsTheCatalogEmptyYieldsToNoEarlierOne) {
+  const auto command = [] {
+    return cluster::ChangeOptions{.topics = {{"table", cluster::Order::kOverrides}},
+                                  .arrival = std::make_shared<cluster::Arrival>()};
+  };
+  const auto touch = [](pb::State&) { return Effect::kNewLayout; };
+  const pb::Root root = cluster::CommitChange(cluster_, command(), touch).value()->root;
+  catalog_->RestartFrom({});
+  const cluster::ChangeOptions later = command();
+  const Status reached = later.arrival->Reach(cluster_);
+  catalog_->Apply(cluster::RestoreRoot(root, 0)).value();
+  if (!reached) later.arrival->Reach(cluster_).value();
+  EXPECT_TRUE(cluster::CheckArrival(*catalog_, later));
 }
 
 TEST_F(ChangeTest, AnOvertakenCommandCommitsOnlyIfTheOrderMakesNoDifference) {

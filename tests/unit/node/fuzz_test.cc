@@ -7,6 +7,7 @@
 #include "cube/layout.h"
 #include "fragment/old_run_file.h"
 #include "fragment/random_facts.h"
+#include "fragment/recode.h"
 #include "fragment/run.h"
 #include "fragment/run_builder.h"
 #include "fragment/stored_column.h"
@@ -152,6 +153,21 @@ class FuzzTable : public ::testing::TestWithParam<int> {
   const Facts facts_ = fragment::Concatenate(table_.schema, {{table_.Make(150, 20)}});
   const std::string run_ = RunFile();
 };
+
+TEST_P(FuzzTable, FactsWithCommonPaths) {
+  std::vector<std::uint32_t> rows(facts_.rows);
+  std::ranges::iota(rows, 0U);
+  fragment::PathCounter counter;
+  counter.Add(fragment::Take(facts_, std::span(rows).first(130)));
+  const std::string paths = counter.Finish();
+  const auto common = fragment::CommonPaths::Read(paths).value();
+  FuzzStored([&] { return fragment::EncodeEach(facts_, {&rows, 1}, &common).front(); },
+             [&](const Bytes& bytes) -> Result<std::string> {
+               return fragment::Encode(SC_TRY(fragment::DecodeChunks({&bytes.view, 1}, &common)));
+             });
+  Fuzz(paths,
+       [](const Bytes& bytes) { return fragment::CommonPaths::Read(bytes.view).has_value(); });
+}
 
 TEST_P(FuzzTable, Facts) {
   FuzzStored([&] { return fragment::Encode(facts_); },

@@ -21,10 +21,10 @@ class CountAsker final : public Asker {
     pb::Cuboid cuboid;
     cuboid.add_aggregates()->set_function(pb::Aggregate::COUNT);
     cuboid.add_sets()->add_aggregates(0);
-    cuboid_ = Bytes::Own(cuboid.SerializeAsString());
+    cuboid_ = cluster::Payload::Of(cuboid);
   }
 
-  [[nodiscard]] const Bytes& cuboid() const override { return cuboid_; }
+  [[nodiscard]] const cluster::Payload& cuboid() const override { return cuboid_; }
   [[nodiscard]] const std::atomic<bool>& cancelled() const override { return cancelled_; }
   void OnCancel(std::function<void()> /*task*/) override {}
   [[nodiscard]] Status CheckProgress(std::uint64_t /*memory_bytes*/) const override {
@@ -40,7 +40,7 @@ class CountAsker final : public Asker {
   std::int64_t count = 0;
 
  private:
-  Bytes cuboid_;
+  cluster::Payload cuboid_;
   std::atomic<bool> cancelled_ = false;
   mutable bool has_room_ = false;
 };

@@ -7,6 +7,7 @@
 #include <latch>
 #include <random>
 
+#include "base/pace.h"
 #include "node/workers.h"
 
 namespace shellcube::node {
@@ -69,6 +70,29 @@ TEST(QueryScheduler, EveryStepRunsOnceAndNoLaneIsShared) {
   }
   finished.wait();
   EXPECT_EQ(scheduler.backlog(), 0);
+}
+
+TEST(QueryScheduler, AJobThatIsHeldUpLeavesTheBackgroundNoIdleTime) {
+  std::latch finished(1);
+  QueryScheduler scheduler({.threads = 1});
+  Workers disk("disk", 1, Priority::kNormal);
+  const auto job = std::make_shared<FakeJob>([](std::size_t, std::size_t) { return true; },
+                                             [&] { finished.count_down(); });
+  const auto give_up = Clock::now() + 60s;
+  double share = 1;
+  job->wait_of = [&](std::size_t) -> QueryJob::Wait {
+    share = BackgroundShare();
+    if (share < 0.5 || Clock::now() > give_up) return nullptr;
+    return [&](const QueryJob::Resume& resume) {
+      disk.Post([resume] {
+        std::this_thread::sleep_for(20ms);
+        resume();
+      });
+    };
+  };
+  ASSERT_TRUE(scheduler.Submit(job, {.steps = 1, .parcels = 1}));
+  finished.wait();
+  EXPECT_LT(share, 0.5);
 }
 
 TEST(QueryScheduler, AStepThatWaitsRunsAgainInALaneOfItsOwn) {

@@ -9,13 +9,13 @@ namespace {
 
 class StagingTest : public ::testing::Test {
  protected:
-  Status Add(std::uint64_t change, std::uint64_t sequence, std::string text,
+  Status Add(std::uint64_t change, std::uint64_t number, std::string text,
              std::uint64_t claimed_bytes = 8) {
     pb::StageChunksRequest request;
     request.set_change(change);
     request.set_feed(1);
-    request.set_sequence(sequence);
     request.add_chunks()->set_rows(10);
+    request.mutable_chunks(0)->set_number(number);
     request.mutable_chunks(0)->set_bytes(claimed_bytes);
     return staging_.Add(request, Bytes::Own(std::move(text)));
   }
@@ -35,14 +35,28 @@ class StagingTest : public ::testing::Test {
 };
 
 TEST_F(StagingTest, RepeatsCountOnceAndSpilledChunksComeBack) {
-  for (const int sequence : {1, 2, 1, 3, 2})
-    Add(5, sequence, std::string(8, 'a' + sequence)).value();
+  for (const int number : {1, 2, 1, 3, 2}) Add(5, number, std::string(8, 'a' + number)).value();
   std::string joined;
   const std::vector<Chunk> chunks = staging_.Get(5, {}, {1}, 30).value();
   for (const Chunk& chunk : chunks) joined += chunk.bytes.view;
   EXPECT_EQ(joined, "bbbbbbbbccccccccdddddddd");
   EXPECT_EQ(disks_.spilled_bytes, 16);
   EXPECT_TRUE(staging_.Get(5, {}, {1}, 40).error().Is(code::kUnavailable));
+}
+
+TEST_F(StagingTest, AChunkCountsOnceThoughItComesAgainBesideOthers) {
+  Add(5, 1, "11111111").value();
+  pb::StageChunksRequest request;
+  request.set_change(5);
+  request.set_feed(1);
+  for (const int number : {1, 2}) {
+    pb::StageChunksRequest::Chunk& chunk = *request.add_chunks();
+    chunk.set_number(number);
+    chunk.set_rows(10);
+    chunk.set_bytes(8);
+  }
+  staging_.Add(request, Bytes::Own("1111111122222222")).value();
+  EXPECT_EQ(staging_.Get(5, {}, {1}, 20).value().at(1).bytes.view, "22222222");
 }
 
 // A catalog that has gone back gives a new load an id below the order's horizon.

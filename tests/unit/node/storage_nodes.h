@@ -36,7 +36,6 @@ class StorageNode {
         StorageOptions{.name = name_,
                        .threads = 1,
                        .memory_bytes = memory_bytes_,
-                       .has_queries = [this] { return has_queries.load(); },
                        .describe_cpu =
                            [this](pb::NodeStatus& status) {
                              if (!is_starved) return;
@@ -73,12 +72,12 @@ class StorageNode {
     paused.get_future().wait();
   }
 
+  [[nodiscard]] const net::Credentials& credentials() const { return credentials_; }
   store::Store& store() { return *store_; }
   [[nodiscard]] pb::NodeStatus status() const { return service_->Describe(); }
 
   std::string address = "127.0.0.1:0";
   store::ForgetfulFileSystem disks;
-  std::atomic<bool> has_queries = false;
   std::atomic<bool> holds_clean_up = false;  // Its orders wait until it is cleared, and notified.
   std::atomic<bool> is_starved = false;      // It only says so.
   std::atomic<int> starved_answers = 0;

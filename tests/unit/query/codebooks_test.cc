@@ -68,6 +68,21 @@ TEST(CodebookInAnothersPlace, IsNotGroupedByItsCodes) {
   EXPECT_EQ(Counted(request).rows, 15);
 }
 
+// The second slice's codebook either is another, or has grown.
+TEST(CodebookInAnothersPlace, IsNotLookedUpByItsCodes) {
+  const Expr level = Level();
+  pb::Cuboid request;
+  Aggregate& sum = *request.add_aggregates();
+  sum.set_function(Aggregate::SUM);
+  Expr& square = *sum.add_args() = Node(Expr::LOOKUP, false, {&level});
+  for (std::int64_t label = 0; label < 15; ++label) square.mutable_map()->add_to(label * label);
+  request.add_sets()->add_aggregates(0);
+  for (const bool renews_codebook : {false, true}) {
+    const Int128 total = ScanBoth(request, renews_codebook).tables[0].aggregates[0].sums[0];
+    EXPECT_EQ(static_cast<std::int64_t>(total), 10 * (285 + 985));
+  }
+}
+
 TEST(CodebookInAnothersPlace, IsNotHashedByItsCodes) {
   const Expr level = Level();
   pb::Cuboid census;

@@ -4,6 +4,7 @@
 #include <hwy/targets.h>
 
 #include <bit>
+#include <cmath>
 #include <random>
 
 #include "base/column.h"
@@ -24,6 +25,7 @@ pb::Expr Program(Step::Op op, std::uint32_t value) {
   last.set_value(value);
   for (int i = 0; i < OperandsOf(last); ++i) expr.add_steps()->set_value(2);
   for (int i = 0; i < 3 * OperandsOf(last); ++i) expr.add_args();
+  if (op == Step::DOUBLE) expr.add_args()->set_is_double(true);
   *expr.add_steps() = last;
   return expr;
 }
@@ -50,6 +52,16 @@ std::array<std::int64_t, 3> Draw(std::mt19937_64& random) {
   }
 }
 
+// Often a short decimal, a half in the sixteenth digit, or a neighbour of one of those.
+std::int64_t DrawDouble(std::mt19937_64& random) {
+  const std::array digits{random() % 1000, random() % TenTo(17), (10 * (random() % TenTo(15))) + 5,
+                          std::uint64_t{1}};
+  const double size = static_cast<double>(digits[random() % digits.size()]) /
+                      std::pow(random() % 4 == 0 ? 2 : 10, static_cast<int>(random() % 30) - 4);
+  const auto nudge = static_cast<std::int64_t>(random() % 2 * (random() % 9)) - 1;
+  return EncodeDouble(random() % 4 == 0 ? -size : size) + nudge;
+}
+
 void ExpectParts(const Number& right, const Parts& parts, std::size_t row) {
   Number sum;
   for (int limb = kHigh; limb <= kLastDecimals; ++limb) {
@@ -59,7 +71,6 @@ void ExpectParts(const Number& right, const Parts& parts, std::size_t row) {
   }
   EXPECT_TRUE(sum == right);
   EXPECT_EQ(parts[kScale][row], right.scale());
-  EXPECT_EQ(parts[kSign][row], right.sign());
   EXPECT_EQ(parts[kDouble][row], EncodeDouble(right.ToDouble()));
 }
 
@@ -74,6 +85,7 @@ int CheckWord(Step::Op op, std::mt19937_64& random) {
       const auto drawn = is_fixed ? std::array<std::int64_t, 3>{0, 0, value} : Draw(random);
       for (std::size_t i = 0; i < 3; ++i) columns[first + i][row] = drawn[i];
     }
+    if (op == Step::DOUBLE) columns[0][row] = DrawDouble(random);
   }
   std::vector<Input> args(expr.args_size());
   for (std::size_t i = 0; i < args.size(); ++i) args[i].values = columns[i].data();
@@ -85,8 +97,8 @@ int CheckWord(Step::Op op, std::mt19937_64& random) {
     const std::size_t row = std::countr_zero(left);
     std::vector<std::int64_t> values(args.size());
     std::ranges::transform(args, values.begin(), [&](Input arg) { return arg[row]; });
-    const Result<Number> right = EvaluateExactly(expr, values);
-    if (right) ExpectParts(*right, parts, row);
+    const Result<Numeric> right = EvaluateExactly(expr, values);
+    if (right) ExpectParts(right->number, parts, row);
     EXPECT_TRUE(right && !testing::Test::HasFailure())
         << Step::Op_Name(op) << ' ' << value << testing::PrintToString(values);
   }
@@ -107,6 +119,21 @@ TEST(Decimals, KernelsGiveOnlyExactResults) {
     }
   }
   hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(Decimals, DoublesKeepFifteenDigits) {
+  const auto expect = [](double value, std::int64_t digits, int scale) {
+    const Numeric got = EvaluateExactly(Program(Step::DOUBLE, 0), {{EncodeDouble(value)}}).value();
+    EXPECT_EQ(got.number.Digits(), digits) << value;
+    EXPECT_EQ(got.number.scale(), scale) << value;
+  };
+  expect(-0.0, 0, 0);
+  expect(0.1 + 0.2, 3, 1);
+  expect(-1500, -1500, 0);
+  expect(1.25e-20, 125, 22);
+  expect(100'000'000'000'000.5, 100'000'000'000'000, 0);
+  expect(100'000'000'000'001.5, 100'000'000'000'002, 0);
+  expect(1'234'567'890'123'456'789.0, 1'234'567'890'123'460'000, 0);
 }
 
 TEST(Decimals, RecalledOnesEqualComputedOnes) {

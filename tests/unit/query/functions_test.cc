@@ -1,12 +1,14 @@
 #include "query/expression/functions.h"
 
 #include <gtest/gtest.h>
+#include <openssl/evp.h>
 
 #include <chrono>
 
 #include "base/bytes.h"
 #include "fragment/every_target.h"
 #include "query/cuboid/building.h"
+#include "query/expression/scalar_operators.h"
 #include "query/expression/times.h"
 
 namespace shellcube::query {
@@ -22,6 +24,7 @@ Result<std::int64_t> Of(Expr::Op op, std::int64_t a, std::int64_t b = 0, std::in
   Expr call =
       op == Expr::ADD_MONTHS ? Node(op, false, {&first, &second}) : Node(op, false, {&first});
   call.set_value(value);
+  for (int i = 0; op == Expr::MD5 && i < 2; ++i) call.add_pieces();
   return SC_TRY(Evaluate(call, 1, nullptr)).values[0];
 }
 
@@ -103,19 +106,49 @@ TEST_P(Functions, HashAsPostgresDoes) {
   EXPECT_EQ(static_cast<std::uint64_t>(Of(Expr::MD5, 12'345, 0, 8).value()), 0x4c34a16891f84e7b);
 }
 
-TEST_P(Functions, GiveTheSameForVectorsAsForOneRow) {
+Column MixedValues() {
   Column values;
   for (int i = 0; i < 2000; ++i) values.push_back(static_cast<std::int64_t>(Mix(i)) >> (i % 64));
-  Expr column = Node(Expr::COLUMN, false);
-  for (const int salt : {0, 1, 35, 36}) {
-    Expr call = Node(Expr::MD5, false, {&column});
+  return values;
+}
+
+TEST_P(Functions, DigestTextsOfAnyLength) {
+  const Column values = MixedValues();
+  const Expr column = Node(Expr::COLUMN, false);
+  const std::array<std::string, 2> words{"", "word"};
+  for (const int salt : {0, 1, 35, 36, 50}) {
+    Expr call = Node(Expr::MD5, false, {&column, &column});
     call.set_value(salt % 2 * 8);
-    call.mutable_salt()->set_before(std::string(salt / 2, 'a'));
-    call.mutable_salt()->set_after(std::string(salt - (salt / 2), 'z'));
+    const std::string before(salt, 'a');
+    call.add_pieces()->set_before(before);
+    call.add_pieces()->mutable_words()->Add(words.begin(), words.end());
+    call.add_pieces()->set_before("z");
     const Column digests =
         Evaluate(call, values.size(), [&](auto&) -> auto& { return values; }).value();
-    for (std::size_t row = 0; row < values.size(); ++row) {
-      ASSERT_EQ(digests[row], ApplyFunction(call, values.values[row], 0)) << salt;
+    for (const auto& [value, digest] : std::views::zip(values.values, digests.values)) {
+      const std::string text = before + std::to_string(value) + words[value == 1 ? 1 : 0] + "z";
+      std::array<std::uint64_t, 2> right{};
+      EVP_Digest(text.data(), text.size(), reinterpret_cast<unsigned char*>(right.data()), nullptr,
+                 EVP_md5(), nullptr);
+      ASSERT_EQ(static_cast<std::uint64_t>(digest), std::byteswap(right[salt % 2])) << text;
+    }
+  }
+}
+
+TEST_P(Functions, WorkOnBitsAlikeInVectorsAndForOneRow) {
+  const Column values = MixedValues();
+  const Expr column = Node(Expr::COLUMN, false);
+  Expr count = Node(Expr::CONSTANT, false);
+  for (const auto op :
+       {Expr::BIT_AND, Expr::BIT_OR, Expr::BIT_XOR, Expr::SHIFT_LEFT, Expr::SHIFT_RIGHT}) {
+    for (const auto [width, places] : {std::pair(16, 15), {32, 0}, {32, 7}, {64, 63}}) {
+      count.set_value(places);
+      Expr call = Node(op, false, {&column, &count});
+      call.set_value(width);
+      const Column all =
+          Evaluate(call, values.size(), [&](auto&) -> auto& { return values; }).value();
+      for (const auto& [value, result] : std::views::zip(values.values, all.values))
+        ASSERT_EQ(result, ApplyToOne(call, value, places).value()) << Expr::Op_Name(op);
     }
   }
 }

@@ -72,6 +72,89 @@ class RandomSteps {
     return Project(Relation(1 + Below(4), true), {}).types;
   }
 
+  // The same, for a join or a subquery whose condition a sort may serve.
+  std::vector<bool> FillSearch(pb::Cuboid& cuboid) {
+    cuboid_ = &cuboid;
+    cuboid.set_grain(pb::Cuboid::STEPS);
+    const Made left = EveryColumn();
+    Made right = Below(5) == 0 ? List(left.types) : EveryColumn();
+    const int width = static_cast<int>(left.types.size());
+    const bool is_lateral = Below(3) != 0;
+    const auto side = [&](bool is_left, int position) {
+      const bool is_double = left.types[position];
+      if (is_left && is_lateral)
+        return Leaf(Expr::OUTER, (std::int64_t{left.index} << 32) + position, is_double);
+      return Leaf(Expr::COLUMN, position + (is_left || is_lateral ? 0 : width), is_double);
+    };
+    const int key = Below(width);
+    const auto either_way = [&](Expr::Op op, bool is_double) {
+      const int position = Below(3) == 0 ? Below(width) : key;
+      const bool is_left_first = Below(2) == 0;
+      const Expr a = side(is_left_first, position);
+      const Expr b = side(!is_left_first, position);
+      return query::Node(op, is_double && a.is_double(), {&a, &b});
+    };
+    const auto difference = [&] {
+      const Expr plain = either_way(Expr::SUBTRACT, true);
+      return Below(2) == 0 ? plain : query::Node(Expr::ABS, plain.is_double(), {&plain});
+    };
+    Expr condition = query::Node(Expr::AND, false);
+    for (int count = 1 + Below(3); count > 0; --count) {
+      Expr& test = *condition.add_args();
+      if (const int kind = Below(8); kind < 4) {
+        test = either_way(static_cast<Expr::Op>(Expr::EQUAL + std::min(kind, 1 + Below(2))), false);
+        if (const Expr plain = test; Below(8) == 0) test = query::Node(Expr::NOT, false, {&plain});
+      } else if (kind < 6) {
+        const Expr value = difference();
+        const auto bound = [&](int number) {
+          return value.is_double() ? EncodeDouble((number / 4.0) + 0.25) : number;
+        };
+        const int low = Below(7) - 4;
+        test = query::IsWithin(value, Below(3) == 0 ? INT64_MIN : bound(low),
+                               Below(4) == 0 ? INT64_MAX : bound(low + Below(5)));
+      } else {
+        test = query::IsAtLeast(side(kind == 6, Below(3)), 1);
+      }
+    }
+
+    pb::Step step;
+    pb::Step::Join& join = *step.mutable_join();
+    join.set_kind(static_cast<pb::Step::Join::Kind>(std::array{0, 1, 1, 4, 5, 6}[Below(6)]));
+    if (!is_lateral) {
+      *join.mutable_condition() = condition;
+      if (Below(2) == 0) {
+        *join.add_keys()->mutable_left() = side(true, 1);
+        *join.mutable_keys(0)->mutable_right() = side(true, 1);
+      }
+    } else {
+      pb::Step inner;
+      *inner.mutable_filter()->mutable_condition() = condition;
+      right = Add(inner, {&right}, right.types, false);
+      if (const int kind = Below(5); kind < 2) {
+        pb::Step::Limit& limit = *inner.mutable_limit();
+        AddOrder(right.types, 1 + Below(2), *limit.mutable_order());
+        *limit.mutable_order(0)->mutable_value() = Below(3) == 0 ? side(false, key) : difference();
+        limit.set_count(1 + (Below(2) * Below(4)));
+        limit.set_offset(Below(2) * Below(3));
+        limit.set_with_ties(Below(4) == 0);
+        right = Add(inner, {&right}, right.types, false);
+      } else if (kind < 4) {
+        inner.mutable_group()->set_keeps_empty(true);
+        Types types;
+        for (int count = 1 + Below(2); count > 0; --count) {
+          types.push_back(FillCall(right.types, static_cast<Call::Function>(Call::COUNT + Below(4)),
+                                   *inner.mutable_group()->add_calls()));
+        }
+        right = Add(inner, {&right}, types, false);
+      }
+    }
+    Types types = left.types;
+    if (join.kind() <= pb::Step::Join::LEFT)
+      types.insert(types.end(), right.types.begin(), right.types.end());
+    if (join.kind() == pb::Step::Join::MARK) types.push_back(false);
+    return Add(step, {&left, &right}, types, true).types;
+  }
+
  private:
   using Expr = pb::Expr;
   using Call = pb::Call;
@@ -247,6 +330,31 @@ class RandomSteps {
       }
     }
     return Add(step, {}, types, values.has_entities());
+  }
+
+  Made EveryColumn() {
+    pb::Step step;
+    step.mutable_scan()->set_table(Below(kTables));
+    Types types;
+    for (int id = 2; id < 8; ++id) {
+      types.push_back(id >= kQuarters);
+      *step.mutable_scan()->add_columns() = Leaf(Expr::COLUMN, id, types.back());
+    }
+    return Add(step, {}, types, true);
+  }
+
+  Made List(const Types& types) {
+    pb::Step step;
+    pb::Step::Values& values = *step.mutable_values();
+    values.set_rows(40);
+    for (const bool is_double : types) {
+      auto& column = *values.add_columns();
+      for (std::uint32_t row = 0; row < values.rows(); ++row) {
+        column.add_values(Small(is_double));
+        if (Below(12) == 0) column.add_null_at(row);
+      }
+    }
+    return Add(step, {}, types, false);
   }
 
   // With no `types`, it gives some of the input's columns.

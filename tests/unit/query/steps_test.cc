@@ -166,6 +166,26 @@ TEST_P(StepsProperty, GiveTheRowsThatTheNaiveModelDoes) {
   for (const int entities : {12, 12, 12, 300}) CheckRandomSteps(seed++, entities);
 }
 
+// Few entities have many rows each, so that sorting pays.
+TEST(SortedRows, GiveWhatTestingEveryPairDoes) {
+  int compared = 0;
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    RandomSteps random(seed, 2);
+    const Tables tables(random, 36);
+    for (int round = 0; round < 20; ++round) {
+      pb::Cuboid cuboid;
+      const std::vector<bool> types = random.FillSearch(cuboid);
+      const Result<Tuples> expected = tables.NaiveList(cuboid);
+      if (!expected) continue;
+      ++compared;
+      const Result<Tuples> rows = tables.List(cuboid, types);
+      ASSERT_TRUE(rows) << rows.error().Text() << "\n" << cuboid.DebugString();
+      ASSERT_EQ(*rows, *expected) << cuboid.DebugString();
+    }
+  }
+  EXPECT_GT(compared, 400);
+}
+
 TEST_P(StepsProperty, GiveRowsThatAreAggregatedAsFactsAre) {
   for (std::uint64_t seed = 0; seed < 12; ++seed) {
     RandomTable table(GetParam() + seed);
@@ -192,7 +212,7 @@ TEST_P(StepsProperty, GiveRowsThatAreAggregatedAsFactsAre) {
 }
 
 // Lists columns 2 to 5, exchanged by the first and the last, for some of eight slices.
-query::relation::ExchangePlan ListingOfSlices(std::uint32_t first, std::uint32_t end) {
+query::relation::StagePlan ListingOfSlices(std::uint32_t first, std::uint32_t end) {
   pb::Cuboid cuboid;
   cuboid.set_grain(pb::Cuboid::STEPS);
   cuboid.set_row_limit(1 << 30);
@@ -204,16 +224,17 @@ query::relation::ExchangePlan ListingOfSlices(std::uint32_t first, std::uint32_t
   pb::Step::Exchange& exchange = *step.mutable_exchange();
   for (const int position : {0, 3}) *exchange.add_keys() = Leaf(Expr::COLUMN, position);
   exchange.set_slice_bits(3);
+  exchange.set_columns(8);
   exchange.set_first_slice(first);
   exchange.set_end_slice(end);
-  return query::relation::ExchangePlan::Of(cuboid).value();
+  return query::relation::StagePlan::Of(cuboid).value();
 }
 
 TEST_P(StepsProperty, ExchangeEachRowOnceByTheSameHashAndInOrder) {
   using query::relation::ReceivedRows;
   RandomSteps random(2, 9000);
   const Tables tables(random, 9000);
-  pb::Cuboid scan = ListingOfSlices(0, 8).sending;
+  pb::Cuboid scan = ListingOfSlices(0, 8).senders[0].cuboid;
   scan.mutable_steps()->DeleteSubrange(1, scan.steps_size() - 1);
   Tuples expected = tables.NaiveList(scan).value();
   ASSERT_GT(expected.size(), 1000);
@@ -228,9 +249,10 @@ TEST_P(StepsProperty, ExchangeEachRowOnceByTheSameHashAndInOrder) {
   Tuples got;
   for (const auto& [first, end] : {std::pair(0, 1), std::pair(1, 8)}) {
     const auto plan = ListingOfSlices(first, end);
-    const auto pieces = Cut(plan.sending, tables.Scan(plan.sending, kPlenty).value(), {}, 0, 8);
+    const pb::Cuboid& sending = plan.senders[0].cuboid;
+    const auto pieces = Cut(sending, tables.Scan(sending, kPlenty).value(), {}, 0, 8);
     for (const query::Partial& piece : pieces.value()) {
-      auto bundles = query::DecodePartial(plan.sending, Encode(piece)).value().bundles;
+      auto bundles = query::DecodePartial(sending, Encode(piece)).value().bundles;
       if (bundles.empty()) continue;
       const auto received = ReceivedRows::Of(plan, bundles, kPlenty).value();
       const query::relation::Rows rows = received.RowsOf(1, 0, received.ids().size());

@@ -62,7 +62,7 @@ def _withdraw(site: Site, draws: random.Random, count: int) -> Cost:
     everyone = site.judge.execute("SELECT DISTINCT participant_id FROM visits ORDER BY 1")
     people = [one for (one,) in draws.sample(everyone.fetchall(), count)]
     site.judge.execute("DELETE FROM visits WHERE participant_id IN (SELECT unnest(?))", [people])
-    return site.change("withdraw", *people)
+    return site.change("withdraw", "--allow-unknown", *people)
 
 
 def _correct(site: Site, draws: random.Random) -> Cost:

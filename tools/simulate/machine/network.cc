@@ -224,6 +224,7 @@ Status Network::Listen(const std::string& address, std::optional<std::uint32_t> 
 }
 
 void Network::LimitReceiving(std::uint64_t /*bytes*/) {}
+void Network::HangUpAfter(std::chrono::milliseconds /*idle*/) {}
 void Network::Suggest(std::uint32_t /*node*/, const std::string& /*address*/) {}
 std::uint16_t Network::port() const { return 0; }
 const Credentials& Network::credentials() const { return impl_->self.credentials; }

@@ -5,13 +5,12 @@ import { Button } from "react-aria-components";
 import { useAnswer } from "../data/answer";
 import { cohortsOf, useScope } from "../data/catalog";
 import { formatCount, formatNumber } from "../data/format";
-import { LEAST, maskSteps, onlyValue } from "../data/masking";
-import { entityOf, stepsSql, where } from "../data/sql";
+import { fetchAttrition } from "../data/masking";
 import { emptyView, go, linkTo, type Step, useView } from "../data/view";
 import { countCell, type Sheet } from "../data/workbook";
 import { Bar, Remove } from "../parts/controls";
 import { Outcome } from "../parts/Outcome";
-import { asCohort, linked } from "./drafts";
+import { asCohort, linked, withSteps } from "./drafts";
 import { SavedList, SaveForm } from "./Saved";
 import { StepEditor } from "./StepEditor";
 
@@ -50,17 +49,14 @@ function Attrition({ counts }: { counts: Counts }): ReactNode {
 export function CohortPage(): ReactNode {
   const scope = useScope();
   const { table } = scope;
-  const { draft } = useView();
+  const view = useView();
+  const { draft } = view;
   const { steps } = draft;
-  const asked = useAnswer(["attrition", steps], async (run): Promise<Counts> => {
-    const tests = stepsSql(scope, steps);
-    const after = (_: unknown, count: number): string =>
-      `SELECT count(DISTINCT ${entityOf(table)}) FROM ${table.sql}${where(tests.slice(0, count))}`;
-    const results = await run([...Array.from({ length: tests.length + 1 }, after), LEAST]);
-    const least = Number(onlyValue(results.pop()));
-    return maskSteps(results.map(onlyValue), least);
-  });
-  const set = (changed: Step[]): void => go({ draft: { ...draft, steps: changed } });
+  const asked = useAnswer(
+    ["attrition", steps],
+    async (run): Promise<Counts> => (await fetchAttrition(run, scope, steps)).shown,
+  );
+  const set = (changed: Step[]): void => go(withSteps(view, changed));
   const addEvent = (never: boolean) => () =>
     set([...steps, { kind: "event", never, event: { table: table.name, conditions: [] } }]);
   const [saved] = cohortsOf(scope);

@@ -5,7 +5,7 @@ import { useAnswer } from "../data/answer";
 import type { Row } from "../data/api";
 import { cohortsOf, useScope } from "../data/catalog";
 import { counted, formatCount, formatNumber, labelOf } from "../data/format";
-import { LEAST, onlyValue } from "../data/masking";
+import { isNearEarlierStep, LEAST, onlyValue } from "../data/masking";
 import { entityOf, quoteText, stepsSql, where } from "../data/sql";
 import { type Cohort, go, linkTo, useView } from "../data/view";
 import { countCell, numberCell, type Sheet } from "../data/workbook";
@@ -119,6 +119,9 @@ FROM shellcube.compare(${[table.name, ...tests.slice(0, other ? 2 : 1)].map(quot
       const sizes = [a, b].map(onlyValue);
       const masked = { rows: [], sizes: [null, null] };
       if (onlyValue(least) === "0") return { rows, sizes };
+      for (const each of [cohort, other]) {
+        if (each && (await isNearEarlierStep(run, scope, each.steps))) return masked;
+      }
       // Everyone's number is no secret, so either size would give the other away.
       if (!other) return sizes.includes(null) ? masked : { rows, sizes };
       const apart = await run(tests.map((each, place) => size(each, `NOT (${tests[1 - place]})`)));

@@ -2,7 +2,14 @@
 import { useMutation } from "@tanstack/react-query";
 import { type ReactNode, useState } from "react";
 import { Button } from "react-aria-components";
-import { Failure, isFailure, post, type Reply, reloadCatalog } from "../data/api";
+import {
+  Failure,
+  isFailure,
+  post,
+  type Reply,
+  reloadCatalog,
+  reloadEveryTabsCatalog,
+} from "../data/api";
 import { cohortsOf, type SavedCohort, type Scope, useScope } from "../data/catalog";
 import { entityOf, quoteName, quoteText } from "../data/sql";
 import { type Draft, go, type Note } from "../data/view";
@@ -38,14 +45,30 @@ function write(statements: string[]): Promise<Reply> {
   });
 }
 
+/** The groups that have it as it is. */
+function groupsWith(scope: Scope, own: SavedCohort | undefined): string[] {
+  return own ? copiesOf(scope, own).flatMap((each) => (each === own ? [] : [each.schema])) : [];
+}
+
+function unshare(name: string, group: string): string {
+  return `SELECT shellcube.unshare(${quoteText(name)}, ${quoteText(group)})`;
+}
+
 /** Asks before anything is replaced that the page's catalog lacks, or has as it was earlier. */
 async function mayReplace(scope: Scope, name: string, group: string): Promise<boolean> {
   const lookUp = (schema: string): string =>
     `SELECT pg_get_viewdef(c.oid) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 WHERE nspname = ${quoteText(schema)} AND relname = ${quoteText(name)}`;
-  const { results } = await write([scope.catalog.user, group].map(lookUp));
+  const { results } = await write([scope.catalog.user, group, "public"].map(lookUp));
   // Undefined if there is none, and null for a table.
-  const [own, shared] = results.map((rows) => rows[0]?.[0]);
+  const [own, shared, everyones] = results.map((rows) => rows[0]?.[0]);
+  if (everyones !== undefined) {
+    throw new Failure(
+      "42P07",
+      `a cohort named ${name} would take the place of the table ${name} in your SQL`,
+      "Choose another name.",
+    );
+  }
   const known = ownNamed(scope, name);
   const questions = [
     known &&
@@ -71,6 +94,9 @@ async function save(scope: Scope, { name, steps }: Draft, group: string): Promis
     await reloadCatalog();
     return false;
   }
+  const leaving = groupsWith(scope, ownNamed(scope, name)).filter(
+    (each) => each !== group && confirm(`Take ${name} away from ${each}?`),
+  );
   const comment = (note: Note): string =>
     `COMMENT ON VIEW ${view} IS ${quoteText(JSON.stringify(note))}`;
   const { results } = await write([
@@ -81,8 +107,12 @@ async function save(scope: Scope, { name, steps }: Draft, group: string): Promis
     `SELECT count(*) FROM ${scope.table.sql} WHERE false AND ${id} IN (SELECT ${id} FROM ${view})`,
     ...(group ? [`SELECT shellcube.share(${quoteText(view)}, ${quoteText(group)})`] : []),
   ]);
-  await write([comment({ steps, query, definition: `${results[1]?.[0]?.[0]}` })]);
-  await reloadCatalog();
+  try {
+    await write([comment({ steps, query, definition: `${results[1]?.[0]?.[0]}` })]);
+    for (const each of leaving) await write([unshare(name, each)]);
+  } finally {
+    await reloadEveryTabsCatalog();
+  }
   return true;
 }
 
@@ -92,7 +122,7 @@ export function SaveForm({ draft }: { draft: Draft }): ReactNode {
   const [name, setName] = useState(draft.name);
   const [chosen, setGroup] = useState<string>();
   const own = ownNamed(scope, name);
-  const group = chosen ?? (own && copiesOf(scope, own).find((each) => each !== own)?.schema) ?? "";
+  const group = chosen ?? groupsWith(scope, own)[0] ?? "";
   const saving = useMutation({ mutationFn: (saved: Draft) => save(scope, saved, group) });
   const copies = savedFrom(scope, { ...draft, name });
   const saved = copies.find(({ schema }) => schema === (group || user));
@@ -102,6 +132,7 @@ export function SaveForm({ draft }: { draft: Draft }): ReactNode {
   return (
     <form
       className="row wrap"
+      aria-busy={saving.isPending}
       onSubmit={(event) => {
         event.preventDefault();
         const isMeant =
@@ -133,18 +164,26 @@ export function SaveForm({ draft }: { draft: Draft }): ReactNode {
       <Button type="submit" className="button" isPending={saving.isPending}>
         {own ? "Replace" : "Save"}
       </Button>
-      {saved && (
+      {saving.isPending && <output>Saving…</output>}
+      {saved && !saving.isPending && (
         <output>
           Saved. In SQL it is <code>{saved.sql}</code>.
         </output>
       )}
-      {own && !saved && name === draft.name && (
+      {own && !saved && !saving.isPending && name === draft.name && (
         <span className="muted">
           {isAsSaved(own)
             ? "This is not what is saved."
             : "The saved cohort may have other people than these steps, as after a column is renamed."}
         </span>
       )}
+      {copies
+        .filter(({ schema }) => ![user, group].includes(schema))
+        .map(({ schema }) => (
+          <span className="muted" key={schema}>
+            It is still shared with {schema}.
+          </span>
+        ))}
       {others.map(({ schema }) => (
         <span className="muted" key={schema}>
           The cohort of this name in {schema} has other steps.
@@ -159,32 +198,42 @@ export function SavedList(): ReactNode {
   const scope = useScope();
   const [menu, openMenu] = useMenu();
   const removing = useMutation({
-    mutationFn: (statements: string[]) => write(statements).then(reloadCatalog),
+    mutationFn: (statements: string[]) => write(statements).finally(reloadEveryTabsCatalog),
   });
   const bySchema = Map.groupBy(cohortsOf(scope), ({ schema }) => schema);
 
   function actions(saved: SavedCohort): Actions {
     const { name, schema, sql } = saved;
     const edit = editing(scope, saved);
-    const remove = (question: string, statement: string) => () =>
-      confirm(question) && removing.mutate([statement]);
+    const remove =
+      (question: string, ...statements: string[]) =>
+      () =>
+        confirm(question) && removing.mutate(statements);
+    const groups = groupsWith(scope, saved);
+    const also = groups.length ? `, and take it away from ${groups.join(" and ")}` : "";
     return {
       Edit: edit && (() => go(edit)),
       "Explore in the pivot": () => go({ page: "pivot", within: asCohort(saved) }),
       Compare: () => go({ page: "compare", cohort: asCohort(saved) }),
       "Delete…":
-        edit && schema === scope.catalog.user && remove(`Delete ${name}?`, `DROP VIEW ${sql}`),
+        edit &&
+        schema === scope.catalog.user &&
+        remove(
+          `Delete ${name}${also}?`,
+          `DROP VIEW ${sql}`,
+          ...groups.map((group) => unshare(name, group)),
+        ),
       "Stop sharing…":
         schema !== scope.catalog.user &&
         remove(
           `Take ${name} away from ${schema}? Cohorts that build on it are kept, but fail until it is shared again.`,
-          `SELECT shellcube.unshare(${quoteText(name)}, ${quoteText(schema)})`,
+          unshare(name, schema),
         ),
     };
   }
 
   return (
-    <aside className="sidebar saved">
+    <aside className="sidebar saved" aria-busy={removing.isPending}>
       {[...bySchema].map(([schema, cohorts]) => (
         <section key={schema}>
           <h2 className="caption">

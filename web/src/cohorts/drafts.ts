@@ -2,7 +2,7 @@
 // a name always means what is saved under it now.
 import { cohortsOf, type SavedCohort, type Scope } from "../data/catalog";
 import { peopleSql, stepsSql } from "../data/sql";
-import { type Cohort, type Draft, emptyView, type View } from "../data/view";
+import { type Cohort, type Draft, emptyView, type Step, type View } from "../data/view";
 
 export function asCohort({ sql }: SavedCohort): Cohort {
   return { steps: [{ kind: "saved", never: false, name: sql }] };
@@ -58,6 +58,20 @@ export function savedFrom(scope: Scope, draft: Draft): SavedCohort[] {
 export function linked(scope: Scope, draft: Draft): Cohort {
   const [saved] = savedFrom(scope, draft);
   return saved ? asCohort(saved) : { steps: draft.steps };
+}
+
+/** Changes the draft, and with it the pages that were given the draft as it was. */
+export function withSteps(view: View, steps: Step[]): Partial<View> {
+  const followed = (cohort: Cohort | undefined): Cohort | undefined => {
+    if (!cohort || !isSame(cohort.steps, view.draft.steps)) return cohort;
+    return steps.length ? { steps } : undefined;
+  };
+  return {
+    draft: { ...view.draft, steps },
+    within: followed(view.within),
+    cohort: followed(view.cohort),
+    other: followed(view.other),
+  };
 }
 
 /** Opens it on the table whose people it starts with. Undefined unless the explorer made it. */

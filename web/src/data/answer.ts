@@ -13,7 +13,8 @@ import {
   reloadCatalog,
   UNAVAILABLE,
 } from "./api";
-import { type Catalog, useScope } from "./catalog";
+import { useScope } from "./catalog";
+import { quoteText } from "./sql";
 import { useView } from "./view";
 
 export interface Answer<T> {
@@ -21,6 +22,7 @@ export interface Answer<T> {
   /** Empty if it ran no statement. */
   epoch: string;
   moment: string;
+  /** They give the same figures in any session. */
   statements: string[];
   /** The gateway's reason, if it has given NULL in place of any figure. */
   masking: string | undefined;
@@ -57,7 +59,6 @@ type Ask<T> = (run: Run) => Promise<T>;
 async function fetchAnswer<T>(
   ask: Ask<T>,
   release: string | undefined,
-  { cohorts, user }: Catalog,
   signal: AbortSignal,
 ): Promise<Answer<T>> {
   const [began, momentBefore] = [performance.now(), pageMoment];
@@ -65,25 +66,18 @@ async function fetchAnswer<T>(
   const answer = {
     epoch: "",
     moment: "",
-    statements: [] as string[],
+    statements: release ? [`SET shellcube.release = ${quoteText(release)}`] : [],
     masking: undefined as string | undefined,
   };
   const value = await ask(async (statements) => {
-    // Another gateway may have a namesake. A comparison has its cohorts inside a quoted text.
-    const readsOwn = cohorts
-      .filter(({ schema }) => schema === user)
-      .flatMap(({ sql }) => [sql, sql.replaceAll("'", "''")])
-      .some((name) => statements.some((statement) => statement.includes(name)));
-    const reply = await post<Reply>("run", { statements, release, readsOwn }, signal).catch(
-      (error) => {
-        if (
-          !signal.aborted &&
-          [DENIED, NO_SUCH_TABLE, UNAVAILABLE].some((code) => isFailure(error, code))
-        )
-          moveTo("");
-        throw error;
-      },
-    );
+    const reply = await post<Reply>("run", { statements, release }, signal).catch((error) => {
+      if (
+        !signal.aborted &&
+        [DENIED, NO_SUCH_TABLE, UNAVAILABLE].some((code) => isFailure(error, code))
+      )
+        moveTo("");
+      throw error;
+    });
     answer.epoch ||= reply.epoch;
     answer.moment ||= reply.moment;
     if (reply.epoch !== answer.epoch || reply.moment !== answer.moment) throw moved;
@@ -116,7 +110,7 @@ export function useAnswer<T>(key: unknown[], ask: Ask<T>): Asked<T> {
   const { data, error, isFetching, isPlaceholderData, refetch } = useQuery({
     queryKey: [...key, table, release, catalog.edition],
     placeholderData: keepPreviousData,
-    queryFn: ({ signal }) => fetchAnswer(ask, release, catalog, signal),
+    queryFn: ({ signal }) => fetchAnswer(ask, release, signal),
   });
   const isOutdated = !error && !!data?.epoch && data.moment !== moment;
   useEffect(() => {

@@ -56,6 +56,15 @@ export function reloadCatalog(): Promise<void> {
   return client.invalidateQueries({ queryKey: CATALOG_KEY });
 }
 
+const otherTabs = new BroadcastChannel("catalog");
+otherTabs.onmessage = reloadCatalog;
+
+/** After this tab has changed a saved cohort. */
+export function reloadEveryTabsCatalog(): Promise<void> {
+  otherTabs.postMessage(null);
+  return reloadCatalog();
+}
+
 // No answer outlives its view, so Back can't show what has since been revoked or withdrawn.
 export const client: QueryClient = new QueryClient({
   defaultOptions: {

@@ -17,8 +17,6 @@ import { Button } from "react-aria-components";
 import type { Answer, Asked } from "../data/answer";
 import { client, DENIED, Failure, TOO_LARGE, UNAVAILABLE } from "../data/api";
 import { formatNumber, sentence } from "../data/format";
-import { quoteText } from "../data/sql";
-import { useView } from "../data/view";
 import { download, type Sheet } from "../data/workbook";
 import { Window } from "./controls";
 
@@ -100,11 +98,9 @@ interface SourceProps {
 }
 
 function Source({ name, answer, sheet }: SourceProps): ReactNode {
-  const { release } = useView();
   const [showsSql, setShowsSql] = useState(false);
   const saving = useMutation({ mutationFn: () => download(name, sheet(), answer) });
-  const setting = release ? [`SET shellcube.release = ${quoteText(release)}`] : [];
-  const sql = [...setting, ...answer.statements].map((statement) => `${statement};`).join("\n\n");
+  const sql = answer.statements.map((statement) => `${statement};`).join("\n\n");
   return (
     <>
       <span className="epoch">Epoch {answer.epoch}</span>

@@ -12,26 +12,41 @@ type Kind = "bars" | "lines";
 const MOST_POINTS = { bars: 50, lines: 5000 };
 const PALETTE =
   "#2587a2 #e8913f #6b5fb5 #5aa95c #d4566b #8fc7d6 #9c6b4e #e6c34a #d98bc3 #7d8a92".split(" ");
+// So that one stray date doesn't squeeze all the others.
+const MOST_MISSING = 24;
 const MOST_SERIES = PALETTE.length;
 
 function sideOf(layout: Layout, kind: Kind): Side {
   return kind === "lines" || layout.rows.length === 1 ? layout.periods : "rows";
 }
 
+/** A line follows time. Bars do unless they are sorted, and each has its name, so one gap will do. */
+function pointsOf(layout: Layout, kind: Kind): (Node | undefined)[] {
+  const side = sideOf(layout, kind);
+  if (kind === "lines") return layout.timeline(side, MOST_MISSING);
+  return side === "rows" && (layout.sort || layout.pivot.top)
+    ? layout.leaves(side)
+    : layout.timeline(side, 1);
+}
+
 function draw(layout: Layout, kind: Kind, measure: Measure, width: number): Element {
   const side = sideOf(layout, kind);
-  const points = layout.leaves(side).slice(0, MOST_POINTS[kind]);
+  let count = 0;
+  const points = pointsOf(layout, kind).filter(
+    (node) => (node ? count++ : count) < MOST_POINTS[kind],
+  );
   const series = layout.leaves(opposite(side)).slice(0, MOST_SERIES);
   // Members go by their places, since two may have one name.
   const data = series.flatMap((one, line) =>
     points.map((other, point) => {
+      if (!other) return { point, line, value: Number.NaN, text: "", title: "", isPercent: false };
       const [row, column] = side === "rows" ? [other, one] : [one, other];
       const { value, text, isPercent } = layout.figure(row, column, measure);
       const title = `${nameOf(other)}${one.parent ? `, ${nameOf(one)}` : ""}: ${text}`;
       return { point, line, value: Number(value), text, title, isPercent };
     }),
   );
-  const names = (nodes: Node[]) => ({
+  const names = (nodes: (Node | undefined)[]) => ({
     domain: [...nodes.keys()],
     tickFormat: (place: number) => (nodes[place] ? nameOf(nodes[place]) : ""),
   });
@@ -50,7 +65,7 @@ function draw(layout: Layout, kind: Kind, measure: Measure, width: number): Elem
   };
   if (kind === "lines") {
     const every = Math.ceil(points.length / (width / 130));
-    const ticks = [...points.keys()].filter((place) => place % every === 0);
+    const ticks = [...points.keys()].filter((place) => place % every === 0 && points[place]);
     const at = { x: "point", y: "value" };
     return Plot.plot({
       ...common,
@@ -77,7 +92,10 @@ function draw(layout: Layout, kind: Kind, measure: Measure, width: number): Elem
   return Plot.plot({
     ...common,
     height: 60 + points.length * (series.length * 16 + 12),
-    marginLeft: Math.min(24 + 8 * Math.max(...points.map((node) => nameOf(node).length)), 220),
+    marginLeft: Math.min(
+      24 + 8 * Math.max(...points.map((node) => (node ? nameOf(node).length : 0))),
+      220,
+    ),
     marginRight: 100,
     marginTop: 44,
     x: { ...figures, axis: "top", grid: false, labelAnchor: "left" },

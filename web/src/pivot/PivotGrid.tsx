@@ -4,7 +4,7 @@ import { type CSSProperties, type ReactNode, useMemo, useState } from "react";
 import { type Measure, useScope } from "../data/catalog";
 import { labelOf, TIME_LENGTH, titleOf } from "../data/format";
 import { isUnder } from "../data/sql";
-import { go, useView } from "../data/view";
+import { go, useView, type View } from "../data/view";
 import type { Actions } from "../parts/controls";
 import { type Cell, Grid } from "../parts/Grid";
 import { Facts, type Slice } from "./Facts";
@@ -55,7 +55,8 @@ function ancestorOf(node: Node, depth: number): Node {
 export function PivotGrid({ layout }: { layout: Layout }): ReactNode {
   const { table } = useScope();
   const view = useView();
-  const [slice, setSlice] = useState<Slice>();
+  // It belongs to the view in which it was opened.
+  const [opened, setOpened] = useState<{ view: View; slice: Slice }>();
   const shade = useMemo(
     () => (view.chart === "heat" ? heatOf(layout) : undefined),
     [layout, view.chart],
@@ -68,7 +69,7 @@ export function PivotGrid({ layout }: { layout: Layout }): ReactNode {
 
   function showFacts(row: Node, column: Node): void {
     const parts = [row, column].filter(({ parent }) => parent);
-    setSlice({
+    const slice = {
       title: parts.map(nameOf).join(", ") || "the total",
       conditions: [
         ...pivot.conditions,
@@ -78,7 +79,8 @@ export function PivotGrid({ layout }: { layout: Layout }): ReactNode {
       first: [...pivot.rows.chain, ...pivot.columns.chain]
         .map(({ name }) => name)
         .concat(measures.flatMap(({ of }) => of ?? [])),
-    });
+    };
+    setOpened({ view, slice });
   }
 
   function memberActions(side: Side, node: Node): Actions {
@@ -190,7 +192,7 @@ export function PivotGrid({ layout }: { layout: Layout }): ReactNode {
         width={width}
         cell={cell}
       />
-      {slice && <Facts slice={slice} onClose={() => setSlice(undefined)} />}
+      {opened?.view === view && <Facts slice={opened.slice} onClose={() => setOpened(undefined)} />}
     </>
   );
 }

@@ -3,7 +3,7 @@ import { type Column, type Measure, memberOrder } from "../data/catalog";
 import { formatNumber, labelOf, type Style, titleOf } from "../data/format";
 import type { Member, Path, View } from "../data/view";
 import { exactCell, numberCell, type Sheet } from "../data/workbook";
-import { adjacency, calendarOf } from "./periods";
+import { areNested, calendarOf, spacing } from "./periods";
 import { type Node, type Pivot, type Tree, withDescendants } from "./query";
 
 export type Side = "rows" | "columns";
@@ -80,8 +80,9 @@ export class Layout {
   readonly sort: View["sort"];
   private readonly calendar: Column | undefined;
   private readonly previous = new Map<Node, Node>();
-  private readonly adjacencies = new Map<Column, ReturnType<typeof adjacency>>();
-  private readonly styles: Style[];
+  private readonly spacings = new Map<Column, ReturnType<typeof spacing>>();
+  private readonly nestings = new Map<string, boolean>();
+  private readonly styles: Style[] = [];
 
   constructor(
     readonly pivot: Pivot,
@@ -94,15 +95,11 @@ export class Layout {
     const isDown = this.calendar ? rows.chain.includes(this.calendar) : !columns.chain.length;
     this.periods = isDown ? "rows" : "columns";
     const largestFirst = top && { measure: top.by, column: [], descending: true };
-    this.sort = sort ?? largestFirst;
+    // A top is by size, which is not the order of changes, or of shares of each row.
+    this.sort = sort ?? (CHANGES.includes(show) || show === "row" ? undefined : largestFirst);
 
-    for (const { chain, root } of show === "change" || show === "growth" ? [rows, columns] : []) {
-      const byDepth = Map.groupBy(withDescendants(root), ({ path }) => path.length - 1);
-      for (const [depth, level] of chain.entries())
-        this.adjacencies.set(level, adjacency(level, byDepth.get(depth)?.map(memberOf) ?? []));
-    }
     this.walk(columns, columns.root, this.columns, (nodes) => nodes);
-    const [leading, sorted] = [this.sorter(largestFirst), this.sorter(sort)];
+    const [leading, sorted] = [this.sorter(largestFirst, false), this.sorter(sort, true)];
     this.walk(rows, rows.root, this.rows, (nodes) => sorted(leading(nodes).slice(0, top?.count)));
 
     const hasFraction = (place: number): boolean =>
@@ -118,35 +115,78 @@ export class Layout {
     if (!level || !node.children.size || !isOpen(tree, node)) return;
     const order = memberOrder(level);
     const children = [...node.children.values()].sort((a, b) => order(memberOf(a), memberOf(b)));
+    const isStepwise = this.show === "change" || this.show === "growth";
     for (const [place, child] of children.entries()) {
-      const before = this.findPrevious(level, child, children[place - 1]);
+      const before = isStepwise && this.findPrevious(tree, level, child, children[place - 1]);
       if (before) this.previous.set(child, before);
     }
     for (const child of arrange(children)) this.walk(tree, child, shown, arrange);
   }
 
   /** Beside a calendar, a member of another dimension is compared with itself a period earlier. */
-  private findPrevious(level: Column, node: Node, sibling: Node | undefined): Node | undefined {
+  private findPrevious(
+    tree: Tree,
+    level: Column,
+    node: Node,
+    sibling: Node | undefined,
+  ): Node | undefined {
     const member = memberOf(node);
     const isPeriod = ({ dimension }: Column): boolean => dimension === this.calendar?.dimension;
     const isUnderPeriod = this.pivot[this.periods].chain.slice(0, node.path.length).some(isPeriod);
     if (this.calendar && !isPeriod(level) && (isUnderPeriod || !level.calendar))
       return node.parent && this.previous.get(node.parent)?.children.get(member);
-    const isAdjacent = this.adjacencies.get(level);
-    return sibling && member !== null && isAdjacent?.(memberOf(sibling), member)
+    return sibling && member !== null && this.periodsBetween(tree, sibling, node) === 1
       ? sibling
       : undefined;
   }
 
+  /** Requires: they are of one level. */
+  private periodsBetween({ chain, root }: Tree, a: Node, b: Node): number {
+    const depth = b.path.length;
+    const level = chain[depth - 1];
+    if (!level) return 1;
+    if (!this.spacings.has(level)) {
+      const all = level.calendar ? withDescendants(root) : [];
+      const members = all.filter(({ path }) => path.length === depth).map(memberOf);
+      this.spacings.set(level, spacing(level, members));
+    }
+    return this.spacings.get(level)?.(memberOf(a), memberOf(b)) ?? 1;
+  }
+
+  /**
+   * The leaves in the order of time, however they are sorted, with up to `mostMissing` blanks where
+   * periods have no facts. Without a calendar, they are as they are shown.
+   */
+  timeline(side: Side, mostMissing: number): (Node | undefined)[] {
+    const tree = this.pivot[side];
+    const leaves = this.leaves(side);
+    if (!tree.chain.some(({ calendar }) => calendar)) return leaves;
+    const orders = tree.chain.map(memberOrder);
+    leaves.sort(({ path: a }, { path: b }) => {
+      const depth = a.findIndex((member, place) => member !== b[place]);
+      return orders[depth]?.(a[depth] ?? null, b[depth] ?? null) ?? 0;
+    });
+    return leaves.flatMap((node, place) => {
+      const before = leaves[place - 1];
+      const periods =
+        before?.path.length === node.path.length ? this.periodsBetween(tree, before, node) : 1;
+      return [...Array(Math.min(Math.max(periods - 1, 0), mostMissing)).fill(undefined), node];
+    });
+  }
+
   /** Rows that have no figure come last either way. */
-  private sorter(sort: View["sort"]): (nodes: Node[]) => Node[] {
+  private sorter(sort: View["sort"], isAsShown: boolean): (nodes: Node[]) => Node[] {
     const column = this.columns.find(({ path }) => sort && isSame(path, sort.column));
     const place = this.pivot.measures.findIndex(({ name }) => name === sort?.measure);
-    if (!sort || !column || place < 0) return (nodes) => nodes;
-    const parse = this.pivot.measures[place]?.isTime ? millisecondsOf : Number;
+    const measure = this.pivot.measures[place];
+    if (!sort || !column || !measure) return (nodes) => nodes;
+    const parse = measure.isTime ? millisecondsOf : Number;
     const isBySize = !column.parent && sort.measure === this.pivot.top?.by;
     const key = (node: Node): number => {
-      const value = parse(node.cells.get(column)?.[place] ?? ((isBySize && node.size) || "NaN"));
+      const value =
+        isAsShown && !this.showsValuesOf(measure)
+          ? Number(this.figure(node, column, measure).value)
+          : parse(node.cells.get(column)?.[place] ?? ((isBySize && node.size) || "NaN"));
       return Number.isNaN(value) ? Infinity : sort.descending ? -value : value;
     };
     return (nodes) =>
@@ -204,6 +244,13 @@ export class Layout {
     );
   }
 
+  private isNested({ path: down }: Node, { path: across }: Node): boolean {
+    const key = `${down.length} ${across.length}`;
+    const isNested = this.nestings.get(key) ?? areNested(this.pivot, down.length, across.length);
+    this.nestings.set(key, isNested);
+    return isNested;
+  }
+
   private showsValuesOf({ isTime, accumulates }: Measure): boolean {
     return this.show === "values" || !!isTime || !(accumulates || CHANGES.includes(this.show));
   }
@@ -233,6 +280,7 @@ export class Layout {
     if (!baseRow || !baseColumn) return BLANK;
     const base = baseRow.cells.get(baseColumn)?.[place];
     if (base === null && masking) return masked;
+    if (own === null || base === null) return BLANK;
     if (isChange && masking && pivot.lacksGroups && !own !== !base) return masked;
     // With the calendar on both axes, a cell such as 2021-03 under 2022 is no period at all.
     const [across, node] = this.periods === "rows" ? [pivot.columns, column] : [pivot.rows, row];
@@ -241,7 +289,8 @@ export class Layout {
       across.chain
         .slice(0, node.path.length)
         .some(({ dimension }) => dimension === this.calendar?.dimension);
-    const absent = isChange && measure.accumulates && !mayBeNoPeriod ? "0" : "NaN";
+    const isZero = isChange && measure.accumulates && !mayBeNoPeriod && !this.isNested(row, column);
+    const absent = isZero ? "0" : "NaN";
     const [now, then] = [own ?? absent, base ?? absent];
     const isPercent = show !== "change";
     const [amount, unit] = isChange

@@ -1,7 +1,7 @@
 // Which levels are the periods, and whether one period comes straight after another.
 import type { Column } from "../data/catalog";
 import type { Member } from "../data/view";
-import { type Pivot, type Tree, withDescendants } from "./query";
+import { type Node, type Pivot, type Tree, withDescendants } from "./query";
 
 const DAY_MS = 86_400_000;
 // The least and most days in each period that a date may stand for.
@@ -100,9 +100,12 @@ function daysInPeriod({ name }: Column, days: number[], step: number): number {
   return length?.[1] ?? 1;
 }
 
-/** Where nothing else tells a period's length, the least step between `members` is taken for one. */
-export function adjacency(level: Column, members: Member[]): (a: Member, b: Member) => boolean {
-  if (!level.calendar) return () => true;
+/**
+ * How many periods one member is after another: 0 if it is before, and 1 if nobody can tell. Where
+ * nothing else tells a period's length, the least step between `members` is taken for one.
+ */
+export function spacing(level: Column, members: Member[]): (a: Member, b: Member) => number {
+  if (!level.calendar) return () => 1;
   const places = [...new Set(members.map((member) => placeOf(level, member).at))]
     .filter(Number.isFinite)
     .sort((a, b) => a - b);
@@ -114,6 +117,35 @@ export function adjacency(level: Column, members: Member[]): (a: Member, b: Memb
   return (a, b) => {
     const [from, to] = [placeOf(level, a), placeOf(level, b)];
     // Months differ in length, and a member that has no place leaves no known gap.
-    return !(to.at < from.at || to.at - from.at > 1.5 * steps[to.unit]);
+    const periods = (to.at - from.at) / steps[to.unit];
+    return to.at < from.at ? 0 : periods > 1.5 ? Math.round(periods) : 1;
   };
+}
+
+/**
+ * Whether the members at these depths are periods of which one lies within the other, as months do
+ * in fiscal years: each of one side has facts with only one of the other. An empty cell is then no
+ * period at all. The schema doesn't say, if they are of different dimensions.
+ */
+export function areNested({ rows, columns }: Pivot, down: number, across: number): boolean {
+  const hasPeriod = ({ chain }: Tree, depth: number): boolean =>
+    chain.slice(0, depth).some(({ calendar }) => calendar);
+  if (!hasPeriod(rows, down) || !hasPeriod(columns, across)) return false;
+  const periodOf = ({ chain }: Tree, { path }: Node): string =>
+    JSON.stringify(path.filter((_, depth) => chain[depth]?.calendar));
+  const pairs = withDescendants(rows.root)
+    .filter(({ path }) => path.length === down)
+    .flatMap((row) =>
+      [...row.cells.keys()]
+        .filter(({ path }) => path.length === across)
+        .map((column) => [periodOf(rows, row), periodOf(columns, column)]),
+    );
+  const count = (key: (pair: string[]) => unknown): number => new Set(pairs.map(key)).size;
+  return (
+    count(String) ===
+    Math.max(
+      count(([row]) => row),
+      count(([, column]) => column),
+    )
+  );
 }

@@ -1,6 +1,6 @@
 // A pivot's statements, and their rows as two trees. The cluster computes every cell and every
 // total: nothing is added up here, since distinct counts, means and medians don't add.
-import { Failure, INVALID, type Row, type Run, TOO_LARGE } from "../data/api";
+import { DENIED, Failure, INVALID, type Row, type Run, TOO_LARGE } from "../data/api";
 import {
   type Column,
   hierarchyOf,
@@ -11,6 +11,7 @@ import {
   toMember,
 } from "../data/catalog";
 import { formatNumber } from "../data/format";
+import { isNearEarlierStep, LEAST, onlyValue } from "../data/masking";
 import { conditionsSql, isAmong, isUnderAny, quoteText, stepsSql, where } from "../data/sql";
 import type { Axis, Condition, Member, Path, View } from "../data/view";
 
@@ -250,7 +251,24 @@ export async function fetchPivot(run: Run, scope: Scope, question: Question): Pr
   );
   const statements = pairs.map((pair) => statement(table, pivot, pair));
   const probe = `-- NULL if small counts are masked.\nSELECT count(*) FROM ${table.sql} WHERE false`;
-  const results = await run(pairs.length > 1 ? [...statements, probe] : statements);
+  const steps = question.within?.steps ?? [];
+  const results = await run([
+    ...statements,
+    ...(pairs.length > 1 ? [probe] : []),
+    ...(steps.length ? [LEAST] : []),
+  ]);
+  // Its cells would add up to its size.
+  if (
+    steps.length &&
+    onlyValue(results.pop()) !== "0" &&
+    (await isNearEarlierStep(run, scope, steps))
+  ) {
+    throw new Failure(
+      DENIED,
+      "this cohort's figures are masked, since its last step leaves out too few people",
+      "Remove that step, or make it leave out more.",
+    );
+  }
   if (results.some((rows) => rows.length > MAX_CELLS)) {
     const cause = `the view has over ${formatNumber(MAX_CELLS)} cells`;
     throw new Failure(TOO_LARGE, cause, "Take the top rows, add a filter, or use a coarser level.");

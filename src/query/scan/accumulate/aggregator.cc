@@ -5,8 +5,8 @@
 #include <ranges>
 
 #include "base/work.h"
-#include "fragment/fetch_queue.h"
 #include "query/expression/expression.h"
+#include "query/scan/accumulate/extremes.h"
 #include "query/scan/values.h"
 
 namespace shellcube::query::scan {
@@ -32,30 +32,6 @@ std::size_t CountTotal(std::size_t use) { return (2 * use) + 1; }
 // Whether some value may be one that, as a MIN or MAX, stands for there being none.
 bool ReachesLimits(const Numbers& read) {
   return !read.bounds || read.bounds->low == Limits::min() || read.bounds->high == Limits::max();
-}
-
-template <class Better>
-void KeepBest(const Groups& groups, const Numbers& read, std::int64_t worst,
-              WorkVector<std::int64_t>& best, Better better) {
-  if (best.size() < groups.count) best.resize(groups.count, worst);
-  constexpr std::size_t kStep = 512;  // They stay in the first-level cache.
-  std::int64_t* cells = best.data();
-  const ScratchFrame frame;
-  auto* values = Take<std::int64_t>(kStep);
-  for (std::size_t first = 0; first < groups.rows; first += kStep) {
-    const std::size_t rows = std::min(kStep, groups.rows - first);
-    ValuesOr(read.From(first), rows, worst, values);
-    if (groups.ids == nullptr) {
-      const Bounds bounds = BoundsOf(values, rows);
-      cells[0] = std::min({cells[0], bounds.low, bounds.high}, better);
-      continue;
-    }
-    fragment::WhileFetching(rows, [=, ids = groups.ids + first](std::size_t row) {
-      if (better(values[row], cells[ids[row]])) [[unlikely]] {
-        cells[ids[row]] = values[row];
-      }
-    });
-  }
 }
 
 void AddDistinctValues(const Groups& all, const Numbers& read, bool are_doubles, Band band,
@@ -127,6 +103,7 @@ Status Aggregator::Add(Selection& selection, std::span<const Groups> sets) {
       SC_TRY(AddSubset(subset, selection, sets, cells_[index]));
       continue;
     }
+    Checkpoint();
     const ScratchFrame frame;
     Word* mask = Take<Word>(block.words);
     std::copy_n(selection.mask(), block.words, mask);
@@ -148,11 +125,14 @@ Status Aggregator::AddSubset(const AggregatePlan::Subset& subset, Selection& sel
   for (auto [input, read] : std::views::zip(subset.inputs, inputs)) {
     if (input.arg != nullptr) read = SC_TRY(ReadNumbers(*input.arg, selection, input.needs_values));
   }
-  for (auto [uses, groups, own] : std::views::zip(subset.uses, sets, cells)) {
+  // Each block has one already, and each reads the clock.
+  constexpr std::size_t kUsesACheckpoint = 8;
+  for (std::size_t unchecked = 0;
+       auto [uses, groups, own] : std::views::zip(subset.uses, sets, cells)) {
     const ScratchFrame frame;
     Addends addends;
     for (const auto [index, use] : std::views::enumerate(uses)) {
-      Checkpoint();
+      if (++unchecked % kUsesACheckpoint == 0) Checkpoint();
       const pb::Expr* arg = subset.inputs[use.input].arg;
       const Numbers& read = inputs[use.input];
       UseCells& cell = own.uses[index];
@@ -165,10 +145,8 @@ Status Aggregator::AddSubset(const AggregatePlan::Subset& subset, Selection& sel
       } else if (use.Has(Aggregate::SUM)) {
         addends.back().sum = SumTotal(index);
       }
-      if (use.Has(Aggregate::MIN)) KeepBest(groups, read, Limits::max(), cell.lows, std::less());
-      if (use.Has(Aggregate::MAX)) {
-        KeepBest(groups, read, Limits::min(), cell.highs, std::greater());
-      }
+      if (use.Has(Aggregate::MIN)) KeepExtremes(Extreme::kLeast, groups, read, cell.lows);
+      if (use.Has(Aggregate::MAX)) KeepExtremes(Extreme::kGreatest, groups, read, cell.highs);
       if (use.Has(Aggregate::COUNT_DISTINCT)) {
         AddDistinctValues(groups, read, arg->is_double(), band, cell.distinct_values,
                           cell.distinct);
@@ -208,7 +186,7 @@ States Aggregator::StatesOf(const AggregatePlan::Place& place, std::size_t set,
   std::ranges::fill(values, 0);
   if (function != Aggregate::SUM) {
     const bool is_min = function == Aggregate::MIN;
-    const std::int64_t worst = is_min ? Limits::max() : Limits::min();
+    const std::int64_t worst = WorstFor(is_min ? Extreme::kLeast : Extreme::kGreatest);
     for (auto [best, value, is_null] :
          std::views::zip(is_min ? cell.lows : cell.highs, values, nulls)) {
       is_null &= best == worst ? 1 : 0;

@@ -15,6 +15,15 @@ using decimal::PartOf;
 using pb::Aggregate;
 
 constexpr std::size_t kChunkRows = 1024;
+constexpr std::int64_t kHalfUnit = 1'000'000'000;
+
+// A participant's sum has only 64 bits, so it takes a limb's two halves apart.
+bool AddsHalves(const Aggregate& aggregate) {
+  if (aggregate.function() != Aggregate::SUM) return false;
+  const pb::Expr& arg = aggregate.args(0);
+  return (arg.op() == pb::Expr::DIVIDE || arg.op() == pb::Expr::MODULO) &&
+         arg.args(1).op() == pb::Expr::CONSTANT && arg.args(1).value() == kHalfUnit;
+}
 
 void AddProducts(const std::uint32_t* ids, const std::int64_t* a, const std::int64_t* b,
                  std::size_t rows, Int128* sums, std::int64_t* wraps) {
@@ -28,7 +37,15 @@ void AddProducts(const std::uint32_t* ids, const std::int64_t* a, const std::int
 
 }  // namespace
 
+const pb::Expr& DecimalSums::NumberOf(const Aggregate& aggregate) {
+  return AddsHalves(aggregate) ? aggregate.args(0).args(0) : aggregate.args(0);
+}
+
 bool DecimalSums::Takes(const Aggregate& aggregate) {
+  if (AddsHalves(aggregate)) {
+    const pb::Expr& limb = NumberOf(aggregate);
+    return limb.op() == pb::Expr::DECIMAL && PartOf(limb) < decimal::kScale;
+  }
   const Aggregate::Function function = aggregate.function();
   const bool adds = function == Aggregate::SUM || function == Aggregate::SUM_OF_PRODUCTS;
   return (adds || function == Aggregate::MAX) &&
@@ -99,12 +116,16 @@ void DecimalSums::AddParts(const std::uint32_t* ids, std::size_t groups,
     }
   }
   for (auto& [aggregate, all_sums, wraps] : totals_) {
-    const std::int64_t* a = parts[PartOf(aggregate->args(0))];
-    const std::int64_t* b = parts[PartOf(*aggregate->args().rbegin())];
+    const std::int64_t* a = parts[PartOf(NumberOf(*aggregate))];
+    const std::int64_t* b = aggregate->args_size() > 1 ? parts[PartOf(aggregate->args(1))] : a;
     if (aggregate->function() == Aggregate::MAX || a == nullptr || b == nullptr) continue;
     all_sums.resize(groups);
     Int128* sums = all_sums.data();
-    if (aggregate->function() == Aggregate::SUM) {
+    if (const pb::Expr::Op op = aggregate->args(0).op(); op == pb::Expr::DIVIDE) {
+      for (std::size_t row = 0; row < rows; ++row) sums[ids[row]] += a[row] / kHalfUnit;
+    } else if (op == pb::Expr::MODULO) {
+      for (std::size_t row = 0; row < rows; ++row) sums[ids[row]] += a[row] % kHalfUnit;
+    } else if (aggregate->function() == Aggregate::SUM) {
       for (std::size_t row = 0; row < rows; ++row) sums[ids[row]] += a[row];
     } else {
       wraps.resize(groups);

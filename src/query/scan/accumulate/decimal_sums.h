@@ -14,8 +14,10 @@ namespace shellcube::query::scan {
 
 class DecimalSums {
  public:
-  // It takes sums of limbs and of their products, and the greatest scale.
+  // It takes sums of limbs, of their halves and of their products, and the greatest scale.
   static bool Takes(const pb::Aggregate& aggregate);
+  // The DECIMAL in its first argument. Requires: it takes the aggregate.
+  static const pb::Expr& NumberOf(const pb::Aggregate& aggregate);
 
   // Requires: it takes them all, they are of one number, and they outlive this.
   explicit DecimalSums(std::span<const pb::Aggregate* const> aggregates);

@@ -1,6 +1,7 @@
 #include "query/scan/accumulate/distinct.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <numeric>
 #include <span>
@@ -46,6 +47,21 @@ void CountHashed(std::span<std::uint64_t> all, WorkVector<std::uint32_t>& room,
   }
 }
 
+// Setting a byte never waits for the last.
+void SetFlags(Indexes indexes, std::size_t count, std::uint8_t* flags) {
+  constexpr std::size_t kStep = 512;                         // They stay in the first-level cache.
+  alignas(64) std::array<std::uint32_t, kStep + 64> joined;  // NOLINT(*-member-init)
+  for (std::size_t done = 0; done < count; done += kStep) {
+    const std::size_t some = std::min(kStep, count - done);
+    const bool is_joined = indexes.high != nullptr;
+    if (is_joined) JoinIndexes(indexes.From(done), some, joined.data());
+    fragment::WhileFetching(some, [=, at = is_joined ? joined.data() : indexes.low + done,
+                                   first = is_joined ? 0UZ : indexes.first](std::size_t i) {
+      flags[at[i] - first] = 1;
+    });
+  }
+}
+
 }  // namespace
 
 void DistinctCounts::Begin(const Groups& groups, Band band) {
@@ -66,21 +82,21 @@ void DistinctCounts::AddEntities(const Groups& groups, const std::uint32_t* enti
     }
     return AddWide(groups, entities);
   }
+  const Indexes indexes{
+      .low = entities, .high = groups.ids, .stride = 1U << entity_bits_, .first = band.first};
+  if (flags_ != 0 ||
+      cells <= std::min(kFlagBytesAPair * (waiting_ + groups.rows), kMostFlagBytes)) {
+    flags_ = cells;
+    marks_.resize(std::max(marks_.size(), cells));
+    SetFlags({.low = pairs_.data()}, std::exchange(waiting_, 0), marks_.data());
+    return SetFlags(indexes, groups.rows, marks_.data());
+  }
   if (const std::size_t room = waiting_ + groups.rows + fragment::kWriteAhead;
       pairs_.size() < room) {
     pairs_.resize(room + (room / 2));
   }
-  JoinIndexes(
-      {.low = entities, .high = groups.ids, .stride = 1U << entity_bits_, .first = band.first},
-      groups.rows, &pairs_[waiting_]);
+  JoinIndexes(indexes, groups.rows, &pairs_[waiting_]);
   waiting_ += groups.rows;
-  if (flags_ == 0 && cells > std::min(kFlagBytesAPair * waiting_, kMostFlagBytes)) return;
-  flags_ = cells;
-  marks_.resize(std::max(marks_.size(), cells));
-  // Setting a byte never waits for the last.
-  fragment::WhileFetching(
-      std::exchange(waiting_, 0),
-      [pairs = pairs_.data(), flags = marks_.data()](std::size_t i) { flags[pairs[i]] = 1; });
 }
 
 void DistinctCounts::Unflag() {

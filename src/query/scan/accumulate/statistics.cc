@@ -41,7 +41,7 @@ Kind KindFor(const Aggregate& aggregate) {
 // Whether the input has the aggregate's arguments, and exactly its rows.
 bool Serves(const Input& input, const Aggregate& aggregate) {
   if (input.is_decimal != DecimalSums::Takes(aggregate)) return false;
-  if (input.is_decimal) return decimal::AreOfOneNumber(*input.x, aggregate.args(0));
+  if (input.is_decimal) return decimal::AreOfOneNumber(*input.x, DecimalSums::NumberOf(aggregate));
   if (input.collects != (aggregate.function() == Aggregate::VALUES)) return false;
   const auto is_variable = [&](const pb::Expr& arg) {
     return SameExpr(arg, *input.x) || (input.y != nullptr && SameExpr(arg, *input.y));
@@ -149,9 +149,11 @@ void StatisticsPlan::Place(const Aggregate& aggregate, std::size_t set, std::siz
   });
   if (input == subset->inputs.end()) {
     if (kind == Kind::kCompanion) return;
+    const pb::Expr& x =
+        kind == Kind::kDecimal ? DecimalSums::NumberOf(aggregate) : aggregate.args(0);
     input = subset->inputs.insert(input, {.collects = kind == Kind::kValues,
                                           .is_decimal = kind == Kind::kDecimal,
-                                          .x = &aggregate.args(0),
+                                          .x = &x,
                                           .y = kind == Kind::kPair ? &aggregate.args(1) : nullptr});
   }
   auto use = input->collects ? input->uses.end() : std::ranges::find_if(input->uses, is_in_set);

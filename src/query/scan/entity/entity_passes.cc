@@ -5,6 +5,7 @@
 
 #include "query/cells/cohort.h"
 #include "query/cuboid/building.h"
+#include "query/scan/accumulate/decimal_sums.h"
 #include "query/scan/entity/entity_cells.h"
 #include "query/scan/group/grouper.h"
 #include "query/scan/values.h"
@@ -21,6 +22,13 @@ std::size_t PassesNeeded(const pb::Expr& expr, std::span<const std::size_t> pass
   return needed;
 }
 
+bool RunAlike(const Aggregate& a, const Aggregate& b) {
+  if (DecimalSums::Takes(a) != DecimalSums::Takes(b)) return false;
+  return DecimalSums::Takes(a)
+             ? decimal::AreOfOneNumber(DecimalSums::NumberOf(a), DecimalSums::NumberOf(b))
+             : EntityCells::Handles(a) == EntityCells::Handles(b);
+}
+
 // The aggregate's own filter becomes the pass's, so that it prunes fragments. Returns the pass.
 std::size_t AddToSomePass(Aggregate aggregate, std::span<const std::size_t> pass_of,
                           std::vector<pb::Cuboid>& passes) {
@@ -29,8 +37,7 @@ std::size_t AddToSomePass(Aggregate aggregate, std::span<const std::size_t> pass
     number = std::max(number, PassesNeeded(arg, pass_of));
   }
   const auto suits = [&](const pb::Cuboid& pass) {
-    return SameExpr(pass.filter(), aggregate.filter()) &&
-           EntityCells::Handles(pass.aggregates(0)) == EntityCells::Handles(aggregate);
+    return SameExpr(pass.filter(), aggregate.filter()) && RunAlike(pass.aggregates(0), aggregate);
   };
   while (number < passes.size() && !suits(passes[number])) ++number;
   if (number == passes.size()) {
@@ -73,6 +80,23 @@ Status RunWithAggregator(const PassPlan& plan, std::span<const std::size_t> posi
   return {};
 }
 
+// For the parts of one long numeric.
+Status RunWithDecimals(const PassPlan& plan, std::span<const std::size_t> positions,
+                       Entities& entities, const std::atomic<bool>& cancelled, ScanStats& stats) {
+  const auto& aggregates = plan.cuboid.aggregates();
+  DecimalSums sums({aggregates.data(), positions.size()});
+  const auto take = [&](Selection& selection) -> Result<bool> {
+    if (selection.size() == 0) return true;
+    const DecimalSums::Target target{&sums, OwnersOf(selection)};
+    SC_TRY(DecimalSums::Add(DecimalSums::NumberOf(aggregates[0]), selection, {&target, 1}));
+    return true;
+  };
+  SC_TRY(RunPass(plan, entities, cancelled, {.bind = [](Source&) {}, .take = take}, stats));
+  for (const auto& [index, position] : std::views::enumerate(positions))
+    entities.aggregates[position] = SC_TRY(ToValues(sums.Finish(index, entities.size())));
+  return {};
+}
+
 Status RunWithCells(const PassPlan& plan, std::span<const std::size_t> positions,
                     Entities& entities, const std::atomic<bool>& cancelled, ScanStats& stats) {
   std::vector<EntityCells> all;
@@ -110,8 +134,10 @@ Status EntityPasses::Run(Entities& entities, cells::Finder* finder,
                          const std::atomic<bool>& cancelled, ScanStats& stats) const {
   entities.aggregates.resize(aggregates_);
   for (const auto& [pass, question, positions] : std::views::zip(passes_, questions_, positions_)) {
-    const auto run =
-        EntityCells::Handles(pass.cuboid.aggregates(0)) ? RunWithCells : RunWithAggregator;
+    const Aggregate& first = pass.cuboid.aggregates(0);
+    const auto run = DecimalSums::Takes(first)     ? RunWithDecimals
+                     : EntityCells::Handles(first) ? RunWithCells
+                                                   : RunWithAggregator;
     const auto scan = [&] { return run(pass, positions, entities, cancelled, stats); };
     SC_TRY(question && finder != nullptr
                ? cells::AnswerOfEach(pass, *question, positions, *finder, entities, stats, scan)

@@ -414,7 +414,7 @@ void RunFilter::ApplyEntities(const Block& block, Word* mask) const {
 
 Status RunFilter::ApplyFormula(const Block& block, Word* mask) const {
   return InSmallBlocks(block, mask, [&](Selection& selection) -> Result<const Word*> {
-    const Formula formula = FormulaFor(*condition_->expr, selection);
+    const Formula& formula = FormulaFor(*condition_->expr, selection);
     return WhereTrue(SC_TRY(EvaluateVector(formula, selection)), selection.size());
   });
 }

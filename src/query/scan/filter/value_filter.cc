@@ -12,12 +12,14 @@ namespace {
 constexpr int kMostComparedRanges = 6;
 constexpr std::uint64_t kMostFlags = 1 << 22;
 constexpr std::uint64_t kFlagsPerSearch = 256;  // They take as long to clear.
+constexpr int kBoundsPerSearch = 64;            // They take as long to screen.
 
 }  // namespace
 
 ValueFilter::ValueFilter(const pb::ValueSet& set, std::size_t rows) : set_(&set) {
   const auto& bounds = set.bounds();
-  if (bounds.size() <= 2 * kMostComparedRanges || std::cmp_greater(bounds.size() / 16, rows))
+  if (bounds.size() <= 2 * kMostComparedRanges ||
+      std::cmp_greater(bounds.size() / kBoundsPerSearch, rows))
     return;
   // The outer ranges are often open, as in NOT IN.
   const bool open_below = bounds[0] == std::numeric_limits<std::int64_t>::min();

@@ -21,6 +21,8 @@ class ValueFilter {
 
   [[nodiscard]] const pb::ValueSet& set() const { return *set_; }
   [[nodiscard]] bool has_null() const { return set_->has_null(); }
+  // Whether it has prepared a look-up, which more rows would hardly better.
+  [[nodiscard]] bool has_table() const { return !flags_.empty() || screen_; }
 
   // Bit i becomes whether values[i] is in the set. Bits past the last are arbitrary.
   // Requires: `values` is in scratch memory.

@@ -15,7 +15,7 @@ constexpr std::int64_t kMostTabulated = 1 << 13;
 
 Status FormulaKey::Read(Selection& selection, ValueNumbering& numbering, std::uint32_t* out) {
   Source& source = selection.block().source;
-  const Formula formula = FormulaFor(*expr_, selection);
+  const Formula& formula = FormulaFor(*expr_, selection);
   rows_read_ += selection.size();
   if (formula.leaves().size() == 1) {
     SliceColumn* column = source.Find(*formula.leaves()[0]);

@@ -51,34 +51,81 @@ Groups Groups::At(std::span<const std::uint16_t> listed) const {
 }
 
 Grouper::Grouper(const pb::Cuboid& cuboid, bool may_number_all)
-    : groups_(cuboid.sets_size()), may_number_all_(may_number_all) {
-  std::set<std::uint32_t> alone;
-  for (const pb::GroupingSet& set : cuboid.sets()) {
-    if (set.keys_size() == 1) alone.insert(set.keys(0));
-  }
-  std::map<std::uint32_t, std::size_t> readers;
-  for (const pb::GroupingSet& asked : cuboid.sets()) {
-    Set& set = sets_.emplace_back();
-    for (const std::uint32_t key : asked.keys()) {
-      const auto [reader, is_new] = readers.try_emplace(key, keys_.size());
-      if (is_new) {
-        keys_.emplace_back(cuboid.keys(static_cast<int>(key)),
-                           alone.contains(key) ? ValueNumbering() : ValueNumbering::OfDigits());
-      }
-      set.keys.push_back(reader->second);
-    }
-    if (set.keys.size() > 1) set.tuples.emplace(set.keys.size());
+    : cuboid_(cuboid),
+      sets_(cuboid.sets_size()),
+      groups_(cuboid.sets_size()),
+      may_number_all_(may_number_all) {
+  for (auto [asked, set] : std::views::zip(cuboid.sets(), sets_)) {
     for (const auto [position, index] : std::views::enumerate(asked.aggregates())) {
       if (CountsEveryRow(cuboid.aggregates(static_cast<int>(index)))) set.count = position;
     }
-    may_number_all_ = may_number_all_ && (set.keys.empty() || set.count);
+    may_number_all_ = may_number_all_ && (asked.keys().empty() || set.count);
+  }
+  ChooseReaders({});
+}
+
+void Grouper::ChooseReaders(const Paths& paths) {
+  std::vector<std::vector<const pb::Expr*>> read(sets_.size());
+  std::set<const pb::Expr*> alone;
+  for (auto [index, asked, set, own] :
+       std::views::zip(std::views::iota(0UZ), cuboid_.sets(), sets_, read)) {
+    set.origins.clear();
+    for (const auto [place, key] : std::views::enumerate(asked.keys())) {
+      const pb::Expr& expr = cuboid_.keys(static_cast<int>(key));
+      const PathKey* path = paths.empty() ? nullptr : paths[index][place];
+      const std::size_t position =
+          path != nullptr ? std::ranges::find(own, &path->expr()) - own.begin() : own.size();
+      if (position == own.size()) own.push_back(path != nullptr ? &path->expr() : &expr);
+      set.origins.emplace_back(position, path, static_cast<ColumnId>(expr.value()));
+    }
+    if (own.size() == 1) alone.insert(own[0]);
+  }
+  keys_.clear();
+  std::map<const pb::Expr*, std::size_t> readers;
+  for (auto [set, own] : std::views::zip(sets_, read)) {
+    set.keys.clear();
+    for (const pb::Expr* key : own) {
+      const auto [reader, is_new] = readers.try_emplace(key, keys_.size());
+      if (is_new)
+        keys_.emplace_back(*key,
+                           alone.contains(key) ? ValueNumbering() : ValueNumbering::OfDigits());
+      set.keys.push_back(reader->second);
+    }
+    set.tuples.reset();
+    if (set.keys.size() > 1) set.tuples.emplace(set.keys.size());
   }
   digits_.resize(keys_.size());
 }
 
-void Grouper::Bind(Source& source) {
+Grouper::Paths Grouper::FindPaths(Source& source) {
+  const auto path_of = [&](const auto& keys, const pb::Expr& key) -> const PathKey* {
+    std::optional<PathKey> path = PathKey::Among(keys, key, source);
+    if (!path) return nullptr;
+    const auto known = std::ranges::find(paths_, path->expr().value(),
+                                         [](const PathKey& one) { return one.expr().value(); });
+    if (known != paths_.end()) return &*known;
+    return path->Suits(source) ? &paths_.emplace_back(*std::move(path)) : nullptr;
+  };
+  Paths paths;
+  for (const pb::GroupingSet& set : cuboid_.sets()) {
+    Checkpoint();
+    absl::InlinedVector<const pb::Expr*, 8> keys;
+    for (const std::uint32_t key : set.keys()) keys.push_back(&cuboid_.keys(static_cast<int>(key)));
+    for (auto& own = paths.emplace_back(); const pb::Expr* key : keys)
+      own.push_back(path_of(keys, *key));
+  }
+  return paths;
+}
+
+bool Grouper::Bind(Source& source) {
+  if (std::exchange(may_find_paths_, false)) {
+    if (const Paths paths = FindPaths(source); !paths_.empty()) ChooseReaders(paths);
+  } else if (!std::ranges::all_of(paths_, [&](auto& path) { return path.Suits(source); })) {
+    return false;
+  }
   for (KeyReader& key : keys_) key.Bind(source);
   joined_.BeginSource();
+  return true;
 }
 
 bool Grouper::IsDense(const Set& set, Selection& selection) const {
@@ -176,7 +223,7 @@ Result<std::span<const Groups>> Grouper::Read(Selection& selection) {
   }
   for (const std::size_t key : unread) SC_TRY(ReadKey(key, selection));
   for (std::size_t index = 0; index < sets_.size(); ++index) {
-    Checkpoint();
+    if (index != 0) Checkpoint();
     Set& set = sets_[index];
     Groups& groups = groups_[index] = {.rows = selection.size()};
     absl::InlinedVector<Digits, 8> digits;
@@ -222,7 +269,12 @@ std::vector<Column> Grouper::Keys(std::size_t set, std::span<const std::uint32_t
     }
     columns.push_back(keys_[keys[position]].ValuesOf(numbers));
   }
-  return columns;
+  std::vector<Column> asked;
+  for (const auto& [position, path, level] : sets_[set].origins) {
+    Column& read = columns[position];
+    asked.push_back(path != nullptr ? path->LabelsOf(level, read) : std::move(read));
+  }
+  return asked;
 }
 
 std::size_t Grouper::HashedGroups(std::size_t set) const {
@@ -232,7 +284,8 @@ std::size_t Grouper::HashedGroups(std::size_t set) const {
 
 std::vector<std::size_t> Grouper::KeyValues(std::size_t set) const {
   std::vector<std::size_t> values;
-  for (const std::size_t key : sets_[set].keys) values.push_back(keys_[key].count());
+  for (const Origin& origin : sets_[set].origins)
+    values.push_back(keys_[sets_[set].keys[origin.position]].count());
   return values;
 }
 

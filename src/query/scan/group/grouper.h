@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <list>
 #include <optional>
 #include <span>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "query/merge/partial.h"
 #include "query/scan/group/key_reader.h"
 #include "query/scan/group/level_cells.h"
+#include "query/scan/group/path_key.h"
 #include "query/scan/group/tuple_numbering.h"
 #include "query/scan/selection.h"
 
@@ -33,7 +35,12 @@ class Grouper {
   // keys' combinations numbers them all by arithmetic. The caller must then call DropEmpty.
   explicit Grouper(const pb::Cuboid& cuboid, bool may_number_all = false);
 
-  void Bind(Source& source);
+  // Has it read a level and all those above it as one key, if the first source allows that.
+  // Requires: it hasn't been bound.
+  void AllowPaths() { may_find_paths_ = true; }
+
+  // Returns false if the source lacks a path that it reads. It can then read no more.
+  bool Bind(Source& source);
 
   // One for each set. They live in the current scratch frame.
   Result<std::span<const Groups>> Read(Selection& selection);
@@ -52,13 +59,25 @@ class Grouper {
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
+  // Where one of the keys that were asked for is read.
+  struct Origin {
+    std::size_t position = 0;  // In its set's `keys`.
+    const PathKey* path = nullptr;
+    ColumnId level{};  // In that path.
+  };
   struct Set {
     std::vector<std::size_t> keys;
+    std::vector<Origin> origins;
     std::optional<TupleNumbering> tuples;  // For several keys.
     std::optional<std::size_t> count;      // The position of an aggregate that any row raises.
     bool numbers_all = false;
   };
 
+  // Of the key that is asked for at that position of each set, or else empty.
+  using Paths = std::vector<std::vector<const PathKey*>>;
+
+  Paths FindPaths(Source& source);
+  void ChooseReaders(const Paths& paths);
   [[nodiscard]] bool IsDense(const Set& set, Selection& selection) const;
   void ChooseDenseSets(Selection& selection);
   [[nodiscard]] bool MayJoinLevels() const;
@@ -66,6 +85,9 @@ class Grouper {
   // Null if the set's rows must be hashed. Requires: the keys that aren't joined have been read.
   const std::uint32_t* NumberJoined(Set& set, Selection& selection);
 
+  const pb::Cuboid& cuboid_;
+  std::list<PathKey> paths_;
+  bool may_find_paths_ = false;
   std::vector<KeyReader> keys_;
   LevelCells joined_;
   std::vector<Digits> digits_;  // Of each key, in the present block.

@@ -10,7 +10,7 @@
 #include <span>
 
 #include "base/work_vector.h"
-#include "query/merge/code_table.h"
+#include "query/code_table.h"
 
 namespace shellcube::query::scan {
 

@@ -30,7 +30,7 @@ bool LevelKey::Bind(Source& source) {
   if (std::exchange(codebook_, level_->codebook) != level_->codebook ||
       codebook_ == fragment::kNoCodebook) {
     of_code_.clear();
-    same_codes_ = 0;
+    same_codes_ = new_codes_ = 0;
   }
   if (of_code_.size() < level_->labels.size) of_code_.resize(level_->labels.size, kUnnumbered);
   return true;
@@ -55,6 +55,11 @@ void LevelKey::Read(Selection& selection, ValueNumbering& numbering, std::uint32
 }
 
 std::uint32_t LevelKey::Learn(std::uint32_t code, ValueNumbering& numbering) {
+  // A level has one code for each label, so a new code is a new value if all came that way.
+  if (bare_level() != nullptr && numbering.values().size() == new_codes_) {
+    ++new_codes_;
+    return numbering.NumberNew(level_->labels[code]);
+  }
   return numbering.Number(look_ups_(level_->labels[code]));
 }
 

@@ -43,6 +43,7 @@ class LevelKey {
   WorkVector<std::uint32_t> of_code_;
   bool numbers_all_ = false;
   std::size_t same_codes_ = 0;  // So many first codes are their own numbers.
+  std::size_t new_codes_ = 0;   // So many were known to bring a new value.
 };
 
 }  // namespace shellcube::query::scan

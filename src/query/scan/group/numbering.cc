@@ -74,7 +74,26 @@ std::uint32_t ValueNumbering::Add(Value value) {
   return values_.size() - 1;
 }
 
+std::uint32_t ValueNumbering::NumberNew(Value value) {
+  if (spare_ != 0) return Number(value);
+  ++unindexed_;
+  return Add(value);
+}
+
+void ValueNumbering::IndexAll() {
+  for (; unindexed_ != 0; --unindexed_) {
+    const auto number = static_cast<std::uint32_t>(values_.size() - unindexed_);
+    const Value value = values_[number];
+    if (value && static_cast<std::uint64_t>(*value) >= kWindowValues) {
+      others_.Number(static_cast<std::uint64_t>(*value), [number] { return number; });
+    } else {
+      SlotOf(value) = number;
+    }
+  }
+}
+
 std::uint32_t ValueNumbering::Number(Value value) {
+  if (unindexed_ != 0) IndexAll();
   if (value && static_cast<std::uint64_t>(*value) >= kWindowValues) {
     const auto code = static_cast<std::uint64_t>(*value);
     if (spare_ != 0) return others_.Find(code).value_or(Add(value));
@@ -88,6 +107,7 @@ std::uint32_t ValueNumbering::Number(Value value) {
 void ValueNumbering::NumberAll(const Column& values, std::uint32_t* out) {
   const std::size_t rows = values.size();
   if (rows == 0) return;
+  IndexAll();
   std::uint64_t all_bits = 0;
   for (const std::int64_t value : values.values) all_bits |= static_cast<std::uint64_t>(value);
   if (all_bits >= kWindowValues) return NumberLarge(values, out);

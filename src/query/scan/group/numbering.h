@@ -11,7 +11,7 @@
 #include "base/column.h"
 #include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
-#include "query/merge/code_table.h"
+#include "query/code_table.h"
 #include "query/scan/kernels.h"
 
 namespace shellcube::query::scan {
@@ -41,6 +41,8 @@ class ValueNumbering {
   explicit ValueNumbering(const pb::Screen::Key& key);
 
   std::uint32_t Number(Value value);
+  // The same for a value that has no number yet. It is hashed only if Number is called later.
+  std::uint32_t NumberNew(Value value);
   void NumberAll(const Column& values, std::uint32_t* out);
 
   [[nodiscard]] bool may_be_needless() const { return may_be_needless_; }
@@ -53,6 +55,7 @@ class ValueNumbering {
   static constexpr std::size_t kWindowValues = 1 << 17;
 
   std::uint32_t Add(Value value);
+  void IndexAll();
   // Requires: `value` is NULL or within the window.
   std::uint32_t& SlotOf(Value value);
   void NumberLarge(const Column& values, std::uint32_t* out);
@@ -61,6 +64,7 @@ class ValueNumbering {
   // Small values that aren't negative, as labels and dates are, need no hashing. NULL comes first.
   WorkVector<std::uint32_t> small_;
   CodeTable others_;
+  std::size_t unindexed_ = 0;  // The last values, which are in neither.
   bool may_be_needless_ = false;
   std::uint32_t spare_ = 0;  // Unless 0, new values share this many numbers.
 };

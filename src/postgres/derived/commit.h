@@ -1,0 +1,16 @@
+// Commits what a transaction has done to derived tables, just before PostgreSQL commits.
+#pragma once
+
+#include "postgres/server.h"
+
+namespace shellcube::postgres {
+
+// If the transaction saves other objects too, their commit is the one for both.
+void InstallDerivedCommitAround(void (*install_saving)());
+
+// Notes each derived table whose row in pg_class this transaction has written.
+void NoteAlteredTables();
+// Requires: it is a derived table.
+void NoteAltered(Oid relation);
+
+}  // namespace shellcube::postgres

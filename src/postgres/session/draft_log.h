@@ -1,0 +1,34 @@
+// What this transaction has done to derived tables. A rollback to a savepoint takes entries off,
+// and the coordinator follows: see gateway/derived/drafts.h.
+#pragma once
+
+#include "postgres/server.h"
+
+namespace shellcube::postgres {
+
+struct Draft {
+  Oid relation = InvalidOid;
+  std::uint32_t table = 0;
+  std::uint64_t step = 0;  // 0 if only PostgreSQL's catalogs have changed.
+  bool creates = false;
+  bool defines = false;           // It may have changed the table's definition, or dropped it.
+  std::uint64_t copied_rows = 0;  // As in pb::DerivedEdit.
+  SubTransactionId within = GetCurrentSubTransactionId();
+};
+
+void InstallDraftLog();
+
+std::span<const Draft> Drafts();
+void NoteDraft(const Draft& draft);
+
+// The step whose tables a new statement sees, or 0.
+std::uint64_t LastStep();
+std::uint64_t NewStepNumber();
+
+// Fills in the last step. The reply may be a failure, and is nothing if the connection is lost.
+// Requires: `request` is in an arena.
+const pb::BackendReply* TryToDerive(pb::BackendRequest& request);
+// The same, but it raises.
+const pb::DeriveReply& Derive(pb::BackendRequest& request);
+
+}  // namespace shellcube::postgres
