@@ -235,13 +235,12 @@ std::vector<Lane> IntoLanes(std::vector<Copy> plan, const pb::State& state,
 }
 
 bool RecordCopies(pb::State& state, std::span<const Copy> copied) {
-  absl::flat_hash_set<std::uint32_t> members;
-  for (const pb::Node& node : state.nodes()) members.insert(node.id());
+  const std::set<std::uint32_t> in_service = cluster::NodesInService(state);
   const auto shards = cluster::IndexMutableShards(state);
   bool changed = false;
   for (const Copy& copy : copied) {
     const auto found = shards.find(cluster::IdOf(copy.shard));
-    if (found == shards.end() || !members.contains(copy.to)) continue;
+    if (found == shards.end() || !in_service.contains(copy.to)) continue;
     for (pb::File& file : *found->second->mutable_files()) {
       if (DigestOf(file) == DigestOf(copy.file) &&
           !std::ranges::contains(file.holders(), copy.to)) {

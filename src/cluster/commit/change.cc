@@ -375,24 +375,25 @@ class Change::Impl {
     return false;
   }
 
-  // Gives the new files in `state` holders that have just been seen to have them.
+  // Gives each new file in `state` three holders that have just been seen to have it. They are in
+  // service in this very version, so an order to drain them either finds the file or came first.
   Status SecureNewFiles(const pb::State& parent, pb::State& state) {
     std::vector<pb::Shard> added = NewFiles(parent, state);
     if (added.empty()) return {};
-    Files files(cluster_.network(), state.nodes());
-    if (Clock::now() > confirmed_until_ || !ApplyHolders(confirmed_, added, state)) {
+    Files files(cluster_.network(), state.nodes(), RelievedNodes(state));
+    if (Clock::now() > confirmed_until_ || !AreSecure(confirmed_, added, state)) {
       if (confirmed_tenure_ != first_tenure_) SC_TRY(Retag(files, state, added));
       SC_TRY(files.Confirm(id(), added));
       confirmed_until_ = Clock::now() + kConfirmationLife;
-      if (!ApplyHolders(added, added, state)) {
-        return Fail(code::kConflict, "a node that held the change's files has left the cluster",
-                    "Run the same command again.");
-      }
+      confirmed_ = std::move(added);
     }
-    // Against every parent, since the commit that got in first may have been a move.
+    DropLeavers(state, confirmed_);
+    ApplyHolders(confirmed_, state);
+    // Against every parent, since the commit that got in first may have been a move. A draining
+    // node that this adds holds older files, so its drain is not over.
     confirmed_ = NewFiles(parent, state);
     Unstrand(files, state, confirmed_);
-    ApplyHolders(confirmed_, confirmed_, state);
+    ApplyHolders(confirmed_, state);
     return CheckAnswerable(state, confirmed_);
   }
 
@@ -416,12 +417,22 @@ class Change::Impl {
       }
       return {};
     });
-    const bool all_answer = std::ranges::all_of(statuses, &Result<pb::NodeStatus>::has_value);
+    std::set<std::uint32_t> awaited = NodesInService(state);
+    for (const auto& [node, status] : std::views::zip(nodes, statuses)) {
+      if (status) awaited.erase(node.id());
+    }
+    const auto may_return = [&](std::uint32_t node) { return awaited.contains(node); };
     for (pb::Shard& shard : added) {
       for (pb::File& file : *shard.mutable_files()) {
-        erase_if(*file.mutable_holders(),
-                 [&](std::uint32_t node) { return !retagged_[node].contains(DigestOf(file)); });
-        if (file.holders().empty() && all_answer) return Ended();
+        const auto lacks_it = [&](std::uint32_t node) {
+          return !retagged_[node].contains(DigestOf(file));
+        };
+        if (std::ranges::all_of(file.holders(), lacks_it)) {
+          if (std::ranges::none_of(file.holders(), may_return)) return Ended();
+          return Fail(code::kUnavailable, "no node has the new file " + DigestOf(file).Hex(),
+                      "See 'shellcube status', and run the command again.");
+        }
+        erase_if(*file.mutable_holders(), lacks_it);
       }
     }
     return {};

@@ -108,7 +108,8 @@ class Change {
   // It can then commit only while `other` lasts, and so under that one's lock too.
   void Require(const Change& other);
 
-  // Checks that each file that `mutation` adds is still on three nodes, and mends any that isn't.
+  // Checks that each file that `mutation` adds is on three nodes that are still in service, and
+  // mends any that isn't. code::kConflict if one can only be made again.
   // Then stores the state, commits it, and publishes it. Success is the acknowledgement.
   // It gives the version that the last run of `mutation` made, whatever has been committed since.
   // After any failure but code::kOutcomeUnknown it has not committed and never will, so the caller

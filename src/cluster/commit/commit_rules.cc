@@ -4,6 +4,8 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 #include <utility>
 
 #include "base/file_digest.h"
@@ -21,6 +23,14 @@ FileInShard Identify(const pb::Shard& shard, const pb::File& file) {
 }
 
 using FileIndex = absl::flat_hash_map<FileInShard, const pb::File*>;
+
+FileIndex IndexFiles(auto&& shards) {
+  FileIndex files;
+  for (const pb::Shard& shard : shards) {
+    for (const pb::File& file : shard.files()) files[Identify(shard, file)] = &file;
+  }
+  return files;
+}
 
 void CopyHolders(const FileIndex& from, pb::State& state) {
   for (pb::Shard& shard : MutableShardsOf(state)) {
@@ -99,11 +109,7 @@ std::vector<pb::Shard> NewFiles(const pb::State& parent, const pb::State& state)
 }
 
 void KeepHolders(const pb::State& parent, pb::State& state) {
-  FileIndex old_files;
-  for (const pb::Shard& shard : ShardsOf(parent)) {
-    for (const pb::File& file : shard.files()) old_files[Identify(shard, file)] = &file;
-  }
-  CopyHolders(old_files, state);
+  CopyHolders(IndexFiles(ShardsOf(parent)), state);
 }
 
 std::vector<std::uint32_t> Stranded(const pb::Shard& whole, const pb::Shard& added) {
@@ -136,25 +142,28 @@ Status CheckAnswerable(const pb::State& state, std::span<const pb::Shard> added)
   return {};
 }
 
-bool ApplyHolders(std::span<const pb::Shard> confirmed, std::span<const pb::Shard> added,
-                  pb::State& state) {
-  absl::flat_hash_set<std::uint32_t> members;
-  for (const pb::Node& node : state.nodes()) members.insert(node.id());
-  const auto is_member = [&](std::uint32_t node) { return members.contains(node); };
+bool AreSecure(std::span<const pb::Shard> confirmed, std::span<const pb::Shard> added,
+               const pb::State& state) {
+  const std::set<std::uint32_t> in_service = NodesInService(state);
+  const auto counts = [&](std::uint32_t node) { return in_service.contains(node); };
+  const FileIndex known = IndexFiles(confirmed);
+  return std::ranges::all_of(std::views::keys(IndexFiles(added)), [&](const FileInShard& file) {
+    const auto found = known.find(file);
+    return found != known.end() &&
+           std::ranges::count_if(found->second->holders(), counts) >= kCopies;
+  });
+}
 
-  FileIndex sound;
-  for (const pb::Shard& shard : confirmed) {
-    for (const pb::File& file : shard.files()) {
-      if (std::ranges::all_of(file.holders(), is_member)) sound[Identify(shard, file)] = &file;
-    }
+void DropLeavers(const pb::State& state, std::span<pb::Shard> shards) {
+  const std::set<std::uint32_t> in_service = NodesInService(state);
+  for (pb::Shard& shard : shards) {
+    for (pb::File& file : *shard.mutable_files())
+      erase_if(*file.mutable_holders(), [&](auto node) { return !in_service.contains(node); });
   }
-  for (const pb::Shard& shard : added) {
-    for (const pb::File& file : shard.files()) {
-      if (!sound.contains(Identify(shard, file))) return false;
-    }
-  }
-  CopyHolders(sound, state);
-  return true;
+}
+
+void ApplyHolders(std::span<const pb::Shard> shards, pb::State& state) {
+  CopyHolders(IndexFiles(shards), state);
 }
 
 Transaction CommitOf(const pb::Root& root, std::uint64_t parent_revision,

@@ -46,10 +46,15 @@ std::vector<std::uint32_t> Stranded(const pb::Shard& whole, const pb::Shard& add
 // could.
 Status CheckAnswerable(const pb::State& state, std::span<const pb::Shard> added);
 
-// Gives each file in `state` the holders that it has in `confirmed`. Returns false if one of
-// `added` isn't there, or is held by a node that has left.
-bool ApplyHolders(std::span<const pb::Shard> confirmed, std::span<const pb::Shard> added,
-                  pb::State& state);
+// Whether `confirmed` lists each file of `added` on three nodes that `state` has in service.
+bool AreSecure(std::span<const pb::Shard> confirmed, std::span<const pb::Shard> added,
+               const pb::State& state);
+
+// Takes the nodes that `state` doesn't have in service off the shards' files.
+void DropLeavers(const pb::State& state, std::span<pb::Shard> shards);
+
+// Gives each file in `state` the holders that it has in `shards`, if it is there.
+void ApplyHolders(std::span<const pb::Shard> shards, pb::State& state);
 
 // Commits `root` if its parent, written at `parent_revision`, is the latest and the change lasts.
 // It ends the change's claim to the next turn.

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "cluster/commit/arrivals.h"
+#include "cluster/placement/holders.h"
 #include "cluster/placement/nearness.h"
 #include "cluster/transfer/peers.h"
 #include "cluster/witness/quorum.h"
@@ -156,9 +157,8 @@ Result<pb::Root> StoreState(net::Network& network, std::uint64_t change, const p
   pb::Shard shard;
   shard.mutable_key()->set_kind(pb::SHARD_KIND_STATE);
   shard.mutable_homes()->Assign(homes.begin(), homes.end());
-  return RootOf(
-      state,
-      SC_TRY(Files(network, state.nodes()).Put(change, shard, Bytes::Own(EncodeState(state)))));
+  Files files(network, state.nodes(), RelievedNodes(state));
+  return RootOf(state, SC_TRY(files.Put(change, shard, Bytes::Own(EncodeState(state)))));
 }
 
 Result<pb::State> ReadState(net::Network& network, const pb::Root& root) {

@@ -36,4 +36,24 @@ bool AwaitsHome(const pb::State& state, const pb::Shard& shard) {
   });
 }
 
+std::set<std::uint32_t> RelievedNodes(const pb::State& state) {
+  std::set<std::uint32_t> nodes;
+  for (const pb::Node& node : state.nodes()) {
+    if (node.draining()) nodes.insert(node.id());
+  }
+  for (const auto* duty : {&state.ring(), &state.witnesses(), &state.outgoing_witnesses()}) {
+    for (const std::uint32_t node : *duty) nodes.erase(node);
+  }
+  return nodes;
+}
+
+std::set<std::uint32_t> NodesInService(const pb::State& state) {
+  const std::set<std::uint32_t> relieved = RelievedNodes(state);
+  std::set<std::uint32_t> nodes;
+  for (const pb::Node& node : state.nodes()) {
+    if (!relieved.contains(node.id())) nodes.insert(node.id());
+  }
+  return nodes;
+}
+
 }  // namespace shellcube::cluster

@@ -6,6 +6,7 @@
 
 #include "cluster/commit/bootstrap.h"
 #include "cluster/commit/change.h"
+#include "cluster/placement/holders.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/transfer/files.h"
@@ -43,13 +44,8 @@ Status CheckEmptied(const pb::State& state, const pb::Node& node) {
   if (const std::size_t files = FilesOn(state, node.id()); files > 0) {
     return Fail(code::kUnavailable, std::format("{} still holds {} files", node.name(), files));
   }
-  for (const auto* list : {&state.ring(), &state.witnesses(), &state.outgoing_witnesses()}) {
-    if (std::ranges::contains(*list, node.id())) {
-      return Fail(code::kUnavailable,
-                  std::format("{} has yet to hand over its duties", node.name()));
-    }
-  }
-  return {};
+  if (RelievedNodes(state).contains(node.id())) return {};
+  return Fail(code::kUnavailable, std::format("{} has yet to hand over its duties", node.name()));
 }
 
 }  // namespace

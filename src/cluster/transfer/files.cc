@@ -70,7 +70,8 @@ Status Ask(Peers& peers, std::uint32_t node, const google::protobuf::Message& re
 const pb::Node* NextHolder(const Peers& peers, const pb::Shard& shard,
                            std::span<const std::uint32_t> others,
                            const absl::flat_hash_set<std::uint32_t>& tried,
-                           const std::set<std::uint32_t>& slow) {
+                           const std::set<std::uint32_t>& slow,
+                           const std::set<std::uint32_t>& relieved) {
   if (tried.size() >= others.size() + kMaxFailures) return nullptr;
   const std::uint64_t salt =
       Mix(Mix(Mix(shard.key().table()) + shard.key().kind()) + shard.key().id());
@@ -84,34 +85,10 @@ const pb::Node* NextHolder(const Peers& peers, const pb::Shard& shard,
                       Mix(salt + node.id()));
   };
   auto untried = peers.nodes() | std::views::filter([&](const pb::Node& node) {
-                   return !tried.contains(node.id());
+                   return !tried.contains(node.id()) && !relieved.contains(node.id());
                  });
   const auto best = std::ranges::min_element(untried, {}, rank);
   return best == untried.end() ? nullptr : &*best;
-}
-
-// The change that each node's copy of each file is tagged with.
-using Holdings = absl::flat_hash_map<std::pair<std::uint32_t, Digest>, std::uint64_t>;
-
-Holdings AskHolders(Peers& peers, std::span<const pb::Shard> shards) {
-  std::map<std::uint32_t, pb::InventoryRequest> requests;
-  for (const pb::Shard& shard : shards) {
-    for (const pb::File& file : shard.files()) {
-      for (const std::uint32_t node : file.holders()) {
-        *requests[node].add_files() = FileNamed(DigestOf(file), 0);
-      }
-    }
-  }
-  Replies<pb::Inventory> replies(peers);
-  for (const auto& [node, request] : requests) replies.Send(node, request, {}, kListTimeout);
-  Holdings holdings;
-  while (const auto arrival = replies.Next()) {
-    if (!arrival->reply) continue;
-    for (const pb::StoredFile& stored : arrival->reply->message.files()) {
-      holdings[{arrival->node, DigestOf(stored.file())}] = stored.change();
-    }
-  }
-  return holdings;
 }
 
 }  // namespace
@@ -129,7 +106,7 @@ Status Files::Spread(const pb::Shard& shard, pb::File& file, const Sender& send,
   Clock::duration usual = 0s;
   while (file.holders_size() < kCopies) {
     while (chosen.size() < kCopies) {
-      const pb::Node* node = NextHolder(peers_, shard, chosen, tried, Slow());
+      const pb::Node* node = NextHolder(peers_, shard, chosen, tried, Slow(), relieved_);
       if (node == nullptr) break;
       chosen.push_back(node->id());
       tried.insert(node->id());
@@ -372,9 +349,66 @@ bool Files::IsRelayed(std::uint32_t node) {
   return relayed_.contains(node);
 }
 
+struct Files::Holdings {
+  // The change that each node's copy of each file is tagged with.
+  absl::flat_hash_map<std::pair<std::uint32_t, Digest>, std::uint64_t> tags;
+  absl::flat_hash_set<std::uint32_t> awaited;  // In service, but silent.
+};
+
+Files::Holdings Files::AskHolders(std::span<const pb::Shard> shards) {
+  std::map<std::uint32_t, pb::InventoryRequest> requests;
+  for (const pb::Shard& shard : shards) {
+    for (const pb::File& file : shard.files()) {
+      for (const std::uint32_t node : file.holders()) {
+        if (peers_.Find(node) != nullptr)
+          *requests[node].add_files() = FileNamed(DigestOf(file), 0);
+      }
+    }
+  }
+  Replies<pb::Inventory> replies(peers_);
+  for (const auto& [node, request] : requests) replies.Send(node, request, {}, kListTimeout);
+  Holdings holdings;
+  while (const auto arrival = replies.Next()) {
+    if (!arrival->reply) {
+      if (!relieved_.contains(arrival->node)) holdings.awaited.insert(arrival->node);
+      continue;
+    }
+    for (const pb::StoredFile& stored : arrival->reply->message.files()) {
+      holdings.tags[{arrival->node, DigestOf(stored.file())}] = stored.change();
+    }
+  }
+  return holdings;
+}
+
+// Leaves `file` only the holders that have it. If none has, it keeps all for a later call.
+Status Files::KeepConfirmed(std::uint64_t change, const Holdings& holdings,
+                            const pb::ShardKey& shard, pb::File& file) {
+  std::set<std::uint32_t> confirmed;
+  bool may_return = false;
+  for (const std::uint32_t node : file.holders()) {
+    const auto held = holdings.tags.find({node, DigestOf(file)});
+    const bool has_it = held != holdings.tags.end();
+    may_return |= has_it || holdings.awaited.contains(node);
+    // Clean-up may be about to delete an older change's file, unless it is tagged again.
+    if (has_it && (held->second >= change || Copy(change, shard, file, NodeId{node})))
+      confirmed.insert(node);
+  }
+  if (!confirmed.empty()) {
+    file.mutable_holders()->Assign(confirmed.begin(), confirmed.end());
+    return {};
+  }
+  if (may_return) {
+    return Fail(code::kUnavailable,
+                std::format("no node has the new file {}", DigestOf(file).Hex()),
+                "See 'shellcube status', and run the command again.");
+  }
+  return Fail(code::kConflict, "the nodes that were given a new file have left, or have lost it",
+              "Run the same command again.");
+}
+
 Status Files::Confirm(std::uint64_t change, std::span<pb::Shard> shards) {
   for (int round = 0; round < kConfirmRounds; ++round) {
-    const Holdings holdings = AskHolders(peers_, shards);
+    const Holdings holdings = AskHolders(shards);
     struct Short {
       const pb::Shard* shard;
       pb::File* file;
@@ -383,24 +417,11 @@ Status Files::Confirm(std::uint64_t change, std::span<pb::Shard> shards) {
     std::vector<Short> short_files;
     for (pb::Shard& shard : shards) {
       for (pb::File& file : *shard.mutable_files()) {
-        std::set<std::uint32_t> confirmed;
-        for (const std::uint32_t node : file.holders()) {
-          const auto held = holdings.find({node, DigestOf(file)});
-          if (held == holdings.end()) continue;
-          // Clean-up may be about to delete an older change's file, unless it is tagged again.
-          if (held->second >= change || Copy(change, shard.key(), file, NodeId{node}))
-            confirmed.insert(node);
-        }
-        if (confirmed.size() < kCopies) {
+        SC_TRY(KeepConfirmed(change, holdings, shard.key(), file));
+        const auto counts = [this](std::uint32_t node) { return !relieved_.contains(node); };
+        if (std::ranges::count_if(file.holders(), counts) < kCopies)
           short_files.push_back({&shard, &file, CopyRequest(change, shard.key(), file)});
-        }
-        // With none confirmed they may only be silent, and a later call must still know of them.
-        if (confirmed.empty()) {
-          return Fail(code::kUnavailable,
-                      std::format("no node has the new file {}", DigestOf(file).Hex()),
-                      "See 'shellcube status', and run the command again.");
-        }
-        file.mutable_holders()->Assign(confirmed.begin(), confirmed.end());
+        erase_if(*file.mutable_holders(), std::not_fn(counts));
       }
     }
     if (short_files.empty()) return {};

@@ -29,7 +29,9 @@ inline constexpr int kCopies = 3;
 // Thread-safety: any thread.
 class Files {
  public:
-  Files(net::Network& network, const Nodes& nodes) : peers_(network, nodes) {}
+  // The `relieved` nodes are read, but Put and Confirm never count them as holders.
+  Files(net::Network& network, const Nodes& nodes, std::set<std::uint32_t> relieved = {})
+      : peers_(network, nodes), relieved_(std::move(relieved)) {}
 
   // For a node's own use: Put then calls `write` for that node's copy, and doesn't send it.
   // Requires: no other thread uses this yet.
@@ -65,7 +67,7 @@ class Files {
 
   // The last step before a commit. Asks the holders of the shards' files whether they still have
   // them, replaces those that don't or are silent, and updates `holders`. Give it only the files
-  // that the change wrote.
+  // that the change wrote. code::kConflict if a file is gone, with no holder left to wait for.
   Status Confirm(std::uint64_t change, std::span<pb::Shard> shards);
 
   Peers& peers() { return peers_; }
@@ -79,11 +81,17 @@ class Files {
   [[nodiscard]] pb::CopyFileRequest CopyRequest(std::uint64_t change, const pb::ShardKey& shard,
                                                 const pb::File& file) const;
 
+  struct Holdings;
+  Holdings AskHolders(std::span<const pb::Shard> shards);
+  Status KeepConfirmed(std::uint64_t change, const Holdings& holdings, const pb::ShardKey& shard,
+                       pb::File& file);
+
   bool IsRelayed(std::uint32_t node);
   std::set<std::uint32_t> Slow();
   void NoteSlow(std::uint32_t node);
 
   Peers peers_;
+  const std::set<std::uint32_t> relieved_;
   std::mutex mutex_;
   std::set<std::uint32_t> relayed_;
   std::set<std::uint32_t> slow_;  // A substitute has overtaken each.

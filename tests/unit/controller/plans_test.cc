@@ -136,6 +136,18 @@ TEST(Repair, ShardsWithFewestCopiesGoFirst) {
   EXPECT_FALSE(CompleteMoves(cluster.state, cluster.liveness));
 }
 
+TEST(Repair, ACopyToANodeThatWasDrainedMeanwhileIsNotRecorded) {
+  Watched cluster(16);
+  ASSERT_TRUE(cluster.Pass(20s, 1));
+  std::vector<Copy> plan = PlanCopies(cluster.state, cluster.liveness, 1 << 30);
+  plan.resize(1);
+  cluster.state.mutable_nodes(static_cast<int>(plan[0].to))->set_draining(true);
+  ASSERT_TRUE(cluster.Pass(1s, 1));
+  cluster.state.clear_witnesses();
+  cluster.state.clear_outgoing_witnesses();
+  EXPECT_FALSE(RecordCopies(cluster.state, plan));
+}
+
 TEST(Repair, ALastHolderSendsEachShardOnceAndInOneLane) {
   Watched cluster(400);
   ASSERT_TRUE(cluster.Pass(20s, 2));

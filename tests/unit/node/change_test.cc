@@ -102,6 +102,95 @@ TEST_F(ChangeTest, ALoadThatLosesItsRaceToAMoveCopiesItsFileAfterTheOthers) {
   }
 }
 
+// A change writes its file to the old homes, which then leave.
+class LeaversTest : public ChangeTest {
+ protected:
+  // As far as the order, the steward and any removal take it.
+  void Drain(bool is_removed = false) {
+    const auto is_old = [](std::uint32_t node) { return std::ranges::contains(kOldHomes, node); };
+    cluster::CommitChange(cluster_, {}, [&](pb::State& state) {
+      for (pb::Node& node : *state.mutable_nodes()) node.set_draining(is_old(node.id()));
+      erase_if(*state.mutable_ring(), is_old);
+      cluster::AssignHomes(state);
+      *state.mutable_outgoing_witnesses() = state.witnesses();
+      *state.mutable_witnesses() = state.ring();
+      return Effect::kNewLayout;
+    }).value();
+    cluster::CommitChange(cluster_, {}, [&](pb::State& state) {
+      state.clear_outgoing_witnesses();
+      erase_if(*state.mutable_nodes(), [&](auto& node) { return is_removed && node.draining(); });
+      return Effect::kNewLayout;
+    }).value();
+  }
+
+  Status Commit() {
+    SC_TRY(change_->Commit([&](pb::State& state) {
+      *cluster::FindShard(state, slice_.key())->add_files() = run_;
+      return Effect::kNewEpoch;
+    }));
+    return {};
+  }
+
+  void ExpectOnlyOnNewHomes(pb::State state) {
+    EXPECT_THAT(cluster::FindShard(state, slice_.key())->files(0).holders(),
+                ::testing::UnorderedElementsAreArray(kNewHomes));
+    for (const std::uint32_t home : kNewHomes)
+      EXPECT_TRUE(nodes_[home].store().Read(DigestOf(run_)));
+  }
+
+  const std::unique_ptr<Change> change_ = Change::Begin(cluster_, {.patience = {}}).value();
+  const pb::File run_ = files_.Put(change_->id(), slice_, Bytes::Own("run")).value();
+};
+
+TEST_F(LeaversTest, ANewFileIsCopiedOffDrainedNodes) {
+  Drain();
+  ASSERT_TRUE(Commit());
+  ExpectOnlyOnNewHomes(cluster_.Latest().value()->state);
+}
+
+TEST_F(LeaversTest, AFileThatWasConfirmedJustBeforeADrainIsCopiedToo) {
+  ExpectOnlyOnNewHomes(Load("run", [&] { Drain(); })->state);
+}
+
+TEST_F(LeaversTest, AShardThatHasYetToMoveCanStillBeAnsweredFor) {
+  Load("first");
+  Drain();
+  ASSERT_TRUE(Commit());
+  pb::State state = cluster_.Latest().value()->state;
+  const pb::Shard& slice = *cluster::FindShard(state, slice_.key());
+  EXPECT_THAT(cluster::CompleteHolders(slice), ::testing::UnorderedElementsAreArray(kOldHomes));
+  EXPECT_THAT(slice.files(1).holders(), ::testing::IsSupersetOf(kNewHomes));
+}
+
+TEST_F(LeaversTest, NobodyWaitsForDrainedNodesThatAreSwitchedOff) {
+  Drain();
+  for (const std::uint32_t node : kOldHomes) nodes_[node].Kill();
+  EXPECT_TRUE(Commit().error().Is(code::kConflict));
+}
+
+TEST_F(LeaversTest, NobodyWaitsForRemovedNodes) {
+  Drain(/*is_removed=*/true);
+  EXPECT_TRUE(Commit().error().Is(code::kConflict));
+}
+
+TEST_F(LeaversTest, NobodyWaitsForThemAfterAnElectionEither) {
+  Drain();
+  for (const std::uint32_t node : kOldHomes) nodes_[node].Kill();
+  catalog_->RestartFrom(catalog_->Copy());
+  EXPECT_TRUE(Commit().error().Is(code::kConflict));
+}
+
+TEST_F(LeaversTest, NobodyWaitsForHoldersThatSayTheyHaveLostTheFile) {
+  CleanUp(cluster_.Latest().value()->root);
+  EXPECT_TRUE(Commit().error().Is(code::kConflict));
+}
+
+TEST_F(LeaversTest, ADrainedNodeIsNoSubstituteForTheState) {
+  Drain();
+  for (const char* disk : {"a", "b"}) nodes_[kNewHomes[0]].disks.Break(disk, code::kIo);
+  EXPECT_FALSE(cluster::StoreState(*nodes_.admin, 1000, cluster_.Latest().value()->state, {}));
+}
+
 TEST_F(ChangeTest, UpkeepLetsACommandCommitThatHasLostARace) {
   const auto touch = [](pb::State&) { return Effect::kNewLayout; };
   std::atomic<int> commits = 0;
