@@ -188,6 +188,7 @@ Status BackendSession::PinWithDrafts(const pb::PinRequest& request, pb::PinReply
     if (drafting_->number != number) {
       drafting_->view =
           SC_TRY(view->WithDrafts(SC_TRY(drafting_->drafts.Show(view->state(), request.step())),
+                                  drafting_->drafts.LaterRows(view->state(), request.step()),
                                   drafting_->view.get(), coordinator_.views().images()));
       drafting_->number = number;
     }

@@ -20,8 +20,13 @@ constexpr std::chrono::seconds kSilence{3};
 Result<pb::SaveReply> SavedDesk::Progress(const pb::State& state,
                                           const pb::SavedProgressRequest& request) {
   const cluster::SectionPtr section = SC_TRY(sections_.Of(state, request.token()));
-  const pb::SavedObject* object = cluster::FindObject(*section, request.key());
   pb::SaveReply reply;
+  if (request.key().empty()) {
+    for (const pb::SavedObject& object : section->objects())
+      reply.add_objects()->set_stamp(object.stamp());
+    return reply;
+  }
+  const pb::SavedObject* object = cluster::FindObject(*section, request.key());
   *reply.add_objects() = object != nullptr ? cluster::ProgressOf(*object) : pb::SavedProgress();
   return reply;
 }

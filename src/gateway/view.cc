@@ -108,6 +108,9 @@ Result<ViewPtr> View::Make(cluster::SnapshotPtr snapshot, const View* earlier,
     if (earlier != nullptr && before == nullptr) before = earlier->FindTable(table.table->origin());
     table.dictionary = SC_TRY(
         images.Make(view->state(), *table.table, before != nullptr ? before->dictionary : nullptr));
+    const bool has_same_rows =
+        before != nullptr && before->table->derived().stamp() == table.table->derived().stamp();
+    table.rows_since = has_same_rows ? before->rows_since : view->state().version();
   }
   view->is_remade_ = earlier != nullptr && earlier->state().version() == view->state().version();
   view->Announce(earlier);
@@ -165,8 +168,9 @@ ViewPtr View::WithHoldersFrom(const View& newer) const {
   return relocated_ = view;
 }
 
-Result<ViewPtr> View::WithDrafts(pb::State drafted, const View* earlier,
-                                 const DictionaryImages& images) const {
+Result<ViewPtr> View::WithDrafts(pb::State drafted,
+                                 const std::map<std::uint32_t, std::uint64_t>& later_rows,
+                                 const View* earlier, const DictionaryImages& images) const {
   const auto snapshot = std::make_shared<cluster::Snapshot>(snapshot_->root, std::move(drafted));
   const auto view = std::make_shared<View>(snapshot, network_, tree_from_nodes_);
   view->drafted_on_ = shared_from_this();
@@ -176,6 +180,8 @@ Result<ViewPtr> View::WithDrafts(pb::State drafted, const View* earlier,
     if (before == nullptr) before = FindTable(id);
     table.dictionary = SC_TRY(
         images.MakeAside(state(), *table.table, before != nullptr ? before->dictionary : nullptr));
+    if (const TableView* own = FindTable(id)) table.rows_since = own->rows_since;
+    if (later_rows.contains(id)) table.rows_since = later_rows.at(id);
   }
   view->Announce(this);
   return view;
@@ -254,6 +260,7 @@ pb::PinReply View::Describe(bool with_tables) const {
     *pinned.mutable_layout() = view.layout;
     pinned.set_dictionary_path(view.dictionary->path.string());
     if (table.has_derived()) *pinned.mutable_derived() = ForBackends(state(), table.derived());
+    pinned.set_rows_since(view.rows_since);
     pinned.set_has_erased_rows(table.has_erasing());
     for (const auto& parcel : view.slices.parcels) pinned.set_rows(pinned.rows() + parcel.rows);
   }

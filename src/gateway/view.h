@@ -40,6 +40,7 @@ struct TableView {
   std::unique_ptr<const pb::Table> marked;  // Owns that, unless it is the state's own.
   pb::Layout layout;  // For backends, which have no use for thousands of learned cuboids.
   DictionaryImagePtr dictionary;
+  std::uint64_t rows_since = 0;  // As in pb::PinnedTable.
   Source slices;
   absl::flat_hash_map<std::uint32_t, Source> cubes;  // By fragment.
   std::unique_ptr<const cube::Router> router;
@@ -93,7 +94,8 @@ class View : public std::enable_shared_from_this<View> {
 
   // The same version as one transaction sees it: see Drafts::Show. No answer of it may be kept.
   [[nodiscard]] Result<std::shared_ptr<const View>> WithDrafts(
-      pb::State drafted, const View* earlier, const DictionaryImages& images) const;
+      pb::State drafted, const std::map<std::uint32_t, std::uint64_t>& later_rows,
+      const View* earlier, const DictionaryImages& images) const;
   // Null unless it has drafts.
   [[nodiscard]] const std::shared_ptr<const View>& drafted_on() const { return drafted_on_; }
 

@@ -346,6 +346,20 @@ Result<pb::State> Drafts::Show(pb::State state, std::uint64_t step) const {
   return state;
 }
 
+std::map<std::uint32_t, std::uint64_t> Drafts::LaterRows(const pb::State& state,
+                                                         std::uint64_t step) const {
+  std::map<std::uint32_t, std::uint64_t> versions;
+  for (const auto& [id, last] : LastSteps(step)) {
+    const pb::Table* shown = Find(state, id);
+    if (!locks_.contains(id) ||
+        (shown != nullptr && shown->derived().stamp() == last->table.derived().stamp()))
+      continue;
+    const std::uint64_t locked = locks_.at(id)->base()->state.version();
+    if (locked > state.version()) versions[id] = locked;
+  }
+  return versions;
+}
+
 Result<cluster::Effect> Drafts::Apply(const pb::DeriveRequest::Commit& commit,
                                       pb::State& state) const {
   Steps steps = LastSteps(UINT64_MAX);

@@ -43,6 +43,9 @@ class Drafts {
 
   // `state`, with the transaction's tables as that step left them. It is never to be committed.
   [[nodiscard]] Result<pb::State> Show(pb::State state, std::uint64_t step) const;
+  // Those of them that it has written on top of others' later rows, each with the version of those.
+  [[nodiscard]] std::map<std::uint32_t, std::uint64_t> LaterRows(const pb::State& state,
+                                                                 std::uint64_t step) const;
 
  private:
   // Whom its rows were checked against.

@@ -20,7 +20,7 @@ namespace {
 constexpr std::string_view kList = R"(
   SELECT (SELECT option_value FROM pg_options_to_table(ftoptions) WHERE option_name = 'shellcube_id'),
     (SELECT option_value FROM pg_options_to_table(ftoptions) WHERE option_name = 'definition'),
-    c.oid
+    c.oid, relname
   FROM pg_foreign_table JOIN pg_class c ON c.oid = ftrelid JOIN pg_foreign_server s ON s.oid = ftserver
   WHERE srvname = 'shellcube_derived' AND NOT {})";
 
@@ -49,9 +49,14 @@ constexpr std::string_view kLeavingSchema = R"(;
   UPDATE pg_depend SET refobjid = '"{1}"'::regnamespace
     WHERE (classid, objid, refclassid) = ('pg_class'::regclass, {0}, 'pg_namespace'::regclass))";
 
+// For statements that are being parsed: see postgres/session/derived_names.h.
+constexpr const char* kNotingRename =
+    "UPDATE pg_foreign_server SET srvversion = NULL WHERE srvname = 'shellcube_derived';";
+
 struct Shown {
   std::string stamp;
   std::string oid;
+  std::string name;
 };
 
 std::string DefinitionsIn(const pb::State& state) {
@@ -132,7 +137,8 @@ Status DerivedMirror::Compare(PostgresSession& session, cluster::Cluster& cluste
   HoldPoint("mirror.derived_state_read");
   std::map<std::uint32_t, Shown> present;
   for (const auto& row : SC_TRY(session.Run(std::format(kList, IsSetAside("c")))))
-    present[std::strtoul(row[0].c_str(), nullptr, 10)] = {.stamp = row[1], .oid = row[2]};
+    present[std::strtoul(row[0].c_str(), nullptr, 10)] = {
+        .stamp = row[1], .oid = row[2], .name = row[3]};
   const std::map<std::string, Role> roles = SC_TRY(ListRoles(session));
   const std::set<std::uint32_t> busy = unsettled.DuringLook();
 
@@ -184,10 +190,11 @@ Status DerivedMirror::Compare(PostgresSession& session, cluster::Cluster& cluste
         if (!present.contains(table->id()))
           return Define(transaction, *table, SC_TRY(Create(transaction, *table, owners.at(owner))),
                         roles);
-        const std::string& oid = present.at(table->id()).oid;
-        SC_TRY(transaction.ChangeUnlessHeld(
-            Renaming(session, oid, table->derived().definition().name())));
-        return Define(transaction, *table, oid, roles);
+        const Shown& shown = present.at(table->id());
+        const std::string& name = table->derived().definition().name();
+        SC_TRY(transaction.ChangeUnlessHeld(Renaming(session, shown.oid, name) +
+                                            (name != shown.name ? kNotingRename : "")));
+        return Define(transaction, *table, shown.oid, roles);
       });
       if (!is_shown) unshown_owners_.insert(owner);
     }

@@ -1,7 +1,8 @@
 #include "postgres/session/changed_columns.h"
 
+#include "base/test_point.h"
 #include "postgres/nodes.h"
-#include "postgres/session/snapshot.h"
+#include "postgres/session/derived_names.h"
 #include "schema/column_changes.h"
 
 extern "C" {
@@ -22,7 +23,9 @@ constexpr double kNamedByStatement = -1;
 void MarkEntries(Node* node) {
   auto* entry = As<RangeTblEntry>(node);
   if (entry == nullptr) return ForEachChildWithQueries(node, MarkEntries, QTW_EXAMINE_RTES_BEFORE);
-  if (entry->relkind == RELKIND_FOREIGN_TABLE) entry->enrtuples = kNamedByStatement;
+  if (entry->relkind != RELKIND_FOREIGN_TABLE) return;
+  entry->enrtuples = kNamedByStatement;
+  HoldPoint("read.parsed");
 }
 
 void Analysed(ParseState* state, Query* query, JumbleState* jumble) {
@@ -31,12 +34,17 @@ void Analysed(ParseState* state, Query* query, JumbleState* jumble) {
   if (query != nullptr) MarkEntries(AsNode(query));
 }
 
-// Takes the marks off, and lists the table, number and name of each column that they cover.
+// Takes the marks off, and lists the table, number and name of each column that they cover. A
+// derived table's own name is that of its column 0.
 void TakeNames(Node* node, List*& names) {
   const auto* query = As<Query>(node);
   for (auto* entry : Each<RangeTblEntry>(query != nullptr ? query->rtable : NIL)) {
     if (entry->enrtuples != kNamedByStatement || entry->perminfoindex == 0) continue;
     entry->enrtuples = 0;
+    if (IsDerived(entry->relid)) {
+      names = lappend(names, ListOf(lappend_oid(NIL, entry->relid), makeInteger(InvalidAttrNumber),
+                                    makeString(NameAsParsed(entry->relid))));
+    }
     const Bitmapset* read = getRTEPermissionInfo(query->rteperminfos, entry)->selectedCols;
     const int aliases = entry->alias != nullptr ? list_length(entry->alias->colnames) : 0;
     for (int bit = -1; (bit = bms_next_member(read, bit)) >= 0;) {
@@ -76,13 +84,17 @@ void AnnounceChanges() {
   }
 }
 
-void CheckNamesAreCurrent(const PlannedStmt& plan) {
+void CheckNamesAreCurrent(const PlannedStmt& plan, const Snapshot& epoch) {
   char** carried = NamesIn(plan);
   if (carried == nullptr || *carried == nullptr) return;
   for (const auto* named : Each<List>(AsList(stringToNode(*carried)))) {
     const Oid relation = linitial_oid(Nth<List>(named, 0));
     const auto column = static_cast<AttrNumber>(intVal(Nth(named, 1)));
     const char* name = strVal(Nth(named, 2));
+    if (column == InvalidAttrNumber) {
+      CheckHasName(relation, name, epoch);
+      continue;
+    }
     const FactTable* table = FindTable(*Snapshot::Latest().tables, relation);
     if (table == nullptr || table->description().schema().changes().empty()) continue;
     const auto holder = schema::FindColumn(table->description().schema(), name);

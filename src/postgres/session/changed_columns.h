@@ -1,7 +1,7 @@
 // Keeps statements right while the cluster's columns have changed, and this gateway's have not yet.
 #pragma once
 
-#include "postgres/server.h"
+#include "postgres/session/snapshot.h"
 
 namespace shellcube::postgres {
 
@@ -10,8 +10,9 @@ namespace shellcube::postgres {
 void AnnounceChanges();
 
 // Raises if the statement's own text has a column by a name that is now another's, as it may on a
-// gateway that is behind. Requires: it is starting, and CatchUpWithRights has been called.
-void CheckNamesAreCurrent(const PlannedStmt& plan);
+// gateway that is behind, or a derived table by one that it doesn't have in `epoch`.
+// Requires: it is starting, and CatchUpWithRights has been called.
+void CheckNamesAreCurrent(const PlannedStmt& plan, const Snapshot& epoch);
 
 // A Var for each column that the entry was parsed with. One that has been dropped is a NULL.
 List* ColumnsOfEntry(RangeTblEntry& entry, int varno);

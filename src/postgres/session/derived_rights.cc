@@ -2,6 +2,7 @@
 
 #include "cluster/rights/policies.h"
 #include "postgres/nodes.h"
+#include "postgres/session/derived_names.h"
 #include "postgres/session/earlier_tables.h"
 #include "postgres/session/rights.h"
 
@@ -10,12 +11,6 @@ namespace {
 
 // The mirror waits for no transaction, so it is late only if this one is in its way.
 constexpr std::chrono::seconds kPatience{10};
-
-[[noreturn]] void RaiseChanged(const char* name) {
-  Raise(ERRCODE_T_R_SERIALIZATION_FAILURE,
-        psprintf("table \"%s\" has just been changed through another gateway", name),
-        "Run the statement again.");
-}
 
 const pb::Derived* Latest(Oid relation) {
   const FactTable* table = FindTable(*Snapshot::Latest().tables, relation);
@@ -57,10 +52,10 @@ bool AwaitDefinition(Oid relation) {
     const pb::Derived* table = Latest(relation);
     if (table == nullptr && looks > 0) RaiseDropped();
     if (table != nullptr && table->definition().stamp() == ShownDefinition(relation)) {
-      if (strcmp(name, get_rel_name(relation)) != 0) RaiseChanged(name);
+      if (strcmp(name, get_rel_name(relation)) != 0) RaiseTableChanged(name);
       return looks > 1;
     }
-    if (Snapshot::Clock::now() > deadline) RaiseChanged(name);
+    if (Snapshot::Clock::now() > deadline) RaiseTableChanged(name);
     if (looks > 0) PauseForGateway();
     Snapshot::Look();
   }
@@ -68,7 +63,7 @@ bool AwaitDefinition(Oid relation) {
 
 void ConfirmDefinition(Oid relation) {
   CatchUpWithRights(Snapshot::Clock::now());
-  if (AwaitDefinition(relation)) RaiseChanged(get_rel_name(relation));
+  if (AwaitDefinition(relation)) RaiseTableChanged(get_rel_name(relation));
 }
 
 const char* WhyHidden(const pb::Derived& table, Oid user) {

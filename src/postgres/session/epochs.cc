@@ -24,6 +24,7 @@ struct Scope {
 absl::NoDestructor<std::vector<Scope>> scopes;
 std::shared_ptr<Snapshot> transaction_snapshot;
 bool has_imported = false;
+bool has_used_snapshot = false;  // PostgreSQL's, in this transaction.
 
 constexpr std::int64_t kExpressionId = 0x5348454c4c435542;  // As a query's id.
 
@@ -68,6 +69,7 @@ void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
   RunAndLeave([&] {
     next_utility(plan, source, read_only, context, parameters, environment, receiver, completion);
   });
+  has_used_snapshot |= FirstSnapshotSet;
   if (IsA(plan->utilityStmt, VariableSetStmt)) {
     const auto* set = castNode(VariableSetStmt, plan->utilityStmt);
     has_imported |= set->kind == VAR_SET_MULTI && strcmp(set->name, "TRANSACTION SNAPSHOT") == 0;
@@ -131,7 +133,7 @@ void GiveExecutor(ParseState* parser, Query* query, JumbleState* jumble) {
 void EndTransaction(XactEvent event, void* /*argument*/) {
   if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT || event == XACT_EVENT_PREPARE) {
     transaction_snapshot.reset();
-    has_imported = false;
+    has_imported = has_used_snapshot = false;
   }
 }
 
@@ -155,6 +157,23 @@ const std::shared_ptr<Snapshot>* SnapshotOfRules(const PlannedStmt& plan) {
   if (shared == nullptr || shared->portal != ActivePortal)
     shared = InContext(ActivePortal->portalContext, [] { return Own<Shared>(); });
   return &shared->snapshot;
+}
+
+TransactionId* KeptForTransaction(const TransactionId* ids, std::size_t count) {
+  auto* kept =
+      static_cast<TransactionId*>(MemoryContextAlloc(TopTransactionContext, count * sizeof(*ids)));
+  std::copy_n(ids, count, kept);
+  return kept;
+}
+
+// PostgreSQL has no call for it. It keeps its snapshots in order of xmin, which may be too low.
+void RenewTransactionSnapshot() {
+  SnapshotData& own = *GetTransactionSnapshot();
+  const SnapshotData& now = *GetLatestSnapshot();
+  own.xmax = now.xmax;
+  own.xip = KeptForTransaction(now.xip, own.xcnt = now.xcnt);
+  own.subxip = KeptForTransaction(now.subxip, own.subxcnt = now.subxcnt);
+  own.suboverflowed = now.suboverflowed;
 }
 
 }  // namespace
@@ -189,6 +208,23 @@ void InEpochOfNew(const PlannedStmt& plan, absl::FunctionRef<void()> body) {
 
 bool IsAnothersSnapshot(::Snapshot snapshot) {
   return std::ranges::contains(*scopes, snapshot, &Scope::reading);
+}
+
+void MoveStatementTo(const std::shared_ptr<Snapshot>& snapshot) {
+  scopes->back().snapshot = std::shared_ptr(snapshot);  // The one that it leaves may own the other.
+}
+
+// A serializable transaction's conflicts are judged by when it began.
+bool ClaimTransactionSnapshot() {
+  return !std::exchange(has_used_snapshot, true) && XactIsoLevel == XACT_REPEATABLE_READ;
+}
+
+void RenewSnapshot(QueryDesc& query) {
+  if (IsolationUsesXactSnapshot()) RenewTransactionSnapshot();
+  PushCopiedSnapshot(GetTransactionSnapshot());
+  GetActiveSnapshot()->curcid = query.snapshot->curcid;
+  UnregisterSnapshot(std::exchange(query.snapshot, RegisterSnapshot(GetActiveSnapshot())));
+  PopActiveSnapshot();
 }
 
 void CheckOwnsItsSnapshot() {

@@ -21,6 +21,15 @@ void InEpochOfNew(const PlannedStmt& plan, absl::FunctionRef<void()> body);
 // STABLE function do. A volatile function's have their own.
 bool IsAnothersSnapshot(::Snapshot snapshot);
 
+// The innermost statement, which is starting, and all that it runs have this snapshot instead.
+void MoveStatementTo(const std::shared_ptr<Snapshot>& snapshot);
+
+// Says whether a REPEATABLE READ transaction has used PostgreSQL's snapshot for nothing until now.
+bool ClaimTransactionSnapshot();
+// Gives a query that has not started a new snapshot of PostgreSQL's, and its transaction too if
+// that keeps one. Requires: if so, the last function has just said yes.
+void RenewSnapshot(QueryDesc& query);
+
 // Raises if the transaction has imported another's snapshot, which says nothing of its epoch.
 void CheckOwnsItsSnapshot();
 

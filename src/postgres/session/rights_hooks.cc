@@ -2,9 +2,9 @@
 
 #include "postgres/nodes.h"
 #include "postgres/session/audit.h"
+#include "postgres/session/one_version.h"
 #include "postgres/session/rights.h"
 #include "postgres/session/row_types.h"
-#include "postgres/session/saved_reads.h"
 #include "postgres/session/schema_rights.h"
 
 extern "C" {

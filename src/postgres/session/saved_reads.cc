@@ -1,11 +1,10 @@
 #include "postgres/session/saved_reads.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "postgres/nodes.h"
 #include "postgres/session/coordinator.h"
-#include "postgres/session/epochs.h"
 #include "postgres/session/rights.h"
-#include "postgres/session/saved_records.h"
-#include "postgres/session/shared_tables.h"
 
 extern "C" {
 #include <storage/lmgr.h>
@@ -24,38 +23,52 @@ struct Wanted {
   std::uint64_t withdrawn_version = 0;
 };
 
+const pb::SaveReply& AskProgress(const char* token, const char* key, const Snapshot& epoch) {
+  auto& request = NewMessage<pb::BackendRequest>(NewArena());
+  request.mutable_saved_progress()->set_version(epoch.version());
+  request.mutable_saved_progress()->set_token(token);
+  request.mutable_saved_progress()->set_key(key);
+  const pb::BackendReply& reply = *Call(request).message;
+  RaiseAnyFailure(reply);
+  return reply.save();
+}
+
 Wanted WantedOf(const SavedRecord& record, const Snapshot& epoch) {
   static std::uint64_t serial = 0;
   static absl::flat_hash_map<std::string, Wanted> known;
   if (std::exchange(serial, epoch.saved_serial()) != serial) known.clear();
   if (const auto found = known.find(record.key); found != known.end()) return found->second;
-  auto& request = NewMessage<pb::BackendRequest>(NewArena());
-  request.mutable_saved_progress()->set_version(epoch.version());
-  request.mutable_saved_progress()->set_token(record.token);
-  request.mutable_saved_progress()->set_key(record.key);
-  const pb::BackendReply& reply = *Call(request).message;
-  RaiseAnyFailure(reply);
-  const pb::SavedProgress& progress = reply.save().objects(0);
+  const pb::SavedProgress& progress = AskProgress(record.token, record.key, epoch).objects(0);
   return known[record.key] = {.stamp = progress.stamp(),
                               .form = progress.form(),
                               .withdrawn_version = progress.withdrawn_version()};
 }
 
+// What the cluster has in a user's or a group's schemas.
+struct WantedSchema {
+  std::uint64_t serial = 0;
+  absl::flat_hash_set<std::uint64_t> stamps;
+  std::pair<TransactionId, std::uint32_t> exact_under;  // The last snapshot that had them all.
+  bool is_given_up = false;
+};
+
+WantedSchema& WantedOfSchema(const char* token, const Snapshot& epoch) {
+  static std::map<std::string, WantedSchema, std::less<>> known;
+  WantedSchema& wanted = known[token];
+  if (wanted.serial == epoch.saved_serial()) return wanted;
+  const pb::SaveReply& reply = AskProgress(token, "", epoch);
+  wanted = {.serial = epoch.saved_serial()};
+  for (const pb::SavedProgress& object : reply.objects()) wanted.stamps.insert(object.stamp());
+  return wanted;
+}
+
+Standing OfDiffering(const SavedRecord& record, const Snapshot& epoch) {
+  return record.as_of > epoch.cluster_version() ? Standing::kAhead : Standing::kBehind;
+}
+
 char* NameOf(const SavedRecord& record) {
   const char* key = record.was != nullptr ? record.was : record.key;
   return pnstrdup(key, strrchr(key, ' ') - key);
-}
-
-// Raises if it never will be.
-bool IsCurrent(const std::optional<SavedRecord>& record, const Snapshot& epoch) {
-  if (record && record->was != nullptr) {
-    Raise(record->address.classId == RelationRelationId ? ERRCODE_UNDEFINED_TABLE
-                                                        : ERRCODE_UNDEFINED_FUNCTION,
-          psprintf("%s has been dropped or changed through another gateway", NameOf(*record)),
-          "The statement uses it by way of something that only this gateway has. Make that again.");
-  }
-  return record &&
-         (record->as_of >= epoch.saved_serial() || record->stamp == WantedOf(*record, epoch).stamp);
 }
 
 [[noreturn]] void RaiseChanged(const SavedRecord& record) {
@@ -78,93 +91,77 @@ bool IsInTheWay() {
   return is_in_the_way;
 }
 
-// Gives its record once that is current.
-SavedRecord AwaitCopy(const SavedRecord& stale, const Snapshot& epoch) {
-  AwaitLocalCommits(stale.token);
+}  // namespace
+
+Standing StandingOf(const std::optional<SavedRecord>& record, const Snapshot& epoch) {
+  if (!record) return Standing::kBehind;
+  if (record->was != nullptr) {
+    Raise(record->address.classId == RelationRelationId ? ERRCODE_UNDEFINED_TABLE
+                                                        : ERRCODE_UNDEFINED_FUNCTION,
+          psprintf("%s has been dropped or changed through another gateway", NameOf(*record)),
+          "The statement uses it by way of something that only this gateway has. Make that again.");
+  }
+  const bool is_of_serial =
+      record->as_of >= epoch.saved_serial() && record->as_of <= epoch.cluster_version();
+  return is_of_serial || record->stamp == WantedOf(*record, epoch).stamp
+             ? Standing::kExact
+             : OfDiffering(*record, epoch);
+}
+
+SavedRecord AwaitCopy(const SavedRecord& known, const Snapshot& epoch) {
+  if (StandingOf(known, epoch) != Standing::kBehind) return known;
+  AwaitLocalCommits(known.token);
   const auto deadline = Snapshot::Clock::now() + kPatience;
   for (;; PauseForGateway()) {
-    const std::optional<SavedRecord> latest = FindSavedRecord(stale.address);
-    if (IsCurrent(latest, epoch)) return *latest;
+    const std::optional<SavedRecord> latest = FindSavedRecord(known.address);
+    if (StandingOf(latest, epoch) != Standing::kBehind) return *latest;
     // The gateway is waiting for this transaction's lock.
     if (!latest || latest->form != WantedOf(*latest, epoch).form ||
-        (stale.address.classId == RelationRelationId &&
-         CheckRelationOidLockedByMe(stale.address.objectId, RowShareLock, /*orstronger=*/true)) ||
+        (known.address.classId == RelationRelationId &&
+         CheckRelationOidLockedByMe(known.address.objectId, RowShareLock, /*orstronger=*/true)) ||
         IsInTheWay())
-      RaiseChanged(stale);
+      RaiseChanged(known);
     if (Snapshot::Clock::now() > deadline) {
       Raise(ERRCODE_CONNECTION_FAILURE,
-            psprintf("this gateway has not taken up the last change of %s", NameOf(stale)),
+            psprintf("this gateway has not taken up the last change of %s", NameOf(known)),
             "Use another gateway. This one's log says what is in its way.");
     }
   }
 }
 
-bool Align(const SavedRecord& latest, ::Snapshot snapshot, Snapshot& epoch, bool may_renew) {
-  epoch.PinVersion();
-  const std::optional<SavedRecord> seen = FindSavedRecord(latest.address, snapshot);
-  if (IsCurrent(seen, epoch)) return false;
-  const SavedRecord current = IsCurrent(latest, epoch) ? latest : AwaitCopy(latest, epoch);
-  if (may_renew) return true;
-  // What was committed here after the snapshot was taken came after the transaction began.
-  if (current.is_copy || (seen && seen->as_of < WantedOf(*seen, epoch).withdrawn_version))
-    RaiseChanged(current);
-  return false;
+// What was committed here after the snapshot was taken came after the transaction began.
+std::uint64_t LastVersionOf(const std::optional<SavedRecord>& seen, const SavedRecord& known,
+                            const Snapshot& epoch) {
+  const std::optional<std::uint64_t> next = NextLocalChange(known.address, seen);
+  if (!next || (seen && seen->as_of < WantedOf(*seen, epoch).withdrawn_version))
+    RaiseChanged(known);
+  return *next - 1;
 }
 
-// For what is read from the catalogs, and so under no snapshot.
-void AlignDefinitions(Oid catalog, std::uint32_t hash, Snapshot& epoch) {
-  for (const SavedRecord& record : FindSavedRecords(catalog, hash, nullptr)) {
-    epoch.PinVersion();
-    if (!IsCurrent(record, epoch)) AwaitCopy(record, epoch);
+Standing StandingOfSchema(const char* token, ::Snapshot snapshot, const Snapshot& epoch,
+                          int& pauses) {
+  WantedSchema& wanted = WantedOfSchema(token, epoch);
+  const std::pair key(snapshot->xmax, snapshot->xcnt);
+  if (wanted.is_given_up || wanted.exact_under == key) return Standing::kExact;
+  const auto standing_under = [&](::Snapshot chosen) {
+    Standing all = Standing::kExact;
+    for (const SavedRecord& record : SavedRecordsOfSchema(token, chosen)) {
+      if (record.address.classId == RelationRelationId && record.was == nullptr &&
+          !record.has_problem && !wanted.stamps.contains(record.stamp))
+        all = std::max(all, OfDiffering(record, epoch));
+    }
+    return all;
+  };
+  const Standing standing = standing_under(snapshot);
+  if (standing == Standing::kExact) wanted.exact_under = key;
+  if (standing == Standing::kBehind) AwaitLocalCommits(token);
+  while (standing != Standing::kExact) {
+    wanted.is_given_up = --pauses < 0 || IsInTheWay();
+    if (wanted.is_given_up) return Standing::kExact;
+    if (standing_under(nullptr) != Standing::kBehind) break;
+    PauseForGateway();
   }
-}
-
-Snapshot& EpochOfUtility() { return **Own<std::shared_ptr<Snapshot>>(SnapshotForNewStatement()); }
-
-bool MayBeSaved(Oid relation) {
-  if (relation < FirstNormalObjectId) return false;
-  const Oid schema = get_rel_namespace(relation);
-  return schema != PG_PUBLIC_NAMESPACE && !isTempNamespace(schema);
-}
-
-// The gateway's own session must never wait for the gateway. A worker has its leader's snapshot.
-bool IsExempt() { return MyProcPort == nullptr || IsGatewaysOwn() || IsInParallelMode(); }
-
-}  // namespace
-
-bool AlignSavedObjects(const PlannedStmt& plan, ::Snapshot snapshot, Snapshot& epoch,
-                       bool may_renew) {
-  if (IsExempt()) return false;
-  bool must_renew = false;
-  for (const ListCell& cell : Cells(plan.relationOids)) {
-    if (!MayBeSaved(cell.oid_value)) continue;
-    AlignDefinitions(NamespaceRelationId, HashOfObject(get_rel_namespace(cell.oid_value)), epoch);
-    if (const auto record =
-            FindSavedRecord({.classId = RelationRelationId, .objectId = cell.oid_value}))
-      must_renew |= Align(*record, snapshot, epoch, may_renew);
-  }
-  for (const auto* item : Each<PlanInvalItem>(plan.invalItems)) {
-    if (item->cacheId == PROCOID) AlignDefinitions(ProcedureRelationId, item->hashValue, epoch);
-  }
-  return must_renew;
-}
-
-void CheckSavedTable(Oid relation) {
-  if (IsExempt() || !MayBeSaved(relation)) return;
-  const auto record = FindSavedRecord({.classId = RelationRelationId, .objectId = relation});
-  if (record) Align(*record, GetActiveSnapshot(), EpochOfUtility(), /*may_renew=*/false);
-}
-
-void CheckSavedProcedure(Oid procedure) {
-  // The procedure may commit and go on for long, so it must not keep this version.
-  if (IsExempt()) return;
-  MemoryContext memory =
-      AllocSetContextCreate(CurrentMemoryContext, "shellcube call", ALLOCSET_SMALL_SIZES);
-  InContext(memory, [&] {
-    AlignDefinitions(ProcedureRelationId, HashOfObject(procedure), *Own<Snapshot>());
-    return true;
-  });
-  MemoryContextDelete(memory);
+  return standing;
 }
 
 }  // namespace shellcube::postgres

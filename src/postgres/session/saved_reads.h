@@ -1,22 +1,32 @@
-// Keeps a statement from reading this gateway's copy of a saved object while that is out of date.
+// Compares this gateway's copies of saved objects with what a version of the cluster has.
 //
-// A commit waits for the other gateways, so this matters only on one that it has failed to reach,
-// in the moment before it returns, and after a withdrawal.
+// A commit waits for the other gateways, so a copy is behind only on one that it has failed to
+// reach, in the moment before it returns, and after a withdrawal.
+// Each function requires that `epoch` has a version.
 #pragma once
 
+#include "postgres/session/saved_records.h"
 #include "postgres/session/snapshot.h"
 
 namespace shellcube::postgres {
 
-// If the plan uses saved objects, pins `epoch`, and makes sure that `snapshot` has each as of that
-// version or later, or else raises. With `may_renew` it waits until a new snapshot would have them,
-// and says whether one must be taken.
-bool AlignSavedObjects(const PlannedStmt& plan, ::Snapshot snapshot, Snapshot& epoch,
-                       bool may_renew);
+// Of several copies, the greatest counts.
+enum class Standing : std::uint8_t { kExact, kAhead, kBehind };
 
-// The same for a table that is read without a plan, under the active snapshot.
-void CheckSavedTable(Oid relation);
-// And for one that is about to be called.
-void CheckSavedProcedure(Oid procedure);
+// One that has no record is behind. Raises for a former, which never will catch up.
+Standing StandingOf(const std::optional<SavedRecord>& record, const Snapshot& epoch);
+
+// Gives the object's latest record once that isn't behind, or raises.
+SavedRecord AwaitCopy(const SavedRecord& known, const Snapshot& epoch);
+
+// For a copy that is behind under a snapshot that must stay: the last version that had what the
+// snapshot has. Raises if the change may have been acknowledged before the snapshot was taken.
+std::uint64_t LastVersionOf(const std::optional<SavedRecord>& seen, const SavedRecord& known,
+                            const Snapshot& epoch);
+
+// Of all the relations that the snapshot has in a user's or a group's schemas. It waits for those
+// that are behind, but takes them for exact once it has used up `pauses`, or if it is in their way.
+Standing StandingOfSchema(const char* token, ::Snapshot snapshot, const Snapshot& epoch,
+                          int& pauses);
 
 }  // namespace shellcube::postgres

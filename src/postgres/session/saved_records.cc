@@ -54,6 +54,33 @@ SavedRecord RecordIn(HeapTuple row, TupleDesc columns) {
   return record;
 }
 
+// With SnapshotAny, every version of a row that some snapshot may still need.
+void ForEachRow(const char* index, ScanKeyData& key, ::Snapshot snapshot,
+                absl::FunctionRef<void(HeapTuple, TupleDesc)> visit) {
+  const Oid table = SavedRecordsTable();
+  if (!OidIsValid(table)) return;
+  Relation records = table_open(table, AccessShareLock);
+  const bool is_any = snapshot == SnapshotAny;
+  if (!is_any) snapshot = RegisterSnapshot(snapshot != nullptr ? snapshot : GetLatestSnapshot());
+  // A scan under the snapshot itself would make unrelated serializable transactions conflict.
+  SysScanDesc scan = systable_beginscan(
+      records, Private(index), true, IsolationIsSerializable() ? SnapshotAny : snapshot, 1, &key);
+  while (HeapTuple row = systable_getnext(scan)) {
+    if (table_tuple_satisfies_snapshot(records, scan->slot, snapshot))
+      visit(row, RelationGetDescr(records));
+  }
+  systable_endscan(scan);
+  if (!is_any) UnregisterSnapshot(snapshot);
+  table_close(records, AccessShareLock);
+}
+
+void ForEachRowWithHash(std::uint32_t hash, ::Snapshot snapshot,
+                        absl::FunctionRef<void(HeapTuple, TupleDesc)> visit) {
+  ScanKeyData key;
+  ScanKeyInit(&key, kHash, BTEqualStrategyNumber, F_INT4EQ, UInt32GetDatum(hash));
+  ForEachRow("saved_by_hash", key, snapshot, visit);
+}
+
 }  // namespace
 
 Oid SavedRecordsTable() { return Private("saved"); }
@@ -64,24 +91,10 @@ std::uint32_t HashOfObject(Oid object) {
 
 Vector<SavedRecord> FindSavedRecords(Oid catalog, std::uint32_t hash, ::Snapshot snapshot) {
   Vector<SavedRecord> found;
-  const Oid table = SavedRecordsTable();
-  if (!OidIsValid(table)) return found;
-  ScanKeyData key;
-  ScanKeyInit(&key, kHash, BTEqualStrategyNumber, F_INT4EQ, UInt32GetDatum(hash));
-  Relation records = table_open(table, AccessShareLock);
-  snapshot = RegisterSnapshot(snapshot != nullptr ? snapshot : GetLatestSnapshot());
-  // A scan under the snapshot itself would make unrelated serializable transactions conflict.
-  SysScanDesc scan =
-      systable_beginscan(records, Private("saved_by_hash"), true,
-                         IsolationIsSerializable() ? SnapshotAny : snapshot, 1, &key);
-  while (HeapTuple row = systable_getnext(scan)) {
-    if (!table_tuple_satisfies_snapshot(records, scan->slot, snapshot)) continue;
-    const SavedRecord record = RecordIn(row, RelationGetDescr(records));
+  ForEachRowWithHash(hash, snapshot, [&](HeapTuple row, TupleDesc columns) {
+    const SavedRecord record = RecordIn(row, columns);
     if (record.address.classId == catalog) found.push_back(record);
-  }
-  systable_endscan(scan);
-  UnregisterSnapshot(snapshot);
-  table_close(records, AccessShareLock);
+  });
   return found;
 }
 
@@ -91,6 +104,38 @@ std::optional<SavedRecord> FindSavedRecord(const ObjectAddress& address, ::Snaps
     if (record.address.objectId == address.objectId) return record;
   }
   return std::nullopt;
+}
+
+Vector<SavedRecord> SavedRecordsOfSchema(const char* token, ::Snapshot snapshot) {
+  Vector<SavedRecord> found;
+  ScanKeyData key;
+  ScanKeyInit(&key, kToken, BTEqualStrategyNumber, F_TEXTEQ, CStringGetTextDatum(token));
+  ForEachRow("saved_token_idx", key, snapshot,
+             [&](HeapTuple row, TupleDesc columns) { found.push_back(RecordIn(row, columns)); });
+  return found;
+}
+
+std::optional<std::uint64_t> NextLocalChange(const ObjectAddress& address,
+                                             const std::optional<SavedRecord>& seen) {
+  std::optional<std::uint64_t> next;
+  bool has_copy = false;
+  // A dead row's long values may be gone.
+  ForEachRowWithHash(HashOfObject(address.objectId), SnapshotAny,
+                     [&](HeapTuple row, TupleDesc columns) {
+                       bool is_null = false;
+                       const auto value = [&](Column column) {
+                         return heap_getattr(row, column, columns, &is_null);
+                       };
+                       const std::uint64_t as_of = DatumGetUInt64(value(kAsOf));
+                       if (DatumGetObjectId(value(kCatalog)) != address.classId ||
+                           DatumGetObjectId(value(kObject)) != address.objectId ||
+                           as_of <= (seen ? seen->as_of : 0) ||
+                           (seen && DatumGetUInt64(value(kStamp)) == seen->stamp))
+                         return;
+                       has_copy |= DatumGetBool(value(kIsCopy));
+                       next = std::min(next.value_or(as_of), as_of);
+                     });
+  return has_copy ? std::nullopt : next;
 }
 
 void LockSavedSchema(std::string_view token, LOCKMODE mode) {

@@ -37,6 +37,14 @@ Vector<SavedRecord> FindSavedRecords(Oid catalog, std::uint32_t hash, ::Snapshot
 std::optional<SavedRecord> FindSavedRecord(const ObjectAddress& address,
                                            ::Snapshot snapshot = nullptr);
 
+// All that belong to the schemas of a user or a group.
+Vector<SavedRecord> SavedRecordsOfSchema(const char* token, ::Snapshot snapshot);
+
+// The version of the object's first change after `seen`, if all since were made on this gateway.
+// Requires: a snapshot that has `seen` is still in use.
+std::optional<std::uint64_t> NextLocalChange(const ObjectAddress& address,
+                                             const std::optional<SavedRecord>& seen);
+
 // Held from before a change of the schema is sent to the cluster until it has committed here.
 void LockSavedSchema(std::string_view token, LOCKMODE mode);
 // Returns once no such commit that has begun is still under way.

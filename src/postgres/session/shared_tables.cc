@@ -3,8 +3,8 @@
 #include "gateway/shown_version.h"
 #include "gateway/view_label.h"
 #include "postgres/nodes.h"
+#include "postgres/session/epochs.h"
 #include "postgres/session/rights.h"
-#include "postgres/session/saved_reads.h"
 #include "postgres/session/saved_records.h"
 
 extern "C" {
@@ -170,28 +170,8 @@ bool SeesLastFill(Oid relation, ::Snapshot snapshot) {
   return sees_it;
 }
 
-void Renew(QueryDesc& query) {
-  PushCopiedSnapshot(GetTransactionSnapshot());
-  GetActiveSnapshot()->curcid = query.snapshot->curcid;
-  UnregisterSnapshot(std::exchange(query.snapshot, RegisterSnapshot(GetActiveSnapshot())));
-  PopActiveSnapshot();
-}
-
-// Which tables its functions will read isn't known, so it waits for no large one's fill.
-bool AlignForFunctions(QueryDesc& query, Snapshot& epoch) {
-  if (epoch.serial_at_start ||
-      !std::ranges::contains(Each<PlanInvalItem>(query.plannedstmt->invalItems), kCallsReader,
-                             &PlanInvalItem::hashValue) ||
-      GetForeignServerByName("shellcube", /*missing_ok=*/true) == nullptr)
-    return false;
-  Snapshot::Look();
-  const std::uint64_t wanted = epoch.serial_at_start.emplace(Snapshot::Latest().access_serial);
-  const char* seen = VersionSeenBy(query.snapshot);
-  if ((seen != nullptr ? strtou64(seen, nullptr, 10) : 0) >= wanted) return false;
-  AwaitSerial(wanted);
-  Renew(query);
-  return true;
-}
+// The gateway's own session must never wait for the gateway. A worker has its leader's snapshot.
+bool IsExempt() { return MyProcPort == nullptr || IsGatewaysOwn(); }
 
 }  // namespace
 
@@ -232,18 +212,31 @@ bool AwaitSharedTable(const char* group, const char* name, std::uint64_t serial)
   }
 }
 
+bool CallsReader(const PlannedStmt& plan) {
+  return std::ranges::contains(Each<PlanInvalItem>(plan.invalItems), kCallsReader,
+                               &PlanInvalItem::hashValue);
+}
+
+// Which tables its functions will read isn't known, so it waits for no large one's fill.
+bool AlignForFunctions(QueryDesc& query, Snapshot& epoch) {
+  if (IsExempt() || epoch.serial_at_start || !CallsReader(*query.plannedstmt) ||
+      GetForeignServerByName("shellcube", /*missing_ok=*/true) == nullptr)
+    return false;
+  Snapshot::Look();
+  const std::uint64_t wanted = epoch.serial_at_start.emplace(Snapshot::Latest().access_serial);
+  const char* seen = VersionSeenBy(query.snapshot);
+  if ((seen != nullptr ? strtou64(seen, nullptr, 10) : 0) >= wanted) return false;
+  AwaitSerial(wanted);
+  RenewSnapshot(query);
+  return true;
+}
+
 bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew) {
+  if (IsExempt()) return false;
   const auto reads = Each<RTEPermissionInfo>(query.plannedstmt->permInfos);
-  // The gateway's own session must never wait for the gateway. A worker has its leader's snapshot.
-  if (MyProcPort == nullptr || IsGatewaysOwn()) return false;
-  bool is_renewed = may_renew && AlignForFunctions(query, epoch);
-  if (AlignSavedObjects(*query.plannedstmt, query.snapshot, epoch, may_renew)) {
-    Renew(query);
-    is_renewed = true;
-  }
   Vector<SharedTable> tables;
   if (ReadsStatistics(*query.plannedstmt)) tables = ReadableSharedTables();
-  if (tables.empty() && !ReadsShared(*query.plannedstmt)) return is_renewed;
+  if (tables.empty() && !ReadsShared(*query.plannedstmt)) return false;
   epoch.PinVersion();
   const std::uint64_t wanted =
       may_renew
@@ -279,7 +272,7 @@ bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew) {
                  quote_qualified_identifier(group, name)),
         "It keeps trying, and its log says what is in its way. Try again, or use another gateway.");
   }
-  if (is_behind && may_renew) Renew(query);
+  if (is_behind && may_renew) RenewSnapshot(query);
   for (const auto* read : reads) {
     if (IsSharedTable(read)) CheckSnapshotHas(read->relid, query.snapshot);
   }
@@ -289,7 +282,7 @@ bool AlignSharedTables(QueryDesc& query, Snapshot& epoch, bool may_renew) {
           "transaction began",
           "Run it again.");
   }
-  return is_behind || is_renewed;
+  return is_behind;
 }
 
 }  // namespace shellcube::postgres

@@ -126,10 +126,22 @@ std::shared_ptr<Snapshot> Snapshot::WithPresentDrafts(std::shared_ptr<Snapshot> 
   return other;
 }
 
-Snapshot::~Snapshot() {
-  if (!present_.tables) return;
+Snapshot::~Snapshot() { Unpin(); }
+
+void Snapshot::Unpin() {
+  if (!std::exchange(present_.tables, nullptr)) return;
   if (--pins == 0) mapped.clear();
   Release(connection_, version_);
+}
+
+void Snapshot::PinAnew() {
+  Unpin();
+  PinVersion();
+}
+
+bool Snapshot::HasSameFacts(const Snapshot& other) const {
+  return present_.epoch == other.present_.epoch &&
+         (!read_.tables || read_.release == CurrentSettings().release);
 }
 
 void Snapshot::Pin() {
@@ -192,6 +204,7 @@ void Snapshot::PinVersion() {
     known.asked = asked;
   }
   version_ = pin.version();
+  cluster_version_ = pin.base();
   erasure_serial_ = pin.erasure_serial();
   access_serial_ = pin.access_serial();
   saved_serial_ = pin.saved_serial();

@@ -1,6 +1,7 @@
 // One pinned version of the cluster: its tables, their dictionaries, and requests against them.
 #pragma once
 
+#include <limits>
 #include <map>
 
 #include "postgres/server.h"
@@ -51,6 +52,18 @@ bool IsDerived(Oid relation);
 // Null if it is not among them, or if the gateway has set that foreign table aside.
 const FactTable* FindTable(const FactTables& tables, Oid relation);
 
+// The versions at which all of some tables' rows are known to have stood.
+struct Versions {
+  std::uint64_t first = 0;
+  std::uint64_t last = std::numeric_limits<std::uint64_t>::max();
+};
+
+// What has been read beside one snapshot of PostgreSQL's: see session/one_version.h.
+struct VersionsRead {
+  Versions local;  // Tables that were last changed on this gateway.
+  Versions others;
+};
+
 struct Outcome {
   const pb::BackendReply* reply;
   const query::Answer* answer;  // In the current memory context. Null if failed or only planned.
@@ -90,11 +103,19 @@ class Snapshot {
   // Only the first half, which is enough for the next four.
   void PinVersion();
 
+  [[nodiscard]] bool is_pinned() const { return present_.tables != nullptr || base_ != nullptr; }
+  // Gives up its version for the newest. Requires: nothing has been read at it.
+  void PinAnew();
+  // Whether both give the session the same facts. Requires: both have a version.
+  [[nodiscard]] bool HasSameFacts(const Snapshot& other) const;
+
   // The rights of this serial or later have none of the shared rows that the version has lost.
   [[nodiscard]] std::uint64_t erasure_serial() const { return erasure_serial_; }
   [[nodiscard]] std::uint64_t access_serial() const { return access_serial_; }
   [[nodiscard]] std::uint64_t saved_serial() const { return saved_serial_; }
+  // The number by which requests name it, which with drafts is not the cluster's own.
   [[nodiscard]] std::uint64_t version() const { return version_; }
+  [[nodiscard]] std::uint64_t cluster_version() const { return cluster_version_; }
   [[nodiscard]] bool has_drafts() const { return step_ != 0; }
   [[nodiscard]] bool reads_release() const { return !read_.release.empty(); }
   [[nodiscard]] std::uint64_t epoch() const { return read_.epoch; }
@@ -110,6 +131,13 @@ class Snapshot {
   // The newest access serial as its statement began, if that calls a function. It needs no pin.
   std::optional<std::uint64_t> serial_at_start;
 
+  // What session/one_version.cc keeps. It is the same whatever the drafts.
+  struct Readings {
+    std::shared_ptr<Snapshot> later;  // For statements within its own that have newer snapshots.
+    std::map<std::pair<TransactionId, std::uint32_t>, VersionsRead> by_snapshot;
+  };
+  [[nodiscard]] Readings& readings() { return base_ ? base_->readings_ : readings_; }
+
  private:
   struct Facts {
     std::string release;  // Empty for the present.
@@ -117,17 +145,20 @@ class Snapshot {
     std::shared_ptr<const FactTables> tables;
   };
 
+  void Unpin();
   [[nodiscard]] const Facts& OpenRelease(const char* name) const;
 
   std::shared_ptr<Snapshot> base_;  // If set, this one takes its version.
   std::uint64_t step_ = 0;
   std::uint64_t connection_ = 0;
   std::uint64_t version_ = 0;
+  std::uint64_t cluster_version_ = 0;
   std::uint64_t erasure_serial_ = 0;
   std::uint64_t access_serial_ = 0;
   std::uint64_t saved_serial_ = 0;
   Facts present_;
   Facts read_;
+  Readings readings_;
 };
 
 }  // namespace shellcube::postgres

@@ -4,6 +4,7 @@
 #include "postgres/session/audit.h"
 #include "postgres/session/changed_columns.h"
 #include "postgres/session/epochs.h"
+#include "postgres/session/one_version.h"
 #include "postgres/session/rights.h"
 #include "postgres/session/shared_tables.h"
 
@@ -67,7 +68,8 @@ const Snapshot& Read(Statement& statement) {
   const auto since = Snapshot::Clock::now();
   statement.snapshot->Pin();
   ConfirmRights(statement, since);
-  if (statement.query != nullptr) CheckNamesAreCurrent(*statement.query->plannedstmt);
+  if (statement.query != nullptr)
+    CheckNamesAreCurrent(*statement.query->plannedstmt, *statement.snapshot);
   AuditQuery(statement.query, running_with_text, statement.snapshot->epoch());
   statement.has_read = statement.audited = true;
   return *statement.snapshot;
@@ -109,13 +111,19 @@ bool IsCursorOverFunction(const PlannedStmt& plan) {
          plan.invalItems != NIL;
 }
 
+// Brings PostgreSQL's snapshot and the cluster's into step, and says whether the first is new.
+bool Align(QueryDesc& query) {
+  const auto epoch = []() -> Snapshot& { return *SnapshotForNewStatement(); };  // Its scope's.
+  const bool may_renew = !IsolationUsesXactSnapshot() && !IsAnothersSnapshot(query.snapshot);
+  for (bool is_renewed = may_renew && AlignForFunctions(query, epoch());; is_renewed = true) {
+    is_renewed |= AlignSavedObjects(query, may_renew);
+    if (!AlignSharedTables(query, epoch(), may_renew)) return is_renewed;
+  }
+}
+
 void StartStatement(QueryDesc* query, int flags) {
   const bool is_renewed =
-      (flags & EXEC_FLAG_EXPLAIN_ONLY) == 0 && Entered([&] {
-        Snapshot& epoch = *SnapshotForNewStatement();  // Its scope keeps it.
-        return AlignSharedTables(
-            *query, epoch, !IsolationUsesXactSnapshot() && !IsAnothersSnapshot(query->snapshot));
-      });
+      (flags & EXEC_FLAG_EXPLAIN_ONLY) == 0 && Entered([&] { return Align(*query); });
   UnderSnapshotOf(query, is_renewed, [&] { next_start(query, flags); });
   Entered([&] {
     return InContext(query->estate->es_query_cxt, [&] {
