@@ -52,13 +52,11 @@ CTEST = env ctest --test-dir "$(BUILD)" --output-on-failure --parallel $$(nproc)
 PYTEST = env pytest --numprocesses auto -m $(1) $(ARGS) $(if $(ARGS),|| [ $$? = 5 ])
 
 test-busy: build-all
-	@$(CTEST) --exclude-regex '$(QUIET_UNITS)'
-	@$(call PYTEST,'not quiet')
+	@$(CTEST) --exclude-regex '$(QUIET_UNITS)'; units=$$?; $(call PYTEST,'not quiet') && exit $$units
 
 # Those with limits on memory or time, which other work on the machine could make them miss.
 test-quiet: build-all
-	@$(CTEST) --tests-regex '$(QUIET_UNITS)'
-	@$(call PYTEST,quiet)
+	@$(CTEST) --tests-regex '$(QUIET_UNITS)'; units=$$?; $(call PYTEST,quiet) && exit $$units
 
 earlier: environment ## Builds earlier releases, so that the tests can upgrade from them
 	@scripts/earlier.sh build-earlier

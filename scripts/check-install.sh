@@ -14,12 +14,16 @@ tar -xf "$top"/checkout/dist/shellcube-*.tar.gz -C "$top/unpacked" --strip-compo
 rm -rf "$top/checkout"
 
 status=0
+failed() {
+  echo "Failed: $1, on $(basename "$prefix")" >&2
+  status=1
+}
 for prefix in "$top/installed" "$top/unpacked"; do
-  env -i PATH=/usr/bin:/bin scripts/demo.sh "$prefix/bin" "$prefix-demo" || status=1
+  env -i PATH=/usr/bin:/bin scripts/demo.sh "$prefix/bin" "$prefix-demo" || failed "the demo"
   python -c 'import sys, urllib.request as web; web.urlopen(sys.stdin.read().split()[-1])' \
-    < "$prefix-demo/explorer.log" || status=1
-  kill "$(cat "$prefix-demo/explorer.pid")" || status=1
-  "$prefix/bin/shellcube" down --cluster "$prefix-demo/cluster" || status=1
-  SHELLCUBE_BIN="$prefix/bin" pytest --quiet tests/cluster/test_tutorial.py || status=1
+    < "$prefix-demo/explorer.log" || failed "the explorer's page"
+  kill "$(cat "$prefix-demo/explorer.pid")" || failed "stopping the explorer"
+  "$prefix/bin/shellcube" down --cluster "$prefix-demo/cluster" || failed "stopping the cluster"
+  SHELLCUBE_BIN="$prefix/bin" pytest --quiet tests/cluster/test_tutorial.py || failed "the tutorial"
 done
 exit $status

@@ -58,6 +58,7 @@ finish() {
   for report in "$reports"/*; do
     [ -f "$report" ] || continue
     head -n 100 "$report"
+    echo "Failed: $report: $(grep -m 1 -E '^SUMMARY: |runtime error: ' "$report")"
     status=1
   done
   exit $status
