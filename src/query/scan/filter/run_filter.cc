@@ -271,8 +271,9 @@ void RunFilter::BindMeasure(const fragment::MeasureView& measure) {
   const bool is_wide = measure.width == 8;
   const std::uint64_t base = is_wide ? 0 : measure.base;
   const std::uint64_t step = is_wide ? 1 : measure.step;
-  const auto element_of = [&](std::int64_t stored) -> Int128 {
-    return is_wide ? Int128{stored} : Int128{(stored - base) / step};
+  // NULL's element is a step below the least value, so its distance from a value may pass 64 bits.
+  const auto element_of = [&, low = static_cast<std::uint64_t>(measure.low)](std::int64_t stored) {
+    return is_wide ? Int128{stored} : Int128{(low - base) / step} + ((stored - low) / step);
   };
   const auto value_of = [&](Int128 element) {
     const auto stored = static_cast<std::int64_t>(base + (step * element));
