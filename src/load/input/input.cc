@@ -1,6 +1,7 @@
 #include "load/input/input.h"
 
 #include <arrow/io/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <format>
@@ -48,12 +49,14 @@ class LocalStorage : public Storage {
   }
 
   Result<Stamp> StampOf(const fs::path& file) override {
-    std::error_code error;
-    const std::uint64_t bytes = fs::file_size(file, error);
-    if (error) return CannotRead(file, error);
-    const fs::file_time_type modified = fs::last_write_time(file, error);
-    if (error) return CannotRead(file, error);
-    return Stamp{.bytes = bytes, .version = std::to_string(modified.time_since_epoch().count())};
+    struct stat status{};
+    if (stat(file.c_str(), &status) != 0) return CannotRead(file, {errno, std::generic_category()});
+    // A program can set the first time back, but not the second. Inode numbers don't last on some
+    // mounted stores.
+    return Stamp{
+        .bytes = static_cast<std::uint64_t>(status.st_size),
+        .version = std::format("{}.{} {}.{}", status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
+                               status.st_ctim.tv_sec, status.st_ctim.tv_nsec)};
   }
 
   Result<InputFile> Open(const fs::path& file) override {

@@ -17,7 +17,7 @@ namespace shellcube::load {
 
 enum class PathKind : std::uint8_t { kMissing, kFile, kFolder, kOther };
 
-// Differs once a file has been written to.
+// Differs once a file has been written to or replaced.
 struct Stamp {
   std::uint64_t bytes = 0;
   std::string version;
