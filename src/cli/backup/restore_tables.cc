@@ -22,9 +22,27 @@
 namespace shellcube::cli {
 namespace {
 
-// Analysts' tables go with their users, and keep their ids. One that an analyst has made or changed
-// in this cluster stays. Only the others have a first epoch, which is that of their restore.
-void TakeDerived(const pb::Backup& backup, const Sequel& sequel, pb::State& state) {
+// A source that isn't restored, as one that is newer than the epoch, has no withdrawal repeated.
+void EraseForAbsentSources(const Sequel& sequel, pb::Table& table, pb::State& state) {
+  const auto is_absent_source = [&](const pb::ErasureRecord& record) {
+    return cluster::IsSameEntity(record.entity(), table.schema().entity()) &&
+           std::ranges::any_of(table.derived().sources(), [&](const pb::DerivedSource& source) {
+             return source.uid() == record.uid() && source.schema().name() == record.table() &&
+                    cluster::FindSource(state, source) == nullptr;
+           });
+  };
+  for (const pb::Backup& notice : sequel.notices) {
+    for (const auto* records : {&notice.withdrawn(), &notice.dropped_tables()}) {
+      for (const pb::ErasureRecord& record : *records | std::views::filter(is_absent_source))
+        cluster::MarkEntities(state, table, record.withdrawn());
+    }
+  }
+}
+
+// Analysts' tables go with their users, so they are the latest backup's, and keep their ids. One
+// that an analyst has made or changed in this cluster stays. Only the others have a first epoch,
+// which is that of their restore.
+void TakeDerived(const Sequel& sequel, pb::State& state) {
   const auto has_owner = [&](const pb::Table& table) {
     return std::ranges::contains(sequel.latest.users(), table.derived().owner(),
                                  &pb::User::token) ||
@@ -34,11 +52,14 @@ void TakeDerived(const pb::Backup& backup, const Sequel& sequel, pb::State& stat
   erase_if(*state.mutable_tables(), [&](const pb::Table& own) {
     return own.has_derived() && (own.first_epoch() != 0 || !has_owner(own));
   });
-  for (const pb::Table& saved : cluster::DerivedTables(backup) | std::views::filter(has_owner)) {
+  for (const pb::Table& saved :
+       cluster::DerivedTables(sequel.latest) | std::views::filter(has_owner)) {
     if (std::ranges::none_of(cluster::DerivedTables(state), [&](const pb::Table& own) {
           return own.id() == saved.id() || own.schema().name() == saved.schema().name();
         })) {
-      (*state.add_tables() = saved).set_first_epoch(state.epoch() + 1);
+      pb::Table& table = *state.add_tables() = saved;
+      table.set_first_epoch(state.epoch() + 1);
+      EraseForAbsentSources(sequel, table, state);
     } else {
       std::println(stderr, "note: the cluster keeps its own table {}", saved.schema().name());
     }
@@ -218,7 +239,7 @@ Result<Prepared> Prepare(net::Network& network, const cluster::Change& change,
   if (scope == Scope::kOneTable) LeaveOtherReleases(base, wanted);
   Prepared prepared = WithTables(base, wanted, scope);
   pb::State& state = prepared.state;
-  if (whose != RightsOf::kCluster) TakeDerived(backup, sequel, state);
+  if (whose != RightsOf::kCluster) TakeDerived(sequel, state);
   if (scope != Scope::kOneTable) SC_TRY(AddReleases(base, backup, sequel, state));
   MarkUnrelated(backup, sequel, state);
   if (whose == RightsOf::kSource) ForgetOutdone(sequel, state);
