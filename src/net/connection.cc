@@ -1,6 +1,7 @@
 #include "net/connection.h"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <asio/connect.hpp>
@@ -24,7 +25,6 @@ constexpr int kSilentPeerSeconds = 20;
 
 // What a short message may find ahead of it, here and again in the kernel.
 constexpr std::size_t kBatchBytes = 128 << 10;
-constexpr std::size_t kFirstReadBytes = 4 << 10;
 
 // The most that a thread encrypts for itself. It holds the lock meanwhile.
 constexpr std::size_t kShortBytes = 16 << 10;
@@ -51,6 +51,11 @@ void Tune(tcp::socket& socket) {
   set(IPPROTO_TCP, TCP_KEEPINTVL, kSilentPeerSeconds / 4);
 }
 
+bool HasHungUp(tcp::socket& socket) {
+  pollfd watched{.fd = socket.native_handle(), .events = POLLRDHUP};
+  return poll(&watched, 1, 0) > 0;
+}
+
 }  // namespace
 
 void SendFromThisThread() { sends_for_itself = true; }
@@ -67,7 +72,6 @@ Connection::Connection(std::shared_ptr<Loop> loop, tcp::socket socket, SSL_CTX& 
       server_(std::move(server)),
       address_(server_ ? loop_->directory->Choose(*server_) : "a client"),
       timer_(loop_->io),
-      received_(kFirstReadBytes, '\0'),
       inbox_(loop_->inbox_room),
       socket_(std::move(socket)),
       tls_(context, !server_, server_id),
@@ -76,7 +80,8 @@ Connection::Connection(std::shared_ptr<Loop> loop, tcp::socket socket, SSL_CTX& 
 void Connection::Serve(const Methods& methods) {
   methods_ = &methods;
   Enlist();
-  Begin();
+  Tune(socket_);
+  Read();
 }
 
 void Connection::Enlist() {
@@ -90,7 +95,7 @@ void Connection::Connect() {
   const auto connect = [this, self = shared_from_this()](const auto& endpoints) {
     asio::async_connect(socket_, endpoints, [this, self](std::error_code error, const auto&) {
       if (error) return Close(Unreachable(error.message()));
-      if (!closed_) Begin();
+      loop_->handshakes.Begin([self] { self->Begin(); });
     });
   };
   const auto [host, port] = SplitAddress(address_);
@@ -107,6 +112,7 @@ void Connection::Connect() {
 }
 
 void Connection::Begin() {
+  if (closed_) return;
   Tune(socket_);
   if (const Status started = Receive({}); !started) return Close(started.error());
   Read();
@@ -117,34 +123,50 @@ void Connection::Read() {
                                                        std::error_code error, std::size_t bytes) {
     if (closed_) return;
     if (error) return Close(Unreachable(error.message()));
-    if (const Status taken = Receive({received_.data(), bytes}); !taken) {
-      return Close(taken.error());
-    }
-    if (bytes == received_.size() && bytes < kBatchBytes) received_.resize(2 * bytes);
-    Read();
+    if (role_) return OnRead(bytes);
+    const auto step = [self, bytes] { self->OnRead(bytes); };
+    has_begun_handshake_ ? loop_->handshakes.Continue(step) : loop_->handshakes.Begin(step);
   });
+}
+
+void Connection::OnRead(std::size_t bytes) {
+  if (closed_) return;
+  // A server that was paused, or is far behind, finds thousands of these.
+  if (!server_ && !role_ && HasHungUp(socket_)) return Close(Unreachable("it has left"));
+  const std::string_view read(received_.data(), bytes);
+  const Status taken = Receive(bytes == received_.size() ? WithWhatFollows(read) : read);
+  taken ? Read() : Close(taken.error());
+}
+
+// The result lasts until the loop's next read.
+std::string_view Connection::WithWhatFollows(std::string_view first) {
+  std::string& all = loop_->long_read;
+  all.resize(kBatchBytes);
+  first.copy(all.data(), first.size());
+  const ssize_t more = recv(socket_.native_handle(), &all[first.size()], all.size() - first.size(),
+                            MSG_DONTWAIT);  // The next read will find a broken connection too.
+  return {all.data(), first.size() + std::max<ssize_t>(more, 0)};
 }
 
 Status Connection::Receive(std::string_view ciphertext) {
-  SC_TRY(Decrypt(ciphertext));
-  for (Incoming& message : arrived_) {
+  has_begun_handshake_ = true;
+  Arrivals arrived;
+  SC_TRY(Decrypt(ciphertext, arrived));
+  for (Incoming& message : arrived) {
     server_ ? OnReply(std::move(message)) : OnRequest(std::move(message));
   }
-  arrived_.clear();
   return {};
 }
 
-Status Connection::Decrypt(std::string_view ciphertext) {
+Status Connection::Decrypt(std::string_view ciphertext, Arrivals& arrived) {
   Lock lock(mutex_);
-  const Status received = tls_.Receive(ciphertext, [this](std::string_view plaintext) {
+  const Status received = tls_.Receive(ciphertext, [&](std::string_view plaintext) {
     last_heard_ = Clock::now();
-    return inbox_.Feed(plaintext,
-                       [this](Incoming message) { arrived_.push_back(std::move(message)); });
+    return inbox_.Feed(plaintext, [&](Incoming message) { arrived.push_back(std::move(message)); });
   });
   if (!received) {
     // The alert tells the peer why.
-    std::string alert;
-    tls_.TakeCiphertext(alert);
+    const std::string alert = tls_.TakeCiphertext();
     send(socket_.native_handle(), alert.data(), alert.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
     role_.reset();
     return std::unexpected(Unreachable(received.error().cause, received.error().remedy));
@@ -301,7 +323,7 @@ bool Connection::Seal() {
     tls_.Encrypt(plaintext);
     last_flush_ = Clock::now();
   }
-  tls_.TakeCiphertext(sending_);
+  tls_.TakeCiphertext().swap(sending_);  // Assigning an empty string would keep the memory.
   return flushing_ = !sending_.empty();
 }
 

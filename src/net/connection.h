@@ -4,7 +4,9 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
@@ -21,6 +23,7 @@
 #include "net/frames.h"
 #include "net/rpc.h"
 #include "net/tls.h"
+#include "net/turns.h"
 
 namespace shellcube::net {
 
@@ -60,7 +63,11 @@ struct Loop {
   std::atomic<Clock::duration> idle_timeout{std::chrono::days(1)};
   asio::io_context io{1};
   asio::executor_work_guard<asio::io_context::executor_type> work = asio::make_work_guard(io);
-  absl::flat_hash_set<std::shared_ptr<Connection>> connections;  // For its own thread.
+
+  // For its own thread.
+  absl::flat_hash_set<std::shared_ptr<Connection>> connections;
+  Turns handshakes{io};
+  std::string long_read;  // Its connections use this in turn, so that an idle one holds little.
 
   std::mutex mutex;  // Guards the rest.
   absl::flat_hash_map<Peer, std::shared_ptr<Connection>> clients;
@@ -94,12 +101,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   using Lock = std::unique_lock<std::mutex>;
+  using Arrivals = absl::InlinedVector<Incoming, 4>;
 
   void Enlist();
   void Begin();
   void Read();
+  void OnRead(std::size_t bytes);
+  [[nodiscard]] std::string_view WithWhatFollows(std::string_view first);
   Status Receive(std::string_view ciphertext);
-  Status Decrypt(std::string_view ciphertext);
+  Status Decrypt(std::string_view ciphertext, Arrivals& arrived);
   void OnRequest(Incoming request);
   void OnCancel(std::uint64_t id);
   void OnReply(Incoming reply);
@@ -119,14 +129,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const std::shared_ptr<Loop> loop_;
   const std::optional<Peer> server_;  // Set in a client.
   const std::string address_;         // At which a client seeks it.
+  bool has_begun_handshake_ = false;
   bool has_shaken_hands_ = false;
   const Methods* methods_ = nullptr;  // Set in a server.
   const Clock::time_point created_ = Clock::now();
   asio::steady_timer timer_;
   std::atomic<Clock::time_point> last_heard_ = Clock::time_point::min();
-  std::string received_;
+  std::array<char, 4096> received_{};  // Enough for most requests, and for a handshake's step.
   Inbox inbox_;
-  std::vector<Incoming> arrived_;
   std::string sending_;  // Goes with `flushing_`.
 
   std::mutex closing_;  // Keeps the socket open while another thread sends.

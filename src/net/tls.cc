@@ -1,5 +1,6 @@
 #include "net/tls.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <openssl/x509.h>
@@ -140,21 +141,46 @@ Result<std::shared_ptr<SSL_CTX>> TlsContext::Current() {
   return context_ = *loaded;
 }
 
+const BIO_METHOD* TlsSession::Wire::Method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "wire");
+    BIO_meth_set_read_ex(made, [](BIO* bio, char* out, std::size_t most, std::size_t* bytes) {
+      std::string_view& received = static_cast<Wire*>(BIO_get_data(bio))->received;
+      received.remove_prefix(*bytes = received.copy(out, most));
+      BIO_clear_retry_flags(bio);
+      if (*bytes == 0) BIO_set_retry_read(bio);
+      return *bytes == 0 ? 0 : 1;
+    });
+    BIO_meth_set_write_ex(
+        made, [](BIO* bio, const char* data, std::size_t size, std::size_t* bytes) {
+          static_cast<Wire*>(BIO_get_data(bio))->to_send.append(data, *bytes = size);
+          return 1;
+        });
+    BIO_meth_set_ctrl(made,
+                      [](BIO*, int order, auto...) { return order == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return made;
+  }();
+  return method;
+}
+
 TlsSession::TlsSession(SSL_CTX& context, bool is_server, std::optional<std::uint32_t> server_id)
     : ssl_(SSL_new(&context), SSL_free) {
   if (server_id) {
-    server_name_ = std::make_unique<std::string>(std::format("member-{}", *server_id));
-    is_server ? SSL_set_app_data(ssl_.get(), server_name_.get())
-              : SSL_set_tlsext_host_name(ssl_.get(), server_name_->c_str());
+    server_name_ = std::format("member-{}", *server_id);
+    is_server ? SSL_set_app_data(ssl_.get(), &server_name_)
+              : SSL_set_tlsext_host_name(ssl_.get(), server_name_.c_str());
   }
-  SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  BIO* bio = BIO_new(Wire::Method());
+  BIO_set_data(bio, &wire_);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_.get(), bio, bio);
   (is_server ? SSL_set_accept_state : SSL_set_connect_state)(ssl_.get());
 }
 
 Status TlsSession::Receive(std::string_view ciphertext,
                            absl::FunctionRef<Status(std::string_view)> deliver) {
-  BIO* input = SSL_get_rbio(ssl_.get());
-  BIO_write(input, ciphertext.data(), static_cast<int>(ciphertext.size()));
+  wire_.received = ciphertext;
+  const absl::Cleanup forget = [this] { wire_.received = {}; };
   if (!peer_role_) {
     ERR_clear_error();
     if (const int done = SSL_do_handshake(ssl_.get()); done != 1) return Check(done);
@@ -162,7 +188,7 @@ Status TlsSession::Receive(std::string_view ciphertext,
     peer_role_ = SC_TRY(RoleOf(*SSL_get0_peer_certificate(ssl_.get())));
   }
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;  // NOLINT(*-member-init)
-  while (BIO_ctrl_pending(input) != 0) {
+  while (!wire_.received.empty()) {
     const int bytes = SSL_read(ssl_.get(), record.data(), record.size());
     if (bytes <= 0) return Check(bytes);
     SC_TRY(deliver({record.data(), static_cast<std::size_t>(bytes)}));
@@ -171,17 +197,11 @@ Status TlsSession::Receive(std::string_view ciphertext,
 }
 
 void TlsSession::Encrypt(std::string_view plaintext) {
+  constexpr std::size_t kBytesAroundRecord = SSL3_RT_HEADER_LENGTH + 1 + EVP_GCM_TLS_TAG_LEN;
+  const std::size_t records = (plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH) + 1;
+  wire_.to_send.reserve(wire_.to_send.size() + plaintext.size() + (records * kBytesAroundRecord));
   const int bytes = static_cast<int>(plaintext.size());
   SC_CHECK(SSL_write(ssl_.get(), plaintext.data(), bytes) == bytes);
-}
-
-void TlsSession::TakeCiphertext(std::string& out) {
-  BIO* output = SSL_get_wbio(ssl_.get());
-  const std::size_t bytes = BIO_ctrl_pending(output);
-  out.resize_and_overwrite(bytes, [&](char* data, std::size_t) {
-    BIO_read(output, data, static_cast<int>(bytes));
-    return bytes;
-  });
 }
 
 Status TlsSession::Check(int returned) const {

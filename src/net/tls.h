@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <openssl/bio.h>
 #include <openssl/types.h>
 
 #include <array>
@@ -11,6 +12,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/error.h"
 #include "net/rpc.h"
@@ -41,22 +43,33 @@ class TlsSession {
  public:
   // The handshake fails if both ends give the server's id, and they differ.
   TlsSession(SSL_CTX& context, bool is_server, std::optional<std::uint32_t> server_id = {});
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
 
   // Advances the handshake, and then passes on what `ciphertext` decrypts to. A client starts by
   // receiving nothing.
   Status Receive(std::string_view ciphertext, absl::FunctionRef<Status(std::string_view)> deliver);
   // Requires: peer_role() is known.
   void Encrypt(std::string_view plaintext);
-  // Replaces `out` with what should be sent next.
-  void TakeCiphertext(std::string& out);
+  // What should be sent next.
+  [[nodiscard]] std::string TakeCiphertext() { return std::exchange(wire_.to_send, {}); }
 
   // Known once the handshake is over.
   [[nodiscard]] std::optional<Role> peer_role() const { return peer_role_; }
 
  private:
+  // OpenSSL reads and writes these in place. Its own memory buffers never shrink.
+  struct Wire {
+    static const BIO_METHOD* Method();
+
+    std::string_view received;  // Only during Receive.
+    std::string to_send;
+  };
+
   Status Check(int returned) const;
 
-  std::unique_ptr<std::string> server_name_;  // OpenSSL points to it.
+  Wire wire_;
+  std::string server_name_;  // OpenSSL points to it.
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   std::optional<Role> peer_role_;
 };

@@ -25,7 +25,7 @@ class ProtocolTest : public testing::Test {
     std::string sent;
     for (int turn = 0; turn < 4; ++turn) {
       outcomes.at(turn % 2) = ends.at(turn % 2).Receive(sent, [](auto) { return Status(); });
-      ends.at(turn % 2).TakeCiphertext(sent);
+      sent = ends.at(turn % 2).TakeCiphertext();
     }
     for (int end = 0; end < 2; ++end) {
       EXPECT_EQ(ends.at(end).peer_role().has_value(), outcomes.at(end).has_value());
