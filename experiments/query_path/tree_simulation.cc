@@ -186,7 +186,7 @@ double CacheSlowdown(Process& node, NodeId parcel) {
 
 using Reply = std::function<void(Gather::Report)>;
 RunPtr Start(int id, std::span<const Holders> parts, bool is_top, const Scan& scan,
-             std::function<void(int replies)> done);
+             const std::vector<NodeId>& silent, std::function<void(int replies)> done);
 void Advance(int id, const RunPtr& run, bool stop = false);
 
 void ServeParcels(int id, const Run& run, const Parts& parts, const JobPtr& job,
@@ -209,8 +209,9 @@ void ServeParcels(int id, const Run& run, const Parts& parts, const JobPtr& job,
   Submit(id, job);
 }
 
-void ServeBranch(int id, const Scan& scan, std::size_t branch, Job& job, const Reply& reply) {
-  const RunPtr run = Start(id, leaves[branch], false, scan, [=](int replies) {
+void ServeBranch(int id, const Scan& scan, std::size_t branch, Job& job, const Reply& reply,
+                 const std::vector<NodeId>& silent) {
+  const RunPtr run = Start(id, leaves[branch], false, scan, silent, [=](int replies) {
     const auto done = [=] {
       reply({.backlog = all[id].backlog, .stand_in_price = stand_in_price});
     };
@@ -248,9 +249,8 @@ void Send(int id, const RunPtr& run, const Gather::Send& send, bool is_first) {
   }
   Transmit(id, to, 500, lingers, [=] {
     if (job->cancelled) return;
-    for (const NodeId node : silent) all[to].tracker.OnRumour(node, now);
     for (const NodeTracker::News& known : news) all[to].tracker.OnNews(known, now);
-    run->is_top ? ServeBranch(to, run->scan, send.parts[0], *job, reply)
+    run->is_top ? ServeBranch(to, run->scan, send.parts[0], *job, reply, silent)
                 : ServeParcels(to, *run, send.parts, job, reply);
   });
 }
@@ -274,10 +274,11 @@ void Advance(int id, const RunPtr& run, bool stop) {
 }
 
 RunPtr Start(int id, std::span<const Holders> parts, bool is_top, const Scan& scan,
-             std::function<void(int replies)> done) {
+             const std::vector<NodeId>& silent, std::function<void(int replies)> done) {
   const Gather::Options options{.kind = is_top ? Gather::Kind::kBranches : Gather::Kind::kParcels,
                                 .patience = 1h,
-                                .seed = random_bits()};
+                                .seed = random_bits(),
+                                .reported = silent};
   auto run = std::make_shared<Run>(std::make_unique<Gather>(parts, all[id].tracker, options),
                                    is_top, scan, std::move(done), parts);
   all[id].runs.push_back(run);
@@ -405,7 +406,7 @@ void Continue(int client, Statement statement) {
   const bool is_top = nodes >= 100 && scan.parcels == 0 && scan.reply_bytes > 1000 * tree_kb;
   std::span<const Holders> parts = is_top ? mergers : parcels;
   if (scan.parcels > 0) parts = parts.subspan(random_bits() % (nodes - scan.parcels), scan.parcels);
-  Start(nodes + (client % gateways), parts, is_top, scan, [=](int replies) {
+  Start(nodes + (client % gateways), parts, is_top, scan, {}, [=](int replies) {
     At(statement.finishing + Scaled(3ns, replies * scan.reply_bytes),
        [=] { Continue(client, statement); });
   });

@@ -77,6 +77,14 @@ Gather::Report ReportOf(const pb::ScanReply& reply) {
   return report;
 }
 
+std::vector<NodeId> ReportedIn(const pb::ScanRequest& request, const NodeTracker& tracker) {
+  std::vector<NodeId> nodes;
+  for (const std::uint32_t id : request.silent_nodes()) {
+    if (!tracker.Disproves(NodeId{id}, Now())) nodes.push_back(NodeId{id});
+  }
+  return nodes;
+}
+
 }  // namespace
 
 Result<query::Partial> Gathered::Merge(const pb::Cuboid& cuboid, std::size_t threads) const {
@@ -128,7 +136,8 @@ struct Dispatcher::Run {
                {.kind = errand.routes->kind,
                 .spread = errand.request.spread(),
                 .patience = errand.patience,
-                .seed = seed}) {}
+                .seed = seed,
+                .reported = ReportedIn(errand.request, tracker)}) {}
 
   [[nodiscard]] std::optional<Result<Gathered>> TakeOutcome();
   void NoteLast(std::uint32_t attempt, NodeId node, const net::Reply<pb::ScanReply>& reply);
@@ -209,9 +218,8 @@ pb::ScanRequest Dispatcher::Run::RequestFor(const Gather::Send& send, std::size_
   if (trees) *request.mutable_sources() = trees->SourcesFor(send.node);
   if (!common.is_recipe()) request.MergeFrom(routes.common);
   for (const std::uint32_t part : send.parts) request.MergeFrom(routes.requests[part]);
-  if (routes.kind != Gather::Kind::kParcels) {
-    for (const NodeId node : silent) request.add_silent_nodes(std::to_underlying(node));
-  }
+  if (routes.kind == Gather::Kind::kParcels) request.clear_silent_nodes();
+  for (const NodeId node : silent) request.add_silent_nodes(std::to_underlying(node));
   return request;
 }
 
@@ -239,8 +247,6 @@ std::function<void()> Dispatcher::Start(Errand errand, std::function<void(Result
     common = Payload::Of(errand.routes->common);
   std::vector<Bytes> offered = broadcast_.Offer({&errand.cuboid, &common});
   Lock lock(mutex_);
-  HearRumours(*errand.routes, errand.request.silent_nodes());
-  errand.request.clear_silent_nodes();
   for (const pb::NodeNews& news : errand.request.news()) {
     if (std::isnormal(news.pace()) && news.pace() > 0)
       tracker_.OnNews({NodeId{news.node()}, static_cast<double>(news.backlog()), news.pace()},
@@ -263,9 +269,8 @@ std::function<void()> Dispatcher::Start(Errand errand, std::function<void(Result
   run->done = std::move(done);
   run->common = std::move(common);
   run->offered = std::move(offered);
-  if (!run->offered.empty())
-    run->trees = TreesOf(run->errand.relays ? *run->errand.relays : *run->errand.routes);
-  if (!std::exchange(ticking_, true)) network_.After(kTick, [this] { Tick(); });
+  if (!run->offered.empty()) run->trees = TreesOf(run->errand);
+  if (!std::exchange(ticking_, true)) TickSoon();
   Advance(run, std::move(lock));
   return [this, weak = std::weak_ptr(run)] {
     const Work::Outside cancelling;
@@ -305,8 +310,9 @@ void Dispatcher::Advance(const RunPtr& run, Lock lock) {
     const auto address = run->errand.routes->addresses.find(send.node);
     if (address != run->errand.routes->addresses.end()) addresses_[send.node] = address->second;
   }
-  const std::vector<NodeId> silent =
-      actions.sends.empty() ? std::vector<NodeId>() : RumoursLocked(*run->errand.routes);
+  const bool tells = !actions.sends.empty() && !run->errand.is_relayed &&
+                     run->errand.routes->kind != Gather::Kind::kParcels;
+  const std::vector<NodeId> silent = tells ? tracker_.Rumours(now) : std::vector<NodeId>();
   std::vector<pb::ScanRequest> news;
   if (run->errand.routes->kind == Gather::Kind::kBranches) {
     for (const Gather::Send& send : actions.sends)
@@ -352,7 +358,7 @@ void Dispatcher::OnReply(const RunPtr& run, std::uint32_t attempt, NodeId node,
   const Time now = Now();
   const bool is_stuck = reply && reply->message.outcome() == pb::ScanReply::STUCK;
   const bool is_replaced = is_stuck && run->MayReplace(node);
-  if (reply && !is_replaced) HearRumours(*run->errand.routes, reply->message.silent_nodes());
+  if (reply) HearRumours(*run->errand.routes, reply->message.silent_nodes());
   if (!reply && !AnotherNodeMayDoBetter(reply.error())) {
     run->error = reply.error();
   } else if (!reply) {
@@ -432,13 +438,21 @@ std::shared_ptr<const Routes> Dispatcher::WithStuckMergersLast(Routes routes) co
 }
 
 // All that may be asked, and not just those that are, so that each node keeps the same neighbours.
-ChunkTrees Dispatcher::TreesOf(const Routes& routes) const {
+ChunkTrees Dispatcher::TreesOf(const Errand& errand) const {
+  const Routes& routes = errand.relays ? *errand.relays : *errand.routes;
   std::vector<ChunkTrees::Relay> relays(routes.addresses.begin(), routes.addresses.end());
-  std::erase_if(relays, [&](const auto& relay) { return tracker_.IsSilent(relay.first); });
+  std::erase_if(relays, [&](const auto& relay) {
+    return tracker_.IsSilent(relay.first) ||
+           std::ranges::contains(errand.request.silent_nodes(), std::to_underlying(relay.first));
+  });
   return {std::move(relays), broadcast_.self()};
 }
 
-void Dispatcher::Tick() {
+void Dispatcher::TickSoon() {
+  network_.After(kTick, [this, due = Now() + kTick] { Tick(due); });
+}
+
+void Dispatcher::Tick(Time due) {
   Lock lock(mutex_);
   std::vector<std::pair<NodeId, std::string>> probes;
   const Time now = Now();
@@ -446,7 +460,8 @@ void Dispatcher::Tick() {
     tracker_.OnBytes(
         node, network_.LastHeardFrom(net::NodeAt(addresses_[node], std::to_underlying(node))));
   }
-  for (const NodeId node : tracker_.Tick(now)) probes.emplace_back(node, addresses_[node]);
+  for (const NodeId node : tracker_.Tick(now, now - due))
+    probes.emplace_back(node, addresses_[node]);
   const bool changed = std::exchange(changes_seen_, tracker_.changes()) != tracker_.changes();
   if (changed) NoteSilentNodes();
   std::vector<RunPtr> runs;
@@ -459,7 +474,7 @@ void Dispatcher::Tick() {
   }
   long_errands_ = long_errands;
   ticking_ = !runs_.empty();
-  if (ticking_) network_.After(kTick, [this] { Tick(); });
+  if (ticking_) TickSoon();
   lock.unlock();
 
   for (const auto& [node, address] : probes) {
@@ -473,16 +488,16 @@ void Dispatcher::Tick() {
 }
 
 void Dispatcher::NoteSilentNodes() {
-  const std::vector<NodeId> before = std::exchange(silent_, tracker_.SilentNodes());
+  const auto before = std::exchange(silent_, tracker_.silent());
   for (const NodeId node : silent_) {
-    if (std::ranges::contains(before, node)) continue;
+    if (before.contains(node)) continue;
     spdlog::info("the node at {} is silent, so queries avoid it", addresses_[node]);
   }
 }
 
 std::vector<NodeId> Dispatcher::SilentNodes() const {
   const std::scoped_lock lock(mutex_);
-  return tracker_.SilentNodes();
+  return {tracker_.silent().begin(), tracker_.silent().end()};
 }
 
 std::vector<NodeId> Dispatcher::SlowNodes() const {
@@ -490,17 +505,9 @@ std::vector<NodeId> Dispatcher::SlowNodes() const {
   return tracker_.SlowNodes(Now());
 }
 
-std::vector<NodeId> Dispatcher::Rumours(const Routes& routes) const {
+std::vector<NodeId> Dispatcher::Rumours() const {
   const std::scoped_lock lock(mutex_);
-  return RumoursLocked(routes);
-}
-
-std::vector<NodeId> Dispatcher::RumoursLocked(const Routes& routes) const {
-  std::vector<NodeId> nodes = silent_;
-  std::erase_if(nodes, [&](NodeId node) {
-    return !routes.addresses.contains(node) || !tracker_.IsLongSilent(node, Now());
-  });
-  return nodes;
+  return tracker_.Rumours(Now());
 }
 
 Duration Dispatcher::typical_latency() const {

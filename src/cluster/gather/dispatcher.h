@@ -29,6 +29,8 @@ struct Errand {
   // a statement's errands, the same two fetch it from here.
   std::shared_ptr<const Routes> relays;
   Duration patience{};
+  // A node gathers it for a gateway's statement, and passes on only that gateway's silent nodes.
+  bool is_relayed = false;
   bool is_branch = false;  // If other errands have the memory, another merger should take it.
   std::optional<std::uint64_t> enough_rows;  // Ends the errand early, for ungrouped rows.
   std::function<std::string(std::uint32_t part)> describe;  // For the error when it is stuck.
@@ -68,9 +70,9 @@ class Dispatcher {
   std::function<void()> Start(Errand errand, std::function<void(Result<Gathered>)> done);
 
   [[nodiscard]] std::vector<NodeId> SilentNodes() const;
-  [[nodiscard]] std::vector<NodeId> SlowNodes() const;  // As in NodeTracker.
-  // Those of the routes' nodes that others should be told are silent.
-  [[nodiscard]] std::vector<NodeId> Rumours(const Routes& routes) const;
+  // These two are as in NodeTracker.
+  [[nodiscard]] std::vector<NodeId> SlowNodes() const;
+  [[nodiscard]] std::vector<NodeId> Rumours() const;
   [[nodiscard]] std::size_t ParcelsInFlight(NodeId node) const;
   // Errands that have taken many times as long as is typical. Nodes fit them in around the others.
   [[nodiscard]] std::size_t long_errands() const { return long_errands_; }
@@ -93,10 +95,10 @@ class Dispatcher {
   void HearRumours(const Routes& routes, const google::protobuf::RepeatedField<std::uint32_t>& ids);
   [[nodiscard]] pb::ScanRequest NewsOf(const pb::Branch& branch, Time now) const;
   [[nodiscard]] std::shared_ptr<const Routes> WithStuckMergersLast(Routes routes) const;
-  [[nodiscard]] ChunkTrees TreesOf(const Routes& routes) const;
-  void Tick();
+  [[nodiscard]] ChunkTrees TreesOf(const Errand& errand) const;
+  void TickSoon();
+  void Tick(Time due);
   void NoteSilentNodes();
-  [[nodiscard]] std::vector<NodeId> RumoursLocked(const Routes& routes) const;
 
   net::Network& network_;
   Broadcast& broadcast_;
@@ -106,7 +108,7 @@ class Dispatcher {
 
   mutable std::mutex mutex_;
   NodeTracker tracker_;
-  std::vector<NodeId> silent_;  // As of the last tick.
+  absl::flat_hash_set<NodeId> silent_;  // As of the last tick.
   absl::flat_hash_map<NodeId, std::string> addresses_;
   absl::flat_hash_map<NodeId, Time> last_stuck_;
   std::uint64_t changes_seen_ = 0;

@@ -42,12 +42,14 @@ bool IsRing(std::span<const Holders> parts) {
 
 }  // namespace
 
-Gather::Gather(std::span<const Holders> parts, NodeTracker& tracker, const Options& options)
+Gather::Gather(std::span<const Holders> parts, NodeTracker& tracker, Options options)
     : holders_(parts),
       tracker_(tracker),
-      options_(options),
+      options_(std::move(options)),
       parts_(parts.size()),
-      missing_(parts.size()) {}
+      missing_(parts.size()) {
+  std::ranges::sort(options_.reported);
+}
 
 Gather::Actions Gather::Advance(Time now) {
   due_ = Time::max();
@@ -159,7 +161,10 @@ void Gather::ReplaceLost(Time now) {
     const auto is_given_up = [&](std::uint32_t open) { return Avoids(attempts_[open].node, now); };
     if (now < part.next_round || !std::ranges::all_of(part.attempts, is_given_up)) {
       due_ = now;
-    } else if (OffersFor(index, now).empty()) {
+      continue;
+    }
+    if (!options_.reported.empty() && OffersFor(index, now).empty()) part.heeds_reports = false;
+    if (OffersFor(index, now).empty()) {
       due_ = now;
       Wait(index, now);
     } else {
@@ -177,6 +182,7 @@ void Gather::Wait(std::uint32_t index, Time now) {
   if (!part.stranded_since) part.stranded_since = now;
   // A holder that is heard now and then, as behind a crowded link, will answer in the end.
   for (const NodeId node : holders_[index]) {
+    tracker_.Want(node, now, /*is_needed=*/true);
     if (!std::ranges::contains(part.ever_failed, node))
       part.stranded_since = std::max(part.stranded_since, tracker_.LastHeard(node));
   }
@@ -285,6 +291,7 @@ Offers Gather::OffersFor(std::uint32_t index, Time now) const {
     const bool asked = std::ranges::any_of(
         part.attempts, [&](std::uint32_t attempt) { return attempts_[attempt].node == node; });
     if (asked || Avoids(node, now) || std::ranges::contains(part.failed, node)) continue;
+    if (part.heeds_reports && std::ranges::binary_search(options_.reported, node)) continue;
     offers.push_back({node, PriceOf(index, node, now)});
   }
   return offers;
@@ -333,6 +340,7 @@ void Gather::Ask(std::vector<std::uint32_t> parts, Time now) {
     if (attempt == attempts_.size()) attempts_.push_back({.node = chosen[i], .sent = now});
     attempts_[attempt].parts.push_back(parts[i]);
     part.attempts.push_back(attempt);
+    if (!tracker_.silent().empty()) NotePassedOver(parts[i], chosen[i], now);
   }
   if (first == 0) first_attempts_ = attempts_.size();
   for (std::uint32_t i = first; i < attempts_.size(); ++i) {
@@ -345,6 +353,14 @@ void Gather::Ask(std::vector<std::uint32_t> parts, Time now) {
       due_ = now;
     }
     actions_.sends.push_back({i, attempts_[i].node, attempts_[i].parts});
+  }
+}
+
+// Any holder might have been the cheapest, but a piece goes to the first that answers.
+void Gather::NotePassedOver(std::uint32_t part, NodeId chosen, Time now) {
+  for (const NodeId node : holders_[part]) {
+    if (node == chosen && options_.kind == Kind::kPieces) return;
+    tracker_.Want(node, now);
   }
 }
 

@@ -33,6 +33,8 @@ class Gather {
     bool spread = false;
     Duration patience{};  // How long a part may be without any holder that answers.
     std::uint64_t seed = 0;
+    // The statement's gateway finds these silent. They are asked last, and never probed for that.
+    std::vector<NodeId> reported;
   };
   struct Send {
     std::uint32_t attempt = 0;
@@ -53,7 +55,7 @@ class Gather {
   };
 
   // Requires: `parts` and `tracker` outlive it, and neighbouring parts tend to share holders.
-  Gather(std::span<const Holders> parts, NodeTracker& tracker, const Options& options);
+  Gather(std::span<const Holders> parts, NodeTracker& tracker, Options options);
 
   // Call it first, after any other event, whenever a node falls silent or is heard again, and
   // soon after due().
@@ -87,6 +89,7 @@ class Gather {
     Holders failed;                                  // In this round.
     Holders ever_failed;
     int rounds = 0;
+    bool heeds_reports = true;  // Until they would leave it with no holder.
     Time next_round;
     std::optional<Time> stranded_since;
   };
@@ -100,6 +103,7 @@ class Gather {
   void Wait(std::uint32_t part, Time now);
   static void ForgiveLater(Part& part, Time now);
   void Ask(std::vector<std::uint32_t> parts, Time now);
+  void NotePassedOver(std::uint32_t part, NodeId chosen, Time now);
   [[nodiscard]] std::vector<NodeId> Choose(std::span<const std::uint32_t> parts, Time now) const;
   [[nodiscard]] bool Avoids(NodeId node, Time now) const;
   [[nodiscard]] Offers OffersFor(std::uint32_t part, Time now) const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
+#include <tuple>
 
 #include "base/bytes.h"
 
@@ -37,12 +39,32 @@ constexpr double kAlarmMemorySeconds = 5;
 constexpr double kDoubtingPatienceSeconds = 2;
 constexpr std::size_t kLeastLateForDoubt = 3;  // Any two may really be down.
 constexpr Duration kLatelyHeard = 3s;
-// Ten probes a second cost nothing, and a node that returns is used again within a query's time.
-constexpr Duration kProbeAgainAfter = 100ms;
-// A false alarm is mostly over by then, and so isn't passed along the merge tree.
-constexpr Duration kRumourAfter = 500ms;
+
+// Keeping suspicion from feeding itself. See journal/suspicion.md.
+
+// A probe of a dead node is a dial. The pause before the next grows with each failure, unless a
+// statement is waiting for that node.
+constexpr Duration kLeastPause = 100ms;
+constexpr Duration kMostPause = 2s;
+constexpr double kPauseGrowth = 1.6;
+// How long a silent node stays wanted, and how long the evidence against it is worth passing on.
+constexpr Duration kOutlastsPause = 2 * kMostPause;
+constexpr Duration kNeedLasts = 1s;  // A waiting gather repeats it sooner.
+// A thousand nodes that return together are still all found within two seconds.
+constexpr std::size_t kMostProbesOfSilent = 4;  // In a tick.
+// A false alarm is mostly over by then. Only a longer silence is passed on, or moves a piece to
+// another merger, both of which make new connections.
+constexpr double kLeastLongSilenceSeconds = 0.5;
+// A node that was never heard has a handshake to make, perhaps with hundreds of others.
+constexpr double kFirstContactSeconds = 2;
+// This process's delays may hide an answer, and the others are likely to have them too. A silence
+// must outlast the worst of the last second or so this many times, and a long one the second.
+constexpr double kDelayMemorySeconds = 1;
+constexpr double kDelaysOfSilence = 2;
+constexpr double kDelaysOfLongSilence = 8;
+constexpr double kFalseAlarmMargin = 1.5;
 // Having heard a node outweighs a rumour for longer than the rumour took to arise.
-constexpr Duration kFirstHandFor = 2 * kRumourAfter;
+constexpr Duration kFirstHandFor = 1s;
 
 // Pricing nodes. Each memory is the time in which the figure fades to 1/e. Same entry.
 
@@ -92,6 +114,19 @@ double Noise(std::uint64_t seed, NodeId node) {
   return 1 + (static_cast<double>(Mix(seed + std::to_underlying(node)) % 1024) / 10240);
 }
 
+double NodeTracker::Peak::At(Time now) const { return value * Fade(now - since, memory_s); }
+
+void NodeTracker::Peak::Note(double figure, Time now) {
+  value = std::max(figure, At(now));
+  since = now;
+}
+
+NodeTracker::NodeTracker(std::uint64_t seed)
+    : seed_(seed),
+      false_alarm_s_{.memory_s = kAlarmMemorySeconds},
+      false_silence_s_{.memory_s = kAlarmMemorySeconds},
+      own_delay_s_{.memory_s = kDelayMemorySeconds} {}
+
 double NodeTracker::Node::Pace(Time now) const {
   return std::max(1.0, std::exp(log_pace * Fade(now - paced, kPaceMemorySeconds)) / kPaceNoise);
 }
@@ -123,7 +158,7 @@ bool NodeTracker::HasEarlierOpen(NodeId node, Time sent) const {
 
 void NodeTracker::OnAnswer(NodeId node, std::size_t backlog, Duration latency, Time now) {
   Node& known = nodes_[node];
-  Hear(known, now);
+  Hear(node, known, now);
   known.idle_probes = 0;
   OnBacklog(known, static_cast<double>(backlog), now);
   Blend(latency_s_, Seconds(latency), 1 / std::min(++answers_, 64.0));
@@ -154,13 +189,19 @@ void NodeTracker::Penalize(NodeId node, Time now) {
 
 void NodeTracker::OnUnreachable(NodeId node, Time now) {
   Node& known = nodes_[node];
-  if (!known.silent) known.next_probe = now;
-  SetSilent(known, true, now);
+  known.failures = std::max(known.failures, 1);
+  Miss(node, known, now);
 }
 
 void NodeTracker::OnRumour(NodeId node, Time now) {
-  const std::optional<Time> heard = nodes_[node].heard;
-  if (!heard || now - *heard > kFirstHandFor) OnUnreachable(node, now);
+  if (!IsSilent(node) && !Disproves(node, now)) nodes_[node].is_rumoured = true;
+}
+
+void NodeTracker::Want(NodeId node, Time now, bool is_needed) {
+  if (!IsSilent(node)) return;
+  Node& known = nodes_.at(node);
+  known.wanted_until = now + kOutlastsPause;
+  if (is_needed) known.needed_until = now + kNeedLasts;
 }
 
 std::optional<NodeTracker::News> NodeTracker::NewsOf(NodeId node, Time now) const {
@@ -179,24 +220,39 @@ void NodeTracker::OnNews(const News& news, Time now) {
   known.paced = now;
 }
 
-std::vector<NodeId> NodeTracker::Tick(Time now) {
-  const double patience = DoubtsOwnLink(now) ? kDoubtingPatienceSeconds : ProbePatienceSeconds(now);
-  const auto owing_long = std::ranges::count_if(nodes_, [](const auto& named) {
-    return named.second.has_only_long() && !named.second.silent;
+std::vector<NodeId> NodeTracker::Tick(Time now, Duration late) {
+  own_delay_s_.Note(Seconds(late), now);
+  const double patience =
+      std::max(DoubtsOwnLink(now) ? kDoubtingPatienceSeconds : ProbePatienceSeconds(now),
+               kDelaysOfSilence * own_delay_s_.At(now));
+  const auto owing_long = std::ranges::count_if(nodes_, [this](const auto& named) {
+    return named.second.has_only_long() && !IsSilent(named.first);
   });
   const Duration quiet_of_long = std::min(owing_long * kBetweenProbesOfLong, kMostQuietOfLong);
   std::vector<NodeId> probes;
+  std::vector<std::tuple<bool, Time, NodeId>> due;  // Of the silent, the most pressing first.
   for (auto& [id, node] : nodes_) {
     if (node.probed) {
       const Time since = std::max(*node.probed, node.heard.value_or(*node.probed));
-      if (Seconds(now - since) > patience) SetSilent(node, true, now);
-    } else if (node.silent ? now >= node.next_probe
-                           : node.unanswered_since &&
-                                 now - *node.unanswered_since > QuietAllowed(node, quiet_of_long)) {
-      node.probed = now;
-      probed_.insert(id);
+      if (Seconds(now - since) > patience) Miss(id, node, now);
+    } else if (IsSilent(id)) {
+      if ((now < node.wanted_until || !node.open.empty()) &&
+          now >= node.probe_ended + PauseAfterProbe(id, node, now))
+        due.emplace_back(now >= node.needed_until, node.probe_ended, id);
+    } else if (node.is_rumoured ||
+               (node.unanswered_since &&
+                now - *node.unanswered_since > QuietAllowed(node, quiet_of_long))) {
       probes.push_back(id);
     }
+  }
+  std::ranges::sort(due);
+  for (const NodeId id : due | std::views::take(kMostProbesOfSilent) | std::views::elements<2>)
+    probes.push_back(id);
+  for (const NodeId id : probes) {
+    Node& node = nodes_.at(id);
+    node.probed = now;
+    node.is_rumoured = false;
+    probed_.insert(id);
   }
   std::ranges::sort(probes);  // The map's order differs between runs.
   return probes;
@@ -206,9 +262,12 @@ void NodeTracker::OnProbe(NodeId node, bool answered, Time now) {
   Node& known = nodes_[node];
   const Duration took = now - std::exchange(known.probed, std::nullopt).value_or(now);
   probed_.erase(node);
-  known.next_probe = now + kProbeAgainAfter;
-  if (!answered) return SetSilent(known, true, now);
-  Hear(known, now);
+  known.probe_ended = now;
+  if (!answered) {
+    ++known.failures;
+    return Miss(node, known, now);
+  }
+  Hear(node, known, now);
   known.idle_probes = std::min(known.idle_probes + 1, kMostQuietDoublings);
   // The answer of a node that was paused for long says little about the next one.
   if (Seconds(took) > 2 * kMostProbePatienceSeconds) return;
@@ -217,20 +276,12 @@ void NodeTracker::OnProbe(NodeId node, bool answered, Time now) {
   Blend(probe_deviation_s_, std::abs(sample - probe_s_), 1.0 / 8);
   Blend(probe_s_, sample, 1.0 / 16);
   // A false alarm repeats work without any budget, so the same delay must not soon cause another.
-  if (Seconds(took) > patience) {
-    false_alarm_s_ = Seconds(took);
-    false_alarm_at_ = now;
-  }
+  if (Seconds(took) > patience) false_alarm_s_.Note(Seconds(took), now);
 }
 
 void NodeTracker::OnBytes(NodeId node, Time when) {
   Node& known = nodes_[node];
-  if (known.probed && when > *known.probed && when > known.heard) Hear(known, when);
-}
-
-bool NodeTracker::IsSilent(NodeId node) const {
-  const auto known = nodes_.find(node);
-  return known != nodes_.end() && known->second.silent;
+  if (known.probed && when > *known.probed && when > known.heard) Hear(node, known, when);
 }
 
 std::optional<Time> NodeTracker::LastHeard(NodeId node) const {
@@ -238,16 +289,28 @@ std::optional<Time> NodeTracker::LastHeard(NodeId node) const {
   return known == nodes_.end() ? std::nullopt : known->second.heard;
 }
 
-std::vector<NodeId> NodeTracker::SilentNodes() const {
-  std::vector<NodeId> silent;
-  for (const auto& [id, node] : nodes_) {
-    if (node.silent) silent.push_back(id);
-  }
-  return silent;
+bool NodeTracker::IsLongSilent(NodeId node, Time now) const {
+  if (!IsSilent(node)) return false;
+  const Node& known = nodes_.at(node);
+  const double silence_s = Seconds(now - known.silent_since);
+  if (known.failures > 0) return silence_s >= kLeastLongSilenceSeconds;
+  return silence_s >= std::max({known.heard ? kLeastLongSilenceSeconds : kFirstContactSeconds,
+                                kFalseAlarmMargin * false_silence_s_.At(now),
+                                kDelaysOfLongSilence * own_delay_s_.At(now)});
 }
 
-bool NodeTracker::IsLongSilent(NodeId node, Time now) const {
-  return IsSilent(node) && now - nodes_.at(node).silent_since >= kRumourAfter;
+std::vector<NodeId> NodeTracker::Rumours(Time now) const {
+  std::vector<NodeId> nodes;
+  for (const NodeId node : silent_) {
+    if (now - nodes_.at(node).last_missed <= kOutlastsPause && IsLongSilent(node, now))
+      nodes.push_back(node);
+  }
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
+bool NodeTracker::Disproves(NodeId node, Time now) const {
+  return !IsSilent(node) && LastHeard(node) >= now - kFirstHandFor;
 }
 
 std::size_t NodeTracker::ParcelsInFlight(NodeId node) const {
@@ -319,6 +382,13 @@ bool NodeTracker::TryMove() {
   return true;
 }
 
+Duration NodeTracker::PauseAfterProbe(NodeId id, const Node& node, Time now) const {
+  if (now < node.needed_until) return kLeastPause;
+  const auto grown = kLeastPause * std::pow(kPauseGrowth, std::clamp(node.failures - 1, 0, 16));
+  return std::chrono::duration_cast<Duration>(std::min<decltype(grown)>(grown, kMostPause) /
+                                              Noise(seed_, id));
+}
+
 // After a burst of queries the typical latency is far too short, and every node of a branch probes
 // every other. Unless they slow down, the probes take the cores that the answers need.
 Duration NodeTracker::QuietAllowed(const Node& node, Duration if_only_long) const {
@@ -335,15 +405,22 @@ void NodeTracker::OnBacklog(Node& node, double backlog, Time now) {
   Blend(usual_backlog_, backlog, 1.0 / 256);
 }
 
-void NodeTracker::Hear(Node& node, Time now) {
-  SetSilent(node, false, now);
+void NodeTracker::Hear(NodeId id, Node& node, Time now) {
+  if (silent_.erase(id) != 0) {
+    ++changes_;
+    if (node.failures == 0) false_silence_s_.Note(Seconds(now - node.silent_since), now);
+  }
+  node.failures = 0;
+  node.is_rumoured = false;
   node.heard = now;
   node.unanswered_since = node.in_flight > 0 ? std::optional(now) : std::nullopt;
 }
 
-void NodeTracker::SetSilent(Node& node, bool silent, Time now) {
-  if (std::exchange(node.silent, silent) == silent) return;
+void NodeTracker::Miss(NodeId id, Node& node, Time now) {
+  node.last_missed = now;
+  if (!silent_.insert(id).second) return;
   node.silent_since = now;
+  Want(id, now);
   ++changes_;
 }
 
@@ -353,7 +430,7 @@ bool NodeTracker::DoubtsOwnLink(Time now) const {
   std::size_t late = 0;
   std::size_t answering = 0;
   for (const auto& [id, node] : nodes_) {
-    if (node.silent) continue;
+    if (IsSilent(id)) continue;
     if (node.probed && node.heard < node.probed) {
       ++late;
     } else if (node.heard > now - kLatelyHeard) {
@@ -365,7 +442,7 @@ bool NodeTracker::DoubtsOwnLink(Time now) const {
 
 double NodeTracker::ProbePatienceSeconds(Time now) const {
   const double usual = probe_s_ + (kProbeDeviations * probe_deviation_s_);
-  const double lately = 1.5 * false_alarm_s_ * Fade(now - false_alarm_at_, kAlarmMemorySeconds);
+  const double lately = kFalseAlarmMargin * false_alarm_s_.At(now);
   return std::clamp(std::max(usual, lately), kLeastProbePatienceSeconds, kMostProbePatienceSeconds);
 }
 

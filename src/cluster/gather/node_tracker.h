@@ -22,7 +22,9 @@ double Noise(std::uint64_t seed, NodeId node);
 
 // A busy node answers a probe at once, since probes skip its queue. A paused, dead or cut-off one
 // doesn't, and is silent until it is next heard from. If most are late at once, the fault is more
-// likely this process's own link, and they are given longer.
+// likely this process's own link, and they are given longer. So they are while it is behind itself.
+// A node is silent only on this process's own evidence, and is probed again only while it is
+// wanted.
 class NodeTracker {
  public:
   // Hedges of slow requests are at most this share of all requests, plus a few each second.
@@ -41,7 +43,7 @@ class NodeTracker {
   };
 
   // Trackers with different seeds favour different mergers.
-  explicit NodeTracker(std::uint64_t seed = 0) : seed_(seed) {}
+  explicit NodeTracker(std::uint64_t seed = 0);
 
   // A request `is_long` if it is expected to take seconds, as an exchange's do.
   void OnSent(NodeId node, std::size_t parcels, Time now, bool is_long = false);
@@ -58,16 +60,18 @@ class NodeTracker {
   // The node refused a request, or lost to a hedge.
   void Penalize(NodeId node, Time now);
   void OnUnreachable(NodeId node, Time now);
-  // Another process finds it silent.
+  // Another process finds it silent, so it is probed.
   void OnRumour(NodeId node, Time now);
+  // It would have been asked, were it not silent. It `is_needed` if no other node will do.
+  void Want(NodeId node, Time now, bool is_needed = false);
   // Nothing unless the node has just scanned for this process.
   [[nodiscard]] std::optional<News> NewsOf(NodeId node, Time now) const;
   // Requires: the pace is positive.
   void OnNews(const News& news, Time now);
 
   // Call it every few milliseconds while requests are open. Returns the nodes to probe, each of
-  // which needs one OnProbe.
-  std::vector<NodeId> Tick(Time now);
+  // which needs one OnProbe. The call comes `late` by so much after it was due.
+  std::vector<NodeId> Tick(Time now, Duration late = {});
   void OnProbe(NodeId node, bool answered, Time now);
   // A probe's answer may be stuck behind long replies, so before each Tick, say when bytes last
   // came from each of the nodes that have a probe open.
@@ -76,11 +80,15 @@ class NodeTracker {
 
   // Grows whenever a node falls silent or is heard again.
   [[nodiscard]] std::uint64_t changes() const { return changes_; }
-  [[nodiscard]] bool IsSilent(NodeId node) const;
+  [[nodiscard]] bool IsSilent(NodeId node) const { return silent_.contains(node); }
   [[nodiscard]] std::optional<Time> LastHeard(NodeId node) const;
-  [[nodiscard]] std::vector<NodeId> SilentNodes() const;
-  // Whether it has been silent for long enough that others should be told.
+  [[nodiscard]] const absl::flat_hash_set<NodeId>& silent() const { return silent_; }
+  // Whether it has been silent for longer than a false alarm would last.
   [[nodiscard]] bool IsLongSilent(NodeId node, Time now) const;
+  // Those that others should be told of: they are long silent, and have just shown it again.
+  [[nodiscard]] std::vector<NodeId> Rumours(Time now) const;
+  // Whether it was heard so lately that a rumour of its silence is out of date.
+  [[nodiscard]] bool Disproves(NodeId node, Time now) const;
   [[nodiscard]] std::size_t ParcelsInFlight(NodeId node) const;
   // Whether an open request to it has another ahead of it.
   [[nodiscard]] bool HasEarlierOpen(NodeId node, Time sent) const;
@@ -118,12 +126,16 @@ class NodeTracker {
     double merging_s = 0;  // Lately.
     Time merged;
 
-    bool silent = false;
     Time silent_since;
+    Time last_missed;
     std::optional<Time> heard;
     std::optional<Time> unanswered_since;
     std::optional<Time> probed;  // While a probe is open.
-    Time next_probe;
+    Time probe_ended;
+    int failures = 0;  // Of requests and probes, since it was last heard.
+    bool is_rumoured = false;
+    Time wanted_until;
+    Time needed_until;
     int idle_probes = 0;  // Answered since it last answered a request.
 
     // How many times as long it takes for a row as the others, or 1 if about the same or less.
@@ -132,17 +144,29 @@ class NodeTracker {
     [[nodiscard]] bool has_only_long() const { return long_open > 0 && long_open == open.size(); }
   };
 
+  // The greatest of recent figures, each of which fades.
+  struct Peak {
+    [[nodiscard]] double At(Time now) const;
+    void Note(double figure, Time now);
+
+    double memory_s = 0;
+    double value = 0;
+    Time since;
+  };
+
+  [[nodiscard]] Duration PauseAfterProbe(NodeId id, const Node& node, Time now) const;
   [[nodiscard]] Duration QuietAllowed(const Node& node, Duration if_only_long) const;
   [[nodiscard]] double Queue(const Node& node, Time now) const;
   void OnBacklog(Node& node, double backlog, Time now);
-  void Hear(Node& node, Time now);
-  void SetSilent(Node& node, bool silent, Time now);
+  void Hear(NodeId id, Node& node, Time now);
+  void Miss(NodeId id, Node& node, Time now);
   [[nodiscard]] bool DoubtsOwnLink(Time now) const;
   [[nodiscard]] double ProbePatienceSeconds(Time now) const;
 
   std::uint64_t seed_;
   absl::flat_hash_map<NodeId, Node> nodes_;
   absl::flat_hash_set<NodeId> probed_;
+  absl::flat_hash_set<NodeId> silent_;
   std::uint64_t changes_ = 0;
   double answers_ = 0;
   double latency_s_ = 0.005;
@@ -151,8 +175,9 @@ class NodeTracker {
   double stand_in_price_ = 1000;  // Until a node has answered.
   double probe_s_ = 0.005;
   double probe_deviation_s_ = 0.01;
-  double false_alarm_s_ = 0;
-  Time false_alarm_at_;
+  Peak false_alarm_s_;    // How long the probe took.
+  Peak false_silence_s_;  // How long the verdict stood.
+  Peak own_delay_s_;
   double hedges_ = kHedgeBurst;
   Time hedges_counted_;
   double moves_ = 0;

@@ -259,12 +259,13 @@ std::function<void()> QueryService::Collect(cluster::Routes from, pb::ScanReques
                          .request = std::move(request),
                          .cuboid = std::move(cuboid),
                          .patience = is_branch ? kBranchPatience : kPiecePatience,
+                         .is_relayed = true,
                          .is_branch = is_branch,
                          .on_unprepared = [unprepared](NodeId node) {
                            const std::scoped_lock lock(unprepared->mutex);
                            unprepared->reply.add_unprepared_nodes(std::to_underlying(node));
                          }};
-  auto report = [this, routes, unprepared,
+  auto report = [this, is_branch, unprepared,
                  done = std::move(done)](Result<cluster::Gathered> gathered) {
     if (!gathered && !gathered.error().Is(code::kUnavailable)) {
       return done(Collected(std::unexpect, std::unexpect, gathered.error()));
@@ -272,8 +273,10 @@ std::function<void()> QueryService::Collect(cluster::Routes from, pb::ScanReques
     std::unique_lock lock(unprepared->mutex);
     pb::ScanReply reply = unprepared->reply;
     lock.unlock();
-    for (const NodeId node : dispatcher_.Rumours(*routes)) {
-      reply.add_silent_nodes(std::to_underlying(node));
+    // Only a gateway asks for a branch. A node would have to dial strangers to check a rumour.
+    if (is_branch) {
+      for (const NodeId node : dispatcher_.Rumours())
+        reply.add_silent_nodes(std::to_underlying(node));
     }
     if (gathered) return done(std::pair(*std::move(gathered), std::move(reply)));
     reply.set_outcome(pb::ScanReply::STUCK);

@@ -428,9 +428,9 @@ TEST(NodeTracker, DoubtsItsOwnLinkOnlyIfMostNodesAreLate) {
     now += 1ms;
     for (std::uint32_t node = late; node < 12; ++node) tracker.OnProbe(NodeId{node}, true, now);
     tracker.Tick(now + 1500ms);
-    EXPECT_EQ(tracker.SilentNodes().size(), silent_soon);
+    EXPECT_EQ(tracker.silent().size(), silent_soon);
     tracker.Tick(now + 2500ms);
-    EXPECT_EQ(tracker.SilentNodes().size(), late);
+    EXPECT_EQ(tracker.silent().size(), late);
   }
 }
 
