@@ -59,3 +59,34 @@ def test_a_later_revocation_stands(restored):
 def test_a_withdrawal_reaches_a_table_whose_source_is_newer_than_the_epoch(restored):
     assert restored.query("SELECT id FROM ana.tested") == [(1,)]
     wait_until(lambda: restored.status()["purged"], 180)
+
+
+def with_cohort(cluster):
+    epoch = load(cluster, "visits", "first", 1, 7)
+    with add_analyst(cluster, "ana", "visits")() as ana:
+        ana.execute("CREATE TABLE cohort AS SELECT id AS person, n FROM visits")
+        assert on_nodes(ana) == {"cohort"}
+    return epoch
+
+
+def test_a_table_that_the_cluster_keeps_loses_whom_the_backup_has_withdrawn(make_cluster, tmp_path):
+    old, new = (make_cluster(nodes=3, disks=1) for _ in range(2))
+    with_cohort(old)
+    old.run("backup", "--to", tmp_path / "old")
+    new.run("restore", "--from", tmp_path / "old")
+    new.run("withdraw", "--table", "visits", 7)
+    new.run("backup", "--to", tmp_path / "new")
+    old.run("drop", "--table", "visits")
+    old.run("restore", "--from", tmp_path / "new", "--rights", "backup")
+    assert old.query("SELECT person FROM ana.cohort") == [(1,)]
+
+
+def test_a_withdrawal_counts_though_the_backup_has_no_facts(make_cluster, tmp_path):
+    old, new = (make_cluster(nodes=3, disks=1) for _ in range(2))
+    with_cohort(old)
+    old.run("drop", "--table", "visits")
+    old.run("backup", "--to", tmp_path)
+    load(old, "labs", "first", 1, 7)
+    old.run("withdraw", "--table", "labs", 7)
+    new.run("restore", "--from", tmp_path)
+    assert new.query("SELECT person FROM ana.cohort") == [(1,)]

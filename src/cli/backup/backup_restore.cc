@@ -196,6 +196,9 @@ Result<std::vector<std::string>> TakeRights(net::Network& network, std::uint64_t
   SC_TRY(cluster::DeleteFromSaved(
       network, change, state,
       cluster::Withdrawn(network, state, cluster::Withdrawn::For::kEarlierShare)));
+  // Marks have a table rewritten, so a routine refresh, which has nobody to take, makes none.
+  if (whose != RightsOf::kSource || !source.sequel.notices.empty())
+    SC_TRY(EraseFromDerived(network, state));
   for (const Error& aside : cluster::SetAsideShares(state.access()))
     notes.push_back("warning: " + aside.Text());
   return notes;

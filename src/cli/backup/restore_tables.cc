@@ -16,28 +16,12 @@
 #include "cluster/erasure/marks.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
+#include "cluster/rights/shared_rows.h"
 #include "load/erasure/erase.h"
 #include "load/erasure/records.h"
 
 namespace shellcube::cli {
 namespace {
-
-// A source that isn't restored, as one that is newer than the epoch, has no withdrawal repeated.
-void EraseForAbsentSources(const Sequel& sequel, pb::Table& table, pb::State& state) {
-  const auto is_absent_source = [&](const pb::ErasureRecord& record) {
-    return cluster::IsSameEntity(record.entity(), table.schema().entity()) &&
-           std::ranges::any_of(table.derived().sources(), [&](const pb::DerivedSource& source) {
-             return source.uid() == record.uid() && source.schema().name() == record.table() &&
-                    cluster::FindSource(state, source) == nullptr;
-           });
-  };
-  for (const pb::Backup& notice : sequel.notices) {
-    for (const auto* records : {&notice.withdrawn(), &notice.dropped_tables()}) {
-      for (const pb::ErasureRecord& record : *records | std::views::filter(is_absent_source))
-        cluster::MarkEntities(state, table, record.withdrawn());
-    }
-  }
-}
 
 // Analysts' tables go with their users, so they are the latest backup's, and keep their ids. One
 // that an analyst has made or changed in this cluster stays. Only the others have a first epoch,
@@ -57,9 +41,7 @@ void TakeDerived(const Sequel& sequel, pb::State& state) {
     if (std::ranges::none_of(cluster::DerivedTables(state), [&](const pb::Table& own) {
           return own.id() == saved.id() || own.schema().name() == saved.schema().name();
         })) {
-      pb::Table& table = *state.add_tables() = saved;
-      table.set_first_epoch(state.epoch() + 1);
-      EraseForAbsentSources(sequel, table, state);
+      (*state.add_tables() = saved).set_first_epoch(state.epoch() + 1);
     } else {
       std::println(stderr, "note: the cluster keeps its own table {}", saved.schema().name());
     }
@@ -259,6 +241,30 @@ Result<Prepared> Prepare(net::Network& network, const cluster::Change& change,
     cluster::RecountFacts(network, change.id(), base.nodes(), *cluster::FindTable(state, id));
   }
   return prepared;
+}
+
+Status EraseFromDerived(net::Network& network, pb::State& state) {
+  const cluster::Withdrawn withdrawn(network, state, cluster::Withdrawn::For::kEarlierShare);
+  for (pb::Table& table : *state.mutable_tables()) {
+    if (!table.has_derived() || !table.schema().has_entity()) continue;
+    pb::ColumnSchema entity = table.schema().entity();
+    entity.set_name(table.derived().entity());
+    pb::IdColumn ids;
+    ids.add_entities(std::to_underlying(cluster::IdOf(entity)));
+    cluster::WithdrawalKeys keys;
+    // A row goes once it has left any source, so each is asked by itself.
+    for (const pb::DerivedSource& source : table.derived().sources()) {
+      if (source.schema().entity().name() != entity.name()) continue;
+      ids.clear_tables();
+      ids.add_tables(source.schema().name());
+      keys.merge(SC_TRY(withdrawn(ids)));
+    }
+    if (ids.tables().empty()) keys = SC_TRY(withdrawn(ids));
+    auto sorted = std::ranges::to<std::vector>(keys);
+    std::ranges::sort(sorted);
+    cluster::MarkEntities(state, table, sorted);
+  }
+  return {};
 }
 
 bool Install(const Prepared& prepared, const pb::State& base, Scope scope, pb::State& state) {
