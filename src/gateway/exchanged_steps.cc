@@ -4,6 +4,7 @@
 
 #include "base/memory_shares.h"
 #include "base/random_id.h"
+#include "base/test_point.h"
 #include "base/work.h"
 #include "gateway/exchange_sample.h"
 #include "gateway/exchange_sizes.h"
@@ -16,6 +17,17 @@ namespace shellcube::gateway {
 namespace {
 
 constexpr std::uint64_t kHashes = std::uint64_t{1} << 32;
+
+// A pass may be crowded out by chance, even by its own stages. Halving it would double the cost of
+// all that are left, and giving up would waste all that are done. So once one has fitted, the next
+// is tried so often at the same size.
+constexpr int kMostTriesOfAPass = 8;
+// For the memory of the failed try to come back. It grows with each.
+constexpr std::chrono::milliseconds kPauseAfterCrowding{50};
+
+bool MayFitLater(const Error& error) {
+  return error.Is(kCrowded) || MemoryShares::IsPassing(error) || MemoryShares::MayBePassing(error);
+}
 
 bool MayBeSplit(const pb::Step& step) { return step.exchange().most_rows() != 0; }
 
@@ -88,6 +100,7 @@ Result<query::Partial> Execution::ScanExchanged(pb::Cuboid cuboid) {
   const std::vector<NodeId> slow =
       confinement_.has_slices() ? std::vector<NodeId>() : commons_.dispatcher.SlowNodes();
   std::vector<query::Partial> merged;
+  int tries = 0;
   for (std::uint64_t from = start_from(range.first()); from < end;) {
     if (cuboid.has_row_limit() && !merged.empty() &&
         merged.front().tables.front().rows >= cuboid.row_limit())
@@ -95,7 +108,7 @@ Result<query::Partial> Execution::ScanExchanged(pb::Cuboid cuboid) {
     const std::uint64_t to = std::min(end, (from | (sizes.PassWidth() - 1)) + 1);
     reply_.add_steps("exchange of rows");
     const ExchangeClass size = ClassOfExchange(sizes.ExpectedRows(), view_->state());
-    Result<cluster::Gathered> gathered = GatherShares(size, [&](std::uint64_t exchange) {
+    const auto plan = [&](std::uint64_t exchange) {
       const Source& slices = table_->slices;
       const cluster::Branches ring =
           cluster::RingOf(view_->state(), slices.parcels, slices.tree != nullptr, slow);
@@ -105,7 +118,16 @@ Result<query::Partial> Execution::ScanExchanged(pb::Cuboid cuboid) {
       cluster::Errand errand = ErrandFor(cuboid);
       errand.routes = std::make_shared<cluster::Routes>(std::move(routes));
       return errand;
-    });
+    };
+    Result<cluster::Gathered> gathered =
+        FailPoint("exchange.pass").and_then([&] { return GatherShares(size, plan); });
+    if (!gathered && !merged.empty() && MayFitLater(gathered.error()) &&
+        ++tries < kMostTriesOfAPass) {
+      const auto next_try = Waiter::Clock::now() + tries * kPauseAfterCrowding;
+      while (Waiter::Clock::now() < next_try) SC_TRY(waiter_.Wait(next_try));
+      continue;
+    }
+    tries = 0;
     const bool did_not_fit =
         !gathered && (gathered.error().Is(code::kOutOfMemory) || gathered.error().Is(kCrowded));
     if (did_not_fit && std::ranges::any_of(cuboid.steps(), MayBeSplit))

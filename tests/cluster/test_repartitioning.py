@@ -272,6 +272,22 @@ def test_a_cancel_reaches_every_stage(cluster):
             wait_until(lambda n=node, g=gauge: metric(cluster, n, f"node_query_{g}") == 0)
 
 
+def test_a_pass_that_is_crowded_out_is_neither_halved_nor_begun_again(cluster):
+    def passes_run(*sqlstates):
+        """The first tries fail with these, and None lets one run."""
+        fates = iter(sqlstates)
+
+        def decide(held):
+            held.fail(fate) if (fate := next(fates, None)) else held.go()
+
+        with cluster.connect() as session, point("exchange.pass", then=decide) as passes:
+            assert exchanged(session, CONTACTS) == ordinary(cluster, CONTACTS)
+        return len(passes.all) - len(list(filter(None, sqlstates)))
+
+    too_large, crowded = ["53200"] * 3, ["53202"] * 3
+    assert passes_run(*too_large, None, *crowded, None, *crowded) == passes_run(*too_large) > 2
+
+
 def test_a_node_is_lost_between_two_exchanges(cluster):
     with cluster.connect() as session, ThreadPoolExecutor() as pool:
         with point("exchange.stage_that_sends") as sending:
