@@ -237,7 +237,8 @@ void Explain(const ExplainStmt& explain, absl::FunctionRef<void()> run) {
   for (auto* option : Each<DefElem>(explain.options)) {
     if (strcmp(option->defname, "analyze") == 0) analyzes = defGetBoolean(option);
   }
-  const bool before = std::exchange(is_only_explaining, !analyzes);
+  const volatile bool before = is_only_explaining;
+  is_only_explaining = !analyzes;
   PG_TRY();
   {
     run();

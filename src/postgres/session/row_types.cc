@@ -22,7 +22,8 @@ bool KeepsPlaces(Oid table) {
   AttrNumber place = 0;
   for (AttrNumber number = 1; AttributeOf(table, number).attnum == number; ++number) {
     if (AttributeOf(table, number).attisdropped) continue;
-    if (AttributeOf(present, ++place).attnum != place ||
+    ++place;
+    if (AttributeOf(present, place).attnum != place ||
         KeyOf(table, number) != KeyOf(present, place))
       return false;
   }

@@ -383,7 +383,7 @@ void ReadDoubles(Input arg, std::size_t first, Slot& slot) {
     Doubles digits = rounded.digits.high;
     Doubles scale =
         hn::IfThenElse(hn::And(is_usual, digits <= Double(1e15)), rounded.scale, Double(-1));
-    for (const auto [zeros, unit] : {std::pair(8.0, 1e8), {4, 1e4}, {2, 1e2}, {1, 1e1}}) {
+    for (const auto& [zeros, unit] : {std::pair(8.0, 1e8), {4, 1e4}, {2, 1e2}, {1, 1e1}}) {
       const Doubles shorter = hn::Round(digits * Double(1 / unit));
       const Choice has_zeros = hn::And(scale >= Double(zeros), shorter * Double(unit) == digits);
       digits = hn::IfThenElse(has_zeros, shorter, digits);

@@ -280,7 +280,8 @@ Result<ReturnedRows> ReturnedRows::Of(const StagePlan& plan, std::span<const Bun
   ReturnedRows returned;
   for (auto [side, reader] : std::views::zip(plan.sides, readers)) {
     const Indexes all = Iota(reader.rows());
-    std::vector<Key> keys{{Take(SC_TRY(reader.Next()), all)}};
+    std::vector<Key> keys;
+    keys.push_back({Take(SC_TRY(reader.Next()), all)});
     if (plan.keeps_order) keys.push_back({SC_TRY(reader.Next())});
     const Indexes order = Sort(Indexes(all.size(), 0), keys, 0).RowsAt(all);
     Side& held = returned.sides[side.step];

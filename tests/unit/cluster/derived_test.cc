@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::uint64_t kGib = 1 << 30;
 
-pb::Table& Add(pb::State& state, const std::string& owner, std::uint64_t bytes) {
+pb::Table& Add(pb::State& state, std::string_view owner, std::uint64_t bytes) {
   pb::Table& table = *state.add_tables();
   table.set_id((owner.empty() ? 0 : kFirstDerivedId) + state.tables_size());
   if (!owner.empty()) table.mutable_derived()->set_owner(owner);

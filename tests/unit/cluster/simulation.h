@@ -17,6 +17,9 @@
 #include <string_view>
 #include <utility>
 
+// GCC 14 inlines only one of std::generator's own `new` and `delete`, and then sees a mismatch.
+#pragma GCC diagnostic ignored "-Wmismatched-new-delete"
+
 namespace shellcube::simulation {
 
 using Millis = std::chrono::milliseconds;

@@ -100,8 +100,8 @@ Result<std::vector<testing::Row>> Scanned(const Run& run, std::uint64_t seed = 0
         }
         for (std::size_t row = 0; row < run.rows(); ++row) {
           rows[row][ColumnId{stored.column()}] = level.labels[codes[row]];
-          if (row % 97 == 0)
-            EXPECT_TRUE(std::ranges::contains(level.MembersIn(fragments[row]), codes[row]));
+          if (row % 97 != 0) continue;
+          EXPECT_TRUE(std::ranges::contains(level.MembersIn(fragments[row]), codes[row]));
         }
       }
     }
@@ -269,7 +269,9 @@ TEST(RunFile, KeepsCopiesOnlyWhileThereIsRoom) {
     const ColumnId id{table.schema.dimensions(0).levels(0).id()};
     std::vector<std::string_view> missing;
     run->ListMissing(id, std::array{0U}, missing);
-    if (limit == 0 || limit == SIZE_MAX) EXPECT_EQ(missing.empty(), limit != 0);
+    if (limit == 0 || limit == SIZE_MAX) {
+      EXPECT_EQ(missing.empty(), limit != 0);
+    }
     return cache::HeldBytes();
   };
   const std::size_t least = kept_after_reading(0);

@@ -141,7 +141,7 @@ TEST_P(Functions, WorkOnBitsAlikeInVectorsAndForOneRow) {
   Expr count = Node(Expr::CONSTANT, false);
   for (const auto op :
        {Expr::BIT_AND, Expr::BIT_OR, Expr::BIT_XOR, Expr::SHIFT_LEFT, Expr::SHIFT_RIGHT}) {
-    for (const auto [width, places] : {std::pair(16, 15), {32, 0}, {32, 7}, {64, 63}}) {
+    for (const auto& [width, places] : {std::pair(16, 15), {32, 0}, {32, 7}, {64, 63}}) {
       count.set_value(places);
       Expr call = Node(op, false, {&column, &count});
       call.set_value(width);
