@@ -4,17 +4,19 @@ import contextlib
 import shutil
 import ssl
 import subprocess
+import time
 import tomllib
 import urllib.request
 from pathlib import Path
 
 import pytest
-from test_controller import CATALOG
+from test_controller import CATALOG, copy_disks
 from test_old_catalog import ask_etcd
 
 from backed_up import load, people
 from harness import wait_until
 from held_up import held_up, needs_strace
+from points import command_of, point
 
 BLANK, KEPT = CATALOG[:2], CATALOG[2:]
 
@@ -102,4 +104,43 @@ def test_a_server_starts_again_if_the_seats_change_as_it_joins(cluster):
         wait_until(has_left)
     wait_until(lambda: "member count is unequal" in cluster.log(joiner))
     cluster.run("start", "--wait", 0, "--name", leaver)
+    assert_recovers(cluster)
+
+
+def test_a_server_starts_again_if_the_others_fall_silent_as_it_joins(cluster):
+    joiner, *others = CATALOG
+    cluster.kill(joiner)
+    cluster.wipe(joiner)  # So it can only join.
+    with point("catalog.entered") as entered:
+        cluster.run("start", "--wait", 0, "--name", joiner)
+        entered.reached()
+        cluster.kill(*others)
+    wait_until(lambda: "cannot fetch cluster info" in cluster.log(joiner))
+    cluster.run("start", "--wait", 0, "--name", *others)
+    assert_recovers(cluster)
+
+
+def test_a_server_starts_again_if_those_that_turn_it_away_are_slow(cluster, tmp_path):
+    old, *others = CATALOG
+    seat = wait_until(lambda: ask_etcd(cluster, old, "maintenance/status"))["header"]["member_id"]
+
+    def has_forgotten(name):
+        return seat.encode() not in (answers_peers(cluster, name) or seat.encode())
+
+    restore = copy_disks(cluster, old, tmp_path)
+    cluster.restart(old)
+    wait_until(lambda: all(has_forgotten(name) for name in others))
+    cluster.kill(*CATALOG)
+    restore()
+    with point("catalog.entered") as entered:
+        cluster.run("start", "--wait", 0, "--name", old)
+        held = entered.reached()
+        entered.hold_no_more()
+        cluster.start(*others)
+        with point("catalog.ended", when=lambda pid: old in command_of(pid)) as ended:
+            held.go()
+            ended.reached()
+            cluster.pause(*others)
+    time.sleep(3)  # The fault: each answers this late.
+    cluster.resume(*others)
     assert_recovers(cluster)

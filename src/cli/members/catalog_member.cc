@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <csignal>
@@ -21,6 +22,7 @@
 #include "base/file.h"
 #include "base/loopback.h"
 #include "base/parallel.h"
+#include "base/test_point.h"
 #include "cli/members/etcd_identity.h"
 #include "cli/members/members.h"
 #include "cluster/catalog/etcd.h"
@@ -165,16 +167,17 @@ Result<std::string> TakeTurn(const Config& config, const Member& leader) {
 
 // Members answer their peers even without a quorum. It is empty if this one doesn't.
 std::string AskAsPeer(const Config& config, const Member& other, const std::string& path,
-                      std::vector<std::string> headers = {}) {
+                      std::chrono::milliseconds patience, std::vector<std::string> headers = {}) {
   const auto response = cluster::Fetch({.url = PeerUrl(other) + path,
                                         .credentials = config.CredentialsFor(other.role),
-                                        .timeout = kPatience / 4,
+                                        .timeout = patience,
                                         .headers = std::move(headers)});
   return response ? response->body : "";
 }
 
 std::vector<Seat> SeatsKnownTo(const Config& config, const Member& other) {
-  const json members = json::parse(AskAsPeer(config, other, "/members"), nullptr, false);
+  const json members =
+      json::parse(AskAsPeer(config, other, "/members", kPatience / 4), nullptr, false);
   std::vector<Seat> seats;
   if (!members.is_array()) return seats;
   for (const json& member : members) {
@@ -186,18 +189,22 @@ std::vector<Seat> SeatsKnownTo(const Config& config, const Member& other) {
   return seats;
 }
 
-// Each rejoining gives a member a new id, so an old disk has one that the others turn away. If any
-// of them does, this gives the seats that it knows.
+// Each rejoining gives a member a new id, so an old disk has one that the others turn away.
+bool TurnsAway(const Config& config, const Member& other, const EtcdIdentity& own,
+               std::chrono::milliseconds patience) {
+  // The request names no recipient, so it opens no stream even if the id is good.
+  return AskAsPeer(config, other, std::format("/raft/stream/message/{:x}", own.member), patience,
+                   {"X-Server-Version: 3.4.0", std::format("X-Etcd-Cluster-ID: {:x}", own.cluster)})
+      .starts_with("removed member");
+}
+
+// The seats known to one that turns it away, if any does.
 std::optional<std::vector<Seat>> SeatsIfTurnedAway(const Config& config, const Member& self) {
   const std::optional<EtcdIdentity> own =
       ReadEtcdIdentity(fs::exists(LogOf(self)) ? LogOf(self) : OldLogOf(self));
   if (!own) return std::nullopt;
   for (const Member& other : config.WithRole(net::Role::kCatalog)) {
-    // The request names no recipient, so it opens no stream even if the id is good.
-    const std::string answer = AskAsPeer(
-        config, other, std::format("/raft/stream/message/{:x}", own->member),
-        {"X-Server-Version: 3.4.0", std::format("X-Etcd-Cluster-ID: {:x}", own->cluster)});
-    if (!answer.starts_with("removed member")) continue;
+    if (!TurnsAway(config, other, *own, kPatience / 4)) continue;
     if (auto seats = SeatsKnownTo(config, other); !seats.empty()) return seats;
   }
   return std::nullopt;
@@ -330,7 +337,7 @@ bool IsSupervised(const Config& config, const Member& self, pid_t etcd) {
   return RunsUnderSystemd(config, self) || getsid(etcd) != etcd;
 }
 
-// Its next start discards its data and rejoins.
+// Its next start discards its data and rejoins. That has its own watcher, so this one ends too.
 void EndToRejoin(const Config& config, const Member& self, pid_t etcd,
                  std::string_view why = "the other members have gone on without this one's data") {
   if (cluster::PidOf(config, self) != etcd) return;
@@ -339,6 +346,7 @@ void EndToRejoin(const Config& config, const Member& self, pid_t etcd,
   kill(etcd, SIGKILL);
   while (cluster::PidOf(config, self) == etcd) std::this_thread::sleep_for(10ms);
   if (!is_supervised) std::ignore = StartMembers(config, {self}, 0s);
+  _exit(0);
 }
 
 // After a whole stop, a member may have commits that the others' older disks lack. If they elect a
@@ -440,12 +448,31 @@ void VoteUntilFounded(const Config& config, const Member& self, pid_t etcd) {
   }
 }
 
-// etcd ends by itself if it meets members that turn its id away, or have since changed their seats.
-// Those may have changed again, so only its log, from `log_start`, tells that from being stopped.
+// etcd's last words when the others have changed since Enter, or were too slow to answer.
+constexpr std::array<std::string_view, 5> kRefusals = {
+    "error validating peerURLs",                        // The seats have changed.
+    "cannot fetch cluster info",                        // None of the others answered.
+    "incompatible with current running cluster",        // None answered its second question.
+    "has already been bootstrapped",                    // It began as a founder.
+    "Was the raft log corrupted, truncated, or lost?",  // A leader knew of entries that it lacks.
+};
+
+// Whether etcd ended by itself, in a way that another start mends, and wasn't stopped.
 bool WasRefused(const Config& config, const Member& self, std::uintmax_t log_start) {
-  if (fs::exists(LogOf(self))) return SeatsIfTurnedAway(config, self).has_value();
-  return ReadFile(config.LogOf(self)).value_or("").find("error validating peerURLs", log_start) !=
-         std::string::npos;
+  HoldPoint("catalog.ended");
+  const std::string log = ReadFile(config.LogOf(self)).value_or("");
+  const auto was_said = [&](auto words) { return log.find(words, log_start) != std::string::npos; };
+  if (std::ranges::any_of(kRefusals, was_said)) return true;
+  // It logs nothing when its id is turned away. Nobody asks again, so a slow answer is awaited.
+  const std::optional<EtcdIdentity> own = ReadEtcdIdentity(LogOf(self));
+  if (!own) return false;
+  const auto turns_away = [&](const Member& other) {
+    return TurnsAway(config, other, *own, 15 * kPatience);
+  };
+  if (!std::ranges::any_of(config.WithRole(net::Role::kCatalog), turns_away)) return false;
+  // It may have been started meanwhile, and have given that id up itself.
+  return ReadEtcdIdentity(LogOf(self)).transform([](auto now) { return now.member; }) ==
+         own->member;
 }
 
 // In a grandchild, since etcd would never reap a child.
@@ -535,6 +562,7 @@ Status RunCatalogMember(const Config& config, const Member& self) {
     SC_TRY(ReplaceFile(UrlRecordOf(self), PeerUrl(self)));
   }
   if (entrance->way == Entrance::Way::kFounding) AwaitPredecessor(config, self);
+  HoldPoint("catalog.entered");
   WatchInBackground(config, self, entrance->way);
   ClearEnvironment();
   return cluster::Execute(EtcdArguments(config, self, *entrance));
