@@ -3,6 +3,7 @@
 import os
 import secrets
 import shutil
+import time
 
 import pytest
 from pyarrow.fs import FileSelector
@@ -28,6 +29,7 @@ SECRETS = [
     b"SCRAM",
     b"SCRUN",
 ]
+LEAST_SILENCE = 3  # Seconds before a node that does not answer can be given up.
 TOTALS = "SELECT illness, count(DISTINCT id), sum(n) FROM rare_diagnoses GROUP BY 1"
 
 
@@ -102,21 +104,31 @@ def test_nodes_carry_each_file_once_and_nothing_is_readable(source, target, plac
     plain = {path.name: path.read_bytes() for path in tmp_path.glob("plain/*/*")}
     assert all(word in b"".join(plain.values()) for word in SECRETS)
 
-    assert source.run(*place.backup).stderr == ""
+    def carry(method, cluster, command):
+        """Nodes move each file just once, unless there was time to give one of them up."""
+        first, began = len(proxy.seen), time.monotonic()
+        done = cluster.run(*command)
+        was_quick = time.monotonic() - began < LEAST_SILENCE
+        moves = [seen for seen in proxy.seen[first:] if seen.is_of_file]
+        assert {(seen.method, seen.is_from_node) for seen in moves} == {(method, True)}
+        assert len(set(moves)) == len(plain) - 1
+        assert len(moves) == len(set(moves)) or not was_quick
+        return done
+
+    assert carry("PUT", source, place.backup).stderr == ""
     objects = place.objects()
     assert not [word for word in SECRETS if word in b"".join(objects.values())]
     files = [name.removeprefix("files/") for name in objects if name.startswith("files/")]
     assert len(files) == len(plain) - 1 and not plain.keys() & files
 
-    assert "copied 0 of" in source.run(*place.backup).stdout
-    target.run(*place.restore)
+    assert "copied 0 of" in carry("GET", source, place.backup).stdout
+    carry("GET", target, place.restore)
     assert target.query(TOTALS) == [("porphyria", 300, 44850)]
     assert target.run("user list").stdout == source.run("user list").stdout
     target.wait_until_healthy()
     moves = [seen for seen in proxy.seen if seen.is_of_file]
     assert all(seen.is_from_node for seen in moves)
-    # Written, verified and restored. A stalled node's few may be repeated.
-    assert len(set(moves)) == 2 * len(files) and 3 * len(files) <= len(moves) < 4 * len(files)
+    assert len(set(moves)) == 2 * len(files) and len(moves) < 4 * len(files)
 
 
 def test_an_encrypted_folder_and_a_bucket_are_copies_of_each_other(source, target, place, tmp_path):

@@ -77,6 +77,7 @@ def test_a_refresh_fetches_what_is_new_and_switches_all_tables_at_once(sites):
     for table in "left_side", "right_side":
         load(source, table, "first", *range(100, 300))
         source.run("grant", "--user", "ana", "--table", table)
+    wait_until(lambda: source.status()["shards_to_compact"] == 0)
     sites.follow()
     sql = "SELECT (SELECT count(*) FROM left_side), count(*), shellcube.epoch() FROM right_side"
     expected = source.query(sql)
@@ -85,7 +86,8 @@ def test_a_refresh_fetches_what_is_new_and_switches_all_tables_at_once(sites):
             for table in "left_side", "right_side":
                 load(source, table, f"night {night}", 300 + night)
             wait_until(lambda: source.status()["shards_to_compact"] == 0)
-            assert 0 < sites.follow()[1] < 32  # Each table has that many slices.
+            copied, fetched = sites.follow()
+            assert 0 < fetched <= 2 * copied  # The tables' files are alike, so a backup keeps one.
             expected += source.query(sql)
         assert sites.follow() == (0, 0)
     assert seen == expected

@@ -405,8 +405,13 @@ TEST(Repair, LastCopiesDoNotWaitForRacks) {
   EXPECT_EQ(cluster.Move(1 << 30).size(), 0);
   EXPECT_EQ(cluster.FewestCopies(), 1);
   cluster.Pass(10s, 80);
-  EXPECT_TRUE(std::ranges::all_of(cluster.Move(1 << 30), &Copy::is_rescue));
+  const std::vector<Copy> rescues = cluster.Move(1 << 30);
+  EXPECT_TRUE(std::ranges::all_of(rescues, &Copy::is_rescue));
   EXPECT_EQ(cluster.FewestCopies(), 2);
+  // The same shards get their third copies. All others wait for their racks.
+  const auto id_of = [](const Copy& copy) { return copy.shard.id(); };
+  EXPECT_TRUE(std::ranges::is_permutation(cluster.Move(1 << 30), rescues, {}, id_of, id_of));
+  EXPECT_EQ(cluster.Move(1 << 30).size(), 0);
   cluster.Pass(1s, 0);
   EXPECT_EQ(cluster.Move(1 << 30).size(), 0);
   EXPECT_TRUE(std::ranges::all_of(cluster::ShardsOf(cluster.state), IsHome));

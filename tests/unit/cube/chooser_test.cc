@@ -154,11 +154,14 @@ TEST_F(ChooserTest, InTheBackgroundALongerLogEarnsMoreUntilItHasAllThatACommandW
   };
   const std::size_t few = first_choice(300, true);
   EXPECT_GT(few, 0);
+  // While there is room, a short log drops nothing, even if it uses none of them.
+  EXPECT_THAT(Learn(Workload(1, 20, 10), true).dropped, IsEmpty());
   EXPECT_LT(few, first_choice(300, false) / 2);
   EXPECT_EQ(first_choice(6000, true), first_choice(6000, false));
   // The budget is full, so what a short log adds may take another's place.
   const Choice of_short_log = Learn(Workload(1, 0, 10), true);
   EXPECT_LE(of_short_log.dropped.size(), of_short_log.added.size());
+  EXPECT_LE(of_short_log.added.size(), 1);
 }
 
 TEST_F(ChooserTest, ATableOfManyBatchesCanAffordMoreUpkeep) {
