@@ -88,3 +88,28 @@ Another reader, who wrote none of the code, read these.
 
 The judge's change has since had a second reader, who found it **as strict in its rule**. `GROUP BY DISTINCT` gets the excuse that a plain `GROUP BY` always had, and no other:
 the answer must be right by value, and PostgreSQL must show both spellings in one column. The change had no test. One now checks that `1.00` passes for `1.0` there, and that `1.000` and `1.01` don't.
+
+## Made strict again, and read at last
+
+Somebody who wrote none of 0.5's changes went through what is called laxer above.
+
+| Test | Now |
+|---|---|
+| `LastCopiesDoNotWaitForRacks` | The old line can't hold: by design a rescued shard also gets its third copy. **As strict:** the next round copies exactly the rescued shards, and the one after it nothing |
+| `InTheBackgroundALongerLogEarnsMore...` | **Stricter.** While there is room, a short log drops nothing, even if it uses none of the cuboids. With a full budget it trades one at most |
+| test_backup_to_s3 | Each command is judged alone: a backup only writes, its repetition and a restore only read, and each moves every file. The count is **exact again,** unless the command lasted the 3 s in which a node can be given up |
+| test_standby | **Held to the backup's count again.** It may fetch twice that, since its two tables' files are alike and a backup keeps one. Health is still waited for, as after any other change |
+| test_derived_rights | Left. The unlabelled list is a change of the product. `test_rows_that_may_be_theirs_are_neither_deleted_nor_passed_over` checks that such rows fail the withdrawal, by name, until they are labelled |
+| `test_work_outlasts_a_fill_that_fails` | **Still laxer in one way.** In 0.4.1 the view kept the withdrawn row, and so was never in the way. It now must lose it, but a reader can get 40001 meanwhile. Only the product can end that |
+
+These had no second reader. Their single commits are gone, so each was read as its whole difference from 0.4.1.
+
+| Change | Verdict |
+|---|---|
+| byte_cost_test.cc, deleted | Fair. `ByteCost` and its parser went with it, and nothing names them. `BothEndsOfACopyAreCharged` checks the fixed price that took their place |
+| The explorer's test_saved_cohorts.py | Stricter: with the first gateway dead, a cohort must be saved and read rightly, where a refusal was expected. The deleted test needed another table of that name on a spare gateway, which can no longer be |
+| The cluster's test_saved_cohorts.py | It gains `--allow-unknown`, for 30 ids of which random facts may lack some. Its checks stand |
+| The judge of random statements | It excuses more than 0.4.1's, and only a spelling: the answer must be right by value, and PostgreSQL must show both spellings in one column. A sum whose scale is that of one of its terms could so pass. Its test has both ways |
+| test_random_statements.py, on a table with cubes | Stricter about answers, since it tries up to 400 seeds where it tried 40. Laxer about placement: one of those must read a mini-cube, where one of the 40 had to |
+
+Not read: one commit, d9a94725, and the last tester's five fixes. Nothing that is left says which lines were theirs.

@@ -334,10 +334,34 @@ TEST_P(BuildTest, AFeedWaitsForASlowBuilderThatIsTheLast) {
   keeping_.most_bytes = 0;
   const pb::BuildPlan plan = Plan(2);
   const pb::FeedReceipt first = FeedNewBatch(plan);  // So that the next one spills.
-  cluster_[plan.slices(0).builders(0)].Kill();
+  const std::uint32_t dead = plan.slices(0).builders(0);
+  const std::uint32_t slow = plan.slices(0).builders(1);
+  cluster_[dead].Kill();
   expected_.push_back(NewBatch(2));
-  const auto second =
-      WhileSlow({plan.slices(0).builders(1)}, [&] { return Feed(plan, expected_.back()); });
+  // It is the last only once the feed has found the other dead, so it says that it is slow then.
+  cluster::DroppedBuilders dropped;
+  std::once_flag found_dead;
+  const auto drop = [&](std::uint32_t node, bool is_only_slow) {
+    const bool may = dropped.Drop(plan.slices(), node, is_only_slow);
+    if (node == dead) std::call_once(found_dead, [&] { cluster_[slow].is_starved = true; });
+    return may;
+  };
+  const auto second = WhileSlow({slow}, [&] {
+    cluster_[slow].is_starved = false;
+    return Feed(plan, expected_.back(), drop);
+  });
+  ASSERT_TRUE(second) << second.error().cause;
+  Build(plan, {first, *second}).value();
+  ExpectTableHoldsExpectedFacts();
+}
+
+TEST_P(BuildTest, ALoneFeedKeepsOneOfTwoSlowBuilders) {
+  keeping_.most_bytes = 0;
+  const pb::BuildPlan plan = PlanOfTwoBuilders();
+  const pb::FeedReceipt first = FeedNewBatch(plan);
+  expected_.push_back(NewBatch(2));
+  const auto second = WhileSlow({plan.slices(0).builders(0), plan.slices(0).builders(1)},
+                                [&] { return Feed(plan, expected_.back()); });
   ASSERT_TRUE(second) << second.error().cause;
   Build(plan, {first, *second}).value();
   ExpectTableHoldsExpectedFacts();
