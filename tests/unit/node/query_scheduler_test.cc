@@ -260,11 +260,13 @@ TEST(QueryScheduler, JobsRunInOrderOfArrivalButCancelledOnesEndFirst) {
   ASSERT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(block, finish), {}));
   started.wait();
   for (const char name : std::string("cxadb")) {
-    const auto step = [&order, name](std::size_t, std::size_t) {
+    // A cancelled job may be stopped before its step, so it is their ends that are noted.
+    const auto note_end = [&, name] {
       order += name;
-      return true;
+      finish();
     };
-    const auto job = std::make_shared<FakeJob>(step, finish);
+    const auto job =
+        std::make_shared<FakeJob>([](std::size_t, std::size_t) { return true; }, note_end);
     job->is_cancelled = name == 'x';
     EXPECT_TRUE(scheduler.Submit(job, {.arrival = Clock::time_point() + (1s * name)}));
   }
