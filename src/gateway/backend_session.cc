@@ -207,6 +207,7 @@ Status BackendSession::PinWithDrafts(const pb::PinRequest& request, pb::PinReply
 Result<pb::DeriveReply> BackendSession::Derive(const pb::DeriveRequest& request) {
   if (!drafting_) {
     const Drafts::Options options{.cluster = coordinator_.cluster(),
+                                  .sections = coordinator_.saved().sections(),
                                   .unsettled = coordinator_.unsettled(),
                                   .folder = coordinator_.options().supply_folder,
                                   .gateway = coordinator_.options().address,
@@ -261,10 +262,11 @@ Result<Bytes> BackendSession::Answer(pb::BackendRequest& request, pb::BackendRep
       return Bytes();
     case pb::BackendRequest::kSave:
       *reply.mutable_save() =
-          SC_TRY(saving_.Take(request.save(), [&](auto& change, const auto& mutation) {
-            return drafting_ ? drafting_->drafts.CommitWith(change, mutation)
-                             : change.Commit(mutation);
-          }));
+          SC_TRY(saving_.Take(request.save(), drafting_ && drafting_->drafts.has_proposed_edits(),
+                              [&](auto& change, const auto& mutation) {
+                                return drafting_ ? drafting_->drafts.CommitWith(change, mutation)
+                                                 : change.Commit(mutation);
+                              }));
       return Bytes();
     case pb::BackendRequest::kSavedProgress: {
       const ViewPtr view = SC_TRY(Pinned(request.saved_progress().version(), {}));

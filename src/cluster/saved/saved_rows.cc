@@ -7,6 +7,7 @@
 
 #include "base/random_id.h"
 #include "cluster/rights/shared.h"
+#include "cluster/saved/derived_ties.h"
 #include "cluster/saved/doubts.h"
 
 namespace shellcube::cluster {
@@ -65,7 +66,11 @@ Status CancelRemovals(SchemaFiles& files, pb::SavedObject& table) {
 pb::SavedProgress ProgressOf(const pb::SavedObject& object) {
   pb::SavedProgress progress;
   progress.set_stamp(object.stamp());
-  progress.set_form(Checksum(object.definition().SerializeAsString()));
+  std::string form = object.definition().SerializeAsString();
+  for (const std::string& need : object.needs()) {
+    if (DerivedNeedIn(need)) form += need;  // The same text may mean another table.
+  }
+  progress.set_form(Checksum(form));
   std::string settings;
   for (const pb::SavedSetting& setting : object.settings()) settings += setting.SerializeAsString();
   progress.set_settings(Checksum(settings));

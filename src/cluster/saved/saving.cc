@@ -9,6 +9,7 @@
 
 #include "base/random_id.h"
 #include "cluster/rights/id_labels.h"
+#include "cluster/saved/derived_ties.h"
 #include "cluster/saved/doubts.h"
 #include "cluster/saved/saved_rows.h"
 
@@ -87,7 +88,7 @@ class Saving::Attempt {
         state_(state),
         withdrawn_(saving.cluster_.network(), state, Withdrawn::For::kNewShare) {}
 
-  Result<Effect> Run(const pb::SaveRequest& request, pb::SaveReply& reply) {
+  Result<Effect> Run(const pb::SaveRequest& request, bool edits_derived, pb::SaveReply& reply) {
     // Names are freed first, since two objects may have swapped theirs.
     std::vector<std::optional<pb::SavedObject>> olds;
     for (const pb::SavedEdit& edit : request.edits()) olds.push_back(SC_TRY(Check(edit)));
@@ -107,7 +108,7 @@ class Saving::Attempt {
       pb::SavedProgress& progress = *reply.add_objects();
       if (edit.kind() == pb::SavedEdit::CHANGE) progress = SC_TRY(Change(edit, old));
     }
-    SC_TRY(CheckDependents(request));
+    if (edits_derived || !reformed_.empty()) SC_TRY(CheckDependents(request));
     for (auto& [token, section] : edited_) SC_TRY(Store(request, token, std::move(section)));
     return edited_.empty() ? Effect::kNone : Effect::kNewLayout;
   }
@@ -142,6 +143,9 @@ class Saving::Attempt {
     pb::SavedObject object = edit.object().has_definition() ? edit.object() : *old;
     if (!is_in_place && std::ranges::any_of(state_.access().shared(),
                                             std::bind_front(HasNameOf, std::cref(object))))
+      return Conflict(object.key());
+    if ((!is_in_place && HasDerivedNamesake(state_, object)) ||
+        (edit.object().has_definition() && !HasItsDerived(state_, object)))
       return Conflict(object.key());
     *object.mutable_counters() = edit.object().counters();
     const bool keeps_rows = old && (!edit.replaces_rows() || !object.definition().has_rows());
@@ -182,7 +186,6 @@ class Saving::Attempt {
 
   // The gateway has not seen one that it doesn't mention, whose text may now mean something else.
   Status CheckDependents(const pb::SaveRequest& request) {
-    if (reformed_.empty()) return {};
     std::set<std::string_view> mentioned;
     std::set<std::string_view> rewritten;
     for (const pb::SavedEdit& edit : request.edits()) {
@@ -194,7 +197,8 @@ class Saving::Attempt {
     for (const pb::SavedSchema& schema : state_.saved()) {
       const SectionPtr section = SC_TRY(Stored(schema.token()));
       for (const pb::SavedObject& object : section->objects()) {
-        if (std::ranges::any_of(object.needs(), is_reformed) && !mentioned.contains(object.key()))
+        if ((std::ranges::any_of(object.needs(), is_reformed) || !HasItsDerived(state_, object)) &&
+            !mentioned.contains(object.key()))
           return Conflict(object.key());
         const auto need = std::ranges::find_first_of(object.needs(), renamed_);
         if (need == object.needs().end() || rewritten.contains(object.key())) continue;
@@ -244,7 +248,8 @@ class Saving::Attempt {
   std::set<std::string> renamed_;                   // Those of them that are IsRenamed.
 };
 
-Result<pb::SaveReply> Saving::Take(const pb::SaveRequest& request, const Committer& commit) {
+Result<pb::SaveReply> Saving::Take(const pb::SaveRequest& request, bool edits_derived,
+                                   const Committer& commit) {
   if (request.is_first()) Forget();
   const auto take = [&]() -> Result<pb::SaveReply> {
     if (request.is_first()) {
@@ -253,7 +258,7 @@ Result<pb::SaveReply> Saving::Take(const pb::SaveRequest& request, const Committ
     }
     if (!change_) return Fail(code::kProtocol, "a transaction lacks its first request");
     if (request.has_part()) SC_TRY(Keep(request.part()));
-    return request.edits().empty() ? pb::SaveReply() : Commit(request, commit);
+    return request.edits().empty() ? pb::SaveReply() : Commit(request, edits_derived, commit);
   };
   Result<pb::SaveReply> reply = take();
   if (!reply || !request.edits().empty()) Forget();
@@ -283,13 +288,14 @@ Status Saving::Keep(const pb::SaveRequest::Part& part) {
   return sent.bytes > quota ? OverQuota(quota) : Status();
 }
 
-Result<pb::SaveReply> Saving::Commit(const pb::SaveRequest& request, const Committer& commit) {
+Result<pb::SaveReply> Saving::Commit(const pb::SaveRequest& request, bool edits_derived,
+                                     const Committer& commit) {
   const std::unique_lock turn(turn_, kPatience);  // Without it, this one only races.
   pb::SaveReply reply;
   const SnapshotPtr committed = SC_TRY(commit(*change_, [&](pb::State& state) {
     reply.Clear();
     for (Sent& sent : sent_ | std::views::values) sent.files->Follow(state);
-    return Attempt(*this, state).Run(request, reply);
+    return Attempt(*this, state).Run(request, edits_derived, reply);
   }));
   gateways_ = committed->state.gateways();
   reply.set_version(committed->state.version());

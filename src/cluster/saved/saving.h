@@ -21,8 +21,9 @@ class Saving {
   using Committer = std::function<Result<SnapshotPtr>(Change&, const Mutation&)>;
 
   // Stores a part, or commits all the edits or none. code::kConflict if another gateway or a
-  // withdrawal has changed what they change or assume.
-  Result<pb::SaveReply> Take(const pb::SaveRequest& request,
+  // withdrawal has changed what they change or assume. `edits_derived` says that `commit` may drop
+  // or rename derived tables.
+  Result<pb::SaveReply> Take(const pb::SaveRequest& request, bool edits_derived = false,
                              const Committer& commit = &Change::Commit);
 
   // Gives up the parts that have been sent.
@@ -46,7 +47,8 @@ class Saving {
 
   Sent& SentTo(const std::string& token, const pb::State& state);
   Status Keep(const pb::SaveRequest::Part& part);
-  Result<pb::SaveReply> Commit(const pb::SaveRequest& request, const Committer& commit);
+  Result<pb::SaveReply> Commit(const pb::SaveRequest& request, bool edits_derived,
+                               const Committer& commit);
 
   Cluster& cluster_;
   Sections& sections_;

@@ -51,9 +51,9 @@ const pb::SavedObject* FindObject(const pb::SavedSection& section, std::string_v
   return found != section.objects().end() ? &*found : nullptr;
 }
 
-bool HasNameOf(const pb::SavedObject& object, const pb::Shared& shared) {
+bool HasName(const pb::SavedObject& object, std::string_view schema, std::string_view name) {
   const pb::SavedNames& names = object.definition().names();
-  return names.schema() == shared.group() && names.name() == shared.name() &&
+  return names.schema() == schema && names.name() == name &&
          (object.key().starts_with("relation ") || object.key().starts_with("type "));
 }
 

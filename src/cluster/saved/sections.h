@@ -25,8 +25,11 @@ inline constexpr const char* kRestoredSubject = "restored schemas";
 const pb::SavedSchema* FindSaved(const pb::State& state, std::string_view token);
 const pb::SavedObject* FindObject(const pb::SavedSection& section, std::string_view key);
 
-// Whether PostgreSQL could not have both.
-bool HasNameOf(const pb::SavedObject& object, const pb::Shared& shared);
+// Whether PostgreSQL could not have both it and a table of that name.
+bool HasName(const pb::SavedObject& object, std::string_view schema, std::string_view name);
+inline bool HasNameOf(const pb::SavedObject& object, const pb::Shared& shared) {
+  return HasName(object, shared.group(), shared.name());
+}
 
 inline std::string TokenInKey(const std::string& key) { return key.substr(key.rfind(' ') + 1); }
 // For messages.

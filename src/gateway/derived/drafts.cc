@@ -11,6 +11,7 @@
 #include "cluster/erasure/marks.h"
 #include "cluster/placement/placement.h"
 #include "cluster/rights/users.h"
+#include "cluster/saved/derived_ties.h"
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
 #include "proto/node.pb.h"
@@ -69,6 +70,42 @@ std::string ListsOf(const pb::State& state, const pb::Table& table) {
       digests += std::format("{:x} {:x} ", file.hash_high(), file.hash_low());
   }
   return digests;
+}
+
+const pb::Shard* SameShard(const pb::Table& table, const pb::Shard& shard) {
+  const auto found = std::ranges::find_if(table.shards(), [&](const pb::Shard& one) {
+    return one.key().kind() == shard.key().kind() && one.key().id() == shard.key().id();
+  });
+  return found == table.shards().end() ? nullptr : &*found;
+}
+
+// Whether it begins with all the runs of `earlier`, where that has them.
+bool IsAppendedTo(const pb::Table& earlier, const pb::Table& table) {
+  const auto hash = [](const pb::File& file) {
+    return std::pair(file.hash_high(), file.hash_low());
+  };
+  return std::ranges::all_of(earlier.shards(), [&](const pb::Shard& shard) {
+    if (shard.key().kind() != pb::SHARD_KIND_SLICE || shard.files().empty()) return true;
+    const pb::Shard* same = SameShard(table, shard);
+    return same != nullptr &&
+           std::ranges::equal(shard.files(), same->files() | std::views::take(shard.files_size()),
+                              {}, hash, hash);
+  });
+}
+
+// Requires: IsAppendedTo. The labels that came with the other runs stay, and match no row.
+void KeepOnlyRuns(const pb::Table& earlier, std::span<const pb::Shard> added, pb::Table& table) {
+  for (pb::Shard& shard : *table.mutable_shards()) {
+    if (shard.key().kind() != pb::SHARD_KIND_SLICE) continue;
+    const pb::Shard* same = SameShard(earlier, shard);
+    const int kept = same != nullptr ? same->files_size() : 0;
+    int own = 0;
+    for (const pb::Shard& one : added) {
+      if (one.key().kind() == pb::SHARD_KIND_SLICE && one.key().id() == shard.key().id())
+        own += one.files_size();
+    }
+    shard.mutable_files()->DeleteSubrange(kept, std::max(shard.files_size() - kept - own, 0));
+  }
 }
 
 bool IsDrop(const pb::DerivedEdit& edit) { return !edit.has_definition(); }
@@ -146,6 +183,7 @@ Result<pb::DeriveReply> Drafts::Serve(const pb::DeriveRequest& request) {
       break;
     case pb::DeriveRequest::kTruncate:
       SC_TRY(Truncate(request));
+      *reply.mutable_schema() = steps_.back().table.schema();
       break;
     case pb::DeriveRequest::kOpen:
       SC_TRY(Open(request));
@@ -331,6 +369,12 @@ Status Drafts::MarkLatecomers(const Step& step, pb::State& state) const {
   return {};
 }
 
+bool Drafts::HasLaterRows(const Step& step, const pb::Table* shown, const pb::State& state) const {
+  const auto lock = locks_.find(step.table.id());
+  return lock != locks_.end() && lock->second->base()->state.version() > state.version() &&
+         (shown == nullptr || shown->derived().stamp() != step.table.derived().stamp());
+}
+
 Result<pb::State> Drafts::Show(pb::State state, std::uint64_t step) const {
   if (!std::ranges::contains(steps_, step, &Step::number))
     return Fail(code::kUnavailable, "the coordinator has lost the transaction's tables");
@@ -338,6 +382,8 @@ Result<pb::State> Drafts::Show(pb::State state, std::uint64_t step) const {
     pb::Table* table = cluster::FindTable(state, TableId{id});
     if (table == nullptr) *(table = state.add_tables()) = last->table;
     const pb::Table pinned = std::exchange(*table, last->table);
+    if (HasLaterRows(*last, &pinned, state) && IsAppendedTo(pinned, *table))
+      KeepOnlyRuns(pinned, last->added, *table);
     cluster::SetDefinition(*table, pinned.derived().definition());
     cluster::MarkEntities(state, *table, pinned.erasing().rows().entities());
     SC_TRY(MarkLatecomers(*last, state));
@@ -351,25 +397,46 @@ std::map<std::uint32_t, std::uint64_t> Drafts::LaterRows(const pb::State& state,
   std::map<std::uint32_t, std::uint64_t> versions;
   for (const auto& [id, last] : LastSteps(step)) {
     const pb::Table* shown = Find(state, id);
-    if (!locks_.contains(id) ||
-        (shown != nullptr && shown->derived().stamp() == last->table.derived().stamp()))
-      continue;
-    const std::uint64_t locked = locks_.at(id)->base()->state.version();
-    if (locked > state.version()) versions[id] = locked;
+    if (HasLaterRows(*last, shown, state) &&
+        (shown == nullptr || !IsAppendedTo(*shown, last->table)))
+      versions[id] = locks_.at(id)->base()->state.version();
   }
   return versions;
+}
+
+// Drops and renames take no lock, so whichever commits later must notice the other.
+Status Drafts::CheckAssumptions(const pb::DeriveRequest::Commit& commit,
+                                const pb::State& state) const {
+  const Steps steps = LastSteps(UINT64_MAX);
+  for (const pb::DerivedEdit& edit : commit.edits()) {
+    if (steps.contains(edit.table()) && steps.at(edit.table())->is_new) continue;
+    const pb::Table* table = Find(state, edit.table());
+    if (table == nullptr) {
+      return Fail(code::kConflict,
+                  "a table has just been dropped or changed through another gateway",
+                  "Run the transaction again.");
+    }
+    if (table->derived().definition().stamp() != edit.old_definition() ||
+        (edit.copied_rows() != 0 && edit.copied_rows() != table->derived().stamp()))
+      return Conflict(*table);
+  }
+  for (const auto& [id, step] : steps) {
+    const pb::Table* table = Find(state, id);
+    if (table != nullptr && table->schema().name() != step->table.schema().name())
+      return Conflict(step->table);
+  }
+  return {};
 }
 
 Result<cluster::Effect> Drafts::Apply(const pb::DeriveRequest::Commit& commit,
                                       pb::State& state) const {
   Steps steps = LastSteps(UINT64_MAX);
   std::set<std::uint32_t> changed;
+  SC_TRY(CheckAssumptions(commit, state));
   for (const pb::DerivedEdit& edit : commit.edits() | std::views::filter(IsDrop)) {
     const pb::Table* table = Find(state, edit.table());
     steps.erase(edit.table());
     if (table == nullptr) continue;
-    if (edit.copied_rows() != 0 && edit.copied_rows() != table->derived().stamp())
-      return Conflict(*table);
     NoteLossOfFiles(state, *table);
     erase_if(*state.mutable_tables(), [&](const auto& one) { return one.id() == edit.table(); });
     changed.insert(edit.table());
@@ -398,7 +465,6 @@ Result<cluster::Effect> Drafts::Apply(const pb::DeriveRequest::Commit& commit,
   for (const pb::DerivedEdit& edit : commit.edits() | std::views::filter(std::not_fn(IsDrop))) {
     pb::Table* table = cluster::FindTable(state, TableId{edit.table()});
     if (table == nullptr) return Dropped();
-    if (table->derived().definition().stamp() != edit.old_definition()) return Conflict(*table);
     cluster::SetDefinition(*table, WithTokens(edit.definition(), state.access()));
     changed.insert(edit.table());
   }
@@ -421,7 +487,15 @@ Result<cluster::SnapshotPtr> Drafts::CommitWith(cluster::Change& other,
   for (const auto& lock : locks_ | std::views::values) change.Require(*lock);
   committed_ = SC_TRY(change.Commit([&](pb::State& state) -> Result<cluster::Effect> {
     const cluster::Effect own = SC_TRY(Apply(*proposed_, state));
-    return std::max(own, SC_TRY(mutation(state)));
+    const cluster::Effect others = SC_TRY(mutation(state));
+    for (const pb::DerivedEdit& edit : proposed_->edits()) {
+      const pb::Table* table = Find(state, edit.table());
+      if (table == nullptr) continue;
+      const cluster::SectionPtr saved =
+          SC_TRY(options_.sections.Of(state, table->derived().owner()));
+      SC_TRY(cluster::CheckHasPlace(state, *saved, *table));
+    }
+    return std::max(own, others);
   }));
   locks_.clear();
   return committed_;
@@ -433,10 +507,9 @@ Status Drafts::Commit(const pb::DeriveRequest::Commit& commit) {
     for (const pb::DerivedEdit& edit : commit.edits()) options_.unsettled.Add(edit.table());
     return {};
   }
-  const bool has_edits = !proposed_->edits().empty();
   if (!committed_)
     SC_TRY(CommitWith(*SC_TRY(Change()), [](pb::State&) { return cluster::Effect::kNone; }));
-  if (has_edits)
+  if (has_proposed_edits())
     AwaitOtherGateways(options_.cluster.network(), committed_->state, options_.gateway);
   return {};
 }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "cluster/commit/change.h"
+#include "cluster/saved/sections.h"
 #include "gateway/derived/row_spool.h"
 #include "gateway/derived/unsettled.h"
 
@@ -22,6 +23,7 @@ class Drafts {
  public:
   struct Options {
     cluster::Cluster& cluster;
+    cluster::Sections& sections;
     Unsettled& unsettled;
     std::filesystem::path folder;  // For rows on their way.
     std::string gateway;           // This one's address.
@@ -41,9 +43,11 @@ class Drafts {
   Result<cluster::SnapshotPtr> CommitWith(cluster::Change& other,
                                           const cluster::Mutation& mutation);
 
+  [[nodiscard]] bool has_proposed_edits() const { return proposed_ && !proposed_->edits().empty(); }
+
   // `state`, with the transaction's tables as that step left them. It is never to be committed.
   [[nodiscard]] Result<pb::State> Show(pb::State state, std::uint64_t step) const;
-  // Those of them that it has written on top of others' later rows, each with the version of those.
+  // Those of them that it can't show without others' later rows, each with the version of those.
   [[nodiscard]] std::map<std::uint32_t, std::uint64_t> LaterRows(const pb::State& state,
                                                                  std::uint64_t step) const;
 
@@ -76,9 +80,13 @@ class Drafts {
   Status Open(const pb::DeriveRequest& request);
   Status Finish(const pb::DeriveRequest::Finish& finish);
   Status Commit(const pb::DeriveRequest::Commit& commit);
+  [[nodiscard]] Status CheckAssumptions(const pb::DeriveRequest::Commit& commit,
+                                        const pb::State& state) const;
   Result<cluster::Effect> Apply(const pb::DeriveRequest::Commit& commit, pb::State& state) const;
 
   [[nodiscard]] Steps LastSteps(std::uint64_t step) const;
+  [[nodiscard]] bool HasLaterRows(const Step& step, const pb::Table* shown,
+                                  const pb::State& state) const;
   [[nodiscard]] Result<Barred> BarredFrom(const pb::State& state, const pb::Table& table) const;
   Status MarkLatecomers(const Step& step, pb::State& state) const;
 

@@ -8,6 +8,7 @@
 #include <format>
 #include <ranges>
 
+#include "cluster/saved/derived_ties.h"
 #include "cluster/saved/saved_rows.h"
 #include "gateway/postgres/foreign_tables.h"
 #include "gateway/postgres/shared_rows.h"
@@ -25,6 +26,10 @@ constexpr std::string_view kPresentColumns = R"(
     (SELECT option_value FROM pg_options_to_table(attfdwoptions) WHERE option_name = 'shellcube_id')
   FROM pg_foreign_table JOIN pg_attribute ON attrelid = ftrelid
   WHERE ftrelid = to_regclass({}) AND attnum > 0 AND NOT attisdropped ORDER BY attnum)";
+
+constexpr std::string_view kNameOfDerived = R"(
+  SELECT relname FROM pg_foreign_table JOIN pg_class ON oid = ftrelid
+  WHERE 'shellcube_id={}' = ANY (ftoptions) AND relname = {})";
 
 // It is then as any earlier foreign table: see foreign_tables.h.
 constexpr std::string_view kMovingAside = R"(
@@ -203,6 +208,13 @@ Status SavedCopier::MakeEmpty() {
     if (definition.sql().empty()) return Fail(code::kNotFound, "it has been dropped or renamed");
   }
   if (definition.sql().empty()) return Fail(code::kInvalid, "a type of its rows has other fields");
+  for (const std::string& text : object_->needs()) {
+    const std::optional<cluster::DerivedNeed> need = cluster::DerivedNeedIn(text);
+    if (need &&
+        SC_TRY(Ask(std::format(kNameOfDerived, need->table, session.Literal(need->name)))).empty())
+      return Fail(code::kNotFound,
+                  std::format("the table {} that it reads isn't here", need->name));
+  }
   copy_.object = SC_TRY(Define(definition.sql()));
   return {};
 }

@@ -80,6 +80,7 @@ class Pass {
       : session_(session), cluster_(cluster), sections_(sections), token_(std::move(token)) {}
 
   Result<ShownSchema> Run() {
+    HoldPoint("mirror.before_saved_look");
     SC_TRY(SqlTransaction::Run(session_, [&](SqlTransaction&) { return Read(); }));
     shown_.version = state().version();
     shown_.section = SectionName(state(), token_);

@@ -3,6 +3,7 @@
 #include "base/random_id.h"
 #include "postgres/nodes.h"
 #include "postgres/session/coordinator.h"
+#include "postgres/session/derived_conflicts.h"
 #include "postgres/session/derived_rights.h"
 #include "postgres/session/draft_log.h"
 #include "postgres/session/rights.h"
@@ -25,7 +26,7 @@ bool is_proposed = false;
 void NoteDrop(ObjectAccessType access, Oid catalog, Oid object, int part, void* argument) {
   if (next_access != nullptr) next_access(access, catalog, object, part, argument);
   if (access == OAT_DROP && catalog == RelationRelationId && part == 0 && IsDerived(object))
-    Entered([&] { NoteAltered(object); });
+    Entered([&] { NoteAltered(object, /*moves=*/true); });
 }
 
 void DescribeGrants(Oid relation, pb::DerivedDefinition& definition) {
@@ -98,7 +99,10 @@ bool AddEdits(pb::DeriveRequest::Commit& commit) {
         std::ranges::find(*commit.mutable_edits(), draft.table, &pb::DerivedEdit::table);
     pb::DerivedEdit& edit = known != commit.mutable_edits()->end() ? *known : *commit.add_edits();
     edit.set_table(draft.table);
-    if (draft.copied_rows != 0) edit.set_copied_rows(draft.copied_rows);
+    if (draft.old_rows != 0 && edit.copied_rows() != 0 && draft.old_rows != edit.copied_rows())
+      Raise(ERRCODE_T_R_SERIALIZATION_FAILURE, "a table was changed by another transaction");
+    if (draft.old_rows != 0) edit.set_copied_rows(draft.old_rows);
+    if (is_gone) edit.set_old_definition(draft.old_definition);
     if (is_gone || edit.has_definition()) continue;
     edit.set_old_definition(ShownDefinition(draft.relation));
     pb::DerivedDefinition& definition = *edit.mutable_definition();
@@ -119,6 +123,7 @@ void Propose() {
   PopActiveSnapshot();
   if (!has_effect) return;
   CommandCounterIncrement();
+  CheckSerializableWrites();
   // PostgreSQL would look only after the commit, when it is too late to fail.
   PreCommit_CheckForSerializationFailure();
   Derive(request);
@@ -159,12 +164,23 @@ void InstallDerivedCommitAround(void (*install_saving)()) {
   RegisterXactCallback(BeforeSaving, nullptr);
 }
 
-void NoteAltered(Oid relation) {
+// PostgreSQL's lock keeps out only this gateway's writers.
+void NoteAltered(Oid relation, bool moves) {
   if (IsGatewaysOwn() || IsSetAside(relation)) return;
-  NoteDraft({.relation = relation, .table = TableIdOf(relation).value_or(0), .defines = true});
+  Draft draft{.relation = relation,
+              .table = TableIdOf(relation).value_or(0),
+              .defines = true,
+              .moves = moves && !HasDraft(relation, &Draft::creates),
+              .old_definition = ShownDefinition(relation)};
+  if (draft.moves && !HasDraft(relation, &Draft::moves)) {
+    Snapshot::Look();
+    if (const FactTable* table = FindTable(*Snapshot::Latest().tables, relation))
+      draft.old_rows = table->description().derived().stamp();
+  }
+  NoteDraft(draft);
 }
 
-void NoteAlteredTables() {
+void NoteAlteredTables(bool moves) {
   CommandCounterIncrement();
   Relation foreign = table_open(ForeignTableRelationId, AccessShareLock);
   SysScanDesc scan = systable_beginscan(foreign, InvalidOid, false, nullptr, 0, nullptr);
@@ -174,7 +190,7 @@ void NoteAlteredTables() {
     if (table != nullptr &&
         TransactionIdIsCurrentTransactionId(HeapTupleHeaderGetXmin(table->t_data)) &&
         IsDerived(relation))
-      NoteAltered(relation);
+      NoteAltered(relation, moves);
   }
   systable_endscan(scan);
   table_close(foreign, AccessShareLock);

@@ -9,8 +9,8 @@ namespace shellcube::postgres {
 void InstallDerivedCommitAround(void (*install_saving)());
 
 // Notes each derived table whose row in pg_class this transaction has written.
-void NoteAlteredTables();
-// Requires: it is a derived table.
-void NoteAltered(Oid relation);
+void NoteAlteredTables(bool moves);
+// See Draft::moves. Requires: it is a derived table.
+void NoteAltered(Oid relation, bool moves = false);
 
 }  // namespace shellcube::postgres

@@ -193,7 +193,8 @@ class Tracer {
 // It may read facts that no plan names, or write to another table.
 bool IsOpaque(Oid function, void* /*context*/) {
   if (function >= FirstNormalObjectId)
-    return !OidIsValid(getExtensionOfObject(ProcedureRelationId, function));
+    return get_func_retset(function) ||
+           !OidIsValid(getExtensionOfObject(ProcedureRelationId, function));
   const std::string_view name = FunctionName(function);
   return name.contains("_to_xml") || name == "ts_stat" || name == "ts_rewrite";
 }

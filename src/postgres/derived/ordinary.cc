@@ -1,9 +1,12 @@
 #include "postgres/derived/ordinary.h"
 
+#include "cluster/rights/policies.h"
 #include "postgres/saved/capture.h"
 #include "postgres/saved/id_columns.h"
+#include "postgres/session/derived_rights.h"
 #include "postgres/session/draft_log.h"
 #include "postgres/session/epochs.h"
+#include "postgres/session/policies.h"
 
 extern "C" {
 #include <access/heapam.h>
@@ -22,6 +25,24 @@ namespace shellcube::postgres {
 namespace {
 
 constexpr int kRowsAtOnce = 10'000;
+
+// What the session's policies have hidden would be lost to everyone.
+void CheckHasAllRows(Oid relation, const pb::PinnedTable& table, std::int64_t rows) {
+  if (std::cmp_equal(rows, table.rows())) return;
+  for (const pb::Policy& policy : LatestPolicies()->list()) {
+    if (policy.participants_in().empty() || table.derived().entity().empty() ||
+        std::ranges::none_of(table.derived().sources(), [&](const pb::DerivedSource& source) {
+          return cluster::HidesRowsOf(policy, source.schema());
+        }))
+      continue;
+    Raise(ERRCODE_INSUFFICIENT_PRIVILEGE,
+          psprintf("table \"%s\" can't be changed in this way, since your policy \"%s\" %s some of "
+                   "its rows",
+                   get_rel_name(relation), policy.name().c_str(),
+                   table.has_erased_rows() ? "may hide" : "hides"),
+          "Copy those that you can see, by CREATE TABLE ... USING heap AS.");
+  }
+}
 
 // Gives the stamp of those rows.
 std::uint64_t ReadRows(Oid relation, Tuplestorestate* rows) {
@@ -42,7 +63,9 @@ std::uint64_t ReadRows(Oid relation, Tuplestorestate* rows) {
     SPI_finish();
   });
   snapshot->Pin();
-  return snapshot->Table(relation).description().derived().stamp();
+  const pb::PinnedTable& table = snapshot->Table(relation).description();
+  CheckHasAllRows(relation, table, tuplestore_tuple_count(rows));
+  return table.derived().stamp();
 }
 
 void ForgetOptions(Relation table) {
@@ -90,7 +113,8 @@ void GiveStorage(Relation table) {
   NewRelationCreateToastTable(RelationGetRelid(table), 0);
 }
 
-// Frozen, since every snapshot could read them before.
+// Frozen, since this transaction's cursors and earlier commands could read them before. Others'
+// older snapshots are refused: see LastVersionOf.
 void Fill(Relation table, Tuplestorestate* rows) {
   TupleTableSlot* row = MakeSingleTupleTableSlot(RelationGetDescr(table), &TTSOpsMinimalTuple);
   BulkInsertState bulk = GetBulkInsertState();
@@ -119,10 +143,13 @@ void MakeOrdinary(Oid relation, const char* reason, Tuplestorestate* more) {
   PushActiveSnapshot(GetTransactionSnapshot());
   Tuplestorestate* rows = tuplestore_begin_heap(false, false, work_mem);
   const std::uint64_t stamp = ReadRows(relation, rows);
+  const std::uint64_t definition = ShownDefinition(relation);
   NoteDraft({.relation = relation,
              .table = TableIdOf(relation).value_or(0),
              .defines = true,
-             .copied_rows = stamp});
+             .moves = !HasDraft(relation, &Draft::creates),
+             .old_rows = stamp,
+             .old_definition = definition});
   KeepIdColumns(relation);
   NoteDefinitionsChanged();
   Relation table = table_open(relation, NoLock);

@@ -4,6 +4,7 @@
 #include "postgres/derived/lineage.h"
 #include "postgres/numerics.h"
 #include "postgres/session/coordinator.h"
+#include "postgres/session/derived_names.h"
 #include "postgres/session/derived_rights.h"
 #include "postgres/session/draft_log.h"
 #include "postgres/session/statement.h"
@@ -89,6 +90,7 @@ RowWriter::RowWriter(Oid relation)
 
 void RowWriter::Open(const EState& executor) {
   const std::uint64_t epoch = StatementSnapshot().epoch();
+  const char* name = get_rel_name(relation_);
   ConfirmDefinition(relation_);
   if (std::ranges::count(Drafts(), relation_, &Draft::relation) >= kMostStepsOfTable) {
     kept_ = NewStore();
@@ -100,6 +102,7 @@ void RowWriter::Open(const EState& executor) {
   const PlannedStmt* plan = executor.es_plannedstmt;
   AddSources(plan != nullptr ? plan->permInfos : NIL, *request.mutable_open()->mutable_sources());
   const pb::DeriveReply& reply = Derive(finish_);
+  CheckLockedName(relation_, name, reply.schema());
 
   pb::DeriveRequest::Finish& finish = *request.mutable_finish();
   DescribeWrite(plan != nullptr ? executor.es_sourceText : debug_query_string,

@@ -6,6 +6,7 @@
 #include "postgres/derived/ordinary.h"
 #include "postgres/saved/units.h"
 #include "postgres/session/coordinator.h"
+#include "postgres/session/derived_names.h"
 #include "postgres/session/derived_rights.h"
 #include "postgres/session/draft_log.h"
 #include "postgres/session/rights.h"
@@ -64,13 +65,14 @@ void Truncate(List* tables, DropBehavior /*behavior*/, bool /*restarts_sequences
   Entered([&] {
     for (Relation table : Each<RelationData>(tables)) {
       const Oid relation = RelationGetRelid(table);
+      const char* name = get_rel_name(relation);
       ConfirmDefinition(relation);
       auto& request = NewMessage<pb::BackendRequest>(NewArena());
       pb::DeriveRequest& derive = *request.mutable_derive();
       derive.set_table(TableIdOf(relation).value_or(0));
       derive.set_step(NewStepNumber());
       derive.set_truncate(true);
-      Derive(request);
+      CheckLockedName(relation, name, Derive(request).schema());
       NoteDraft({.relation = relation, .table = derive.table(), .step = derive.step()});
     }
   });
@@ -281,7 +283,7 @@ void Adapt(Node* node, absl::FunctionRef<void(void*)> run) {
     run(node);
     if (IsA(node, CopyStmt)) TakeLeftovers();
     if (IsA(node, RenameStmt) || IsA(node, GrantStmt) || IsA(node, DropOwnedStmt))
-      NoteAlteredTables();
+      NoteAlteredTables(/*moves=*/IsA(node, RenameStmt));
   }
 }
 

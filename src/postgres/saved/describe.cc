@@ -1,10 +1,12 @@
 #include "postgres/saved/describe.h"
 
 #include "base/random_id.h"
+#include "cluster/saved/derived_ties.h"
 #include "postgres/saved/definition_queries.h"
 #include "postgres/saved/id_columns.h"
 #include "postgres/saved/own_sql.h"
 #include "postgres/session/draft_log.h"
+#include "postgres/session/snapshot.h"
 
 extern "C" {
 #include <commands/comment.h>
@@ -87,6 +89,14 @@ constexpr const char* kRemarks = R"sql(
       ELSE type || ' ' || identity END, words)
   FROM remarks, pg_identify_object($1::oid, $2::oid, part) ORDER BY 1)sql";
 
+// So a table's stamp changes when it gains or loses a child, or a foreign key that refers to it.
+constexpr const char* kFollowers = R"sql(
+  SELECT 'followers ' || md5(string_agg(one, ' ' ORDER BY one COLLATE "C")) FROM (
+    SELECT concat(oid::regclass, pg_get_expr(relpartbound, oid)) FROM pg_inherits JOIN pg_class ON oid = inhrelid
+      WHERE inhparent = $1::oid AND relpersistence <> 't'
+    UNION ALL SELECT concat(conrelid::regclass, conname) FROM pg_constraint WHERE confrelid = $1::oid) followers (one)
+  HAVING count(*) > 0)sql";
+
 constexpr const char* kCounter = R"sql(
   SELECT format('SELECT setval(%L, %s, %L)', $1::oid::regclass, last_value, is_called)
   FROM pg_get_sequence_data($1::oid))sql";
@@ -125,6 +135,10 @@ void DescribeNeeds(Address unit, pb::SavedObject& object) {
   for (const Address needed : NeedsOf(unit)) {
     if (const std::optional<Identity> other = Identify(needed)) object.add_needs(other->key);
     if (needed.kind() != RELKIND_FOREIGN_TABLE) continue;
+    if (IsDerived(needed.object)) {
+      object.add_needs(cluster::TextOf(
+          {.table = TableIdOf(needed.object).value_or(0), .name = get_rel_name(needed.object)}));
+    }
     for (const OwnRow& names : RunOwn(kFactTable, {Printed(needed.object)})) {
       pb::SavedSource& source = *object.mutable_definition()->add_sources();
       source.set_name(names[0]);
@@ -136,6 +150,9 @@ void DescribeNeeds(Address unit, pb::SavedObject& object) {
         column.set_key(row[3] != nullptr ? row[3] : "");
       }
     }
+  }
+  if (unit.is_relation()) {
+    for (const OwnRow& row : RunOwn(kFollowers, {Printed(unit.object)})) object.add_needs(row[0]);
   }
   std::ranges::sort(*object.mutable_needs());
 }

@@ -7,14 +7,18 @@
 #include "postgres/saved/own_sql.h"
 #include "postgres/saved/table_rows.h"
 #include "postgres/session/coordinator.h"
+#include "postgres/session/draft_log.h"
+#include "postgres/session/snapshot.h"
 #include "postgres/session/typed_ids.h"
 
 extern "C" {
 #include <catalog/dependency.h>
+#include <catalog/partition.h>
 #include <catalog/pg_inherits.h>
 #include <storage/lmgr.h>
 #include <storage/predicate.h>
 #include <utils/inval.h>
+#include <utils/partcache.h>
 }
 
 namespace shellcube::postgres {
@@ -46,6 +50,27 @@ const char* ColumnOfOids(Oid table) {
     if (OidIsValid(type) && HoldsOids(type)) return name;
   }
   return nullptr;
+}
+
+bool HashesOids(Oid type) {
+  type = getBaseType(type);
+  const Oid element = type_is_range(type) ? get_range_subtype(type) : get_element_type(type);
+  return OidIsValid(element) ? HashesOids(element) : type_is_enum(type) || HoldsOids(type);
+}
+
+// Whether it, or a table that it is a partition of, is partitioned by a hash of OIDs.
+bool IsPlacedByOids(Address unit) {
+  if (!unit.is_relation()) return false;
+  List* line = get_rel_relispartition(unit.object) ? get_partition_ancestors(unit.object) : NIL;
+  if (unit.kind() == RELKIND_PARTITIONED_TABLE) line = lappend_oid(line, unit.object);
+  return std::ranges::any_of(Cells(line), [](const ListCell& cell) {
+    Relation table = table_open(cell.oid_value, AccessShareLock);
+    const PartitionKeyData& key = *RelationGetPartitionKey(table);
+    const bool is_it = key.strategy == PARTITION_STRATEGY_HASH &&
+                       std::any_of(key.parttypid, key.parttypid + key.partnatts, HashesOids);
+    table_close(table, NoLock);
+    return is_it;
+  });
 }
 
 bool HasTypedIds(Address unit) {
@@ -86,6 +111,8 @@ const char* WhyNotSaved(Address unit, const Identity& identity) {
     return psprintf(
         "Its column \"%s\" holds OIDs, which mean something on one gateway only. Use text.",
         column);
+  if (IsPlacedByOids(unit))
+    return "An enum's hash differs between gateways. Partition it by a list, or by text.";
   if (unit.is_relation() && HasLocalChild(unit.object)) return kHasLocalChild;
   if (HasTypedIds(unit))
     return "A withdrawal could not take participants' ids out of its text. Put them in a table.";
@@ -163,6 +190,7 @@ Edits::Edit* Edits::Change(Address unit) {
   edit.kind = pb::SavedEdit::DROP;
   const std::optional<Identity> identity = Identify(unit);
   const bool has_new_labels = identity && HasRows(unit) && LabelIdColumns(unit.object);
+  if (identity && unit.is_relation() && IsDerived(unit.object)) KeepSchema(*identity);
   if (const char* why = identity ? WhyNotSaved(unit, *identity) : "") {
     if (*why != '\0' || edit.record)
       WarnIsLocal(unit, *why != '\0' ? why : "It is no analyst's any more.");
@@ -172,10 +200,14 @@ Edits::Edit* Edits::Change(Address unit) {
   edit.identity = identity;
   edit.is_described =
       has_new_labels || !edit.record || strcmp(edit.record->key, identity->key) != 0;
-  // A further schema may have outlasted its drop, for the sake of local objects.
-  const Address schema{NamespaceRelationId, get_namespace_oid(identity->schema, false)};
-  if (!edit.record && !IsFirstSchema(schema) && !Of(schema).record) Change(schema);
+  if (!edit.record) KeepSchema(*identity);
   return &edit;
+}
+
+// A further schema may have outlasted its drop, for the sake of local objects.
+void Edits::KeepSchema(const Identity& content) {
+  const Address schema{NamespaceRelationId, get_namespace_oid(content.schema, false)};
+  if (!IsFirstSchema(schema) && !Of(schema).record) Change(schema);
 }
 
 void Edits::Define(Address unit) {
@@ -268,9 +300,17 @@ void Edits::AddAssumptions() {
     if (!edit.changes()) continue;
     if (edit.is_described || !edit.identity) {
       for (const Address unit : DependentsToSave(edit.unit)) Mention(unit, pb::SavedEdit::KNOW);
+    }
+    // Its triggers, checks and defaults have run for the rows.
+    if (edit.is_described || !edit.identity || edit.is_written) {
       for (const Address unit : NeedsOf(edit.unit)) Mention(unit, pb::SavedEdit::ASSUME_FORM);
     }
     if (!edit.unit.is_relation() || (!edit.is_written && !edit.is_defined)) continue;
+    // A new partition may be the place for them.
+    if (edit.is_written && get_rel_relispartition(edit.unit.object)) {
+      for (const ListCell& cell : Cells(get_partition_ancestors(edit.unit.object)))
+        Mention({RelationRelationId, cell.oid_value}, pb::SavedEdit::ASSUME_ROWS);
+    }
     for (const OwnRow& row : RunOwn(kLinkedTables, {Printed(edit.unit.object)}))
       Mention({.catalog = RelationRelationId, .object = atooid(row[0])},
               pb::SavedEdit::ASSUME_ROWS);
@@ -371,7 +411,9 @@ void Edits::Record(const pb::SaveReply& reply) {
 void Edits::Commit(pb::AwaitSavedRequest& awaited) {
   AddParents();
   AddDependents();
-  if (std::ranges::none_of(edits_, &Edit::changes)) return;
+  // The cluster must know which dependents of a derived table this gateway has been unable to make.
+  if (std::ranges::none_of(edits_, &Edit::changes) && std::ranges::none_of(Drafts(), &Draft::moves))
+    return;
   WarnOfLocalNeeds();
   AddAssumptions();
   LockRelations();
@@ -398,7 +440,7 @@ void Edits::Commit(pb::AwaitSavedRequest& awaited) {
   has_open_change_ = false;
   if (!reply) RaiseOutcomeUnknown("the connection to the coordinator was lost");
   RaiseAnyFailure(*reply->message);
-  awaited.set_version(reply->message->save().version());
+  if (!tokens.empty()) awaited.set_version(reply->message->save().version());
   for (const std::string_view token : tokens) {
     if (!std::ranges::contains(awaited.tokens(), token)) awaited.add_tokens(token);
   }

@@ -44,6 +44,7 @@ class Edits {
   Edit& Of(Address unit);
   void Mention(Address unit, pb::SavedEdit::Kind kind);
   Edit* Change(Address unit);
+  void KeepSchema(const Identity& content);
   void AddParents();
   void WarnOfLocalNeeds();
   void AddDependents();

@@ -82,6 +82,7 @@ constexpr auto kDescribed = std::to_array<Described>({
     {RewriteRelationId, Anum_pg_rewrite_ev_class, RelationRelationId},
     {PolicyRelationId, Anum_pg_policy_polrelid, RelationRelationId},
     {InheritsRelationId, Anum_pg_inherits_inhrelid, RelationRelationId},
+    {InheritsRelationId, Anum_pg_inherits_inhparent, RelationRelationId},
     {SequenceRelationId, Anum_pg_sequence_seqrelid, RelationRelationId},
     {StatisticExtRelationId, Anum_pg_statistic_ext_stxrelid, RelationRelationId},
     {ProcedureRelationId, Anum_pg_proc_oid, ProcedureRelationId},

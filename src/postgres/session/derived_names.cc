@@ -32,16 +32,12 @@ const char* NameUnder(Oid relation, ::Snapshot snapshot) {
   return name;
 }
 
-bool IsDefinedHere(Oid relation) {
-  return std::ranges::any_of(
-      Drafts(), [&](const Draft& draft) { return draft.relation == relation && draft.defines; });
-}
-
 }  // namespace
 
 char* NameAsParsed(Oid relation) {
   char* name = get_rel_name(relation);
-  if (!ActiveSnapshotSet() || !HasMissedRename(GetActiveSnapshot()) || IsDefinedHere(relation))
+  if (!ActiveSnapshotSet() || !HasMissedRename(GetActiveSnapshot()) ||
+      HasDraft(relation, &Draft::defines))
     return name;
   const char* earlier = NameUnder(relation, GetActiveSnapshot());
   if (earlier != nullptr && strcmp(earlier, name) != 0) RaiseTableChanged(earlier);
@@ -51,7 +47,12 @@ char* NameAsParsed(Oid relation) {
 void CheckHasName(Oid relation, const char* name, const Snapshot& epoch) {
   const FactTable* table = FindTable(epoch.tables(), relation);
   if (table != nullptr && table->description().derived().definition().name() != name &&
-      !IsDefinedHere(relation))
+      !HasDraft(relation, &Draft::defines))
+    RaiseTableChanged(name);
+}
+
+void CheckLockedName(Oid relation, const char* name, const pb::TableSchema& locked) {
+  if (!locked.name().ends_with(psprintf(".%s", name)) && !HasDraft(relation, &Draft::defines))
     RaiseTableChanged(name);
 }
 

@@ -13,6 +13,9 @@ char* NameAsParsed(Oid relation);
 // Raises if it has another name in that version, unless this transaction may have given it that.
 void CheckHasName(Oid relation, const char* name, const Snapshot& epoch);
 
+// The same for the table as a writer has found it, once its turn has come.
+void CheckLockedName(Oid relation, const char* name, const pb::TableSchema& locked);
+
 [[noreturn]] void RaiseTableChanged(const char* name);
 
 }  // namespace shellcube::postgres

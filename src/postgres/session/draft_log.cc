@@ -32,6 +32,11 @@ std::span<const Draft> Drafts() { return drafts; }
 
 void NoteDraft(const Draft& draft) { drafts.push_back(draft); }
 
+bool HasDraft(Oid relation, bool Draft::* flag) {
+  return std::ranges::any_of(
+      drafts, [&](const Draft& draft) { return draft.relation == relation && draft.*flag; });
+}
+
 std::uint64_t LastStep() {
   const auto last = std::ranges::find_last_if(drafts, &Draft::step);
   return last.empty() ? 0 : last.front().step;

@@ -11,8 +11,11 @@ struct Draft {
   std::uint32_t table = 0;
   std::uint64_t step = 0;  // 0 if only PostgreSQL's catalogs have changed.
   bool creates = false;
-  bool defines = false;           // It may have changed the table's definition, or dropped it.
-  std::uint64_t copied_rows = 0;  // As in pb::DerivedEdit.
+  bool defines = false;  // It may have changed the table's definition, or dropped it.
+  bool moves = false;    // It takes the rows from under their name: a drop, a rename or a copy.
+  // Unless 0, the stamps that the table had then, which it must still have at the commit.
+  std::uint64_t old_rows = 0;
+  std::uint64_t old_definition = 0;
   SubTransactionId within = GetCurrentSubTransactionId();
 };
 
@@ -20,6 +23,8 @@ void InstallDraftLog();
 
 std::span<const Draft> Drafts();
 void NoteDraft(const Draft& draft);
+// Whether one of that table's has the flag.
+bool HasDraft(Oid relation, bool Draft::* flag);
 
 // The step whose tables a new statement sees, or 0.
 std::uint64_t LastStep();

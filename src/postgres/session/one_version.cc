@@ -2,6 +2,7 @@
 
 #include "base/test_point.h"
 #include "postgres/nodes.h"
+#include "postgres/session/derived_conflicts.h"
 #include "postgres/session/epochs.h"
 #include "postgres/session/rights.h"
 #include "postgres/session/saved_reads.h"
@@ -221,6 +222,7 @@ bool AlignSavedObjects(QueryDesc& query, bool may_renew) {
     MoveStatementTo(std::exchange(epoch, later)->readings().later);
   }
   NoteVersions(uses, query.snapshot, *epoch);
+  for (const Oid derived : uses.derived) NoteSerializableRead(derived, query.snapshot, *epoch);
   return is_renewed;
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "cluster/derived/ids.h"
 #include "postgres/nodes.h"
 #include "postgres/session/coordinator.h"
 #include "postgres/session/rights.h"
@@ -133,7 +134,10 @@ SavedRecord AwaitCopy(const SavedRecord& known, const Snapshot& epoch) {
 std::uint64_t LastVersionOf(const std::optional<SavedRecord>& seen, const SavedRecord& known,
                             const Snapshot& epoch) {
   const std::optional<std::uint64_t> next = NextLocalChange(known.address, seen);
-  if (!next || (seen && seen->as_of < WantedOf(*seen, epoch).withdrawn_version))
+  // Any snapshot would see the rows that it had when it stopped being a derived table.
+  const bool was_derived = !seen && std::in_range<std::uint32_t>(known.id) &&
+                           cluster::IsDerivedId(static_cast<std::uint32_t>(known.id));
+  if (!next || was_derived || (seen && seen->as_of < WantedOf(*seen, epoch).withdrawn_version))
     RaiseChanged(known);
   return *next - 1;
 }

@@ -48,6 +48,17 @@ FactTable::FactTable(pb::PinnedTable table) : table_(std::move(table)) {
 }
 
 const schema::ColumnRef* FactTable::Find(Oid relation, AttrNumber attribute) const {
+  // It has turned ordinary under a cursor.
+  if (table_.has_derived() && attribute > 0 && !TableIdOf(relation)) {
+    const bool is_entity = table_.schema().has_entity() &&
+                           std::cmp_equal(attribute - 1, table_.derived().entity_position());
+    const ColumnId id =
+        is_entity ? kEntityColumn : ColumnId(std::to_underlying(kFirstUserColumn) + attribute - 1);
+    for (const schema::ColumnRef& column : columns_ | std::views::values) {
+      if (column.id() == id) return &column;
+    }
+    return nullptr;
+  }
   const auto found = columns_.find(KeyOf(relation, attribute));
   return found == columns_.end() ? nullptr : &found->second;
 }
@@ -214,6 +225,13 @@ void Snapshot::PinVersion() {
 
 const FactTable& Snapshot::Table(Oid relation) const {
   if (const FactTable* table = FindTable(*read_.tables, relation)) return *table;
+  // This transaction has made it an ordinary table since the statement began.
+  if (const auto draft = std::ranges::find(Drafts(), relation, &Draft::relation);
+      draft != Drafts().end() && get_rel_relkind(relation) == RELKIND_RELATION) {
+    for (const auto& table : *read_.tables) {
+      if (table->description().id() == draft->table) return *table;
+    }
+  }
   Raise(ERRCODE_UNDEFINED_TABLE,
         psprintf("the cluster has no table \"%s\" at epoch " UINT64_FORMAT, get_rel_name(relation),
                  read_.epoch),
