@@ -16,6 +16,7 @@
 #include "postgres/saved/id_columns.h"
 #include "postgres/saved/making.h"
 #include "postgres/saved/more_schemas.h"
+#include "postgres/saved/source_flow.h"
 #include "postgres/session/audit.h"
 #include "postgres/session/changed_columns.h"
 #include "postgres/session/comments.h"
@@ -78,6 +79,7 @@ void _PG_init() {
   InstallTableVersions();
   InstallIdColumnHooks();
   InstallDerivedCommitAround(InstallCapture);
+  InstallSourceFlow();
 }
 
 PG_FUNCTION_INFO_V1(shellcube_wrapper);
@@ -124,7 +126,8 @@ Datum shellcube_leaves_out_groups(FunctionCallInfo fcinfo) {
 
 PG_FUNCTION_INFO_V1(shellcube_may_see_comment);
 Datum shellcube_may_see_comment(FunctionCallInfo fcinfo) {
-  return BoolGetDatum(MaySeeComment(PG_GETARG_OID(0), PG_GETARG_OID(1), PG_GETARG_INT32(2)));
+  return BoolGetDatum(Entered(
+      [&] { return MaySeeComment(PG_GETARG_OID(0), PG_GETARG_OID(1), PG_GETARG_INT32(2)); }));
 }
 
 PG_FUNCTION_INFO_V1(shellcube_share);

@@ -1,9 +1,9 @@
 #include "postgres/derived/lineage.h"
 
 #include "cluster/rights/id_labels.h"
-#include "cluster/rights/policies.h"
 #include "postgres/plan/tables.h"
 #include "postgres/saved/id_columns.h"
+#include "postgres/session/derived_rights.h"
 #include "postgres/session/rights.h"
 #include "postgres/session/statement.h"
 
@@ -208,23 +208,17 @@ bool IsTraceable(Node* node) {
 }
 
 bool IsReadByOwnRight(const RTEPermissionInfo* needed, const FactTables& tables) {
-  if (!TableIdOf(needed->relid) || (needed->requiredPerms & ACL_SELECT) == 0) return true;
+  if ((needed->requiredPerms & ACL_SELECT) == 0) return true;
+  if (!TableIdOf(needed->relid)) {
+    const Sources* sources = SourcesOf(needed->relid);
+    const auto is_there = [](const auto& source) { return ForSession(source).table() != 0; };
+    return sources == nullptr ||
+           (std::ranges::all_of(*sources, is_there) &&
+            WhyHidden(*sources, GetUserId(), /*is_ordinary=*/false) == nullptr);
+  }
   RTEPermissionInfo own = *needed;
   own.checkAsUser = InvalidOid;
   return FindTable(tables, own.relid) != nullptr && ExecCheckOneRelPerms(&own);
-}
-
-void AddColumns(const RTEPermissionInfo& read, pb::DerivedSource& source) {
-  const auto is_read = [&](int column) {
-    return bms_is_member(column - FirstLowInvalidHeapAttributeNumber, read.selectedCols);
-  };
-  Relation table = table_open(read.relid, AccessShareLock);
-  const AttrNumber columns = RelationGetNumberOfAttributes(table);
-  table_close(table, NoLock);
-  for (AttrNumber column = 1; column <= columns; ++column) {
-    const std::string_view key = KeyOf(read.relid, column);
-    if (!key.empty() && (is_read(column) || is_read(InvalidAttrNumber))) source.add_columns(key);
-  }
 }
 
 }  // namespace
@@ -275,23 +269,16 @@ std::optional<ResultLineage> TraceResults(Query& query, const FactTables& tables
 void AddSources(const List* permissions,
                 google::protobuf::RepeatedPtrField<pb::DerivedSource>& all) {
   for (const auto* read : Each<RTEPermissionInfo>(permissions)) {
-    if (!TableIdOf(read->relid) || (read->requiredPerms & ACL_SELECT) == 0) continue;
-    const FactTable* table = FindTable(*Snapshot::Latest().tables, read->relid);
-    if (table == nullptr) RaiseDropped();
-    const pb::PinnedTable& described = table->description();
-    if (described.has_derived()) {
-      all.MergeFrom(described.derived().sources());
-      continue;
+    if ((read->requiredPerms & ACL_SELECT) == 0) continue;
+    if (const Sources* sources = SourcesOf(read->relid)) {
+      for (const auto& source : *sources) *all.Add() = ForSession(source);
+    } else if (IsDerived(read->relid)) {
+      const FactTable* table = FindTable(*Snapshot::Latest().tables, read->relid);
+      if (table == nullptr) RaiseDropped();
+      all.MergeFrom(table->description().derived().sources());
+    } else if (TableIdOf(read->relid)) {
+      DescribeSource(read->relid, read->selectedCols, StatementPolicies(), *all.Add());
     }
-    pb::DerivedSource& source = *all.Add();
-    source.set_table(described.id());
-    source.mutable_schema()->set_name(table->name());
-    if (described.schema().has_entity())
-      source.mutable_schema()->mutable_entity()->set_name(table->entity());
-    for (const pb::Policy& policy : StatementPolicies().list()) {
-      if (cluster::HidesRowsOf(policy, described.schema())) *source.add_policies() = policy;
-    }
-    AddColumns(*read, source);
   }
 }
 

@@ -17,7 +17,7 @@ struct ResultLineage {
 // all that is read. Results count by their `resno`. Requires: the query has been rewritten.
 std::optional<ResultLineage> TraceResults(Query& query, const FactTables& tables);
 
-// Adds the fact tables that the plan reads, also through derived ones.
+// Adds the fact tables that the plan reads, also through analysts' tables.
 void AddSources(const List* permissions,
                 google::protobuf::RepeatedPtrField<pb::DerivedSource>& all);
 

@@ -3,6 +3,7 @@
 #include "cluster/rights/policies.h"
 #include "postgres/saved/capture.h"
 #include "postgres/saved/id_columns.h"
+#include "postgres/saved/source_flow.h"
 #include "postgres/session/derived_rights.h"
 #include "postgres/session/draft_log.h"
 #include "postgres/session/epochs.h"
@@ -151,6 +152,7 @@ void MakeOrdinary(Oid relation, const char* reason, Tuplestorestate* more) {
              .old_rows = stamp,
              .old_definition = definition});
   KeepIdColumns(relation);
+  KeepSources(relation);
   NoteDefinitionsChanged();
   Relation table = table_open(relation, NoLock);
   ForgetOptions(table);
@@ -162,11 +164,10 @@ void MakeOrdinary(Oid relation, const char* reason, Tuplestorestate* more) {
   PopActiveSnapshot();
   MemoryContextSwitchTo(outer);
   MemoryContextDelete(scratch);
-  ereport(
-      NOTICE,
-      errmsg("table \"%s\" is now an ordinary table, for %s", get_rel_name(relation), reason),
-      errhint("Its rows are in PostgreSQL, which is slower for large tables, and its readers see "
-              "them whatever their policies. CREATE TABLE AS makes one on the nodes."));
+  ereport(NOTICE,
+          errmsg("table \"%s\" is now an ordinary table, for %s", get_rel_name(relation), reason),
+          errhint("Its rows are in PostgreSQL, which is slower for large tables. CREATE TABLE AS "
+                  "makes one on the nodes."));
 }
 
 }  // namespace shellcube::postgres

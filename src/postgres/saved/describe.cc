@@ -79,8 +79,8 @@ constexpr const char* kDefaultGrants = R"sql(
 constexpr const char* kRemarks = R"sql(
   WITH remarks (part, form, words) AS (
     SELECT objsubid, 'COMMENT', description FROM pg_description WHERE (classoid, objoid) = ($1::oid, $2::oid)
-    UNION ALL SELECT objsubid, 'SECURITY LABEL FOR shellcube', label FROM pg_seclabel
-      WHERE (classoid, objoid, provider) = ($1::oid, $2::oid, 'shellcube'))
+    UNION ALL SELECT objsubid, 'SECURITY LABEL FOR ' || provider, label FROM pg_seclabel
+      WHERE (classoid, objoid) = ($1::oid, $2::oid) AND provider IN ('shellcube', 'shellcube_sources'))
   SELECT format('%s ON %s IS %L', form, CASE
       WHEN type LIKE '% column' THEN 'COLUMN ' || identity
       WHEN type = 'table constraint' THEN 'CONSTRAINT ' || identity

@@ -1,10 +1,14 @@
 #include "postgres/session/comments.h"
 
 #include "postgres/nodes.h"
+#include "postgres/session/derived_rights.h"
 
 extern "C" {
+#include <catalog/index.h>
 #include <catalog/pg_description.h>
 #include <catalog/pg_statistic.h>
+#include <catalog/pg_statistic_ext_data.h>
+#include <commands/defrem.h>
 #include <optimizer/plancat.h>
 }
 
@@ -24,15 +28,27 @@ Node* IsShown(Oid catalog, Index table) {
   const auto column = [&](AttrNumber number, Oid type) {
     return AsNode(makeVar(static_cast<int>(table), number, type, -1, InvalidOid, 0));
   };
-  if (catalog == StatisticRelationId) {
-    Node* sampled = column(Anum_pg_statistic_starelid, OIDOID);
-    return Operator("<>", sampled, ConstantLike(sampled, ObjectIdGetDatum(DescriptionRelationId)));
+  const auto call = [&](Node* of_catalog, Node* object, Node* part) {
+    return AsNode(makeFuncExpr(function, BOOLOID, ListOf(of_catalog, object, part), InvalidOid,
+                               InvalidOid, COERCE_EXPLICIT_CALL));
+  };
+  if (catalog == DescriptionRelationId) {
+    return call(column(Anum_pg_description_classoid, OIDOID),
+                column(Anum_pg_description_objoid, OIDOID),
+                column(Anum_pg_description_objsubid, INT4OID));
   }
-  return AsNode(makeFuncExpr(function, BOOLOID,
-                             ListOf(column(Anum_pg_description_classoid, OIDOID),
-                                    column(Anum_pg_description_objoid, OIDOID),
-                                    column(Anum_pg_description_objsubid, INT4OID)),
-                             InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL));
+  static_assert(Anum_pg_statistic_starelid == Anum_pg_statistic_ext_data_stxoid);
+  Node* sampled = column(Anum_pg_statistic_starelid, OIDOID);
+  return call(ConstantLike(sampled, ObjectIdGetDatum(catalog)), sampled,
+              ConstantLike(column(1, INT4OID), 0));
+}
+
+bool MaySeeSample(Oid table) {
+  const char kind = get_rel_relkind(table);
+  if (kind == RELKIND_INDEX) table = IndexGetRelation(table, /*missing_ok=*/true);
+  const Sources* sources = SourcesOf(table);
+  if (sources == nullptr) return table != DescriptionRelationId;
+  return WhyHidden(*sources, GetUserId(), /*is_ordinary=*/true) == nullptr;
 }
 
 // A branch of a UNION ALL is met only after the query's conditions have been given their levels.
@@ -64,10 +80,14 @@ void HideComments(PlannerInfo* root, Oid relation, bool is_parent, RelOptInfo* s
 void InstallCommentsHook() { next_info = std::exchange(get_relation_info_hook, HideComments); }
 
 bool HoldsComments(Oid relation) {
-  return relation == DescriptionRelationId || relation == StatisticRelationId;
+  return relation == DescriptionRelationId || relation == StatisticRelationId ||
+         relation == StatisticExtDataRelationId;
 }
 
 bool MaySeeComment(Oid catalog, Oid object, std::int32_t column) {
+  if (catalog == StatisticRelationId) return MaySeeSample(object);
+  if (catalog == StatisticExtDataRelationId)
+    return MaySeeSample(StatisticsGetRelation(object, /*missing_ok=*/true));
   if (catalog != RelationRelationId || get_rel_relkind(object) != RELKIND_FOREIGN_TABLE)
     return true;
   const Oid user = GetUserId();

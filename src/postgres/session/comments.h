@@ -1,5 +1,6 @@
 // A data dictionary is also kept as comments, which PostgreSQL shows to every user. This shows
-// those of facts only to users who may read them.
+// those of facts only to users who may read them. It does the same with the samples that PostgreSQL
+// keeps of tables that were made from facts.
 #pragma once
 
 #include "postgres/server.h"
@@ -8,7 +9,7 @@ namespace shellcube::postgres {
 
 void InstallCommentsHook();
 
-// Whether a catalog has comments, or samples of them, so that only the executor may read it.
+// Whether a catalog has comments or samples, so that only the executor may read it.
 bool HoldsComments(Oid relation);
 
 // For the SQL function of that name. Column 0 is the table.

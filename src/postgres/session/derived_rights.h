@@ -1,8 +1,11 @@
-// A derived table shows nobody what the facts wouldn't. Its reader needs, today, a grant on every
-// column that went into it, and may be under no policy that it wasn't made under.
+// An analyst's table shows nobody what the facts wouldn't. Its reader needs, today, a grant on
+// every column that went into it, and may be under no policy that it wasn't made under. Only in an
+// ordinary table may whoever wrote the rows go on reading them.
 #pragma once
 
+#include "postgres/session/policies.h"
 #include "postgres/session/snapshot.h"
+#include "postgres/session/table_sources.h"
 
 namespace shellcube::postgres {
 
@@ -18,7 +21,16 @@ void ConfirmDefinition(Oid relation);
 
 // Why `user` may not read it under the session's policies, or null.
 const char* WhyHidden(const pb::Derived& table, Oid user);
-// Raises that.
+// The same for a table with those sources. Its authors are excepted only if it is an ordinary one.
+const char* WhyHidden(const Sources& sources, Oid user, bool is_ordinary);
+// Raises that, for a relation of any kind.
 void CheckSources(Oid relation, Oid user);
+
+// Null unless it is a derived table that has some. In the current memory context.
+const Sources* SourcesOfDerived(Oid relation);
+
+// For a fact table of which those `selectedCols` are read.
+void DescribeSource(Oid facts, const Bitmapset* columns, const Policies& policies,
+                    pb::DerivedSource& source);
 
 }  // namespace shellcube::postgres

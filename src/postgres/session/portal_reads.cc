@@ -3,6 +3,7 @@
 #include <map>
 
 extern "C" {
+#include <storage/proc.h>
 #include <tcop/pquery.h>
 }
 
@@ -10,6 +11,7 @@ namespace shellcube::postgres {
 namespace {
 
 std::map<Portal, PortalReads> records;
+std::pair<LocalTransactionId, PortalReads> outside;
 
 void Forget(void* portal) { records.erase(static_cast<Portal>(portal)); }
 
@@ -18,6 +20,7 @@ void Forget(void* portal) { records.erase(static_cast<Portal>(portal)); }
 void PortalReads::Add(const PortalReads& other) {
   relations.insert(other.relations.begin(), other.relations.end());
   lenders.insert(other.lenders.begin(), other.lenders.end());
+  for (const auto& [table, more] : other.sources) AddSources(more, "", sources[table]);
   calls.insert(other.calls.begin(), other.calls.end());
   confirmed_in = other.confirmed_in;
   if (policies) return;
@@ -27,26 +30,29 @@ void PortalReads::Add(const PortalReads& other) {
 
 void FollowActivePortal() {
   Portal portal = ActivePortal;
-  if (portal == nullptr || portal->commandTag == CMDTAG_DO || portal->commandTag == CMDTAG_CALL ||
-      records.contains(portal)) {
-    return;
-  }
+  if (portal == nullptr || records.contains(portal)) return;
   MemoryContextRegisterResetCallback(
       portal->portalContext, InContext(portal->portalContext, [&] {
         return New<MemoryContextCallback>(MemoryContextCallback{.func = Forget, .arg = portal});
       }));
-  records.try_emplace(portal);
+  records[portal].is_block = portal->commandTag == CMDTAG_DO || portal->commandTag == CMDTAG_CALL;
 }
 
 PortalReads* ReadsOf(Portal portal) {
   const auto found = records.find(portal);
-  return found != records.end() ? &found->second : nullptr;
+  return found != records.end() && !found->second.is_block ? &found->second : nullptr;
 }
 
 void ForEachRunningPortal(absl::FunctionRef<void(PortalReads&)> visit) {
+  bool is_any_running = false;
   for (auto& [portal, reads] : records) {
-    if (portal == ActivePortal || portal->status == PORTAL_ACTIVE) visit(reads);
+    if (portal != ActivePortal && portal->status != PORTAL_ACTIVE) continue;
+    is_any_running = true;
+    visit(reads);
   }
+  if (is_any_running) return;
+  if (outside.first != MyProc->vxid.lxid) outside = {MyProc->vxid.lxid, {.is_block = true}};
+  visit(outside.second);
 }
 
 Vector<Portal> StoredPortals() {

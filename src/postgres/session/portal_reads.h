@@ -5,6 +5,7 @@
 #include <set>
 
 #include "postgres/session/policies.h"
+#include "postgres/session/table_sources.h"
 
 extern "C" {
 #include <utils/portal.h>
@@ -27,20 +28,22 @@ struct PortalReads {
 
   std::set<Read> relations;
   std::set<std::pair<Oid, Oid>> lenders;  // A fact table, and a role through whom it was read.
+  std::map<Oid, Sources> sources;  // Of analysts' tables, which may go before the portal does.
   DefinerCalls calls;
   PoliciesPtr policies;  // Null until it reads facts.
   Oid outer_user = InvalidOid;
   TimestampTz confirmed_in = 0;  // The start of the client's message.
+  bool is_block = false;         // Its statements each stand alone, so it is never checked.
 };
 
-// Keeps a record for the active portal from now on. The statements of a DO or CALL each stand
-// alone, so those have none.
+// Keeps a record for the active portal from now on.
 void FollowActivePortal();
 
-// Null if it has none.
+// Null if it has none, or is a block.
 PortalReads* ReadsOf(Portal portal);
 
-// Visits the portals that are starting or running. `visit` may raise.
+// Visits the portals that are starting or running, or else a block that stands for the rest of the
+// transaction, such as its deferred triggers. `visit` may raise.
 void ForEachRunningPortal(absl::FunctionRef<void(PortalReads&)> visit);
 // Those whose rows lie in a store.
 Vector<Portal> StoredPortals();

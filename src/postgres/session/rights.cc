@@ -104,11 +104,16 @@ Vector<Oid> RolesForRowSecurity(Oid relation, Oid user) {
   return roles;
 }
 
+// Changing rows tells of them too. A foreign key's checks and actions stand above all rights.
+bool ShowsRows(const RTEPermissionInfo& needed) {
+  return (needed.requiredPerms & (ACL_SELECT | ACL_UPDATE | ACL_DELETE)) != 0 &&
+         !InNoForceRLSOperation();
+}
+
 void CheckRelation(RTEPermissionInfo needed, Oid user) {
   CHECK_FOR_INTERRUPTS();
   const Oid relation = needed.relid;
-  const bool is_derived = IsDerived(relation);
-  if (is_derived) AwaitDefinition(relation);
+  if (IsDerived(relation)) AwaitDefinition(relation);
   if (TableIdOf(relation) ? !StillExists(relation)
                           : IsShared(relation) && IsSetAside(relation) && !IsGatewaysOwn())
     RaiseDropped();
@@ -118,8 +123,7 @@ void CheckRelation(RTEPermissionInfo needed, Oid user) {
     aclcheck_error(ACLCHECK_NO_PRIV, get_relkind_objtype(get_rel_relkind(relation)),
                    get_rel_name(relation));
   }
-  if (is_derived && (needed.requiredPerms & ACL_SELECT) != 0)
-    CheckSources(relation, needed.checkAsUser);
+  if (ShowsRows(needed)) CheckSources(relation, needed.checkAsUser);
 }
 
 void CheckCalls(const DefinerCalls& calls) {
@@ -216,7 +220,8 @@ void NoteReads(const PlannedStmt& plan, Oid user, const PoliciesPtr* policies,
           reads.outer_user = GetOuterUserId();
         }
         // The administrator's function may try out one role after another.
-        if (reads.outer_user == GetOuterUserId() && reads.policies->bytes() != (*policies)->bytes())
+        if (!reads.is_block && reads.outer_user == GetOuterUserId() &&
+            reads.policies->bytes() != (*policies)->bytes())
           RaisePoliciesChanged();
         reads.lenders.emplace(relation, user);
         ForEachLender(*needed, lenders,
@@ -234,6 +239,15 @@ void NoteReads(const PlannedStmt& plan, Oid user, const PoliciesPtr* policies,
       reads.relations.insert(std::move(read));
     }
   });
+}
+
+void NoteSourcesRead(const PlannedStmt& plan, const Sources* (*sources_of)(Oid)) {
+  for (const auto* needed : Each<RTEPermissionInfo>(plan.permInfos)) {
+    const Sources* sources = ShowsRows(*needed) ? sources_of(needed->relid) : nullptr;
+    if (sources == nullptr) continue;
+    ForEachRunningPortal(
+        [&](PortalReads& reads) { AddSources(*sources, "", reads.sources[needed->relid]); });
+  }
 }
 
 void CheckReads(const PortalReads& reads) {
@@ -334,30 +348,37 @@ const PoliciesPtr& CheckRights(const PlannedStmt& plan, Oid user) {
     policies = &LatestPolicies();
   });
   NoteReads(plan, user, policies, lenders);
+  NoteSourcesRead(plan, SourcesOfDerived);
   list_free(lenders);
   return *policies;
 }
 
 void ConfirmAllButFacts(const PlannedStmt& plan, Snapshot::Clock::time_point since) {
-  if (!plan.parallelModeNeeded && std::ranges::none_of(Each<RTEPermissionInfo>(plan.permInfos),
-                                                       IsGuarded, &RTEPermissionInfo::relid))
-    return;
-  CatchUpAsAnalyst(since);
-  UnderOneState([&] { CheckAllButFacts(plan, GetUserId()); });
-  NoteReads(plan, GetUserId(), nullptr, NIL);
+  if (plan.parallelModeNeeded || std::ranges::any_of(Each<RTEPermissionInfo>(plan.permInfos),
+                                                     IsGuarded, &RTEPermissionInfo::relid)) {
+    CatchUpAsAnalyst(since);
+    UnderOneState([&] { CheckAllButFacts(plan, GetUserId()); });
+    NoteReads(plan, GetUserId(), nullptr, NIL);
+  }
+  NoteSourcesRead(plan, SourcesOf);
 }
 
 void ConfirmTable(Oid relation) {
   if (!IsGuarded(relation) || TableIdOf(relation)) return;
   CatchUpAsAnalyst(Snapshot::Clock::now());
-  UnderOneState(CheckLogin);
+  UnderOneState([&] {
+    CheckLogin();
+    CheckSources(relation, GetUserId());
+  });
 }
 
 void ConfirmPortal(Portal portal) {
   PortalReads* reads = ReadsOf(portal);
-  if (reads == nullptr || reads->relations.empty()) return;
-  (reads->policies ? CatchUpWithRights : CatchUpAsAnalyst)(Snapshot::Clock::now());
-  UnderOneState([&] { CheckReads(*reads); });
+  if (reads == nullptr) return;
+  if (!reads->relations.empty()) {
+    (reads->policies ? CatchUpWithRights : CatchUpAsAnalyst)(Snapshot::Clock::now());
+    UnderOneState([&] { CheckReads(*reads); });
+  }
   reads->confirmed_in = GetCurrentStatementStartTimestamp();
   // Its rows become those of whatever fetches them.
   ForEachRunningPortal([&](PortalReads& other) {

@@ -1,0 +1,164 @@
+#include "postgres/saved/source_flow.h"
+
+#include "postgres/nodes.h"
+#include "postgres/saved/capture.h"
+#include "postgres/saved/units.h"
+#include "postgres/session/derived_rights.h"
+#include "postgres/session/holders.h"
+#include "postgres/session/portal_reads.h"
+#include "postgres/session/shared_tables.h"
+
+extern "C" {
+#include <catalog/pg_inherits.h>
+#include <storage/lmgr.h>
+}
+
+namespace shellcube::postgres {
+namespace {
+
+ExecutorFinish_hook_type next_finish = nullptr;
+ProcessUtility_hook_type next_utility = nullptr;
+
+bool IsExempt() { return MyProcPort == nullptr || IsGatewaysOwn(); }
+
+// The analyst whose code is running, or else the session's. Empty for the administrator.
+const char* AuthorAs(Oid user) {
+  for (const Oid role : {user, GetOuterUserId(), GetSessionUserId()}) {
+    if (IsClustersUser(role)) return HolderFor(role).value_or(Holder{.token = ""}).token;
+  }
+  return "";
+}
+
+bool HasReadAnySource() {
+  bool has_read = false;
+  ForEachRunningPortal(
+      [&](const PortalReads& reads) { has_read |= reads.policies || !reads.sources.empty(); });
+  return has_read;
+}
+
+void AddFacts(const PortalReads& reads, Sources& all) {
+  for (const PortalReads::Read& read : reads.relations) {
+    if (!reads.policies || !TableIdOf(read.relation) || IsDerived(read.relation)) continue;
+    Bitmapset* columns = nullptr;
+    for (const int bit : read.columns) columns = bms_add_member(columns, bit);
+    // A procedure may have outlasted a change of them.
+    for (const Policies* policies : {reads.policies.get(), LatestPolicies().get()}) {
+      auto& source = NewMessage<pb::DerivedSource>(NewArena());
+      DescribeSource(read.relation, columns, *policies, source);
+      AddSource(source, policies->min_participants(), all);
+    }
+  }
+}
+
+// What the administrator keeps and grants is handed over on purpose.
+bool IsFollowed(Oid table) {
+  return get_rel_persistence(table) == RELPERSISTENCE_TEMP ||
+         HolderFor(OwnerOf({.catalog = RelationRelationId, .object = table}));
+}
+
+void NoteWritten(Oid table, Oid user = GetUserId()) {
+  if (get_rel_relkind(table) == '\0' || !IsFollowed(table)) return;
+  Sources& all = *Own<Sources>();
+  ForEachRunningPortal([&](const PortalReads& reads) {
+    AddFacts(reads, all);
+    for (const auto& [relation, sources] : reads.sources) {
+      if (relation != table) AddSources(sources, "", all);
+    }
+  });
+  if (all.empty()) return;
+  const char* author = AuthorAs(user);
+  for (const ListCell& cell : Cells(find_all_inheritors(table, NoLock, nullptr))) {
+    if (CheckRelationOidLockedByMe(cell.oid_value, RowExclusiveLock, /*orstronger=*/true))
+      NoteSources(cell.oid_value, all, author);
+  }
+}
+
+// A procedure may run it many times, in memory that lasts.
+void InScratch(absl::FunctionRef<void()> body) {
+  MemoryContext scratch =
+      AllocSetContextCreate(CurrentMemoryContext, "shellcube sources", ALLOCSET_SMALL_SIZES);
+  InContext(scratch, [&] {
+    Entered(body);
+    return true;
+  });
+  MemoryContextDelete(scratch);
+}
+
+void Finish(QueryDesc* query) {
+  next_finish(query);
+  const PlannedStmt& plan = *query->plannedstmt;
+  if (plan.resultRelations == NIL || IsExempt() || !HasReadAnySource()) return;
+  InScratch([&] {
+    // Locking a row needs the right to update it, but names no column.
+    for (const auto* needed : Each<RTEPermissionInfo>(plan.permInfos)) {
+      if ((needed->requiredPerms & (ACL_INSERT | ACL_DELETE)) != 0 ||
+          needed->updatedCols != nullptr)
+        NoteWritten(needed->relid);
+    }
+  });
+}
+
+Oid Named(const RangeVar* name) { return RangeVarGetRelid(name, NoLock, /*missing_ok=*/true); }
+
+bool ComputesValues(const AlterTableCmd* command) {
+  return command->subtype == AT_AlterColumnType || command->subtype == AT_AddColumn;
+}
+
+// For a statement that has just written to a table with no plan of its own, or emptied one.
+void NoteUtility(Node* statement) {
+  if (const auto* explain = As<ExplainStmt>(statement))
+    statement = castNode(Query, explain->query)->utilityStmt;
+  if (statement == nullptr) return;
+  if (const auto* create = As<CreateTableAsStmt>(statement)) {
+    const RangeVar* name = create->into->rel;
+    if (HasReadAnySource())
+      NoteWritten(get_relname_relid(name->relname, RangeVarGetCreationNamespace(name)));
+  } else if (const auto* refresh = As<RefreshMatViewStmt>(statement)) {
+    const Oid view = Named(refresh->relation);
+    if (!refresh->concurrent) NoteEmptied(view);
+    NoteWritten(view, OwnerOf({.catalog = RelationRelationId, .object = view}));
+  } else if (const auto* truncate = As<TruncateStmt>(statement)) {
+    for (const auto* name : Each<RangeVar>(truncate->relations)) {
+      for (const ListCell& cell :
+           Cells(name->inh ? find_all_inheritors(Named(name), NoLock, nullptr)
+                           : lappend_oid(NIL, Named(name))))
+        NoteEmptied(cell.oid_value);
+    }
+  } else if (const auto* alter = As<AlterTableStmt>(statement)) {
+    if (std::ranges::any_of(Each<AlterTableCmd>(alter->cmds), ComputesValues))
+      NoteWritten(Named(alter->relation));
+  } else if (const auto* copy = As<CopyStmt>(statement); copy != nullptr && copy->is_from) {
+    NoteWritten(Named(copy->relation));
+  }
+}
+
+void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
+                ProcessUtilityContext context, ParamListInfo parameters,
+                QueryEnvironment* environment, DestReceiver* receiver,
+                QueryCompletion* completion) {
+  // A procedure's COMMIT may free the statement.
+  const bool may_write = !IsExempt() && !IsA(plan->utilityStmt, TransactionStmt) &&
+                         !IsA(plan->utilityStmt, CallStmt) && !IsA(plan->utilityStmt, DoStmt);
+  next_utility(plan, source, read_only, context, parameters, environment, receiver, completion);
+  if (may_write) InScratch([&] { NoteUtility(plan->utilityStmt); });
+}
+
+void OnTransaction(XactEvent event, void* /*argument*/) {
+  if (event == XACT_EVENT_PRE_COMMIT && Entered(WriteSources)) NoteDefinitionsChanged();
+}
+
+}  // namespace
+
+void InstallSourceFlow() {
+  InstallTableSources();
+  next_finish = ReplaceHook(ExecutorFinish_hook, Finish, standard_ExecutorFinish);
+  next_utility = ReplaceHook(ProcessUtility_hook, RunUtility, standard_ProcessUtility);
+  RegisterXactCallback(OnTransaction, nullptr);
+}
+
+void KeepSources(Oid derived) {
+  if (const Sources* sources = SourcesOfDerived(derived))
+    NoteSources(derived, *sources, AuthorAs(GetUserId()));
+}
+
+}  // namespace shellcube::postgres
