@@ -61,8 +61,7 @@ Nothing can know that a number which a client types or copies in is an id, unles
 
 ## Ordinary tables and their readers
 
-An ordinary table has no record of the columns and policies that it was made from, so whoever has a grant on it reads all of it. That includes each member of a team, and a derived table that an `UPDATE` or an index has turned ordinary. Only somebody who may read the derived table can turn it, and the notice says what follows.
-This is **not mended**. It needs a derived table's `sources` in each saved table's stored record, added to by every write, and carried through temporary tables and functions. Refusing the change instead would need every reader's policies, future ones too.
+An ordinary table had no record of the columns and policies that it was made from. [It now has](bugs/ordinary-tables-showed-hidden-facts.md).
 
 Watching which columns a function reads as it runs would doubt less. It would put a look-up of labels into every statement's start.
 

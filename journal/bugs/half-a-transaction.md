@@ -20,6 +20,7 @@ The same rule let a statement see half of a write to two schemas, which another 
 | Is the first of a `REPEATABLE READ` transaction | The same. The transaction's snapshot is changed in place, since PostgreSQL has no call for that |
 | Is in a volatile function, so that its caller has the version | Moves to a later version of the same epoch, and so do the function's later statements |
 | Calls a function, or begins such a transaction | Also waits up to 2 s for the other tables of the schemas that it names |
+| Reads a table that stays on its gateway, and so has no version | Takes both while no writer of its derived tables is between its two commits |
 | Can do none of this | Notes the versions at which each table had what it reads. If no version had it all, it fails with 40001 |
 
 Tables that were last changed on the reader's gateway are never compared with each other, since PostgreSQL keeps them in step, and 0.4.1 never failed such a read. Nor are they compared with facts, whose epoch a transaction takes at its first scan.
@@ -34,5 +35,7 @@ A derived table must have, in the pinned version, the name by which the statemen
 
 **Cost.** A read waits for a commit of its tables that is under way, and may pin more than once. One that calls a function scans its schemas' records after each commit on its gateway.
 A read that was torn now fails if it can't be mended: late in a transaction, under `SERIALIZABLE`, in a function's other schemas, or in a volatile function after a load.
+
+**Open.** A table that stays on its gateway can still be out of step with a derived one in a `STABLE` function, or after a transaction's first statement. Failing all such reads would break programs that 0.4.1 ran, and telling the torn ones needs a local record of each commit.
 
 **Test.** tests/cluster/test_one_version.py. `experiments/release_check` reports it as "a statement sees all of a transaction".

@@ -192,4 +192,13 @@ def test_a_gateway_that_lags_misses_no_partition_and_runs_no_old_trigger(cluster
             reading = pool.submit(count, reader, "p")
             wait_until(lambda: reading.done() or cluster.query(waits, gateway=1))
         writing.result()
-        assert reading.result() in {1, "40001"}
+        assert reading.result() == "40001" and count(reader, "p") == 1
+
+
+def test_a_stable_function_sees_none_of_its_statements_rows(ana):
+    with ana() as session:
+        session.execute(f"""
+            CREATE FUNCTION add() RETURNS int LANGUAGE sql AS 'INSERT INTO t {SEXES}; SELECT 1';
+            CREATE FUNCTION size() RETURNS int8 STABLE LANGUAGE sql AS 'SELECT count(*) FROM t'""")
+        assert rows(session, "SELECT add(), size(), (SELECT count(*) FROM t)") == [(1, 2, 2)]
+        assert on_nodes(session) == {"t"} and count(session, "t") == 4

@@ -131,12 +131,16 @@ def test_a_change_of_only_the_ordinary_table_fails_no_such_transaction(ana):
         assert outcome(reader, BOTH) == [(0, 1)]
 
 
-def test_a_transaction_that_appends_sees_no_later_rows_of_others(ana):
+@pytest.mark.parametrize("emptying", ["", "TRUNCATE derived;"])
+def test_a_transaction_that_appends_sees_no_later_rows_of_others(ana, emptying):
     with ana() as writer, ana() as reader:
+        writer.execute("INSERT INTO derived VALUES ('W')")
         reader.execute(f"{REPEATABLE}; {BOTH}")
-        writer.execute(WRITE)
+        with ana(1) as other:
+            other.execute(emptying + WRITE)
         reader.execute("INSERT INTO derived VALUES ('Y')")
-        assert outcome(reader, BOTH) == "40001"
+        found = outcome(reader, "SELECT sex FROM derived ORDER BY 1")
+        assert found == ("40001" if emptying else [("W",), ("Y",)])
 
 
 @pytest.mark.parametrize("place", ["read.parsed", "read.before_pin"])
@@ -182,3 +186,28 @@ def test_tables_of_two_schemas_are_read_at_one_version(cluster, ana):
                 wait_until_waiting(cluster, 1, pid, reading)
         writing.result()
         assert reading.result() == outcome(watcher, sql) == [(2, 2)]
+
+
+class TornError(Exception):
+    pass
+
+
+OPEN = pytest.mark.xfail(strict=True, raises=TornError, reason="half-a-transaction.md")
+
+
+@pytest.mark.parametrize("kind", ["statement", "repeatable", pytest.param("stable", marks=OPEN)])
+def test_a_table_that_stays_on_its_gateway_is_read_with_the_derived_one(cluster, ana, kind):
+    begin, sql = READS[kind]
+    with ana() as writer, ana() as reader, ThreadPoolExecutor() as pool:
+        pid = reader.info.backend_pid
+        writer.execute("ALTER TABLE ordinary ADD unsaved regclass")
+        reader.execute(begin)
+        with point("commit.published", cluster.pid("gateway-0").__eq__) as committing:
+            writing = pool.submit(writer.execute, WRITE)
+            committing.reached()
+            reading = pool.submit(read, reader, sql)
+            wait_until_waiting(cluster, 0, pid, reading)
+        writing.result()
+        if reading.result() == [(0, 1)]:
+            raise TornError
+        assert reading.result() == [(1, 1)]

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <charconv>
 
-#include "cluster/commit/change.h"
-#include "cluster/derived/tables.h"
 #include "cluster/saved/sections.h"
 
 namespace shellcube::cluster {
@@ -14,8 +12,13 @@ namespace {
 
 bool IsNamesake(const pb::SavedObject& object, const pb::Table& table) {
   const pb::Derived& derived = table.derived();
-  return HasName(object, derived.schema(), derived.definition().name()) &&
+  return table.has_derived() && HasName(object, derived.schema(), derived.definition().name()) &&
          TokenInKey(object.key()) == derived.owner();
+}
+
+std::unexpected<Error> Changed(const std::string& what) {
+  return Fail(code::kConflict, what + " has just been changed through another gateway",
+              "Run the transaction again.");
 }
 
 // Those of a removed user or group stay as they are.
@@ -46,7 +49,7 @@ bool HasItsDerived(const pb::State& state, const pb::SavedObject& object) {
 }
 
 bool HasDerivedNamesake(const pb::State& state, const pb::SavedObject& object) {
-  return std::ranges::any_of(DerivedTables(state),
+  return std::ranges::any_of(state.tables(),
                              [&](const pb::Table& table) { return IsNamesake(object, table); });
 }
 
@@ -55,8 +58,7 @@ Status CheckHasPlace(const pb::State& state, const pb::SavedSection& saved,
   const pb::Derived& derived = table.derived();
   if (std::ranges::any_of(saved.objects(),
                           [&](const auto& one) { return IsNamesake(one, table); })) {
-    return Fail(code::kNameTaken, std::format("{} has just been made through another gateway",
-                                              table.schema().name()));
+    return Changed(table.schema().name());
   }
   const auto is_its_schema = [&](const pb::SavedObject& object) {
     return object.key().starts_with("schema ") &&
@@ -65,10 +67,7 @@ Status CheckHasPlace(const pb::State& state, const pb::SavedSection& saved,
   if (!NeedsSavedSchema(state.access(), derived) ||
       std::ranges::any_of(saved.objects(), is_its_schema))
     return {};
-  return Fail(
-      code::kConflict,
-      std::format("schema {} has just been changed through another gateway", derived.schema()),
-      "Run the transaction again.");
+  return Changed("schema " + derived.schema());
 }
 
 }  // namespace shellcube::cluster

@@ -210,7 +210,8 @@ Status SavedCopier::MakeEmpty() {
   if (definition.sql().empty()) return Fail(code::kInvalid, "a type of its rows has other fields");
   for (const std::string& text : object_->needs()) {
     const std::optional<cluster::DerivedNeed> need = cluster::DerivedNeedIn(text);
-    if (need &&
+    // A local object was described on what its tables are about to become.
+    if (need && local_ == nullptr &&
         SC_TRY(Ask(std::format(kNameOfDerived, need->table, session.Literal(need->name)))).empty())
       return Fail(code::kNotFound,
                   std::format("the table {} that it reads isn't here", need->name));

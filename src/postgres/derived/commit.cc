@@ -123,7 +123,7 @@ void Propose() {
   PopActiveSnapshot();
   if (!has_effect) return;
   CommandCounterIncrement();
-  CheckSerializableWrites();
+  BeginCommitOfDrafts();
   // PostgreSQL would look only after the commit, when it is too late to fail.
   PreCommit_CheckForSerializationFailure();
   Derive(request);

@@ -10,8 +10,11 @@
 #include "postgres/session/shared_tables.h"
 
 extern "C" {
+#include <access/genam.h>
 #include <catalog/objectaccess.h>
 #include <catalog/pg_inherits.h>
+#include <catalog/pg_sequence.h>
+#include <commands/sequence.h>
 #include <libpq/libpq.h>
 #include <libpq/protocol.h>
 #include <storage/lmgr.h>
@@ -36,6 +39,7 @@ struct Pending {
   std::set<Address> taken_over;
 };
 Pending pending;
+bool may_have_lost_counts = false;  // A transaction has failed since the last statement began.
 
 // This session's commits that the other gateways may not show yet.
 pb::AwaitSavedRequest& Awaited() {
@@ -93,8 +97,25 @@ void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
   if (may_define) NoteDefinitionsChanged();
 }
 
+// Another gateway may hand out the values that a failed transaction has cached. This loses the
+// session's `currval`s too, so it is done only if any saved sequence has a cache.
+void ForgetCachedValues() {
+  bool has_cache = false;
+  Relation sequences = table_open(SequenceRelationId, AccessShareLock);
+  SysScanDesc scan = systable_beginscan(sequences, InvalidOid, false, nullptr, 0, nullptr);
+  while (HeapTuple row = systable_getnext(scan)) {
+    const auto& sequence = *static_cast<Form_pg_sequence>(GETSTRUCT(row));
+    has_cache |= sequence.seqcache > 1 &&
+                 FindSavedRecord(UnitOf({RelationRelationId, sequence.seqrelid})).has_value();
+  }
+  systable_endscan(scan);
+  table_close(sequences, AccessShareLock);
+  if (has_cache) ResetSequenceCaches();
+}
+
 // COPY, cascades and triggers all come here.
 bool NoteWrites(List* entries, List* permissions, bool must_report) {
+  if (std::exchange(may_have_lost_counts, false)) Entered(ForgetCachedValues);
   for (const auto* needed : Each<RTEPermissionInfo>(permissions)) {
     // Locking a row needs the right to update it, but names no column.
     const bool writes =
@@ -159,6 +180,8 @@ bool MayHaveChanged() {
 }
 
 void OnTransaction(XactEvent event, void* /*argument*/) {
+  if (event == XACT_EVENT_ABORT)
+    may_have_lost_counts |= pending.has_counted || !pending.written.empty();
   if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT || event == XACT_EVENT_PREPARE)
     pending = {};
   if ((event != XACT_EVENT_PRE_COMMIT && event != XACT_EVENT_PRE_PREPARE) || !MayHaveChanged() ||

@@ -43,7 +43,7 @@ void AddFacts(const PortalReads& reads, Sources& all) {
     for (const int bit : read.columns) columns = bms_add_member(columns, bit);
     // A procedure may have outlasted a change of them.
     for (const Policies* policies : {reads.policies.get(), LatestPolicies().get()}) {
-      auto& source = NewMessage<pb::DerivedSource>(NewArena());
+      auto& source = *Own<pb::DerivedSource>();
       DescribeSource(read.relation, columns, *policies, source);
       AddSource(source, policies->min_participants(), all);
     }
@@ -106,27 +106,27 @@ bool ComputesValues(const AlterTableCmd* command) {
 
 // For a statement that has just written to a table with no plan of its own, or emptied one.
 void NoteUtility(Node* statement) {
-  if (const auto* explain = As<ExplainStmt>(statement))
-    statement = castNode(Query, explain->query)->utilityStmt;
+  if (IsA(statement, ExplainStmt))
+    statement = castNode(Query, castNode(ExplainStmt, statement)->query)->utilityStmt;
   if (statement == nullptr) return;
-  if (const auto* create = As<CreateTableAsStmt>(statement)) {
-    const RangeVar* name = create->into->rel;
-    if (HasReadAnySource())
-      NoteWritten(get_relname_relid(name->relname, RangeVarGetCreationNamespace(name)));
-  } else if (const auto* refresh = As<RefreshMatViewStmt>(statement)) {
-    const Oid view = Named(refresh->relation);
-    if (!refresh->concurrent) NoteEmptied(view);
+  if (IsA(statement, CreateTableAsStmt) && HasReadAnySource()) {
+    const RangeVar* name = castNode(CreateTableAsStmt, statement)->into->rel;
+    NoteWritten(get_relname_relid(name->relname, RangeVarGetCreationNamespace(name)));
+  } else if (IsA(statement, RefreshMatViewStmt)) {
+    const auto& refresh = *castNode(RefreshMatViewStmt, statement);
+    const Oid view = Named(refresh.relation);
+    if (!refresh.concurrent) NoteEmptied(view);
     NoteWritten(view, OwnerOf({.catalog = RelationRelationId, .object = view}));
-  } else if (const auto* truncate = As<TruncateStmt>(statement)) {
-    for (const auto* name : Each<RangeVar>(truncate->relations)) {
-      for (const ListCell& cell :
-           Cells(name->inh ? find_all_inheritors(Named(name), NoLock, nullptr)
-                           : lappend_oid(NIL, Named(name))))
-        NoteEmptied(cell.oid_value);
+  } else if (IsA(statement, TruncateStmt)) {
+    for (const auto* name : Each<RangeVar>(castNode(TruncateStmt, statement)->relations)) {
+      List* tables = name->inh ? find_all_inheritors(Named(name), NoLock, nullptr)
+                               : lappend_oid(NIL, Named(name));
+      for (const ListCell& cell : Cells(tables)) NoteEmptied(cell.oid_value);
     }
-  } else if (const auto* alter = As<AlterTableStmt>(statement)) {
-    if (std::ranges::any_of(Each<AlterTableCmd>(alter->cmds), ComputesValues))
-      NoteWritten(Named(alter->relation));
+  } else if (IsA(statement, AlterTableStmt)) {
+    const auto& alter = *castNode(AlterTableStmt, statement);
+    if (std::ranges::any_of(Each<AlterTableCmd>(alter.cmds), ComputesValues))
+      NoteWritten(Named(alter.relation));
   } else if (const auto* copy = As<CopyStmt>(statement); copy != nullptr && copy->is_from) {
     NoteWritten(Named(copy->relation));
   }

@@ -61,6 +61,8 @@ class Codec {
       reads_text ? getTypeInputInfo(getBaseTypeAndTypmod(attribute.atttypid, &column.modifier),
                                     &function, &column.parameter)
                  : getTypeOutputInfo(attribute.atttypid, &function, &is_varlena);
+      // It is stored as text, of which it would leave out the declaration and a line's end.
+      if (function == F_XML_OUT) function = F_TEXTOUT;
       fmgr_info(function, &column.function);
     }
   }

@@ -6,6 +6,7 @@
 extern "C" {
 #include <catalog/index.h>
 #include <catalog/pg_description.h>
+#include <catalog/pg_seclabel.h>
 #include <catalog/pg_statistic.h>
 #include <catalog/pg_statistic_ext_data.h>
 #include <commands/defrem.h>
@@ -36,6 +37,11 @@ Node* IsShown(Oid catalog, Index table) {
     return call(column(Anum_pg_description_classoid, OIDOID),
                 column(Anum_pg_description_objoid, OIDOID),
                 column(Anum_pg_description_objsubid, INT4OID));
+  }
+  if (catalog == SecLabelRelationId) {
+    Node* object = column(Anum_pg_seclabel_objoid, OIDOID);
+    return call(ConstantLike(object, ObjectIdGetDatum(catalog)), object,
+                column(Anum_pg_seclabel_objsubid, INT4OID));
   }
   static_assert(Anum_pg_statistic_starelid == Anum_pg_statistic_ext_data_stxoid);
   Node* sampled = column(Anum_pg_statistic_starelid, OIDOID);
@@ -81,10 +87,12 @@ void InstallCommentsHook() { next_info = std::exchange(get_relation_info_hook, H
 
 bool HoldsComments(Oid relation) {
   return relation == DescriptionRelationId || relation == StatisticRelationId ||
-         relation == StatisticExtDataRelationId;
+         relation == StatisticExtDataRelationId || relation == SecLabelRelationId;
 }
 
 bool MaySeeComment(Oid catalog, Oid object, std::int32_t column) {
+  if (catalog == SecLabelRelationId)
+    return column != 0 || superuser() || get_rel_relkind(object) == '\0';
   if (catalog == StatisticRelationId) return MaySeeSample(object);
   if (catalog == StatisticExtDataRelationId)
     return MaySeeSample(StatisticsGetRelation(object, /*missing_ok=*/true));

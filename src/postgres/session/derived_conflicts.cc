@@ -28,6 +28,13 @@ std::uint64_t StampIn(const FactTables& tables, Oid relation) {
 
 }  // namespace
 
+void WithoutCommitsOf(Vector<Oid> tables, absl::FunctionRef<void()> body) {
+  std::ranges::sort(tables);
+  for (const Oid table : tables) LockDatabaseObject(ForeignTableRelationId, table, 0, ShareLock);
+  body();
+  for (const Oid table : tables) UnlockDatabaseObject(ForeignTableRelationId, table, 0, ShareLock);
+}
+
 void NoteSerializableRead(Oid relation, ::Snapshot snapshot, const Snapshot& epoch) {
   if (!IsolationIsSerializable() || (XactReadOnly && XactDeferrable) ||
       HasDraft(relation, &Draft::creates) || ReadByThisTransaction().contains(relation))
@@ -36,21 +43,25 @@ void NoteSerializableRead(Oid relation, ::Snapshot snapshot, const Snapshot& epo
   PredicateLockRelation(table, snapshot);
   table_close(table, NoLock);
   // A writer has then either committed, or has yet to look for readers.
-  LockDatabaseObject(ForeignTableRelationId, relation, 0, ShareLock);
-  UnlockDatabaseObject(ForeignTableRelationId, relation, 0, ShareLock);
-  Snapshot::Look();
+  WithoutCommitsOf({relation}, Snapshot::Look);
   const std::uint64_t pinned = StampIn(epoch.tables(), relation);
   if (pinned != 0 && pinned != StampIn(*Snapshot::Latest().tables, relation))
     RaiseTableChanged(get_rel_name(relation));
   ReadByThisTransaction().insert(relation);
 }
 
-void CheckSerializableWrites() {
-  if (!IsolationIsSerializable()) return;
+void BeginCommitOfDrafts() {
+  Vector<Oid> written;
   for (const Draft& draft : Drafts()) {
-    if ((draft.step == 0 && !draft.moves) || get_rel_relkind(draft.relation) == '\0') continue;
-    LockDatabaseObject(ForeignTableRelationId, draft.relation, 0, ExclusiveLock);
-    Relation table = table_open(draft.relation, AccessShareLock);
+    if ((draft.step != 0 || draft.moves) && get_rel_relkind(draft.relation) != '\0')
+      written.push_back(draft.relation);
+  }
+  std::ranges::sort(written);
+  for (const Oid relation : written) {
+    LockDatabaseObject(ForeignTableRelationId, relation, 0, RowExclusiveLock);
+    if (!IsolationIsSerializable()) continue;
+    GetTopTransactionId();  // PostgreSQL tells by these which transactions overlap.
+    Relation table = table_open(relation, AccessShareLock);
     CheckForSerializableConflictIn(table, nullptr, InvalidBlockNumber);
     table_close(table, NoLock);
   }

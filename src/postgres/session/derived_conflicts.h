@@ -1,16 +1,20 @@
-// Tells PostgreSQL what a SERIALIZABLE transaction reads and writes of derived tables, each as a
-// whole, so that it finds the conflicts among this gateway's. Both do nothing at another level.
+// Orders this gateway's readers of a derived table with its writers, which commit in the cluster
+// before they do in PostgreSQL.
 #pragma once
 
 #include "postgres/session/snapshot.h"
 
 namespace shellcube::postgres {
 
-// PostgreSQL can't be told of a writer that came before the read, so this raises if the table has
-// changed since the version. Requires: `epoch` has one.
+// Runs it while no transaction that writes any of them is between its two commits.
+void WithoutCommitsOf(Vector<Oid> tables, absl::FunctionRef<void()> body);
+
+// Tells PostgreSQL that a SERIALIZABLE transaction reads the whole table. It can't be told of an
+// earlier writer, so this raises if the table has changed since the version.
+// Requires: `epoch` has one.
 void NoteSerializableRead(Oid relation, ::Snapshot snapshot, const Snapshot& epoch);
 
-// Requires: the transaction is about to commit its drafts.
-void CheckSerializableWrites();
+// The other side of both. Requires: the transaction is about to commit its drafts.
+void BeginCommitOfDrafts();
 
 }  // namespace shellcube::postgres

@@ -18,6 +18,7 @@ struct Scope {
   std::shared_ptr<Snapshot> snapshot;  // Null in a block that is no part of another statement.
   bool is_block = false;               // The body of a DO block or a procedure.
   ::Snapshot reading = nullptr;        // PostgreSQL's, as an executor or a function began to run.
+  bool keeps_drafts = false;           // It doesn't see what its caller's statement has written.
 };
 
 // The innermost is last. They outlast a procedure's transactions, and a FATAL error leaves them.
@@ -187,6 +188,7 @@ void InstallEpochHooks() {
 }
 
 std::shared_ptr<Snapshot> SnapshotForNewStatement() {
+  if (!scopes->empty() && scopes->back().keeps_drafts) return scopes->back().snapshot;
   if (!scopes->empty() && scopes->back().snapshot)
     return Snapshot::WithPresentDrafts(scopes->back().snapshot);
   if (!IsolationUsesXactSnapshot()) return std::make_shared<Snapshot>();
@@ -199,10 +201,15 @@ void InEpochOf(const std::shared_ptr<Snapshot>& snapshot, absl::FunctionRef<void
   RunAndLeave(body);
 }
 
-void InEpochOfNew(const PlannedStmt& plan, absl::FunctionRef<void()> body) {
-  if (const auto* shared = Entered([&] { return SnapshotOfRules(plan); }))
+void InEpochOfNew(const QueryDesc& query, absl::FunctionRef<void()> body) {
+  if (const auto* shared = Entered([&] { return SnapshotOfRules(*query.plannedstmt); }))
     return InEpochOf(*shared, body);
-  EnterStatement();
+  const auto caller = std::ranges::find(*scopes, query.snapshot, &Scope::reading);
+  if (query.snapshot == nullptr || caller == scopes->end()) {
+    EnterStatement();
+  } else {
+    Entered([&] { scopes->push_back({.snapshot = caller->snapshot, .keeps_drafts = true}); });
+  }
   RunAndLeave(body);
 }
 

@@ -14,8 +14,8 @@ std::shared_ptr<Snapshot> SnapshotForNewStatement();
 
 // All that `body` runs has this snapshot. Requires: it isn't owned by the stack.
 void InEpochOf(const std::shared_ptr<Snapshot>& snapshot, absl::FunctionRef<void()> body);
-// The same, with the snapshot for a statement that has this plan.
-void InEpochOfNew(const PlannedStmt& plan, absl::FunctionRef<void()> body);
+// The same, with the snapshot for a statement that is about to start.
+void InEpochOfNew(const QueryDesc& query, absl::FunctionRef<void()> body);
 
 // Whether a statement that is starting has the snapshot of one that is running, as those of a
 // STABLE function do. A volatile function's have their own.

@@ -3,10 +3,16 @@
 #include "base/test_point.h"
 #include "postgres/nodes.h"
 #include "postgres/session/derived_conflicts.h"
+#include "postgres/session/derived_names.h"
 #include "postgres/session/epochs.h"
 #include "postgres/session/rights.h"
 #include "postgres/session/saved_reads.h"
 #include "postgres/session/shared_tables.h"
+
+extern "C" {
+#include <catalog/pg_inherits.h>
+#include <utils/inval.h>
+}
 
 namespace shellcube::postgres {
 namespace {
@@ -26,6 +32,7 @@ struct Uses {
   Vector<SavedRecord> definitions;  // These are read from the catalogs, and so under no snapshot.
   Vector<Table> tables;
   Vector<Oid> derived;
+  bool has_unsaved = false;  // A table that stays on this gateway, and so has no version.
 
   [[nodiscard]] bool empty() const {
     return definitions.empty() && tables.empty() && derived.empty();
@@ -46,8 +53,11 @@ void AddDefinitions(Oid catalog, std::uint32_t hash, Uses& uses) {
 }
 
 void AddTable(Oid relation, Uses& uses) {
-  if (const auto record = FindSavedRecord({.classId = RelationRelationId, .objectId = relation}))
+  if (const auto record = FindSavedRecord({.classId = RelationRelationId, .objectId = relation})) {
     uses.tables.push_back({.known = *record});
+  } else {
+    uses.has_unsaved |= get_rel_relkind(relation) == RELKIND_RELATION && !IsShared(relation);
+  }
 }
 
 Uses UsesOf(const PlannedStmt& plan) {
@@ -74,6 +84,16 @@ const pb::PinnedTable* Pinned(Oid derived, const Snapshot& epoch) {
   return table != nullptr ? &table->description() : nullptr;
 }
 
+// The plan has only the children that the table had before.
+void Await(Table& table, const Snapshot& epoch) {
+  const Oid relation = table.known.address.objectId;
+  const List* planned = find_all_inheritors(relation, NoLock, nullptr);
+  table.known = AwaitCopy(table.known, epoch);
+  AcceptInvalidationMessages();
+  if (table.known.is_copy && !equal(planned, find_all_inheritors(relation, NoLock, nullptr)))
+    RaiseTableChanged(get_rel_name(relation));
+}
+
 // Waits for the copies that are behind, so that a new snapshot would have them.
 Standing Look(Uses& uses, ::Snapshot snapshot, Snapshot& epoch) {
   epoch.PinVersion();
@@ -82,7 +102,7 @@ Standing Look(Uses& uses, ::Snapshot snapshot, Snapshot& epoch) {
   for (Table& table : uses.tables) {
     table.seen = FindSavedRecord(table.known.address, snapshot);
     const Standing standing = StandingOf(table.seen, epoch);
-    if (standing == Standing::kBehind) table.known = AwaitCopy(table.known, epoch);
+    if (standing == Standing::kBehind) Await(table, epoch);
     all = std::max(all, standing);
   }
   for (const Oid derived : uses.derived) {
@@ -132,17 +152,26 @@ bool Settle(Uses& uses, QueryDesc& query, Snapshot& epoch) {
   const bool reads_more = IsolationUsesXactSnapshot() || CallsReader(*query.plannedstmt);
   const auto began = Snapshot::Clock::now();
   int pauses = kPausesForSchemas;
+  Snapshot* version = Later(epoch);
+  if (version == nullptr) version = &epoch;
   bool is_renewed = false;
-  Snapshot* later = Later(epoch);
-  for (Snapshot* version = later != nullptr ? later : &epoch;;) {
+  const auto renew = [&] {
+    HoldPoint("read.before_new_snapshot");
+    RenewSnapshot(query);
+    is_renewed = true;
+  };
+  const auto pin_anew = [&] {
+    has_own_version ? epoch.PinAnew() : void(version = &NewLater(epoch));
+  };
+  const bool takes_both = uses.has_unsaved && !uses.derived.empty();
+  for (;;) {
+    if (takes_both) WithoutCommitsOf(uses.derived, [&] { renew(), pin_anew(); });
     Standing standing = Look(uses, query.snapshot, *version);
     if (standing == Standing::kExact && reads_more)
       standing = LookAround(uses, query.snapshot, *version, pauses);
     if (standing == Standing::kExact) return is_renewed;
-    if (standing == Standing::kBehind) {
-      HoldPoint("read.before_new_snapshot");
-      RenewSnapshot(query);
-      is_renewed = true;
+    if (standing == Standing::kBehind && !takes_both) {
+      renew();
       continue;
     }
     if (Snapshot::Clock::now() > began + kPatience) {
@@ -150,7 +179,7 @@ bool Settle(Uses& uses, QueryDesc& query, Snapshot& epoch) {
             "Run it again.");
     }
     const std::uint64_t before = version->cluster_version();
-    has_own_version ? epoch.PinAnew() : void(version = &NewLater(epoch));
+    pin_anew();
     if (version->cluster_version() == before) PauseForGateway();
   }
 }

@@ -141,7 +141,7 @@ void Start(QueryDesc* query, int flags) {
   const bool outer_has_scan = std::exchange(has_scan, false);
   PG_TRY();
   {
-    InEpochOfNew(*query->plannedstmt, [&] { StartStatement(query, flags); });
+    InEpochOfNew(*query, [&] { StartStatement(query, flags); });
   }
   PG_FINALLY();
   {

@@ -89,7 +89,7 @@ const char* StoredLabel(Oid table) {
 // As this transaction would leave them.
 Sources OwnSources(Oid table, const char* label) {
   Sources all;
-  AddLabel(label, all);
+  if (!AddLabel(label, all)) Raise(ERRCODE_DATA_CORRUPTED, "a table's label of sources is damaged");
   const auto noted = notes.find(table);
   if (noted == notes.end()) return all;
   for (const Note& note : noted->second) {
@@ -109,20 +109,10 @@ const char* NewLabel(Oid table) {
   return label != absl::NullSafeStringView(stored) ? label.c_str() : nullptr;
 }
 
-// So a dump can be restored, but no owner can lift the limits.
-void CheckLabel(const ObjectAddress* object, const char* label) {
-  if (IsGatewaysOwn()) return;
-  const char* stored = StoredLabel(object->objectId);
-  const bool only_adds = Entered([&] {
-    Sources given;
-    if (!AddLabel(label, given)) return false;
-    Sources both = given;
-    return superuser() || (AddLabel(stored, both) && both == given);
-  });
-  if (object->classId != RelationRelationId || object->objectSubId != 0 || !only_adds) {
-    Raise(ERRCODE_INSUFFICIENT_PRIVILEGE, "this label says which facts have gone into a table",
-          "To hand its rows to a group whatever their rights, use shellcube.share.");
-  }
+void CheckLabel(const ObjectAddress* /*object*/, const char* /*label*/) {
+  if (IsGatewaysOwn() || superuser()) return;
+  Raise(ERRCODE_INSUFFICIENT_PRIVILEGE, "this label says which facts have gone into a table",
+        "To hand its rows to a group whatever their rights, use shellcube.share.");
 }
 
 void OnTransaction(XactEvent event, void* /*argument*/) {

@@ -15,7 +15,7 @@ namespace shellcube::postgres {
 struct SourceRead {
   std::string entity;
   std::set<std::string> columns;  // By schema::KeyOf.
-  // The digests of those that hid its rows from every read. Anybody can see a label.
+  // The digests of those that hid its rows from every read.
   std::set<std::uint64_t> policies;
   std::uint32_t min_participants = 0;
 
