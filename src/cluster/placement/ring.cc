@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdlib>
 #include <map>
+#include <optional>
 #include <ranges>
 #include <string>
 #include <string_view>
@@ -139,6 +140,22 @@ void Untangle(Ring& ring) {
       }
     }
   }
+}
+
+int ClashIn(const Ring& ring) {
+  int clash = 0;
+  for (std::size_t at = 0; at < ring.size(); ++at) clash += ClashAround(ring, at);
+  return clash;
+}
+
+// Three racks are apart only in one unbroken order, which swaps seldom reach. Dealing the nodes
+// again moves many shards, so it must part most of those that clash. Each rack keeps its order.
+std::optional<Ring> DealtAgain(const Ring& ring) {
+  const int clash = ring.size() <= 5 ? 0 : ClashIn(ring);
+  if (clash == 0) return std::nullopt;
+  Ring fresh = Interleave(ring);
+  Untangle(fresh);
+  return 2 * ClashIn(fresh) < clash ? std::optional(fresh) : std::nullopt;
 }
 
 void Adopt(const Ring& ring, pb::State& state) {
@@ -286,13 +303,17 @@ void ArrangeRing(pb::State& state, std::span<const std::uint32_t> members) {
       newcomers.push_back(seats.at(node));
     }
   }
+  // After a loss, moves would only hold up the repair.
+  const bool may_deal_again = ring.size() > 3 && !newcomers.empty();
   if (ring.size() <= 3) {
     ring = Interleave(std::move(newcomers));
   } else {
     for (const Seat& seat : Interleave(std::move(newcomers))) Insert(ring, seat);
   }
   Untangle(ring);
-  Adopt(ring, state);
+  const std::optional<Ring> fresh = may_deal_again ? DealtAgain(ring) : std::nullopt;
+  Adopt(fresh.value_or(ring), state);
+  if (fresh) SeatBySize(state);
 }
 
 std::vector<Window> WindowsOf(const pb::State& state) {

@@ -184,6 +184,40 @@ TEST(Windows, ANodeThatLeavesChangesFew) {
       6);
 }
 
+TEST(Racks, OneOfThreeThatReturnsGetsACopyOfEveryShard) {
+  for (const std::uint32_t each : {3, 4, 12, 13, 40}) {
+    pb::State state = ClusterOf(3 * each, 3);
+    std::vector<std::uint32_t> members(state.ring().begin(), state.ring().end());
+    const auto rest = std::ranges::partition(members, [&](auto id) { return id / each == 1; });
+    for (const std::size_t step : {each, 1U}) {
+      for (std::size_t size = rest.size(); size <= members.size(); size += step)
+        ArrangeRing(state, std::span(members).last(size));
+      for (const auto& [first, second, third] : WindowsOf(state))
+        ASSERT_EQ((std::set{first / each, second / each, third / each}).size(), 3) << each;
+    }
+  }
+}
+
+TEST(Racks, ANodeThatGoesOrComesMovesFewShards) {
+  for (const std::uint32_t count : {36, 37, 38, 120}) {
+    const pb::State whole = ClusterOf(count, 3);
+    const std::vector<std::uint32_t> all(whole.ring().begin(), whole.ring().end());
+    for (const std::uint32_t node : all) {
+      pb::State state = whole;
+      std::vector<std::uint32_t> others = all;
+      std::erase(others, node);
+      for (const auto& members : {others, all}) {
+        const auto before = Replicas(state);
+        ArrangeRing(state, members);
+        AssignHomes(state);
+        const auto is_new = [&](auto replica) { return !before.contains(replica); };
+        EXPECT_LE(std::ranges::count_if(Replicas(state), is_new), 6 * before.size() / count)
+            << count << " " << node << " " << members.size();
+      }
+    }
+  }
+}
+
 TEST(Racks, NoShardHasTwoHomesInOneRack) {
   for (const auto& [nodes, racks] : {std::pair{6U, 3U}, {12, 3}, {16, 4}, {17, 5}, {400, 10}}) {
     const pb::State state = ClusterOf(nodes, racks);
