@@ -4,12 +4,12 @@
 #include <array>
 #include <cstring>
 #include <format>
+#include <ranges>
 
 #include "base/bytes.h"
 #include "cluster/commit/arrivals.h"
 #include "cluster/placement/holders.h"
-#include "cluster/placement/nearness.h"
-#include "cluster/transfer/peers.h"
+#include "cluster/transfer/scout.h"
 #include "cluster/witness/quorum.h"
 
 namespace shellcube::cluster {
@@ -23,9 +23,6 @@ constexpr std::string_view kFormat = "06";
 // never written: an earlier release can't open what this one has changed.
 constexpr std::array<std::string_view, 5> kEarlierFormats = {"01", "02", "03", "04", "05"};
 constexpr std::size_t kHeaderBytes = 16;
-
-// Short, since any node that answers will do.
-constexpr std::chrono::seconds kProbeTimeout{1};
 
 // One wrong bit makes 03 into 02, so from 03 on the number is covered too.
 std::uint64_t ChecksumOf(std::string_view format, std::string_view body) {
@@ -67,35 +64,33 @@ Result<Message> Decode(std::string_view kind, std::string_view bytes) {
   return Fail(code::kCorrupt, std::format("the cluster's {} record is damaged", name));
 }
 
-Nearness NearnessOf(const Peers& peers, std::uint32_t node, std::span<const std::uint32_t> homes) {
-  Nearness nearness;
-  for (const std::uint32_t home : homes) {
-    if (peers.Find(node) != nullptr && peers.Find(home) != nullptr) {
-      nearness.Add(*peers.Find(node), *peers.Find(home));
+// The witnesses are in every gateway's reach. But the state must outlast the loss of most of them,
+// so the last is another node, unless that would be nearer to the first two.
+std::vector<std::uint32_t> HomesOfState(Peers& peers, const pb::State& state,
+                                        std::span<const std::uint32_t> preferred) {
+  SC_CHECK(state.witnesses_size() >= kCopies);
+  std::vector<const pb::Node*> homes;
+  while (homes.size() < kCopies) {
+    std::vector<Candidate> candidates;
+    const auto add = [&](std::uint32_t id, std::uint64_t turn, bool needs_probe) {
+      const pb::Node* node = peers.Find(id);
+      if (node == nullptr || std::ranges::contains(homes, node)) return;
+      candidates.emplace_back(node, DrawbacksOf(*node, {}, homes), turn, needs_probe);
+    };
+    for (const std::uint32_t node : state.witnesses())
+      add(node, 1 + (std::ranges::find(preferred, node) - preferred.begin()), false);
+    if (homes.size() + 1 == kCopies) {
+      std::vector<std::uint32_t> ring(state.ring().begin(), state.ring().end());
+      std::ranges::rotate(ring, std::ranges::find(ring, homes.front()->id()));
+      for (const std::uint32_t node : ring) {
+        if (!std::ranges::contains(state.witnesses(), node)) add(node, 0, true);
+      }
     }
+    const pb::Node* next = BestCandidate(peers, std::move(candidates), /*bytes=*/0);
+    if (next == nullptr) break;
+    homes.push_back(next);
   }
-  return nearness;
-}
-
-// Of the next few nodes in the ring that aren't witnesses and are farthest from `homes`, the first
-// to answer. None is nearer than `most`.
-std::optional<std::uint32_t> QuickOutsider(Peers& peers, const pb::State& state,
-                                           std::span<const std::uint32_t> homes, Nearness most) {
-  std::vector<std::uint32_t> ring(state.ring().begin(), state.ring().end());
-  std::ranges::rotate(ring, std::ranges::find(ring, homes.front()));
-  std::erase_if(ring,
-                [&](std::uint32_t node) { return std::ranges::contains(state.witnesses(), node); });
-  for (const std::uint32_t node : ring) most = std::min(most, NearnessOf(peers, node, homes));
-  Replies<pb::NodeStatus> replies(peers);
-  for (const std::uint32_t node : ring) {
-    if (replies.open() < kCopies && NearnessOf(peers, node, homes) == most) {
-      replies.Send(node, pb::NodeStatusRequest(), {}, kProbeTimeout);
-    }
-  }
-  while (const auto arrival = replies.Next()) {
-    if (arrival->reply) return arrival->node;
-  }
-  return std::nullopt;
+  return homes | std::views::transform(&pb::Node::id) | std::ranges::to<std::vector>();
 }
 
 }  // namespace
@@ -136,28 +131,11 @@ pb::Root RootOf(const pb::State& state, const pb::File& file) {
 
 Result<pb::Root> StoreState(net::Network& network, std::uint64_t change, const pb::State& state,
                             std::span<const std::uint32_t> preferred) {
-  // The witnesses are in every gateway's reach.
-  std::vector<std::uint32_t> witnesses(state.witnesses().begin(), state.witnesses().end());
-  std::ranges::stable_sort(witnesses, {}, [&](std::uint32_t node) {
-    return std::ranges::find(preferred, node) - preferred.begin();
-  });
-  SC_CHECK(witnesses.size() >= kCopies);
-  Peers peers(network, state.nodes());
-  std::vector<std::uint32_t> homes;
-  const auto nearness = [&](std::uint32_t node) { return NearnessOf(peers, node, homes); };
-  while (homes.size() < kCopies) {
-    std::uint32_t next = std::ranges::min(witnesses, {}, nearness);
-    std::erase(witnesses, next);
-    // The state must outlast the loss of most witnesses.
-    if (homes.size() + 1 == kCopies) {
-      next = QuickOutsider(peers, state, homes, nearness(next)).value_or(next);
-    }
-    homes.push_back(next);
-  }
+  Files files(network, state.nodes(), RelievedNodes(state));
+  const std::vector<std::uint32_t> homes = HomesOfState(files.peers(), state, preferred);
   pb::Shard shard;
   shard.mutable_key()->set_kind(pb::SHARD_KIND_STATE);
   shard.mutable_homes()->Assign(homes.begin(), homes.end());
-  Files files(network, state.nodes(), RelievedNodes(state));
   return RootOf(state, SC_TRY(files.Put(change, shard, Bytes::Own(EncodeState(state)))));
 }
 

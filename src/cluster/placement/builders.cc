@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/placement/chooser.h"
+
 namespace shellcube::cluster {
 namespace {
 
@@ -19,7 +21,7 @@ class Rank {
   explicit Rank(const Nodes& nodes) {
     const bool are_all_slow = std::ranges::all_of(nodes, &pb::Node::is_slow);
     for (const pb::Node& node : nodes) {
-      if (are_all_slow || !node.is_slow()) builders_[node.id()].pace = PaceOf(node);
+      if (are_all_slow || !node.is_slow()) builders_[node.id()] = {&node, PaceOf(node)};
     }
   }
 
@@ -33,7 +35,8 @@ class Rank {
     for (bool has_moved = true; std::exchange(has_moved, false);) {
       for (auto [target, node] : std::views::zip(targets, chosen)) {
         --builders_[node].tasks;
-        if (const std::uint32_t other = Soonest(*target); EndOfNext(other) < EndOfNext(node)) {
+        const std::uint32_t other = Soonest(*target);
+        if (builders_[other].EndOfNext() < builders_[node].EndOfNext()) {
           node = other;
           has_moved = true;
         }
@@ -45,14 +48,12 @@ class Rank {
 
  private:
   struct Builder {
+    const pb::Node* node = nullptr;
     double pace = 1;
     int tasks = 0;
-  };
 
-  [[nodiscard]] double EndOfNext(std::uint32_t node) const {
-    const Builder& builder = builders_.at(node);
-    return builder.pace * (builder.tasks + 1);
-  }
+    [[nodiscard]] double EndOfNext() const { return pace * (tasks + 1); }
+  };
 
   [[nodiscard]] std::uint32_t Soonest(const pb::BuildTarget& target) const {
     const auto is_free = [&](std::uint32_t node) {
@@ -62,7 +63,14 @@ class Rank {
     std::ranges::copy_if(target.homes(), std::back_inserter(free), is_free);
     if (free.empty())
       std::ranges::copy_if(std::views::keys(builders_), std::back_inserter(free), is_free);
-    return std::ranges::min(free, {}, [this](std::uint32_t node) { return EndOfNext(node); });
+    std::vector<const pb::Node*> earlier;
+    for (const std::uint32_t node : target.builders()) earlier.push_back(builders_.at(node).node);
+    std::vector<std::pair<Drawbacks, double>> ranks;
+    for (const std::uint32_t node : free) {
+      const Builder& builder = builders_.at(node);
+      ranks.emplace_back(DrawbacksOf(*builder.node, target.homes(), earlier), builder.EndOfNext());
+    }
+    return free[std::ranges::min_element(ranks) - ranks.begin()];
   }
 
   std::map<std::uint32_t, Builder> builders_;

@@ -19,7 +19,8 @@ double PaceOf(const pb::Node& node);
 
 // Gives each target up to `count` builders. The first ones are spread so that the nodes finish
 // together, and likewise each rank of reserves. Homes come first, since a home has the inputs and
-// keeps an output.
+// keeps an output, and then nodes in other racks than the earlier builders.
+// Requires: the targets have no builders yet.
 void ChooseBuilders(const Nodes& nodes, std::span<pb::BuildTarget* const> targets,
                     std::size_t count);
 

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
+#include <tuple>
 
 #include "cluster/placement/builders.h"
+#include "cluster/placement/chooser.h"
 #include "cluster/transfer/files.h"
 
 namespace shellcube::cluster {
@@ -26,24 +29,53 @@ std::vector<std::pair<double, int>> BurdensOf(const pb::BuildPlan& plan) {
   return burdens;
 }
 
+// For each node as a merger, the homes of what it merges: itself, its reserve and a third. Those
+// are the next nodes in other racks that others haven't taken. Requires: three nodes or more.
+std::vector<std::vector<const pb::Node*>> HomesOfMergers(std::span<const pb::Node* const> nodes) {
+  // So that a small rack beside a large one isn't everybody's reserve.
+  constexpr int kMostUses = 2;
+  std::vector<std::vector<const pb::Node*>> homes;
+  for (const pb::Node* node : nodes) homes.push_back({node});
+  for (int copy = 1; copy < kCopies; ++copy) {
+    std::vector<int> uses(nodes.size());
+    for (std::size_t place = 0; place < nodes.size(); ++place) {
+      const auto rank = [&](std::size_t next) {
+        const std::size_t other = next % nodes.size();
+        return std::tuple(std::ranges::contains(homes[place], nodes[other]),
+                          uses[other] >= kMostUses, DrawbacksOf(*nodes[other], {}, homes[place]),
+                          uses[other]);
+      };
+      const std::size_t best =
+          std::ranges::min(std::views::iota(place + 1, place + nodes.size()), {}, rank) %
+          nodes.size();
+      ++uses[best];
+      homes[place].push_back(nodes[best]);
+    }
+  }
+  return homes;
+}
+
 }  // namespace
 
 CubeDistricts::CubeDistricts(const pb::BuildPlan& plan, std::size_t least_nodes) {
-  std::vector<std::uint32_t> quick;
+  std::vector<const pb::Node*> quick;
   for (const pb::Node& node : plan.nodes()) {
-    if (!node.is_slow() && PaceOf(node) <= kSlowestMerger) quick.push_back(node.id());
+    if (!node.is_slow() && !node.draining() && PaceOf(node) <= kSlowestMerger)
+      quick.push_back(&node);
   }
   const std::size_t nodes = quick.size();
-  const auto node_at = [&](std::size_t place) { return quick[place % nodes]; };
   const std::vector<std::pair<double, int>> burdens = BurdensOf(plan);
   targets_.assign(std::max<std::size_t>(nodes / least_nodes, 1), plan.cubes());
   for (std::size_t turn = 0; const pb::Node& node : plan.nodes()) {
-    if (!std::ranges::contains(quick, node.id())) district_of_[node.id()] = turn++ % size();
+    if (!std::ranges::contains(quick, &node)) district_of_[node.id()] = turn++ % size();
   }
+  std::vector<std::vector<const pb::Node*>> homes;
+  if (size() > 1) homes = HomesOfMergers(quick);
   for (std::size_t district = 0; district < size(); ++district) {
     const std::size_t first = district * nodes / size();
     const std::size_t end = (district + 1) * nodes / size();
-    for (std::size_t place = first; place < end; ++place) district_of_[node_at(place)] = district;
+    for (std::size_t place = first; place < end; ++place)
+      district_of_[quick[place]->id()] = district;
     if (size() == 1) return;
 
     std::vector<double> loads(end - first);
@@ -55,7 +87,7 @@ CubeDistricts::CubeDistricts(const pb::BuildPlan& plan, std::size_t least_nodes)
       const std::size_t place = first + (merger * stride);
       pb::BuildTarget& target = targets_[district][cube];
       target.clear_homes();
-      for (std::size_t copy = 0; copy < kCopies; ++copy) target.add_homes(node_at(place + copy));
+      for (const pb::Node* home : homes[place]) target.add_homes(home->id());
       target.mutable_builders()->Assign(
           target.homes().begin(), target.homes().begin() + std::min(target.builders_size(), 2));
     }

@@ -13,9 +13,11 @@
 
 #include "base/parallel.h"
 #include "cluster/placement/builders.h"
+#include "cluster/placement/cube_builders.h"
 #include "cluster/placement/placement.h"
 #include "cluster/snapshot.h"
 #include "cluster/transfer/build_tasks.h"
+#include "cluster/transfer/scout.h"
 #include "cluster/transfer/stager.h"
 #include "cube/learned.h"
 
@@ -24,6 +26,8 @@ namespace {
 
 // Short, since clean-up frees the staged rows of a node that misses it.
 constexpr std::chrono::milliseconds kUnstageTimeout{500};
+// Pieces are small beside the facts, so they always go to a reserve too.
+constexpr std::size_t kCubeBuilders = 2;
 
 pb::BuildTarget TargetFor(const pb::Shard& shard) {
   pb::BuildTarget target;
@@ -54,10 +58,13 @@ Targets TargetsOf(const pb::Table& table, pb::ShardKind kind, const Nodes& nodes
   return targets;
 }
 
-// Pieces are small beside the facts, so they always go to a reserve too.
-void ChooseCubeBuilders(pb::BuildPlan& plan) {
-  for (pb::BuildTarget& cube : *plan.mutable_cubes()) cube.clear_builders();
-  AddBuilders(plan.nodes(), *plan.mutable_cubes(), 2);
+// Returns the nodes from which to choose the feeders. It waits for the slowest of many calls, so a
+// build that can try again does without it the first time.
+Nodes ChooseReachable(net::Network& network, pb::BuildPlan& plan, std::size_t builders,
+                      std::size_t district_nodes) {
+  Peers peers(network, plan.nodes());
+  return ChooseReachableCubeBuilders(plan, builders, district_nodes,
+                                     std::bind_front(BrokenAmong, std::ref(peers)));
 }
 
 Result<Nodes> NodesToBuildOn(net::Network& network, const Nodes& nodes) {
@@ -239,19 +246,19 @@ Result<BuildOutcome> RunOnSlices(net::Network& network, std::uint64_t change, co
   return RunTasks(peers, std::move(common), std::move(tasks));
 }
 
-// With builders that answer now.
+// With builders that answer now, and that can be reached.
 Result<BuildOutcome> CubesFromRuns(net::Network& network, pb::BuildPlan plan,
                                    std::span<const pb::Shard> slices, std::size_t district_nodes) {
   *plan.mutable_nodes() = SC_TRY(NodesToBuildOn(network, plan.nodes()));
   plan.clear_common_paths();
-  ChooseCubeBuilders(plan);
+  const Nodes feeders = ChooseReachable(network, plan, kCubeBuilders, district_nodes);
   pb::BuildRequest common;
   *common.mutable_plan() = plan;
   common.set_keep_unchanged(true);
   Peers peers(network, plan.nodes());
   const CubeDistricts districts(plan, district_nodes);
   BuildOutcome scanned =
-      SC_TRY(RunTasks(peers, std::move(common), RewritesOf(slices, plan.nodes()), &districts));
+      SC_TRY(RunTasks(peers, std::move(common), RewritesOf(slices, feeders), &districts));
   return BuildCubes(peers, plan, districts, scanned);
 }
 
@@ -261,10 +268,8 @@ pb::BuildPlan WithMissedAsSlow(pb::BuildPlan plan, std::span<const pb::FeedRecei
   for (const pb::FeedReceipt& feed : receipts) {
     missed.insert(feed.missed().begin(), feed.missed().end());
   }
-  for (pb::Node& node : *plan.mutable_nodes()) {
-    if (missed.contains(node.id())) node.set_is_slow(true);
-  }
-  if (!missed.empty()) ChooseCubeBuilders(plan);
+  MarkSlow(missed, *plan.mutable_nodes());
+  if (!missed.empty()) ChooseCubeBuilders(plan, kCubeBuilders);
   return plan;
 }
 
@@ -280,8 +285,9 @@ void Unstage(Peers& peers, std::uint64_t change) {
 }
 
 // Scans the work's slices for the plan's cubes.
-Result<BuildOutcome> ScanForCuboids(Peers& peers, const pb::BuildPlan& plan, const CuboidWork& work,
-                                    const pb::RowDrop& marked, const Whole& whole) {
+Result<BuildOutcome> ScanForCuboids(Peers& peers, const pb::BuildPlan& plan, const Nodes& feeders,
+                                    const CuboidWork& work, const pb::RowDrop& marked,
+                                    const Whole& whole) {
   pb::BuildRequest common;
   *common.mutable_plan() = plan;
   *common.mutable_gained() = work.gained;
@@ -292,7 +298,7 @@ Result<BuildOutcome> ScanForCuboids(Peers& peers, const pb::BuildPlan& plan, con
       *common.mutable_plan()->mutable_layout()->mutable_learned(),
       [&](const pb::LearnedCuboid& cuboid) { return cuboid.id() < work.first_cuboid; });
   const CubeDistricts districts(common.plan(), work.district_nodes);
-  std::vector<pb::BuildTask> tasks = RewritesOf(work.slices, plan.nodes());
+  std::vector<pb::BuildTask> tasks = RewritesOf(work.slices, feeders);
   // A node that fails then takes some merged cells with it, so the try may as well end at once.
   if (plan.has_pool() && !plan.cubes().empty() && plan.cubes(0).builders_size() == 1) {
     for (pb::BuildTarget& slice : FirstTargetsOf(tasks)) slice.mutable_builders()->Truncate(1);
@@ -354,7 +360,7 @@ void SetLayout(pb::BuildPlan& plan, const pb::Table& table) {
   *plan.mutable_layout() = table.layout();
   plan.mutable_layout()->clear_learned();
   *plan.mutable_cubes() = TargetsOf(table, pb::SHARD_KIND_CUBE, plan.nodes(), 0);
-  ChooseCubeBuilders(plan);
+  ChooseCubeBuilders(plan, kCubeBuilders);
 }
 
 Result<std::vector<pb::Shard>> Build(net::Network& network, const pb::BuildPlan& plan,
@@ -476,13 +482,14 @@ Result<fragment::UsedValues> FindUsedValues(net::Network& network, std::uint64_t
 Result<std::vector<pb::Shard>> Rebuild(net::Network& network, std::uint64_t change,
                                        const Nodes& nodes, const pb::Table& table,
                                        bool rewrite_all) {
-  const pb::BuildPlan plan = SC_TRY(PlanBuild(network, change, nodes, table));
+  pb::BuildPlan plan = SC_TRY(PlanBuild(network, change, nodes, table));
   SC_TRY(CheckCubes(plan));
+  const Nodes feeders = ChooseReachable(network, plan, kCubeBuilders, kDistrictNodes);
   pb::BuildRequest common;
   *common.mutable_plan() = plan;
   *common.mutable_marked() = table.erasing().rows();
   common.set_keep_unchanged(!rewrite_all);
-  std::vector<pb::BuildTask> tasks = RewritesOf(table.shards(), plan.nodes());
+  std::vector<pb::BuildTask> tasks = RewritesOf(table.shards(), feeders);
   Peers peers(network, plan.nodes());
   const CubeDistricts districts(plan, kDistrictNodes);
   BuildOutcome outcome = SC_TRY(RunTasks(peers, std::move(common), std::move(tasks), &districts));
@@ -511,7 +518,10 @@ Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, c
       plan.mutable_pool()->set_id(RandomId());
     // Among many nodes the work is too large to do twice for a failure that is likely past.
     const bool has_reserves = tries > (plan.nodes_size() < kManyNodes ? 1 : 2);
-    AddBuilders(plan.nodes(), *plan.mutable_cubes(), has_reserves ? 2 : 1);
+    const std::size_t builders = has_reserves ? kCubeBuilders : 1;
+    if (tries == 1) ChooseCubeBuilders(plan, builders);
+    const Nodes feeders =
+        tries == 1 ? plan.nodes() : ChooseReachable(network, plan, builders, work.district_nodes);
     Peers peers(network, plan.nodes());
     // Giving one up would waste the work of all. But somebody waits for a removal, which is short.
     if (IsEmpty(work.drop) && !work.slices.empty()) {
@@ -519,7 +529,8 @@ Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, c
     }
     const absl::Cleanup unstage = [&] { Unstage(peers, change); };
     spdlog::info("chose builders for {} cube fragments", plan.cubes_size());
-    BuildOutcome merged = SC_TRY(ScanForCuboids(peers, plan, work, table.erasing().rows(), whole));
+    BuildOutcome merged =
+        SC_TRY(ScanForCuboids(peers, plan, feeders, work, table.erasing().rows(), whole));
     BuiltCuboids built{.sizes = std::move(merged.sizes), .varying = std::move(merged.varying)};
     AddFragments(plan, merged.shards, built.shards);
     return built;

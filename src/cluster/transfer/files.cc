@@ -15,9 +15,9 @@
 #include "base/file_digest.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
-#include "cluster/placement/nearness.h"
 #include "cluster/transfer/laggards.h"
 #include "cluster/transfer/relay.h"
+#include "cluster/transfer/scout.h"
 #include "fragment/run_format.h"
 
 namespace shellcube::cluster {
@@ -26,7 +26,8 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-// With this many failures it is the writer that is cut off, and more tries only take time.
+// Substitutes are probed first. So with this many failures the fault is the writer's or the file's,
+// and more tries only take time.
 constexpr std::size_t kMaxFailures = 12;
 constexpr int kConfirmRounds = 4;
 constexpr std::size_t kMendThreads = 16;
@@ -67,7 +68,7 @@ Status Ask(Peers& peers, std::uint32_t node, const google::protobuf::Message& re
 
 // The best node that isn't in `tried`, to hold a file beside `others`. A shard always prefers the
 // same substitutes, so that its files stay together.
-const pb::Node* NextHolder(const Peers& peers, const pb::Shard& shard,
+const pb::Node* NextHolder(Peers& peers, const pb::Shard& shard, const pb::File& file,
                            std::span<const std::uint32_t> others,
                            const absl::flat_hash_set<std::uint32_t>& tried,
                            const std::set<std::uint32_t>& slow,
@@ -75,20 +76,21 @@ const pb::Node* NextHolder(const Peers& peers, const pb::Shard& shard,
   if (tried.size() >= others.size() + kMaxFailures) return nullptr;
   const std::uint64_t salt =
       Mix(Mix(Mix(shard.key().table()) + shard.key().kind()) + shard.key().id());
-  const auto rank = [&](const pb::Node& node) {
-    Nearness nearness;
-    for (const std::uint32_t id : others) {
-      if (const pb::Node* other = peers.Find(id)) nearness.Add(node, *other);
-    }
-    return std::tuple(peers.Suspect(node.id()), node.is_slow() || slow.contains(node.id()),
-                      !std::ranges::contains(shard.homes(), node.id()), node.draining(), nearness,
-                      Mix(salt + node.id()));
-  };
-  auto untried = peers.nodes() | std::views::filter([&](const pb::Node& node) {
-                   return !tried.contains(node.id()) && !relieved.contains(node.id());
-                 });
-  const auto best = std::ranges::min_element(untried, {}, rank);
-  return best == untried.end() ? nullptr : &*best;
+  std::vector<const pb::Node*> beside;
+  for (const std::uint32_t id : others) {
+    if (const pb::Node* other = peers.Find(id)) beside.push_back(other);
+  }
+  std::vector<Candidate> candidates;
+  for (const pb::Node& node : peers.nodes()) {
+    if (tried.contains(node.id()) || relieved.contains(node.id())) continue;
+    Drawbacks drawbacks = DrawbacksOf(node, shard.homes(), beside);
+    drawbacks.is_slow |= slow.contains(node.id());
+    candidates.push_back({.node = &node,
+                          .drawbacks = drawbacks,
+                          .turn = Mix(salt + node.id()),
+                          .needs_probe = drawbacks.is_no_home});
+  }
+  return BestCandidate(peers, std::move(candidates), file.bytes());
 }
 
 }  // namespace
@@ -106,7 +108,7 @@ Status Files::Spread(const pb::Shard& shard, pb::File& file, const Sender& send,
   Clock::duration usual = 0s;
   while (file.holders_size() < kCopies) {
     while (chosen.size() < kCopies) {
-      const pb::Node* node = NextHolder(peers_, shard, chosen, tried, Slow(), relieved_);
+      const pb::Node* node = NextHolder(peers_, shard, file, chosen, tried, Slow(), relieved_);
       if (node == nullptr) break;
       chosen.push_back(node->id());
       tried.insert(node->id());

@@ -7,6 +7,7 @@
 
 #include "cluster/placement/reach.h"
 #include "cluster/transfer/files.h"
+#include "cluster/transfer/scout.h"
 #include "proto/build.pb.h"
 #include "proto/node.pb.h"
 
@@ -22,11 +23,6 @@ constexpr std::chrono::milliseconds kUntilDoubt = 1s;
 constexpr std::chrono::milliseconds kNeighboursPatience = 3s;
 // Each later probe goes out after this fraction of the time that it then has to be answered in.
 constexpr int kProbesPerSilence = 3;
-
-// First contacts are slow when hundreds of machines all make them at once.
-std::chrono::milliseconds SilenceAmong(int nodes) {
-  return std::min(3000ms + 30ms * nodes, 20000ms);
-}
 
 // Once two thirds of the nodes have answered, the rest get twice as long again, or this. A paused
 // node or a lost rack would otherwise add the whole silence to every build.
@@ -200,11 +196,8 @@ std::shared_ptr<Peers::Watch> Peers::WatchOf(std::uint32_t node) {
   std::optional<net::Peer> neighbour;
   if (silence_ > 2 * kUntilDoubt + kNeighboursPatience) {
     // Everybody asks the same one, which remembers.
-    auto next = std::ranges::find(nodes_, node, &pb::Node::id);
-    for (int step = 1; step < nodes_.size() && !neighbour; ++step) {
-      if (++next == nodes_.end()) next = nodes_.begin();
-      if (!next->is_slow()) neighbour = net::NodeAt(next->address(), next->id());
-    }
+    if (const pb::Node* next = NeighbourOf(nodes_, node))
+      neighbour = net::NodeAt(next->address(), next->id());
   }
   return watch = std::make_shared<Watch>(network_, *known, std::move(neighbour), silence_, haste_);
 }
@@ -251,20 +244,15 @@ void Peers::Close(Watch& watch, std::uint64_t ticket, Error* error) {
 
 std::set<std::uint32_t> Peers::CutOffAmong(const std::vector<std::uint32_t>& nodes) {
   if (nodes.size() <= kCopies) return {};
-  Replies<pb::Reach> replies(*this);
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    pb::ReachRequest request;
-    request.set_timeout_ms(silence_.count() / 2);
-    for (const std::uint32_t other : NodesToCall(nodes, index)) *request.add_nodes() = *Find(other);
-    replies.Send(nodes[index], request, {}, silence_);
+  std::vector<const pb::Node*> records;
+  for (const std::uint32_t node : nodes) records.push_back(Find(node));
+  const std::vector<std::uint32_t> order = RacksInTurn(records);
+  std::vector<Link> links;
+  for (std::size_t index = 0; index < order.size(); ++index) {
+    for (const std::uint32_t other : NodesToCall(order, index))
+      links.emplace_back(order[index], other);
   }
-  std::vector<Link> broken;
-  while (const auto arrival = replies.Next()) {
-    if (!arrival->reply) continue;
-    for (const std::uint32_t to : arrival->reply->message.silent())
-      broken.emplace_back(arrival->node, to);
-  }
-  return CutOffNodes(std::move(broken), nodes.size() - kCopies);
+  return CutOffNodes(BrokenAmong(*this, links), nodes.size() - kCopies);
 }
 
 Nodes Peers::Answering() {

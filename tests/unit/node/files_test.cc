@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/file_digest.h"
+#include "cluster/commit/bootstrap.h"
 #include "cluster/commit/records.h"
 #include "node/storage_nodes.h"
 
@@ -69,6 +70,66 @@ TEST_F(FilesTest, SubstitutesStandInForADeadAndAPausedHome) {
   EXPECT_THAT(Put().value().holders(), ElementsAre(1, 3, 4));
   cluster_[4].Kill();
   EXPECT_TRUE(Put().error().Is(code::kUnavailable));
+}
+
+// Three racks, listed one after another, of which the last is lost. It has more nodes than a
+// writer tries.
+class LostRackTest : public ::testing::Test {
+ protected:
+  static constexpr std::uint32_t kLive = 6;
+  static constexpr int kLost = 200;
+
+  LostRackTest() {
+    for (pb::Node& node : cluster_.nodes)
+      node.set_rack(node.id() < kLive ? std::to_string(node.id() / 3) : "lost");
+    while (cluster_.nodes.size() < static_cast<int>(kLive) + kLost) {
+      pb::Node node = cluster_.nodes[kLive];  // They all have this one's address.
+      node.set_id(cluster_.nodes.size());
+      *cluster_.nodes.Add() = node;
+    }
+    cluster_[kLive].Pause();
+  }
+
+  StorageNodes cluster_{kLive + 1};
+};
+
+TEST_F(LostRackTest, FilesFindSubstitutesWithoutCallingMostOfIt) {
+  cluster::Files files(*cluster_.admin, cluster_.nodes);
+  for (std::uint32_t id = 0; id < 3; ++id) {
+    pb::Shard shard = cluster_.NewShard(pb::SHARD_KIND_SLICE, id);
+    shard.set_homes(1, 3 + id);
+    shard.set_homes(2, kLive + id);
+    const auto file = files.Put(1, shard, Bytes::Own(std::to_string(id)));
+    ASSERT_TRUE(file) << file.error().cause;
+    EXPECT_THAT(file->holders(), ::testing::Each(::testing::Lt(kLive)));
+  }
+  const auto is_suspect = [&](const pb::Node& node) {
+    return node.id() >= kLive && files.peers().Suspect(node.id());
+  };
+  EXPECT_LT(std::ranges::count_if(cluster_.nodes, is_suspect), kLost / 2);
+}
+
+TEST_F(LostRackTest, TheStateIsStored) {
+  const pb::State state =
+      cluster::FirstState(std::vector<pb::Node>(cluster_.nodes.begin(), cluster_.nodes.end()));
+  const auto root =
+      cluster::StoreState(*cluster_.admin, 1, state, std::array{0U, 1U, 2U, 3U, 4U, 5U});
+  ASSERT_TRUE(root) << root.error().cause;
+  EXPECT_THAT(root->state().holders(), ::testing::Each(::testing::Lt(kLive)));
+}
+
+TEST(SubstitutesTest, TheFewNodesWithRoomAreFoundAmongManyFullOnes) {
+  StorageNodes cluster(20);
+  for (int node = 2; node < 19; ++node) {
+    for (const char* disk : {"a", "b"}) cluster[node].disks.Break(disk, code::kDiskFull);
+    for (const std::size_t disk : {0, 1}) cluster[node].store().CheckDisk(disk);
+    cluster.nodes[node].set_rack("full");
+  }
+  for (const int node : {0, 1, 19}) cluster.nodes[node].set_rack("roomy");
+  cluster::Files files(*cluster.admin, cluster.nodes);
+  const auto file = files.Put(1, cluster.NewShard(pb::SHARD_KIND_SLICE, 0), Bytes::Own("run"));
+  ASSERT_TRUE(file) << file.error().cause;
+  EXPECT_THAT(file->holders(), ElementsAre(0, 1, 19));
 }
 
 TEST_F(FilesTest, InALargeClusterANeighbourConfirmsThatANodeIsSilent) {
