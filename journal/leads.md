@@ -157,6 +157,44 @@ None has been followed to its end.
 | Explorer | St John's went back from 00:01 in 2010, and that minute counts in the day before. Bands such as `1000-4999` pass for years | A dictionary's masks compare facts with a least number of people |
 | Scale | A self-join fails with 53200 on nodes of 192 MiB once one key has 1,150 rows. At a load average of 376, an exchanged window had no answer in 249 s | |
 
+## From the testing of 0.5.0
+
+None has been traced, and none has a test.
+
+| Lead | Evidence |
+|---|---|
+| False 53200 on about 10,000 facts | 16 times in two recordings, 80 to 130 s after a whole restart. Most nodes then had 290 to 330 of their 384 MiB resident. Clients of three gateways wrote derived tables, and joined or filtered the facts by 60,000 to 100,000 generated rows, beside loads, kills, pauses and cuts. Without the faults and derived tables, nodes stayed near 150 MB and nothing failed. Not tried since idle connections stopped keeping buffers |
+| A stalled command undid a later one, after a pause at 0.43 s and a `reset-catalog` | Once, and not again in 40 tries. At a load average of 180, it may still have been [loading its libraries](bugs/stall-while-linking-undoes-a-load.md) |
+| `LOCK TABLE` in any mode turns a derived table ordinary | Seen by two models, the second with `ACCESS SHARE` |
+| A derived table accepts `DROP`, `TRUNCATE` and `CREATE INDEX` under the session's open cursor, which PostgreSQL refuses | One model's report. In another's try, with a plain cursor that had yet to fetch, all three got 55006 |
+| `recover` said "nothing to recover" while shards had no copy | Three times, in the rounds below |
+| A load failed just after `recover`, with one node away | Twice, in the rounds below |
+| Analysts' large objects are in no backup, and nothing says so | Seen by two models. After `lo_from_bytea`, a backup and a restore, the new cluster had none |
+
+Each round of recovery took a snapshot of five stopped nodes, loaded two batches, and stopped them again. Three or four were then put back, emptied or left away, with at most two of the last two kinds.
+A `recover --accept-loss` was killed after 3 to 3.5 s and repeated, and a load followed at once.
+
+### Promises of 0.4.1 that the manual had dropped or narrowed
+
+These had only lost their sentences, and have them again.
+
+| Promise | Test in tests/cluster |
+|---|---|
+| An interrupted backup harms no earlier one, and only its owner can read one | `test_a_killed_backup_leaves_the_last_one_whole_and_all_files_private` |
+| A backup deletes only its own files | `test_only_files_that_a_backup_wrote_are_deleted` |
+| A restore is one commit, and its repeat changes nothing | `test_users_and_dropped_tables_lists_come_in_the_tables_commit`, and the one before it |
+| Queries answer after an upgrade on full disks | `test_scans_answer_after_an_upgrade_on_full_disks`, from 0.3.1. Saving the schemas of 0.4.1's analysts on full disks was not tried |
+| A load fails without a complete listing | `test_only_a_complete_listing_is_loaded`. A store that [hides the gap](bugs/deleted-keys-hide-objects.md) was an exception then too |
+
+A model that compared the two manuals also listed these, which nobody has followed:
+
+- The nodes no longer finish or drop an interrupted `recover`, so it must be run again.
+- A recovery takes the lost commits from analysts' schemas too, and doesn't list them.
+- A standby learns of retractions, dropped columns and revocations only from a backup.
+- A refresh beside a running backup may fail with "cannot open".
+- Failing back needs a new cluster.
+- After an undo, analysts must replace their views, and remake derived tables that were made under a level's policy.
+
 ## Seen in random statements, and not traced
 
 - Eleven of 215,000 statements [timed out](random-statements.md#040) on a busy machine. Only the seed 44329802969 was kept, and it gave the right answer when [replayed](random-statements.md#041).
