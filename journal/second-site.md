@@ -28,7 +28,7 @@ It does purge. Until the source's next backup, each further withdrawal therefore
 
 A notice leaves out retractions. Otherwise the last backup could not be restored without `--as-it-was`.
 
-A place that can't be told doesn't fail the command, since 0.4.1's manual lets it run on any host, and lets folders be moved. `status` and an alert name the place instead.
+A place that can't be told at first only drew a warning, since 0.4.1's manual lets the command run on any host, and lets folders be moved. It [now fails the command](bugs/untold-backup.md).
 
 ## Moving the bytes
 

@@ -129,6 +129,7 @@ class Cluster:
         self.folder = Path(folder)
         self.program = program
         self._members = {}
+        self._backed_up_by = {}  # The test that last backed up to each place.
         self._locks = contextlib.ExitStack()
         self.release_ports = weakref.finalize(self, self._locks.close)
 
@@ -150,8 +151,20 @@ class Cluster:
         words = [self.program, *name.split(), "--cluster", self.folder, *arguments]
         return list(map(str, words))
 
+    def _follow_backups(self, name, arguments):
+        """A test's backups go when it ends, and would then fail a later test's withdrawals."""
+        test = os.environ.get("PYTEST_CURRENT_TEST", "").rpartition(" ")[0]
+        if name == "backup" and "--to" in arguments and "--forget" not in arguments:
+            self._backed_up_by[arguments[arguments.index("--to") + 1]] = test
+        if name == "withdraw" or "--bar-withdrawn" in arguments:
+            for place, maker in list(self._backed_up_by.items()):
+                if maker != test and not Path(place).exists():
+                    self._backed_up_by.pop(place, None)
+                    self.run("backup", "--forget", "--to", place, check=False)
+
     def run(self, name, *arguments, check=True, timeout=300, **options):
         """Runs a command to its end, and returns the CompletedProcess with its output as text."""
+        self._follow_backups(name, arguments)
         done = subprocess.run(
             self.command(name, *arguments),
             capture_output=True,
@@ -171,6 +184,7 @@ class Cluster:
 
     def spawn(self, name, *arguments):
         """Starts a command in the background, and returns its Popen."""
+        self._follow_backups(name, arguments)
         command = self.command(name, *arguments)
         return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 

@@ -1,41 +1,30 @@
 #include "cli/backup_places.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <cstdlib>
 #include <format>
-#include <print>
-#include <ranges>
 
 #include "backup/own_folder.h"
 #include "backup/withdrawal_notices.h"
 #include "base/test_point.h"
 #include "cli/file_owner.h"
-#include "cluster/catalog/outcomes.h"
+#include "cluster/commit/change.h"
 #include "load/input/s3.h"
-#include "net/anchors.h"
 
 namespace shellcube::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kPrefix = "backup/places-v1/";
-// Each costs a withdrawal a few requests. This covers a month of folders named by their dates.
-constexpr std::size_t kMostPlaces = 32;
+// Outlasts an election in the catalog. A backup must not wait long for a cluster that can't commit.
+constexpr std::chrono::seconds kPatience{30};
 
 std::string FullName(const std::string& path) {
   return std::string(absl::StripSuffix(
       load::IsS3(path) ? path : fs::weakly_canonical(fs::absolute(path)).string(), "/"));
-}
-
-std::string UntoldKey(const std::string& key) {
-  return cluster::kUntoldPrefix + key.substr(std::string_view(kPrefix).size());
-}
-
-cluster::Transaction Forgetting(const std::string& key) {
-  return {.deleted_keys = {key, UntoldKey(key)}};
 }
 
 std::string EndpointFor(const std::string& location) {
@@ -46,57 +35,47 @@ std::string EndpointFor(const std::string& location) {
   return "";
 }
 
-// code::kInvalid only if the place is another history's. One that is missing may be unmounted.
-Status Tell(const cluster::Config& config, cluster::Cluster& cluster,
-            const pb::BackupPlace& place) {
-  // Another server may have a bucket of that name.
-  if (EndpointFor(place.location()) != place.endpoint()) {
-    return Fail(code::kNotFound,
-                std::format("its backup had {} for AWS_ENDPOINT_URL",
-                            place.endpoint().empty() ? "nothing" : place.endpoint()));
-  }
-  const auto folder = backup::BackupFolder::Open(
-      {.path = place.location(), .key_file = place.key_file()}, backup::Access::kBeside);
-  return folder ? TellFolder(config, cluster, *folder)
-                : Fail(code::kNotFound, folder.error().cause);
+pb::BackupPlace* FindPlace(pb::State& state, const std::string& location) {
+  auto& places = *state.mutable_backup_places();
+  const auto found = std::ranges::find(places, location, &pb::BackupPlace::location);
+  return found != places.end() ? &*found : nullptr;
 }
 
-}  // namespace
-
-Status RememberPlace(const cluster::Config& config, cluster::Catalog& catalog,
-                     const backup::Location& location) {
-  pb::BackupPlace place;
-  place.set_location(FullName(location.path));
-  if (!location.key_file.empty()) place.set_key_file(fs::absolute(location.key_file).string());
-  place.set_endpoint(EndpointFor(location.path));
-  for (const cluster::Member& anchor : config.Anchors()) place.add_anchors(anchor.Address());
-  const std::string key = kPrefix + DigestOf(place.location()).Hex();
-  SC_TRY(catalog.Apply(
-      {.puts = {{key, place.SerializeAsString()}}, .deleted_keys = {UntoldKey(key)}}));
-  std::vector<cluster::Entry> all = SC_TRY(catalog.List(kPrefix));
-  std::ranges::sort(all, std::greater(), &cluster::Entry::modified);
-  for (const cluster::Entry& old : all | std::views::drop(kMostPlaces))
-    SC_TRY(catalog.Apply(Forgetting(old.key)));
-  return {};
-}
-
-Status ForgetPlace(cluster::Catalog& catalog, const std::string& path) {
-  const std::string key = kPrefix + DigestOf(FullName(path)).Hex();
-  if (!SC_TRY(catalog.Get(key)))
-    return Fail(code::kNotFound, std::format("withdrawals are not told to {}", path));
-  SC_TRY(catalog.Apply(Forgetting(key)));
-  return {};
-}
-
-Status TellFolder(const cluster::Config& config, cluster::Cluster& cluster,
-                  const backup::BackupFolder& folder) {
-  const std::optional<pb::Backup> last = SC_TRY(backup::ReadLast(folder, config, /*adopts=*/false));
-  if (!last) return Fail(code::kNotFound, "it holds no backup");
+// `edit` says whether it has changed them. If it doesn't, the cluster needn't be able to commit.
+Result<cluster::SnapshotPtr> EditPlaces(cluster::Cluster& cluster,
+                                        const std::function<bool(pb::State&)>& edit) {
   const cluster::SnapshotPtr latest = SC_TRY(cluster.Published());
-  SC_TRY(backup::CheckFollows(latest->state, *last));
-  if (latest->state.epoch() == last->epoch()) return {};
-  cluster::Files files(cluster.network(), latest->state.nodes());
-  const pb::Backup notice = SC_TRY(backup::NoticeOf(config.id, files, latest->state));
+  pb::State trial;
+  *trial.mutable_backup_places() = latest->state.backup_places();
+  trial.set_withdrawal_version(latest->state.withdrawal_version());
+  if (!edit(trial)) return latest;
+  return cluster::CommitChange(
+      cluster, {.purpose = "note of a backup", .patience = kPatience, .suits_standby = true},
+      [&](pb::State& state) -> Result<cluster::Effect> {
+        return edit(state) ? cluster::Effect::kNewLayout : cluster::Effect::kNone;
+      });
+}
+
+void NoteAllTold(cluster::Cluster& cluster, const std::vector<std::string>& locations,
+                 std::uint64_t version) {
+  std::ignore = EditPlaces(cluster, [&](pb::State& state) {
+    bool has_changed = false;
+    for (const std::string& location : locations) {
+      pb::BackupPlace* place = FindPlace(state, location);
+      if (place == nullptr ||
+          place->told_version() >= std::min(version, state.withdrawal_version()))
+        continue;
+      place->set_told_version(version);
+      has_changed = true;
+    }
+    return has_changed;
+  });
+}
+
+Status WriteNotice(const cluster::Config& config, cluster::Cluster& cluster, const pb::State& state,
+                   const backup::BackupFolder& folder) {
+  cluster::Files files(cluster.network(), state.nodes());
+  const pb::Backup notice = SC_TRY(backup::NoticeOf(config.id, files, state));
   std::optional<AsOwnerOf> owner;
   if (!load::IsS3(folder.path())) owner.emplace(folder.path());
   SC_TRY(FailPoint("withdraw.before_notice"));
@@ -105,31 +84,88 @@ Status TellFolder(const cluster::Config& config, cluster::Cluster& cluster,
   return {};
 }
 
-void TellBackups(const cluster::Config& config, cluster::Cluster& cluster) {
-  const auto warn = [](std::string_view which, const Error& why, bool is_gone) {
-    std::println(stderr, "warning: {} not told of the withdrawal, since {}. {}", which, why.cause,
-                 is_gone
-                     ? "That place is now forgotten."
-                     : "Run this again once that is mended, or back up. If those backups are gone "
-                       "for good, run 'shellcube backup --forget --to' with that place.");
-  };
-  const auto entries = cluster.catalog().List(kPrefix);
-  if (!entries) return warn("the backups were", entries.error(), false);
-  for (const cluster::Entry& entry : *entries) {
-    pb::BackupPlace place;
-    if (!place.ParseFromString(entry.value)) continue;
-    // A copy of the cluster has the original's catalog.
-    const std::vector<std::string> anchors(place.anchors().begin(), place.anchors().end());
-    if (!net::AreOneCluster(anchors, config.CredentialsFor(net::Role::kAdmin).anchors)) continue;
-    const Status told = Tell(config, cluster, place);
-    const bool is_gone = !told && told.error().Is(code::kInvalid);
-    if (!told) warn(std::format("the backup in {} was", place.location()), told.error(), is_gone);
-    cluster::Transaction note = is_gone ? Forgetting(entry.key) : cluster::Transaction();
-    note.guards = {{.key = entry.key, .revision = entry.modified}};
-    if (told) note.deleted_keys = {UntoldKey(entry.key)};
-    if (!told && !is_gone) note.puts = {{UntoldKey(entry.key), place.location()}};
-    std::ignore = cluster.catalog().Apply(note);
+Status Tell(const cluster::Config& config, cluster::Cluster& cluster,
+            const pb::BackupPlace& place) {
+  // Another server may have a bucket of that name.
+  if (EndpointFor(place.location()) != place.endpoint()) {
+    return Fail(code::kNotFound,
+                std::format("its backup had {} for AWS_ENDPOINT_URL",
+                            place.endpoint().empty() ? "nothing" : place.endpoint()));
   }
+  const auto folder = SC_TRY(backup::BackupFolder::Open(
+      {.path = place.location(), .key_file = place.key_file()}, backup::Access::kBeside));
+  const std::optional<pb::Backup> last = SC_TRY(backup::ReadLast(folder, config, /*adopts=*/false));
+  if (!last) return Fail(code::kNotFound, "it holds no backup");
+  const cluster::SnapshotPtr latest = SC_TRY(cluster.Published());  // No older than that backup.
+  SC_TRY(backup::CheckFollows(latest->state, *last));
+  if (latest->state.epoch() == last->epoch() &&
+      place.told_version() >= latest->state.withdrawal_version())
+    return {};
+  return WriteNotice(config, cluster, latest->state, folder);
+}
+
+}  // namespace
+
+Result<std::uint64_t> FollowWithdrawals(const cluster::Config& config, cluster::Cluster& cluster,
+                                        const backup::Location& location,
+                                        const backup::BackupFolder& folder, std::uint64_t version) {
+  const std::string name = FullName(location.path);
+  const std::string key_file =
+      location.key_file.empty() ? "" : fs::absolute(location.key_file).string();
+  const std::string endpoint = EndpointFor(name);
+  const cluster::SnapshotPtr latest = SC_TRY(EditPlaces(cluster, [&](pb::State& state) {
+    pb::BackupPlace* place = FindPlace(state, name);
+    if (place == nullptr) {
+      place = state.add_backup_places();
+      place->set_location(name);
+      place->set_told_version(version);
+    } else if (place->key_file() == key_file && place->endpoint() == endpoint) {
+      return false;
+    }
+    place->set_key_file(key_file);
+    place->set_endpoint(endpoint);
+    return true;
+  }));
+  if (latest->state.withdrawal_version() <= version) return version;
+  SC_TRY(WriteNotice(config, cluster, latest->state, folder));
+  return latest->state.version();
+}
+
+void NoteTold(cluster::Cluster& cluster, const std::string& path, std::uint64_t version) {
+  NoteAllTold(cluster, {FullName(path)}, version);
+}
+
+Status ForgetPlace(cluster::Cluster& cluster, const std::string& path) {
+  const std::string name = FullName(path);
+  const auto is_it = [&](const pb::BackupPlace& place) { return place.location() == name; };
+  if (std::ranges::none_of(SC_TRY(cluster.Published())->state.backup_places(), is_it))
+    return Fail(code::kNotFound, std::format("withdrawals are not told to {}", path));
+  SC_TRY(EditPlaces(cluster, [&](pb::State& state) {
+    return erase_if(*state.mutable_backup_places(), is_it) != 0;
+  }));
+  return {};
+}
+
+Status TellBackups(const cluster::Config& config, cluster::Cluster& cluster) {
+  const cluster::SnapshotPtr latest = SC_TRY(cluster.Published());
+  std::vector<std::string> told;
+  std::vector<std::string> failures;
+  // Even one that has been told, since that replaces a notice that it has lost.
+  for (const pb::BackupPlace& place : latest->state.backup_places()) {
+    if (const Status done = Tell(config, cluster, place)) {
+      told.push_back(place.location());
+    } else if (place.told_version() < latest->state.withdrawal_version()) {
+      failures.push_back(std::format("the backup in {} was not told of the withdrawal, since {}",
+                                     place.location(), done.error().cause));
+    }
+  }
+  if (!told.empty()) NoteAllTold(cluster, told, latest->state.version());
+  if (failures.empty()) return {};
+  return Fail(code::kNotFound,
+              std::format("the facts are removed, but a restore could bring them back: {}",
+                          absl::StrJoin(failures, "; ")),
+              "Run this again where that place can be reached, or back up to it. If it is gone "
+              "for good, or is not this cluster's, run 'shellcube backup --forget --to PLACE'.");
 }
 
 }  // namespace shellcube::cli

@@ -1,5 +1,5 @@
-// The catalog remembers where the cluster has been backed up to, so that withdrawals reach those
-// backups at once. It has no key and no credentials. If it is reset, each next backup tells it.
+// The cluster's state says where it has been backed up to, and which withdrawals each place has
+// been told of. A place is only ever forgotten by the operator.
 #pragma once
 
 #include "backup/backup_folder.h"
@@ -7,18 +7,20 @@
 
 namespace shellcube::cli {
 
-Status RememberPlace(const cluster::Config& config, cluster::Catalog& catalog,
-                     const backup::Location& location);
+// For a backup of that version, before its manifest is written. It has every later withdrawal tell
+// the folder, and tells it of any that has come since. Gives the version that the folder will then
+// know of, for NoteTold.
+Result<std::uint64_t> FollowWithdrawals(const cluster::Config& config, cluster::Cluster& cluster,
+                                        const backup::Location& location,
+                                        const backup::BackupFolder& folder, std::uint64_t version);
+
+// If it fails, the place only passes for untold until it is next told.
+void NoteTold(cluster::Cluster& cluster, const std::string& path, std::uint64_t version);
 
 // code::kNotFound if it is not remembered.
-Status ForgetPlace(cluster::Catalog& catalog, const std::string& path);
+Status ForgetPlace(cluster::Cluster& cluster, const std::string& path);
 
-// Writes a notice of withdrawals there, unless the last backup is of this epoch.
-Status TellFolder(const cluster::Config& config, cluster::Cluster& cluster,
-                  const backup::BackupFolder& folder);
-
-// Does so in every remembered place, and warns of each that it can't, which `status` then names.
-// One that has another history's backups is forgotten.
-void TellBackups(const cluster::Config& config, cluster::Cluster& cluster);
+// Writes a notice of withdrawals in every remembered place. Fails if one still lacks any.
+Status TellBackups(const cluster::Config& config, cluster::Cluster& cluster);
 
 }  // namespace shellcube::cli

@@ -29,6 +29,8 @@ void ExportHealth(const pb::Health& health, const pb::State& state) {
   Gauge("nodes_down", "Nodes that don't answer",
         std::ranges::count(health.nodes(), pb::NodeHealth::DOWN, &pb::NodeHealth::state));
   Gauge("purge_pending", "1 while a disk may hold withdrawn facts", !health.purged());
+  Gauge("backups_untold", "Places whose backups a withdrawal has yet to reach",
+        health.untold_backups_size());
   Gauge("standby_backup_timestamp_seconds", "When the backup that a standby shows began, or 0",
         health.standby().taken_unix_s());
   const auto is_slow = [](const pb::NodeHealth& node) {
@@ -60,8 +62,6 @@ Status ExportOutcomes(cluster::Catalog& catalog, const pb::State& state) {
   Gauge("last_backup_timestamp_seconds", "When a backup last succeeded, or 0",
         backup.succeeded_unix_s());
   Gauge("last_backup_failed", "1 if one has failed since", backup.has_failed());
-  Gauge("backups_untold", "Places whose backups a withdrawal has yet to reach",
-        SC_TRY(catalog.List(cluster::kUntoldPrefix)).size());
   for (const char* name : {"last_load_seconds", "last_load_failed", "load_failures"}) {
     metrics::ForgetGauge(name);
   }

@@ -138,6 +138,10 @@ pb::Health HealthOf(const cluster::Snapshot& snapshot, const Liveness& liveness)
   ReportSoleRacks(snapshot, liveness, health);
   for (const auto& report : cluster::ReportReleases(snapshot.state))
     *health.add_releases() = report;
+  for (const pb::BackupPlace& place : snapshot.state.backup_places()) {
+    if (place.told_version() < snapshot.state.withdrawal_version())
+      health.add_untold_backups(place.location());
+  }
   const bool is_standby = cluster::IsStandby(snapshot.state);
   if (is_standby) *health.mutable_standby() = cluster::LastRestore(snapshot.state).standby();
   for (const pb::Table& table : cluster::LiveTables(snapshot.state)) {

@@ -252,7 +252,7 @@ def test_backups_take_turns_outlive_a_kill_and_keep_only_the_last(make_cluster, 
     # Another server may have a bucket of that name.
     elsewhere = os.environ | {"AWS_ENDPOINT_URL": place.store.secure_url}
     withdraw = "withdraw", "--table", "visits", 2
-    assert "was not told of the withdrawal" in cluster.run(*withdraw, env=elsewhere).stderr
+    assert "was not told of the withdrawal" in cluster.refusal(*withdraw, env=elsewhere)
     assert "not told" not in cluster.run(*withdraw).stderr
     target.run("restore", "--from", place.url, "--rights", "backup")
     assert people(target, "visits") == [1, 4]

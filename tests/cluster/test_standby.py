@@ -216,7 +216,7 @@ def test_a_folder_that_was_away_and_the_standbys_own_are_told(sites, tmp_path):
     standby.run("backup", "--to", tmp_path / "own")
     away, withdraw = sites.folder.rename(tmp_path / "away"), ("withdraw", "--table", "visits", 31)
     for _ in range(2):
-        assert "was not told" in source.run(*withdraw).stderr
+        assert "was not told" in source.refusal(*withdraw)
     assert f"the backup in {sites.folder} lacks a withdrawal" in source.run("status").stdout
     away.rename(sites.folder)
     assert "not told" not in source.run(*withdraw).stderr
@@ -332,7 +332,7 @@ def test_a_first_backup_learns_of_a_withdrawal_made_meanwhile(make_cluster, tmp_
     with point("backup.copied") as copied:
         backup = source.spawn("backup", "--to", tmp_path / "new")
         copied.reached(backup.pid)
-        assert "was not told" in source.run("withdraw", "--table", "visits", 2).stderr
+        assert "was not told" in source.refusal("withdraw", "--table", "visits", 2)
     assert backup.wait() == 0, backup.communicate()
     backup.communicate()
     target.run("restore", "--from", tmp_path / "new")

@@ -92,17 +92,24 @@ Status CheckNoneIsSetAside(const pb::State& state) {
   return {};
 }
 
-// `reached` says whether withdrawals have reached all of its shared tables.
+// What can fail though the backup is whole.
+struct Withdrawals {
+  Status reached;  // Earlier ones have reached all of its shared tables.
+  Status follow;   // Later ones will reach it.
+};
+
 Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cluster,
-                             const backup::BackupFolder& folder, bool adopts,
-                             backup::SoundFiles& sound, Status& reached) {
+                             const backup::BackupFolder& folder, const BackupOptions& options,
+                             backup::SoundFiles& sound, Withdrawals& withdrawals) {
+  const bool adopts = options.adopt_folder;
   const std::time_t began = std::time(nullptr);
   const auto reviewed = cluster::ReviewShared(cluster);
   const cluster::SnapshotPtr pinned = SC_TRY(cluster::PublishedWithAccess(cluster));
   const std::optional<pb::Backup> last = SC_TRY(backup::ReadLast(folder, config, adopts));
   if (last) SC_TRY(backup::CheckFollows(pinned->state, *last));
 
-  reached = reviewed.and_then([&](const auto&) { return CheckNoneIsSetAside(pinned->state); });
+  withdrawals.reached =
+      reviewed.and_then([&](const auto&) { return CheckNoneIsSetAside(pinned->state); });
   pb::Backup backup;
   backup.set_cluster(config.id);
   for (const cluster::Member& anchor : config.Anchors()) backup.add_anchors(anchor.Address());
@@ -131,22 +138,16 @@ Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cl
   if (last && !last->has_lineage() && !SC_TRY(backup::Covers(folder, backup, *last))) {
     return backup::GoneBack(*last, backup.epoch());
   }
+  const Result<std::uint64_t> told =
+      FollowWithdrawals(config, cluster, options.location, folder, pinned->state.version());
   SC_TRY(folder.WriteManifest(backup));
   SC_TRY(FailPoint("backup.written"));
+  withdrawals.follow = told.transform(
+      [&](std::uint64_t version) { NoteTold(cluster, options.location.path, version); });
   std::println(
       "backed up epoch {}: copied {} of {} files, {} bytes, and verified {} bytes of the rest",
       backup.epoch(), copied.files, wanted.size(), copied.bytes, copied.verified_bytes);
   return backup;
-}
-
-// From now on `withdraw` tells the folder. One that has ended meanwhile may not have known of it.
-Status FollowWithdrawals(const cluster::Config& config, cluster::Cluster& cluster,
-                         const backup::Location& location, const backup::BackupFolder& folder,
-                         const pb::Backup& backup) {
-  SC_TRY(RememberPlace(config, cluster.catalog(), location));
-  const bool has_erased =
-      SC_TRY(cluster.Published())->state.erasure_version() != backup.erasure_version();
-  return has_erased ? TellFolder(config, cluster, folder) : Status();
 }
 
 Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
@@ -154,15 +155,9 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   const auto folder = SC_TRY(backup::OpenForBackup(options.location, cluster.catalog()));
   const auto earlier = SC_TRY(folder.Manifests());
   backup::SoundFiles sound;
-  Status reached;
+  Withdrawals withdrawals;
   // The facts are safe first, however long a purge takes.
-  pb::Backup backup =
-      SC_TRY(CopyEpoch(config, cluster, folder, options.adopt_folder, sound, reached));
-  if (const Status follows = FollowWithdrawals(config, cluster, options.location, folder, backup);
-      !follows) {
-    std::println(stderr, "warning: later withdrawals may not reach this backup, since {}",
-                 follows.error().cause);
-  }
+  pb::Backup backup = SC_TRY(CopyEpoch(config, cluster, folder, options, sound, withdrawals));
   std::vector<TableId> unpurged;
   for (const pb::Table& table : backup.tables()) {
     if (cluster::AwaitsPurge(table)) unpurged.push_back(TableId{table.id()});
@@ -176,7 +171,7 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
                                     {.purpose = "purge of shared tables", .suits_standby = true});
     if (purged) {
       const backup::BackupFolder::Manifest first = SC_TRY(folder.Manifests()).back();
-      backup = SC_TRY(CopyEpoch(config, cluster, folder, options.adopt_folder, sound, reached));
+      backup = SC_TRY(CopyEpoch(config, cluster, folder, options, sound, withdrawals));
       // One command takes only one of the places that are kept.
       if (first.epoch != backup.epoch() &&
           !std::ranges::contains(earlier, first.epoch, &backup::BackupFolder::Manifest::epoch)) {
@@ -191,9 +186,16 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   SC_TRY(WarnOfWithdrawn(folder, backup));
   if (!options.keep && cluster::HaveMarkedRows(backup.shared()))
     std::println(stderr, "warning: the backup holds withdrawn rows of a shared table");
+  const Status& reached = withdrawals.reached;
   if (!reached && !options.keep)
     std::println(stderr, "warning: the backup may hold the withdrawn, since {}",
                  reached.error().cause);
+  if (const Status& follow = withdrawals.follow; !follow) {
+    return Fail(
+        follow.error().sqlstate,
+        "the backup is whole, but withdrawals would not reach it, since " + follow.error().cause,
+        "Run it again once the cluster takes changes.");
+  }
   if (purged) purged = reached;
   if (purged || !options.keep) return {};
   return Fail(purged.error().sqlstate,
@@ -223,7 +225,7 @@ const Command kBackup(
                    "Backs nothing up, but stops telling that place of withdrawals");
       return [options](const cluster::Config& config) {
         const auto copy = [&](auto& cluster) {
-          if (options->forget) return ForgetPlace(cluster.catalog(), options->location.path);
+          if (options->forget) return ForgetPlace(cluster, options->location.path);
           const auto began = std::chrono::steady_clock::now();
           Status done = Backup(config, cluster, *options);
           cluster::RecordOutcome(cluster.catalog(), cluster::kBackupOutcome, done.has_value(),

@@ -221,7 +221,10 @@ Status Commit(net::Network& network, cluster::Change& change, const Source& sour
     pb::Restore record;
     prepared.stored = of_tables;
     notes = SC_TRY(TakeRights(network, change.id(), source, whose, state, record, prepared.stored));
-    if (follows && MayErase(last, backup, prepared)) cluster::NoteDeletion(state);
+    if (follows && MayErase(last, backup, prepared)) {
+      cluster::NoteDeletion(state);
+      state.set_withdrawal_version(state.version() + 1);
+    }
     // Committing adds one. The same facts get the backup's own epoch, unless the cluster is past
     // it.
     const std::uint64_t wanted = backup.epoch() + (prepared.has_erased ? 1 : 0);
@@ -337,7 +340,9 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
   // It publishes an earlier try, and saves the spare copy of the users.
   const cluster::SnapshotPtr restored =
       SC_TRY(cluster::EditAccess(cluster, [](pb::Access&, const pb::State&) { return Status(); }));
-  if (options.refresh) TellBackups(session.config, cluster);  // A standby may have its own.
+  // A standby may have its own.
+  if (const Status told = options.refresh ? TellBackups(session.config, cluster) : Status(); !told)
+    std::println(stderr, "warning: {}", told.error().Text());
   Report({.folder = folder, .backup = backup, .sequel = sequel, .options = options});
   for (const pb::Shared& shared : restored->state.access().shared()) {
     if (shared.shard() != 0) awaited.push_back(cluster::SharedSubject(shared));

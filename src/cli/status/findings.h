@@ -27,7 +27,6 @@ struct Findings {
   Status epoch;               // Fails if no statement can learn it, and says who is needed.
   Status writing;             // Fails if a recovery is open, or a site's etcd takes no write.
   std::vector<Error> failed_trials;
-  std::vector<std::string> untold_backups;  // A withdrawal has yet to reach them.
   // By name. A node's health is taken from the controller's account, if that has the node.
   std::map<std::string, MemberFinding> members;
   std::vector<std::string> of_other_release;

@@ -18,8 +18,6 @@
 #include "cli/releases.h"
 #include "cli/status/status_report.h"
 #include "cli/status/trials.h"
-#include "cluster/catalog/outcomes.h"
-#include "cluster/cluster.h"
 #include "cluster/runtime/process.h"
 #include "cluster/witness/bystanders.h"
 #include "cluster/witness/witness_client.h"
@@ -119,20 +117,6 @@ Status CheckAll(const Members& members, Findings& findings) {
   });
 }
 
-// Only while it is quick: a silent server of the catalog would hold up the report.
-void FindUntoldBackups(Findings& findings) {
-  if (!findings.health || !findings.health->catalog_up() ||
-      InState(findings, net::Role::kCatalog, "up").size() <
-          findings.config.WithRole(net::Role::kCatalog).size()) {
-    return;
-  }
-  std::ignore = WithCluster(findings.config, [&](cluster::Cluster& cluster) -> Status {
-    for (const cluster::Entry& entry : SC_TRY(cluster.catalog().List(cluster::kUntoldPrefix)))
-      findings.untold_backups.push_back(entry.value);
-    return {};
-  });
-}
-
 Result<Findings> Inspect(const Config& config) {
   Findings findings{.config = config};
   for (const Member& member : config.members) {
@@ -152,7 +136,6 @@ Result<Findings> Inspect(const Config& config) {
                     std::back_inserter(running));
   findings.gateways = AskGateways(config, running);
   findings.health = account.get();
-  FindUntoldBackups(findings);
   findings.of_other_release = of_other_release.get();
   findings.anchors = anchors.get();
   for (const auto& [name, days] : certificates.get())

@@ -197,6 +197,11 @@ std::string Url(const Findings& findings, const Member& gateway, bool with_passw
   return UrlAt(findings, gateway.At(gateway.sql_port), with_password);
 }
 
+std::vector<std::string> UntoldBackups(const Findings& findings) {
+  if (!findings.health) return {};
+  return findings.health->untold_backups() | std::ranges::to<std::vector>();
+}
+
 }  // namespace
 
 std::string StatusText(const Findings& findings, bool all_nodes) {
@@ -237,7 +242,7 @@ std::string StatusText(const Findings& findings, bool all_nodes) {
   if (findings.config.WithRole(Role::kGateway).size() > 1)
     line("Any of them", UrlOfAll(findings, false));
   for (const VitalRack& rack : VitalRacksIn(findings)) line("At risk", rack.Text());
-  for (const std::string& place : findings.untold_backups)
+  for (const std::string& place : UntoldBackups(findings))
     line("At risk", std::format("the backup in {} lacks a withdrawal, until you back up", place));
   return text + (all_nodes || nodes.size() <= kNodesShown ? NodeTable(nodes)
                                                           : "\nAdd --nodes to list the nodes.\n");
@@ -249,7 +254,7 @@ std::string StatusJson(const Findings& findings) {
   for (const Error& problem : problems) json["problems"].push_back(problem.Text());
   json.update(HealthJson(findings.health));
   json["url"] = UrlOfAll(findings, true);
-  json["untold_backups"] = findings.untold_backups;
+  json["untold_backups"] = UntoldBackups(findings);
   json["vital_racks"] = Json::array();
   for (const VitalRack& rack : VitalRacksIn(findings)) {
     json["vital_racks"].push_back({{"name", rack.name}, {"stops", rack.stops}, {"has", rack.has}});

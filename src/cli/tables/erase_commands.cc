@@ -183,6 +183,20 @@ Status CheckAllWereKnown(const load::KnownIds& ids, bool allows_unknown) {
       "no facts yet, or only in backups.");
 }
 
+Status CheckNobodyIsLeft(const load::OtherEntities& others, const load::KnownIds& ids,
+                         const Options& options) {
+  if (!options.only) SC_TRY(others.CheckSameIds());
+  SC_TRY(CheckAllWereKnown(ids, options.allows_unknown));
+  SC_TRY(others.CheckDoubtedColumns(ids.Keys()));
+  if (const std::vector doubted = SC_TRY(others.DoubtedColumns()); !doubted.empty()) {
+    std::println(stderr,
+                 "note: no search would find ids that a function has recoded, so have the owners "
+                 "label these columns, which may hold ids: {}",
+                 absl::StrJoin(doubted, ", "));
+  }
+  return {};
+}
+
 Status Withdraw(const load::Session& session, const Options& options) {
   const pb::Table table = SC_TRY(session.FindTable(options.table));
   const pb::TableSchema& schema = table.schema();
@@ -207,18 +221,13 @@ Status Withdraw(const load::Session& session, const Options& options) {
   if (!options.only) SC_TRY(others.CheckOtherIds());
   TellOfOthers(before->state, table, options.only);
   SC_TRY(WithdrawFromEach(session, table, options.only, ids));
-  TellBackups(session.config, session.cluster);
-  SC_TRY(AwaitShared(session, before->state.access(), schema, options.only));
-  if (!options.only) SC_TRY(others.CheckSameIds());
-  SC_TRY(CheckAllWereKnown(ids, options.allows_unknown));
-  SC_TRY(others.CheckDoubtedColumns(ids.Keys()));
-  if (const std::vector doubted = SC_TRY(others.DoubtedColumns()); !doubted.empty()) {
-    std::println(stderr,
-                 "note: no search would find ids that a function has recoded, so have the owners "
-                 "label these columns, which may hold ids: {}",
-                 absl::StrJoin(doubted, ", "));
-  }
-  return {};
+  const Status told = TellBackups(session.config, session.cluster);
+  const Status checked =
+      AwaitShared(session, before->state.access(), schema, options.only).and_then([&] {
+        return CheckNobodyIsLeft(others, ids, options);
+      });
+  if (!told && !checked) std::println(stderr, "warning: {}", told.error().Text());
+  return checked ? told : checked;
 }
 
 Status Retract(const load::Session& session, const Options& options) {

@@ -7,6 +7,7 @@
 
 #include "base/file.h"
 #include "cli/await_gateways.h"
+#include "cli/backup_places.h"
 #include "cli/tables/table_session.h"
 #include "cluster/rights/shared.h"
 #include "cluster/rights/users.h"
@@ -78,6 +79,7 @@ Status Create(const load::Session& session, const pb::TableSchema& schema, bool 
   std::println("table {} {}, with {}", schema.name(), is_new ? "created" : "already exists",
                Counted(schema::Columns(schema).size(), "column"));
   const Status considered = ConsiderWithdrawn(session, schema, bar_withdrawn);
+  if (considered && bar_withdrawn) return TellBackups(session.config, session.cluster);
   if (considered || bar_withdrawn) return considered;
   std::println(stderr, "warning: who is withdrawn from other tables is unknown, since {}",
                considered.error().cause);

@@ -22,7 +22,4 @@ void RecordOutcome(Catalog& catalog, std::string_view name, bool succeeded,
 
 Result<std::map<std::string, pb::OutcomeRecord, std::less<>>> ReadOutcomes(Catalog& catalog);
 
-// Each value is the path or URL of backups that a withdrawal has yet to reach.
-inline constexpr const char* kUntoldPrefix = "backup/untold-v1/";
-
 }  // namespace shellcube::cluster

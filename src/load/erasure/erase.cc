@@ -147,6 +147,7 @@ Result<Erased> Apply(const Erasure& erasure, const cluster::Marking& marking, Ep
 Status ApplyToCopies(net::Network& network, std::uint64_t change, const Erasure& erasure,
                      TableId id, pb::State& state) {
   if (erasure.listed.empty()) return {};
+  state.set_withdrawal_version(state.version() + 1);
   cluster::WithdrawFromDerived(state, *SC_TRY(TableIn(state, id)), erasure.listed);
   const pb::TableSchema& table = SC_TRY(TableIn(state, id))->schema();
   const bool is_wide = erasure.leaving == Leaving::kEveryTable;
