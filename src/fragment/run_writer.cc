@@ -57,6 +57,7 @@ void ChooseScale(std::span<const std::int64_t> values, const Column& column, pb:
   if (step == 0 || step > INT64_MAX || span / step > UINT32_MAX - first) step = 1;
   out.set_step(step);
   if (span == UINT64_MAX && out.has_nulls()) {
+    out.set_step(1);
     out.set_base(UnusedValue(column));
     out.set_bits(64);
   } else {

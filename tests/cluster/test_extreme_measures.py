@@ -13,6 +13,7 @@ VALUES = {
     "least_in_steps": [-MOST - 1, -MOST + 9, -MOST + 19],
     "greatest": [MOST - 3, MOST - 1, MOST],
     "ends": [-MOST - 1, MOST],
+    "ends_in_steps": [-MOST - 1, -MOST - 1 + (2**64 - 1) // 3, MOST],
 }
 STATEMENTS = [
     "SELECT count(*) FROM extremes WHERE {n} IS NULL",
@@ -38,7 +39,11 @@ def twins(make_module_cluster):
     (path := cluster.folder / "extremes.csv").write_text("\n".join(lines))
     cluster.load("extremes", "first", path)
     with cluster.connect() as session:
-        session.execute("CREATE SCHEMA plain; CREATE TABLE plain.extremes AS TABLE extremes")
+        session.execute(
+            f"CREATE SCHEMA plain CREATE TABLE extremes (site text, {', '.join(measures)})"
+        )
+        with session.cursor().copy("COPY plain.extremes FROM stdin CSV HEADER") as copy:
+            copy.write(path.read_text())
     return cluster
 
 
