@@ -7,7 +7,10 @@
 **Cause.** The hash, the header and the rows each open the path. The check afterwards compared only size and modification time, which archives, builds and `touch -r` all keep.
 
 **Fix.** The stamp also has the time of the inode's last change, which no program can set. Lists of ids and `infer` use the same stamp.
+A model testing that fix then moved a link between two files that one `touch` had dated, so it has the real path too.
 The inode's number was left out: on some mounted stores it changes by itself, and every long load would be refused.
+
+**Left.** Two folders that exchange names pass, if their files have one size and were last changed in the same tick of the kernel's clock.
 
 **Cost.** A `chmod` or a new hard link during a load now has it refused too.
 

@@ -29,3 +29,19 @@ def test_no_header_is_put_over_another_versions_rows(make_cluster, how):
     assert cluster.query("SELECT high, low FROM p") == []
     cluster.load("p", "night", night)
     assert cluster.query("SELECT high, low FROM p") == [(120, 80)]
+
+
+def test_a_link_that_moves_is_a_change(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1)
+    cluster.create(SCHEMA)
+    old = write(cluster.folder / "old.csv", "site,high,low\na,120,80\n")
+    new = write(cluster.folder / "new.csv", "site,low,high\na,80,120\n")
+    for path in old, new:  # Within one tick of the kernel's clock, all their times are the same.
+        os.utime(path, (1_700_000_000, 1_700_000_000))
+    (night := cluster.folder / "night.csv").symlink_to(old)
+    with point("load.before_feed") as feeding:
+        load = cluster.spawn("load", "--table", "p", "--batch", "night", night)
+        feeding.reached(load.pid)
+        night.unlink()
+        night.symlink_to(new)
+    assert "changed while it was read" in load.communicate()[1]

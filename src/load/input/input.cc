@@ -51,12 +51,12 @@ class LocalStorage : public Storage {
   Result<Stamp> StampOf(const fs::path& file) override {
     struct stat status{};
     if (stat(file.c_str(), &status) != 0) return CannotRead(file, {errno, std::generic_category()});
-    // A program can set the first time back, but not the second. Inode numbers don't last on some
-    // mounted stores.
-    return Stamp{
-        .bytes = static_cast<std::uint64_t>(status.st_size),
-        .version = std::format("{}.{} {}.{}", status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
-                               status.st_ctim.tv_sec, status.st_ctim.tv_nsec)};
+    // A program can set the first time back, but not the second. Neither tells of a link that has
+    // moved. The inode's number would, but it doesn't last on some mounted stores.
+    return Stamp{.bytes = static_cast<std::uint64_t>(status.st_size),
+                 .version = std::format("{}.{} {}.{} {}", status.st_mtim.tv_sec,
+                                        status.st_mtim.tv_nsec, status.st_ctim.tv_sec,
+                                        status.st_ctim.tv_nsec, RealPath(file).string())};
   }
 
   Result<InputFile> Open(const fs::path& file) override {
