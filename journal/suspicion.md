@@ -16,7 +16,7 @@ On 992 nodes with one rack paused, 0.4.1 came to count up to 911 nodes as down, 
 | A node is silent only on first-hand evidence. A rumour in a merger's reply only makes the gateway probe | 3 |
 | A gateway's list belongs to the statement. Nodes hand it down unchanged, add nothing, ask those nodes last, and keep nothing of it | 1, 3 |
 | A verdict is passed on only within 4 s of its last evidence | Stale lists |
-| A silent node is probed only within 4 s of being passed over. The pause grows by 1.6 from 0.1 s to 2 s, unless a part has no other holder. At most four such probes leave in a tick | 1 |
+| A node probes a silent one only within 4 s of passing it over, and a gateway while it has statements. The pause grows by 1.6 from 0.1 s to 2 s, unless a part has no other holder. At most four such probes leave in a tick | 1 |
 | A probe gets twice the process's own worst recent delay. A silence moves a piece, or is passed on, only after eight times that, and 1.5 times the last false silence. With a node that was never heard it takes 2 s | 2 |
 | Handshakes get half of a network thread, in turns of at most 10 ms. One whose client has hung up is dropped | 2 |
 
@@ -37,6 +37,8 @@ These were reasoned about, and not built.
 | Raise every probe's patience after a false alarm | A short verdict only moves a parcel among connected neighbours, and its speed sets the p99 under a pause |
 
 **A wrong guess:** a flag for "wanted", cleared by each probe. A node that came back just after its last probe then stayed silent until another statement passed it over. A time does better, and is simpler.
+
+**Another:** that a gateway, too, need probe only whom it passes over. A model testing the change found that `shellcube.nodes` then called returned nodes down for as long as cubes answered everything.
 
 ## What was seen
 

@@ -247,6 +247,10 @@ std::function<void()> Dispatcher::Start(Errand errand, std::function<void(Result
     common = Payload::Of(errand.routes->common);
   std::vector<Bytes> offered = broadcast_.Offer({&errand.cuboid, &common});
   Lock lock(mutex_);
+  // A gateway's next statement may need any node, and it tells operators which are silent.
+  if (!errand.is_relayed) {
+    for (const NodeId node : tracker_.silent()) tracker_.Want(node, Now());
+  }
   for (const pb::NodeNews& news : errand.request.news()) {
     if (std::isnormal(news.pace()) && news.pace() > 0)
       tracker_.OnNews({NodeId{news.node()}, static_cast<double>(news.backlog()), news.pace()},
