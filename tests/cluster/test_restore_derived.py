@@ -4,7 +4,7 @@ import psycopg
 import pytest
 
 from analysts import add_analyst
-from backed_up import load
+from backed_up import drop, load
 from derived import on_nodes, rows
 from harness import wait_until
 
@@ -79,6 +79,41 @@ def test_a_table_that_the_cluster_keeps_loses_whom_the_backup_has_withdrawn(make
     old.run("drop", "--table", "visits")
     old.run("restore", "--from", tmp_path / "new", "--rights", "backup")
     assert old.query("SELECT person FROM ana.cohort") == [(1,)]
+
+
+def test_so_does_one_that_a_standby_keeps(make_cluster, tmp_path):
+    old, new = (make_cluster(nodes=3, disks=1) for _ in range(2))
+    with_cohort(old)
+    old.run("backup", "--to", tmp_path / "old")
+    new.run("restore", "--from", tmp_path / "old")
+    new.run("backup", "--to", tmp_path / "new")
+    old.run("drop", "--table", "visits")
+    refresh = "restore", "--from", tmp_path / "new", "--rights", "backup", "--refresh"
+    old.run(*refresh)
+    new.run("withdraw", "--table", "visits", 7)
+    new.run("backup", "--to", tmp_path / "new")
+    old.run(*refresh)
+    assert old.query("SELECT person FROM ana.cohort") == [(1,)]
+
+
+def test_nobody_goes_who_has_left_only_one_source_or_a_namesake(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3, disks=1)
+    for table in "visits", "labs", "scans":
+        load(cluster, table, "first", 1, 7)
+    for table in "visits", "scans":
+        cluster.run("withdraw", "--table", table, "--only", 7)
+    drop(cluster, "visits")
+    load(cluster, "visits", "first", 1, 7)
+    with add_analyst(cluster, "ana", "visits", "labs", "scans")() as ana:
+        ana.execute("CREATE TABLE anew AS SELECT id FROM visits")
+        ana.execute("CREATE TABLE mixed AS SELECT id FROM labs WHERE id = 7")
+        ana.execute("INSERT INTO mixed SELECT id FROM scans")
+        assert on_nodes(ana) == {"anew", "mixed"}
+    cluster.run("backup", "--to", tmp_path)
+    drop(cluster, "visits", "labs")
+    cluster.run("restore", "--from", tmp_path, "--table", "labs")
+    for table in "anew", "mixed":
+        assert cluster.query(f"SELECT id FROM ana.{table} ORDER BY 1") == [(1,), (7,)]
 
 
 def test_a_withdrawal_counts_though_the_backup_has_no_facts(make_cluster, tmp_path):

@@ -10,6 +10,7 @@
 
 #include "backup/backup_folder.h"
 #include "backup/erase_again.h"
+#include "backup/erase_from_derived.h"
 #include "backup/withdrawal_notices.h"
 #include "base/test_point.h"
 #include "cli/await_gateways.h"
@@ -196,9 +197,9 @@ Result<std::vector<std::string>> TakeRights(net::Network& network, std::uint64_t
   SC_TRY(cluster::DeleteFromSaved(
       network, change, state,
       cluster::Withdrawn(network, state, cluster::Withdrawn::For::kEarlierShare)));
-  // Marks have a table rewritten, so a routine refresh, which has nobody to take, makes none.
-  if (whose != RightsOf::kSource || !source.sequel.notices.empty())
-    SC_TRY(EraseFromDerived(network, state));
+  // Marks have a table rewritten, so a routine refresh spares those that it has just brought.
+  const bool is_routine = whose == RightsOf::kSource && source.sequel.notices.empty();
+  SC_TRY(backup::EraseFromDerived(files, /*spares_restored=*/is_routine, state));
   for (const Error& aside : cluster::SetAsideShares(state.access()))
     notes.push_back("warning: " + aside.Text());
   return notes;

@@ -16,7 +16,6 @@
 #include "cluster/erasure/marks.h"
 #include "cluster/erasure/releases.h"
 #include "cluster/placement/placement.h"
-#include "cluster/rights/shared_rows.h"
 #include "load/erasure/erase.h"
 #include "load/erasure/records.h"
 
@@ -241,30 +240,6 @@ Result<Prepared> Prepare(net::Network& network, const cluster::Change& change,
     cluster::RecountFacts(network, change.id(), base.nodes(), *cluster::FindTable(state, id));
   }
   return prepared;
-}
-
-Status EraseFromDerived(net::Network& network, pb::State& state) {
-  const cluster::Withdrawn withdrawn(network, state, cluster::Withdrawn::For::kEarlierShare);
-  for (pb::Table& table : *state.mutable_tables()) {
-    if (!table.has_derived() || !table.schema().has_entity()) continue;
-    pb::ColumnSchema entity = table.schema().entity();
-    entity.set_name(table.derived().entity());
-    pb::IdColumn ids;
-    ids.add_entities(std::to_underlying(cluster::IdOf(entity)));
-    cluster::WithdrawalKeys keys;
-    // A row goes once it has left any source, so each is asked by itself.
-    for (const pb::DerivedSource& source : table.derived().sources()) {
-      if (source.schema().entity().name() != entity.name()) continue;
-      ids.clear_tables();
-      ids.add_tables(source.schema().name());
-      keys.merge(SC_TRY(withdrawn(ids)));
-    }
-    if (ids.tables().empty()) keys = SC_TRY(withdrawn(ids));
-    auto sorted = std::ranges::to<std::vector>(keys);
-    std::ranges::sort(sorted);
-    cluster::MarkEntities(state, table, sorted);
-  }
-  return {};
 }
 
 bool Install(const Prepared& prepared, const pb::State& base, Scope scope, pb::State& state) {

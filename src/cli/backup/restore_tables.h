@@ -48,8 +48,4 @@ Result<Prepared> Prepare(net::Network& network, const cluster::Change& change,
 // doesn't allow for.
 bool Install(const Prepared& prepared, const pb::State& base, Scope scope, pb::State& state);
 
-// Takes all whom the state has withdrawn from its derived tables, which may be of another time or
-// history than its facts. Requires: it is called by a Mutation.
-Status EraseFromDerived(net::Network& network, pb::State& state);
-
 }  // namespace shellcube::cli
