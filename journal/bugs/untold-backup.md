@@ -22,7 +22,7 @@ The command fails while any place is behind, after it has removed the facts. Onl
 | Keep it in the cluster's folder | The command may run on another host |
 | Pass over the places of a cluster at other addresses | A cluster that has moved can't be told from a copy |
 
-**Cost.** The first backup to a place is a commit, and fails, though whole, on a cluster that takes none. A withdrawal makes one more commit if there are places.
+**Cost.** The first backup to a place is a commit. At first it failed on a cluster that could take none, which an older test caught. It now waits 20 s, and leaves the place in the catalog for the next withdrawal to commit. A `reset-catalog` in between still forgets it. A withdrawal makes one more commit if there are places.
 A script that deletes or moves backup folders must forget them. A folder that only 0.4.1 has written is unknown until its next backup, since nothing recorded it.
 
 **Test.** tests/cluster/test_untold_backups.py.

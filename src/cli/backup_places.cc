@@ -20,7 +20,9 @@ namespace {
 namespace fs = std::filesystem;
 
 // Outlasts an election in the catalog. A backup must not wait long for a cluster that can't commit.
-constexpr std::chrono::seconds kPatience{30};
+constexpr std::chrono::seconds kPatience{20};
+// The catalog has a place under this until the state can take it.
+constexpr const char* kWaiting = "backup/waiting-places-v1/";
 
 std::string FullName(const std::string& path) {
   return std::string(absl::StripSuffix(
@@ -54,6 +56,32 @@ Result<cluster::SnapshotPtr> EditPlaces(cluster::Cluster& cluster,
       [&](pb::State& state) -> Result<cluster::Effect> {
         return edit(state) ? cluster::Effect::kNewLayout : cluster::Effect::kNone;
       });
+}
+
+// A known place keeps what it has been told of.
+Result<cluster::SnapshotPtr> Remember(cluster::Cluster& cluster, const pb::BackupPlace& place) {
+  return EditPlaces(cluster, [&](pb::State& state) {
+    pb::BackupPlace* known = FindPlace(state, place.location());
+    if (known == nullptr) {
+      *state.add_backup_places() = place;
+      return true;
+    }
+    if (known->key_file() == place.key_file() && known->endpoint() == place.endpoint())
+      return false;
+    known->set_key_file(place.key_file());
+    known->set_endpoint(place.endpoint());
+    return true;
+  });
+}
+
+// Gives a state that has every place.
+Result<cluster::SnapshotPtr> RememberWaiting(cluster::Cluster& cluster) {
+  for (const cluster::Entry& entry : SC_TRY(cluster.catalog().List(kWaiting))) {
+    if (pb::BackupPlace place; place.ParseFromString(entry.value)) SC_TRY(Remember(cluster, place));
+    SC_TRY(cluster.catalog().Apply(
+        {.guards = {{.key = entry.key, .revision = entry.modified}}, .deleted_keys = {entry.key}}));
+  }
+  return cluster.Published();
 }
 
 void NoteAllTold(cluster::Cluster& cluster, const std::vector<std::string>& locations,
@@ -109,23 +137,16 @@ Status Tell(const cluster::Config& config, cluster::Cluster& cluster,
 Result<std::uint64_t> FollowWithdrawals(const cluster::Config& config, cluster::Cluster& cluster,
                                         const backup::Location& location,
                                         const backup::BackupFolder& folder, std::uint64_t version) {
-  const std::string name = FullName(location.path);
-  const std::string key_file =
-      location.key_file.empty() ? "" : fs::absolute(location.key_file).string();
-  const std::string endpoint = EndpointFor(name);
-  const cluster::SnapshotPtr latest = SC_TRY(EditPlaces(cluster, [&](pb::State& state) {
-    pb::BackupPlace* place = FindPlace(state, name);
-    if (place == nullptr) {
-      place = state.add_backup_places();
-      place->set_location(name);
-      place->set_told_version(version);
-    } else if (place->key_file() == key_file && place->endpoint() == endpoint) {
-      return false;
-    }
-    place->set_key_file(key_file);
-    place->set_endpoint(endpoint);
-    return true;
-  }));
+  pb::BackupPlace place;
+  place.set_location(FullName(location.path));
+  if (!location.key_file.empty()) place.set_key_file(fs::absolute(location.key_file).string());
+  place.set_endpoint(EndpointFor(location.path));
+  place.set_told_version(version);
+  if (!Remember(cluster, place)) {
+    SC_TRY(cluster.catalog().Apply(
+        {.puts = {{kWaiting + place.location(), place.SerializeAsString()}}}));
+  }
+  const cluster::SnapshotPtr latest = SC_TRY(cluster.Published());
   if (latest->state.withdrawal_version() <= version) return version;
   SC_TRY(WriteNotice(config, cluster, latest->state, folder));
   return latest->state.version();
@@ -138,7 +159,7 @@ void NoteTold(cluster::Cluster& cluster, const std::string& path, std::uint64_t 
 Status ForgetPlace(cluster::Cluster& cluster, const std::string& path) {
   const std::string name = FullName(path);
   const auto is_it = [&](const pb::BackupPlace& place) { return place.location() == name; };
-  if (std::ranges::none_of(SC_TRY(cluster.Published())->state.backup_places(), is_it))
+  if (std::ranges::none_of(SC_TRY(RememberWaiting(cluster))->state.backup_places(), is_it))
     return Fail(code::kNotFound, std::format("withdrawals are not told to {}", path));
   SC_TRY(EditPlaces(cluster, [&](pb::State& state) {
     return erase_if(*state.mutable_backup_places(), is_it) != 0;
@@ -147,7 +168,7 @@ Status ForgetPlace(cluster::Cluster& cluster, const std::string& path) {
 }
 
 Status TellBackups(const cluster::Config& config, cluster::Cluster& cluster) {
-  const cluster::SnapshotPtr latest = SC_TRY(cluster.Published());
+  const cluster::SnapshotPtr latest = SC_TRY(RememberWaiting(cluster));
   std::vector<std::string> told;
   std::vector<std::string> failures;
   // Even one that has been told, since that replaces a notice that it has lost.

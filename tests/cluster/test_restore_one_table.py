@@ -20,6 +20,7 @@ def test_it_lacks_whoever_has_left_the_others_since(cluster, tmp_path):
     cluster.run("release create", "dropped")
     cluster.run("backup", "--to", tmp_path / "written")
     shutil.move(tmp_path / "written", tmp_path / "saved")  # So only the cluster knows the rest.
+    cluster.run("backup", "--forget", "--to", tmp_path / "written")
     restore = "restore", "--from", tmp_path / "saved", "--table", "visits"
     assert "already has a table 'visits'" in cluster.refusal(*restore)
     assert "It has visits, labs" in cluster.refusal(*restore[:-1], "vists")

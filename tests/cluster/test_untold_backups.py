@@ -3,10 +3,10 @@
 import shutil
 
 import pytest
+from test_controller import CATALOG
 
 from backed_up import SCHEMA, drop, load, people
 from points import point
-from test_controller import CATALOG
 
 
 @pytest.fixture(scope="module")
@@ -107,6 +107,15 @@ def test_the_places_outlast_the_catalog(source, restored, tmp_path):
     source.up()
     source.run(*withdrawal(6))
     assert 6 not in restored(tmp_path)
+    forget(source, tmp_path)
+
+
+def test_a_backup_that_was_made_while_nothing_could_commit_is_told(source, restored, tmp_path):
+    source.kill("node-2")
+    source.run("backup", "--to", tmp_path)
+    source.up()
+    source.run(*withdrawal(8))
+    assert 8 not in restored(tmp_path)
     forget(source, tmp_path)
 
 
