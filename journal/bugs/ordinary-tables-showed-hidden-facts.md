@@ -18,8 +18,10 @@ A table that a statement writes gets the sources of all that the statement has r
 | Follow all that a transaction has read | Drivers keep one open, so a code list that was typed in after a query would be refused |
 | Trace each column | A reader of a derived table needs them all, and a function's can't be traced |
 
+A second model then found that a block which emptied and refilled a table, or an `UPDATE` that moved rows between partitions, lost their sources; that an index's function showed the rows; and that a group with no grant of its own couldn't refresh its view. A table now keeps its own sources in those cases, altering it needs the right to read it, and a group reads by its member's rights if its own fall short.
+
 **Cost.** Each read of an analyst's ordinary or temporary table looks for its label. The first write from new sources costs a commit as much as a `COMMENT` does. A block or procedure counts as one statement, so even its log table gets its sources.
 
-**Left.** A participant who later leaves a policy's list stays visible in an ordinary table that was filled under that policy. A member who may alter a table can learn of its values from the errors of a new constraint.
+**Left.** A participant who later leaves a policy's list stays visible in an ordinary table that was filled under that policy. A deferred trigger's copy of a row gets no sources.
 
 **Test.** tests/cluster/test_table_sources.py.

@@ -134,3 +134,24 @@ def test_rows_that_were_made_under_the_readers_policy_are_shown(team):
     team.make("heap")
     with team.narrow(1) as session:
         assert rows(session, f"TABLE {team.table}") == [("r0",)]
+
+
+def test_refilling_or_altering_it_shows_no_more(team):
+    team.make("heap")
+    t = team.table
+    with team.wide() as author, team.narrow() as colleague:
+        author.execute(f"""DO $$DECLARE kept text[] := (SELECT array_agg(region) FROM {t}); BEGIN
+                             TRUNCATE {t}; INSERT INTO {t} SELECT unnest(kept); END$$""")
+        for sql in f"TABLE {t}", f"CREATE INDEX ON {t} ((region::int))":
+            assert outcome(colleague, sql) == DENIED, sql
+
+
+def test_its_author_refreshes_a_view_of_it_for_a_group_with_no_grant(team):
+    team.make("heap")
+    view = f"{team.name}.total"
+    with team.wide() as author, team.narrow() as colleague:
+        author.execute(f"CREATE MATERIALIZED VIEW {view} AS SELECT count(*) FROM {team.table}")
+        refresh = f"REFRESH MATERIALIZED VIEW {view}"
+        assert (outcome(author, refresh), outcome(colleague, refresh)) == (None, DENIED)
+        assert outcome(author, f"TABLE {view}") == [(4,)]
+        assert outcome(colleague, f"TABLE {view}") == DENIED

@@ -6,6 +6,7 @@
 #include "postgres/session/derived_rights.h"
 #include "postgres/session/holders.h"
 #include "postgres/session/portal_reads.h"
+#include "postgres/session/rights.h"
 #include "postgres/session/shared_tables.h"
 
 extern "C" {
@@ -56,20 +57,30 @@ bool IsFollowed(Oid table) {
          HolderFor(OwnerOf({.catalog = RelationRelationId, .object = table}));
 }
 
+bool HasAll(Oid table, const Sources& sources) {
+  Sources& own = *Own<Sources>();
+  if (const Sources* known = SourcesOf(table)) AddSources(*known, "", own);
+  Sources& both = *Own<Sources>(own);
+  AddSources(sources, "", both);
+  return both == own;
+}
+
 void NoteWritten(Oid table, Oid user = GetUserId()) {
   if (get_rel_relkind(table) == '\0' || !IsFollowed(table)) return;
-  Sources& all = *Own<Sources>();
+  Sources& others = *Own<Sources>();
+  Sources& own = *Own<Sources>();  // They may go to another partition, or outlast a TRUNCATE.
   ForEachRunningPortal([&](const PortalReads& reads) {
-    AddFacts(reads, all);
-    for (const auto& [relation, sources] : reads.sources) {
-      if (relation != table) AddSources(sources, "", all);
-    }
+    AddFacts(reads, others);
+    for (const auto& [relation, sources] : reads.sources)
+      AddSources(sources, "", relation == table ? own : others);
   });
-  if (all.empty()) return;
+  if (others.empty() && own.empty()) return;
   const char* author = AuthorAs(user);
   for (const ListCell& cell : Cells(find_all_inheritors(table, NoLock, nullptr))) {
-    if (CheckRelationOidLockedByMe(cell.oid_value, RowExclusiveLock, /*orstronger=*/true))
-      NoteSources(cell.oid_value, all, author);
+    if (!CheckRelationOidLockedByMe(cell.oid_value, RowExclusiveLock, /*orstronger=*/true))
+      continue;
+    if (!own.empty() && !HasAll(cell.oid_value, own)) NoteSources(cell.oid_value, own, author);
+    if (!others.empty()) NoteSources(cell.oid_value, others, author);
   }
 }
 
@@ -132,6 +143,16 @@ void NoteUtility(Node* statement) {
   }
 }
 
+// An index or a constraint runs over the rows, and tells of them in its notices and errors.
+void CheckMayAlter(Node* statement) {
+  const RangeVar* name = IsA(statement, IndexStmt) ? castNode(IndexStmt, statement)->relation
+                         : IsA(statement, AlterTableStmt)
+                             ? castNode(AlterTableStmt, statement)->relation
+                             : nullptr;
+  if (name != nullptr && !superuser() && SourcesOf(Named(name)) != nullptr)
+    ConfirmTable(Named(name));
+}
+
 void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
                 ProcessUtilityContext context, ParamListInfo parameters,
                 QueryEnvironment* environment, DestReceiver* receiver,
@@ -139,6 +160,7 @@ void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
   // A procedure's COMMIT may free the statement.
   const bool may_write = !IsExempt() && !IsA(plan->utilityStmt, TransactionStmt) &&
                          !IsA(plan->utilityStmt, CallStmt) && !IsA(plan->utilityStmt, DoStmt);
+  if (may_write) InScratch([&] { CheckMayAlter(plan->utilityStmt); });
   next_utility(plan, source, read_only, context, parameters, environment, receiver, completion);
   if (may_write) InScratch([&] { NoteUtility(plan->utilityStmt); });
 }

@@ -130,6 +130,10 @@ void CheckSources(Oid relation, Oid user) {
   } else if (const Sources* sources = SourcesOf(relation)) {
     if (MyProcPort != nullptr && !IsGatewaysOwn())
       why = WhyHidden(*sources, user, /*is_ordinary=*/true);
+    // A group's rules and refreshes run as the group, which may have fewer grants than its member.
+    if (why != nullptr && HolderFor(user).value_or(Holder()).is_group &&
+        has_privs_of_role(GetOuterUserId(), user))
+      why = WhyHidden(*sources, GetOuterUserId(), /*is_ordinary=*/true);
   }
   if (why == nullptr) return;
   Raise(ERRCODE_INSUFFICIENT_PRIVILEGE,
