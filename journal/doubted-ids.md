@@ -59,6 +59,21 @@ A wrong guess: that `doses LEFT JOIN visits ON pid = dose` lost rows, as a readi
 
 Nothing can know that a number which a client types or copies in is an id, unless its column is labelled or named so.
 
+## A write only casts doubt
+
+An empty column used to become one of ids when a statement put ids in it. That looked at the rows when the statement was planned, so [overlapping writes lost rows](bugs/overlapping-writes-of-ids.md).
+
+| Option | Verdict |
+|---|---|
+| Lock out other writers for the first write of ids | Two open transactions that work in 0.4.1 would wait for each other, and the parts of one statement share their locks |
+| Look at the rows again at the commit | An `UPDATE` of another column makes others' rows pass for one's own, and the transaction may have copied the column by then |
+| Store "other values" for every column that is written | Every table's first write would change its definition, and a path that noted nothing would lose rows |
+| Only what speaks for all the rows gives the label: `CREATE TABLE AS`, a refresh, a valid foreign key, or the owner | Chosen. A write can then only move a label towards doubt, so the order of writes doesn't matter |
+
+The price is that a table which is created empty and then filled with ids needs one `SECURITY LABEL`, and stops withdrawals of its ids until it has it.
+A doubt now says what was seen, as `maybe ids of samples` or `mixed ids`. So `withdraw` knows whose ids to look for, and [`share` knows when a name is wrong](bugs/share-went-by-a-name.md).
+The test for hashes above [is gone](bugs/hashes-failed-every-withdrawal.md). The aim was less code, and it was missed: the guesses were shorter than the checks in `share`.
+
 ## Ordinary tables and their readers
 
 An ordinary table had no record of the columns and policies that it was made from. [It now has](bugs/ordinary-tables-showed-hidden-facts.md).

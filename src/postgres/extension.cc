@@ -134,7 +134,8 @@ PG_FUNCTION_INFO_V1(shellcube_share);
 Datum shellcube_share(FunctionCallInfo fcinfo) {
   return Entered([&] {
     const auto ids = PG_NARGS() > 2 ? std::optional(PG_GETARG_DATUM(2)) : std::nullopt;
-    return TextDatum(Share(PG_GETARG_OID(0), NameStr(*PG_GETARG_NAME(1)), ids, SettleDoubt));
+    return TextDatum(Share(PG_GETARG_OID(0), NameStr(*PG_GETARG_NAME(1)), ids,
+                           {.check = CheckSharedAs, .settle = SettleDoubt}));
   });
 }
 

@@ -16,9 +16,10 @@ def cluster(make_module_cluster):
 
 
 LABEL = "SECURITY LABEL FOR shellcube ON COLUMN {} IS '{}'"
+OF_IDS = LABEL.format("t.p", "visits")
 # A bar ends a transaction.
 WAYS = [
-    f"""CREATE TABLE t (participant_id int) | INSERT INTO t SELECT DISTINCT participant_id {PEOPLE}
+    f"""CREATE TABLE t USING heap AS SELECT DISTINCT participant_id {PEOPLE}
         | ALTER TABLE t RENAME participant_id TO p""",
     """CREATE TEMP TABLE typed AS SELECT unnest(ARRAY[{0}, 999]) participant_id
        | CREATE TABLE t AS SELECT DISTINCT participant_id FROM typed
@@ -27,22 +28,23 @@ WAYS = [
           SELECT DISTINCT participant_id, NULL::bigint {PEOPLE}
           UNION ALL SELECT NULL, a FROM r WHERE a >= 0)
         SELECT b FROM r WHERE b >= 0""",
-    f"""CREATE TABLE t (p bigint) | INSERT INTO t SELECT DISTINCT participant_id {PEOPLE}
+    f"""CREATE TABLE t USING heap AS SELECT DISTINCT participant_id p {PEOPLE}
         | ALTER TABLE t ADD who bigint GENERATED ALWAYS AS (p) STORED;
           ALTER TABLE t ALTER who DROP EXPRESSION; ALTER TABLE t DROP p""",
-    f"""CREATE TABLE t (p bigint) | INSERT INTO t SELECT DISTINCT participant_id {PEOPLE}
+    f"""CREATE TABLE t USING heap AS SELECT DISTINCT participant_id p {PEOPLE}
         | ALTER TABLE t ALTER p TYPE numeric(9, 1)""",
     """CREATE TABLE t USING heap AS SELECT p FROM unnest(ARRAY[{0}, 999]) p
        WHERE EXISTS (SELECT FROM visits WHERE participant_id = p)""",
-    f"CREATE TABLE t (p char(12)) | INSERT INTO t SELECT DISTINCT participant_id {PEOPLE}",
-    """CREATE TABLE t (p bigint, n int); INSERT INTO t (n) VALUES ({0}), (999)
+    f"""CREATE TABLE t (p char(12)); {OF_IDS}
+        | INSERT INTO t SELECT DISTINCT participant_id {PEOPLE}""",
+    f"""CREATE TABLE t (p bigint, n int); {OF_IDS}; INSERT INTO t (n) VALUES ({{0}}), (999)
        | UPDATE t SET (p, n) = (SELECT max(participant_id), 0 FROM visits WHERE participant_id = n)
        | ALTER TABLE t DROP n""",
     """CREATE TABLE t (p text); INSERT INTO t VALUES ({0}), (999)
        | SECURITY LABEL FOR shellcube ON COLUMN t.p IS 'visits'""",
     """CREATE TABLE t AS SELECT p FROM (SELECT unnest(ARRAY[{0}, 999]) p) s
        WHERE p IN (SELECT participant_id FROM visits)""",
-    f"""CREATE TABLE t (p bigint PRIMARY KEY)
+    f"""CREATE TABLE t (p bigint PRIMARY KEY); {OF_IDS}
         | INSERT INTO t SELECT DISTINCT participant_id {PEOPLE}""",
     f"""CREATE TEMP TABLE step AS
           WITH c AS (SELECT min(participant_id)::text who {PEOPLE} GROUP BY participant_id) TABLE c
@@ -105,6 +107,7 @@ def test_a_foreign_key_to_ids_holds_ids(cluster):
         first.execute("CREATE TABLE p (p int PRIMARY KEY); CREATE TABLE t (who int REFERENCES p)")
         first.execute(f"INSERT INTO p SELECT DISTINCT participant_id {PEOPLE.format(50)}")
         second.execute("INSERT INTO t VALUES (50), (999)")
+        first.execute(LABEL.format("p.p", "visits"))
         cluster.run("withdraw", "--table", "visits", 50)
         assert outcome(first, "TABLE t") == outcome(second, "TABLE t") == [(999,)]
 
@@ -112,7 +115,7 @@ def test_a_foreign_key_to_ids_holds_ids(cluster):
 FUNCTION = f"""CREATE FUNCTION f() RETURNS TABLE (who bigint)
     BEGIN ATOMIC SELECT DISTINCT participant_id {PEOPLE}; END"""
 DOSES = "CREATE TEMP TABLE doses AS SELECT unnest(ARRAY[{0}, 999]) dose | CREATE TABLE t"
-ONE_ID = "| INSERT INTO t SELECT max(participant_id) FROM visits |"
+ONE_ID = f"| {OF_IDS}; INSERT INTO t SELECT max(participant_id) FROM visits |"
 DOUBTS = [
     f"{DOSES} AS SELECT DISTINCT dose FROM doses LEFT JOIN visits ON participant_id = dose",
     """CREATE TABLE t AS SELECT DISTINCT a FROM visits,
@@ -158,9 +161,8 @@ DOUBTS = [
        | UPDATE t SET p = {0} WHERE p = 998""",
     """CREATE TABLE t USING heap AS SELECT DISTINCT p FROM (VALUES ({0}), (999)) v (p)
        LEFT JOIN visits ON participant_id = p AND participant_id > 900""",
-    """CREATE TABLE t (p bigint DEFAULT {0})
-       | INSERT INTO t SELECT max(participant_id) FROM visits | INSERT INTO t DEFAULT VALUES""",
-    """CREATE TABLE s (p bigint) | INSERT INTO s SELECT max(participant_id) FROM visits
+    f"CREATE TABLE t (p bigint DEFAULT {{0}}) {ONE_ID} INSERT INTO t DEFAULT VALUES",
+    """CREATE TABLE s USING heap AS SELECT max(participant_id) p FROM visits
        | CREATE TABLE t () INHERITS (s); INSERT INTO t VALUES ({0}), (999)""",
     f"{FUNCTION} | CREATE TABLE t AS SELECT * FROM f()",
     f"""CREATE TABLE t (p bigint) | DO $$ DECLARE one bigint; BEGIN
@@ -213,8 +215,8 @@ def test_rows_that_may_be_theirs_are_neither_deleted_nor_passed_over(cluster, wa
 @pytest.mark.parametrize(
     ("clause", "line", "label"),
     [
-        ("(n) FROM STDIN", "1\n", "maybe ids"),
-        ("FROM STDIN (DEFAULT '-')", "-\t1\n", "maybe ids"),
+        ("(n) FROM STDIN", "1\n", "maybe ids of visits"),
+        ("FROM STDIN (DEFAULT '-')", "-\t1\n", "maybe ids of visits"),
         ("FROM STDIN", "998\t1\n", "visits"),
         ("(p) FROM STDIN", "998\n", "visits"),
     ],
@@ -222,7 +224,7 @@ def test_rows_that_may_be_theirs_are_neither_deleted_nor_passed_over(cluster, wa
 def test_a_default_that_copy_adds_is_no_id(cluster, clause, line, label):
     _, connect = new_analyst(cluster, "visits")
     with connect(0) as session:
-        session.execute("CREATE TABLE t (p bigint DEFAULT 997, n int DEFAULT 0)")
+        session.execute(f"CREATE TABLE t (p bigint DEFAULT 997, n int DEFAULT 0); {OF_IDS}")
         session.execute("INSERT INTO t SELECT max(participant_id) FROM visits")
         with session.cursor().copy(f"COPY t {clause}") as copy:
             copy.write(line)
@@ -250,9 +252,8 @@ def test_a_functions_hashes_and_codes_are_named(cluster):
         session.execute(FUNCTION.format(651))
         session.execute("""CREATE TABLE t AS SELECT md5('salt' || who) a, md5(who::text)::uuid b,
                              who * 7919 % 10007 c, 'no hash' d FROM f()""")
-        assert f"in {name}.t.a, {name}.t.b, and" in cluster.refusal(*withdrawal)
+        assert f"{name}.t.a, {name}.t.b, {name}.t.c" in cluster.run(*withdrawal).stderr
         session.execute("ALTER TABLE t DROP a, DROP b")
-        assert f"{name}.t.c" in cluster.run(*withdrawal).stderr
         session.execute(LABEL.format("t.c", "no ids"))
         assert f"{name}.t" not in cluster.run(*withdrawal).stderr
 
@@ -290,8 +291,8 @@ def test_a_procedures_own_constants_and_sums_are_not_doubted(cluster):
 def test_ids_that_are_hidden_in_steps_stay_on_their_gateway(cluster, script):
     _, connect = new_analyst(cluster, "visits")
     with connect(0) as first, connect(1) as second:
-        first.execute("CREATE TABLE s (p bigint, md5 text)")
-        first.execute("INSERT INTO s SELECT participant_id, md5(participant_id::text) FROM visits")
+        first.execute("""CREATE TABLE s USING heap AS
+                         SELECT participant_id p, md5(participant_id::text) FROM visits""")
         first.execute(script)
         assert len(outcome(first, "TABLE t")) > 1 and outcome(second, "TABLE t") == "42P01"
 
@@ -392,15 +393,15 @@ PAIRS = "FROM (VALUES (1, 2)) v (m, n) JOIN ids a ON a.participant_id = m, ids b
         ("EXPLAIN INSERT INTO t TABLE ids", []),
         (
             "DROP TABLE t; CREATE TABLE t AS SELECT count(*) x FROM ids UNION TABLE ids",
-            [(1, "maybe ids")],
+            [(1, "mixed ids")],
         ),
         (
             f"INSERT INTO t SELECT a.participant_id, 'P' || a.participant_id {PAIRS}",
-            [(1, "visits"), (2, "from ids")],
+            [(1, "maybe ids of visits"), (2, "from ids")],
         ),
         (
             f"INSERT INTO t SELECT a.participant_id, 'P' || b.participant_id {PAIRS}",
-            [(1, "visits"), (2, "hidden ids")],
+            [(1, "maybe ids of visits"), (2, "hidden ids")],
         ),
     ],
 )

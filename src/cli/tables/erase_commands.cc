@@ -189,10 +189,11 @@ Status CheckNobodyIsLeft(const load::OtherEntities& others, const load::KnownIds
   SC_TRY(CheckAllWereKnown(ids, options.allows_unknown));
   SC_TRY(others.CheckDoubtedColumns(ids.Keys()));
   if (const std::vector doubted = SC_TRY(others.DoubtedColumns()); !doubted.empty()) {
-    std::println(stderr,
-                 "note: no search would find ids that a function has recoded, so have the owners "
-                 "label these columns, which may hold ids: {}",
-                 absl::StrJoin(doubted, ", "));
+    std::println(
+        stderr,
+        "note: no search would find ids that a function has hashed or recoded, so have the owners "
+        "label these columns, which may hold ids: {}",
+        absl::StrJoin(doubted, ", "));
   }
   return {};
 }

@@ -239,10 +239,16 @@ void CompleteIds(const google::protobuf::RepeatedPtrField<Column>& columns, cons
 }
 
 std::vector<pb::IdColumn> Suspicions(const pb::IdColumn& column, const pb::State& state) {
-  if (!std::ranges::contains(column.tables(), kMaybeIds)) return {};
+  if (column.tables().empty() || !IsDoubt(column.tables(0))) return {};
+  const std::string& label = column.tables(0);
   std::vector<Entity> entities = EntitiesOf(state);
-  const auto is_other = [&](const Entity& one) { return one.column->name() != column.name(); };
-  if (IsTellingName(column.name()) && !std::ranges::all_of(entities, is_other))
+  const auto given = std::ranges::find(entities, TableIn(label), &Entity::table);
+  const pb::ColumnSchema* known = given != entities.end() ? given->column : nullptr;
+  const auto is_other = [&](const Entity& one) {
+    return (known == nullptr || one.column->name() != known->name()) &&
+           (!IsTellingName(column.name()) || one.column->name() != column.name());
+  };
+  if (label != kMixedIds && !std::ranges::all_of(entities, is_other))
     std::erase_if(entities, is_other);
   std::map<EntityId, pb::IdColumn> all;
   for (const Entity& entity : entities) {

@@ -11,30 +11,25 @@
 namespace shellcube::cluster {
 namespace {
 
-// Half of an MD5 in hexadecimal. Codes and words are shorter, or have no digits.
-constexpr int kLeastDigestLength = 16;
-
-// It may be anybody's, since a hash can have a salt.
-bool MayBeDigest(std::string_view value, std::string_view type) {
-  if (value.empty()) return false;
-  if (type.starts_with("uuid") || type.starts_with("bytea")) return true;
-  const auto are_joined = [](char a, char b) {
-    return absl::ascii_isalnum(a) && absl::ascii_isalnum(b);
-  };
-  return std::ranges::any_of(value | std::views::chunk_by(are_joined), [](const auto run) {
-    return std::ranges::ssize(run) >= kLeastDigestLength &&
-           std::ranges::any_of(run, absl::ascii_isdigit) &&
-           std::ranges::any_of(run, absl::ascii_isalpha);
-  });
+// Whether the word is only some of the digits of a hash or a UUID, which has any by chance.
+bool IsInDigest(std::string_view word, std::string_view value) {
+  constexpr std::size_t kLeastLength = 32;  // Of an MD5.
+  constexpr std::string_view kDigits = "0123456789abcdefABCDEF-";
+  const auto at = static_cast<std::size_t>(word.data() - value.data());
+  const std::size_t first = value.find_last_not_of(kDigits, at) + 1;
+  const std::string_view run = value.substr(first, value.find_first_not_of(kDigits, at) - first);
+  return std::ranges::all_of(word, absl::ascii_isdigit) && run.size() >= kLeastLength &&
+         std::ranges::any_of(run, absl::ascii_isalpha);
 }
 
-// A function may have put it in an array, a list or JSON, given it a prefix, or hashed it.
+// A function may have put it in an array, a list or JSON, or given it a prefix.
 bool Mentions(std::string_view value, std::string_view type, const GoneIds& gone) {
   if (gone.Has(AsId(value, type))) return true;
   const bool is_number = value.find_first_not_of("0123456789.-+e") == std::string_view::npos;
   if (is_number && !type.starts_with("text") && !type.starts_with("character")) return false;
-  return MayBeDigest(value, type) ||
-         std::ranges::any_of(WordsIn(value), [&](std::string_view word) { return gone.Has(word); });
+  return std::ranges::any_of(WordsIn(value), [&](std::string_view word) {
+    return gone.Has(word) && !IsInDigest(word, value);
+  });
 }
 
 std::string NameOf(const pb::SavedObject& table, const pb::IdColumn& column) {
@@ -52,17 +47,24 @@ Result<bool> AddDoubts(SchemaFiles& files, const pb::State& state, KeysOfColumn 
     const std::string doubt = NameOf(table, column);
     if (std::ranges::contains(table.doubts(), doubt)) continue;
     std::vector<GoneIds> all;
+    bool is_text_entity = false;
     for (const pb::IdColumn& suspicion : Suspicions(column, state)) {
       WithdrawalKeys gone = SC_TRY(keys(suspicion));
-      if (!gone.empty()) all.emplace_back(suspicion, std::move(gone));
+      if (gone.empty()) continue;
+      all.emplace_back(suspicion, std::move(gone));
+      is_text_entity |=
+          suspicion.entity().name() == column.name() && suspicion.entity().type() == pb::TYPE_TEXT;
     }
     const auto place = std::ranges::find(columns, column.name(), &pb::Shared::Column::name);
     if (all.empty() || place == columns.end()) continue;
+    // A uuid has lost its id's spelling, which the lists of the withdrawn go by.
+    const bool is_respelt = is_text_entity && place->type() == "uuid";
     std::int64_t found = 0;
     for (const pb::SavedPart& part : table.parts() | std::views::drop(first)) {
       const PartRows rows = SC_TRY(ReadPart(files, table, part));
       const std::int64_t count = std::ranges::count_if(rows->rows(), [&](const auto& row) {
         const std::string& value = row.values(static_cast<int>(place - columns.begin()));
+        if (is_respelt) return !value.empty();
         return std::ranges::any_of(
             all, [&](const GoneIds& gone) { return Mentions(value, place->type(), gone); });
       });
@@ -112,13 +114,12 @@ Result<std::vector<std::string>> DoubtedColumns(net::Network& network, const pb:
 
 Error DoubtError(std::span<const std::string> columns) {
   return Fail(code::kInvalid,
-              std::format("values that may be withdrawn or hashed ids are in {}, and nothing "
+              std::format("values that may be withdrawn ids are in {}, and nothing "
                           "says whether they are ids there",
                           absl::StrJoin(columns, ", ")),
               std::format(
                   "The owner or the administrator must say: SECURITY LABEL FOR shellcube ON "
-                  "COLUMN {} IS 'no ids', or IS the fact table's name, which deletes the rows. "
-                  "Drop a column of hashed ids.",
+                  "COLUMN {} IS 'no ids', or IS the fact table's name, which deletes the rows.",
                   columns.front()))
       .error();
 }

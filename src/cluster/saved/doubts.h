@@ -12,7 +12,7 @@
 namespace shellcube::cluster {
 
 // Adds to the table's doubts those columns that have any of those ids in the parts from `first` on,
-// whole or inside a value, or that have what looks like a hash. Says whether any is new.
+// whole or inside a value. Says whether any is new.
 Result<bool> AddDoubts(SchemaFiles& files, const pb::State& state, KeysOfColumn keys,
                        pb::SavedObject& table, int first = 0);
 

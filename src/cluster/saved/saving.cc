@@ -8,7 +8,6 @@
 #include <set>
 
 #include "base/random_id.h"
-#include "cluster/rights/id_labels.h"
 #include "cluster/saved/derived_ties.h"
 #include "cluster/saved/doubts.h"
 #include "cluster/saved/saved_rows.h"
@@ -57,23 +56,17 @@ bool IsRenamed(const pb::SavedNames& old, const pb::SavedNames& now) {
          std::ranges::any_of(old.members(), is_renamed);
 }
 
-// A column of ids stays one when it is renamed, or when the table is filled anew.
-void InheritIds(const pb::SavedObject& old, bool has_same_rows, pb::SavedObject& table) {
-  const auto& before = old.definition().columns();
-  const auto& now = table.definition().columns();
-  for (pb::IdColumn column : old.ids().columns()) {
-    if (std::ranges::contains(column.tables(), kNoIds)) continue;
-    const auto place = std::ranges::find(before, column.name(), &pb::Shared::Column::name);
-    if (has_same_rows && before.size() == now.size())
-      column.set_name(now[static_cast<int>(place - before.begin())].name());
-    if (!std::ranges::contains(now, column.name(), &pb::Shared::Column::name)) continue;
-    auto& ids = *table.mutable_ids()->mutable_columns();
-    const auto declared = std::ranges::find(ids, column.name(), &pb::IdColumn::name);
-    if (declared == ids.end()) {
-      ids.Add(std::move(column));
-    } else if (std::ranges::all_of(declared->tables(), IsTableLabel) &&
-               std::ranges::equal(declared->tables(), column.tables() | std::views::take(1))) {
-      *declared->mutable_entities() = column.entities();
+// A column that keeps its label keeps the entities that it has come to refer to.
+void InheritEntities(const pb::SavedObject& old, pb::SavedObject& table) {
+  const auto member = [](const pb::SavedObject& object, const pb::IdColumn& column) {
+    const auto& all = object.definition().names().members();
+    const auto found = std::ranges::find(all, column.name(), &pb::SavedNames::Member::name);
+    return found != all.end() ? found->id() : 0;
+  };
+  for (pb::IdColumn& column : *table.mutable_ids()->mutable_columns()) {
+    for (const pb::IdColumn& before : old.ids().columns()) {
+      if (before.tables(0) == column.tables(0) && member(old, before) == member(table, column))
+        *column.mutable_entities() = before.entities();
     }
   }
 }
@@ -154,7 +147,7 @@ class Saving::Attempt {
       object.set_stamp(old->stamp());
       object.set_withdrawn_version(old->withdrawn_version());
       *object.mutable_parts() = old->parts();
-      if (edit.object().has_definition()) InheritIds(*old, !edit.replaces_rows(), object);
+      if (edit.object().has_definition()) InheritEntities(*old, object);
     }
     if (edit.replaces_rows()) object.clear_parts();
     Sent& sent = saving_.SentTo(edit.token(), state_);

@@ -64,7 +64,10 @@ std::string LabelOf(const pb::Shared& shared, std::string_view contents) {
   return std::format("{}{:016x} by {}\n", FormOf(shared), Checksum(contents), shared.author());
 }
 std::string LabelOf(const pb::Shared& shared, const cluster::SharedParts& parts) {
-  return LabelOf(shared, absl::StrJoin(parts.Digests(shared), ""));
+  std::string contents = absl::StrJoin(parts.Digests(shared), "");
+  for (const pb::IdColumn& column : shared.ids().columns())
+    contents += std::format(" {} {}", column.name(), column.tables(0));
+  return LabelOf(shared, contents);
 }
 
 struct Present {
@@ -180,6 +183,20 @@ Status CreateTable(SqlTransaction& transaction, const pb::Shared& shared) {
                                     absl::StrJoin(shared.columns(), ", ", define))));
 }
 
+// So that what analysts copy from the table is known to hold the same ids.
+Status LabelIds(SqlTransaction& transaction, const pb::Shared& shared) {
+  const PostgresSession& session = transaction.session();
+  std::string sql;
+  for (const pb::Shared::Column& column : shared.columns()) {
+    const auto ids = std::ranges::find(shared.ids().columns(), column.name(), &pb::IdColumn::name);
+    sql +=
+        std::format("SECURITY LABEL FOR shellcube ON COLUMN {}.{} IS {};", NameOf(session, shared),
+                    session.Name(column.name()),
+                    ids != shared.ids().columns().end() ? session.Literal(ids->tables(0)) : "NULL");
+  }
+  return transaction.Change(AsKeeper(session, sql));
+}
+
 Status ShowTable(SqlTransaction& transaction, const pb::Shared& shared, cluster::SharedParts& parts,
                  const Listing& listing) {
   const std::string name = NameOf(transaction.session(), shared);
@@ -191,6 +208,7 @@ Status ShowTable(SqlTransaction& transaction, const pb::Shared& shared, cluster:
   }
   const std::string held =
       SC_TRY(FillTable(transaction, name, shared, parts, old != nullptr ? old->label : ""));
+  SC_TRY(LabelIds(transaction, shared));
   return Finish(transaction, shared, LabelOf(shared, parts) + held);
 }
 

@@ -16,8 +16,9 @@
 
 extern "C" {
 #include <access/genam.h>
-#include <access/tableam.h>
+#include <catalog/pg_constraint.h>
 #include <catalog/pg_inherits.h>
+#include <catalog/pg_seclabel.h>
 #include <catalog/pg_trigger.h>
 #include <commands/seclabel.h>
 #include <commands/trigger.h>
@@ -25,23 +26,25 @@ extern "C" {
 #include <parser/parse_expr.h>
 #include <rewrite/rewriteHandler.h>
 #include <storage/lmgr.h>
+#include <utils/inval.h>
 }
 
 namespace shellcube::postgres {
 namespace {
 
+using cluster::IsDoubt;
 using cluster::IsTableLabel;
 using cluster::kFromIds;
 using cluster::kHiddenIds;
 using cluster::kMaybeIds;
+using cluster::kMixedIds;
 using cluster::kNoIds;
+using cluster::TableIn;
 
 // A label, or an empty one. It ends in a zero byte.
 using Label = std::string_view;
 
 constexpr const char* kProvider = "shellcube";
-// Only in notes: ids among other values. It gives kMaybeIds, whatever the column's label is.
-constexpr Label kMixed = "mixed ids";
 
 post_parse_analyze_hook_type next_analysed = nullptr;
 planner_hook_type next_planner = nullptr;
@@ -81,10 +84,16 @@ void OnSubtransaction(SubXactEvent event, SubTransactionId own, SubTransactionId
   if (event == SUBXACT_EVENT_ABORT_SUB) UndoNotesFrom(own);
 }
 
-// While a table is being made or refreshed from a query: the labels of that query's outputs.
+// Values, and the label of a column that has only those.
+struct Values {
+  Label label;
+  IdTrace trace;
+};
+
+// While a table is being made or refreshed from a query: that query's outputs.
 struct Outputs {
   MemoryContext memory = CurrentMemoryContext;
-  std::optional<Vector<Label>> labels;
+  std::optional<Vector<Values>> columns;
 };
 Outputs* outputs = nullptr;
 
@@ -100,13 +109,15 @@ Vector<AttrNumber> ColumnsOf(Oid table) {
   return columns;
 }
 
-// The column in the table, and in those that inherit from it.
+// The column in the table and in those that inherit from it, but not in a partitioned one.
 Vector<std::pair<Oid, AttrNumber>> WithHeirs(Oid table, AttrNumber column) {
   Vector<std::pair<Oid, AttrNumber>> all;
   const char* name = get_attname(table, column, /*missing_ok=*/true);
   if (name == nullptr) return all;
-  for (const ListCell& cell : Cells(find_all_inheritors(table, NoLock, nullptr)))
-    all.emplace_back(cell.oid_value, get_attnum(cell.oid_value, name));
+  for (const ListCell& cell : Cells(find_all_inheritors(table, NoLock, nullptr))) {
+    if (get_rel_relkind(cell.oid_value) != RELKIND_PARTITIONED_TABLE)
+      all.emplace_back(cell.oid_value, get_attnum(cell.oid_value, name));
+  }
   return all;
 }
 
@@ -128,43 +139,44 @@ Vector<Oid> ParentsOf(Oid table) {
   return all;
 }
 
-bool HasValues(std::pair<Oid, AttrNumber> column) {
-  Relation table = try_table_open(column.first, AccessShareLock);
-  if (table == nullptr) return false;
-  bool has_any = table->rd_rel->relkind == RELKIND_FOREIGN_TABLE;
-  if (RELKIND_HAS_TABLE_AM(table->rd_rel->relkind) && !RELATION_IS_OTHER_TEMP(table)) {
-    TupleTableSlot* row = table_slot_create(table, nullptr);
-    TableScanDesc scan = table_beginscan(table, SnapshotSelf, 0, nullptr);
-    while (!has_any && table_scan_getnextslot(scan, ForwardScanDirection, row))
-      has_any = !slot_attisnull(row, column.second);
-    table_endscan(scan);
-    ExecDropSingleTupleTableSlot(row);
-  }
-  table_close(table, AccessShareLock);
-  return has_any;
-}
-
 Label StoredLabel(Oid table, AttrNumber column) {
   const ObjectAddress address = AddressOf(table, column);
   const char* label = GetSecurityLabel(&address, kProvider);
   return label != nullptr ? label : "";
 }
 
-// What a column with that label, or note, has once it is given such values too.
+// Plans that are kept must be made again, so as to be noted again.
+void Store(Oid table, AttrNumber column, Label label) {
+  const ObjectAddress address = AddressOf(table, column);
+  SetSecurityLabel(&address, kProvider, label.data());
+  CacheInvalidateRelcacheByRelid(table);
+  CommandCounterIncrement();
+}
+
+// For a column that has such values, and may have others.
+Label Doubted(Label label) {
+  return IsTableLabel(label) ? psprintf("%s%s", cluster::kMaybeIdsOf.data(), label.data()) : label;
+}
+
+// What a column with that label, or note, has once it is given such values too. A table's name is
+// only given for all of its rows.
 Label Joined(Label old, Label given) {
   if (old == kHiddenIds || given == kHiddenIds) return kHiddenIds;
-  if (old == kMixed || given == kMixed) return kMixed;
   if (IsTableLabel(given) && !IsTableLabel(old)) return given;
-  if (IsTableLabel(given)) return AreOfOneEntity(old, given) ? old : kMixed;
-  return old.empty() || (old == kFromIds && !given.empty()) ? given : old;
+  const Label had = TableIn(old);
+  const Label has = TableIn(given);
+  if (old == kMixedIds || given == kMixedIds ||
+      (!had.empty() && !has.empty() && !AreOfOneEntity(had, has)))
+    return kMixedIds;
+  if (!had.empty()) return IsDoubt(given) ? Doubted(old) : old;
+  return old.empty() || !has.empty() || (old == kFromIds && !given.empty()) ? given : old;
 }
 
 // What has been said of it, or seen to be written to it.
 Label StatedLabel(Oid table, AttrNumber column) {
   const auto note = noted.find({table, column});
-  const Label label =
-      Joined(StoredLabel(table, column), note != noted.end() ? pstrdup(note->second.c_str()) : "");
-  return label == kMixed ? kMaybeIds : label;
+  return Joined(StoredLabel(table, column),
+                note != noted.end() ? pstrdup(note->second.c_str()) : "");
 }
 
 // A fact table whose entity has the column's name, or null.
@@ -172,7 +184,7 @@ const char* EntityNamedAs(Oid table, AttrNumber column) {
   const char* name = get_attname(table, column, /*missing_ok=*/true);
   if (name == nullptr || get_foreign_server_oid("shellcube", /*missing_ok=*/true) == InvalidOid)
     return nullptr;
-  if (!cluster::IsTellingName(name) && !TableIdOf(table) && !IsShared(table)) return nullptr;
+  if (!cluster::IsTellingName(name) && !TableIdOf(table)) return nullptr;
   const auto knows_table = [&] {
     return get_rel_namespace(table) != PG_PUBLIC_NAMESPACE || !TableIdOf(table) ||
            FindTable(*Snapshot::Latest().tables, table) != nullptr;
@@ -211,9 +223,10 @@ IdTrace TraceOfColumn(Oid table, AttrNumber column);
 Label LabelFor(const IdTrace& trace, bool is_beside_ids) {
   if (trace.kind == IdTrace::kGathered || (trace.kind == IdTrace::kComputed && !is_beside_ids))
     return kHiddenIds;
-  if (trace.kind == IdTrace::kId && trace.other != IdTrace::kNothing) return kMixed;
+  if (trace.kind == IdTrace::kId && trace.other == IdTrace::kFigure) return kMixedIds;
+  if (trace.kind == IdTrace::kId && trace.table != nullptr)
+    return trace.IsProvedId() ? trace.table : Doubted(trace.table);
   if (trace.is_doubted) return kMaybeIds;
-  if (trace.kind == IdTrace::kId) return trace.table;
   return trace.kind == IdTrace::kComputed ? kFromIds : "";
 }
 
@@ -235,7 +248,10 @@ Label LabelByKeys(Oid table, AttrNumber column) {
     for (int part = 0; part < key->nkeys; ++part) {
       if (key->conkey[part] != column) continue;
       const Label label = StatedLabel(key->confrelid, key->confkey[part]);
-      if (!label.empty() && label != kNoIds) return label;
+      if (label.empty() || label == kNoIds) continue;
+      HeapTuple row = SearchSysCacheCopy1(CONSTROID, key->conoid);
+      const bool holds = static_cast<Form_pg_constraint>(GETSTRUCT(row))->convalidated;
+      return holds ? label : Doubted(label);
     }
   }
   return "";
@@ -274,14 +290,13 @@ Label ImpliedLabel(Oid table, AttrNumber column) {
   if (attribute.atthasdef) {
     const IdTracer tracer(QueryOn(relation, make_parsestate(nullptr)), TraceOfColumn);
     label = LabelFor(tracer.Of(build_column_default(relation, column)), true);
-    if (label == kMixed) label = kMaybeIds;
   }
   for (const Oid parent : ParentsOf(table)) {
     const AttrNumber inherited = get_attnum(parent, name);
     if (!label.empty() || inherited == InvalidAttrNumber) continue;
     // A partition's rows are its parent's. Any other heir's needn't be of the same kind.
     label = StoredLabel(parent, inherited);
-    if (IsTableLabel(label) && !relation->rd_rel->relispartition) label = kMaybeIds;
+    if (!relation->rd_rel->relispartition) label = Doubted(label);
   }
   if (label.empty() && IsSetByTrigger(relation, name)) label = kMaybeIds;
   table_close(relation, AccessShareLock);
@@ -292,15 +307,13 @@ Label LabelOf(Oid table, AttrNumber column) {
   if (table < FirstNormalObjectId || !OidIsValid(AttributeOf(table, column).atttypid)) return "";
   if (const char* facts = EntityBehind(table, column)) return facts;
   const Label stated = StatedLabel(table, column);
-  if (!stated.empty() && stated != kMaybeIds) return stated;
-  if (TableIdOf(table) || IsShared(table)) {
+  if (!stated.empty() && !IsDoubt(stated)) return stated;
+  if (TableIdOf(table)) {
     const char* facts = EntityNamedAs(table, column);
-    // A level may only be named as another table's entity. `share` has checked a table's names.
     if (facts == nullptr) return "";
-    return IsShared(table) || strcmp(facts, get_rel_name(table)) == 0 ||
-                   schema::IdInKey(KeyOf(table, column)) == kEntityColumn
-               ? facts
-               : kMaybeIds;
+    if (IsDerived(table)) return kMixedIds;  // It has ids only in its entity's column.
+    // A level may only be named as another table's entity.
+    return strcmp(facts, get_rel_name(table)) == 0 ? facts : kMaybeIds;
   }
   const Label by_keys = LabelByKeys(table, column);
   if (IsTableLabel(by_keys) || (stated.empty() && !by_keys.empty())) return by_keys;
@@ -311,7 +324,7 @@ Vector<AttrNumber> ColumnsOfIds(Oid table) {
   Vector<AttrNumber> columns = ColumnsOf(table);
   std::erase_if(columns, [&](AttrNumber column) {
     const Label label = StatedLabel(table, column);
-    return !IsTableLabel(label) && label != kMaybeIds &&
+    return !IsTableLabel(label) && !IsDoubt(label) &&
            (!label.empty() || EntityNamedAs(table, column) == nullptr);
   });
   return columns;
@@ -319,7 +332,10 @@ Vector<AttrNumber> ColumnsOfIds(Oid table) {
 
 IdTrace TraceOfOwnColumn(Oid table, AttrNumber column) {
   const Label label = LabelOf(table, column);
-  if (IsTableLabel(label)) return {.kind = IdTrace::kId, .table = label.data()};
+  if (const Label facts = TableIn(label); !facts.empty())
+    return {.kind = IdTrace::kId, .is_doubted = IsDoubt(label), .table = facts.data()};
+  if (label == kMixedIds)
+    return {.kind = IdTrace::kId, .other = IdTrace::kFigure, .is_doubted = true};
   if (label == kHiddenIds) return {.kind = IdTrace::kGathered};
   if (label == kFromIds) {
     const Vector<AttrNumber> ids = ColumnsOfIds(table);
@@ -335,12 +351,9 @@ IdTrace TraceOfOwnColumn(Oid table, AttrNumber column) {
 
 IdTrace TraceOfColumn(Oid table, AttrNumber column) {
   if (!OidIsValid(table)) return {.is_doubted = true};
-  if (!has_subclass(table) || IsTableLabel(StoredLabel(table, column)))
-    return TraceOfOwnColumn(table, column);
+  if (!has_subclass(table)) return TraceOfOwnColumn(table, column);
   IdTrace all;
-  for (const auto& heir : WithHeirs(table, column)) {
-    if (HasValues(heir)) all.Add(TraceOfOwnColumn(heir.first, heir.second));
-  }
+  for (const auto [heir, own] : WithHeirs(table, column)) all.Add(TraceOfOwnColumn(heir, own));
   return all;
 }
 
@@ -354,26 +367,25 @@ void SetNote(std::pair<Oid, AttrNumber> column, Label label) {
 
 void Note(Oid table, AttrNumber column, Label label) {
   if (label.empty()) return;
-  for (const auto& heir : WithHeirs(table, column)) {
-    const auto old = noted.find(heir);
-    SetNote(heir, Joined(old != noted.end() ? pstrdup(old->second.c_str()) : "", label));
-  }
+  const auto old = noted.find({table, column});
+  SetNote({table, column}, Joined(old != noted.end() ? pstrdup(old->second.c_str()) : "", label));
 }
 
 // For a column that is about to lose its ids. What was computed from them can't go with its row.
 void NoteLossOfIds(Oid table, AttrNumber lost) {
-  if (!std::ranges::contains(ColumnsOfIds(table), lost)) return;
-  for (const AttrNumber column : ColumnsOf(table)) {
-    if (StatedLabel(table, column) == kFromIds) Note(table, column, kHiddenIds);
+  for (const auto [heir, own] : WithHeirs(table, lost)) {
+    if (!std::ranges::contains(ColumnsOfIds(heir), own)) continue;
+    for (const AttrNumber column : ColumnsOf(heir)) {
+      if (StatedLabel(heir, column) == kFromIds) Note(heir, column, kHiddenIds);
+    }
   }
 }
 
 // `target` is the entry whose own rows they change, if any.
-Vector<std::pair<Label, IdTrace>> LabelsOf(const IdTracer& tracer, const List* entries,
-                                           const RangeTblEntry* target) {
+Vector<Values> ValuesOf(const IdTracer& tracer, const List* entries, const RangeTblEntry* target) {
   Vector<IdTrace> traces;
   for (Node* entry : Each(entries)) traces.push_back(tracer.Of(entry));
-  Vector<std::pair<Label, IdTrace>> labels;
+  Vector<Values> all;
   for (const IdTrace& trace : traces) {
     const void* source = trace.origin.source;
     const bool is_beside_ids =
@@ -381,41 +393,48 @@ Vector<std::pair<Label, IdTrace>> LabelsOf(const IdTracer& tracer, const List* e
         (source == target || std::ranges::any_of(traces, [&](const IdTrace& other) {
            return other.kind == IdTrace::kId && other.origin == trace.origin;
          }));
-    labels.emplace_back(LabelFor(trace, is_beside_ids), trace);
+    all.emplace_back(LabelFor(trace, is_beside_ids), trace);
   }
-  return labels;
+  return all;
 }
 
-// A column is one of ids only while it has nothing else. Inserted constants count as ids.
-void NoteWrite(Oid table, AttrNumber column, bool takes_constants, Label label,
-               const IdTrace& trace) {
-  const bool is_foreign = trace.other >= (takes_constants ? IdTrace::kUnknown : IdTrace::kTyped) ||
-                          trace.is_doubted || trace.kind == IdTrace::kComputed;
-  if (label.empty() && !is_foreign) return;
-  for (const auto& heir : WithHeirs(table, column)) {
-    const bool is_mixed = IsTableLabel(LabelOf(heir.first, heir.second))
-                              ? is_foreign
-                              : label != kMixed && IsTableLabel(label) && HasValues(heir);
-    if (is_mixed) Note(table, column, kMixed);
+// A column of ids stays one while it is given nothing else. Inserted constants count as ids.
+void NoteWrite(Oid table, AttrNumber column, bool takes_constants, const Values& values) {
+  const auto& [label, trace] = values;
+  const bool is_figure = trace.other == IdTrace::kFigure;
+  const bool is_computed = trace.kind == IdTrace::kComputed;
+  if (label.empty() && trace.other < (takes_constants ? IdTrace::kUnknown : IdTrace::kTyped))
+    return;
+  for (const auto [heir, own] : WithHeirs(table, column)) {
+    const Label old = LabelOf(heir, own);
+    if (IsTableLabel(old) && IsTableLabel(label) && AreOfOneEntity(old, label)) continue;
+    const bool is_mixed = TableIn(old).empty() ? is_figure && !is_computed && !TableIdOf(heir) &&
+                                                     EntityNamedAs(heir, own) != nullptr
+                                               : is_figure || is_computed;
+    if (is_mixed && old != kNoIds) Note(heir, own, kMixedIds);
+    if (IsTableLabel(old)) Note(heir, own, Doubted(old));
+    Note(heir, own, Doubted(label));
   }
-  Note(table, column, label);
 }
 
-// For a table that is about to get new rows, or new versions of them.
-void NoteTriggers(Oid table) {
+// For a table that is about to get new rows, or new versions of them: what no plan shows.
+void NoteTriggersAndGenerated(Oid table) {
   Relation relation = table_open(table, AccessShareLock);
-  if (relation->trigdesc != nullptr || relation->rd_rel->relhassubclass) {
-    for (const AttrNumber column : ColumnsOf(table)) {
-      if (!IsTableLabel(LabelOf(table, column))) continue;
-      for (const auto [heir, own] : WithHeirs(table, column)) {
-        Relation other = try_table_open(heir, AccessShareLock);
-        if (other == nullptr) continue;
-        if (IsSetByTrigger(other, get_attname(heir, own, false))) Note(table, column, kMixed);
-        table_close(other, AccessShareLock);
-      }
+  const bool has_triggers = relation->trigdesc != nullptr || relation->rd_rel->relhassubclass;
+  table_close(relation, AccessShareLock);
+  for (const AttrNumber column : ColumnsOf(table)) {
+    const bool is_generated = AttributeOf(table, column).attgenerated != '\0';
+    if (!has_triggers && !is_generated) continue;
+    for (const auto [heir, own] : WithHeirs(table, column)) {
+      const Label old = LabelOf(heir, own);
+      Relation other = IsTableLabel(old) ? try_table_open(heir, AccessShareLock) : nullptr;
+      if (other == nullptr) continue;
+      if (IsSetByTrigger(other, get_attname(heir, own, false))) Note(heir, own, Doubted(old));
+      table_close(other, AccessShareLock);
+      const Label implied = is_generated ? ImpliedLabel(heir, own) : "";
+      if (IsDoubt(implied) && implied != kMaybeIds) Note(heir, own, implied);
     }
   }
-  table_close(relation, AccessShareLock);
 }
 
 void NoteWrites(const Query& query, const IdTracer& tracer) {
@@ -429,26 +448,27 @@ void NoteWrites(const Query& query, const IdTracer& tracer) {
   if (target->relkind == RELKIND_MATVIEW) return;
   const auto note = [&](const List* entries, CmdType command) {
     for (const auto& [entry, found] :
-         std::views::zip(Each<TargetEntry>(entries), LabelsOf(tracer, entries, target))) {
+         std::views::zip(Each<TargetEntry>(entries), ValuesOf(tracer, entries, target))) {
       if (command == CMD_UPDATE) NoteLossOfIds(target->relid, entry->resno);
-      NoteWrite(target->relid, entry->resno, command == CMD_INSERT, found.first, found.second);
+      NoteWrite(target->relid, entry->resno, command == CMD_INSERT, found);
     }
   };
   note(query.targetList, query.commandType);
   if (query.onConflict != nullptr) note(query.onConflict->onConflictSet, CMD_UPDATE);
   for (const auto* action : Each<MergeAction>(query.mergeActionList))
     note(action->targetList, action->commandType);
-  if (query.commandType != CMD_DELETE) NoteTriggers(target->relid);
+  if (query.commandType != CMD_DELETE) NoteTriggersAndGenerated(target->relid);
 }
 
 // The query, with its views expanded, is the first that the statement plans.
 void NoteOutputs(const Query& query, const IdTracer& tracer) {
-  if (outputs == nullptr || outputs->labels) return;
-  const auto found = LabelsOf(tracer, query.targetList, nullptr);
-  outputs->labels = InContext(outputs->memory, [&] {
-    Vector<Label> labels;
-    for (const Label label : found | std::views::keys) labels.emplace_back(pstrdup(label.data()));
-    return labels;
+  if (outputs == nullptr || outputs->columns) return;
+  const Vector<Values> found = ValuesOf(tracer, query.targetList, nullptr);
+  outputs->columns = InContext(outputs->memory, [&] {
+    Vector<Values> kept;
+    for (const auto& [label, trace] : found)
+      kept.push_back({pstrdup(label.data()), {.kind = trace.kind, .other = trace.other}});
+    return kept;
   });
 }
 
@@ -509,7 +529,7 @@ void NoteNewType(Oid table, const AlterTableCmd& command) {
   const Label label = LabelFor(
       trace, /*is_beside_ids=*/trace.origin.column != column || LabelOf(table, column) == kFromIds);
   if (label != LabelOf(table, column))
-    NoteWrite(table, column, /*takes_constants=*/false, label, trace);
+    NoteWrite(table, column, /*takes_constants=*/false, {label, trace});
 }
 
 // What a table's definition implies must outlast a change of it.
@@ -549,10 +569,10 @@ void NoteCopy(const CopyStmt& copy) {
         copy.attlist == NIL || list_member(copy.attlist, makeString(NameStr(attribute.attname)));
     if (attribute.attgenerated != '\0' || (is_read && !has_marker)) continue;
     const IdTrace trace = tracer.Of(build_column_default(table, column));
-    NoteWrite(oid, column, /*takes_constants=*/false, LabelFor(trace, true), trace);
+    NoteWrite(oid, column, /*takes_constants=*/false, {LabelFor(trace, true), trace});
   }
   table_close(table, NoLock);
-  NoteTriggers(oid);
+  NoteTriggersAndGenerated(oid);
 }
 
 RangeVar* FilledBy(Node* statement) {
@@ -600,18 +620,20 @@ void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
   }
   PG_END_TRY();
   const bool refreshes = IsA(plan->utilityStmt, RefreshMatViewStmt);
-  if (!own->labels || (!refreshes && std::ranges::all_of(*own->labels, &Label::empty))) return;
+  if (!own->columns) return;
   // A temporary table or one of another schema may hide the one that was made.
   const Oid table = refreshes
                         ? RangeVarGetRelid(filled, NoLock, /*missing_ok=*/true)
                         : get_relname_relid(filled->relname, RangeVarGetCreationNamespace(filled));
+  if (!OidIsValid(table) || IsDerived(table)) return;
   Entered([&] {
-    for (const auto [at, label] : std::views::enumerate(*own->labels)) {
+    for (const auto& [at, values] : std::views::enumerate(*own->columns)) {
       const auto column = static_cast<AttrNumber>(at + 1);
-      // What it reads may have been redefined.
-      if (refreshes && !IsTableLabel(label) && IsTableLabel(StatedLabel(table, column)))
-        Note(table, column, kMixed);
-      Note(table, column, label);
+      if (IsTableLabel(values.label)) {
+        Note(table, column, values.label);
+      } else {  // What a materialized view reads may have been redefined.
+        NoteWrite(table, column, /*takes_constants=*/false, values);
+      }
     }
   });
 }
@@ -620,7 +642,15 @@ void CheckLabel(const ObjectAddress* object, const char* label) {
   if (object->classId != RelationRelationId || object->objectSubId <= 0)
     Raise(ERRCODE_WRONG_OBJECT_TYPE, "only a column can be labelled as holding ids");
   Entered([&] { SetNote({object->objectId, object->objectSubId}, ""); });
-  if (label == nullptr || (*label != '\0' && !IsTableLabel(label)) || IsGatewaysOwn()) return;
+  CacheInvalidateRelcacheByRelid(object->objectId);  // See Store.
+  if (label == nullptr || IsGatewaysOwn()) return;
+  if (get_rel_relkind(object->objectId) == RELKIND_PARTITIONED_TABLE) {
+    Entered([&] {
+      SettleDoubt(object->objectId, get_attname(object->objectId, object->objectSubId, false),
+                  label);
+    });
+  }
+  if (*label != '\0' && !IsTableLabel(label)) return;
   Entered(Snapshot::Look);
   const auto is_it = [&](const auto& table) {
     return table->name() == label && !table->entity().empty() &&
@@ -648,41 +678,69 @@ IdTracer TracerOf(const Query& query) { return {query, TraceOfColumn}; }
 bool IsToBeDoubted(Oid table) {
   return std::ranges::any_of(ColumnsOf(table), [&](AttrNumber column) {
     const auto note = noted.find({table, column});
-    return note != noted.end() && (note->second == kMixed || note->second == kMaybeIds);
+    return note != noted.end() && IsDoubt(note->second);
   });
 }
 
 void KeepIdColumns(Oid table) {
   for (const AttrNumber column : ColumnsOf(table)) {
-    const Label label = LabelOf(table, column);
-    if (label != StatedLabel(table, column) && label != kNoIds) Note(table, column, label);
+    for (const auto [heir, own] : WithHeirs(table, column)) {
+      const Label label = LabelOf(heir, own);
+      if (StatedLabel(heir, own).empty() && label != kNoIds) Note(heir, own, label);
+    }
+  }
+}
+
+void CheckSharedAs(Oid table, const char* column, const char* facts, bool is_by_name) {
+  const IdTrace trace = TraceOfColumn(table, get_attnum(table, column));
+  const bool is_mixed = trace.other == IdTrace::kFigure;
+  const char* known = trace.table != nullptr ? trace.table : "TABLE";
+  if (!is_by_name && facts == nullptr && trace.kind == IdTrace::kId &&
+      (trace.table != nullptr || is_mixed)) {
+    Raise(ERRCODE_FEATURE_NOT_SUPPORTED,
+          psprintf("%s has been given participants' ids, and ids leaves it out", column),
+          psprintf(R"(Add "%s": "%s" to ids, or label the column 'no ids'.)", column, known));
+  }
+  if (is_by_name && facts != nullptr &&
+      (is_mixed || trace.kind > IdTrace::kId ||
+       (trace.table != nullptr && !AreOfOneEntity(trace.table, facts)))) {
+    Raise(
+        ERRCODE_FEATURE_NOT_SUPPORTED,
+        psprintf("%s is named as the entity of %s, but has been given other values", column, facts),
+        psprintf(R"(Rename it, or call shellcube.share with ids => '{"%s": "%s"}'.)", column,
+                 known));
   }
 }
 
 void SettleDoubt(Oid table, const char* column, const char* facts) {
-  const AttrNumber number = get_attnum(table, column);
-  if (!RELKIND_HAS_TABLE_AM(get_rel_relkind(table)) || LabelOf(table, number) != kMaybeIds) return;
-  LockRelationOid(table, ShareUpdateExclusiveLock);
-  SetNote({table, number}, "");
-  const ObjectAddress address = AddressOf(table, number);
-  SetSecurityLabel(&address, kProvider, facts);
-  CommandCounterIncrement();
-  NoteDefinitionsChanged();
+  for (const auto [heir, own] : WithHeirs(table, get_attnum(table, column))) {
+    if (!RELKIND_HAS_TABLE_AM(get_rel_relkind(heir)) || !IsDoubt(LabelOf(heir, own)) ||
+        !object_ownercheck(RelationRelationId, heir, GetUserId()))
+      continue;
+    LockRelationOid(heir, ShareUpdateExclusiveLock);
+    SetNote({heir, own}, "");
+    Store(heir, own, facts);
+    NoteDefinitionsChanged();
+  }
 }
 
 bool LabelIdColumns(Oid table) {
   if (IsGatewaysOwn()) return false;
   bool is_any_new = false;
   for (const AttrNumber column : ColumnsOf(table)) {
-    const Label label = LabelOf(table, column);
+    Label label = LabelOf(table, column);
+    if (label != StoredLabel(table, column)) {
+      // Another commit may be changing it too.
+      LockDatabaseObject(SecLabelRelationId, table, 0, ExclusiveLock);
+      label = LabelOf(table, column);
+    }
     // Kept, it would overrule what another session says later.
     if (label != kHiddenIds) SetNote({table, column}, "");
     if (label == StoredLabel(table, column)) continue;
-    const ObjectAddress address = AddressOf(table, column);
-    SetSecurityLabel(&address, kProvider, label.data());
-    CommandCounterIncrement();
+    Store(table, column, label);
     is_any_new = true;
-    if (label != kMaybeIds) continue;
+    if (!IsDoubt(label)) continue;
+    const ObjectAddress address = AddressOf(table, column);
     const char* name = getObjectIdentity(&address, /*missing_ok=*/false);
     ereport(
         NOTICE, errmsg("column %s may hold participants' ids", name),

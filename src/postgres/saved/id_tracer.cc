@@ -100,13 +100,17 @@ bool MayHoldIds(Oid type) {
 
 bool AreOfOneEntity(std::string_view table, std::string_view other) {
   if (table == other) return true;
-  const auto entity = [](std::string_view name) -> std::string_view {
+  const auto entity = [](std::string_view name) -> const pb::ColumnSchema& {
     const FactTables& tables = *Snapshot::Latest().tables;
     const auto found = std::ranges::find(tables, name, &FactTable::name);
-    return found != tables.end() ? std::string_view((*found)->entity()) : "";
+    return found != tables.end() ? (*found)->description().schema().entity()
+                                 : pb::ColumnSchema::default_instance();
   };
   if (!Snapshot::Latest().tables) Snapshot::Look();
-  return !entity(table).empty() && entity(table) == entity(other);
+  const pb::ColumnSchema& a = entity(table);
+  const pb::ColumnSchema& b = entity(other);
+  return !a.name().empty() && a.name() == b.name() &&
+         (a.type() == pb::TYPE_TEXT) == (b.type() == pb::TYPE_TEXT);
 }
 
 void IdTrace::Add(const IdTrace& more) {

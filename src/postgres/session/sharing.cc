@@ -193,13 +193,17 @@ pb::SharingRequest& NewRequest(pb::BackendRequest& request, const char* name, co
 }
 
 // A fact table whose ids the column holds, or null.
-const char* FactsBehind(const pb::Shared& shared, const std::string& column) {
+const char* FactsBehind(const pb::Shared& shared, const pb::Shared::Column& column) {
   if (shared.has_ids()) {
-    const auto found = std::ranges::find(shared.ids().columns(), column, &pb::IdColumn::name);
+    const auto found =
+        std::ranges::find(shared.ids().columns(), column.name(), &pb::IdColumn::name);
     return found != shared.ids().columns().end() ? found->tables(0).c_str() : nullptr;
   }
+  const bool is_text = column.type().starts_with("text") || column.type().starts_with("character");
   for (const auto& table : StatementSnapshot().tables()) {
-    if (table->entity() == column && !table->description().has_derived())
+    const pb::PinnedTable& facts = table->description();
+    if (table->entity() == column.name() && !facts.has_derived() &&
+        (facts.schema().entity().type() == pb::TYPE_TEXT) == is_text)
       return table->name().c_str();
   }
   return nullptr;
@@ -210,7 +214,7 @@ const char* Summary(const pb::SharingRequest& request, std::uint64_t rows) {
   const char* names = nullptr;
   for (const pb::Shared::Column& column : request.shared().columns()) {
     const char* name = column.name().c_str();
-    if (FactsBehind(request.shared(), column.name()) != nullptr)
+    if (FactsBehind(request.shared(), column) != nullptr)
       names = names == nullptr ? name : psprintf("%s or %s", names, name);
   }
   return names == nullptr
@@ -235,7 +239,7 @@ int UseStandardSpelling() {
   return level;
 }
 
-const char* Share(Oid relation, const char* group, std::optional<Datum> ids, IdsTaker take_ids) {
+const char* Share(Oid relation, const char* group, std::optional<Datum> ids, IdLabels labels) {
   if (!object_ownercheck(RelationRelationId, relation, GetUserId()))
     aclcheck_error(ACLCHECK_NOT_OWNER, OBJECT_TABLE, get_rel_name(relation));
   Relation source = table_open(relation, AccessShareLock);
@@ -254,13 +258,15 @@ const char* Share(Oid relation, const char* group, std::optional<Datum> ids, Ids
   } else {
     if (ids) ReadIds(DatumGetJsonbP(*ids), *sharing.mutable_shared()->mutable_ids());
     rows = ReadRows(source, request);
+    for (const pb::Shared::Column& column : sharing.shared().columns())
+      labels.check(relation, column.name().c_str(), FactsBehind(sharing.shared(), column), !ids);
   }
   AtEOXact_GUC(true, level);
   table_close(source, NoLock);
   AwaitSharedTable(group, name, Send(request).pin().access_serial());
   for (const pb::Shared::Column& column : sharing.shared().columns()) {
-    if (const char* facts = FactsBehind(sharing.shared(), column.name()))
-      take_ids(relation, column.name().c_str(), facts);
+    if (const char* facts = FactsBehind(sharing.shared(), column))
+      labels.settle(relation, column.name().c_str(), facts);
   }
   return psprintf("%s is %s", quote_qualified_identifier(group, name), Summary(sharing, rows));
 }

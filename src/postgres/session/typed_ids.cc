@@ -202,7 +202,8 @@ class Origins {
       const ObjectAddress address{RelationRelationId, entry.relid, column};
       const char* label = GetSecurityLabel(&address, "shellcube");
       for (const auto& facts : *Snapshot::Latest().tables) {
-        if (label != nullptr && facts->name() == label) AddTable(facts->description().schema());
+        if (label != nullptr && facts->name() == cluster::TableIn(label))
+          AddTable(facts->description().schema());
       }
       return AddByName(label != nullptr && label == cluster::kNoIds
                            ? ""
