@@ -96,6 +96,16 @@ Status WritePart(SchemaFiles& files, const pb::SharedRows& rows, pb::SavedPart& 
   return files.Write(PackPart(rows, RandomId(), kCompression), part);
 }
 
+std::uint64_t StepOfGeneration(const pb::SharedRows& rows, bool is_removal) {
+  std::uint64_t sum = 0;
+  std::string bytes;
+  for (const pb::SharedRows::Row& row : rows.rows()) {
+    SC_CHECK(row.SerializeToString(&bytes));
+    sum += Checksum(bytes);
+  }
+  return is_removal ? -sum : sum;
+}
+
 Status JoinParts(SchemaFiles& files, pb::SavedObject& table) {
   auto& parts = *table.mutable_parts();
   std::array<std::uint64_t, 2> rows{};

@@ -14,6 +14,10 @@ Result<PartRows> ReadPart(SchemaFiles& files, const pb::SavedObject& table,
                           const pb::SavedPart& part);
 Status WritePart(SchemaFiles& files, const pb::SharedRows& rows, pb::SavedPart& part);
 
+// What appending those rows adds to a table's generation. So a copy is of the cluster's history
+// only if the rows beyond its place lead from its generation to the cluster's.
+std::uint64_t StepOfGeneration(const pb::SharedRows& rows, bool is_removal);
+
 // Keeps its parts few. It begins a new generation if it has to cancel removals.
 Status JoinParts(SchemaFiles& files, pb::SavedObject& table);
 

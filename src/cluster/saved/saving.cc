@@ -154,6 +154,7 @@ class Saving::Attempt {
     // A column may just have been labelled, or named as an entity.
     const int first = edit.object().has_definition() ? 0 : object.parts_size();
     for (const pb::SavedPart& part : sent.parts[object.key()]) *object.add_parts() = part;
+    object.set_generation(object.generation() + sent.steps[object.key()]);
     const bool has_lost_rows =
         SC_TRY(DeleteWithdrawn(*sent.files, state_, withdrawn_, object, first));
     const bool had_doubts = !object.doubts().empty();
@@ -276,6 +277,7 @@ Status Saving::Keep(const pb::SaveRequest::Part& part) {
   pb::SavedPart& stored = sent.parts[part.key()].emplace_back();
   stored.set_is_removal(part.is_removal());
   SC_TRY(WritePart(*sent.files, part.rows(), stored));
+  sent.steps[part.key()] += StepOfGeneration(part.rows(), part.is_removal());
   if (!part.is_removal()) sent.bytes += stored.plain_bytes();
   const std::uint64_t quota = QuotaOf(state, part.token());
   return sent.bytes > quota ? OverQuota(quota) : Status();

@@ -42,6 +42,7 @@ class Saving {
   struct Sent {
     std::unique_ptr<SchemaFiles> files;
     std::map<std::string, std::vector<pb::SavedPart>> parts;  // By key.
+    std::map<std::string, std::uint64_t> steps;               // Their StepOfGeneration.
     std::uint64_t bytes = 0;
   };
 

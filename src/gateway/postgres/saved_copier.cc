@@ -228,6 +228,22 @@ Status SavedCopier::Make() {
   return Apply(IsGrant);
 }
 
+Status SavedCopier::ForEachPartAfter(
+    std::uint64_t place, absl::FunctionRef<Status(const pb::SharedRows&, bool is_removal)> visit) {
+  std::optional<cluster::SchemaFiles> files;
+  for (const pb::SavedPart& part : object_->parts()) {
+    const std::uint64_t skipped = std::min(place, part.rows());
+    place -= skipped;
+    if (skipped == part.rows()) continue;
+    if (!files)
+      files.emplace(context_->network, context_->state, cluster::TokenInKey(object_->key()));
+    const cluster::PartRows rows = SC_TRY(cluster::ReadPart(*files, *object_, part));
+    rows->mutable_rows()->DeleteSubrange(0, static_cast<int>(skipped));
+    SC_TRY(visit(*rows, part.is_removal()));
+  }
+  return {};
+}
+
 Status SavedCopier::Fill(bool is_new) {
   for (const std::string& counter : object_->counters())
     SC_TRY(RunAs(object_->definition().owner(), counter));
@@ -236,7 +252,15 @@ Status SavedCopier::Fill(bool is_new) {
     return Call("copy_rows", std::format("{}, {}", local_->oid(), copy_.object));
   PostgresSession& session = context_->transaction.session();
   std::uint64_t held = copy_.progress.place();
-  if (is_new || copy_.progress.generation() != object_->generation()) {
+  // The cluster may have rewritten its parts, or gone over to another history.
+  std::uint64_t generation = copy_.progress.generation();
+  if (!is_new) {
+    SC_TRY(ForEachPartAfter(held, [&](const pb::SharedRows& rows, bool is_removal) {
+      generation += cluster::StepOfGeneration(rows, is_removal);
+      return Status();
+    }));
+  }
+  if (is_new || generation != object_->generation()) {
     held = 0;
     SC_TRY(Call("clear_rows", copy_.object));
     if (!is_new && !object_->ids().columns().empty()) {
@@ -244,19 +268,9 @@ Status SavedCopier::Fill(bool is_new) {
         SC_TRY(Ask(DeletingStatistics(session, table[0])));
     }
   }
-  std::optional<cluster::SchemaFiles> files;
-  for (const pb::SavedPart& part : object_->parts()) {
-    const std::uint64_t skipped = std::min(held, part.rows());
-    held -= skipped;
-    if (skipped == part.rows()) continue;
-    if (!files)
-      files.emplace(context_->network, context_->state, cluster::TokenInKey(object_->key()));
-    const cluster::PartRows rows = SC_TRY(cluster::ReadPart(*files, *object_, part));
-    rows->mutable_rows()->DeleteSubrange(0, static_cast<int>(skipped));
-    SC_TRY(Call("change_rows",
-                std::format("{}, {}, {}", copy_.object, Bytea(*rows), part.is_removal())));
-  }
-  return {};
+  return ForEachPartAfter(held, [&](const pb::SharedRows& rows, bool is_removal) {
+    return Call("change_rows", std::format("{}, {}, {}", copy_.object, Bytea(rows), is_removal));
+  });
 }
 
 Status SavedCopier::ClearSettings() {

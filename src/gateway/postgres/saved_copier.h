@@ -70,6 +70,8 @@ class SavedCopier {
   Result<std::string> Define(const std::string& sql);
   Result<bool> MakeStandIn(const pb::SavedSource& source);
   Status Add(const std::string& sql, const std::string& otherwise = {});
+  Status ForEachPartAfter(std::uint64_t place,
+                          absl::FunctionRef<Status(const pb::SharedRows&, bool is_removal)> visit);
   Status Fill(bool is_new);
   Status Apply(absl::FunctionRef<bool(const pb::SavedSetting&)> is_wanted);
   Status ClearSettings();
