@@ -10,6 +10,7 @@
 
 #include "cluster/saved/derived_ties.h"
 #include "cluster/saved/saved_rows.h"
+#include "cluster/snapshot.h"
 #include "gateway/postgres/foreign_tables.h"
 #include "gateway/postgres/shared_rows.h"
 #include "gateway/set_aside_name.h"
@@ -31,10 +32,10 @@ constexpr std::string_view kNameOfDerived = R"(
   SELECT relname FROM pg_foreign_table JOIN pg_class ON oid = ftrelid
   WHERE 'shellcube_id={}' = ANY (ftoptions) AND relname = {})";
 
-// It is then as any earlier foreign table: see foreign_tables.h.
+// It is then as any earlier or dropped foreign table: see foreign_tables.h and set_aside.h.
 constexpr std::string_view kMovingAside = R"(
   SELECT format('ALTER TABLE %s RENAME TO %2$I; ALTER TABLE %3$I.%2$I SET SCHEMA %4$I', oid::regclass,
-    format('%s (earlier, %s)', CASE WHEN octet_length({0}) <= 40 THEN {0} END, oid),
+    format('%s ({2}, %s)', CASE WHEN octet_length({0}) <= 40 THEN {0} END, oid),
     'shellcube sources', 'shellcube private')
   FROM pg_class WHERE oid = {1}::regclass)";
 
@@ -153,43 +154,52 @@ Result<std::string> SavedCopier::RunAs(const std::string& token, const std::stri
   return made;
 }
 
-// Says whether one was needed.
-Result<bool> SavedCopier::MakeStandIn(const pb::SavedSource& source) {
+// Gives the word for what it stands for, or null if none was needed.
+Result<const char*> SavedCopier::MakeStandIn(const pb::SavedSource& source) {
   PostgresSession& session = context_->transaction.session();
   const auto present = SC_TRY(session.Run(
       std::format(kPresentColumns, session.Literal(TableName(session, source.table())))));
-  if (present.empty())
-    return Fail(code::kNotFound, std::format("the table {} has been dropped", source.table()));
+  const bool is_dropped = cluster::FindTable(context_->state, source.table()) == nullptr &&
+                          (local_ == nullptr || present.empty());
+  if (present.empty() && !is_dropped)
+    return Fail(code::kNotFound, std::format("the table {} isn't here yet", source.table()));
   const auto is_same = [](const auto& pair) {
     const auto& [row, column] = pair;
     return row[1] == column.name() && row[2] == column.type() && row[3] == column.key();
   };
-  if (source.name() == source.table() && std::ssize(present) >= source.columns_size() &&
+  if (!is_dropped && source.name() == source.table() &&
+      std::ssize(present) >= source.columns_size() &&
       std::ranges::all_of(std::views::zip(present, source.columns()), is_same))
-    return false;
+    return nullptr;
   const auto define = [&](std::string* out, const pb::SavedSource::Column& column) {
     *out += std::format("{} {} OPTIONS (shellcube_id {})", session.Name(column.name()),
                         column.type(), session.Literal(column.key()));
   };
+  const std::string options = is_dropped ? "'0'"  // No table has that id.
+                                         : std::format("{}, {} {}", session.Literal(present[0][0]),
+                                                       kSuccessor, session.Literal(source.table()));
   SC_TRY(Ask(std::format(
-      R"(CREATE FOREIGN TABLE "shellcube sources".{} ({}) SERVER shellcube OPTIONS (shellcube_id {}, {} {}))",
-      session.Name(source.name()), absl::StrJoin(source.columns(), ", ", define),
-      session.Literal(present[0][0]), kSuccessor, session.Literal(source.table()))));
-  return true;
+      R"(CREATE FOREIGN TABLE "shellcube sources".{} ({}) SERVER shellcube OPTIONS (shellcube_id {}))",
+      session.Name(source.name()), absl::StrJoin(source.columns(), ", ", define), options)));
+  if (!is_dropped) return "earlier";
+  // Its readers are to hear that it has been dropped.
+  SC_TRY(Ask(std::format(R"(GRANT SELECT ON "shellcube sources".{} TO PUBLIC)",
+                         session.Name(source.name()))));
+  return "dropped";
 }
 
 // Its text means the fact tables' columns as they were when it was written.
 Result<std::string> SavedCopier::Define(const std::string& sql) {
   const PostgresSession& session = context_->transaction.session();
-  std::vector<const pb::SavedSource*> stood_in;
+  std::vector<std::pair<const pb::SavedSource*, const char*>> stood_in;
   for (const pb::SavedSource& source : object_->definition().sources()) {
-    if (SC_TRY(MakeStandIn(source))) stood_in.push_back(&source);
+    if (const char* word = SC_TRY(MakeStandIn(source))) stood_in.emplace_back(&source, word);
   }
   std::string made = SC_TRY(RunAs(object_->definition().owner(), sql));
-  for (const pb::SavedSource* source : stood_in) {
+  for (const auto& [source, word] : stood_in) {
     const std::string name = R"("shellcube sources".)" + session.Name(source->name());
-    SC_TRY(Ask(SC_TRY(
-        Ask(std::format(kMovingAside, session.Literal(source->table()), session.Literal(name))))));
+    SC_TRY(Ask(SC_TRY(Ask(std::format(kMovingAside, session.Literal(source->table()),
+                                      session.Literal(name), word)))));
   }
   return made;
 }

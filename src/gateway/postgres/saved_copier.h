@@ -68,7 +68,10 @@ class SavedCopier {
   [[nodiscard]] const std::string* RoleWith(const std::string& token, bool may_be_removed) const;
   Result<std::string> RunAs(const std::string& token, const std::string& sql);
   Result<std::string> Define(const std::string& sql);
-  Result<bool> MakeStandIn(const pb::SavedSource& source);
+  Result<std::string> RunWithRightsLent(const std::string& token, const std::string& role,
+                                        const std::string& sql);
+  Result<const char*> MakeStandIn(const pb::SavedSource& source);
+  Status FindOrMakeSchema();
   Status Add(const std::string& sql, const std::string& otherwise = {});
   Status ForEachPartAfter(std::uint64_t place,
                           absl::FunctionRef<Status(const pb::SharedRows&, bool is_removal)> visit);
