@@ -53,7 +53,9 @@ CREATE TABLE "shellcube private".saved (
   shape text, problem text, has_ids boolean NOT NULL, id bigint NOT NULL,
   was text,  -- The last key of a former, which is kept only for something local that depends on it.
   members jsonb,  -- Their ids, by their numbers here.
-  lacks text,  -- A 1 for each of its additions and foreign keys that couldn't be made.
+  -- A 1 for each of its additions and foreign keys that couldn't be made. Then, each between
+  -- newlines, the keys of the parents that are without it.
+  lacks text,
   settings bigint NOT NULL, generation bigint NOT NULL, place bigint NOT NULL);
 CREATE INDEX saved_by_hash ON "shellcube private".saved (hash);
 CREATE INDEX ON "shellcube private".saved (token);

@@ -376,6 +376,24 @@ Status SavedCopier::NoteFailure(const Error& error) {
   return Note(progress);
 }
 
+// The keys of the tables whose rows should include its own, and don't here. Each is between
+// newlines.
+std::string SavedCopier::ParentsLacked() const {
+  std::string keys;
+  const std::string own = QualifiedNameIn(object_->key());
+  for (const auto [at, sql] : std::views::enumerate(object_->definition().additions())) {
+    if (!copy_.object.empty() && copy_.lacks.at(at) != '1') continue;
+    for (const std::string& key : object_->needs()) {
+      if (!key.starts_with("relation ")) continue;
+      const std::string other = QualifiedNameIn(key);
+      if (sql.starts_with(std::format("ALTER TABLE {} ATTACH PARTITION ", other)) ||
+          sql == std::format("ALTER TABLE {} INHERIT {}", own, other))
+        keys += std::format("\n{}\n", key);
+    }
+  }
+  return keys;
+}
+
 Status SavedCopier::Note(const pb::SavedProgress& progress) {
   if (local_ != nullptr) return {};
   const PostgresSession& session = context_->transaction.session();
@@ -384,7 +402,7 @@ Status SavedCopier::Note(const pb::SavedProgress& progress) {
               std::format("{}, {}, {}, {}, {}, {}, {}", session.Literal(object_->key()),
                           is_here ? Catalog() : "0", is_here ? copy_.object : "0", Bytea(progress),
                           context_->state.version(), session.Literal(problem_),
-                          session.Literal(problem_.empty() ? "" : copy_.lacks)));
+                          session.Literal(problem_.empty() ? "" : copy_.lacks + ParentsLacked())));
 }
 
 }  // namespace shellcube::gateway

@@ -14,7 +14,7 @@ struct SavedCopy {
   std::string object;  // Its OID. Empty if it isn't here.
   pb::SavedProgress progress;
   bool has_problem = false;
-  std::string lacks;  // A 1 for each of its additions and foreign keys that couldn't be made.
+  std::string lacks;  // As in the table "shellcube private".saved.
 };
 
 bool IsDuplicate(const Error& error);
@@ -79,6 +79,7 @@ class SavedCopier {
   Status Apply(absl::FunctionRef<bool(const pb::SavedSetting&)> is_wanted);
   Status ClearSettings();
   Status Note(const pb::SavedProgress& progress);
+  [[nodiscard]] std::string ParentsLacked() const;
   [[nodiscard]] std::string Catalog() const;
 
   const Context* context_;

@@ -94,6 +94,18 @@ void Await(Table& table, const Snapshot& epoch) {
     RaiseTableChanged(get_rel_name(relation));
 }
 
+void CheckAreWhole(const Vector<Table>& tables, ::Snapshot snapshot) {
+  Vector<const char*> keys;
+  for (const Table& table : tables) keys.push_back(table.known.key);
+  const auto missing = FindMissingChild(keys, snapshot);
+  if (!missing) return;
+  const auto name = [](const char* key) { return pnstrdup(key, strrchr(key, ' ') - key); };
+  Raise(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
+        psprintf("on this gateway, %s lacks the rows of %s", name(missing->second),
+                 name(missing->first)),
+        "The view shellcube.unmade says why. Mend that, or use another gateway.");
+}
+
 // Waits for the copies that are behind, so that a new snapshot would have them.
 Standing Look(Uses& uses, ::Snapshot snapshot, Snapshot& epoch) {
   epoch.PinVersion();
@@ -105,6 +117,7 @@ Standing Look(Uses& uses, ::Snapshot snapshot, Snapshot& epoch) {
     if (standing == Standing::kBehind) Await(table, epoch);
     all = std::max(all, standing);
   }
+  CheckAreWhole(uses.tables, snapshot);
   for (const Oid derived : uses.derived) {
     const pb::PinnedTable* table = Pinned(derived, epoch);
     if (table != nullptr && table->rows_since() > epoch.cluster_version())

@@ -28,6 +28,8 @@ enum Column : std::uint8_t {
   kHasIds,
   kId,
   kWas,
+  kMembers,
+  kLacks,
 };
 
 Oid Private(const char* relation) {
@@ -112,6 +114,26 @@ Vector<SavedRecord> SavedRecordsOfSchema(const char* token, ::Snapshot snapshot)
   ScanKeyInit(&key, kToken, BTEqualStrategyNumber, F_TEXTEQ, CStringGetTextDatum(token));
   ForEachRow("saved_token_idx", key, snapshot,
              [&](HeapTuple row, TupleDesc columns) { found.push_back(RecordIn(row, columns)); });
+  return found;
+}
+
+std::optional<std::pair<const char*, const char*>> FindMissingChild(
+    std::span<const char* const> keys, ::Snapshot snapshot) {
+  std::optional<std::pair<const char*, const char*>> found;
+  if (keys.empty()) return found;
+  ScanKeyData any;
+  ScanKeyInit(&any, kKey, BTGreaterEqualStrategyNumber, F_TEXT_GE, CStringGetTextDatum(""));
+  // It has only those with problems.
+  ForEachRow("saved_key_idx", any, snapshot, [&](HeapTuple row, TupleDesc columns) {
+    bool is_null = false;
+    const Datum value = heap_getattr(row, kLacks, columns, &is_null);
+    const char* lacks = is_null ? "" : TextDatumGetCString(value);
+    if (strchr(lacks, '\n') == nullptr) return;
+    for (const char* key : keys) {
+      if (strstr(lacks, psprintf("\n%s\n", key)) != nullptr)
+        found = {RecordIn(row, columns).key, key};
+    }
+  });
   return found;
 }
 

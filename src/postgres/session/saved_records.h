@@ -40,6 +40,11 @@ std::optional<SavedRecord> FindSavedRecord(const ObjectAddress& address,
 // All that belong to the schemas of a user or a group.
 Vector<SavedRecord> SavedRecordsOfSchema(const char* token, ::Snapshot snapshot);
 
+// The key of a partition or child that this gateway has been unable to give any of those tables,
+// and that table's. Nothing if they are all whole.
+std::optional<std::pair<const char*, const char*>> FindMissingChild(
+    std::span<const char* const> keys, ::Snapshot snapshot);
+
 // The version of the object's first change after `seen`, if all since were made on this gateway.
 // Requires: a snapshot that has `seen` is still in use.
 std::optional<std::uint64_t> NextLocalChange(const ObjectAddress& address,
