@@ -83,7 +83,7 @@ CREATE VIEW unmade WITH (security_barrier) AS
   SELECT regexp_replace(key, ' \S+$', '') AS object, problem FROM "shellcube private".saved
   WHERE problem IS NOT NULL AND EXISTS (
     SELECT FROM pg_roles WHERE pg_has_role(oid, 'USAGE')
-      AND shobj_description(oid, 'pg_authid') IN ('Shellcube user ' || token, 'Shellcube group ' || token));
+      AND shobj_description(oid, 'pg_authid') ~ ('^(Removed )?Shellcube (user|group) ' || token || '$'));
 COMMENT ON VIEW unmade IS 'What you have saved that this gateway has been unable to make in full';
 GRANT SELECT ON unmade TO PUBLIC;
 

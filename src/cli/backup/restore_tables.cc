@@ -26,19 +26,12 @@ namespace {
 // that an analyst has made or changed in this cluster stays. Only the others have a first epoch,
 // which is that of their restore.
 void TakeDerived(const Sequel& sequel, pb::State& state) {
-  const auto has_owner = [&](const pb::Table& table) {
-    return std::ranges::contains(sequel.latest.users(), table.derived().owner(),
-                                 &pb::User::token) ||
-           std::ranges::contains(sequel.latest.groups(), table.derived().owner(),
-                                 &pb::Group::token);
-  };
-  erase_if(*state.mutable_tables(), [&](const pb::Table& own) {
-    return own.has_derived() && (own.first_epoch() != 0 || !has_owner(own));
-  });
-  for (const pb::Table& saved :
-       cluster::DerivedTables(sequel.latest) | std::views::filter(has_owner)) {
+  erase_if(*state.mutable_tables(),
+           [](const pb::Table& own) { return own.has_derived() && own.first_epoch() != 0; });
+  for (const pb::Table& saved : cluster::DerivedTables(sequel.latest)) {
     if (std::ranges::none_of(cluster::DerivedTables(state), [&](const pb::Table& own) {
-          return own.id() == saved.id() || own.schema().name() == saved.schema().name();
+          return own.id() == saved.id() || (own.schema().name() == saved.schema().name() &&
+                                            own.derived().owner() == saved.derived().owner());
         })) {
       (*state.add_tables() = saved).set_first_epoch(state.epoch() + 1);
     } else {

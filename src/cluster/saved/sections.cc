@@ -153,6 +153,11 @@ Result<pb::SavedSchema*> SchemaFiles::Store(pb::SavedSection section, Sections& 
     state.add_saved()->set_token(token_);
     schema = std::prev(state.mutable_saved()->end());
     schema->set_shard(shard_.key().id());
+    const auto name_after = [&](const auto& holder) {
+      if (holder.token() == token_) schema->set_name(holder.name());
+    };
+    std::ranges::for_each(state.access().users(), name_after);
+    std::ranges::for_each(state.access().groups(), name_after);
   }
   section.set_format(kFormat);
   section.set_token(token_);

@@ -9,7 +9,7 @@
 #include "base/test_point.h"
 #include "cluster/derived/tables.h"
 #include "gateway/postgres/foreign_tables.h"
-#include "gateway/postgres/roles.h"
+#include "gateway/postgres/removed_owners.h"
 #include "gateway/postgres/set_aside.h"
 #include "gateway/set_aside_name.h"
 #include "schema/column_changes.h"
@@ -66,19 +66,21 @@ std::string DefinitionsIn(const pb::State& state) {
   return text;
 }
 
-std::string NameOf(const PostgresSession& session, const pb::Derived& derived) {
-  return session.Name(derived.schema()) + "." + session.Name(derived.definition().name());
-}
-
-Result<std::string> Create(SqlTransaction& transaction, const pb::Table& table,
-                           const std::string& owner) {
+Result<std::string> Create(SqlTransaction& transaction, const pb::State& state,
+                           const pb::Table& table, const Roles& roles) {
   PostgresSession& session = transaction.session();
+  const pb::Derived& derived = table.derived();
+  const std::string schema =
+      SC_TRY(SchemaNow(session, state, roles, derived.owner(), derived.schema()));
+  if (schema.empty())
+    return Fail(code::kNotFound, std::format("the schema {} isn't here yet", derived.schema()));
+  const std::string& owner = *RoleWith(roles, derived.owner(), /*may_be_removed=*/true);
   const std::string columns = absl::StrJoin(
       cluster::ColumnsInOrder(table), ", ", [&](std::string* out, const pb::ColumnSchema* column) {
         *out += std::format("{} {} OPTIONS (shellcube_id {})", session.Name(column->name()),
                             column->first_type(), session.Literal(schema::KeyOf(*column)));
       });
-  const std::string name = NameOf(session, table.derived());
+  const std::string name = session.Name(schema) + "." + session.Name(derived.definition().name());
   SC_TRY(transaction.ChangeUnlessHeld(
       std::format("CREATE FOREIGN TABLE {0} ({1}) SERVER shellcube_derived;"
                   "ALTER FOREIGN TABLE {0} OWNER TO {2}",
@@ -88,10 +90,10 @@ Result<std::string> Create(SqlTransaction& transaction, const pb::Table& table,
 
 // Requires: it has its name.
 Status Define(SqlTransaction& transaction, const pb::Table& table, const std::string& oid,
-              const std::map<std::string, Role>& roles) {
+              const Roles& roles) {
   PostgresSession& session = transaction.session();
   const pb::DerivedDefinition& definition = table.derived().definition();
-  const std::string name = NameOf(session, table.derived());
+  const std::string name = SC_TRY(session.Run(std::format("SELECT {}::regclass", oid)))[0][0];
   std::string sql;
   for (const auto& row :
        SC_TRY(session.Run(std::format(kStamping, oid, table.id(), definition.stamp()))))
@@ -139,20 +141,15 @@ Status DerivedMirror::Compare(PostgresSession& session, cluster::Cluster& cluste
   for (const auto& row : SC_TRY(session.Run(std::format(kList, IsSetAside("c")))))
     present[std::strtoul(row[0].c_str(), nullptr, 10)] = {
         .stamp = row[1], .oid = row[2], .name = row[3]};
-  const std::map<std::string, Role> roles = SC_TRY(ListRoles(session));
+  Roles roles = SC_TRY(ListRoles(session));
   const std::set<std::uint32_t> busy = unsettled.DuringLook();
-
-  std::map<std::string, std::string> owners;  // By token.
-  for (const auto& [name, role] : roles) {
-    if (role.kind == Role::kUser || role.kind == Role::kGroup) owners[role.token] = name;
-  }
 
   // What is left in `present` is gone, or has another definition.
   std::vector<const pb::Table*> due;
   for (const pb::Table& table : cluster::DerivedTables(snapshot->state)) {
     const pb::Derived& derived = table.derived();
     const auto shown = present.find(table.id());
-    if (busy.contains(table.id()) || !owners.contains(derived.owner()) ||
+    if (busy.contains(table.id()) ||
         (shown != present.end() &&
          shown->second.stamp == std::to_string(derived.definition().stamp()))) {
       present.erase(table.id());
@@ -186,10 +183,17 @@ Status DerivedMirror::Compare(PostgresSession& session, cluster::Cluster& cluste
     }
     for (const pb::Table* table : due) {
       const std::string& owner = table->derived().owner();
+      if (RoleWith(roles, owner, /*may_be_removed=*/true) == nullptr) {
+        attempt(transaction, [&]() -> Status {
+          SC_TRY(AddRemovedOwner(transaction, snapshot->state, owner, roles));
+          if (RoleWith(roles, owner, /*may_be_removed=*/true) != nullptr) return {};
+          return Fail(code::kNotFound, "a table's owner isn't here yet");
+        });
+      }
       const bool is_shown = attempt(transaction, [&]() -> Status {
         if (!present.contains(table->id()))
-          return Define(transaction, *table, SC_TRY(Create(transaction, *table, owners.at(owner))),
-                        roles);
+          return Define(transaction, *table,
+                        SC_TRY(Create(transaction, snapshot->state, *table, roles)), roles);
         const Shown& shown = present.at(table->id());
         const std::string& name = table->derived().definition().name();
         SC_TRY(transaction.ChangeUnlessHeld(Renaming(session, shown.oid, name) +

@@ -15,7 +15,7 @@ constexpr const char* kPresent =
     R"(SELECT role, encode(policy, 'hex') FROM "shellcube private".role_policies)";
 constexpr std::string_view kAdd = R"(
   INSERT INTO "shellcube private".role_policies
-  SELECT {}, sha256(policy), policy FROM decode('{}', 'hex') policy;)";
+  SELECT {}, sha256(policy), policy FROM decode('{}', 'hex') policy ON CONFLICT DO NOTHING;)";
 constexpr std::string_view kDrop = R"(
   DELETE FROM "shellcube private".role_policies WHERE role = {} AND policy = decode('{}', 'hex');)";
 
@@ -43,6 +43,10 @@ Status ShowPolicies(SqlTransaction& transaction, const pb::Access& access) {
   for (const auto& [role, policy] : missing)
     sql += std::format(kAdd, session.Literal(role), policy);
   return transaction.Change(sql);
+}
+
+std::string MarkingRemoved(const PostgresSession& session, const std::string& role) {
+  return std::format(kAdd, session.Literal(role), "");
 }
 
 }  // namespace shellcube::gateway

@@ -11,4 +11,7 @@ namespace shellcube::gateway {
 // that is empty, by which it reads no facts for anybody. Requires: ShowRoles has had `access`.
 Status ShowPolicies(SqlTransaction& transaction, const pb::Access& access);
 
+// SQL that gives one removed user's role that row.
+std::string MarkingRemoved(const PostgresSession& session, const std::string& role);
+
 }  // namespace shellcube::gateway

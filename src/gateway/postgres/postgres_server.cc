@@ -76,6 +76,7 @@ class Supervisor {
     if (!has_saved_begun_) saved_.Begin(SC_TRY(ListLocalSchemas(*session_)));
     has_saved_begun_ = true;
     saved_.Follow(snapshot->state);
+    const bool had_tried_all = saved_.HasTriedAll();
     // The same commit may have made a table's schema, or freed its name.
     if (users && !derived_.unshown_owners().empty()) {
       saved_.AwaitBriefly(derived_.unshown_owners(), snapshot->state.version());
@@ -90,7 +91,7 @@ class Supervisor {
     if (SC_TRY(process_.Configure())) settings_checked_ = false;
     if (!process_.open() && mirror_->is_filling())
       return Fail(code::kUnavailable, "shared tables are being filled");
-    if (!process_.open() && !saved_.HasTriedAll())
+    if (!process_.open() && (!had_tried_all || !saved_.HasTriedAll()))
       return Fail(code::kUnavailable, "analysts' schemas are being filled");
     if (!process_.open()) SC_TRY(OpenPort());
     if (!settings_checked_) {

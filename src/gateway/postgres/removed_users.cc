@@ -56,18 +56,26 @@ std::string RemovedLabel(std::string_view token) {
   return Role{.kind = Role::kRemovedUser, .token = std::string(token)}.Label();
 }
 
-// A user who came back with a backup may be removed a second time.
+// Up to 0.4.1, a user who came back with a backup got a second role, which may be removed too.
 Result<std::string> NameOnceRemoved(PostgresSession& session, const std::string& name,
                                     const std::string& token) {
-  const std::string usual = std::format("{}_removed_{}", name.substr(0, kNameBytesKept), token);
+  const std::string usual = RemovedName(name, token);
   const PostgresSession::Rows other =
       SC_TRY(session.Run(std::format("SELECT {}::regrole::oid FROM pg_roles WHERE rolname = {}",
                                      session.Literal(session.Name(name)), session.Literal(usual))));
-  if (other.empty()) return usual;
-  return std::format("{}_removed_{}", name.substr(0, kNameBytesKept), other[0][0]);
+  return other.empty() ? usual : RemovedName(name, other[0][0]);
 }
 
 }  // namespace
+
+std::string RemovedName(const std::string& name, const std::string& token) {
+  return std::format("{}_removed_{}", name.substr(0, kNameBytesKept), token);
+}
+
+Result<bool> HasSchema(PostgresSession& session, const std::string& name) {
+  return !SC_TRY(session.Run("SELECT FROM pg_namespace WHERE nspname = " + session.Literal(name)))
+              .empty();
+}
 
 Status RemoveRole(SqlTransaction& transaction, const std::string& name, Role role) {
   PostgresSession& session = transaction.session();
@@ -86,11 +94,8 @@ Status RemoveRole(SqlTransaction& transaction, const std::string& name, Role rol
       "ALTER ROLE {0} NOLOGIN PASSWORD NULL; COMMENT ON ROLE {0} IS {1}; "
       "ALTER ROLE {0} RENAME TO {2};",
       quoted, session.Literal(role.Label()), new_name);
-  if (role.kind == Role::kRemovedGroup &&
-      !SC_TRY(session.Run("SELECT FROM pg_namespace WHERE nspname = " + session.Literal(name)))
-           .empty()) {
+  if (role.kind == Role::kRemovedGroup && SC_TRY(HasSchema(session, name)))
     sql += std::format("ALTER SCHEMA {} RENAME TO {}", quoted, new_name);
-  }
   return transaction.Change(sql);
 }
 

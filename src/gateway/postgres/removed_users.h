@@ -14,6 +14,11 @@
 
 namespace shellcube::gateway {
 
+// The role's name from then on, and its schema's once a namesake needs that.
+std::string RemovedName(const std::string& name, const std::string& token);
+
+Result<bool> HasSchema(PostgresSession& session, const std::string& name);
+
 // Takes its login, its grants and its memberships, and frees its name. No reader holds this up.
 Status RemoveRole(SqlTransaction& transaction, const std::string& name, Role role);
 

@@ -5,13 +5,12 @@
 #include <set>
 
 #include "cluster/rights/users.h"
+#include "gateway/postgres/removed_owners.h"
 #include "gateway/postgres/removed_users.h"
 #include "gateway/user_label.h"
 
 namespace shellcube::gateway {
 namespace {
-
-using Roles = std::map<std::string, Role>;
 
 // By Role::Kind. The token follows.
 constexpr std::array<std::string_view, 4> kLabels = {
@@ -35,16 +34,25 @@ bool IsWanted(const pb::Access& access, const std::string& name, const Role& rol
                                   : has_token(cluster::FindNamed(access.groups(), name));
 }
 
-Status Make(SqlTransaction& transaction, const std::string& name, const Role& role) {
+// A restore or a recovery may bring back one that was removed, which then has again what it owned.
+Status Make(SqlTransaction& transaction, const std::string& name, const Role& role,
+            const std::string* removed) {
   PostgresSession& session = transaction.session();
   SC_TRY(VacateSchema(session, name));
   const std::string quoted = session.Name(name);
-  SC_TRY(transaction.Change(std::format("CREATE ROLE {0}; COMMENT ON ROLE {0} IS {1}", quoted,
-                                        session.Literal(role.Label()))));
-  if (role.kind == Role::kUser) return transaction.Change("CREATE SCHEMA AUTHORIZATION " + quoted);
-  return transaction.Change(std::format(
-      R"(CREATE SCHEMA {0} AUTHORIZATION "shellcube keeper"; GRANT USAGE ON SCHEMA {0} TO {0})",
-      quoted));
+  const std::string owner = role.kind == Role::kUser ? quoted : R"("shellcube keeper")";
+  std::string sql = removed != nullptr
+                        ? std::format("ALTER ROLE {} RENAME TO {};", session.Name(*removed), quoted)
+                        : std::format("CREATE ROLE {};", quoted);
+  sql += std::format("COMMENT ON ROLE {} IS {};", quoted, session.Literal(role.Label()));
+  if (removed != nullptr && SC_TRY(HasSchema(session, *removed))) {
+    sql += std::format("ALTER SCHEMA {0} RENAME TO {1}; ALTER SCHEMA {1} OWNER TO {2};",
+                       session.Name(*removed), quoted, owner);
+  } else {
+    sql += std::format("CREATE SCHEMA {} AUTHORIZATION {};", quoted, owner);
+  }
+  if (role.kind == Role::kGroup) sql += std::format("GRANT USAGE ON SCHEMA {0} TO {0}", quoted);
+  return transaction.Change(sql);
 }
 
 Status ShowPasswords(SqlTransaction& transaction, const pb::Access& access, const Roles& roles) {
@@ -113,9 +121,11 @@ Result<Roles> ListRoles(PostgresSession& session) {
 
 Status ShowRoles(SqlTransaction& transaction, const pb::Access& access, Obstacles& obstacles) {
   Roles roles;
+  Roles removed;
   for (const auto& [name, role] : SC_TRY(ListRoles(transaction.session()))) {
-    if (role.kind != Role::kUser && role.kind != Role::kGroup) continue;
-    if (IsWanted(access, name, role)) {
+    if (role.is_removed()) {
+      removed[name] = role;
+    } else if (IsWanted(access, name, role)) {
       roles[name] = role;
     } else {
       SC_TRY(RemoveRole(transaction, name, role));
@@ -123,7 +133,8 @@ Status ShowRoles(SqlTransaction& transaction, const pb::Access& access, Obstacle
   }
   const auto add = [&](const std::string& name, const Role& role, const std::string& subject) {
     if (roles.contains(name)) return;
-    const Status made = transaction.Try([&] { return Make(transaction, name, role); });
+    const std::string* earlier = RoleWith(removed, role.token, /*may_be_removed=*/true);
+    const Status made = transaction.Try([&] { return Make(transaction, name, role, earlier); });
     if (Note(obstacles, subject, WithClashNamed(made, subject))) roles[name] = role;
   };
   for (const pb::User& user : access.users())

@@ -21,11 +21,13 @@ struct Role {
   bool can_log_in = false;
   std::string verifier;
 
+  [[nodiscard]] bool is_removed() const { return kind == kRemovedUser || kind == kRemovedGroup; }
   [[nodiscard]] std::string Label() const;
 };
 
-// By name.
-Result<std::map<std::string, Role>> ListRoles(PostgresSession& session);
+using Roles = std::map<std::string, Role>;  // By name.
+
+Result<Roles> ListRoles(PostgresSession& session);
 
 // Makes and removes roles, and sets passwords and memberships, wherever they differ. It fails if a
 // right can't be taken, and notes a role or membership that can't be made.

@@ -7,11 +7,13 @@
 #include <array>
 #include <format>
 #include <ranges>
+#include <set>
 
 #include "cluster/saved/derived_ties.h"
 #include "cluster/saved/saved_rows.h"
 #include "cluster/snapshot.h"
 #include "gateway/postgres/foreign_tables.h"
+#include "gateway/postgres/removed_owners.h"
 #include "gateway/postgres/shared_rows.h"
 #include "gateway/set_aside_name.h"
 
@@ -39,12 +41,13 @@ constexpr std::string_view kMovingAside = R"(
     'shellcube sources', 'shellcube private')
   FROM pg_class WHERE oid = {1}::regclass)";
 
-// Of the schema in the name {1}, and of the types {2}.
+// To make something in the schema {1}, and to use the schemas {2} and the types {3}.
 constexpr std::string_view kRightsLacked = R"(
-  SELECT string_agg(privilege, ', ') || ' ON SCHEMA ' || quote_ident(schema)
-  FROM unnest(ARRAY['USAGE', 'CREATE']) privilege, concat((parse_ident({1}, false))[1]) schema
-  WHERE schema <> '' AND NOT has_schema_privilege({0}::regrole, schema, privilege) GROUP BY schema
-  UNION ALL SELECT 'USAGE ON TYPE ' || type FROM unnest(ARRAY[{2}]::text[]) name, to_regtype(name) type
+  SELECT string_agg(privilege, ', ') || ' ON SCHEMA ' || quote_ident(nspname)
+  FROM unnest(ARRAY['USAGE', 'CREATE']) privilege, pg_namespace
+  WHERE (nspname = {1} OR (privilege = 'USAGE' AND nspname = ANY (ARRAY[{2}]::text[])))
+    AND NOT has_schema_privilege({0}::regrole, oid, privilege) GROUP BY nspname
+  UNION ALL SELECT 'USAGE ON TYPE ' || type FROM unnest(ARRAY[{3}]::text[]) name, to_regtype(name) type
   WHERE NOT has_type_privilege({0}::regrole, type, 'USAGE'))";
 
 constexpr std::string_view kAncestors = R"(
@@ -61,6 +64,13 @@ std::string QualifiedNameIn(const std::string& key) {
 }
 
 bool IsGrant(const pb::SavedSetting& setting) { return setting.sql().starts_with("GRANT "); }
+
+// A removal renames the grantee's role.
+std::string WithGrantee(const std::string& grant, const std::string& grantee) {
+  constexpr std::string_view kOption = " WITH GRANT OPTION";
+  return std::format("{} TO {}{}", grant.substr(0, grant.rfind(" TO ")), grantee,
+                     grant.ends_with(kOption) ? kOption : "");
+}
 
 }  // namespace
 
@@ -114,43 +124,53 @@ std::string SavedCopier::Catalog() const {
                                                               : "collation");
 }
 
-const std::string* SavedCopier::RoleWith(const std::string& token, bool may_be_removed) const {
-  const std::string* found = nullptr;
-  for (const auto& [name, role] : context_->roles) {
-    if (role.token != token) continue;
-    if (role.kind == Role::kUser || role.kind == Role::kGroup) return &name;
-    if (may_be_removed) found = &name;
-  }
-  return found;
-}
-
 Result<std::string> SavedCopier::RunAs(const std::string& token, const std::string& sql) {
   const bool is_local = local_ != nullptr && token.empty();
-  const std::string* role = is_local ? &local_->owner() : RoleWith(token, /*may_be_removed=*/true);
+  const std::string* role =
+      is_local ? &local_->owner() : RoleWith(context_->roles, token, /*may_be_removed=*/true);
   if (role == nullptr) return Fail(code::kNotFound, "its owner has been removed");
+  if (local_ != nullptr) return RunWithRightsLent(token, *role, sql);  // Its texts are fresh.
+  std::string made;
+  const auto run = [&]() -> Status {
+    made = SC_TRY(RunWithRightsLent(token, *role, sql));
+    return {};
+  };
+  SC_TRY(WithSchemasAsWritten(context_->transaction.session(), context_->state, context_->roles,
+                              *object_, run));
+  return made;
+}
+
+// What one has made in another's schema, or with a type, must outlast the right to do so. A removal
+// takes the use of all others' schemas.
+Result<std::string> SavedCopier::RunWithRightsLent(const std::string& token,
+                                                   const std::string& role,
+                                                   const std::string& sql) {
   PostgresSession& session = context_->transaction.session();
-  const std::string name = session.Literal(session.Name(*role));
-  // What one has made in another's schema, or with a type, must outlast the right to do so.
+  const std::string name = session.Literal(session.Name(role));
+  const bool is_local = local_ != nullptr && token.empty();
+  const bool is_removed = !is_local && context_->roles.at(role).is_removed();
   const bool is_owner = token == object_->definition().owner();
   const bool is_guest = is_owner && token != cluster::TokenInKey(object_->key());
+  std::set<std::string> schemas;
   std::vector<std::string> types;
   for (const std::string& key : object_->needs()) {
+    if (is_owner && is_removed) schemas.insert(session.Literal(SchemaInKey(key)));
     if (is_owner && key.starts_with("type "))
       types.push_back(session.Literal(QualifiedNameIn(key)));
   }
   PostgresSession::Rows lent;
-  if (is_guest || !types.empty()) {
+  if (is_guest || !schemas.empty() || !types.empty()) {
     lent = SC_TRY(session.Run(std::format(
-        kRightsLacked, name, is_guest ? session.Literal(QualifiedNameIn(object_->key())) : "NULL",
-        absl::StrJoin(types, ", "))));
+        kRightsLacked, name, is_guest ? session.Literal(SchemaInKey(object_->key())) : "NULL",
+        absl::StrJoin(schemas, ", "), absl::StrJoin(types, ", "))));
   }
   for (const auto& right : lent)
-    SC_TRY(Ask(std::format("GRANT {} TO {}", right[0], session.Name(*role))));
+    SC_TRY(Ask(std::format("GRANT {} TO {}", right[0], session.Name(role))));
   std::string made =
       SC_TRY(Ask(std::format(R"(SELECT "shellcube private".run_as({}::regrole, {}, {}))", name,
                              session.Literal(sql), is_local)));
   for (const auto& right : lent)
-    SC_TRY(Ask(std::format("REVOKE {} FROM {}", right[0], session.Name(*role))));
+    SC_TRY(Ask(std::format("REVOKE {} FROM {}", right[0], session.Name(role))));
   return made;
 }
 
@@ -204,16 +224,31 @@ Result<std::string> SavedCopier::Define(const std::string& sql) {
   return made;
 }
 
+// Leaves `copy_.object` empty if its owner is to make it.
+Status SavedCopier::FindOrMakeSchema() {
+  PostgresSession& session = context_->transaction.session();
+  const std::string& owner = object_->definition().owner();
+  const std::string* role = RoleWith(context_->roles, owner, /*may_be_removed=*/true);
+  if (role == nullptr) return Fail(code::kNotFound, "its owner has been removed");
+  const std::string written = SchemaInKey(object_->key());
+  std::string name = SC_TRY(SchemaNow(session, context_->state, context_->roles, owner, written));
+  if (name.empty()) {  // A removed user may make none.
+    name = written;
+    SC_TRY(Ask(
+        std::format("CREATE SCHEMA {} AUTHORIZATION {}", session.Name(name), session.Name(*role))));
+  }
+  copy_.object = SC_TRY(
+      Ask(std::format("SELECT oid FROM pg_namespace WHERE nspname = {} AND nspowner = {}::regrole",
+                      session.Literal(name), session.Literal(session.Name(*role)))));
+  return {};
+}
+
 Status SavedCopier::MakeEmpty() {
   PostgresSession& session = context_->transaction.session();
   copy_ = {};
   const pb::SavedDefinition& definition = object_->definition();
-  if (object_->key().starts_with("schema ")) {  // It may be here already.
-    const std::string* role = RoleWith(definition.owner(), /*may_be_removed=*/true);
-    if (role == nullptr) return Fail(code::kNotFound, "its owner has been removed");
-    copy_.object = SC_TRY(Ask(std::format(
-        "SELECT oid FROM pg_namespace WHERE (oid, nspowner) = (to_regnamespace({}), {}::regrole)",
-        session.Literal(QualifiedNameIn(object_->key())), session.Literal(session.Name(*role)))));
+  if (object_->key().starts_with("schema ")) {
+    SC_TRY(FindOrMakeSchema());
     if (!copy_.object.empty()) return {};
     if (definition.sql().empty()) return Fail(code::kNotFound, "it has been dropped or renamed");
   }
@@ -284,6 +319,9 @@ Status SavedCopier::Fill(bool is_new) {
 }
 
 Status SavedCopier::ClearSettings() {
+  // A GRANT would fail, and not wait, while another pass has the schema under another name.
+  if (object_->key().starts_with("schema "))
+    SC_TRY(Ask(std::format("SELECT 1 FROM pg_namespace WHERE oid = {} FOR UPDATE", copy_.object)));
   return Call("clear_settings", std::format("{}, {}", Catalog(), copy_.object));
 }
 
@@ -292,11 +330,16 @@ Status SavedCopier::ClearSettings() {
 Status SavedCopier::Apply(absl::FunctionRef<bool(const pb::SavedSetting&)> is_wanted) {
   const std::string& owner = object_->definition().owner();
   for (const pb::SavedSetting& setting : object_->settings()) {
-    if (!is_wanted(setting) ||
-        (!setting.grantee().empty() && RoleWith(setting.grantee(), false) == nullptr))
-      continue;
+    if (!is_wanted(setting)) continue;
+    std::string sql = setting.sql();
+    if (!setting.grantee().empty()) {
+      const std::string* grantee = RoleWith(context_->roles, setting.grantee(),
+                                            /*may_be_removed=*/setting.grantee() == owner);
+      if (grantee == nullptr) continue;
+      sql = WithGrantee(sql, context_->transaction.session().Name(*grantee));
+    }
     const Status applied = context_->transaction.Try([&]() -> Status {
-      SC_TRY(RunAs(setting.actor().empty() ? owner : setting.actor(), setting.sql()));
+      SC_TRY(RunAs(setting.actor().empty() ? owner : setting.actor(), sql));
       return {};
     });
     if (!applied && MayPass(applied.error())) return applied;

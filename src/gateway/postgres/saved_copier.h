@@ -26,7 +26,7 @@ class SavedCopier {
     SqlTransaction& transaction;
     net::Network& network;
     const pb::State& state;
-    const std::map<std::string, Role>& roles;
+    const Roles& roles;
     bool may_end_others = false;  // Otherwise it hardly waits for their locks.
   };
 
@@ -65,7 +65,6 @@ class SavedCopier {
  private:
   Result<std::string> Ask(const std::string& sql);
   Status Call(std::string_view function, const std::string& arguments);
-  [[nodiscard]] const std::string* RoleWith(const std::string& token, bool may_be_removed) const;
   Result<std::string> RunAs(const std::string& token, const std::string& sql);
   Result<std::string> Define(const std::string& sql);
   Result<std::string> RunWithRightsLent(const std::string& token, const std::string& role,

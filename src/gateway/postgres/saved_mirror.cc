@@ -117,12 +117,8 @@ void SavedMirror::AnswerWaiters() {
     const bool is_done =
         std::ranges::all_of(waiter.request.tokens(), [&](const std::string& token) {
           const Schema& schema = schemas_.at(token);
-          // What couldn't be made may only have been waiting for another schema's pass.
-          const bool may_yet_settle =
-              schema.retries == 1 ||
-              (schema.retries > 1 && (schema.is_busy || schema.due <= Clock::now()));
           return schema.has_failed ||
-                 (schema.version >= waiter.request.version() && !may_yet_settle);
+                 (schema.version >= waiter.request.version() && !schema.MayYetSettle());
         });
     if (is_done) waiter.call->Respond(pb::Done());
     return is_done;
@@ -131,7 +127,9 @@ void SavedMirror::AnswerWaiters() {
 
 bool SavedMirror::HasTriedAll() const {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::all_of(schemas_ | std::views::values, &Schema::is_tried);
+  return std::ranges::all_of(schemas_ | std::views::values, [](const Schema& schema) {
+    return schema.is_tried && !schema.MayYetSettle();
+  });
 }
 
 bool SavedMirror::ShowsRestored(const pb::State& state) const {
@@ -208,7 +206,8 @@ void SavedMirror::Conclude(const std::string& token, const std::optional<Status>
     schema.version = shown->version;
     schema.section = shown->section;
     for (auto& [other_token, other] : schemas_) {
-      const bool may_help = shown->has_made_any && other.due != Clock::time_point::max();
+      const bool may_help =
+          shown->has_made_any && (other.is_busy || other.due != Clock::time_point::max());
       if (other_token != token && (may_help || shown->other_schemas.contains(other_token)))
         other.due = now;
     }

@@ -42,7 +42,8 @@ class SavedMirror {
   // Answers once those schemas are shown as of the version, or have failed to be.
   void Await(const pb::AwaitSavedRequest& request, std::shared_ptr<net::Call> call);
 
-  // Whether each schema of the states that it has followed has been tried since Begin.
+  // Whether each schema of the states that it has followed has been tried since Begin, and again
+  // if another may have been in its way.
   [[nodiscard]] bool HasTriedAll() const;
   // Whether it has done what it can for those that came from a backup.
   [[nodiscard]] bool ShowsRestored(const pb::State& state) const;
@@ -70,6 +71,11 @@ class SavedMirror {
     Status shown;  // These two fail only once it has been tried several times.
     Status saved;
     std::vector<std::string> unsaved;  // As of the last attempt to take it over.
+
+    // What couldn't be made may only have been waiting for another schema's pass.
+    [[nodiscard]] bool MayYetSettle() const {
+      return !has_failed && (retries == 1 || (retries > 1 && (is_busy || due <= Clock::now())));
+    }
   };
   struct Waiter {
     pb::AwaitSavedRequest request;

@@ -11,6 +11,7 @@
 #include "base/test_point.h"
 #include "cluster/derived/tables.h"
 #include "cluster/saved/saved_rows.h"
+#include "gateway/postgres/removed_owners.h"
 #include "gateway/postgres/saved_copier.h"
 #include "gateway/shown_version.h"
 #include "gateway/user_label.h"
@@ -155,11 +156,20 @@ class Pass {
     return {};
   }
 
+  // A schema that has nothing in it needs none.
+  Status AddOwners(SqlTransaction& transaction, const pb::SavedObject& object, Roles& roles) {
+    if (object.key().starts_with("schema ")) return {};
+    SC_TRY(AddRemovedOwner(transaction, state(), token_, roles));
+    return AddRemovedOwner(transaction, state(), object.definition().owner(), roles);
+  }
+
   // Making one again may end its readers, so that is done only if it would help.
   Status TryTroubled() {
     const Status tried = SqlTransaction::Prepare(session_, [&](SqlTransaction& trial) -> Status {
-      const SavedCopier::Context context{trial, cluster_.network(), state(), roles_};
+      Roles roles = roles_;
+      const SavedCopier::Context context{trial, cluster_.network(), state(), roles};
       for (const auto& [object, copy] : troubled_) {
+        SC_TRY(AddOwners(trial, *object, roles));
         SavedCopier copier(context, *object, copy);
         if (copy.object.empty() ? trial.Try([&] { return copier.MakeEmpty(); }).has_value()
                                 : copier.MakesAnyLacking())
@@ -250,6 +260,9 @@ class Pass {
       if (!refreshed && MayPass(refreshed.error())) return refreshed;
       if (!refreshed) remade_.insert(object->key());
     }
+    for (const pb::SavedObject& object : SC_TRY(SectionOf(token_))->objects()) {
+      if (remade_.contains(object.key())) SC_TRY(AddOwners(transaction, object, roles_));
+    }
     if (!remade_.empty()) SC_TRY(Replace(context));
     HoldPoint("mirror.before_saved_commit");
     return {};
@@ -291,7 +304,7 @@ class Pass {
   const std::string token_;
   cluster::SnapshotPtr snapshot_;
   std::map<std::string, cluster::SectionPtr> kept_;  // By token.
-  std::map<std::string, Role> roles_;
+  Roles roles_;
   Copies copies_;
   std::set<std::string> remade_;  // Their keys. Those that the state lacks are only dropped.
   bool has_formers_ = false;

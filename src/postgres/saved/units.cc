@@ -4,6 +4,7 @@
 #include "postgres/saved/own_sql.h"
 #include "postgres/saved/table_rows.h"
 #include "postgres/session/holders.h"
+#include "postgres/session/snapshot.h"
 
 extern "C" {
 #include <access/genam.h>
@@ -200,9 +201,13 @@ std::optional<Identity> Identify(Address unit) {
   if (rows.empty() || rows[0][2] == nullptr) return std::nullopt;
   const OwnRow& row = rows.front();
   const std::optional<Holder> holder = HolderOfSchema(atooid(row[2]));
-  // In a removed user's schema, only what was saved before counts.
-  const std::optional<SavedRecord> record = FindSavedRecord(unit);
-  if (!holder || (holder->is_removed && (!record || strcmp(record->token, holder->token) != 0)) ||
+  // In a removed user's schema, only what the cluster had before counts.
+  const auto was_in_cluster = [&] {
+    const std::optional<SavedRecord> record = FindSavedRecord(unit);
+    return record ? strcmp(record->token, holder->token) == 0
+                  : unit.is_relation() && IsDerived(unit.object);
+  };
+  if (!holder || (holder->is_removed && !was_in_cluster()) ||
       OwnerOf(unit) == get_role_oid("shellcube keeper", /*missing_ok=*/true))
     return std::nullopt;
   return Identity{.key = psprintf("%s %s %s", KindInKey(unit, row[0]), row[1], holder->token),

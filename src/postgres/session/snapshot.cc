@@ -4,6 +4,7 @@
 #include "postgres/plan/small_counts.h"
 #include "postgres/session/coordinator.h"
 #include "postgres/session/draft_log.h"
+#include "postgres/session/holders.h"
 #include "postgres/session/shared_tables.h"
 #include "postgres/session/statement.h"
 #include "postgres/session/traffic.h"
@@ -104,13 +105,18 @@ bool IsDerived(Oid relation) {
 
 // The owner of a derived table must gain nothing by changing its options.
 const FactTable* FindTable(const FactTables& tables, Oid relation) {
+  const auto is_in_its_schema = [&](const pb::Derived& derived) {
+    const Oid schema = get_rel_namespace(relation);
+    if (derived.schema() == get_namespace_name(schema)) return true;
+    const std::optional<Holder> holder = HolderOfSchema(schema);  // It may have made way.
+    return holder && holder->is_removed && holder->token == derived.owner();
+  };
   const std::optional<std::uint32_t> id = TableIdOf(relation);
   for (const auto& table : tables) {
     const pb::PinnedTable& described = table->description();
     if (described.id() != id || described.has_derived() != IsDerived(relation)) continue;
     const bool is_it = described.has_derived()
-                           ? superuser() || described.derived().schema() ==
-                                                get_namespace_name(get_rel_namespace(relation))
+                           ? superuser() || is_in_its_schema(described.derived())
                            : table->name() == get_rel_name(relation);
     if (is_it) return table.get();
   }
