@@ -10,6 +10,6 @@
 
 **Cost.** Each commit of rows looks up its tables' dependencies. Two gateways can't add partitions to one table at once.
 
-**Left.** If a gateway can't make a partition for another reason, as when its type is missing, the parent answers without it, and only `shellcube.unmade` says so.
+If a gateway can't make a partition for another reason, [the parent refuses readers](parent-answered-without-a-child.md).
 
 **Test.** tests/cluster/test_derived_races.py.

@@ -69,6 +69,18 @@ def test_a_parent_that_cannot_attach_a_partition_refuses_readers(cluster):
         assert outcome(second, 'TABLE "All"') == []
 
 
+def test_a_copy_of_the_same_history_is_not_refilled(cluster):
+    _, connect = new_analyst(cluster)
+    with connect(0) as first, connect(1) as second:
+        first.execute("CREATE TABLE t AS SELECT n, 'a' AS word FROM generate_series(1, 9) n")
+        before = outcome(second, "SELECT xmin::text FROM t WHERE n = 1")
+        first.execute("INSERT INTO t VALUES (10, NULL), (11, '')")
+        second.execute("DELETE FROM t WHERE n = 2")
+        first.execute("UPDATE t SET word = 'b' WHERE n = 10")
+        assert outcome(second, "SELECT count(*), max(word) FROM t") == [(10, "b")]
+        assert outcome(second, "SELECT xmin::text FROM t WHERE n = 1") == before
+
+
 def test_a_standby_that_was_ahead_takes_the_other_historys_rows(make_cluster, tmp_path):
     source, ahead, promoted = (make_cluster(nodes=3, disks=1) for _ in range(3))
     old, new = tmp_path / "old", tmp_path / "new"
