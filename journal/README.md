@@ -19,6 +19,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 
 | Entry | Asks | Withdrawn |
 |---|---|---|
+| [choosing-nodes](choosing-nodes.md) | Which nodes stand in, build and merge while a rack is lost? | |
 | [placement](placement.md) | Slices by participant, or by hierarchy? Where do a lost node's copies go? | That all three homes should be neighbours: [its later section](placement.md#trading-third-homes) |
 | [joins](joins.md) | How does a node come to have all of a participant's rows, from several tables and saved cohorts? | |
 | [slices-and-rows](slices-and-rows.md) | How many slices should a table have? | |
@@ -113,6 +114,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [query-scheduling](query-scheduling.md) | First come, or short first? | Yielding after a fixed 50 ms, to an eighth of a node: [fair-shares](fair-shares.md) |
 | [fair-shares](fair-shares.md) | In what order does ordinary work run, and how does heavy work take turns? | |
 | [memory-account](memory-account.md) | How does no statement outgrow a member's memory? | That backends have an account apart from their gateway's: [its later section](memory-account.md#backends-and-the-loader) |
+| [suspicion](suspicion.md) | How is suspicion of nodes kept from feeding itself? | |
 | [stragglers](stragglers.md) | How is a paused node told from a busy one? | That the slowest reply so far tells lateness: [hard-mix-at-400](hard-mix-at-400.md#hedges-had-stopped-firing) |
 | [merge-tree](merge-tree.md) | How are slices named, and merged flat or through a tree? | That the number of nodes alone should choose: [tree-or-flat](tree-or-flat.md) |
 | [tree-or-flat](tree-or-flat.md) | Why did the tree lose at 400 nodes? | |
@@ -183,6 +185,8 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [tail-at-400](tail-at-400.md) | What do the slowest scans wait for on 400 machines? | |
 | [one-machine-limits](one-machine-limits.md) | What do 16 threads serve, and what grows with the nodes? | |
 | [fault-check](fault-check.md) | What did recorded clients see under faults? | Its runs found no lost batch, but directed restarts later did: [witnesses](witnesses.md#quorum-intersection) |
+| [promises-of-0.5.0](promises-of-0.5.0.md) | What does 0.5.0 promise beyond 0.4.1? | |
+| [ci-runs](ci-runs.md) | Why did each run of CI fail? | |
 | [check-of-0.5.0](check-of-0.5.0.md) | Does 0.5.0 keep its promises with racks lost, clocks skewed and a standby refreshed? | |
 | [table-life](table-life.md) | Does a table agree with a model through a random life? | |
 | [simulator](simulator.md) | How does the real code run from a seed, and what did that find? | |

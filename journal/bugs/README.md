@@ -17,6 +17,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A standby whose clock is ahead can bring back a retracted batch](fast-standby-revives-a-batch.md)
 - [A function's results landed in the wrong columns](functions-rows-in-the-wrong-columns.md)
 - [A statement can see half of a transaction that writes both kinds of table](half-a-transaction.md)
+- [Open: a gateway that is killed in an upgrade duplicates analysts' tables](killed-upgrade-duplicates-tables.md)
+- [Open: a gateway that was paused runs a replaced function inside another](lagging-gateway-runs-an-old-function.md)
 - [A press of Replace was lost during a save](press-during-a-save.md)
 - [A gateway dropped analysts' own views](gateway-dropped-analysts-views.md)
 - [A recovery whose voters all died undoes a later batch](promised-recovery-undoes-a-later-batch.md)
@@ -25,8 +27,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [After full disks, a rolling restart took an open transaction's facts](restarts-lost-a-moved-state.md)
 - [A restore is refused for a release that is older than a dropped column](restore-refused-for-an-older-release.md)
 - [Small nodes can't answer under a policy of millions of scattered participants](scattered-consent-refused.md)
+- [Open: a second restore puts a derived table over one that an analyst has updated](second-restore-hides-an-updated-table.md)
 - [Small nodes pass their memory, and keep statements waiting, while they build](small-nodes-pass-their-memory.md)
+- [Open: a snapshot's second run takes its table out of the cluster](snapshot-leaves-the-cluster.md)
+- [Open: a command that stalls while its libraries load undoes a later load](stall-while-linking-undoes-a-load.md)
 - [`status` misses a disk that another program has nearly filled](status-misses-a-filled-disk.md)
+- [Open: a saved value whose text reads back otherwise differs between gateways](text-that-reads-back-otherwise.md)
+- [Open: after an upgrade, tables whose parts have one name can't both be made](upgrade-clashes-on-names-of-parts.md)
+- [Open: after an upgrade, a view answers from another gateway's namesake](upgrade-makes-a-view-on-a-namesake.md)
 
 ## Limits that the manual states
 
@@ -57,17 +65,21 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`backup --keep 1` kept a retracted batch without saying so](backup-silent-on-retracted.md)
 - [A backup waited for removals that came after it](backup-waits-for-later-removals.md)
 - [A bad value of a setting that needs a restart was accepted](bad-restart-setting-was-accepted.md)
+- [A batch was acknowledged on nodes that had been drained](batch-acknowledged-on-drained-nodes.md)
 - [shellcube.batches read a later epoch than the rest of its statement](batches-view-read-a-later-epoch.md)
 - [A file of only blank rows was refused as already loaded](blank-file-taken-for-a-repeat.md)
 - [A blank Parquet string loaded into a number, date or boolean as NULL](blank-parquet-string.md)
 - [A reply that was no listing counted as its last page](blank-reply-ended-a-listing.md)
 - [A code among booleans was missed as a float](boolean-code-missed-as-a-float.md)
 - [A borrowed slice was filtered by another slice's codes](borrowed-slice-gets-anothers-filter.md)
+- [A measure with NULL and both ends of 64 bits was stored wrongly](both-ends-of-64-bits-were-stored-wrongly.md)
+- [Both builders of a cube fragment could be in one rack](both-mergers-in-one-rack.md)
 - [A numeric compared with a large bound matched nothing](bound-past-64-bits.md)
 - [PostgreSQL's log had the password of a rule that was cut in two](broken-rule-logged-its-password.md)
 - [A busy backend outlived its postmaster, and kept the gateway from starting](busy-backend-blocks-restart.md)
 - [A busy node gave up its sound disks as hung](busy-node-gave-up-sound-disks.md)
 - [A cached probe of the old layout was used with the new one](cached-probe-of-another-layout.md)
+- [A sequence gave a value twice, and XML lost its declaration](cached-values-and-xml.md)
 - [Stopping a statement killed nodes](cancel-crashes-nodes.md)
 - [A cancel could take the transaction's epoch and its cursors with it](cancel-dropped-the-epoch.md)
 - [A statement that was cancelled while it pinned held up the purge for good](cancel-left-a-pin.md)
@@ -80,6 +92,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`purged` was true while the catalog's files held a withdrawn participant's shared rows](catalog-kept-shared-rows.md)
 - [etcd's NOSPACE alarm stopped all changes for good, while `status` was healthy](catalog-out-of-space.md)
 - [A catalog server died as it joined, and stayed down](catalog-server-died-as-it-joined.md)
+- [A catalog server stayed down on a starved machine](catalog-server-stayed-down-on-a-starved-machine.md)
 - [Catalog servers with no data stayed out while the others had no quorum](catalog-servers-stayed-out.md)
 - [Nodes' new addresses strand a stopped cluster, and fail open transactions](changed-addresses.md)
 - [`status --check` passed while LDAP or a keytab kept analysts out](check-missed-ldap-and-keytab.md)
@@ -112,6 +125,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A participant's `corr` and `regr_r2` were NaN where PostgreSQL gives NULL](correlation-with-nan.md)
 - [A crash during a shared table's first fill left its rows beyond any purge](crash-in-a-fill-left-withdrawn-ids.md)
 - [A gateway's crash left shared rows that no purge reached](crash-leaves-shared-rows.md)
+- [An exchange in passes began again whenever one was crowded out](crowded-pass-began-again.md)
 - [A cube's filtered sum of doubles was wrong because of an excluded cell](cube-misreads-sums-of-doubles.md)
 - [One bit of a cube file's version gave a wrong minimum](cube-version-unchecked.md)
 - [Building a cuboid got nodes killed for memory](cuboid-merge-past-memory.md)
@@ -127,6 +141,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A set-returning function with default arguments crashed the gateway](default-arguments-crash-gateway.md)
 - [A cursor that a SECURITY DEFINER function opened failed when its caller fetched](definers-cursor-refused.md)
 - [A deleted object failed its folder's load](deleted-object-stays-listed.md)
+- [A derived table's commit missed what other transactions had done](derived-tables-missed-conflicts.md)
 - [With many tables, nodes ran out of descriptors together](descriptors-run-out.md)
 - [A participant's `stddev` of numerics was NULL if a value was NaN](deviation-of-nan.md)
 - [A gateway's dictionary image was never checked](dictionary-image-unchecked.md)
@@ -155,6 +170,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Every `drop` copied the table's whole list of the withdrawn into the state, for good](drops-swell-the-state.md)
 - [A later part's dry run was refused for repeating itself](dry-run-of-a-later-part.md)
 - [Parquet durations loaded as bare counts of each file's unit](durations-lose-their-unit.md)
+- [A restore of an earlier epoch lost later derived tables, and revived old grants](earlier-epoch-had-old-derived-tables.md)
 - [Clean-up deleted a pinned file from its earlier heirs before the next had it](earlier-heirs-lose-pinned-files.md)
 - [After an upgrade and a restore, a repeated load filled exchanged columns](earlier-load-filled-exchanged-columns.md)
 - [A restore applied 0.3.0's `withdraw --only` to a table that 0.3.0 had dropped](earlier-only-after-a-drop.md)
@@ -213,6 +229,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A file's own column won in silence over a partition folder that disagreed](file-against-its-folder.md)
 - [`status` said purged while a node kept a file whose `stat` had failed](file-whose-stat-fails.md)
 - [A filtered level was taken for the level](filtered-level-taken-for-a-level.md)
+- [Filters took every row for NULL, if a measure's values spanned most of 64 bits](filters-on-widely-spaced-values.md)
 - [A final Ctrl-Z joined the last label](final-ctrl-z.md)
 - [The first row had a running total of several rows](first-rank-disagreed-with-a-running-total.md)
 - [Two `first_value` calls read different tied rows](first-values-from-different-rows.md)
@@ -238,6 +255,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A batch with more varied labels filled memory and disks with cells](groups-multiplied-by-a-batch.md)
 - [A guest is refused a cohort across two tables of text ids](guest-refused-a-cohort-across-text-ids.md)
 - [A guest's top rows were the first in the alphabet](guests-top-was-alphabetical.md)
+- [Two half-connected nodes failed a load again and again](half-connected-builders-chosen-again.md)
 - [A hash of `concat(...)` ignored a cast from text](hash-ignores-cast.md)
 - [`status` said healthy while a transaction's runs had one copy](healthy-mixed-two-versions.md)
 - [`status` was healthy while only one node could answer for a shard](healthy-with-one-whole-holder.md)
@@ -250,6 +268,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [One hung disk held up every statement in shares](hung-merger-stops-shares.md)
 - [A disk whose syncs hung, while its reads worked, was never given up](hung-syncs-never-noticed.md)
 - [Open slices left an idle node no memory for small statements](idle-caches-refuse-statements.md)
+- [Idle connections kept their buffers](idle-connections-kept-their-buffers.md)
 - [An idle session kept a withdrawn participant's id on the gateway's disk](idle-session-keeps-image.md)
 - [`withdraw --file` skipped ids above a header line](ids-above-header-skipped.md)
 - [A transaction with an imported snapshot read another epoch than its exporter](imported-snapshot-read-another-epoch.md)
@@ -316,6 +335,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A look-up beside a self-join took the other visit's key](look-up-took-the-other-visits-key.md)
 - [A look-up by participant lost a sorted subquery's order](lookup-loses-order.md)
 - [A look-up for a list's rows lost its own ORDER BY](lookup-loses-own-order.md)
+- [With one of three large racks down, nothing committed for ten minutes](lost-rack-stopped-every-change.md)
 - [One flipped bit in a Parquet footer dropped rows](low-count-dropped-parquet-rows.md)
 - [A page that changed after it was verified could reach an answer](mapped-pages-trusted.md)
 - [A joined file's byte-order mark became part of an id](mark-of-a-joined-file.md)
@@ -335,6 +355,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`node add` advised `node remove`](node-add-advises-removal.md)
 - [`node add`, `drain` and `remove` could wait for ever, and `remove` too briefly](node-commands-waited-for-ever.md)
 - [`node remove` failed a running backup](node-remove-fails-a-backup.md)
+- [Removing three nodes hung a load, which kept its table's lock](node-remove-hung-a-load.md)
 - [`infer` took a column of only `NO` for a boolean](norway-inferred-as-false.md)
 - [`ntile(column)` was NULL for a partition whose first argument was NULL](ntile-of-null.md)
 - [A code for NULL cast no doubt on a format](null-code-cast-no-doubt.md)
@@ -358,11 +379,13 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Open cursors and prepared statements went on reading what a group had given](open-reads-outlive-group-leave.md)
 - [`substr(code, 1, days)` fails for a fact that PostgreSQL would have filtered out](option-from-a-column.md)
 - [Orders were lost behind constant keys, lateral columns and lists](orders-lost-behind-constant-keys-and-lists.md)
+- [An ordinary table showed its readers what their rights hide](ordinary-tables-showed-hidden-facts.md)
 - [A withdrawal deletes a shared row that holds the id's number with another meaning](other-number-taken-for-an-id.md)
 - [A test of pacing fails on a busy machine](pace-test-missed-the-ticks.md)
 - [`(id, upper(code)) NOT IN` a cohort exhausted the gateway](pair-not-in-a-cohort-exhausted-the-gateway.md)
 - [A restricted analyst got hidden rows through a colleague's function in a parallel worker](parallel-worker-passed-a-policy.md)
 - [A parallel worker read an epoch of its own, unaudited](parallel-worker-read-its-own-epoch.md)
+- [A gateway answered without a partition, or ran a replaced trigger](parents-missed-their-partitions.md)
 - [In Parquet's strings, `12.000` loaded as 12 beside another column's `1.234,50`](parquet-text-beside-commas.md)
 - [A `BEGIN ATOMIC` function of `SELECT *` failed after a column was dropped](parsed-function-failed-after-a-drop.md)
 - [A partition counted only if the argument spelt it](partition-unseen-from-inside.md)
@@ -436,6 +459,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A repeated load filled other columns if its file used their former names](repeated-load-used-former-names.md)
 - [A restore that `recover` had given up was repeated, and gave no grant](repeated-restore-silent-on-grants.md)
 - [Repeating the loads after a restore counted a corrected fact twice](replaced-correction-of-a-repeated-load.md)
+- [A file that was replaced during its load gave rows that neither version had](replaced-file-with-the-same-stamp.md)
 - [The labels of a replaced batch count towards a level's limit](replaced-labels-still-count.md)
 - [A list that was uploaded again withdrew somebody else](replaced-list-cut-an-id.md)
 - [The reserve claims the whole of a very small disk](reserve-claims-the-whole-disk.md)
@@ -457,6 +481,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Repeating the loads after a restore brought back a retracted batch](restore-frees-a-retracted-name.md)
 - [A restore brought back a batch that the same cluster had retracted](restore-goes-by-commit-times.md)
 - [A restore gave a group's grants to a group that had a member's name](restore-grants-to-a-namesake-group.md)
+- [A restore left withdrawn participants in derived tables](restore-left-the-withdrawn-in-derived-tables.md)
 - [A restore brought back somebody whose withdrawal had been interrupted and repeated](restore-misses-a-repeated-withdrawal.md)
 - [A restore brought back someone who left after the table got ids of another type](restore-misses-a-retyped-withdrawal.md)
 - [A restore took other backups, and other clusters, for its own earlier try](restore-mistakes-a-repeat.md)
@@ -486,6 +511,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [An `alter` that committed twice took back a later one](retried-alter-undoes-a-later-one.md)
 - [A `create` or `release create` that committed twice undid a drop](retried-create-revives-what-was-dropped.md)
 - [A load that tried again lost its place, and overwrote a later correction](retried-load-undoes-a-later-correction.md)
+- [A rack that returned left a quarter of the slices with two copies in one rack](returning-rack-left-two-copies-in-one.md)
 - [A table made again with text ids readmitted the withdrawn](retyped-entity-readmitted-the-withdrawn.md)
 - [A withdrawal misses the backups and cohorts of a table that changed its name and type of id](retyped-table-leaves-its-past.md)
 - [The withdrawn `000123` is accepted as `123`](retyped-table-readmits-a-padded-id.md)
@@ -561,6 +587,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [An analyst's stored row made a widened column unreadable](stored-row-blocks-widening.md)
 - [A stretch of a measure was read through a pointer before its buffer](stretch-pointed-before-its-buffer.md)
 - [One node that couldn't call the others failed every statement in shares](stuck-merger-fails-shares.md)
+- [Suspicion of nodes fed itself, until nearly all statements failed](suspicion-fed-itself.md)
 - [A running node wiped another owner's disk that appeared at its path](swapped-disk-is-wiped.md)
 - [A table whose name began with "dropped table " vanished when another was dropped](table-named-as-set-aside.md)
 - [`shellcube.tables` counted facts that were only marked as erased](tables-counts-marked-facts.md)
@@ -594,6 +621,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Clean-up deleted a pinned version whose state it couldn't read just then](unread-pin-taken-for-gone.md)
 - [A witness's record that gave a read error was never written again](unreadable-record-never-mended.md)
 - [A site file that could not be read counted as empty](unreadable-site-file.md)
+- [`withdraw` exited 0 though a restore could bring the participant back](untold-backup.md)
 - [A disk that was out of use counted as purged](unusable-disk-counted-as-purged.md)
 - [`up` on a copy of the cluster folder threw out the running catalog members](up-on-a-copy-of-the-folder.md)
 - [An upgraded standby couldn't be refreshed](upgraded-standby-cannot-be-refreshed.md)
