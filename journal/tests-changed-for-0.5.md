@@ -113,3 +113,14 @@ These had no second reader. Their single commits are gone, so each was read as i
 | test_random_statements.py, on a table with cubes | Stricter about answers, since it tries up to 400 seeds where it tried 40. Laxer about placement: one of those must read a mini-cube, where one of the 40 had to |
 
 Not read: one commit, d9a94725, and the last tester's five fixes. Nothing that is left says which lines were theirs.
+
+## A second reading of the tests that changed with the fixes
+
+A model that wrote none of them read every older test that has changed since 332adb41, and ran nothing. None was deleted. All are as strict or stricter, but for these:
+
+| Test | What it no longer catches |
+|---|---|
+| `test_a_refresh_fetches_what_is_new...` | "Under 32 files" became "at most twice the backup's count". A backup that wrote every slice again would pass. It should have both bounds |
+| `AFeedWaitsForASlowBuilderThatIsTheLast` | Its faults are now ordered, so the slow builder is never given up before the other is found dead |
+| `test_a_withdrawal_finds_the_ids`, for `UPDATE SET (p, n) = (SELECT ...)` | Its column is labelled beforehand, so it would pass if the tracer ignored that write |
+| `test_a_functions_hashes_and_codes_are_named` | A function's hashes of an id used to fail the withdrawal. [They now stay](bugs/hashes-failed-every-withdrawal.md), and are only listed |
