@@ -18,6 +18,8 @@ Each is in a fresh clone, on 32 cores. The last run of a commit can't be in that
 | cc5c0352 | Stopped after 9 minutes, in the build | It had been started in a folder in memory, by mistake |
 | 1692b18a | Stopped after 15 minutes, in the build of earlier releases | At a load of 200 it would have reached no test in time |
 
+The cluster tests that aren't marked `quiet` also ran once by themselves on 65cb6c74, at a load of about 200. By the time of writing 96% had run, and only those that make an installation had failed, since that run mixed two environments.
+
 ## What they showed
 
 - **A run needs about 30 GB of disk.** The clone takes 15, and each test's cluster 650 MB, since five catalog servers each reserve 128 MB. Nodes act differently on a disk that is over 85% full. That would fit a commit that passes in a warm checkout and fails in a second clone beside it, but nothing shows that it was so.
@@ -25,7 +27,7 @@ Each is in a fresh clone, on 32 cores. The last run of a commit can't be in that
 
 ## Failures by chance
 
-At loads of 130 to 370:
+At loads of 100 to 370, most unit tests ran 10 to 180 times. The new and changed cluster tests of 0.5.0 ran only one to three times each, about 1,750 passes in all, and none failed. Nothing ran under the address sanitizer.
 
 | Test | How often | Cause | Fix |
 |---|---|---|---|

@@ -12,6 +12,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A copy of a cluster deletes the original's backups](copy-deletes-the-originals-backups.md)
 - [A cursor that fell back misjudged its partitions](cursor-and-its-partitions.md)
 - [One dead disk keeps a cluster down at the first start after an upgrade](dead-disk-without-roster.md)
+- [Open: rows that a deferred trigger copies have no sources](deferred-trigger-copies-hidden-rows.md)
 - [A statement answered where PostgreSQL always raises an error](errors-of-unneeded-values.md)
 - [A statement can raise an error for a value that PostgreSQL would never compute](false-errors-without-fallback.md)
 - [A standby whose clock is ahead can bring back a retracted batch](fast-standby-revives-a-batch.md)
@@ -19,6 +20,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A statement can see half of a transaction that writes both kinds of table](half-a-transaction.md)
 - [Open: a gateway that is killed in an upgrade duplicates analysts' tables](killed-upgrade-duplicates-tables.md)
 - [Open: a gateway that was paused runs a replaced function inside another](lagging-gateway-runs-an-old-function.md)
+- [Open: rows that move to another partition lose their label and their sources](moved-rows-lose-their-labels.md)
+- [Open: once a removed user's name is used again, writes to the old tables fail](namesake-blocks-writes-to-old-tables.md)
+- [Open: a new label on a partitioned column misses its partitions](new-label-misses-partitions.md)
 - [A press of Replace was lost during a save](press-during-a-save.md)
 - [A gateway dropped analysts' own views](gateway-dropped-analysts-views.md)
 - [A recovery whose voters all died undoes a later batch](promised-recovery-undoes-a-later-batch.md)
@@ -26,8 +30,10 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`recover` chose wrongly among the stored states](recover-chose-the-wrong-stored-state.md)
 - [After full disks, a rolling restart took an open transaction's facts](restarts-lost-a-moved-state.md)
 - [A restore is refused for a release that is older than a dropped column](restore-refused-for-an-older-release.md)
+- [Open: retyping a derived table's column of ids deletes other people's rows](retyped-column-keeps-its-label.md)
 - [Small nodes can't answer under a policy of millions of scattered participants](scattered-consent-refused.md)
 - [Open: a second restore puts a derived table over one that an analyst has updated](second-restore-hides-an-updated-table.md)
+- [Open: `withdraw --only` deletes from a copy of another table's shared cohort](shared-cohort-names-the-wrong-table.md)
 - [Small nodes pass their memory, and keep statements waiting, while they build](small-nodes-pass-their-memory.md)
 - [Open: a snapshot's second run takes its table out of the cluster](snapshot-leaves-the-cluster.md)
 - [Open: a command that stalls while its libraries load undoes a later load](stall-while-linking-undoes-a-load.md)
@@ -35,6 +41,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Open: a saved value whose text reads back otherwise differs between gateways](text-that-reads-back-otherwise.md)
 - [Open: after an upgrade, tables whose parts have one name can't both be made](upgrade-clashes-on-names-of-parts.md)
 - [Open: after an upgrade, a view answers from another gateway's namesake](upgrade-makes-a-view-on-a-namesake.md)
+- [Open: a view of a fact table that was dropped and created again differs by gateway](view-of-a-recreated-table-differs.md)
 
 ## Limits that the manual states
 
@@ -119,6 +126,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A grouping key that folds to a constant, selected twice, differs from PostgreSQL](constant-key-selected-twice.md)
 - [A constant sort key dropped a subquery's order](constant-sort-key-dropped-a-sort.md)
 - [A refill or a state could reach a disk after `purged`](copy-arrived-after-the-purge.md)
+- [A gateway mixed two histories' rows in an analyst's table](copy-mixed-two-histories.md)
 - [A copy that kept the catalog's addresses dropped the original's table](copy-with-the-originals-catalog.md)
 - [A converted copy with two endings loaded twice](copy-with-two-endings.md)
 - [A copy's `recover` changes the original](copys-recover-changes-the-original.md)
@@ -257,6 +265,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A guest's top rows were the first in the alphabet](guests-top-was-alphabetical.md)
 - [Two half-connected nodes failed a load again and again](half-connected-builders-chosen-again.md)
 - [A hash of `concat(...)` ignored a cast from text](hash-ignores-cast.md)
+- [A column of UUIDs failed every withdrawal](hashes-failed-every-withdrawal.md)
 - [`status` said healthy while a transaction's runs had one copy](healthy-mixed-two-versions.md)
 - [`status` was healthy while only one node could answer for a shard](healthy-with-one-whole-holder.md)
 - [`status --check` succeeded while the only PostgreSQL took no connections](healthy-with-postgres-paused.md)
@@ -381,10 +390,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Orders were lost behind constant keys, lateral columns and lists](orders-lost-behind-constant-keys-and-lists.md)
 - [An ordinary table showed its readers what their rights hide](ordinary-tables-showed-hidden-facts.md)
 - [A withdrawal deletes a shared row that holds the id's number with another meaning](other-number-taken-for-an-id.md)
+- [A withdrawal deleted rows by a column that only once held ids](overlapping-writes-of-ids.md)
 - [A test of pacing fails on a busy machine](pace-test-missed-the-ticks.md)
 - [`(id, upper(code)) NOT IN` a cohort exhausted the gateway](pair-not-in-a-cohort-exhausted-the-gateway.md)
 - [A restricted analyst got hidden rows through a colleague's function in a parallel worker](parallel-worker-passed-a-policy.md)
 - [A parallel worker read an epoch of its own, unaudited](parallel-worker-read-its-own-epoch.md)
+- [A parent answered without a child that the gateway couldn't make or attach](parent-answered-without-a-child.md)
 - [A gateway answered without a partition, or ran a replaced trigger](parents-missed-their-partitions.md)
 - [In Parquet's strings, `12.000` loaded as 12 beside another column's `1.234,50`](parquet-text-beside-commas.md)
 - [A `BEGIN ATOMIC` function of `SELECT *` failed after a column was dropped](parsed-function-failed-after-a-drop.md)
@@ -449,6 +460,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`node remove` of a dead node, from a whole copy of a local folder, is silent about the real disks](removed-from-a-copy.md)
 - [`node remove` left a linked disk's facts, with no word](removed-node-on-a-linked-disk.md)
 - [A removed user's views showed more than she could see](removed-user-passes-facts-on.md)
+- [A new gateway or a restore lost a removed user's tables, or read a namesake's](removed-users-tables-were-lost.md)
 - [Once a cluster had been recovered, a column renamed in SQL lost its views](rename-after-a-recovery.md)
 - [An id in a renamed column, or before a colon, outlived its withdrawal](renamed-id-outlived-the-purge.md)
 - [A padded list that had been used before withdrew nobody](repeated-list-missed-a-padded-id.md)
@@ -512,6 +524,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A `create` or `release create` that committed twice undid a drop](retried-create-revives-what-was-dropped.md)
 - [A load that tried again lost its place, and overwrote a later correction](retried-load-undoes-a-later-correction.md)
 - [A rack that returned left a quarter of the slices with two copies in one rack](returning-rack-left-two-copies-in-one.md)
+- [A user whom a restore brings back lacks colleagues' grants on some gateways](returning-user-lacks-grants.md)
 - [A table made again with text ids readmitted the withdrawn](retyped-entity-readmitted-the-withdrawn.md)
 - [A withdrawal misses the backups and cohorts of a table that changed its name and type of id](retyped-table-leaves-its-past.md)
 - [The withdrawn `000123` is accepted as `123`](retyped-table-readmits-a-padded-id.md)
@@ -543,6 +556,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A cohort lost people after a batch was retracted and purged](sets-outlived-a-marked-run.md)
 - [`withdraw 101,102,103` erased participant 101102103](several-ids-read-as-one.md)
 - [A share or unshare that had returned was undone if the catalog was lost](share-lost-with-the-catalog.md)
+- [`share` took another entity's ids by their column's name](share-went-by-a-name.md)
 - [A shared column that was named as an entity kept the withdrawn](shared-ids-of-a-later-entity.md)
 - [Shared rows left before their audit record was synced](shared-rows-left-before-their-record.md)
 - [`shellcube.share` dropped a column's collation](shared-table-lost-collation.md)
@@ -629,6 +643,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A value that can't be sorted failed a statement that PostgreSQL answers](values-without-order.md)
 - [An expression that began with a name such as `selected` read two epochs](variable-named-selected.md)
 - [After `alter` added a column, older views streamed their facts](view-from-before-alter-streams.md)
+- [A new gateway or a restore lost a materialized view of a dropped table](view-of-a-dropped-table-was-lost.md)
 - [Two kinds of view failed after a change of columns](views-failed-after-a-change-of-columns.md)
 - [A WITH query that calls random() was drawn again for each outer row](volatile-with-query-drawn-again.md)
 - [Waits for an exchange, or for memory, had no bound of their own](waits-for-exchanges-and-memory-had-no-bound.md)
