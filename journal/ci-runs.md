@@ -17,6 +17,7 @@ Each is in a fresh clone, on 32 cores. The last run of a commit can't be in that
 | 332adb41 | Stopped after 44 minutes. The build, five earlier releases and 936 of 950 unit tests had passed, and none had failed | Other work had the load at 377 and the disk at 90%, and the cluster tests would have filled it |
 | cc5c0352 | Stopped after 9 minutes, in the build | It had been started in a folder in memory, by mistake |
 | 1692b18a | Stopped after 15 minutes, in the build of earlier releases | At a load of 200 it would have reached no test in time |
+| 27d77d60 | Failed `test_a_deletion_that_makes_no_epoch_is_seen_though_the_table_is_shared_again` | No chance: [a new check in `share`](bugs/share-went-by-a-name.md) refused a column whose label named a dropped table. That file hadn't been run since. The next commit mends it |
 
 The cluster tests that aren't marked `quiet` also ran once by themselves on 65cb6c74, at a load of about 200. By the time of writing 96% had run, and only those that make an installation had failed, since that run mixed two environments.
 

@@ -15,3 +15,6 @@ Taking the label in place of refusing was rejected: an `ids` that the author had
 **Cost.** A script that gives an entity's name to a level, a measure or a computed value, and shares it as ids, must now say so with `ids`.
 
 **Test.** tests/cluster/test_id_labels.py.
+
+**A regression.** The check also refused a column whose label named a dropped table, which 0.4.1 shares by its name. CI showed that in `test_a_deletion_that_makes_no_epoch_is_seen_though_the_table_is_shared_again`.
+Such a label no longer counts against the name. **So the bug remains if the other entity's table has been dropped,** since a label keeps only the table's name. It has no test.

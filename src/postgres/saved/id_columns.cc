@@ -703,7 +703,8 @@ void CheckSharedAs(Oid table, const char* column, const char* facts, bool is_by_
   }
   if (is_by_name && facts != nullptr &&
       (is_mixed || trace.kind > IdTrace::kId ||
-       (trace.table != nullptr && !AreOfOneEntity(trace.table, facts)))) {
+       (trace.table != nullptr && IsFactTable(trace.table) &&
+        !AreOfOneEntity(trace.table, facts)))) {
     Raise(
         ERRCODE_FEATURE_NOT_SUPPORTED,
         psprintf("%s is named as the entity of %s, but has been given other values", column, facts),

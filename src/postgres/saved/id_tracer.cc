@@ -98,6 +98,11 @@ bool MayHoldIds(Oid type) {
          category != TYPCATEGORY_TIMESPAN;
 }
 
+bool IsFactTable(std::string_view table) {
+  if (!Snapshot::Latest().tables) Snapshot::Look();
+  return std::ranges::contains(*Snapshot::Latest().tables, table, &FactTable::name);
+}
+
 bool AreOfOneEntity(std::string_view table, std::string_view other) {
   if (table == other) return true;
   const auto entity = [](std::string_view name) -> const pb::ColumnSchema& {

@@ -101,6 +101,8 @@ class IdTracer {
 };
 
 bool MayHoldIds(Oid type);
+// Whether a label's table is still there, to say whose its ids are.
+bool IsFactTable(std::string_view table);
 // Whether two labels name tables about the same people.
 bool AreOfOneEntity(std::string_view table, std::string_view other);
 
